@@ -1,0 +1,5 @@
+//! Level-synchronous breadth-first search over hash shards.
+
+mod interface;
+
+pub use interface::*;

@@ -1,0 +1,87 @@
+//! Static facts about a compiled model.
+//!
+//! A state is `word_count` 64-bit words in the canonical encoding: the scalar fields in
+//! declaration order from bit 0 of word 0, none straddling a word, each holding 0 for undefined
+//! and otherwise 1 plus the offset from its lowest value. Unused bits are 0. A *state mask* has
+//! the same length as a state and covers whole fields.
+
+use serde::{Deserialize, Serialize};
+
+/// Everything that the engine knows about a model without running it.
+#[derive(Clone, Debug, Default)]
+pub struct Description {
+    /// Length of a state in words; at least 1.
+    pub word_count: usize,
+    pub fields: Vec<Field>,
+    /// Start state instances, in source order.
+    pub start_states: Vec<Instance>,
+    /// Rule instances, in source order. The last ruleset parameter varies fastest.
+    pub rules: Vec<Rule>,
+    /// Invariant instances, in source order.
+    pub invariants: Vec<Property>,
+    /// Liveness instances, in source order.
+    pub liveness: Vec<Property>,
+    /// One entry per `cover` declaration or statement. Instances of a declaration share an entry.
+    pub covers: Vec<Instance>,
+    /// Run-time failures, indexed by [`FailureId`](crate::FailureId).
+    pub failures: Vec<Failure>,
+}
+
+/// One scalar of the state.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Field {
+    /// Source-level path, such as `workers[1].phase`.
+    pub name: String,
+    pub word: usize,
+    pub shift: u32,
+    pub width: u32,
+}
+
+impl Field {
+    /// Returns the bits that the field occupies in its word.
+    pub fn get_mask(&self) -> u64 {
+        u64::MAX.checked_shr(64 - self.width).unwrap_or(0) << self.shift
+    }
+}
+
+/// A declaration together with the values of its enclosing ruleset parameters.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Instance {
+    pub name: String,
+    /// Index of the declaration among those of its kind, in source order.
+    pub declaration: u32,
+    /// Parameter names and their values as source text, outermost first.
+    pub parameters: Vec<(String, String)>,
+    /// 1-based source line of the declaration.
+    pub line: u32,
+}
+
+/// A rule instance and its footprint.
+#[derive(Clone, Debug, Default)]
+pub struct Rule {
+    pub instance: Instance,
+    /// State mask of every field that can influence the outcome or a written value. It includes
+    /// the inputs of each global assumption that has an input in `write_mask`.
+    pub read_mask: Vec<u64>,
+    /// State mask of every field that the guard or the body may write.
+    pub write_mask: Vec<u64>,
+}
+
+/// An invariant or liveness instance.
+#[derive(Clone, Debug, Default)]
+pub struct Property {
+    pub instance: Instance,
+    /// State mask of every field that can influence the result.
+    pub read_mask: Vec<u64>,
+}
+
+/// A way in which evaluation can fail: an assertion, an `error` statement, an undefined read, a
+/// range error or an evaluation limit.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Failure {
+    pub message: String,
+    /// 1-based source line.
+    pub line: u32,
+    /// The loop or recursion limit was reached. That is an invalid model, not a violation.
+    pub is_limit: bool,
+}

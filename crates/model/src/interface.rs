@@ -1,0 +1,137 @@
+//! The traits through which the engine runs a model.
+//!
+//! The engine splits every state by a state mask, the *leaf mask*, into a *leaf* (the masked
+//! bits) and a *core* (the other bits). It processes the states that share a core together, so
+//! whatever reads only one part is evaluated once per distinct value of that part.
+//!
+//! A *rule set* is a bit set: bit `i % 64` of word `i / 64` stands for rule `i`. A `covers`
+//! argument has one byte per entry of [`Description::covers`]; a hit sets it to 1.
+
+use crate::Description;
+
+/// Index into [`Description::failures`].
+pub type FailureId = u32;
+
+/// The result of running a rule or a start state.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Outcome {
+    /// The guard is false, or an `assume` statement abandoned the rule. Not a transition.
+    Disabled,
+    /// The output holds the successor.
+    Fired,
+    /// The successor fails a global assumption. The firing counts as a transition and prevents a
+    /// deadlock, but the successor is discarded.
+    Pruned,
+    Failed(FailureId),
+}
+
+/// Selects the property list of [`Description`] that an index refers to.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum PropertyKind {
+    Invariant,
+    Liveness,
+}
+
+/// The part of a state that a condition reads.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Part {
+    /// No leaf bit; this includes conditions that read nothing.
+    Core,
+    /// Some leaf bit and no core bit.
+    Leaf,
+    /// Both.
+    Mixed,
+}
+
+/// Native code could not be generated.
+#[derive(Clone, Debug, thiserror::Error)]
+#[error("code generation failed: {0}")]
+pub struct CompileError(pub String);
+
+/// An executable model. Every method is a pure function of its arguments.
+pub trait Model: Send + Sync {
+    fn get_description(&self) -> &Description;
+
+    /// Runs start state `index`. `state` is meaningful only after [`Outcome::Fired`].
+    fn run_start_state(&self, index: usize, state: &mut [u64], covers: &mut [u8]) -> Outcome;
+
+    /// Evaluates the guard of `rule` in `state` and, if it holds, runs the body and the global
+    /// assumptions. `successor` is meaningful only after [`Outcome::Fired`].
+    fn fire_rule(
+        &self,
+        rule: usize,
+        state: &[u64],
+        successor: &mut [u64],
+        covers: &mut [u8],
+    ) -> Outcome;
+
+    fn evaluate_property(
+        &self,
+        kind: PropertyKind,
+        index: usize,
+        state: &[u64],
+    ) -> Result<bool, FailureId>;
+
+    /// Compiles the filters for one split of the state.
+    fn create_filters(&self, leaf_mask: &[u64]) -> Result<Box<dyn Filters>, CompileError>;
+}
+
+/// Guards and properties, fused by the part of the state that they read.
+pub trait Filters: Send + Sync {
+    /// Evaluates the guard conjuncts that read only `part` (`Core` or `Leaf`), and overwrites two
+    /// rule sets. The bits of the other part in `state` are ignored.
+    ///
+    /// A rule outside `(core.possible & leaf.possible) | core.failing | leaf.failing` is
+    /// guaranteed to be [`Outcome::Disabled`] and to hit no cover. `failing` holds the rules with
+    /// a conjunct that fails at run time before any conjunct of this part is false.
+    fn filter_rules(&self, part: Part, state: &[u64], possible: &mut [u64], failing: &mut [u64]);
+
+    /// Evaluates the invariants and cover declarations that read `part`. Returns `Ok(false)` if an
+    /// invariant is false or fails, and `Err` if all hold but a cover declaration fails.
+    fn check_state(&self, part: Part, state: &[u64], covers: &mut [u8]) -> Result<bool, FailureId>;
+
+    /// Returns the state mask of the fields that `check_state(Part::Mixed, ..)` reads.
+    fn get_mixed_read_mask(&self) -> &[u64];
+}
+
+/// A permutation group under which the model's transitions, start states, invariants and covers
+/// are closed, and which fixes every checked liveness instance.
+pub trait Symmetry: Send + Sync {
+    /// Returns the state mask of the fields that no permutation moves or changes.
+    fn get_fixed_mask(&self) -> &[u64];
+
+    /// Returns the least field index that a permutation maps `field` to.
+    fn get_field_orbit(&self, field: usize) -> usize;
+
+    /// Returns the least rule index that a permutation maps `rule` to.
+    fn get_rule_orbit(&self, rule: usize) -> usize;
+
+    /// Compiles a canonicalizer for `leaf_mask`, which is a union of field orbits.
+    fn create_canonicalizer(
+        &self,
+        leaf_mask: &[u64],
+    ) -> Result<Box<dyn Canonicalizer>, CompileError>;
+}
+
+/// Exact canonical forms in which the core decides first: the core of a representative depends
+/// only on the orbit of the core, and a state whose core is canonical keeps that core.
+pub trait Canonicalizer: Send + Sync {
+    /// Replaces `state` by the representative of its orbit. Returns the image of `rule` under the
+    /// permutation that was applied.
+    fn canonicalize_state(&self, state: &mut [u64], rule: Option<usize>) -> Option<usize>;
+
+    /// Returns the number of distinct states in the orbit of the representative `state`.
+    fn count_orbit(&self, state: &[u64]) -> u128;
+
+    /// Classifies a canonical core (leaf bits 0) by its stabilizer. For cores of one class, the
+    /// leaf and rule that `canonicalize_state` gives, and `count_orbit`, are the same functions of
+    /// the leaf and rule. `None` means that the core has no class.
+    fn classify_core(&self, core: &[u64]) -> Option<u64>;
+}
+
+/// A partial-order reduction that removes states.
+pub trait StubbornSets: Send + Sync {
+    /// Overwrites `selected` with the rules to fire in `state`. The result, proviso included, is a
+    /// function of `state` alone. It contains every rule that fails in `state`.
+    fn select_rules(&self, state: &[u64], selected: &mut [u64]);
+}

@@ -1,0 +1,8 @@
+//! The language-neutral view of a model: its IR, its state layout, and the traits that the
+//! engine calls.
+
+mod description;
+mod interface;
+
+pub use description::*;
+pub use interface::*;

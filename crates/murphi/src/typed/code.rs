@@ -1,0 +1,186 @@
+//! Expressions and statements. Operands and arguments are evaluated from left to right.
+
+use super::{CoverId, FunctionId, Span, TypeId, VariableId};
+
+#[derive(Clone, Debug)]
+pub struct Expression {
+    pub kind: ExpressionKind,
+    pub type_id: TypeId,
+    pub span: Span,
+}
+
+impl Expression {
+    /// Whether the expression is a variable, a record field or an array element.
+    pub fn is_designator(&self) -> bool {
+        matches!(
+            self.kind,
+            ExpressionKind::Variable(_)
+                | ExpressionKind::Field { .. }
+                | ExpressionKind::Index { .. }
+        )
+    }
+}
+
+#[derive(Clone, Debug)]
+pub enum ExpressionKind {
+    /// A literal, an enum member or a named constant. Operators are not folded.
+    Constant(i64),
+    Variable(VariableId),
+    /// `record` is a designator, and `field` indexes the fields of its type.
+    Field {
+        record: Box<Expression>,
+        field: usize,
+    },
+    /// `array` is a designator. An index outside the index type fails.
+    Index {
+        array: Box<Expression>,
+        index: Box<Expression>,
+    },
+    Unary(UnaryOperator, Box<Expression>),
+    Binary(BinaryOperator, Box<Expression>, Box<Expression>),
+    /// Short-circuit conjunction of two or more operands.
+    And(Vec<Expression>),
+    /// Short-circuit disjunction of two or more operands.
+    Or(Vec<Expression>),
+    /// Short-circuit implication.
+    Implies(Box<Expression>, Box<Expression>),
+    /// `condition ? if_true : if_false`. The branches may be aggregates.
+    Conditional {
+        condition: Box<Expression>,
+        if_true: Box<Expression>,
+        if_false: Box<Expression>,
+    },
+    /// Stops at the first false value.
+    Forall(Box<Quantifier>, Box<Expression>),
+    /// Stops at the first true value.
+    Exists(Box<Quantifier>, Box<Expression>),
+    Call(Call),
+    /// The operand is a scalar designator.
+    IsUndefined(Box<Expression>),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum UnaryOperator {
+    Not,
+    Negate,
+    BitNot,
+}
+
+/// An operator that evaluates both operands. Overflow of `i64` and division by zero fail.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum BinaryOperator {
+    Add,
+    Subtract,
+    Multiply,
+    /// Truncates toward zero.
+    Divide,
+    /// Takes the sign of the dividend.
+    Remainder,
+    /// Discards bits and never fails. A negative count shifts right; 64 or more gives 0.
+    ShiftLeft,
+    /// Arithmetic shift that never fails. A negative count shifts left; 64 or more gives 0.
+    ShiftRight,
+    BitAnd,
+    BitOr,
+    BitXor,
+    /// Also compares aggregates of the same shape, in which undefined equals undefined.
+    Equal,
+    NotEqual,
+    Less,
+    LessOrEqual,
+    Greater,
+    GreaterOrEqual,
+}
+
+/// A call. The argument of a `var` parameter is a writable designator with the parameter's shape
+/// and bounds. A designator that is passed by value may be undefined.
+#[derive(Clone, Debug)]
+pub struct Call {
+    pub function: FunctionId,
+    pub arguments: Vec<Expression>,
+}
+
+#[derive(Clone, Debug)]
+pub struct Quantifier {
+    pub variable: VariableId,
+    pub domain: Domain,
+    pub span: Span,
+}
+
+#[derive(Clone, Debug)]
+pub enum Domain {
+    /// Every value of the variable's type, ascending.
+    Type,
+    /// `from`, `from + step` and so on, not beyond `to`. The three are evaluated once, on entry.
+    /// The default step is -1 if `to < from`, and otherwise 1. A step of 0, or one that leads away
+    /// from `to`, fails.
+    Interval {
+        from: Expression,
+        to: Expression,
+        step: Option<Expression>,
+    },
+}
+
+#[derive(Clone, Debug)]
+pub struct Alias {
+    /// A `ReferenceAlias` if `value` is a designator, and otherwise a `ValueAlias`. Aliases of
+    /// constant expressions are resolved like named constants and do not appear in the tree.
+    pub variable: VariableId,
+    pub value: Expression,
+}
+
+#[derive(Clone, Debug)]
+pub struct Statement {
+    pub kind: StatementKind,
+    pub span: Span,
+}
+
+/// `put` statements do not appear in the tree.
+#[derive(Clone, Debug)]
+pub enum StatementKind {
+    /// Evaluates `value`, then the location of `target`. A scalar must be defined and within the
+    /// target's bounds. Aggregates have the same shape and bounds and are copied unchecked.
+    Assign {
+        target: Expression,
+        value: Expression,
+    },
+    Clear(Expression),
+    Undefine(Expression),
+    /// The branches are the `if` and `elsif` clauses.
+    If {
+        branches: Vec<(Expression, Vec<Statement>)>,
+        otherwise: Vec<Statement>,
+    },
+    /// Evaluates `value` once, then the labels in order until one is equal.
+    Switch {
+        value: Expression,
+        cases: Vec<(Vec<Expression>, Vec<Statement>)>,
+        otherwise: Vec<Statement>,
+    },
+    For {
+        quantifier: Box<Quantifier>,
+        body: Vec<Statement>,
+    },
+    While {
+        condition: Expression,
+        body: Vec<Statement>,
+    },
+    Alias {
+        aliases: Vec<Alias>,
+        body: Vec<Statement>,
+    },
+    /// A result is discarded.
+    Call(Call),
+    /// Has a value exactly in a function with a return type; it is checked like an assignment.
+    Return(Option<Expression>),
+    Assert {
+        condition: Expression,
+        message: Option<String>,
+    },
+    Assume(Expression),
+    Cover {
+        cover: CoverId,
+        condition: Expression,
+    },
+    Error(String),
+}

@@ -1,0 +1,65 @@
+//! The canonical order of ruleset instances and of the scalars of the state.
+
+use fleetcheck_model::Instance;
+
+use super::{Header, Scalar, TypedModel, VariableKind};
+
+impl Header {
+    /// Returns the number of instances, saturating.
+    pub fn count_instances(&self) -> u64 {
+        let counts = self.parameters.iter().map(|parameter| parameter.count);
+        counts.fold(1, u64::saturating_mul)
+    }
+
+    /// Returns the parameter values of each instance. The last parameter varies fastest.
+    pub fn list_arguments(&self) -> impl Iterator<Item = Vec<i64>> {
+        (0..self.count_instances()).map(|mut index| {
+            let mut arguments = vec![0; self.parameters.len()];
+            for (argument, parameter) in arguments.iter_mut().zip(&self.parameters).rev() {
+                let distance = parameter
+                    .step
+                    .wrapping_mul((index % parameter.count) as i64);
+                *argument = parameter.first.wrapping_add(distance);
+                index /= parameter.count;
+            }
+            arguments
+        })
+    }
+}
+
+impl TypedModel {
+    /// Lists the scalars of the state in canonical order.
+    pub fn list_state_scalars(&self) -> Vec<Scalar> {
+        self.variables
+            .iter()
+            .filter(|variable| matches!(variable.kind, VariableKind::Global { .. }))
+            .flat_map(|variable| self.types.list_scalars(&variable.name, variable.type_id))
+            .collect()
+    }
+
+    /// Describes an instance of `header`, which has index `declaration` among those of its kind.
+    pub fn describe_instance(
+        &self,
+        declaration: usize,
+        header: &Header,
+        arguments: &[i64],
+    ) -> Instance {
+        let parameters = header
+            .parameters
+            .iter()
+            .zip(arguments)
+            .map(|(parameter, &value)| {
+                let variable = &self.variables[parameter.variable];
+                (
+                    variable.name.clone(),
+                    self.types.format_value(variable.type_id, value),
+                )
+            });
+        Instance {
+            name: header.name.clone(),
+            declaration: declaration as u32,
+            parameters: parameters.collect(),
+            line: header.span.line,
+        }
+    }
+}

@@ -1,0 +1,147 @@
+//! The typed syntax tree: names are resolved, constants are evaluated and every rule of the
+//! language that can be checked statically holds.
+//!
+//! A scalar value is an `i64`: an integer is itself, `false` and `true` are 0 and 1, and enum
+//! members and scalarset values count from 0. An aggregate is the sequence of its scalars.
+
+mod code;
+mod instances;
+mod types;
+
+pub use code::*;
+pub use instances::*;
+pub use types::*;
+
+/// A byte range of the source text and the 1-based line on which it starts.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub struct Span {
+    pub start: u32,
+    pub end: u32,
+    pub line: u32,
+}
+
+/// Index into [`TypedModel::variables`].
+pub type VariableId = usize;
+/// Index into [`TypedModel::functions`].
+pub type FunctionId = usize;
+/// Index into [`TypedModel::covers`].
+pub type CoverId = usize;
+
+/// A model that passed the type checker. Every list is in source order.
+#[derive(Clone, Debug, Default)]
+pub struct TypedModel {
+    pub file_name: String,
+    /// The text that spans refer to: valid UTF-8 without a byte order mark.
+    pub source: String,
+    pub types: Types,
+    /// Top-level constants with overrides applied.
+    pub constants: Vec<Constant>,
+    /// Every name that is bound at run time, in any scope.
+    pub variables: Vec<Variable>,
+    pub functions: Vec<Function>,
+    /// Their guards are `None`.
+    pub start_states: Vec<Rule>,
+    pub rules: Vec<Rule>,
+    pub invariants: Vec<Property>,
+    pub assumptions: Vec<Property>,
+    pub liveness: Vec<Property>,
+    /// Top-level `cover` declarations, each with its entry in `covers`.
+    pub cover_properties: Vec<(CoverId, Property)>,
+    /// One entry per `cover` declaration or statement.
+    pub covers: Vec<Cover>,
+}
+
+impl TypedModel {
+    /// Returns the source text of `span`.
+    pub fn get_text(&self, span: Span) -> &str {
+        &self.source[span.start as usize..span.end as usize]
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Constant {
+    pub name: String,
+    pub type_id: TypeId,
+    pub value: i64,
+}
+
+#[derive(Clone, Debug)]
+pub struct Variable {
+    pub name: String,
+    pub type_id: TypeId,
+    pub kind: VariableKind,
+    pub span: Span,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum VariableKind {
+    /// Part of the state, from scalar `offset` of [`TypedModel::list_state_scalars`].
+    Global { offset: usize },
+    /// Undefined on each entry to its function or rule.
+    Local,
+    /// A read-only copy of the argument, which may be undefined.
+    ValueParameter,
+    /// A `var` parameter, bound to the location of the argument.
+    ReferenceParameter,
+    /// A read-only ruleset, `for`, `forall` or `exists` variable; always defined.
+    Quantifier,
+    /// An alias of a designator, bound to its location on entry.
+    ReferenceAlias,
+    /// A read-only alias of any other expression, evaluated once on entry.
+    ValueAlias,
+}
+
+/// A function, or a procedure if `return_type` is `None`. It calls only itself and earlier ones.
+#[derive(Clone, Debug)]
+pub struct Function {
+    pub name: String,
+    pub parameters: Vec<VariableId>,
+    pub return_type: Option<TypeId>,
+    pub locals: Vec<VariableId>,
+    pub body: Vec<Statement>,
+    pub is_recursive: bool,
+    pub span: Span,
+}
+
+/// What rules and properties have in common.
+#[derive(Clone, Debug)]
+pub struct Header {
+    /// The quoted name, or else the kind and the 1-based index within the kind, such as `rule 3`.
+    pub name: String,
+    /// Parameters of the enclosing rulesets, outermost first.
+    pub parameters: Vec<RulesetParameter>,
+    /// Enclosing aliases, outermost first. They are bound once, after the parameters and before
+    /// the guard or condition.
+    pub aliases: Vec<Alias>,
+    pub span: Span,
+}
+
+/// A parameter that takes the `count` values `first`, `first + step`, and so on.
+#[derive(Clone, Copy, Debug)]
+pub struct RulesetParameter {
+    pub variable: VariableId,
+    pub first: i64,
+    pub step: i64,
+    pub count: u64,
+}
+
+#[derive(Clone, Debug)]
+pub struct Rule {
+    pub header: Header,
+    pub guard: Option<Expression>,
+    pub locals: Vec<VariableId>,
+    pub body: Vec<Statement>,
+}
+
+#[derive(Clone, Debug)]
+pub struct Property {
+    pub header: Header,
+    pub condition: Expression,
+}
+
+#[derive(Clone, Debug)]
+pub struct Cover {
+    /// The quoted name, or else `cover` and the 1-based index.
+    pub name: String,
+    pub span: Span,
+}

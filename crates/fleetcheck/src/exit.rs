@@ -1,0 +1,52 @@
+//! Exit codes, and the classification of errors.
+
+use std::process::ExitCode;
+
+use fleetcheck_job::{JobError, Verdict};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ExitStatus {
+    Success = 0,
+    Violation = 1,
+    Invalid = 2,
+    Incomplete = 3,
+    Internal = 4,
+}
+
+impl From<ExitStatus> for ExitCode {
+    fn from(status: ExitStatus) -> Self {
+        Self::from(status as u8)
+    }
+}
+
+impl From<Verdict> for ExitStatus {
+    fn from(verdict: Verdict) -> Self {
+        match verdict {
+            Verdict::Verified => Self::Success,
+            Verdict::Violation => Self::Violation,
+            Verdict::Incomplete => Self::Incomplete,
+        }
+    }
+}
+
+/// An error, or an error context, that selects an exit code. An error without one, or without a
+/// [`JobError::Invalid`], is internal.
+#[derive(Debug, thiserror::Error)]
+pub enum CommandError {
+    #[error("{0}")]
+    Invalid(String),
+    #[error("{0}")]
+    Incomplete(String),
+}
+
+/// Prints `error` with its causes and returns its exit status.
+pub fn report_error(error: &anyhow::Error) -> ExitStatus {
+    eprintln!("error: {error:#}");
+    match (error.downcast_ref(), error.downcast_ref()) {
+        (Some(CommandError::Incomplete(_)), _) => ExitStatus::Incomplete,
+        (Some(CommandError::Invalid(_)), _) | (_, Some(JobError::Invalid(_))) => {
+            ExitStatus::Invalid
+        }
+        _ => ExitStatus::Internal,
+    }
+}

@@ -1,0 +1,23 @@
+//! The `fleetcheck` command.
+
+mod arguments;
+mod commands;
+mod exit;
+
+use std::process::ExitCode;
+
+use clap::Parser;
+
+fn main() -> ExitCode {
+    let command = commands::CommandLine::parse().command;
+    let thread = std::thread::Builder::new()
+        .stack_size(fleetcheck_job::MODEL_STACK_BYTES)
+        .spawn(move || commands::run_command(command))
+        .expect("cannot start the command thread");
+    match thread.join() {
+        Ok(Ok(status)) => status,
+        Ok(Err(error)) => exit::report_error(&error),
+        Err(_) => exit::ExitStatus::Internal,
+    }
+    .into()
+}

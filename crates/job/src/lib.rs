@@ -1,0 +1,21 @@
+//! One run, from its specification to its result.
+//!
+//! [`RunSpec`], [`RunResult`] and [`JobError`] are stored in the replicated log and sent between
+//! nodes. They round-trip through both JSON and postcard, so they use no serde attribute that
+//! needs a self-describing format.
+
+mod error;
+mod resources;
+mod result;
+mod spec;
+
+pub use error::*;
+pub use resources::*;
+pub use result::*;
+pub use spec::*;
+
+/// The version of the serialized forms of [`RunSpec`] and [`RunResult`].
+pub const FORMAT_VERSION: u32 = 1;
+
+/// The version of the checker, as results state it.
+pub const CHECKER_VERSION: &str = env!("CARGO_PKG_VERSION");

@@ -1,0 +1,197 @@
+//! The result of a run. Its JSON form is the output of `--json`.
+
+use std::collections::BTreeMap;
+
+use fleetcheck_engine::{DeadlockMode, Tally};
+use serde::{Deserialize, Serialize};
+
+use crate::{CHECKER_VERSION, FORMAT_VERSION, PartialOrderReduction, RunSpec};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Verdict {
+    Verified,
+    Violation,
+    Incomplete,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct RunResult {
+    pub format_version: u32,
+    pub verdict: Verdict,
+    /// Whether the log holds this result. The reader of the log sets it.
+    pub saved: bool,
+    /// The name of the run in the log. The reader of the log sets it.
+    pub run_id: Option<String>,
+    pub incomplete_reason: Option<String>,
+    /// Distinct states, which are orbits under symmetry.
+    pub states: u64,
+    /// The sum of the orbit sizes; equal to `states` without symmetry.
+    pub concrete_states: u128,
+    pub transitions: u64,
+    /// The last complete level; start states are level 0.
+    pub depth: u32,
+    pub level_counts: Vec<u64>,
+    /// The checksum of all states, in hexadecimal.
+    pub state_digest: String,
+    pub worker_states: Vec<u64>,
+    /// Chunks that a worker expanded for another.
+    pub stolen_chunks: u64,
+    pub violation: Option<Violation>,
+    pub model_file: String,
+    /// SHA-256 of the model text, in hexadecimal.
+    pub model_hash: String,
+    /// The overrides of `const` declarations.
+    pub constants: BTreeMap<String, String>,
+    pub bounds: Bounds,
+    pub reductions: Reductions,
+    pub deadlock: DeadlockMode,
+    pub properties_checked: Vec<CheckedProperty>,
+    pub properties_not_checked: Vec<UncheckedProperty>,
+    /// One entry per rule declaration, in source order.
+    pub rule_coverage: Vec<RuleCoverage>,
+    pub rules_never_fired: Vec<String>,
+    pub covers_hit: Vec<String>,
+    pub covers_never_hit: Vec<String>,
+    /// A hash of the tokens of each declaration, by kind and name, for comparing two runs.
+    pub declaration_hashes: BTreeMap<String, String>,
+    pub checker_version: String,
+    /// Wall time from submission to result. The caller of `Job::finish` sets it.
+    pub elapsed_seconds: f64,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Bounds {
+    pub max_depth: Option<u32>,
+    /// The search stopped at `max_depth` with states left to expand.
+    pub reached_max_depth: bool,
+    /// The model declares liveness properties, and they were not checked.
+    pub safety_only: bool,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Reductions {
+    pub por: PartialOrderReduction,
+    pub symmetry: bool,
+    pub symmetry_off_reason: Option<String>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum PropertyKind {
+    Invariant,
+    Liveness,
+    Cover,
+    Deadlock,
+    /// An `assert` or `error` statement, an undefined read or a range error.
+    Assertion,
+    /// The cover of `--witness` was hit.
+    Witness,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CheckedProperty {
+    pub kind: PropertyKind,
+    pub name: String,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct UncheckedProperty {
+    pub kind: PropertyKind,
+    pub name: String,
+    pub reason: String,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RuleCoverage {
+    pub name: String,
+    pub line: u32,
+    /// Firings of all instances, after reduction.
+    pub fired: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Violation {
+    pub kind: PropertyKind,
+    /// The name of the property, or the message of the run-time error.
+    pub property: String,
+    pub parameters: Vec<Binding>,
+    pub line: Option<u32>,
+    /// Rule firings. `None` for a cover that was never hit, which has no schedule.
+    pub length: Option<usize>,
+    /// The content of the schedule file.
+    pub schedule: Option<String>,
+    /// The start state, then one step per rule firing.
+    pub trace: Vec<TraceStep>,
+}
+
+/// A ruleset parameter or a state field, and its value as source text.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Binding {
+    pub name: String,
+    pub value: String,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TraceStep {
+    pub rule: String,
+    pub parameters: Vec<Binding>,
+    pub line: u32,
+    /// The fields that the step changed. The start state lists every field.
+    pub changes: Vec<Binding>,
+}
+
+impl RunResult {
+    /// Creates the result of a run that ended after the ledger entries in `levels`.
+    pub fn create_incomplete(spec: &RunSpec, levels: &[Tally], reason: impl Into<String>) -> Self {
+        let level_counts: Vec<u64> = levels.iter().map(|level| level.count).collect();
+        let checksum = levels
+            .iter()
+            .fold(0u128, |sum, level| sum.wrapping_add(level.checksum));
+        Self {
+            format_version: FORMAT_VERSION,
+            verdict: Verdict::Incomplete,
+            saved: false,
+            run_id: None,
+            incomplete_reason: Some(reason.into()),
+            states: level_counts.iter().sum(),
+            concrete_states: 0,
+            transitions: 0,
+            depth: compute_depth(&level_counts),
+            level_counts,
+            state_digest: format_digest(checksum),
+            worker_states: Vec::new(),
+            stolen_chunks: 0,
+            violation: None,
+            model_file: spec.file_name.clone(),
+            model_hash: spec.compute_model_hash(),
+            constants: spec.constants.clone(),
+            bounds: Bounds {
+                max_depth: spec.options.max_depth,
+                ..Bounds::default()
+            },
+            reductions: Reductions {
+                por: spec.options.por,
+                ..Reductions::default()
+            },
+            deadlock: DeadlockMode::Off,
+            properties_checked: Vec::new(),
+            properties_not_checked: Vec::new(),
+            rule_coverage: Vec::new(),
+            rules_never_fired: Vec::new(),
+            covers_hit: Vec::new(),
+            covers_never_hit: Vec::new(),
+            declaration_hashes: BTreeMap::new(),
+            checker_version: CHECKER_VERSION.to_owned(),
+            elapsed_seconds: 0.0,
+        }
+    }
+}
+
+pub(crate) fn compute_depth(level_counts: &[u64]) -> u32 {
+    level_counts.len().saturating_sub(1) as u32
+}
+
+pub(crate) fn format_digest(checksum: u128) -> String {
+    format!("{checksum:032x}")
+}

@@ -1,0 +1,85 @@
+//! What a user asks for.
+
+use std::collections::BTreeMap;
+
+use fleetcheck_engine::{DeadlockMode, Tuning};
+use serde::{Deserialize, Serialize};
+use sha2::{Digest, Sha256};
+
+use crate::{CHECKER_VERSION, FORMAT_VERSION};
+
+/// Everything that determines a run. Nodes need no other input.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RunSpec {
+    pub format_version: u32,
+    /// The path as the user typed it. It appears in diagnostics and is never opened.
+    pub file_name: String,
+    pub model_text: String,
+    /// Overrides of `const` declarations; the values are source text.
+    pub constants: BTreeMap<String, String>,
+    pub options: RunOptions,
+}
+
+/// The options of a run. `None` selects a default that depends on the model or the node.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RunOptions {
+    pub por: PartialOrderReduction,
+    pub symmetry: Option<bool>,
+    pub deadlock: Option<DeadlockMode>,
+    pub skip_liveness: bool,
+    pub max_depth: Option<u32>,
+    /// Search for a shortest schedule that hits the cover with this name.
+    pub witness: Option<String>,
+    pub full_width: bool,
+    pub tuning: Tuning,
+    /// Threads per node.
+    pub thread_count: Option<usize>,
+    /// Memory per node, in bytes.
+    pub memory_limit: Option<u64>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum PartialOrderReduction {
+    None,
+    #[default]
+    EdgeLean,
+    Stubborn,
+}
+
+impl RunSpec {
+    /// Creates a specification with default options and no constant overrides.
+    pub fn new(file_name: impl Into<String>, model_text: impl Into<String>) -> Self {
+        Self {
+            format_version: FORMAT_VERSION,
+            file_name: file_name.into(),
+            model_text: model_text.into(),
+            constants: BTreeMap::new(),
+            options: RunOptions::default(),
+        }
+    }
+
+    /// Returns the SHA-256 hash of the model text, in hexadecimal.
+    pub fn compute_model_hash(&self) -> String {
+        hex::encode(Sha256::digest(&self.model_text))
+    }
+
+    /// Returns the value for `Resources::identity`: a hash of `run_id`, the checker version and
+    /// the specification without its file name and resource limits.
+    pub fn compute_identity(&self, run_id: &str) -> [u8; 32] {
+        let options = RunOptions {
+            thread_count: None,
+            memory_limit: None,
+            ..self.options.clone()
+        };
+        let input = (
+            run_id,
+            CHECKER_VERSION,
+            &self.model_text,
+            &self.constants,
+            options,
+        );
+        let encoded = postcard::to_stdvec(&input).expect("every field has a postcard encoding");
+        Sha256::digest(encoded).into()
+    }
+}

@@ -3,6 +3,9 @@
 
 mod description;
 mod interface;
+pub mod ir;
+mod layout;
 
 pub use description::*;
 pub use interface::*;
+pub use layout::*;

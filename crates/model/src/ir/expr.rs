@@ -1,0 +1,218 @@
+//! The expression tree.
+
+use std::fmt;
+use std::sync::Arc;
+
+use super::{Interval, Location, Operator};
+use crate::FailureId;
+
+/// Names a [`Kind::Block`]. An exit refers to the innermost enclosing block with its label.
+pub type Label = u32;
+
+bitflags::bitflags! {
+    /// What evaluation may do besides computing a value.
+    #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+    pub struct Effects: u8 {
+        const FAIL = 1;
+        const WRITE_STATE = 1 << 1;
+        const WRITE_LOCAL = 1 << 2;
+        const COVER = 1 << 3;
+        const ABANDON = 1 << 4;
+        const EXIT = 1 << 5;
+        /// Contains a loop or a call.
+        const REPEAT = 1 << 6;
+    }
+}
+
+/// An operation and its operands. Build one with the constructor of [`Expr`] that documents it.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub enum Kind {
+    Constant(i64),
+    /// The failure is `None` if the operation cannot fail.
+    Binary(Operator, Expr, Expr, Option<FailureId>),
+    Check(Expr, Interval, FailureId),
+    Not(Expr),
+    All(Vec<Expr>),
+    Any(Vec<Expr>),
+    If(Expr, Expr, Expr),
+    Sequence(Vec<Expr>),
+    Block(Label, Expr),
+    Exit(Label, Expr),
+    Loop(Expr, FailureId),
+    Call(usize, Vec<Expr>, FailureId),
+    Fail(FailureId),
+    Abandon,
+    Cover(usize),
+    Load(Location),
+    Store(Location, Expr),
+    Undefine(Location, usize),
+    Copy {
+        target: Location,
+        source: Location,
+        length: usize,
+    },
+    Compare {
+        left: Location,
+        right: Location,
+        length: usize,
+    },
+    Address {
+        location: Location,
+        length: usize,
+        is_mutable: bool,
+    },
+}
+
+impl Kind {
+    /// Returns the locations that the operation itself accesses, in evaluation order.
+    pub fn get_locations(&self) -> impl Iterator<Item = &Location> {
+        let pair = match self {
+            Self::Load(location)
+            | Self::Store(location, _)
+            | Self::Undefine(location, _)
+            | Self::Address { location, .. } => [Some(location), None],
+            Self::Copy {
+                target: left,
+                source: right,
+                ..
+            }
+            | Self::Compare { left, right, .. } => [Some(left), Some(right)],
+            _ => [None, None],
+        };
+        pair.into_iter().flatten()
+    }
+
+    /// Calls `visit` on each direct operand, indexes included, in evaluation order.
+    pub fn visit_operands<'a>(&'a self, mut visit: impl FnMut(&'a Expr)) {
+        for location in self.get_locations() {
+            location
+                .indexes
+                .iter()
+                .for_each(|index| visit(&index.value));
+        }
+        match self {
+            Self::Binary(_, left, right, _) => [left, right].into_iter().for_each(visit),
+            Self::If(condition, then, otherwise) => {
+                [condition, then, otherwise].into_iter().for_each(visit);
+            }
+            Self::Check(operand, ..)
+            | Self::Not(operand)
+            | Self::Block(_, operand)
+            | Self::Exit(_, operand)
+            | Self::Loop(operand, _)
+            | Self::Store(_, operand) => visit(operand),
+            Self::All(items)
+            | Self::Any(items)
+            | Self::Sequence(items)
+            | Self::Call(_, items, _) => {
+                items.iter().for_each(visit);
+            }
+            _ => {}
+        }
+    }
+}
+
+/// An immutable expression that is cheap to clone. Its constructors fold constants and drop the
+/// checks that cannot fail.
+#[derive(Clone, PartialEq, Eq, Hash)]
+pub struct Expr(Arc<Node>);
+
+#[derive(PartialEq, Eq, Hash)]
+struct Node {
+    range: Interval,
+    effects: Effects,
+    size: u32,
+    kind: Kind,
+}
+
+impl Expr {
+    /// Creates a node whose effects are `effects` plus those of its operands.
+    pub(super) fn new(kind: Kind, range: Interval, mut effects: Effects) -> Self {
+        let mut size = 1u32;
+        kind.visit_operands(|operand| {
+            effects |= operand.get_effects();
+            size = size.saturating_add(operand.0.size);
+        });
+        match range.get_constant() {
+            Some(value) if effects.is_empty() => Self::constant(value),
+            _ => Self(Arc::new(Node {
+                range,
+                effects,
+                size,
+                kind,
+            })),
+        }
+    }
+
+    pub fn constant(value: i64) -> Self {
+        Self(Arc::new(Node {
+            range: Interval::from_value(value),
+            effects: Effects::empty(),
+            size: 1,
+            kind: Kind::Constant(value),
+        }))
+    }
+
+    pub fn boolean(value: bool) -> Self {
+        Self::constant(value.into())
+    }
+
+    /// The statement that does nothing. Like every statement, it has the value 0.
+    pub fn skip() -> Self {
+        Self::constant(0)
+    }
+
+    pub fn get_kind(&self) -> &Kind {
+        &self.0.kind
+    }
+
+    pub fn get_range(&self) -> Interval {
+        self.0.range
+    }
+
+    /// Returns a superset of the effects. A call is assumed to have all of them.
+    pub fn get_effects(&self) -> Effects {
+        self.0.effects
+    }
+
+    /// Returns the number of nodes, counting a shared node once per use.
+    pub fn get_size(&self) -> usize {
+        self.0.size as usize
+    }
+
+    /// Returns the value if it is known and evaluation has no effect.
+    pub fn get_constant(&self) -> Option<i64> {
+        match self.0.kind {
+            Kind::Constant(value) => Some(value),
+            _ => None,
+        }
+    }
+
+    /// Returns whether evaluation never completes: it fails, exits or abandons the rule.
+    pub fn is_divergent(&self) -> bool {
+        self.0.range.is_empty()
+    }
+
+    /// Returns the operands of a conjunction, nothing for `true`, and otherwise `self`.
+    pub fn get_conjuncts(&self) -> &[Expr] {
+        match &self.0.kind {
+            Kind::All(conjuncts) => conjuncts,
+            Kind::Constant(1) => &[],
+            _ => std::slice::from_ref(self),
+        }
+    }
+
+    /// Calls `visit` on this node and on every node below it.
+    pub fn visit_nodes<'a>(&'a self, visit: &mut impl FnMut(&'a Expr)) {
+        visit(self);
+        self.0
+            .kind
+            .visit_operands(|operand| operand.visit_nodes(visit));
+    }
+}
+
+impl fmt::Debug for Expr {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0.kind.fmt(formatter)
+    }
+}

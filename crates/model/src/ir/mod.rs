@@ -1,0 +1,78 @@
+//! The language-neutral guarded-command IR.
+//!
+//! Storage is a flat array of *slots*: the fields of the state, and the locals of the running
+//! routine. Arrays and records are runs of consecutive slots. A state slot holds a *code*: 0 for
+//! undefined, otherwise 1 plus the offset from the lowest value of its [`Domain`]. A local holds
+//! any `i64` and starts as 0. Booleans are the values 0 and 1.
+//!
+//! Statements are expressions too. Operands are evaluated from left to right.
+
+mod arithmetic;
+mod control;
+mod expr;
+mod interval;
+mod storage;
+
+pub use arithmetic::Operator;
+pub use expr::{Effects, Expr, Kind, Label};
+pub use interval::Interval;
+pub use storage::{Base, Domain, Index, Location};
+
+use crate::{Failure, Instance, Layout};
+
+/// Loop iterations plus calls that one outermost loop or call may take, nested ones included.
+pub const MAX_STEP_COUNT: u64 = 10_000_000;
+
+/// Calls that may be active at once.
+pub const MAX_CALL_DEPTH: u64 = 1_000;
+
+/// A whole model with its rulesets instantiated. All lists are in source order.
+#[derive(Clone, Debug, Default)]
+pub struct Program {
+    pub layout: Layout,
+    /// Functions that were not inlined, indexed by [`Kind::Call`].
+    pub functions: Vec<Function>,
+    /// Run on the state in which every field is undefined.
+    pub start_states: Vec<Command>,
+    pub rules: Vec<Command>,
+    pub invariants: Vec<Condition>,
+    pub liveness: Vec<Condition>,
+    /// Global assumptions, evaluated in order on the result of each rule and start state.
+    pub assumptions: Vec<Condition>,
+    /// Instances of `cover` declarations, each with its index into `covers`.
+    pub cover_conditions: Vec<(usize, Condition)>,
+    /// Becomes [`Description::covers`](crate::Description::covers).
+    pub covers: Vec<Instance>,
+    /// Becomes [`Description::failures`](crate::Description::failures).
+    pub failures: Vec<Failure>,
+}
+
+/// A rule or start state instance.
+#[derive(Clone, Debug)]
+pub struct Command {
+    pub instance: Instance,
+    pub local_count: usize,
+    /// No element of `guard.get_conjuncts()` reads a local that another one wrote, but `body` may.
+    /// Writes to the state reach the successor, and are discarded if the rule is disabled.
+    pub guard: Expr,
+    pub body: Expr,
+}
+
+/// An instance of an invariant, liveness property, assumption or cover declaration.
+#[derive(Clone, Debug)]
+pub struct Condition {
+    pub instance: Instance,
+    pub local_count: usize,
+    /// As for a guard, conjuncts share no locals. Writes to the state are visible only until the
+    /// condition ends, [`Kind::Abandon`] makes it true, and [`Kind::Cover`] has no effect.
+    pub value: Expr,
+}
+
+/// A function that is called at run time. Its parameters are its first locals.
+#[derive(Clone, Debug)]
+pub struct Function {
+    pub parameter_count: usize,
+    pub local_count: usize,
+    /// The value of `body` is the result.
+    pub body: Expr,
+}

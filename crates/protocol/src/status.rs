@@ -1,0 +1,180 @@
+//! The leader's live view of the workers. It is not in the log, so a new leader starts it anew.
+
+use std::time::Duration;
+
+pub use fleetcheck_engine::Progress;
+use serde::{Deserialize, Serialize};
+
+use crate::{NodeId, RunId};
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct LiveStatus {
+    /// The active run, or else the last one that this leader scheduled.
+    pub run: Option<RunStatus>,
+    /// Every worker that has connected to this leader, by node id.
+    pub workers: Vec<WorkerStatus>,
+    /// The most recent events, oldest first.
+    pub events: Vec<Event>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct RunStatus {
+    pub run: RunId,
+    pub is_active: bool,
+    /// Time that the run was active under this leader.
+    pub elapsed: Duration,
+    /// Epochs under this leader; 0 while the run waits for workers.
+    pub epoch_count: u32,
+    pub member_count: usize,
+    /// Members that were evicted from the run under this leader.
+    pub eviction_count: u32,
+    /// Member 0's view. `phase`, `depth` and the state, queue and transition counts cover the
+    /// whole search.
+    pub progress: Progress,
+    /// The most recent levels, oldest first.
+    pub levels: Vec<LevelTiming>,
+}
+
+/// The time breakdown of consecutive rounds with the same phase and depth.
+///
+/// `max_compute_time - mean_compute_time` is load imbalance, and `wall_time - max_compute_time`
+/// is communication.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LevelTiming {
+    pub phase: String,
+    /// The last complete level after these rounds.
+    pub depth: u32,
+    pub round_count: u32,
+    pub wall_time: Duration,
+    /// Sum over the rounds of the slowest member's computation.
+    pub max_compute_time: Duration,
+    pub mean_compute_time: Duration,
+    /// Bytes of batches that all members produced, without forwarding.
+    pub batch_bytes: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct WorkerStatus {
+    pub node: NodeId,
+    pub address: String,
+    pub state: WorkerState,
+    pub thread_count: usize,
+    pub memory_limit: u64,
+    /// As of the last heartbeat.
+    pub metrics: WorkerMetrics,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum WorkerState {
+    /// Connected, and not a member of an epoch.
+    Idle,
+    /// A member of the current epoch.
+    Active,
+    /// Connected, but excluded until its backoff expires.
+    Quarantined,
+    Disconnected,
+}
+
+/// One worker's counters for its current or last run.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct WorkerMetrics {
+    pub owned_state_count: u64,
+    pub memory_bytes: u64,
+    pub disk_bytes: u64,
+    /// Bytes of batches and stolen chunks, forwarded ones included.
+    pub sent_bytes: u64,
+    pub received_bytes: u64,
+    pub sent_message_count: u64,
+    /// Chunks that this worker expanded for others.
+    pub stolen_chunk_count: u64,
+    /// Wall time of computation.
+    pub compute_time: Duration,
+    /// Wall time spent waiting for other members: at barriers, and for flow control credit.
+    pub wait_time: Duration,
+    /// CPU time of the process since it started.
+    pub cpu_time: Duration,
+    /// Round-trip time of the previous heartbeat.
+    pub round_trip_time: Duration,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Event {
+    /// Counts the events of this leader from 0.
+    pub sequence: u64,
+    /// Time from the event to this snapshot.
+    pub age: Duration,
+    pub run: Option<RunId>,
+    pub kind: EventKind,
+}
+
+/// `Display` gives a one-line description.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum EventKind {
+    LeaderElected {
+        term: u64,
+    },
+    EpochStarted {
+        member_count: usize,
+    },
+    /// A new leader continues the epoch of its predecessor.
+    EpochAdopted {
+        member_count: usize,
+    },
+    /// The worker became a member of a run that had already started.
+    WorkerJoined {
+        node: NodeId,
+    },
+    WorkerEvicted {
+        node: NodeId,
+        cause: EvictionCause,
+    },
+    /// The first new level after an epoch change was closed.
+    Recovered {
+        duration: Duration,
+    },
+    RunEnded,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum EvictionCause {
+    ConnectionClosed,
+    HeartbeatTimeout,
+    /// The worker reaches the leader, but not some of its neighbors.
+    LinkFailure,
+    Straggler,
+}
+
+impl std::fmt::Display for EventKind {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        match self {
+            Self::LeaderElected { term } => write!(f, "leader elected in term {term}"),
+            Self::EpochStarted { member_count } => {
+                write!(f, "epoch started on {member_count} workers")
+            }
+            Self::EpochAdopted { member_count } => {
+                write!(
+                    f,
+                    "epoch on {member_count} workers continues under the new leader"
+                )
+            }
+            Self::WorkerJoined { node } => write!(f, "worker {node} joined"),
+            Self::WorkerEvicted { node, cause } => write!(f, "worker {node} evicted: {cause}"),
+            Self::Recovered { duration } => write!(f, "recovered in {duration:.1?}"),
+            Self::RunEnded => f.write_str("run ended"),
+        }
+    }
+}
+
+impl std::fmt::Display for EvictionCause {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.write_str(match self {
+            Self::ConnectionClosed => "connection closed",
+            Self::HeartbeatTimeout => "heartbeat timeout",
+            Self::LinkFailure => "link to another worker failed",
+            Self::Straggler => "too slow",
+        })
+    }
+}

@@ -10,6 +10,7 @@ use fleetcheck_job::{PartialOrderReduction, RunOptions, RunSpec};
 use serde::Deserialize;
 
 use crate::exit::CommandError;
+use crate::output::read_text_file;
 
 #[derive(Clone, Copy, Debug, Default, Deserialize, ValueEnum)]
 #[serde(rename_all = "kebab-case")]
@@ -119,15 +120,36 @@ pub struct OutputArguments {
     /// Print one JSON object on stdout; progress goes to stderr
     #[arg(long)]
     pub json: bool,
+    /// The options with which a printed `report` command finds the saved run.
+    #[arg(skip)]
+    pub log_options: Vec<String>,
+}
+
+impl OutputArguments {
+    /// Returns a copy whose printed commands refer to `log`.
+    pub fn with_log(&self, log: &LogArguments) -> Self {
+        let options = [("--cluster", &log.cluster), ("--data-dir", &log.data_dir)];
+        let log_options = options
+            .into_iter()
+            .filter_map(|(name, path)| {
+                Some([name.to_owned(), path.as_ref()?.display().to_string()])
+            })
+            .flatten()
+            .collect();
+        Self {
+            log_options,
+            ..self.clone()
+        }
+    }
 }
 
 impl RunArguments {
     /// Reads the model file and creates the specification of the run.
     pub fn create_spec(&self) -> Result<RunSpec> {
-        let file_name = self.model.display().to_string();
-        let bytes = std::fs::read(&self.model)
-            .with_context(|| CommandError::Invalid(format!("cannot read {file_name}")))?;
-        let mut spec = RunSpec::new(file_name, String::from_utf8_lossy(&bytes));
+        let mut spec = RunSpec::new(
+            self.model.display().to_string(),
+            read_text_file(&self.model)?,
+        );
         spec.constants = self.constants.iter().cloned().collect();
         spec.options = RunOptions {
             por: match self.por {

@@ -22,7 +22,7 @@ impl From<ExitStatus> for ExitCode {
 impl From<Verdict> for ExitStatus {
     fn from(verdict: Verdict) -> Self {
         match verdict {
-            Verdict::Verified => Self::Success,
+            Verdict::Verified | Verdict::Witness => Self::Success,
             Verdict::Violation => Self::Violation,
             Verdict::Incomplete => Self::Incomplete,
         }
@@ -41,7 +41,14 @@ pub enum CommandError {
 
 /// Prints `error` with its causes and returns its exit status.
 pub fn report_error(error: &anyhow::Error) -> ExitStatus {
-    eprintln!("error: {error:#}");
+    let message = format!("{error:#}");
+    // A model diagnostic has its own prefix.
+    let prefix = if message.contains("error:") {
+        ""
+    } else {
+        "error: "
+    };
+    crate::output::print_stderr(&format!("{prefix}{}", message.trim_end()));
     match (error.downcast_ref(), error.downcast_ref()) {
         (Some(CommandError::Incomplete(_)), _) => ExitStatus::Incomplete,
         (Some(CommandError::Invalid(_)), _) | (_, Some(JobError::Invalid(_))) => {

@@ -3,6 +3,8 @@
 mod arguments;
 mod commands;
 mod exit;
+mod output;
+mod progress;
 
 use std::process::ExitCode;
 

@@ -13,6 +13,8 @@ pub enum Verdict {
     Verified,
     Violation,
     Incomplete,
+    /// The cover of `RunOptions::witness` was hit. `violation` holds the schedule.
+    Witness,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -123,9 +125,11 @@ pub struct Violation {
     pub schedule: Option<String>,
     /// The start state, then one step per rule firing.
     pub trace: Vec<TraceStep>,
+    /// The source text of the property and of the rules in `trace`, by first line.
+    pub sources: BTreeMap<u32, String>,
 }
 
-/// A ruleset parameter or a state field, and its value as source text.
+/// A ruleset parameter and its value as source text.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Binding {
     pub name: String,
@@ -137,8 +141,18 @@ pub struct TraceStep {
     pub rule: String,
     pub parameters: Vec<Binding>,
     pub line: u32,
+    /// The value of the rule's first scalarset parameter, or else the first word of its name.
+    pub actor: String,
     /// The fields that the step changed. The start state lists every field.
-    pub changes: Vec<Binding>,
+    pub changes: Vec<Change>,
+}
+
+/// A state field, such as `workers[1].phase`, and its values as source text.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Change {
+    pub field: String,
+    pub before: String,
+    pub after: String,
 }
 
 impl RunResult {

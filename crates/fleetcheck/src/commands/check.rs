@@ -5,7 +5,8 @@ use clap::Args;
 use fleetcheck_job::RunResult;
 
 use crate::arguments::{OutputArguments, RunArguments, TargetArguments};
-use crate::exit::{CommandError, ExitStatus};
+use crate::exit::ExitStatus;
+use crate::output::emit_result;
 
 #[derive(Args, Debug)]
 pub struct CheckArguments {
@@ -21,9 +22,6 @@ pub fn run_check(arguments: &CheckArguments) -> Result<ExitStatus> {
     let spec = arguments.run.create_spec()?;
     arguments.target.log.get_data_directory()?;
     let reason = "this build has no search engine";
-    if arguments.output.json {
-        let result = RunResult::create_incomplete(&spec, &[], reason);
-        println!("{}", serde_json::to_string(&result)?);
-    }
-    Err(CommandError::Incomplete(reason.to_owned()).into())
+    let result = RunResult::create_incomplete(&spec, &[], reason);
+    emit_result(&result, &arguments.output.with_log(&arguments.target.log))
 }

@@ -1,0 +1,82 @@
+//! What the report and the live page share. `maud` escapes every interpolated value.
+
+use indicatif::HumanCount;
+use maud::{DOCTYPE, Markup, PreEscaped, html};
+
+use super::text::Fact;
+
+const STYLE: &str = include_str!("../../web/style.css");
+
+/// Renders a document that loads nothing from the network.
+pub fn render_page(title: &str, extra_head: &Markup, body: &Markup) -> Markup {
+    html! {
+        (DOCTYPE)
+        html lang="en" {
+            head {
+                meta charset="utf-8";
+                meta name="viewport" content="width=device-width, initial-scale=1";
+                title { (title) }
+                link rel="icon" href="data:,";
+                style { (PreEscaped(STYLE)) }
+                (extra_head)
+            }
+            body { (body) }
+        }
+    }
+}
+
+pub fn render_facts(facts: &[Fact]) -> Markup {
+    html! {
+        dl {
+            @for (label, values) in facts {
+                dt { (label) }
+                dd { @for value in values { div { (value) } } }
+            }
+        }
+    }
+}
+
+/// The most bars that the level chart has; above it, a bar sums several levels.
+const MAX_BAR_COUNT: usize = 120;
+
+/// Renders a bar chart of the states per level.
+pub fn render_levels(level_counts: &[u64]) -> Markup {
+    let levels_per_bar = level_counts.len().div_ceil(MAX_BAR_COUNT).max(1);
+    let bars: Vec<u64> = (level_counts.chunks(levels_per_bar))
+        .map(|levels| levels.iter().sum())
+        .collect();
+    let Some(&maximum) = bars.iter().max() else {
+        return html! {};
+    };
+    let last_level = level_counts.len() - 1;
+    let format_levels = |bar: usize| match bar * levels_per_bar {
+        first if levels_per_bar == 1 => format!("level {first}"),
+        first => format!(
+            "levels {first} to {}",
+            last_level.min(first + levels_per_bar - 1)
+        ),
+    };
+    html! {
+        section #levels {
+            h2 { "States per level" }
+            p.muted { "The tallest bar is " (HumanCount(maximum)) " states. Point at a bar for its count." }
+            div.chart {
+                @for (bar, &count) in bars.iter().enumerate() {
+                    div title={ (format_levels(bar)) ": " (HumanCount(count)) " states" } {
+                        div style={ "height:" (format_percent(count, maximum)) } {}
+                    }
+                }
+            }
+            div.axis.muted { span { "level 0" } span { "level " (last_level) } }
+        }
+    }
+}
+
+/// Renders a horizontal bar of length `part / whole`.
+pub fn render_bar(part: u64, whole: u64) -> Markup {
+    html! { div.bar { div style={ "width:" (format_percent(part, whole)) } {} } }
+}
+
+pub fn format_percent(part: u64, whole: u64) -> String {
+    format!("{:.1}%", 100.0 * part as f64 / whole.max(1) as f64)
+}

@@ -1,0 +1,120 @@
+//! Progress on stderr: one updating line on a terminal, plain periodic lines elsewhere.
+
+use std::io::IsTerminal;
+use std::time::{Duration, Instant};
+
+use fleetcheck_engine::Progress;
+use indicatif::{HumanBytes, HumanCount, ProgressBar, ProgressStyle};
+
+use crate::output::{escape_controls, print_stderr};
+
+const TERMINAL_INTERVAL: Duration = Duration::from_millis(500);
+const LOG_INTERVAL: Duration = Duration::from_secs(10);
+
+/// What a cluster adds to the progress of the search.
+#[derive(Clone, Debug, Default)]
+pub struct ClusterProgress {
+    /// The name and the resident bytes of the node that uses the most memory.
+    pub fullest_node: Option<(String, u64)>,
+    pub lost_node_count: u64,
+}
+
+/// Shows progress until it is dropped.
+pub struct ProgressDisplay {
+    /// `None` if stderr is not a terminal.
+    line: Option<ProgressBar>,
+    start_time: Instant,
+    last_update_time: Instant,
+}
+
+impl ProgressDisplay {
+    pub fn new() -> Self {
+        let line = std::io::stderr().is_terminal().then(|| {
+            let style = ProgressStyle::with_template("{msg}").expect("the template is valid");
+            ProgressBar::no_length().with_style(style)
+        });
+        let start_time = Instant::now();
+        Self {
+            line,
+            start_time,
+            last_update_time: start_time,
+        }
+    }
+
+    /// Shows `progress`, unless the previous update is recent. `progress.memory_bytes` is the
+    /// total of all nodes.
+    pub fn update(&mut self, progress: &Progress, cluster: Option<&ClusterProgress>) {
+        let interval = if self.line.is_some() {
+            TERMINAL_INTERVAL
+        } else {
+            LOG_INTERVAL
+        };
+        if self.last_update_time.elapsed() < interval {
+            return;
+        }
+        self.last_update_time = Instant::now();
+        let text = format_progress(progress, cluster, self.start_time.elapsed());
+        match &self.line {
+            Some(line) => line.set_message(escape_controls(&text)),
+            None => print_stderr(&text),
+        }
+    }
+}
+
+impl Drop for ProgressDisplay {
+    fn drop(&mut self) {
+        if let Some(line) = &self.line {
+            line.finish_and_clear();
+        }
+    }
+}
+
+fn format_progress(
+    progress: &Progress,
+    cluster: Option<&ClusterProgress>,
+    elapsed: Duration,
+) -> String {
+    let mut text = format!(
+        "[{} s] {}: depth {}, {} distinct, {} queued, {} states/s, {}",
+        elapsed.as_secs(),
+        progress.phase,
+        progress.depth,
+        HumanCount(progress.state_count),
+        HumanCount(progress.queued_count),
+        HumanCount((progress.state_count as f64 / elapsed.as_secs_f64()) as u64),
+        HumanBytes(progress.memory_bytes),
+    );
+    if let Some(cluster) = cluster {
+        if let Some((name, memory_bytes)) = &cluster.fullest_node {
+            text += &format!(", fullest node {name} ({})", HumanBytes(*memory_bytes));
+        }
+        text += &format!(", {} node losses", cluster.lost_node_count);
+    }
+    text
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn progress_line_has_counts_rate_and_cluster_health() {
+        let progress = Progress {
+            phase: "exploring".to_owned(),
+            depth: 7,
+            state_count: 2_000_000,
+            queued_count: 1500,
+            memory_bytes: 3 << 20,
+            ..Progress::default()
+        };
+        let cluster = ClusterProgress {
+            fullest_node: Some(("worker-3".to_owned(), 2 << 20)),
+            lost_node_count: 2,
+        };
+        assert_eq!(
+            format_progress(&progress, Some(&cluster), Duration::from_secs(4)),
+            "[4 s] exploring: depth 7, 2,000,000 distinct, 1,500 queued, 500,000 states/s, \
+             3.00 MiB, fullest node worker-3 (2.00 MiB), 2 node losses"
+        );
+    }
+}

@@ -1,0 +1,25 @@
+//! What the control plane of a node gives to its worker and its scheduler.
+
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use crate::NodeId;
+use crate::log::ReplicatedLog;
+use crate::net::Network;
+
+#[derive(Clone)]
+pub struct NodeContext {
+    pub node_id: NodeId,
+    /// The address at which other nodes reach this one.
+    pub address: String,
+    /// Differs between clusters, which may have equal run ids.
+    pub cluster_id: String,
+    /// The directory for the segments of runs. It holds nothing else.
+    pub segment_directory: PathBuf,
+    /// The default for runs that set no thread count.
+    pub thread_count: usize,
+    /// The default for runs that set no memory limit, in bytes.
+    pub memory_limit: u64,
+    pub network: Arc<dyn Network>,
+    pub log: Arc<dyn ReplicatedLog>,
+}

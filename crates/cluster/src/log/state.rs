@@ -1,0 +1,227 @@
+//! The commands of the log and the state that they produce.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::{SystemTime, UNIX_EPOCH};
+
+use fleetcheck_engine::{LedgerUpdate, Tally};
+use fleetcheck_job::{JobError, RunResult, RunSpec};
+use serde::{Deserialize, Serialize};
+
+use crate::{NodeId, RunId};
+
+/// The limit on runs that are queued or running.
+pub const MAX_QUEUE_LENGTH: usize = 256;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Submission {
+    /// Submissions with equal keys create one run.
+    pub key: String,
+    pub spec: RunSpec,
+    /// The first epoch starts once this many workers are connected. `None` means every worker of
+    /// the cluster that answers.
+    pub min_workers: Option<usize>,
+    /// Milliseconds since the Unix epoch, on the client's clock.
+    pub submitted_at_ms: u64,
+}
+
+impl Submission {
+    /// Creates a submission with a random key.
+    pub fn new(spec: RunSpec) -> Self {
+        let now = SystemTime::now().duration_since(UNIX_EPOCH);
+        Self {
+            key: format!("{:032x}", rand::random::<u128>()),
+            spec,
+            min_workers: None,
+            submitted_at_ms: now.unwrap_or_default().as_millis() as u64,
+        }
+    }
+}
+
+/// How a run ended.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Outcome {
+    Result(Arc<RunResult>),
+    /// The message names the resource that was exhausted.
+    Incomplete(String),
+    Failed(JobError),
+    Cancelled,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Run {
+    pub id: RunId,
+    pub submission: Arc<Submission>,
+    /// 0 while the run is queued.
+    pub epoch: u64,
+    /// The members of `epoch`.
+    pub members: Vec<NodeId>,
+    /// The states of each complete level.
+    pub ledger: Vec<Tally>,
+    pub outcome: Option<Outcome>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Command {
+    Submit(Arc<Submission>),
+    Cancel {
+        run: RunId,
+    },
+    /// `run` must be the active run, and `epoch` one more than its epoch.
+    StartEpoch {
+        run: RunId,
+        epoch: u64,
+        members: Vec<NodeId>,
+    },
+    /// Levels that the ledger already has must be equal; otherwise the run ends with an error.
+    AppendLedger {
+        run: RunId,
+        epoch: u64,
+        update: LedgerUpdate,
+    },
+    FinishRun {
+        run: RunId,
+        epoch: u64,
+        outcome: Outcome,
+    },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum Rejection {
+    #[error("run {0} is not active")]
+    InactiveRun(RunId),
+    #[error("the command is for epoch {expected}, but the run is in epoch {actual}")]
+    StaleEpoch { expected: u64, actual: u64 },
+    #[error("the update starts at level {first_level}, but the ledger has {level_count} levels")]
+    LedgerGap {
+        first_level: u32,
+        level_count: usize,
+    },
+    #[error("the key {0:?} belongs to a run with another model or other options")]
+    KeyConflict(String),
+    #[error("the queue is full; it holds at most {MAX_QUEUE_LENGTH} runs")]
+    QueueFull,
+}
+
+/// The effect of a command.
+#[derive(Debug, PartialEq)]
+pub struct Effect {
+    pub run_id: RunId,
+    /// The run, if the command ended it. The state no longer holds it.
+    pub ended_run: Option<Run>,
+}
+
+/// The runs that have not ended. The store holds the others, and deduplicates submissions.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct LogState {
+    pub last_run_id: RunId,
+    /// In order of submission.
+    pub queue: VecDeque<Run>,
+}
+
+impl LogState {
+    /// Returns the one run that may have epochs: the oldest that has not ended.
+    pub fn get_active_run(&self) -> Option<&Run> {
+        self.queue.front()
+    }
+
+    pub fn get_run(&self, id: RunId) -> Option<&Run> {
+        self.queue.iter().find(|run| run.id == id)
+    }
+
+    /// Applies `command`. A rejected command changes nothing.
+    pub fn apply_command(&mut self, command: Command) -> Result<Effect, Rejection> {
+        let (run_id, outcome) = match command {
+            Command::Submit(submission) => (self.enqueue_run(submission)?, None),
+            Command::Cancel { run } => (run, Some(Outcome::Cancelled)),
+            Command::StartEpoch {
+                run,
+                epoch,
+                members,
+            } => {
+                let active_run = self.get_run_in_epoch(run, epoch.wrapping_sub(1))?;
+                active_run.epoch = epoch;
+                active_run.members = members;
+                (run, None)
+            }
+            Command::AppendLedger { run, epoch, update } => {
+                let ledger = &mut self.get_run_in_epoch(run, epoch)?.ledger;
+                (run, extend_ledger(ledger, &update)?)
+            }
+            Command::FinishRun {
+                run,
+                epoch,
+                outcome,
+            } => {
+                self.get_run_in_epoch(run, epoch)?;
+                (run, Some(outcome))
+            }
+        };
+        let ended_run = outcome.map(|outcome| self.end_run(run_id, outcome));
+        Ok(Effect {
+            run_id,
+            ended_run: ended_run.transpose()?,
+        })
+    }
+
+    fn enqueue_run(&mut self, submission: Arc<Submission>) -> Result<RunId, Rejection> {
+        if self.queue.len() >= MAX_QUEUE_LENGTH {
+            return Err(Rejection::QueueFull);
+        }
+        self.last_run_id += 1;
+        self.queue.push_back(Run {
+            id: self.last_run_id,
+            submission,
+            epoch: 0,
+            members: Vec::new(),
+            ledger: Vec::new(),
+            outcome: None,
+        });
+        Ok(self.last_run_id)
+    }
+
+    fn get_run_in_epoch(&mut self, id: RunId, epoch: u64) -> Result<&mut Run, Rejection> {
+        let active_run = self.queue.front_mut().filter(|run| run.id == id);
+        let run = active_run.ok_or(Rejection::InactiveRun(id))?;
+        if run.epoch != epoch {
+            return Err(Rejection::StaleEpoch {
+                expected: epoch,
+                actual: run.epoch,
+            });
+        }
+        Ok(run)
+    }
+
+    fn end_run(&mut self, id: RunId, outcome: Outcome) -> Result<Run, Rejection> {
+        let index = self.queue.iter().position(|run| run.id == id);
+        let run = index.and_then(|index| self.queue.remove(index));
+        Ok(Run {
+            outcome: Some(outcome),
+            ..run.ok_or(Rejection::InactiveRun(id))?
+        })
+    }
+}
+
+/// Appends the new levels of `update`. Returns an outcome if `update` contradicts `ledger`.
+fn extend_ledger(
+    ledger: &mut Vec<Tally>,
+    update: &LedgerUpdate,
+) -> Result<Option<Outcome>, Rejection> {
+    let first_level = update.first_level as usize;
+    let overlap = ledger.get(first_level..).ok_or(Rejection::LedgerGap {
+        first_level: update.first_level,
+        level_count: ledger.len(),
+    })?;
+    let mut pairs = overlap.iter().zip(&update.levels);
+    if let Some(offset) = pairs.position(|(committed, recomputed)| committed != recomputed) {
+        return Ok(Some(Outcome::Failed(JobError::Internal(format!(
+            "level {} was committed as {:?} and recomputed as {:?}",
+            first_level + offset,
+            overlap[offset],
+            update.levels[offset]
+        )))));
+    }
+    let overlap_length = overlap.len();
+    ledger.extend(update.levels.iter().skip(overlap_length));
+    Ok(None)
+}

@@ -1,0 +1,42 @@
+//! Mutually authenticated, encrypted connections between nodes and clients.
+
+mod frames;
+mod tls;
+
+use std::io;
+
+use futures::future::BoxFuture;
+use tokio::io::{AsyncRead, AsyncWrite};
+
+pub use frames::{FrameReader, FrameWriter, split_into_frames};
+pub use tls::{Acceptor, Principal, TlsNetwork, generate_credentials};
+
+/// What a connection is for. The TLS handshake selects it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Service {
+    /// Requests of clients. This is the only service that the client credential opens.
+    Client,
+    /// Replication of the log.
+    Log,
+    /// Worker to worker.
+    Exchange,
+    /// Worker to leader.
+    Scheduler,
+}
+
+pub trait ByteStream: AsyncRead + AsyncWrite + Send + Unpin {}
+
+impl<T: AsyncRead + AsyncWrite + Send + Unpin> ByteStream for T {}
+
+/// An established connection. Writes are buffered until a flush.
+pub type Stream = Box<dyn ByteStream>;
+
+/// Opens connections. A simulator supplies its own implementation.
+pub trait Network: Send + Sync {
+    /// Connects to `service` at `address`. The caller sets the timeout.
+    fn connect<'a>(
+        &'a self,
+        address: &'a str,
+        service: Service,
+    ) -> BoxFuture<'a, io::Result<Stream>>;
+}

@@ -62,8 +62,8 @@ pub fn render_levels(level_counts: &[u64]) -> Markup {
             p.muted { "The tallest bar is " (HumanCount(maximum)) " states. Point at a bar for its count." }
             div.chart {
                 @for (bar, &count) in bars.iter().enumerate() {
-                    div title={ (format_levels(bar)) ": " (HumanCount(count)) " states" } {
-                        div style={ "height:" (format_percent(count, maximum)) } {}
+                    div.level title={ (format_levels(bar)) ": " (HumanCount(count)) " states" } {
+                        div.fill style={ "height:" (format_percent(count, maximum)) } {}
                     }
                 }
             }
@@ -74,7 +74,7 @@ pub fn render_levels(level_counts: &[u64]) -> Markup {
 
 /// Renders a horizontal bar of length `part / whole`.
 pub fn render_bar(part: u64, whole: u64) -> Markup {
-    html! { div.bar { div style={ "width:" (format_percent(part, whole)) } {} } }
+    html! { div.bar { div.fill style={ "width:" (format_percent(part, whole)) } {} } }
 }
 
 pub fn format_percent(part: u64, whole: u64) -> String {

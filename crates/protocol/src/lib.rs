@@ -1,11 +1,29 @@
 //! Messages and sans-IO state machines of the data plane.
+//!
+//! The [`Scheduler`] runs on the leader and decides who the members of each epoch are. A
+//! [`Worker`] drives one [`Participant`](fleetcheck_engine::Participant) through the rounds of an
+//! epoch and exchanges batches with its neighbors in the [`Grid`]. Neither reads a clock, opens a
+//! socket or starts a thread: a driver passes in the time and the inputs, and executes the outputs.
 
+mod grid;
+mod ledger;
+pub mod message;
 mod options;
+mod scheduler;
 pub mod status;
+mod timeouts;
+mod worker;
 
+pub use grid::Grid;
 pub use options::RunOptions;
+pub use scheduler::{Proposal, RunRecord, Scheduler, SchedulerOutput};
+pub use timeouts::{StallFreeClock, Timeouts};
+pub use worker::{Backend, BatchRefusal, Search, Task, TaskResult, Worker, WorkerOutput};
 
 /// Identifies a node across restarts.
 pub type NodeId = u64;
 /// Identifies a run. Never reused within a cluster.
 pub type RunId = u64;
+/// The leader's term in the high 32 bits and its counter in the low 32 bits, so epochs are unique
+/// and increase across runs and leaders.
+pub type Epoch = u64;

@@ -53,6 +53,24 @@ pub struct LevelTiming {
     pub batch_bytes: u64,
 }
 
+/// Appends `timing`, or adds it to the last entry if that has the same phase and depth. Keeps the
+/// most recent 500 to 1,000 entries.
+pub(crate) fn append_level_timing(levels: &mut Vec<LevelTiming>, timing: LevelTiming) {
+    match levels.last_mut() {
+        Some(last) if last.phase == timing.phase && last.depth == timing.depth => {
+            last.round_count += timing.round_count;
+            last.wall_time += timing.wall_time;
+            last.max_compute_time += timing.max_compute_time;
+            last.mean_compute_time += timing.mean_compute_time;
+            last.batch_bytes += timing.batch_bytes;
+        }
+        _ => levels.push(timing),
+    }
+    if levels.len() > 1000 {
+        levels.drain(..500);
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct WorkerStatus {
     pub node: NodeId,

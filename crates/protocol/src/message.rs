@@ -1,0 +1,197 @@
+//! Messages between workers, and between a worker and the leader.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use fleetcheck_engine::{EngineError, LedgerUpdate, Progress, Tally};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use serde_bytes::ByteBuf;
+
+use crate::status::{LevelTiming, WorkerMetrics};
+use crate::{Epoch, Grid, NodeId, RunId};
+
+/// Identifies one process of a node. A restarted node is a different worker.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct WorkerId {
+    pub node: NodeId,
+    pub incarnation: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Peer {
+    pub id: WorkerId,
+    pub address: String,
+}
+
+/// The fencing token of every message about a run.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RunEpoch {
+    pub run: RunId,
+    pub epoch: Epoch,
+}
+
+/// A message between neighbors.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Envelope {
+    pub run_epoch: RunEpoch,
+    /// Counts the messages of this link and epoch from 0, so that a loss is detected.
+    pub sequence: u64,
+    /// Flow control credit that the sender returns, in bytes.
+    pub credit: u64,
+    /// Empty in a keepalive and in a pure credit message.
+    pub items: Vec<Item>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Item {
+    Batch(Batch),
+    Marker(Marker),
+    /// Also says that the sender's own queue of `round` is empty.
+    StealRequest {
+        round: u64,
+    },
+    /// `None` says that the sender has nothing more to give in the round.
+    StealReply {
+        chunk: Option<ByteBuf>,
+    },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Batch {
+    pub round: u64,
+    pub destination: u32,
+    pub data: ByteBuf,
+}
+
+/// Follows the last batch of `round` on a link.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Marker {
+    pub round: u64,
+    /// The merged report of the members whose batches the link carries.
+    pub report: ByteBuf,
+    pub cost: RoundCost,
+}
+
+/// What a round cost a set of members.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RoundCost {
+    pub total_compute_micros: u64,
+    pub max_compute_micros: u64,
+    pub batch_bytes: u64,
+}
+
+/// From a worker to the leader. A session starts with `Hello`.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum WorkerMessage {
+    Hello(Hello),
+    Heartbeat(Box<Heartbeat>),
+    LinkFailed {
+        run_epoch: RunEpoch,
+        peer: WorkerId,
+        cause: LinkFailure,
+    },
+    RunEnded {
+        run_epoch: RunEpoch,
+        outcome: Outcome,
+    },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Hello {
+    pub peer: Peer,
+    pub thread_count: usize,
+    pub memory_limit: u64,
+    /// The epoch of which the worker is a member.
+    pub run_epoch: Option<RunEpoch>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Heartbeat {
+    /// On the sender's clock; the acknowledgment returns it.
+    pub sent_at: Duration,
+    pub metrics: WorkerMetrics,
+    /// Only from member 0.
+    pub run_update: Option<RunUpdate>,
+}
+
+/// What member 0 has learned since its last heartbeat.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct RunUpdate {
+    pub run_epoch: RunEpoch,
+    pub ledger: LedgerUpdate,
+    pub progress: Progress,
+    pub levels: Vec<LevelTiming>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum LinkFailure {
+    /// The connection closed or was refused, or a message was lost or invalid.
+    Closed,
+    Timeout,
+}
+
+/// How a run ended.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Outcome {
+    /// What [`Search::encode_result`](crate::Search::encode_result) returned.
+    Result(ByteBuf),
+    /// The message names the exhausted resource.
+    Incomplete(String),
+    InvalidModel(String),
+    Internal(String),
+}
+
+impl From<EngineError> for Outcome {
+    fn from(error: EngineError) -> Self {
+        match error {
+            EngineError::Exhausted(message) => Self::Incomplete(message),
+            EngineError::Internal(message) => Self::Internal(message),
+            EngineError::Aborted | EngineError::Compile(_) => Self::Internal(error.to_string()),
+        }
+    }
+}
+
+/// From the leader to a worker.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum LeaderMessage {
+    /// Answers a heartbeat. `worker_count` selects the [`Timeouts`](crate::Timeouts).
+    Acknowledgment {
+        sent_at: Duration,
+        worker_count: u32,
+    },
+    Directive(Box<Directive>),
+}
+
+/// Replaces everything that earlier directives said.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Directive {
+    /// A worker ignores a directive unless this exceeds the epoch of its last one.
+    pub epoch: Epoch,
+    /// The data of every other run may be removed.
+    pub active_run: Option<RunId>,
+    /// The workers to be connected to. For a member, its grid neighbors in index order.
+    pub peers: Vec<Peer>,
+    /// `None` unless the worker is a member of `epoch` of `active_run`.
+    pub assignment: Option<Assignment>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Assignment {
+    /// Opaque; passed to [`Backend::prepare_search`](crate::Backend::prepare_search).
+    pub spec: Arc<[u8]>,
+    pub ledger: Arc<[Tally]>,
+    pub grid: Grid,
+    pub member: u32,
+    pub packet_bytes: Option<usize>,
+    /// Selects the [`Timeouts`](crate::Timeouts).
+    pub worker_count: u32,
+}
+
+pub fn encode_message(message: &impl Serialize) -> Vec<u8> {
+    postcard::to_stdvec(message).expect("messages hold only types that postcard can encode")
+}
+
+pub fn decode_message<T: DeserializeOwned>(frame: &[u8]) -> Result<T, postcard::Error> {
+    postcard::from_bytes(frame)
+}

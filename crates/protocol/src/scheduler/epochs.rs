@@ -1,0 +1,301 @@
+//! Decides when an epoch starts and who its members are, and sends the directives.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use super::run::{ActiveRun, Phase};
+use super::{Scheduler, SchedulerOutput};
+use crate::message::{Assignment, Directive, LeaderMessage, Peer, WorkerId};
+use crate::status::{EventKind, EvictionCause};
+use crate::{Epoch, Grid};
+
+impl Scheduler {
+    /// Brings the workers and the log in line with the roster and the active run.
+    pub(super) fn reconcile_state(&mut self) {
+        let Some(run) = &self.run else {
+            return self.connect_idle_workers();
+        };
+        if run.outcome.is_none() {
+            match run.phase {
+                Phase::Waiting if run.record.epoch == 0 => self.start_run(),
+                Phase::Waiting => self.resume_run(),
+                Phase::Running => self.admit_workers(),
+                Phase::Failed { restart_at, .. } if self.now >= restart_at => self.start_epoch(),
+                Phase::Failed { .. } => {}
+            }
+        }
+        if let Some(proposal) = self
+            .run
+            .as_mut()
+            .and_then(|run| run.take_proposal(self.now))
+        {
+            self.outputs.push(SchedulerOutput::Propose(proposal));
+        }
+    }
+
+    /// Removes `worker` from the epoch, if it is a member and the run has no outcome.
+    pub(super) fn evict_worker(&mut self, worker: WorkerId, cause: EvictionCause) {
+        let debounce = self.get_timeouts().debounce;
+        if let (Some(run), Some(status)) = (&mut self.run, &mut self.run_status)
+            && run.outcome.is_none()
+            && run.survivors.remove(&worker)
+        {
+            run.fail_epoch(self.now, debounce);
+            status.eviction_count += 1;
+            if let Some(entry) = self.roster.entries.get_mut(&worker.node) {
+                entry.record_eviction(cause, self.now);
+            }
+            self.record_event(EventKind::WorkerEvicted {
+                node: worker.node,
+                cause,
+            });
+        }
+    }
+
+    /// Starts the first epoch, unless more workers are expected to connect.
+    fn start_run(&mut self) {
+        let Some(run) = &self.run else { return };
+        let (timeouts, min_workers) = (self.get_timeouts(), run.record.options.min_workers);
+        let quiet_time = self.now - self.roster.changed_at.max(self.elected_at);
+        let is_ready = if min_workers > 0 {
+            self.roster.entries.len() >= min_workers || quiet_time >= 3 * timeouts.session
+        } else {
+            self.now >= self.elected_at + timeouts.session
+                || quiet_time >= timeouts.heartbeat_interval
+        };
+        if is_ready {
+            self.start_epoch();
+        }
+    }
+
+    /// Adopts the epoch in the log if all its members are still in it, or else starts a new one.
+    fn resume_run(&mut self) {
+        let timeouts = self.get_timeouts();
+        let Some(run) = &mut self.run else { return };
+        let entries = run
+            .record
+            .members
+            .iter()
+            .filter_map(|node| self.roster.entries.get(node));
+        let entries: Vec<_> = entries.filter(|entry| entry.is_connected).collect();
+        let member_count = run.record.members.len();
+        let is_complete = entries.len() == member_count;
+        let is_intact = is_complete
+            && run.link_failures.is_empty()
+            && entries
+                .iter()
+                .all(|entry| entry.hello.run_epoch == Some(run.get_run_epoch()));
+        let members: Vec<_> = entries.iter().map(|entry| entry.hello.peer.id).collect();
+        if is_intact {
+            run.enter_epoch(run.epoch, members, self.now);
+            self.count_epoch(EventKind::EpochAdopted { member_count }, member_count);
+            return;
+        }
+        // With more than a third missing, the others are more likely starting up than lost.
+        let timeout = if 3 * members.len() >= 2 * member_count {
+            timeouts.session / 2
+        } else {
+            3 * timeouts.session
+        };
+        if is_complete
+            || self.now >= self.roster.changed_at.max(run.activated_at) + timeout
+            || self.now >= run.activated_at + 4 * timeouts.session
+        {
+            run.survivors = members.iter().copied().collect();
+            run.members = members;
+            run.fail_epoch(self.now, Duration::ZERO);
+            self.start_epoch();
+        }
+    }
+
+    /// Starts an epoch for workers that have become eligible. A join interrupts no recovery, and
+    /// the interval between joins doubles, which bounds their share of the run time.
+    fn admit_workers(&mut self) {
+        let debounce = self.get_timeouts().debounce;
+        let Some(run) = &mut self.run else { return };
+        let is_stable = run.recovering_since.is_none()
+            && self.now >= run.epoch_started_at + run.join_interval
+            && self.now >= self.roster.changed_at + debounce;
+        let mut entries = self.roster.entries.values();
+        if is_stable
+            && entries.any(|entry| {
+                entry.is_eligible(self.now) && !run.survivors.contains(&entry.hello.peer.id)
+            })
+        {
+            run.join_interval *= 2;
+            self.start_epoch();
+        } else {
+            self.direct_standby_workers();
+        }
+    }
+
+    fn start_epoch(&mut self) {
+        let Some(run) = &mut self.run else { return };
+        for worker in run.link_failures.select_evictions(&run.survivors) {
+            self.evict_worker(worker, EvictionCause::LinkFailure);
+        }
+        let epoch = self.allocate_epoch();
+        let Some(run) = &mut self.run else { return };
+        let candidates = if run.survivors.is_empty() {
+            self.roster.list_candidates(self.now)
+        } else {
+            self.roster
+                .list_workers(|entry| entry.is_eligible(self.now))
+        };
+        let members = run.arrange_members(candidates);
+        if members.is_empty() {
+            return;
+        }
+        let mut newcomers = Vec::new();
+        if run.epoch != 0 {
+            let ended_at = if let Phase::Failed { failed_at, .. } = run.phase {
+                failed_at
+            } else {
+                self.now
+            };
+            run.recovering_since.get_or_insert(ended_at);
+            newcomers.extend(
+                members
+                    .iter()
+                    .filter(|worker| !run.survivors.contains(worker))
+                    .map(|worker| worker.node),
+            );
+        }
+        let member_count = members.len();
+        run.enter_epoch(epoch, members, self.now);
+        self.direct_members();
+        for node in newcomers {
+            self.record_event(EventKind::WorkerJoined { node });
+        }
+        self.count_epoch(EventKind::EpochStarted { member_count }, member_count);
+    }
+
+    fn count_epoch(&mut self, event: EventKind, member_count: usize) {
+        if let Some(status) = &mut self.run_status {
+            status.epoch_count += 1;
+            status.member_count = member_count;
+        }
+        self.record_event(event);
+    }
+
+    /// Sends the assignments of a new epoch. Member 0 is first, since it starts the search.
+    fn direct_members(&mut self) {
+        let Some(ActiveRun {
+            record,
+            epoch,
+            members,
+            ledger,
+            ..
+        }) = &self.run
+        else {
+            return;
+        };
+        let grid = Grid::new(members.len() as u32, record.options.grid_dimensions);
+        let ledger: Arc<[_]> = ledger.as_slice().into();
+        for (member, &worker) in (0..).zip(members) {
+            let assignment = Assignment {
+                spec: record.spec.clone(),
+                ledger: ledger.clone(),
+                grid,
+                member,
+                packet_bytes: record.options.packet_bytes,
+                worker_count: self.roster.get_worker_count(),
+            };
+            let peers = self.list_peers(grid, member, members);
+            let directive = Directive {
+                epoch: *epoch,
+                active_run: Some(record.run),
+                peers,
+                assignment: Some(assignment),
+            };
+            self.outputs.push(SchedulerOutput::Send(
+                worker,
+                LeaderMessage::Directive(Box::new(directive)),
+            ));
+        }
+        for entry in self.roster.entries.values_mut() {
+            entry.needs_directive = true;
+        }
+        self.direct_standby_workers();
+    }
+
+    /// Tells the workers that are not members to leave their epoch, but to keep the run's data.
+    fn direct_standby_workers(&mut self) {
+        let Some(run) = &self.run else { return };
+        let active_run = Some(run.record.run);
+        let mut workers = Vec::new();
+        for entry in self
+            .roster
+            .entries
+            .values_mut()
+            .filter(|entry| entry.is_connected)
+        {
+            if std::mem::take(&mut entry.needs_directive)
+                && !run.survivors.contains(&entry.hello.peer.id)
+            {
+                workers.push(entry.hello.peer.id);
+            }
+        }
+        for worker in workers {
+            let directive = Directive {
+                epoch: self.allocate_epoch(),
+                active_run,
+                peers: Vec::new(),
+                assignment: None,
+            };
+            self.outputs.push(SchedulerOutput::Send(
+                worker,
+                LeaderMessage::Directive(Box::new(directive)),
+            ));
+        }
+    }
+
+    /// Tells the workers of an idle cluster to release the last run, and to open the links that
+    /// the next one is likely to use.
+    fn connect_idle_workers(&mut self) {
+        let is_outdated = self
+            .directed_at
+            .is_none_or(|directed_at| directed_at < self.roster.changed_at);
+        // The delay after a run lets the leader answer the run's client first.
+        let is_quiet =
+            self.now >= self.roster.changed_at.max(self.idle_since) + self.get_timeouts().debounce;
+        // A cancelled run must stop even while a node keeps restarting.
+        let is_overdue =
+            self.directed_at.is_none() && self.now >= self.idle_since + self.get_timeouts().session;
+        if !(is_outdated && is_quiet || is_overdue) {
+            return;
+        }
+        self.directed_at = Some(self.now);
+        let epoch = self.allocate_epoch();
+        let workers = self.roster.list_workers(|entry| entry.is_connected);
+        let grid = Grid::new(workers.len() as u32, None);
+        for (member, &worker) in (0..).zip(&workers) {
+            let peers = self.list_peers(grid, member, &workers);
+            let directive = Directive {
+                epoch,
+                active_run: None,
+                peers,
+                assignment: None,
+            };
+            self.outputs.push(SchedulerOutput::Send(
+                worker,
+                LeaderMessage::Directive(Box::new(directive)),
+            ));
+        }
+    }
+
+    fn list_peers(&self, grid: Grid, member: u32, members: &[WorkerId]) -> Vec<Peer> {
+        let nodes = grid
+            .list_neighbors(member)
+            .into_iter()
+            .map(|neighbor| members[neighbor.member as usize].node);
+        nodes
+            .map(|node| self.roster.entries[&node].hello.peer.clone())
+            .collect()
+    }
+
+    fn allocate_epoch(&mut self) -> Epoch {
+        self.last_epoch += 1;
+        self.last_epoch
+    }
+}

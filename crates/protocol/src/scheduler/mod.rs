@@ -1,0 +1,306 @@
+//! The state machine of the leader: sessions, failure detection and epochs.
+
+mod epochs;
+mod link_failures;
+mod roster;
+mod run;
+mod stragglers;
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use self::roster::Roster;
+use self::run::{ActiveRun, Phase};
+pub use self::run::{Proposal, RunRecord};
+use crate::ledger::extend_ledger;
+use crate::message::{
+    Heartbeat, Hello, LeaderMessage, LinkFailure, RunEpoch, RunUpdate, WorkerId, WorkerMessage,
+};
+use crate::status::{
+    Event, EventKind, EvictionCause, LiveStatus, RunStatus, WorkerState, WorkerStatus,
+    append_level_timing,
+};
+use crate::{Epoch, Timeouts};
+
+const MAX_EVENT_COUNT: usize = 1000;
+
+/// What the driver must do, in order.
+#[derive(Debug)]
+pub enum SchedulerOutput {
+    Send(WorkerId, LeaderMessage),
+    CloseSession(WorkerId),
+    Propose(Proposal),
+    /// Also part of the status; for the process log.
+    Log(EventKind),
+}
+
+/// The scheduler of one term. Every method takes the time of a
+/// [`StallFreeClock`](crate::StallFreeClock), and is followed by [`Scheduler::take_outputs`].
+pub struct Scheduler {
+    now: Duration,
+    elected_at: Duration,
+    last_epoch: Epoch,
+    roster: Roster,
+    run: Option<ActiveRun>,
+    /// The status of `run`, or of the last run.
+    run_status: Option<RunStatus>,
+    /// When the last run ended, or else when this leader was elected.
+    idle_since: Duration,
+    /// When the workers last received the directives of an idle cluster, since `idle_since`.
+    directed_at: Option<Duration>,
+    /// `Event::age` holds the time of the event.
+    events: VecDeque<Event>,
+    outputs: Vec<SchedulerOutput>,
+}
+
+impl Scheduler {
+    /// The interval at which to call [`Self::handle_tick`].
+    pub const TICK_INTERVAL: Duration = Duration::from_millis(20);
+
+    /// `record` must reflect every command that earlier terms committed.
+    pub fn new(now: Duration, term: u64, record: Option<RunRecord>) -> Self {
+        let mut scheduler = Self {
+            now,
+            elected_at: now,
+            last_epoch: term << 32,
+            roster: Roster::default(),
+            run: None,
+            run_status: None,
+            idle_since: now,
+            directed_at: None,
+            events: VecDeque::new(),
+            outputs: Vec::new(),
+        };
+        scheduler.record_event(EventKind::LeaderElected { term });
+        scheduler.handle_log_change(now, record);
+        scheduler
+    }
+
+    pub fn take_outputs(&mut self) -> Vec<SchedulerOutput> {
+        std::mem::take(&mut self.outputs)
+    }
+
+    /// `record` is the oldest run in the log that has not ended.
+    pub fn handle_log_change(&mut self, now: Duration, record: Option<RunRecord>) {
+        self.now = now;
+        match (&mut self.run, record) {
+            (Some(run), Some(record)) if run.record.run == record.run => run.record = record,
+            (None, None) => {}
+            (_, record) => self.replace_run(record),
+        }
+        self.reconcile_state();
+    }
+
+    fn replace_run(&mut self, record: Option<RunRecord>) {
+        if self.run.is_some() {
+            self.record_event(EventKind::RunEnded);
+        }
+        if let Some((run, status)) = self.run.take().zip(self.run_status.as_mut()) {
+            (status.is_active, status.elapsed) = (false, self.now - run.activated_at);
+        }
+        if let Some(record) = record {
+            self.run_status = Some(RunStatus {
+                run: record.run,
+                is_active: true,
+                ..RunStatus::default()
+            });
+            self.run = Some(ActiveRun::new(record, self.now));
+        }
+        (self.idle_since, self.directed_at) = (self.now, None);
+    }
+
+    pub fn handle_tick(&mut self, now: Duration) {
+        self.now = now;
+        let timeout = self.get_timeouts().session;
+        for worker in self
+            .roster
+            .list_workers(|entry| entry.is_connected && now >= entry.last_received_at + timeout)
+        {
+            self.outputs.push(SchedulerOutput::CloseSession(worker));
+            self.disconnect_worker(worker, EvictionCause::HeartbeatTimeout);
+        }
+        let stragglers = self
+            .run
+            .as_mut()
+            .map(|run| run.stragglers.select_evictions(now));
+        for worker in stragglers.unwrap_or_default() {
+            self.evict_worker(worker, EvictionCause::Straggler);
+        }
+        self.reconcile_state();
+    }
+
+    pub fn handle_session_closed(&mut self, now: Duration, worker: WorkerId) {
+        self.now = now;
+        self.disconnect_worker(worker, EvictionCause::ConnectionClosed);
+    }
+
+    /// `worker` is the sender of the session's `Hello`. That replaces the node's previous session,
+    /// from which the driver must pass nothing more.
+    pub fn handle_message(&mut self, now: Duration, worker: WorkerId, message: WorkerMessage) {
+        self.now = now;
+        match message {
+            WorkerMessage::Hello(hello) => self.connect_worker(hello),
+            WorkerMessage::Heartbeat(heartbeat) => self.receive_heartbeat(worker, *heartbeat),
+            WorkerMessage::LinkFailed {
+                run_epoch,
+                peer,
+                cause,
+            } => {
+                // Timeouts of one partition expire up to a keepalive interval apart.
+                let timeouts = self.get_timeouts();
+                let spread = if cause == LinkFailure::Timeout {
+                    timeouts.heartbeat_interval
+                } else {
+                    Duration::ZERO
+                };
+                if let Some(run) = find_run(&mut self.run, run_epoch) {
+                    run.link_failures.record_failure(worker, peer, cause);
+                    if run.phase != Phase::Waiting {
+                        run.fail_epoch(now, timeouts.debounce + spread);
+                    }
+                }
+            }
+            WorkerMessage::RunEnded { run_epoch, outcome } => {
+                if let Some(run) = find_run(&mut self.run, run_epoch) {
+                    run.outcome.get_or_insert(outcome);
+                    self.reconcile_state();
+                }
+            }
+        }
+    }
+
+    fn connect_worker(&mut self, hello: Hello) {
+        let worker = hello.peer.id;
+        if let Some(previous) = self
+            .roster
+            .entries
+            .get(&worker.node)
+            .map(|entry| entry.hello.peer.id)
+        {
+            let is_in_epoch = hello
+                .run_epoch
+                .is_some_and(|run_epoch| find_run(&mut self.run, run_epoch).is_some());
+            if previous != worker || !is_in_epoch {
+                self.evict_worker(previous, EvictionCause::ConnectionClosed);
+            }
+        }
+        self.roster.connect_worker(hello, self.now);
+    }
+
+    fn disconnect_worker(&mut self, worker: WorkerId, cause: EvictionCause) {
+        if let Some(entry) = self.roster.find_connected(worker) {
+            entry.is_connected = false;
+            self.roster.changed_at = self.now;
+            self.evict_worker(worker, cause);
+        }
+    }
+
+    fn receive_heartbeat(&mut self, worker: WorkerId, heartbeat: Heartbeat) {
+        let worker_count = self.roster.get_worker_count();
+        let Some(entry) = self.roster.find_connected(worker) else {
+            return;
+        };
+        let acknowledgment = LeaderMessage::Acknowledgment {
+            sent_at: heartbeat.sent_at,
+            worker_count,
+        };
+        self.outputs
+            .push(SchedulerOutput::Send(worker, acknowledgment));
+        if let Some(run) = self
+            .run
+            .as_mut()
+            .filter(|run| run.survivors.contains(&worker))
+        {
+            run.stragglers.record_heartbeat(worker, &heartbeat.metrics);
+        }
+        (entry.last_received_at, entry.metrics) = (self.now, heartbeat.metrics);
+        if let Some(update) = heartbeat.run_update {
+            self.receive_run_update(update);
+        }
+    }
+
+    fn receive_run_update(&mut self, update: RunUpdate) {
+        let Some((run, status)) =
+            find_run(&mut self.run, update.run_epoch).zip(self.run_status.as_mut())
+        else {
+            return;
+        };
+        status.progress = update.progress;
+        for timing in update.levels {
+            append_level_timing(&mut status.levels, timing);
+        }
+        let level_count = run.ledger.len();
+        if let Err(error) = extend_ledger(&mut run.ledger, &update.ledger) {
+            run.outcome = Some(error.into());
+        }
+        if let Some(since) = run
+            .recovering_since
+            .take_if(|_| run.ledger.len() > level_count)
+        {
+            self.record_event(EventKind::Recovered {
+                duration: self.now - since,
+            });
+        }
+    }
+
+    fn get_timeouts(&self) -> Timeouts {
+        let logged_count = self
+            .run
+            .as_ref()
+            .map_or(0, |run| run.record.members.len() as u32);
+        Timeouts::for_worker_count(self.roster.get_worker_count().max(logged_count))
+    }
+
+    fn record_event(&mut self, kind: EventKind) {
+        let sequence = self.events.back().map_or(0, |event| event.sequence + 1);
+        let run = self.run.as_ref().map(|run| run.record.run);
+        self.outputs.push(SchedulerOutput::Log(kind.clone()));
+        self.events.push_back(Event {
+            sequence,
+            age: self.now,
+            run,
+            kind,
+        });
+        if self.events.len() > MAX_EVENT_COUNT {
+            self.events.pop_front();
+        }
+    }
+
+    pub fn get_status(&self, now: Duration) -> LiveStatus {
+        let workers = self.roster.entries.values().map(|entry| {
+            let peer = &entry.hello.peer;
+            let state = match &self.run {
+                _ if !entry.is_connected => WorkerState::Disconnected,
+                Some(run) if run.survivors.contains(&peer.id) => WorkerState::Active,
+                _ if entry.is_eligible(now) => WorkerState::Idle,
+                _ => WorkerState::Quarantined,
+            };
+            WorkerStatus {
+                node: peer.id.node,
+                address: peer.address.clone(),
+                state,
+                thread_count: entry.hello.thread_count,
+                memory_limit: entry.hello.memory_limit,
+                metrics: entry.metrics.clone(),
+            }
+        });
+        let events = self.events.iter().map(|event| Event {
+            age: now - event.age,
+            ..event.clone()
+        });
+        let mut run_status = self.run_status.clone();
+        if let Some((run, status)) = self.run.as_ref().zip(run_status.as_mut()) {
+            status.elapsed = now - run.activated_at;
+        }
+        LiveStatus {
+            run: run_status,
+            workers: workers.collect(),
+            events: events.collect(),
+        }
+    }
+}
+
+/// Returns the active run, if `run_epoch` is its current epoch.
+fn find_run(run: &mut Option<ActiveRun>, run_epoch: RunEpoch) -> Option<&mut ActiveRun> {
+    run.as_mut().filter(|run| run.get_run_epoch() == run_epoch)
+}

@@ -1,0 +1,112 @@
+//! The workers that the leader knows, and when each may be a member.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use crate::NodeId;
+use crate::message::{Hello, WorkerId};
+use crate::status::{EvictionCause, WorkerMetrics};
+
+const MAX_BACKOFF: Duration = Duration::from_secs(600);
+
+pub struct Entry {
+    pub hello: Hello,
+    pub metrics: WorkerMetrics,
+    pub is_connected: bool,
+    pub last_received_at: Duration,
+    /// Whether the worker's last directive may be out of date.
+    pub needs_directive: bool,
+    /// `None` before the node's first eviction.
+    pub backoff: Option<Duration>,
+    evicted_at: Duration,
+    connected_at: Duration,
+}
+
+impl Entry {
+    /// Whether the node has been connected, without an eviction, for as long as its backoff.
+    pub fn is_eligible(&self, now: Duration) -> bool {
+        self.is_connected
+            && now >= self.connected_at.max(self.evicted_at) + self.backoff.unwrap_or_default()
+    }
+
+    /// Doubles the backoff. A node without an eviction in twice `MAX_BACKOFF` starts over.
+    pub fn record_eviction(&mut self, cause: EvictionCause, now: Duration) {
+        let min_backoff = match cause {
+            // Reconnecting shows that the fault is over.
+            EvictionCause::ConnectionClosed | EvictionCause::HeartbeatTimeout => Duration::ZERO,
+            // Only another epoch can show it, and that epoch costs a timeout if the fault remains.
+            EvictionCause::LinkFailure => Duration::from_secs(20),
+            EvictionCause::Straggler => Duration::from_secs(60),
+        };
+        let previous = self
+            .backoff
+            .filter(|_| now < self.evicted_at + 2 * MAX_BACKOFF);
+        let doubled = previous.map_or(Duration::ZERO, |backoff| {
+            2 * backoff + Duration::from_secs(4)
+        });
+        self.backoff = Some(doubled.clamp(min_backoff, MAX_BACKOFF));
+        self.evicted_at = now;
+    }
+}
+
+#[derive(Default)]
+pub struct Roster {
+    pub entries: BTreeMap<NodeId, Entry>,
+    /// When a worker last connected or disconnected.
+    pub changed_at: Duration,
+}
+
+impl Roster {
+    pub fn connect_worker(&mut self, hello: Hello, now: Duration) {
+        let node = hello.peer.id.node;
+        let previous = self.entries.get(&node);
+        let entry = Entry {
+            hello,
+            metrics: WorkerMetrics::default(),
+            is_connected: true,
+            last_received_at: now,
+            needs_directive: true,
+            backoff: previous.and_then(|entry| entry.backoff),
+            evicted_at: previous.map_or(Duration::ZERO, |entry| entry.evicted_at),
+            connected_at: now,
+        };
+        self.entries.insert(node, entry);
+        self.changed_at = now;
+    }
+
+    /// Returns the entry of `worker`, if it is the node's current process and has a session.
+    pub fn find_connected(&mut self, worker: WorkerId) -> Option<&mut Entry> {
+        self.entries
+            .get_mut(&worker.node)
+            .filter(|entry| entry.is_connected && entry.hello.peer.id == worker)
+    }
+
+    /// Returns the workers for which `predicate` holds, by node id.
+    pub fn list_workers(&self, predicate: impl Fn(&Entry) -> bool) -> Vec<WorkerId> {
+        self.entries
+            .values()
+            .filter(|entry| predicate(entry))
+            .map(|entry| entry.hello.peer.id)
+            .collect()
+    }
+
+    /// Returns the workers that may be members. Backoffs are ignored if they exclude every
+    /// connected worker; then the worker with the shortest one is the only candidate.
+    pub fn list_candidates(&self, now: Duration) -> Vec<WorkerId> {
+        let eligible = self.list_workers(|entry| entry.is_eligible(now));
+        if !eligible.is_empty() {
+            return eligible;
+        }
+        let connected = self.entries.values().filter(|entry| entry.is_connected);
+        connected
+            .min_by_key(|entry| entry.backoff)
+            .map(|entry| entry.hello.peer.id)
+            .into_iter()
+            .collect()
+    }
+
+    /// Counts disconnected workers too, so that timeouts never shrink under a leader.
+    pub fn get_worker_count(&self) -> u32 {
+        self.entries.len() as u32
+    }
+}

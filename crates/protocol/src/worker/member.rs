@@ -1,0 +1,331 @@
+//! One worker's rounds in one epoch.
+
+use std::time::Duration;
+
+use fleetcheck_engine::{Advance, EngineError, Participant, StealReply};
+
+use super::Effects;
+use super::barrier::Barrier;
+use super::links::Links;
+use super::reporter::Reporter;
+use super::router::Router;
+use super::task::{Step, StepResult};
+use super::thief::Thief;
+use crate::Timeouts;
+use crate::grid::Neighbor;
+use crate::message::{
+    Assignment, Batch, Envelope, Item, Marker, Outcome, Peer, RoundCost, RunEpoch,
+};
+
+pub struct Member {
+    pub run_epoch: RunEpoch,
+    pub assignment: Assignment,
+    pub links: Links,
+    /// Only on member 0.
+    pub reporter: Option<Reporter>,
+    /// Whether `begin_epoch` has returned. Until then, no other method of the engine is called.
+    pub has_begun: bool,
+    /// Once set, the member only keeps its links alive until the leader ends the run.
+    pub outcome: Option<Outcome>,
+    neighbors: Vec<Neighbor>,
+    router: Router,
+    barrier: Barrier,
+    next_step: Option<Step>,
+    /// Received items, by link, that wait for `has_begun`. They hold their senders' credit.
+    inbox: Vec<(usize, Item)>,
+    /// `Some` from the end of this member's own work in a round until it has finished stealing.
+    thief: Option<Thief>,
+    /// Per link, the number of rounds in which the neighbor is known to have no chunks.
+    drained_round_counts: Vec<u64>,
+    /// The link and round of requests that the engine could not answer yet.
+    steal_requests: Vec<(usize, u64)>,
+    /// Rounds for which this member has started `run_round`.
+    started_round_count: u64,
+    round_batch_bytes: u64,
+    reported_compute_time: Duration,
+    last_round_cost: RoundCost,
+}
+
+impl Member {
+    pub fn new(
+        run_epoch: RunEpoch,
+        assignment: Assignment,
+        peers: &[Peer],
+        effects: &Effects,
+    ) -> Self {
+        let Assignment {
+            grid,
+            member,
+            ref ledger,
+            ..
+        } = assignment;
+        let member_count = grid.get_member_count();
+        let neighbors = grid.list_neighbors(member);
+        let timeouts = Timeouts::for_worker_count(assignment.worker_count);
+        Self {
+            run_epoch,
+            links: Links::new(run_epoch, timeouts, peers, effects.now),
+            reporter: (member == 0).then(|| Reporter::new(ledger, member_count, effects.now)),
+            has_begun: false,
+            outcome: None,
+            router: Router::new(grid, member, &neighbors, assignment.packet_bytes),
+            barrier: Barrier::new(grid.get_stage_count(), &neighbors),
+            next_step: Some(Step::BeginEpoch {
+                member,
+                member_count,
+                ledger: ledger.clone(),
+            }),
+            inbox: Vec::new(),
+            thief: None,
+            drained_round_counts: vec![0; neighbors.len()],
+            steal_requests: Vec::new(),
+            started_round_count: 0,
+            round_batch_bytes: 0,
+            reported_compute_time: effects.metrics.compute_time,
+            last_round_cost: RoundCost::default(),
+            neighbors,
+            assignment,
+        }
+    }
+
+    /// Returns the next call into the engine. No step may be running.
+    pub fn take_step(&mut self, effects: &mut Effects) -> Option<Step> {
+        if let Some(thief) = &mut self.thief {
+            if let Some(chunk) = thief.take_chunk() {
+                effects.metrics.stolen_chunk_count += 1;
+                return Some(Step::RunChunk(chunk));
+            }
+            return self
+                .thief
+                .take_if(|thief| thief.is_finished())
+                .map(|_| Step::TakeReport);
+        }
+        let step = self.next_step.take()?;
+        self.started_round_count += u64::from(matches!(step, Step::RunRound));
+        Some(step)
+    }
+
+    pub fn has_step(&self) -> bool {
+        self.next_step.is_some() || self.thief.as_ref().is_some_and(Thief::is_ready)
+    }
+
+    /// Returns the outcome if the step ended the run.
+    pub fn complete_step(
+        &mut self,
+        result: StepResult,
+        effects: &Effects,
+    ) -> Result<Option<Outcome>, EngineError> {
+        match result {
+            StepResult::EpochBegun => {
+                self.has_begun = true;
+                self.next_step = Some(Step::RunRound);
+            }
+            StepResult::Idle => self.start_stealing(),
+            StepResult::Report(report) => self.enter_barrier(report, effects.metrics.compute_time),
+            StepResult::Advanced(advance, progress) => {
+                if let Some((reporter, progress)) = self.reporter.as_mut().zip(progress) {
+                    reporter.record_round(self.last_round_cost, progress, effects.now);
+                }
+                self.next_step = match advance {
+                    Advance::Continue(update) => {
+                        if let Some(reporter) = &mut self.reporter {
+                            reporter.record_levels(&update)?;
+                        }
+                        Some(Step::RunRound)
+                    }
+                    Advance::Finished(summary) => self
+                        .reporter
+                        .is_some()
+                        .then_some(Step::EncodeResult(summary)),
+                };
+            }
+            StepResult::Encoded(outcome) => return Ok(Some(outcome)),
+        }
+        Ok(None)
+    }
+
+    fn start_stealing(&mut self) {
+        if self.thief.is_none() {
+            // Each member starts at a different victim.
+            let (link_count, round) = (self.neighbors.len(), self.barrier.get_round());
+            let first_link = self.assignment.member as usize;
+            let links = (0..link_count).map(|offset| (first_link + offset) % link_count);
+            self.thief = Some(Thief::new(
+                links.filter(|&link| self.drained_round_counts[link] <= round),
+            ));
+        }
+    }
+
+    fn enter_barrier(&mut self, report: Vec<u8>, compute_time: Duration) {
+        let previous_time = std::mem::replace(&mut self.reported_compute_time, compute_time);
+        let compute_micros = (compute_time - previous_time).as_micros() as u64;
+        let cost = RoundCost {
+            total_compute_micros: compute_micros,
+            max_compute_micros: compute_micros,
+            batch_bytes: std::mem::take(&mut self.round_batch_bytes),
+        };
+        let marker = Marker {
+            round: self.barrier.get_round(),
+            report: report.into(),
+            cost,
+        };
+        self.barrier.enter_barrier(marker, &mut self.router);
+    }
+
+    pub fn has_capacity(&self) -> bool {
+        self.router.has_capacity(0)
+    }
+
+    pub fn has_steal_requests(&self) -> bool {
+        !self.steal_requests.is_empty()
+    }
+
+    pub fn send_batch(&mut self, destination: usize, data: Vec<u8>) -> Result<(), EngineError> {
+        check_destination(destination, &self.assignment)?;
+        self.round_batch_bytes += data.len() as u64;
+        let batch = Batch {
+            round: self.barrier.get_round(),
+            destination: destination as u32,
+            data: data.into(),
+        };
+        match self.router.route_batch(batch) {
+            None => Ok(()),
+            Some(_) => Err(EngineError::Internal(format!(
+                "member {destination} sent a batch to itself"
+            ))),
+        }
+    }
+
+    pub fn receive_envelope(&mut self, link: usize, envelope: Envelope, effects: &mut Effects) {
+        if self.links.accept_envelope(link, &envelope, effects) {
+            self.router.receive_credit(link, envelope.credit);
+            self.inbox
+                .extend(envelope.items.into_iter().map(|item| (link, item)));
+        }
+    }
+
+    /// Processes the received items and sends every message that is due.
+    pub fn make_progress(
+        &mut self,
+        participant: &dyn Participant,
+        effects: &mut Effects,
+    ) -> Result<(), EngineError> {
+        for (link, item) in std::mem::take(&mut self.inbox) {
+            self.process_item(link, item, participant)?;
+        }
+        self.answer_steal_requests(participant, effects);
+        while let Some(link) = self.thief.as_mut().and_then(Thief::take_victim) {
+            self.send_items(
+                link,
+                vec![Item::StealRequest {
+                    round: self.barrier.get_round(),
+                }],
+                effects,
+            );
+        }
+        if let Some(marker) = self.barrier.poll_round(participant, &mut self.router)? {
+            self.last_round_cost = marker.cost;
+            self.next_step = Some(Step::AdvanceRound {
+                merged_report: marker.report.into_vec(),
+                needs_progress: self.reporter.is_some(),
+            });
+        }
+        for link in 0..self.neighbors.len() {
+            while let Some(items) = self.router.take_packet(link) {
+                self.send_items(link, items, effects);
+            }
+        }
+        // Packets go first, because sending them may release the credit of earlier stages.
+        for link in 0..self.neighbors.len() {
+            if self.router.is_credit_due(link) {
+                self.send_items(link, Vec::new(), effects);
+            }
+        }
+        Ok(())
+    }
+
+    fn process_item(
+        &mut self,
+        link: usize,
+        item: Item,
+        participant: &dyn Participant,
+    ) -> Result<(), EngineError> {
+        match item {
+            Item::Batch(batch) => {
+                self.check_round(batch.round)?;
+                check_destination(batch.destination as usize, &self.assignment)?;
+                if let Some(batch) = self.router.receive_batch(link, batch) {
+                    participant.deliver_batch(batch.round, batch.data.into_vec())?;
+                }
+            }
+            Item::Marker(marker) => {
+                self.check_round(marker.round)?;
+                self.mark_drained(link, marker.round);
+                self.barrier
+                    .receive_marker(self.neighbors[link].stage, marker);
+            }
+            Item::StealRequest { round } => {
+                self.check_round(round)?;
+                self.mark_drained(link, round);
+                self.steal_requests.push((link, round));
+            }
+            Item::StealReply { chunk } => match &mut self.thief {
+                Some(thief) => thief.receive_reply(link, chunk.map(|chunk| chunk.into_vec())),
+                None => {
+                    return Err(EngineError::Internal(
+                        "a steal reply arrived without a request".into(),
+                    ));
+                }
+            },
+        }
+        Ok(())
+    }
+
+    /// A neighbor can be one round ahead, but no further, because it needs this member's report.
+    fn check_round(&self, round: u64) -> Result<(), EngineError> {
+        let current_round = self.barrier.get_round();
+        if round == current_round || round == current_round + 1 {
+            return Ok(());
+        }
+        Err(EngineError::Internal(format!(
+            "a message of round {round} arrived in round {current_round}"
+        )))
+    }
+
+    fn mark_drained(&mut self, link: usize, round: u64) {
+        self.drained_round_counts[link] = self.drained_round_counts[link].max(round + 1);
+        if let Some(thief) = &mut self.thief {
+            thief.remove_victim(link);
+        }
+    }
+
+    fn answer_steal_requests(&mut self, participant: &dyn Participant, effects: &mut Effects) {
+        for (link, round) in std::mem::take(&mut self.steal_requests) {
+            let has_started = round < self.started_round_count;
+            let chunk = match has_started.then(|| participant.take_chunk(round)) {
+                Some(StealReply::Chunk(chunk)) => Some(chunk.into()),
+                Some(StealReply::Empty) => None,
+                Some(StealReply::NotYet) | None => {
+                    self.steal_requests.push((link, round));
+                    continue;
+                }
+            };
+            self.send_items(link, vec![Item::StealReply { chunk }], effects);
+        }
+    }
+
+    fn send_items(&mut self, link: usize, items: Vec<Item>, effects: &mut Effects) {
+        self.links
+            .send_items(link, self.router.take_credit(link), items, effects);
+    }
+}
+
+fn check_destination(destination: usize, assignment: &Assignment) -> Result<(), EngineError> {
+    let member_count = assignment.grid.get_member_count();
+    if destination < member_count as usize {
+        return Ok(());
+    }
+    Err(EngineError::Internal(format!(
+        "a batch is addressed to member {destination} of {member_count}"
+    )))
+}

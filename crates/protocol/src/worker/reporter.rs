@@ -1,0 +1,62 @@
+//! What member 0 collects for the leader during an epoch.
+
+use std::time::Duration;
+
+use fleetcheck_engine::{EngineError, LedgerUpdate, Progress, Tally};
+
+use crate::ledger::{copy_ledger_suffix, extend_ledger};
+use crate::message::{RoundCost, RunEpoch, RunUpdate};
+use crate::status::{LevelTiming, append_level_timing};
+
+pub struct Reporter {
+    member_count: u32,
+    ledger: Vec<Tally>,
+    /// Levels of `ledger` that the leader of the current session has.
+    sent_level_count: usize,
+    levels: Vec<LevelTiming>,
+    round_started_at: Duration,
+}
+
+impl Reporter {
+    pub fn new(ledger: &[Tally], member_count: u32, now: Duration) -> Self {
+        Self {
+            member_count,
+            ledger: ledger.to_vec(),
+            sent_level_count: ledger.len(),
+            levels: Vec::new(),
+            round_started_at: now,
+        }
+    }
+
+    pub fn record_levels(&mut self, update: &LedgerUpdate) -> Result<(), EngineError> {
+        extend_ledger(&mut self.ledger, update)
+    }
+
+    pub fn record_round(&mut self, cost: RoundCost, progress: Progress, now: Duration) {
+        let timing = LevelTiming {
+            phase: progress.phase,
+            depth: progress.depth,
+            round_count: 1,
+            wall_time: now - std::mem::replace(&mut self.round_started_at, now),
+            max_compute_time: Duration::from_micros(cost.max_compute_micros),
+            mean_compute_time: Duration::from_micros(cost.total_compute_micros) / self.member_count,
+            batch_bytes: cost.batch_bytes,
+        };
+        append_level_timing(&mut self.levels, timing);
+    }
+
+    /// Makes the next update hold the whole ledger, of which a new leader may have any prefix.
+    pub fn reset_session(&mut self) {
+        self.sent_level_count = 0;
+    }
+
+    pub fn take_update(&mut self, run_epoch: RunEpoch, progress: Progress) -> RunUpdate {
+        let first_level = std::mem::replace(&mut self.sent_level_count, self.ledger.len());
+        RunUpdate {
+            run_epoch,
+            ledger: copy_ledger_suffix(&self.ledger, first_level),
+            progress,
+            levels: std::mem::take(&mut self.levels),
+        }
+    }
+}

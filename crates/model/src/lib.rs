@@ -5,7 +5,9 @@ mod description;
 mod interface;
 pub mod ir;
 mod layout;
+mod scalarsets;
 
 pub use description::*;
 pub use interface::*;
 pub use layout::*;
+pub use scalarsets::*;

@@ -2,6 +2,7 @@
 
 mod error;
 pub mod limits;
+pub mod symmetry;
 pub mod typed;
 
 pub use error::ModelError;

@@ -1,0 +1,113 @@
+//! The symmetry conditions on expressions.
+
+use super::access::{Access, Location, Operation, Value};
+use super::walker::{Binding, Iteration, Walker, grow_stack};
+use crate::typed::{BinaryOperator, Expression, ExpressionKind, TypeId, TypeKind};
+
+impl Walker<'_> {
+    /// Records the reads and effects of evaluating `expression`.
+    pub(super) fn visit_expression(&mut self, expression: &Expression) -> Value {
+        match self.visit_reference(expression) {
+            Binding::Value(value) => value,
+            Binding::Location(location) => {
+                self.record_access(Some(location), Operation::Read);
+                Value::Unknown
+            }
+        }
+    }
+
+    /// Visits an expression whose value is used as a `target`.
+    pub(super) fn visit_operand(&mut self, expression: &Expression, target: TypeId) -> Value {
+        self.check_conversion(expression.type_id, target, expression.span);
+        self.visit_expression(expression)
+    }
+
+    /// Returns the location of a designator without reading it; `None` for a read-only copy.
+    pub(super) fn visit_location(&mut self, designator: &Expression) -> Option<Location> {
+        match self.visit_reference(designator) {
+            Binding::Location(location) => Some(location),
+            Binding::Value(_) => None,
+        }
+    }
+
+    /// Resolves a designator without reading it, and evaluates any other expression.
+    pub(super) fn visit_reference(&mut self, expression: &Expression) -> Binding {
+        grow_stack(|| match &expression.kind {
+            &ExpressionKind::Constant(value) => {
+                let reason = "a constant singles out one of its values";
+                self.reject_scalarset(expression.type_id, expression.span.line, reason);
+                Binding::Value(Value::Constant(value))
+            }
+            &ExpressionKind::Variable(variable) => self.get_binding(variable),
+            ExpressionKind::Field { record, field } => {
+                extend_path(self.visit_location(record), Value::Constant(*field as i64))
+            }
+            ExpressionKind::Index { array, index } => {
+                let TypeKind::Array { index: target, .. } = self.model.types[array.type_id].kind
+                else {
+                    unreachable!("the type checker accepts a subscript only on an array");
+                };
+                let location = self.visit_location(array);
+                extend_path(location, self.visit_operand(index, target))
+            }
+            _ => {
+                self.visit_operation(expression);
+                Binding::Value(Value::Unknown)
+            }
+        })
+    }
+
+    fn visit_operation(&mut self, expression: &Expression) {
+        use BinaryOperator::{Equal, NotEqual};
+        let operands: Vec<(&Expression, TypeId)> = match &expression.kind {
+            ExpressionKind::Unary(_, operand) => vec![(operand, TypeId::INTEGER)],
+            ExpressionKind::IsUndefined(operand) => vec![(operand, operand.type_id)],
+            ExpressionKind::Binary(Equal | NotEqual, left, right) => {
+                vec![(left, right.type_id), (right, right.type_id)]
+            }
+            ExpressionKind::Binary(_, left, right) | ExpressionKind::Implies(left, right) => {
+                vec![(left, TypeId::INTEGER), (right, TypeId::INTEGER)]
+            }
+            ExpressionKind::And(operands) | ExpressionKind::Or(operands) => {
+                let operands = operands.iter();
+                operands.map(|operand| (operand, TypeId::BOOLEAN)).collect()
+            }
+            ExpressionKind::Conditional {
+                condition,
+                if_true,
+                if_false,
+            } => vec![
+                (condition, TypeId::BOOLEAN),
+                (if_true, expression.type_id),
+                (if_false, expression.type_id),
+            ],
+            ExpressionKind::Forall(quantifier, body) | ExpressionKind::Exists(quantifier, body) => {
+                let visit_body = |walker: &mut Self| _ = walker.visit_expression(body);
+                return self.visit_iteration(quantifier, visit_body, |iteration, accesses| {
+                    has_side_effect(iteration, accesses)
+                        .then(|| "a quantifier over it has a side effect".to_owned())
+                });
+            }
+            ExpressionKind::Call(call) => return self.visit_call(call, expression.span),
+            ExpressionKind::Constant(_)
+            | ExpressionKind::Variable(_)
+            | ExpressionKind::Field { .. }
+            | ExpressionKind::Index { .. } => unreachable!("visit_reference handles these"),
+        };
+        for (operand, target) in operands {
+            self.visit_operand(operand, target);
+        }
+    }
+}
+
+/// Whether skipping some iterations can change anything but a run-time failure.
+pub(super) fn has_side_effect(iteration: &Iteration, accesses: &[Access]) -> bool {
+    iteration.has_cover || (accesses.iter()).any(|access| access.is_shared_write(iteration.serial))
+}
+
+fn extend_path(location: Option<Location>, step: Value) -> Binding {
+    location.map_or(Binding::Value(Value::Unknown), |mut location| {
+        location.path.push(step);
+        Binding::Location(location)
+    })
+}

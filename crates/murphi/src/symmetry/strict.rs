@@ -1,0 +1,219 @@
+//! Makes run-time failures independent of the iteration order of a scalarset.
+//!
+//! `exists p: P do x[p] = 1 end` stops at the first witness, so it reads an undefined `x[q]` only
+//! in those states of an orbit in which `q` precedes every witness. The *strict* form evaluates the
+//! body for every value first, so it fails in all states of the orbit if it fails in one.
+
+use super::SymmetryAnalysis;
+use super::walker::grow_stack;
+use crate::TypedModel;
+use crate::typed::{
+    Domain, Expression, ExpressionKind, Header, Quantifier, Statement, StatementKind, TypeId,
+    Variable,
+};
+
+/// Returns a copy of `model` in which quantifiers, and loops that return early, first run every
+/// iteration if they range over a symmetric scalarset of `analysis`.
+///
+/// The copy fails wherever `model` fails, and wherever it does not fail it behaves like `model`.
+pub fn make_iteration_strict(model: &TypedModel, analysis: &SymmetryAnalysis) -> TypedModel {
+    let mut strict = model.clone();
+    let rewriter = Rewriter {
+        variables: &model.variables,
+        scalarsets: &analysis.symmetric,
+    };
+    for &function in &analysis.analyzed_functions {
+        rewriter.rewrite_statements(&mut strict.functions[function].body);
+    }
+    for rule in &mut strict.rules {
+        rewriter.rewrite_header(&mut rule.header);
+        if let Some(guard) = &mut rule.guard {
+            rewriter.rewrite_expression(guard);
+        }
+        rewriter.rewrite_statements(&mut rule.body);
+    }
+    let covers = strict.cover_properties.iter_mut().map(|entry| &mut entry.1);
+    let properties = [
+        &mut strict.invariants,
+        &mut strict.assumptions,
+        &mut strict.liveness,
+    ];
+    for property in properties.into_iter().flatten().chain(covers) {
+        rewriter.rewrite_header(&mut property.header);
+        rewriter.rewrite_expression(&mut property.condition);
+    }
+    strict
+}
+
+struct Rewriter<'model> {
+    variables: &'model [Variable],
+    scalarsets: &'model [TypeId],
+}
+
+impl Rewriter<'_> {
+    fn is_permuted(&self, quantifier: &Quantifier) -> bool {
+        let type_id = self.variables[quantifier.variable].type_id;
+        self.scalarsets.contains(&type_id)
+    }
+
+    fn rewrite_header(&self, header: &mut Header) {
+        for alias in &mut header.aliases {
+            self.rewrite_expression(&mut alias.value);
+        }
+    }
+
+    /// Rewrites `exists q do body end` as `forall q do body | true end & exists q do body end`,
+    /// and `forall` likewise.
+    fn rewrite_expression(&self, expression: &mut Expression) {
+        let span = expression.span;
+        let create_boolean = |kind| Expression {
+            kind,
+            type_id: TypeId::BOOLEAN,
+            span,
+        };
+        match &expression.kind {
+            ExpressionKind::Forall(quantifier, body) | ExpressionKind::Exists(quantifier, body)
+                if self.is_permuted(quantifier) =>
+            {
+                let mut body = (**body).clone();
+                grow_stack(|| self.rewrite_expression(&mut body));
+                let always = create_boolean(ExpressionKind::Constant(1));
+                let tautology = create_boolean(ExpressionKind::Or(vec![body, always]));
+                let check = ExpressionKind::Forall(quantifier.clone(), Box::new(tautology));
+                let original = std::mem::replace(&mut expression.kind, ExpressionKind::Constant(1));
+                expression.kind = ExpressionKind::And([check, original].map(create_boolean).into());
+            }
+            _ => {
+                for operand in list_operands(expression) {
+                    grow_stack(|| self.rewrite_expression(operand));
+                }
+            }
+        }
+    }
+
+    /// Precedes each loop that returns early with a copy of it that does not.
+    fn rewrite_statements(&self, statements: &mut Vec<Statement>) {
+        for mut statement in std::mem::take(statements) {
+            if matches!(&statement.kind, StatementKind::For { quantifier, .. } if self.is_permuted(quantifier))
+            {
+                let mut check = statement.clone();
+                if remove_returns(&mut check) {
+                    self.rewrite_parts(&mut check);
+                    statements.extend([check, statement]);
+                    continue;
+                }
+            }
+            self.rewrite_parts(&mut statement);
+            statements.push(statement);
+        }
+    }
+
+    fn rewrite_parts(&self, statement: &mut Statement) {
+        let (expressions, blocks) = list_parts(statement);
+        for expression in expressions {
+            self.rewrite_expression(expression);
+        }
+        for block in blocks {
+            grow_stack(|| self.rewrite_statements(block));
+        }
+    }
+}
+
+/// Removes the `return` statements within `statement`, and returns whether there was one.
+fn remove_returns(statement: &mut Statement) -> bool {
+    let mut has_return = false;
+    for block in list_parts(statement).1 {
+        block.retain_mut(|inner| {
+            let is_return = matches!(inner.kind, StatementKind::Return(_));
+            has_return |= is_return || grow_stack(|| remove_returns(inner));
+            !is_return
+        });
+    }
+    has_return
+}
+
+fn list_bounds(quantifier: &mut Quantifier) -> Vec<&mut Expression> {
+    match &mut quantifier.domain {
+        Domain::Type => Vec::new(),
+        Domain::Interval { from, to, step } => [from, to].into_iter().chain(step).collect(),
+    }
+}
+
+fn list_operands(expression: &mut Expression) -> Vec<&mut Expression> {
+    match &mut expression.kind {
+        ExpressionKind::Constant(_) | ExpressionKind::Variable(_) => Vec::new(),
+        ExpressionKind::Field {
+            record: operand, ..
+        }
+        | ExpressionKind::Unary(_, operand)
+        | ExpressionKind::IsUndefined(operand) => vec![operand],
+        ExpressionKind::Index {
+            array: left,
+            index: right,
+        }
+        | ExpressionKind::Binary(_, left, right)
+        | ExpressionKind::Implies(left, right) => vec![left, right],
+        ExpressionKind::And(operands) | ExpressionKind::Or(operands) => {
+            operands.iter_mut().collect()
+        }
+        ExpressionKind::Conditional {
+            condition,
+            if_true,
+            if_false,
+        } => vec![condition, if_true, if_false],
+        ExpressionKind::Forall(quantifier, body) | ExpressionKind::Exists(quantifier, body) => {
+            let bounds = list_bounds(quantifier).into_iter();
+            bounds.chain([&mut **body]).collect()
+        }
+        ExpressionKind::Call(call) => call.arguments.iter_mut().collect(),
+    }
+}
+
+/// Returns the expressions and the statement lists that `statement` directly contains.
+fn list_parts(statement: &mut Statement) -> (Vec<&mut Expression>, Vec<&mut Vec<Statement>>) {
+    match &mut statement.kind {
+        StatementKind::Assign { target, value } => (vec![target, value], Vec::new()),
+        StatementKind::Clear(operand)
+        | StatementKind::Undefine(operand)
+        | StatementKind::Assume(operand)
+        | StatementKind::Return(Some(operand))
+        | StatementKind::Assert {
+            condition: operand, ..
+        }
+        | StatementKind::Cover {
+            condition: operand, ..
+        } => (vec![operand], Vec::new()),
+        StatementKind::If {
+            branches,
+            otherwise,
+        } => {
+            let mut parts = (Vec::new(), vec![otherwise]);
+            parts.extend(
+                branches
+                    .iter_mut()
+                    .map(|(condition, body)| (condition, body)),
+            );
+            parts
+        }
+        StatementKind::Switch {
+            value,
+            cases,
+            otherwise,
+        } => {
+            let (mut expressions, mut blocks) = (vec![value], vec![otherwise]);
+            for (labels, body) in cases {
+                expressions.extend(labels);
+                blocks.push(body);
+            }
+            (expressions, blocks)
+        }
+        StatementKind::For { quantifier, body } => (list_bounds(quantifier), vec![body]),
+        StatementKind::While { condition, body } => (vec![condition], vec![body]),
+        StatementKind::Alias { aliases, body } => {
+            let values = aliases.iter_mut().map(|alias| &mut alias.value);
+            (values.collect(), vec![body])
+        }
+        StatementKind::Call(call) => (call.arguments.iter_mut().collect(), Vec::new()),
+        StatementKind::Return(None) | StatementKind::Error(_) => (Vec::new(), Vec::new()),
+    }
+}

@@ -1,0 +1,301 @@
+//! Walks rules and properties with calls inlined, and collects the reasons against each scalarset.
+
+use std::collections::{BTreeMap, BTreeSet, HashMap};
+
+use super::access::{Access, Location, Operation, Serial, Value};
+use crate::TypedModel;
+use crate::typed::{
+    Alias, Call, Domain, FunctionId, Header, Property, Quantifier, Span, TypeId, TypeKind,
+    VariableId, VariableKind,
+};
+
+/// Bound on inlined calls, whose number can be exponential in the size of the model.
+const MAX_CALL_COUNT: usize = 200_000;
+
+/// What a name stands for during the walk.
+#[derive(Clone)]
+pub(super) enum Binding {
+    Location(Location),
+    Value(Value),
+}
+
+/// A loop or quantifier over a scalarset that encloses the current point of the walk.
+#[derive(Clone, Copy)]
+pub(super) struct Iteration {
+    pub scalarset: TypeId,
+    pub serial: Serial,
+    pub line: u32,
+    /// Length of [`Walker::accesses`] on entry.
+    pub first_access: usize,
+    /// The body contains a `cover` statement.
+    pub has_cover: bool,
+}
+
+pub(super) struct Walker<'model> {
+    pub model: &'model TypedModel,
+    pub bindings: HashMap<VariableId, Binding>,
+    /// The accesses of the enclosing iterations, in program order.
+    pub accesses: Vec<Access>,
+    pub iterations: Vec<Iteration>,
+    pub next_serial: Serial,
+    /// The active calls and their frames, outermost first.
+    calls: Vec<(FunctionId, Serial)>,
+    call_count: usize,
+    pub visited_functions: BTreeSet<FunctionId>,
+    /// A reason for each scalarset whose permutations may change the behaviour of the model.
+    pub reasons: BTreeMap<TypeId, String>,
+}
+
+/// Visits every rule and every checked property of `model`.
+pub(super) fn walk_model(model: &TypedModel, check_liveness: bool) -> Walker<'_> {
+    let mut walker = Walker {
+        model,
+        bindings: HashMap::new(),
+        accesses: Vec::new(),
+        iterations: Vec::new(),
+        next_serial: 1,
+        calls: Vec::new(),
+        call_count: 0,
+        visited_functions: BTreeSet::new(),
+        reasons: BTreeMap::new(),
+    };
+    for rule in &model.rules {
+        walker.bind_header(&rule.header);
+        if let Some(guard) = &rule.guard {
+            walker.visit_expression(guard);
+        }
+        walker.visit_statements(&rule.body);
+    }
+    let covers = model.cover_properties.iter().map(|(_, property)| property);
+    for property in model.invariants.iter().chain(covers) {
+        walker.visit_property(property);
+    }
+    for property in &model.assumptions {
+        walker.visit_property(property);
+        walker.reject_parameters(
+            &property.header,
+            "an assumption in a ruleset over it is evaluated in the order of its values",
+        );
+    }
+    for property in model.liveness.iter().filter(|_| check_liveness) {
+        walker.visit_property(property);
+        walker.reject_parameters(
+            &property.header,
+            "a liveness property in a ruleset over it singles out one value",
+        );
+    }
+    walker
+}
+
+impl Walker<'_> {
+    /// Records `reason` if `type_id` is a scalarset.
+    pub fn reject_scalarset(&mut self, type_id: TypeId, line: u32, reason: &str) {
+        if self.model.types.is_scalarset(type_id) {
+            let format_reason = || format!("{reason} (line {line})");
+            self.reasons.entry(type_id).or_insert_with(format_reason);
+        }
+    }
+
+    /// Records `reason` for the enclosing iterations whose serial is at least `first_serial`.
+    pub fn reject_iterations(&mut self, first_serial: Serial, reason: &str) {
+        for iteration in self.iterations.clone() {
+            if iteration.serial >= first_serial {
+                self.reject_scalarset(iteration.scalarset, iteration.line, reason);
+            }
+        }
+    }
+
+    /// Rejects every scalarset that meets another type when a `source` is used as a `target`.
+    pub fn check_conversion(&mut self, source: TypeId, target: TypeId, span: Span) {
+        let types = &self.model.types;
+        let mut pairs = vec![(source, target)];
+        while let Some((source, target)) = pairs.pop() {
+            match (&types[source].kind, &types[target].kind) {
+                _ if source == target => {}
+                (TypeKind::Record { fields: left }, TypeKind::Record { fields: right }) => {
+                    let fields = left.iter().zip(right);
+                    pairs.extend(fields.map(|(left, right)| (left.type_id, right.type_id)));
+                }
+                (
+                    &TypeKind::Array { index, element },
+                    &TypeKind::Array {
+                        index: target_index,
+                        element: target_element,
+                    },
+                ) => pairs.extend([(index, target_index), (element, target_element)]),
+                _ => {
+                    for type_id in [source, target] {
+                        let reason = "its values are used as numbers or as values of another type";
+                        self.reject_scalarset(type_id, span.line, reason);
+                    }
+                }
+            }
+        }
+    }
+
+    pub fn record_access(&mut self, location: Option<Location>, operation: Operation) {
+        if let Some(location) = location.filter(|_| !self.iterations.is_empty()) {
+            self.accesses.push(Access {
+                location,
+                operation,
+            });
+        }
+    }
+
+    pub fn get_binding(&self, variable: VariableId) -> Binding {
+        let create_location = |frame| {
+            Binding::Location(Location {
+                variable,
+                frame,
+                path: Vec::new(),
+            })
+        };
+        match self.model.variables[variable].kind {
+            VariableKind::Global { .. } => create_location(0),
+            VariableKind::Local => create_location(self.calls.last().map_or(0, |call| call.1)),
+            _ => self.bindings[&variable].clone(),
+        }
+    }
+
+    pub fn bind_aliases(&mut self, aliases: &[Alias]) {
+        for alias in aliases {
+            let binding = self.visit_reference(&alias.value);
+            self.bindings.insert(alias.variable, binding);
+        }
+    }
+
+    /// Visits the body of a loop or quantifier. If the domain is a scalarset, then calls
+    /// `check_iteration` with the accesses of the body.
+    pub fn visit_iteration(
+        &mut self,
+        quantifier: &Quantifier,
+        visit_body: impl FnOnce(&mut Self),
+        check_iteration: impl FnOnce(&Iteration, &[Access]) -> Option<String>,
+    ) {
+        let type_id = self.model.variables[quantifier.variable].type_id;
+        if let Domain::Interval { from, to, step } = &quantifier.domain {
+            for bound in [from, to].into_iter().chain(step) {
+                self.visit_operand(bound, TypeId::INTEGER);
+            }
+        }
+        let serial = self.bind_quantified(quantifier.variable);
+        if !self.model.types.is_scalarset(type_id) {
+            return visit_body(self);
+        }
+        self.iterations.push(Iteration {
+            scalarset: type_id,
+            serial,
+            line: quantifier.span.line,
+            first_access: self.accesses.len(),
+            has_cover: false,
+        });
+        visit_body(self);
+        let iteration = self.iterations.pop().expect("the entry was pushed above");
+        let accesses = &self.accesses[iteration.first_access..];
+        if let Some(reason) = check_iteration(&iteration, accesses) {
+            self.reject_scalarset(type_id, iteration.line, &reason);
+        }
+        if self.iterations.is_empty() {
+            self.accesses.clear();
+        }
+    }
+
+    pub fn visit_call(&mut self, call: &Call, span: Span) {
+        let model = self.model;
+        let function = &model.functions[call.function];
+        let mut bindings = HashMap::new();
+        for (&parameter, argument) in function.parameters.iter().zip(&call.arguments) {
+            let variable = &model.variables[parameter];
+            self.check_conversion(argument.type_id, variable.type_id, span);
+            let binding = match variable.kind {
+                VariableKind::ReferenceParameter => self.visit_reference(argument),
+                _ => Binding::Value(self.visit_expression(argument)),
+            };
+            bindings.insert(parameter, binding);
+        }
+        if self
+            .calls
+            .last()
+            .is_some_and(|&(id, _)| id == call.function)
+        {
+            return self.visit_recursive_call(call, span);
+        }
+        self.call_count += 1;
+        if self.call_count > MAX_CALL_COUNT {
+            return self.reject_all(span, "the model makes too many calls to analyse");
+        }
+        if function.is_recursive {
+            // The one visit of the body also stands for the recursive calls, with any argument.
+            for binding in bindings.values_mut() {
+                if let Binding::Value(value) = binding {
+                    *value = Value::Unknown;
+                }
+            }
+        }
+        self.visited_functions.insert(call.function);
+        let frame = self.allocate_serial();
+        self.calls.push((call.function, frame));
+        let caller_bindings = std::mem::replace(&mut self.bindings, bindings);
+        self.visit_statements(&function.body);
+        self.bindings = caller_bindings;
+        self.calls.pop();
+    }
+
+    /// Returns the declared result type of the innermost active function.
+    pub fn get_return_type(&self) -> Option<TypeId> {
+        let &(function, _) = self.calls.last()?;
+        self.model.functions[function].return_type
+    }
+
+    fn visit_recursive_call(&mut self, call: &Call, span: Span) {
+        let model = self.model;
+        let mut parameters = model.functions[call.function].parameters.iter();
+        if parameters.any(|&id| model.variables[id].kind == VariableKind::ReferenceParameter) {
+            self.reject_all(span, "recursion with a var parameter is not analysed");
+        }
+        let frame = self.calls.last().map_or(0, |call| call.1);
+        self.reject_iterations(frame, "an iteration over it makes a recursive call");
+    }
+
+    fn reject_all(&mut self, span: Span, reason: &str) {
+        for index in 0..self.model.types.0.len() {
+            self.reject_scalarset(TypeId(index), span.line, reason);
+        }
+    }
+
+    fn reject_parameters(&mut self, header: &Header, reason: &str) {
+        for parameter in &header.parameters {
+            let type_id = self.model.variables[parameter.variable].type_id;
+            self.reject_scalarset(type_id, header.span.line, reason);
+        }
+    }
+
+    fn visit_property(&mut self, property: &Property) {
+        self.bind_header(&property.header);
+        self.visit_expression(&property.condition);
+    }
+
+    fn bind_header(&mut self, header: &Header) {
+        for parameter in &header.parameters {
+            self.bind_quantified(parameter.variable);
+        }
+        self.bind_aliases(&header.aliases);
+    }
+
+    fn bind_quantified(&mut self, variable: VariableId) -> Serial {
+        let serial = self.allocate_serial();
+        let binding = Binding::Value(Value::Quantified(serial));
+        self.bindings.insert(variable, binding);
+        serial
+    }
+
+    fn allocate_serial(&mut self) -> Serial {
+        self.next_serial += 1;
+        self.next_serial - 1
+    }
+}
+
+/// Runs one step of a recursive walk on a stack that grows as needed.
+pub(super) fn grow_stack<Output>(step: impl FnOnce() -> Output) -> Output {
+    stacker::maybe_grow(64 << 10, 1 << 20, step)
+}

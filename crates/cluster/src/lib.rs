@@ -4,6 +4,8 @@ pub mod config;
 pub mod context;
 pub mod log;
 pub mod net;
+pub mod scheduler;
+pub mod worker;
 
 /// The index of a node in the cluster file.
 pub type NodeId = u64;

@@ -1,5 +1,6 @@
 //! Mutually authenticated, encrypted connections between nodes and clients.
 
+mod duplex;
 mod frames;
 mod tls;
 
@@ -8,6 +9,7 @@ use std::io;
 use futures::future::BoxFuture;
 use tokio::io::{AsyncRead, AsyncWrite};
 
+pub use duplex::{MessageQueue, MessageSender, create_message_queue};
 pub use frames::{FrameReader, FrameWriter, split_into_frames};
 pub use tls::{Acceptor, Principal, TlsNetwork, generate_credentials};
 

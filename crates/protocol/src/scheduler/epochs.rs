@@ -12,6 +12,9 @@ use crate::{Epoch, Grid};
 impl Scheduler {
     /// Brings the workers and the log in line with the roster and the active run.
     pub(super) fn reconcile_state(&mut self) {
+        if !self.has_quorum {
+            return;
+        }
         let Some(run) = &self.run else {
             return self.connect_idle_workers();
         };

@@ -40,6 +40,7 @@ pub struct Scheduler {
     now: Duration,
     elected_at: Duration,
     last_epoch: Epoch,
+    has_quorum: bool,
     roster: Roster,
     run: Option<ActiveRun>,
     /// The status of `run`, or of the last run.
@@ -63,6 +64,7 @@ impl Scheduler {
             now,
             elected_at: now,
             last_epoch: term << 32,
+            has_quorum: true,
             roster: Roster::default(),
             run: None,
             run_status: None,
@@ -78,6 +80,11 @@ impl Scheduler {
 
     pub fn take_outputs(&mut self) -> Vec<SchedulerOutput> {
         std::mem::take(&mut self.outputs)
+    }
+
+    /// Without a quorum, a leader starts no epoch: it may be the one that is partitioned.
+    pub fn set_quorum(&mut self, has_quorum: bool) {
+        self.has_quorum = has_quorum;
     }
 
     /// `record` is the oldest run in the log that has not ended.

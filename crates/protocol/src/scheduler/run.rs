@@ -14,7 +14,7 @@ use crate::{Epoch, NodeId, RunId, RunOptions};
 
 /// A proposal that the log does not reflect is repeated after this long.
 const RETRY_INTERVAL: Duration = Duration::from_secs(2);
-const LEDGER_INTERVAL: Duration = Duration::from_secs(1);
+const LEDGER_INTERVAL: Duration = Duration::from_secs(2);
 /// A stream of failures delays the next epoch by at most this long.
 const MAX_DEBOUNCE: Duration = Duration::from_secs(3);
 
@@ -39,13 +39,15 @@ pub enum Proposal {
         members: Vec<NodeId>,
     },
     AppendLedger {
-        run: RunId,
+        run_epoch: RunEpoch,
         update: LedgerUpdate,
     },
     /// To be refused unless the epoch is the one in the log.
     EndRun {
         run_epoch: RunEpoch,
         outcome: Outcome,
+        /// Time that the run was active under this leader.
+        elapsed: Duration,
     },
 }
 
@@ -179,7 +181,7 @@ impl ActiveRun {
             let update = || copy_ledger_suffix(&self.ledger, self.record.ledger.len());
             return restart_timer(&mut self.next_ledger_proposal_at, now, LEDGER_INTERVAL).then(
                 || Proposal::AppendLedger {
-                    run: run_epoch.run,
+                    run_epoch,
                     update: update(),
                 },
             );
@@ -189,6 +191,7 @@ impl ActiveRun {
             Proposal::EndRun {
                 run_epoch,
                 outcome: outcome.clone(),
+                elapsed: now - self.activated_at,
             }
         })
     }

@@ -1,0 +1,92 @@
+//! Converts between the types of the replicated log and those of the protocol.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use fleetcheck_job::{JobError, RunResult, RunSpec, check_format_version};
+use fleetcheck_protocol::message::{self, RunEpoch, decode_message, encode_message};
+use fleetcheck_protocol::{Proposal, RunRecord};
+
+use crate::log::{Command, Outcome, Run};
+
+/// The leader sends the specification to every worker, so it is compressed.
+fn encode_spec(spec: &RunSpec) -> Arc<[u8]> {
+    miniz_oxide::deflate::compress_to_vec(&encode_message(spec), 6).into()
+}
+
+pub(crate) fn decode_spec(bytes: &[u8]) -> Result<RunSpec, message::Outcome> {
+    let spec: RunSpec = miniz_oxide::inflate::decompress_to_vec(bytes)
+        .ok()
+        .and_then(|bytes| decode_message(&bytes).ok())
+        .ok_or_else(|| {
+            message::Outcome::Internal("a worker cannot decode the run's specification".into())
+        })?;
+    check_format_version("run specification", spec.format_version).map_err(convert_job_error)?;
+    Ok(spec)
+}
+
+pub(crate) fn convert_job_error(error: JobError) -> message::Outcome {
+    match error {
+        JobError::Invalid(message) => message::Outcome::InvalidModel(message),
+        JobError::Internal(message) => message::Outcome::Internal(message),
+    }
+}
+
+/// Reuses the encoded specification of `previous` if it is a record of the same run.
+pub(super) fn create_record(run: &Run, previous: Option<&RunRecord>) -> RunRecord {
+    let previous = previous.filter(|previous| previous.run == run.id);
+    RunRecord {
+        run: run.id,
+        spec: previous.map_or_else(
+            || encode_spec(&run.submission.spec),
+            |previous| previous.spec.clone(),
+        ),
+        options: Default::default(),
+        epoch: run.epoch,
+        members: run.members.clone(),
+        ledger: run.ledger.clone(),
+    }
+}
+
+pub(super) fn create_command(proposal: Proposal) -> Command {
+    match proposal {
+        Proposal::StartEpoch {
+            run_epoch: RunEpoch { run, epoch },
+            members,
+        } => Command::StartEpoch {
+            run,
+            epoch,
+            members,
+        },
+        Proposal::AppendLedger {
+            run_epoch: RunEpoch { run, epoch },
+            update,
+        } => Command::AppendLedger { run, epoch, update },
+        Proposal::EndRun {
+            run_epoch: RunEpoch { run, epoch },
+            outcome,
+            elapsed,
+        } => Command::FinishRun {
+            run,
+            epoch,
+            outcome: convert_outcome(outcome, elapsed),
+        },
+    }
+}
+
+fn convert_outcome(outcome: message::Outcome, elapsed: Duration) -> Outcome {
+    match outcome {
+        message::Outcome::Result(bytes) => match decode_message(&bytes) {
+            Ok(result) => Outcome::Result(Arc::new(RunResult {
+                elapsed_seconds: elapsed.as_secs_f64(),
+                ..result
+            })),
+            Err(error) => Outcome::Failed(JobError::Internal(format!(
+                "cannot decode the result: {error}"
+            ))),
+        },
+        message::Outcome::Incomplete(reason) => Outcome::Incomplete(reason),
+        message::Outcome::InvalidModel(message) => Outcome::Failed(JobError::Invalid(message)),
+        message::Outcome::Internal(message) => Outcome::Failed(JobError::Internal(message)),
+    }
+}

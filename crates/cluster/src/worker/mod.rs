@@ -1,0 +1,152 @@
+//! Drives the worker state machine with sockets, timers and a compute thread.
+//!
+//! The state machine is behind one mutex. Network tasks and compute threads lock it briefly to pass
+//! in an input, so a round needs no hand-off but the wake-up of the compute thread.
+
+mod backend;
+mod compute;
+mod links;
+mod session;
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use fleetcheck_protocol::message::{Peer, WorkerId, WorkerMessage};
+use fleetcheck_protocol::{self as protocol, StallFreeClock, WorkerOutput};
+use parking_lot::{Condvar, Mutex};
+use rustix::time::{ClockId, clock_gettime};
+use tokio::runtime::Handle;
+use tokio::sync::Notify;
+
+use self::backend::EngineBackend;
+use self::links::LinkTable;
+use crate::context::NodeContext;
+use crate::net::{MessageSender, Stream};
+
+/// The limit on a frame of the data plane. Results with long schedules are the largest.
+pub(crate) const MAX_FRAME_BYTES: usize = 256 << 20;
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(20);
+
+/// A handle of the node's worker.
+#[derive(Clone)]
+pub struct Worker(Arc<Driver>);
+
+struct Driver {
+    id: WorkerId,
+    context: NodeContext,
+    runtime: Handle,
+    started_at: Instant,
+    state: Mutex<State>,
+    task_available: Condvar,
+    credit_available: Condvar,
+    tick_interval_shortened: Notify,
+}
+
+struct State {
+    machine: protocol::Worker,
+    clock: StallFreeClock,
+    links: LinkTable,
+    /// Dropping the sender closes the session.
+    session: Option<MessageSender<WorkerMessage>>,
+    tick_interval: Duration,
+}
+
+impl Worker {
+    /// Starts the worker on the current runtime.
+    pub fn start(context: NodeContext) -> Self {
+        let id = WorkerId {
+            node: context.node_id,
+            incarnation: rand::random(),
+        };
+        let peer = Peer {
+            id,
+            address: context.address.clone(),
+        };
+        let machine = protocol::Worker::new(peer, context.thread_count, context.memory_limit);
+        let backend = EngineBackend::new(context.clone());
+        let driver = Arc::new(Driver {
+            id,
+            context,
+            runtime: Handle::current(),
+            started_at: Instant::now(),
+            state: Mutex::new(State {
+                tick_interval: machine.get_tick_interval(),
+                machine,
+                clock: StallFreeClock::default(),
+                links: LinkTable::default(),
+                session: None,
+            }),
+            task_available: Condvar::new(),
+            credit_available: Condvar::new(),
+            tick_interval_shortened: Notify::new(),
+        });
+        compute::spawn_compute_thread(driver.clone(), backend);
+        tokio::spawn(session::maintain_session(driver.clone()));
+        tokio::spawn(run_ticks(driver.clone()));
+        Self(driver)
+    }
+
+    /// Takes over a connection that another worker opened.
+    pub fn serve_exchange(&self, stream: Stream) {
+        tokio::spawn(links::accept_link(self.0.clone(), stream));
+    }
+}
+
+impl Driver {
+    /// Calls `input` with the current time, and executes the outputs of the state machine.
+    fn handle_input<T>(self: &Arc<Self>, input: impl FnOnce(&mut State, Duration) -> T) -> T {
+        self.handle_input_locked(&mut self.state.lock(), input)
+    }
+
+    fn handle_input_locked<T>(
+        self: &Arc<Self>,
+        state: &mut State,
+        input: impl FnOnce(&mut State, Duration) -> T,
+    ) -> T {
+        let now = state.clock.read_time(self.started_at.elapsed());
+        let result = input(state, now);
+        for output in state.machine.take_outputs() {
+            match output {
+                WorkerOutput::SendToPeer(peer, envelope) => {
+                    state.links.send_envelope(peer, envelope)
+                }
+                WorkerOutput::SendToLeader(message) => {
+                    if let Some(session) = &state.session {
+                        session.send_message(message);
+                    }
+                }
+                WorkerOutput::SetPeers(peers) => state.links.set_peers(self, peers, now),
+                WorkerOutput::CloseLink(peer) => state.links.close_link(peer),
+                WorkerOutput::CloseSession => state.session = None,
+            }
+        }
+        if state.machine.has_task() {
+            self.task_available.notify_one();
+        }
+        if !state.machine.is_send_blocked() {
+            self.credit_available.notify_all();
+        }
+        if state.machine.get_tick_interval() < state.tick_interval {
+            state.tick_interval = state.machine.get_tick_interval();
+            self.tick_interval_shortened.notify_one();
+        }
+        result
+    }
+}
+
+async fn run_ticks(driver: Arc<Driver>) {
+    loop {
+        let cpu_time =
+            Duration::try_from(clock_gettime(ClockId::ProcessCPUTime)).unwrap_or_default();
+        let interval = driver.handle_input(|state, now| {
+            state.machine.handle_tick(now, cpu_time);
+            state.links.close_unused_links(now);
+            state.tick_interval = state.machine.get_tick_interval();
+            state.tick_interval
+        });
+        tokio::select! {
+            () = tokio::time::sleep(interval) => {}
+            () = driver.tick_interval_shortened.notified() => {}
+        }
+    }
+}

@@ -1,7 +1,10 @@
 //! The Murphi language: parser, type checker, diagnostics and lowering to the IR.
 
 mod error;
+pub mod interpreter;
 pub mod limits;
+pub mod replay;
+pub mod schedule;
 pub mod symmetry;
 pub mod typed;
 

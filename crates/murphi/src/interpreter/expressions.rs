@@ -1,0 +1,252 @@
+//! Evaluation of expressions.
+
+use std::ops::ControlFlow;
+
+use super::Slot;
+use super::evaluation::{Address, Evaluated, Evaluation, ensure_stack, fail_at};
+use crate::typed::{
+    BinaryOperator, Expression, ExpressionKind, Quantifier, TypeId, TypeKind, UnaryOperator,
+};
+
+impl Evaluation<'_> {
+    pub fn evaluate_condition(&mut self, expression: &Expression) -> Evaluated<bool> {
+        Ok(self.evaluate_scalar(expression)? != 0)
+    }
+
+    /// Evaluates an expression of a scalar type. An undefined value fails.
+    pub fn evaluate_scalar(&mut self, expression: &Expression) -> Evaluated<i64> {
+        ensure_stack(|| match &expression.kind {
+            ExpressionKind::Constant(value) => Ok(*value),
+            ExpressionKind::Variable(_)
+            | ExpressionKind::Field { .. }
+            | ExpressionKind::Index { .. } => {
+                let address = self.locate_designator(expression)?;
+                self.require_defined(self.read_slots(address, 1)[0], expression)
+            }
+            ExpressionKind::Unary(operator, operand) => {
+                let value = self.evaluate_scalar(operand)?;
+                match operator {
+                    UnaryOperator::Not => Ok((value == 0).into()),
+                    UnaryOperator::BitNot => Ok(!value),
+                    UnaryOperator::Negate => {
+                        self.require_no_overflow(value.checked_neg(), expression)
+                    }
+                }
+            }
+            ExpressionKind::Binary(operator, left, right) => {
+                self.evaluate_binary(*operator, left, right, expression)
+            }
+            ExpressionKind::And(operands) => Ok((!self.find_operand(operands, false)?).into()),
+            ExpressionKind::Or(operands) => Ok(self.find_operand(operands, true)?.into()),
+            ExpressionKind::Implies(premise, conclusion) => Ok((!self
+                .evaluate_condition(premise)?
+                || self.evaluate_condition(conclusion)?)
+            .into()),
+            ExpressionKind::Conditional {
+                condition,
+                if_true,
+                if_false,
+            } => {
+                let branch = if self.evaluate_condition(condition)? {
+                    if_true
+                } else {
+                    if_false
+                };
+                self.evaluate_scalar(branch)
+            }
+            ExpressionKind::Forall(quantifier, body) => {
+                Ok((!self.find_witness(quantifier, body, false)?).into())
+            }
+            ExpressionKind::Exists(quantifier, body) => {
+                Ok(self.find_witness(quantifier, body, true)?.into())
+            }
+            ExpressionKind::Call(call) => {
+                let result = self.call_function(call, expression.span)?;
+                self.require_defined(result[0], expression)
+            }
+            ExpressionKind::IsUndefined(operand) => {
+                let address = self.locate_designator(operand)?;
+                Ok(self.read_slots(address, 1)[0].is_none().into())
+            }
+        })
+    }
+
+    /// Evaluates an expression of any type. A designator may be undefined in any part.
+    pub fn evaluate_slots(&mut self, expression: &Expression) -> Evaluated<Vec<Slot>> {
+        ensure_stack(|| match &expression.kind {
+            _ if expression.is_designator() => {
+                let address = self.locate_designator(expression)?;
+                Ok(self
+                    .read_slots(address, self.count_slots(expression.type_id))
+                    .to_vec())
+            }
+            _ if self.model.types.is_scalar(expression.type_id) => {
+                Ok(vec![Some(self.evaluate_scalar(expression)?)])
+            }
+            ExpressionKind::Conditional {
+                condition,
+                if_true,
+                if_false,
+            } => {
+                let branch = if self.evaluate_condition(condition)? {
+                    if_true
+                } else {
+                    if_false
+                };
+                self.evaluate_slots(branch)
+            }
+            ExpressionKind::Call(call) => self.call_function(call, expression.span),
+            _ => unreachable!("no other expression has a record or array type"),
+        })
+    }
+
+    pub fn locate_designator(&mut self, designator: &Expression) -> Evaluated<Address> {
+        let types = &self.model.types;
+        match &designator.kind {
+            ExpressionKind::Variable(variable) => Ok(self.locate_variable(*variable)),
+            ExpressionKind::Field { record, field } => {
+                let TypeKind::Record { fields } = &types[record.type_id].kind else {
+                    unreachable!("the operand of a field access is a record")
+                };
+                Ok(ensure_stack(|| self.locate_designator(record))? + fields[*field].offset)
+            }
+            ExpressionKind::Index { array, index } => {
+                let TypeKind::Array {
+                    index: index_type,
+                    element,
+                } = types[array.type_id].kind
+                else {
+                    unreachable!("the operand of an index is an array")
+                };
+                let base = ensure_stack(|| self.locate_designator(array))?;
+                let value = self.evaluate_scalar(index)?;
+                let offset = self.check_range(value, index_type, "index", designator)?;
+                Ok(base + offset as usize * self.count_slots(element))
+            }
+            _ => unreachable!("the type checker requires a designator"),
+        }
+    }
+
+    /// Returns the offset of `value` in the scalar type `type_id`. `role` and `context` describe
+    /// the value in the failure message.
+    pub fn check_range(
+        &self,
+        value: i64,
+        type_id: TypeId,
+        role: &str,
+        context: &Expression,
+    ) -> Evaluated<u64> {
+        let (low, high) = self
+            .model
+            .types
+            .get_bounds(type_id)
+            .expect("the type is scalar");
+        if (low..=high).contains(&value) {
+            return Ok(value.abs_diff(low));
+        }
+        let source = self.quote_source(context.span);
+        fail_at(
+            context.span,
+            format!("{role} {value} is outside the range {low}..{high} in {source}"),
+        )
+    }
+
+    fn require_defined(&self, slot: Slot, expression: &Expression) -> Evaluated<i64> {
+        match slot {
+            Some(value) => Ok(value),
+            None => fail_at(
+                expression.span,
+                format!(
+                    "read of undefined value {}",
+                    self.quote_source(expression.span)
+                ),
+            ),
+        }
+    }
+
+    fn require_no_overflow(&self, result: Option<i64>, expression: &Expression) -> Evaluated<i64> {
+        match result {
+            Some(value) => Ok(value),
+            None => fail_at(
+                expression.span,
+                format!("integer overflow in {}", self.quote_source(expression.span)),
+            ),
+        }
+    }
+
+    /// Evaluates `operands` until one equals `expected`, and returns whether one does.
+    fn find_operand(&mut self, operands: &[Expression], expected: bool) -> Evaluated<bool> {
+        for operand in operands {
+            if self.evaluate_condition(operand)? == expected {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    /// Evaluates `body` per value of `quantifier` until it equals `expected`, and returns whether it does.
+    fn find_witness(
+        &mut self,
+        quantifier: &Quantifier,
+        body: &Expression,
+        expected: bool,
+    ) -> Evaluated<bool> {
+        let flow = self.iterate_quantifier(quantifier, |evaluation| {
+            let is_witness = evaluation.evaluate_condition(body)? == expected;
+            Ok(if is_witness {
+                ControlFlow::Break(())
+            } else {
+                ControlFlow::Continue(())
+            })
+        })?;
+        Ok(flow.is_break())
+    }
+
+    fn evaluate_binary(
+        &mut self,
+        operator: BinaryOperator,
+        left: &Expression,
+        right: &Expression,
+        whole: &Expression,
+    ) -> Evaluated<i64> {
+        if !self.model.types.is_scalar(left.type_id) {
+            let is_equal = self.evaluate_slots(left)? == self.evaluate_slots(right)?;
+            return Ok((is_equal == (operator == BinaryOperator::Equal)).into());
+        }
+        let (left, right) = (self.evaluate_scalar(left)?, self.evaluate_scalar(right)?);
+        let result = match operator {
+            BinaryOperator::Divide | BinaryOperator::Remainder if right == 0 => {
+                return fail_at(
+                    whole.span,
+                    format!("division by zero in {}", self.quote_source(whole.span)),
+                );
+            }
+            BinaryOperator::Add => left.checked_add(right),
+            BinaryOperator::Subtract => left.checked_sub(right),
+            BinaryOperator::Multiply => left.checked_mul(right),
+            BinaryOperator::Divide => left.checked_div(right),
+            BinaryOperator::Remainder => left.checked_rem(right),
+            BinaryOperator::ShiftLeft => Some(shift_left(left, right)),
+            BinaryOperator::ShiftRight => Some(shift_left(left, right.saturating_neg())),
+            BinaryOperator::BitAnd => Some(left & right),
+            BinaryOperator::BitOr => Some(left | right),
+            BinaryOperator::BitXor => Some(left ^ right),
+            BinaryOperator::Equal => Some((left == right).into()),
+            BinaryOperator::NotEqual => Some((left != right).into()),
+            BinaryOperator::Less => Some((left < right).into()),
+            BinaryOperator::LessOrEqual => Some((left <= right).into()),
+            BinaryOperator::Greater => Some((left > right).into()),
+            BinaryOperator::GreaterOrEqual => Some((left >= right).into()),
+        };
+        self.require_no_overflow(result, whole)
+    }
+}
+
+/// A negative `count` shifts right.
+fn shift_left(value: i64, count: i64) -> i64 {
+    match count {
+        0..64 => value << count,
+        -63..0 => value >> -count,
+        _ => 0,
+    }
+}

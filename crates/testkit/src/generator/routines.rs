@@ -1,0 +1,179 @@
+//! Random functions and procedures, and calls to them.
+
+use std::rc::Rc;
+
+use super::Generator;
+use super::lvalues::{Access, Variable};
+use super::types::Type;
+
+pub(super) struct Routine {
+    name: String,
+    /// A parameter that is not `Access::ReadOnly` is passed by reference.
+    parameters: Vec<Variable>,
+    /// `None` for a procedure.
+    result: Option<Rc<Type>>,
+    is_pure: bool,
+}
+
+impl Generator {
+    pub(super) fn add_routine(&mut self) {
+        let result = match self.random.u8(..8) {
+            0..3 => None,
+            3 | 4 => Some(Type::create_boolean()),
+            5 => self
+                .choose_stored_source(0, &|t| !t.has_scalarset_value())
+                .map(|source| source.value_type),
+            _ => Some(self.choose_literal_type()),
+        };
+        let is_pure = result.is_some() && !(self.has_rare_statements && self.random.bool());
+        let parameters: Vec<_> = (0..self.random.usize(..3))
+            .map(|_| self.generate_parameter(is_pure))
+            .collect();
+        let routine = Routine {
+            name: self.create_name("routine"),
+            parameters,
+            result,
+            is_pure,
+        };
+
+        (self.is_pure, self.return_type) = (is_pure, routine.result.clone());
+        let body = self.run_in_scope(routine.parameters.clone(), |generator| {
+            generator.generate_body(Self::generate_routine_statements)
+        });
+        (self.is_pure, self.return_type) = (false, None);
+
+        let parameters: Vec<_> = (routine.parameters.iter())
+            .map(|parameter| match parameter.access {
+                Access::ReadOnly => parameter.format_declaration(),
+                _ => format!("var {}", parameter.format_declaration()),
+            })
+            .collect();
+        let signature = format!("{}({})", routine.name, parameters.join("; "));
+        self.sections.routines.push(match &routine.result {
+            Some(result) => format!("function {signature}: {};\n{body}end;", result.name),
+            None => format!("procedure {signature};\n{body}end;"),
+        });
+        self.routines.push(Rc::new(routine));
+    }
+
+    fn generate_routine_statements(&mut self) -> String {
+        let Some(result) = self.return_type.clone() else {
+            return self.generate_block(2);
+        };
+        let fallback = Variable {
+            text: self.create_name("t"),
+            value_type: result,
+            access: Access::Local,
+            is_optional: false,
+        };
+        self.locals.push(fallback.format_declaration() + ";");
+        let initializer = self.generate_initializer(&fallback.text, &fallback.value_type);
+        self.run_in_scope([fallback.clone()], |generator| {
+            let block = generator.generate_block(1);
+            let mut last = generator
+                .generate_return()
+                .unwrap_or(format!("return {};", fallback.text));
+            if generator.draw_hazard() {
+                last = format!(
+                    "if !{} then {last} end;",
+                    generator.generate_rare_condition()
+                );
+            }
+            format!("{initializer}\n{block}\n{last}")
+        })
+    }
+
+    fn generate_parameter(&mut self, is_pure: bool) -> Variable {
+        let text = self.create_name("p");
+        match self.choose_stored_source(0, &|_| true) {
+            Some(source) if !is_pure && self.draw_flag(0.4) => Variable {
+                text,
+                access: Access::Global,
+                ..source
+            },
+            Some(source) if self.draw_flag(0.3) => Variable {
+                text,
+                access: Access::ReadOnly,
+                ..source
+            },
+            _ => Variable::create_read_only(text, self.choose_index_type()),
+        }
+    }
+
+    /// Adds a recursive function of one small integer.
+    pub(super) fn add_recursive_function(&mut self) {
+        let name = self.create_name("recurse");
+        let range = Type::create_range(0, 3);
+        self.is_pure = true;
+        let (base, step) = (self.generate_condition(1), self.generate_condition(1));
+        self.is_pure = false;
+        self.sections.routines.push(format!(
+            "function {name}(n: 0 .. 3): boolean; begin\n\
+             if n = 0 then return {base}; end;\nreturn {name}(n - 1) != {step};\nend;"
+        ));
+        let parameters = vec![Variable::create_read_only("n".to_owned(), range)];
+        self.routines.push(Rc::new(Routine {
+            name,
+            parameters,
+            result: Some(Type::create_boolean()),
+            is_pure: true,
+        }));
+    }
+
+    /// Returns a call to a function whose result satisfies `accepts`, and the result's type.
+    pub(super) fn generate_function_call(
+        &mut self,
+        depth: u32,
+        accepts: &dyn Fn(&Type) -> bool,
+    ) -> Option<(String, Rc<Type>)> {
+        let allows_side_effects = self.allows_nested_side_effects();
+        let routine = self.choose_routine(|routine| {
+            (routine.is_pure || allows_side_effects)
+                && routine.result.as_deref().is_some_and(accepts)
+        })?;
+        Some((
+            self.generate_call(&routine, depth)?,
+            routine.result.clone()?,
+        ))
+    }
+
+    pub(super) fn generate_procedure_call(&mut self) -> Option<String> {
+        let is_pure = self.is_pure;
+        let routine = self.choose_routine(|routine| routine.result.is_none() && !is_pure)?;
+        Some(self.generate_call(&routine, 1)? + ";")
+    }
+
+    fn choose_routine(&mut self, accepts: impl Fn(&Routine) -> bool) -> Option<Rc<Routine>> {
+        let candidates: Vec<_> = self
+            .routines
+            .iter()
+            .filter(|routine| accepts(routine))
+            .cloned()
+            .collect();
+        self.random.choice(candidates)
+    }
+
+    fn generate_call(&mut self, routine: &Routine, depth: u32) -> Option<String> {
+        let arguments: Option<Vec<_>> = routine
+            .parameters
+            .iter()
+            .map(|parameter| self.generate_argument(parameter, depth))
+            .collect();
+        Some(format!("{}({})", routine.name, arguments?.join(", ")))
+    }
+
+    fn generate_argument(&mut self, parameter: &Variable, depth: u32) -> Option<String> {
+        let expected = &parameter.value_type;
+        let is_same = |other: &Type| other.name == expected.name;
+        if parameter.access != Access::ReadOnly {
+            let target = self.choose_target(depth, &is_same)?;
+            (target.is_optional == parameter.is_optional).then_some(target.text)
+        } else if parameter.is_optional {
+            Some(self.choose_source(depth, &is_same)?.text)
+        } else if expected.is_scalar() {
+            self.generate_value(expected, depth)
+        } else {
+            self.generate_aggregate(expected, false, depth)
+        }
+    }
+}

@@ -6,6 +6,10 @@
 //!
 //! A *rule set* is a bit set: bit `i % 64` of word `i / 64` stands for rule `i`. A `covers`
 //! argument has one byte per entry of [`Description::covers`]; a hit sets it to 1.
+//!
+//! Results are specified only for states in which every field that the call reads holds a code
+//! that it has in some reachable state: generated code omits the undefined checks of fields that
+//! are always defined. Other states give arbitrary results, but never undefined behaviour.
 
 use crate::Description;
 
@@ -82,12 +86,13 @@ pub trait Filters: Send + Sync {
     /// rule sets. The bits of the other part in `state` are ignored.
     ///
     /// A rule outside `(core.possible & leaf.possible) | core.failing | leaf.failing` is
-    /// guaranteed to be [`Outcome::Disabled`] and to hit no cover. `failing` holds the rules with
-    /// a conjunct that fails at run time before any conjunct of this part is false.
+    /// guaranteed to be [`Outcome::Disabled`] and to hit no cover. `failing` includes the rules
+    /// in which a conjunct of this part is the first to fail at run time.
     fn filter_rules(&self, part: Part, state: &[u64], possible: &mut [u64], failing: &mut [u64]);
 
-    /// Evaluates the invariants and cover declarations that read `part`. Returns `Ok(false)` if an
-    /// invariant is false or fails, and `Err` if all hold but a cover declaration fails.
+    /// Evaluates the invariant conjuncts and cover declarations that read `part`. Returns
+    /// `Ok(false)` if a conjunct is false or fails, and `Err` if all hold but a cover declaration
+    /// fails. The invariants hold if and only if no part gives `Ok(false)`.
     fn check_state(&self, part: Part, state: &[u64], covers: &mut [u8]) -> Result<bool, FailureId>;
 
     /// Returns the state mask of the fields that `check_state(Part::Mixed, ..)` reads.

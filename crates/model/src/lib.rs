@@ -1,10 +1,12 @@
 //! The language-neutral view of a model: its IR, its state layout, and the traits that the
 //! engine calls.
 
+pub mod analysis;
 mod description;
 mod interface;
 pub mod ir;
 mod layout;
+pub mod optimizer;
 mod scalarsets;
 
 pub use description::*;

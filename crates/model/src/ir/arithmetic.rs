@@ -152,7 +152,7 @@ impl Expr {
         Self::new(Kind::Check(self, allowed, failure), range, Effects::FAIL)
     }
 
-    fn build_binary(
+    pub(super) fn build_binary(
         operator: Operator,
         left: Self,
         right: Self,
@@ -162,14 +162,14 @@ impl Expr {
             return Self::sequence([left, right]);
         }
         let (range, can_fail) = operator.evaluate_range(left.get_range(), right.get_range());
-        if can_fail {
-            let failure = failure.expect("an operation that may fail needs a failure");
+        if let (true, Some(failure)) = (can_fail, failure) {
             if range.is_empty() {
                 return Self::sequence([left, right, Self::fail(failure)]);
             }
             let kind = Kind::Binary(operator, left, right, Some(failure));
             return Self::new(kind, range, Effects::FAIL);
         }
+        assert!(!can_fail, "{operator:?} may fail, so it needs a failure");
         if let Some(value) = range.get_constant() {
             return Self::sequence([left, right, Self::constant(value)]);
         }

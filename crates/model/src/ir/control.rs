@@ -124,13 +124,42 @@ impl Expr {
     /// Has the value of `body`, or of the first [`Expr::exit`] with `label` that it reaches.
     pub fn block(label: Label, body: Self) -> Self {
         let body = body.remove_tail_exits(label);
-        let mut exits = ExitSummary::default();
-        exits.collect(&body, label);
-        let Some(exit_range) = exits.range else {
+        let mut exit_range = Interval::EMPTY;
+        body.visit_free_exits(&mut |target, value| {
+            if target == label {
+                exit_range = exit_range.join(value.get_range());
+            }
+        });
+        if exit_range.is_empty() {
             return body;
-        };
+        }
         let range = body.get_range().join(exit_range);
         Self::new(Kind::Block(label, body), range, Effects::empty())
+    }
+
+    /// Calls `visit` on the label and value of each exit to a block that encloses `self`.
+    fn visit_free_exits(&self, visit: &mut dyn FnMut(Label, &Self)) {
+        match self.get_kind() {
+            _ if !self.get_effects().contains(Effects::EXIT) => {}
+            Kind::Block(label, body) => body.visit_free_exits(&mut |target, value| {
+                if target != *label {
+                    visit(target, value);
+                }
+            }),
+            kind => {
+                if let Kind::Exit(target, value) = kind {
+                    visit(*target, value);
+                }
+                kind.visit_operands(|operand| operand.visit_free_exits(visit));
+            }
+        }
+    }
+
+    /// Returns whether `self` may exit an enclosing block that is not named `label`.
+    pub(super) fn has_other_exit(&self, label: Label) -> bool {
+        let mut is_found = false;
+        self.visit_free_exits(&mut |target, _| is_found |= target != label);
+        is_found
     }
 
     /// Replaces each exit to `label` that is the last action of `self` by its value.
@@ -193,30 +222,5 @@ impl Expr {
     /// Records a hit of `Program::covers[index]`.
     pub fn cover(index: usize) -> Self {
         Self::new(Kind::Cover(index), Interval::from_value(0), Effects::COVER)
-    }
-}
-
-/// The values with which a block may be exited.
-#[derive(Default)]
-struct ExitSummary {
-    range: Option<Interval>,
-}
-
-impl ExitSummary {
-    fn collect(&mut self, expr: &Expr, label: Label) {
-        match expr.get_kind() {
-            _ if !expr.get_effects().contains(Effects::EXIT) => return,
-            Kind::Block(inner, _) if *inner == label => return,
-            Kind::Exit(target, value) if *target == label => {
-                self.range = Some(
-                    value
-                        .get_range()
-                        .join(self.range.unwrap_or(Interval::EMPTY)),
-                );
-            }
-            _ => {}
-        }
-        expr.get_kind()
-            .visit_operands(|operand| self.collect(operand, label));
     }
 }

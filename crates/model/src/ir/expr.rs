@@ -3,7 +3,7 @@
 use std::fmt;
 use std::sync::Arc;
 
-use super::{Interval, Location, Operator};
+use super::{Access, Interval, Location, Operator};
 use crate::FailureId;
 
 /// Names a [`Kind::Block`]. An exit refers to the innermost enclosing block with its label.
@@ -18,6 +18,7 @@ bitflags::bitflags! {
         const WRITE_LOCAL = 1 << 2;
         const COVER = 1 << 3;
         const ABANDON = 1 << 4;
+        /// Exits a block that encloses the expression.
         const EXIT = 1 << 5;
         /// Contains a loop or a call.
         const REPEAT = 1 << 6;
@@ -64,19 +65,41 @@ pub enum Kind {
 }
 
 impl Kind {
-    /// Returns the locations that the operation itself accesses, in evaluation order.
-    pub fn get_locations(&self) -> impl Iterator<Item = &Location> {
+    /// Returns the accesses of the operation itself, in evaluation order.
+    pub fn get_accesses(&self) -> impl Iterator<Item = Access<'_>> {
+        let access = |location, length, is_read, is_write| {
+            Some(Access {
+                location,
+                length,
+                is_read,
+                is_write,
+            })
+        };
         let pair = match self {
-            Self::Load(location)
-            | Self::Store(location, _)
-            | Self::Undefine(location, _)
-            | Self::Address { location, .. } => [Some(location), None],
+            Self::Load(location) => [access(location, 1, true, false), None],
+            Self::Store(location, _) => [access(location, 1, false, true), None],
+            Self::Undefine(location, length) => [access(location, *length, false, true), None],
             Self::Copy {
-                target: left,
-                source: right,
-                ..
-            }
-            | Self::Compare { left, right, .. } => [Some(left), Some(right)],
+                target,
+                source,
+                length,
+            } => [
+                access(target, *length, false, true),
+                access(source, *length, true, false),
+            ],
+            Self::Compare {
+                left,
+                right,
+                length,
+            } => [
+                access(left, *length, true, false),
+                access(right, *length, true, false),
+            ],
+            Self::Address {
+                location,
+                length,
+                is_mutable,
+            } => [access(location, *length, true, *is_mutable), None],
             _ => [None, None],
         };
         pair.into_iter().flatten()
@@ -84,8 +107,9 @@ impl Kind {
 
     /// Calls `visit` on each direct operand, indexes included, in evaluation order.
     pub fn visit_operands<'a>(&'a self, mut visit: impl FnMut(&'a Expr)) {
-        for location in self.get_locations() {
-            location
+        for access in self.get_accesses() {
+            access
+                .location
                 .indexes
                 .iter()
                 .for_each(|index| visit(&index.value));
@@ -133,6 +157,9 @@ impl Expr {
             effects |= operand.get_effects();
             size = size.saturating_add(operand.0.size);
         });
+        if let Kind::Block(label, body) = &kind {
+            effects.set(Effects::EXIT, body.has_other_exit(*label));
+        }
         match range.get_constant() {
             Some(value) if effects.is_empty() => Self::constant(value),
             _ => Self(Arc::new(Node {
@@ -200,6 +227,72 @@ impl Expr {
             Kind::Constant(1) => &[],
             _ => std::slice::from_ref(self),
         }
+    }
+
+    /// Returns the node rebuilt from the images of its direct operands under `transform`, which is
+    /// called in evaluation order. Operands after a divergent one may be skipped.
+    pub fn map_operands(&self, mut transform: impl FnMut(&Self) -> Self) -> Self {
+        let transform = &mut transform;
+        match self.get_kind() {
+            Kind::Constant(_) | Kind::Fail(_) | Kind::Abandon | Kind::Cover(_) => self.clone(),
+            Kind::Binary(operator, left, right, failure) => {
+                Self::build_binary(*operator, transform(left), transform(right), *failure)
+            }
+            Kind::Check(value, allowed, failure) => {
+                transform(value).check_range(*allowed, *failure)
+            }
+            Kind::Not(operand) => !transform(operand),
+            Kind::All(items) => Self::all(items.iter().map(transform)),
+            Kind::Any(items) => Self::any(items.iter().map(transform)),
+            Kind::If(condition, then, otherwise) => {
+                Self::branch(transform(condition), transform(then), transform(otherwise))
+            }
+            Kind::Sequence(items) => Self::sequence(items.iter().map(transform)),
+            Kind::Block(label, body) => Self::block(*label, transform(body)),
+            Kind::Exit(label, value) => Self::exit(*label, transform(value)),
+            Kind::Loop(body, limit) => Self::repeat(transform(body), *limit),
+            Kind::Call(function, arguments, limit) => Self::call(
+                *function,
+                arguments.iter().map(transform).collect(),
+                self.get_range(),
+                *limit,
+            ),
+            Kind::Load(location) => Self::load(location.map_indexes(transform), self.get_range()),
+            Kind::Store(location, value) => {
+                Self::store(location.map_indexes(transform), transform(value))
+            }
+            Kind::Undefine(location, length) => {
+                Self::undefine(location.map_indexes(transform), *length)
+            }
+            Kind::Copy {
+                target,
+                source,
+                length,
+            } => Self::copy(
+                target.map_indexes(transform),
+                source.map_indexes(transform),
+                *length,
+            ),
+            Kind::Compare {
+                left,
+                right,
+                length,
+            } => Self::compare(
+                left.map_indexes(transform),
+                right.map_indexes(transform),
+                *length,
+            ),
+            Kind::Address {
+                location,
+                length,
+                is_mutable,
+            } => Self::address(location.map_indexes(transform), *length, *is_mutable),
+        }
+    }
+
+    /// Calls `visit` on each access of this node and of the nodes below it.
+    pub fn visit_accesses<'a>(&'a self, mut visit: impl FnMut(Access<'a>)) {
+        self.visit_nodes(&mut |node| node.get_kind().get_accesses().for_each(&mut visit));
     }
 
     /// Calls `visit` on this node and on every node below it.

@@ -16,7 +16,7 @@ mod storage;
 pub use arithmetic::Operator;
 pub use expr::{Effects, Expr, Kind, Label};
 pub use interval::Interval;
-pub use storage::{Base, Domain, Index, Location};
+pub use storage::{Access, Base, Domain, Index, Location};
 
 use crate::{Failure, Instance, Layout};
 

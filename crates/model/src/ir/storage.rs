@@ -109,12 +109,46 @@ impl Location {
         })
     }
 
+    /// Returns whether the location denotes one slot that is known at compile time.
+    pub fn is_static(&self) -> bool {
+        self.indexes.is_empty() && !matches!(self.base, Base::Reference(_))
+    }
+
+    pub(super) fn map_indexes(&self, transform: &mut impl FnMut(&Expr) -> Expr) -> Self {
+        let add_index = |location: Self, index: &Index| {
+            location.add_index(transform(&index.value), index.stride)
+        };
+        self.indexes
+            .iter()
+            .fold(Self::new(self.base, self.offset), add_index)
+    }
+
     fn get_write_effects(&self) -> Effects {
         match self.base {
             Base::State => Effects::WRITE_STATE,
             Base::Local => Effects::WRITE_LOCAL,
             Base::Reference(_) => Effects::WRITE_STATE | Effects::WRITE_LOCAL,
         }
+    }
+}
+
+/// A use of the `length` slots from `location`.
+#[derive(Clone, Copy, Debug)]
+pub struct Access<'a> {
+    pub location: &'a Location,
+    pub length: usize,
+    pub is_read: bool,
+    pub is_write: bool,
+}
+
+impl Access<'_> {
+    /// Returns every slot that the access may touch.
+    pub fn list_slots(self) -> impl Iterator<Item = usize> {
+        let length = self.length;
+        self.location
+            .list_slots()
+            .into_iter()
+            .flat_map(move |first| first..first + length)
     }
 }
 

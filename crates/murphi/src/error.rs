@@ -1,5 +1,17 @@
 //! Diagnostics for invalid models.
 
+use miette::{
+    GraphicalReportHandler, GraphicalTheme, LabeledSpan, MietteError, MietteSpanContents,
+    SourceCode, SourceSpan, SpanContents,
+};
+
+use crate::typed::Span;
+
+/// Characters of the source line that are shown on each side of the error, and of the error itself.
+const EXCERPT_CHARACTERS: usize = 100;
+/// Characters of a message that are shown. Messages quote names of unbounded length.
+const MESSAGE_CHARACTERS: usize = 500;
+
 /// An invalid model or constant override. `Display` gives the whole report.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("{report}")]
@@ -10,4 +22,141 @@ pub struct ModelError {
     pub position: Option<(u32, u32)>,
     /// The message with the file name, line, column and source line.
     pub report: String,
+}
+
+/// An error that has not been rendered against its source yet.
+#[derive(Clone, Debug)]
+pub(crate) struct Diagnostic {
+    pub message: String,
+    pub span: Option<Span>,
+}
+
+pub(crate) type Result<T> = std::result::Result<T, Diagnostic>;
+
+impl Diagnostic {
+    pub fn new(span: Span, message: impl Into<String>) -> Self {
+        Self {
+            message: message.into(),
+            span: Some(span),
+        }
+    }
+
+    pub fn without_span(message: impl Into<String>) -> Self {
+        Self {
+            message: message.into(),
+            span: None,
+        }
+    }
+
+    pub fn render(&self, file_name: &str, source: &str) -> ModelError {
+        let message = escape_controls(take_prefix(&self.message, MESSAGE_CHARACTERS));
+        let file_name = escape_controls(file_name);
+        let Some(span) = self.span else {
+            let report = format!("{file_name}: {message}");
+            return ModelError {
+                message,
+                position: None,
+                report,
+            };
+        };
+        let excerpt = Excerpt::new(file_name, source, span, message);
+        let mut report = String::new();
+        GraphicalReportHandler::new_themed(GraphicalTheme::unicode_nocolor())
+            .with_wrap_lines(false)
+            .render_report(&mut report, &excerpt)
+            .expect("the label lies within the excerpt");
+        ModelError {
+            message: excerpt.message,
+            position: Some((span.line, excerpt.column as u32 + 1)),
+            report: report.trim_end().to_owned(),
+        }
+    }
+}
+
+/// Replaces control and bidirectional formatting characters by escapes, and a tab by a space.
+fn escape_controls(text: &str) -> String {
+    let mut escaped = String::with_capacity(text.len());
+    for character in text.chars() {
+        match character {
+            '\t' => escaped.push(' '),
+            '\0'..='\x1f'
+            | '\x7f'..='\u{9f}'
+            | '\u{2028}'..='\u{202e}'
+            | '\u{2066}'..='\u{2069}' => {
+                escaped.extend(character.escape_default());
+            }
+            _ => escaped.push(character),
+        }
+    }
+    escaped
+}
+
+fn take_prefix(text: &str, character_count: usize) -> &str {
+    let end = text.char_indices().nth(character_count);
+    &text[..end.map_or(text.len(), |(index, _)| index)]
+}
+
+/// The escaped part of one source line around an error, with its position in the file.
+#[derive(Debug, thiserror::Error)]
+#[error("{message}")]
+struct Excerpt {
+    message: String,
+    file_name: String,
+    text: String,
+    label: SourceSpan,
+    /// 0-based.
+    line: usize,
+    /// 0-based, in characters.
+    column: usize,
+}
+
+impl Excerpt {
+    fn new(file_name: String, source: &str, span: Span, message: String) -> Self {
+        let (head, tail) = source.split_at(span.start as usize);
+        let before = head.rsplit('\n').next().unwrap_or_default();
+        let rest = tail.lines().next().unwrap_or_default();
+        let length = rest.len().min((span.end - span.start) as usize);
+        let marked = take_prefix(&rest[..length], EXCERPT_CHARACTERS);
+        let after = take_prefix(&rest[marked.len()..], EXCERPT_CHARACTERS);
+        let column = before.chars().count();
+        let omitted = take_prefix(before, column.saturating_sub(EXCERPT_CHARACTERS));
+        let [before, marked, after] =
+            [&before[omitted.len()..], marked, after].map(escape_controls);
+        Self {
+            message,
+            file_name,
+            label: (before.len(), marked.len()).into(),
+            text: format!("{before}{marked}{after}\n"),
+            line: span.line as usize - 1,
+            column,
+        }
+    }
+}
+
+impl SourceCode for Excerpt {
+    fn read_span<'a>(
+        &'a self,
+        _span: &SourceSpan,
+        _lines_before: usize,
+        _lines_after: usize,
+    ) -> std::result::Result<Box<dyn SpanContents<'a> + 'a>, MietteError> {
+        Ok(Box::new(MietteSpanContents::new_named(
+            self.file_name.clone(),
+            self.text.as_bytes(),
+            (0, self.text.len()).into(),
+            self.line,
+            self.column,
+            1,
+        )))
+    }
+}
+
+impl miette::Diagnostic for Excerpt {
+    fn source_code(&self) -> Option<&dyn SourceCode> {
+        Some(self)
+    }
+
+    fn labels(&self) -> Option<Box<dyn Iterator<Item = LabeledSpan> + '_>> {
+        Some(Box::new([LabeledSpan::underline(self.label)].into_iter()))
+    }
 }

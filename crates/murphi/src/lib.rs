@@ -1,15 +1,21 @@
 //! The Murphi language: parser, type checker, diagnostics and lowering to the IR.
 
+mod check;
 mod error;
 pub mod interpreter;
 pub mod limits;
 pub mod replay;
 pub mod schedule;
 pub mod symmetry;
+mod syntax;
 pub mod typed;
 
 pub use error::ModelError;
 pub use typed::TypedModel;
+
+/// Stack size for recursion over a tree of depth [`limits::MAX_NESTING_DEPTH`], in any build
+/// profile. Pages are committed only when they are used.
+const STACK_BYTES: usize = 256 << 20;
 
 /// Parses and type-checks a model. `constants` holds `(name, value)` overrides of top-level
 /// `const` declarations. `text` may hold any bytes in comments.
@@ -18,10 +24,15 @@ pub fn parse_model(
     text: impl AsRef<[u8]>,
     constants: &[(String, String)],
 ) -> Result<TypedModel, ModelError> {
-    let _ = (text, constants);
-    Err(ModelError {
-        message: "the parser is not implemented".to_owned(),
-        position: None,
-        report: format!("{file_name}: the parser is not implemented"),
+    let source = syntax::decode_source(text.as_ref())
+        .map_err(|diagnostic| diagnostic.render(file_name, ""))?;
+    let model = stacker::grow(STACK_BYTES, || {
+        check::check_model(&syntax::parse_items(&source)?, constants)
+    })
+    .map_err(|diagnostic| diagnostic.render(file_name, &source))?;
+    Ok(TypedModel {
+        file_name: file_name.to_owned(),
+        source,
+        ..model
     })
 }

@@ -1,10 +1,12 @@
 //! The stated limits of the language. `docs/language.md` lists them for users.
 
-/// Size of a model file in bytes.
-pub const MAX_FILE_BYTES: usize = 16 << 20;
+use fleetcheck_model::ir;
 
-/// Nesting depth of expressions, statements, types and rulesets, taken together. A chain of `&`,
-/// of `|` or of `elsif` counts as one level.
+/// Size of a model file in bytes.
+pub const MAX_FILE_BYTES: usize = 8 << 20;
+
+/// Nesting depth of expressions, statements, types and rulesets. A chain of boolean `&`, of boolean
+/// `|` or of `elsif` counts as one level.
 pub const MAX_NESTING_DEPTH: usize = 1_000;
 
 /// Scalars in the state, and in any one type.
@@ -13,9 +15,11 @@ pub const MAX_SCALAR_COUNT: usize = 1 << 16;
 /// Instances of all start states, rules and properties together.
 pub const MAX_INSTANCE_COUNT: usize = 1 << 18;
 
-/// Iterations of all `while` loops together in one evaluation: a firing (guard, body and global
-/// assumptions), a start state or a property instance. The iteration after this many fails.
-pub const MAX_WHILE_ITERATIONS: u64 = 1 << 20;
+/// Source bytes of ruleset and alias headers, counted once for each rule or property within them.
+pub const MAX_HEADER_BYTES: usize = MAX_FILE_BYTES;
 
-/// Active calls of recursive functions in one evaluation. The call after this many fails.
-pub const MAX_CALL_DEPTH: usize = 1_000;
+/// Loop iterations plus calls that one outermost loop or call may take at run time.
+pub const MAX_STEP_COUNT: u64 = ir::MAX_STEP_COUNT;
+
+/// Calls of recursive functions that may be active at once.
+pub const MAX_CALL_DEPTH: usize = ir::MAX_CALL_DEPTH as usize;

@@ -66,11 +66,7 @@ impl Rewriter<'_> {
     /// and `forall` likewise.
     fn rewrite_expression(&self, expression: &mut Expression) {
         let span = expression.span;
-        let create_boolean = |kind| Expression {
-            kind,
-            type_id: TypeId::BOOLEAN,
-            span,
-        };
+        let create_boolean = |kind| Expression::new(kind, TypeId::BOOLEAN, span);
         match &expression.kind {
             ExpressionKind::Forall(quantifier, body) | ExpressionKind::Exists(quantifier, body)
                 if self.is_permuted(quantifier) =>

@@ -7,9 +7,26 @@ pub struct Expression {
     pub kind: ExpressionKind,
     pub type_id: TypeId,
     pub span: Span,
+    /// Number of nodes on the longest path to a leaf.
+    pub height: usize,
 }
 
 impl Expression {
+    pub fn new(kind: ExpressionKind, type_id: TypeId, span: Span) -> Self {
+        let operands = kind.list_operands();
+        let height = 1 + operands
+            .iter()
+            .map(|operand| operand.height)
+            .max()
+            .unwrap_or(0);
+        Self {
+            kind,
+            type_id,
+            span,
+            height,
+        }
+    }
+
     /// Whether the expression is a variable, a record field or an array element.
     pub fn is_designator(&self) -> bool {
         matches!(
@@ -57,6 +74,47 @@ pub enum ExpressionKind {
     Call(Call),
     /// The operand is a scalar designator.
     IsUndefined(Box<Expression>),
+}
+
+impl ExpressionKind {
+    /// Lists the direct subexpressions in source order, quantifier bounds and arguments included.
+    pub fn list_operands(&self) -> Vec<&Expression> {
+        match self {
+            Self::Constant(_) | Self::Variable(_) => Vec::new(),
+            Self::Field {
+                record: operand, ..
+            }
+            | Self::Unary(_, operand)
+            | Self::IsUndefined(operand) => vec![operand],
+            Self::Index {
+                array: left,
+                index: right,
+            }
+            | Self::Binary(_, left, right)
+            | Self::Implies(left, right) => vec![left, right],
+            Self::And(operands)
+            | Self::Or(operands)
+            | Self::Call(Call {
+                arguments: operands,
+                ..
+            }) => operands.iter().collect(),
+            Self::Conditional {
+                condition,
+                if_true,
+                if_false,
+            } => vec![condition, if_true, if_false],
+            Self::Forall(quantifier, body) | Self::Exists(quantifier, body) => {
+                match &quantifier.domain {
+                    Domain::Type => vec![body],
+                    Domain::Interval { from, to, step } => [from, to]
+                        .into_iter()
+                        .chain(step)
+                        .chain([&**body])
+                        .collect(),
+                }
+            }
+        }
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -135,7 +193,7 @@ pub struct Statement {
     pub span: Span,
 }
 
-/// `put` statements do not appear in the tree.
+/// `put` prints nothing. It is absent from the tree, or an empty `Alias` if it calls a function.
 #[derive(Clone, Debug)]
 pub enum StatementKind {
     /// Evaluates `value`, then the location of `target`. A scalar must be defined and within the

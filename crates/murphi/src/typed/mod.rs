@@ -9,7 +9,6 @@ mod instances;
 mod types;
 
 pub use code::*;
-pub use instances::*;
 pub use types::*;
 
 /// A byte range of the source text and the 1-based line on which it starts.
@@ -18,6 +17,16 @@ pub struct Span {
     pub start: u32,
     pub end: u32,
     pub line: u32,
+}
+
+impl Span {
+    /// Returns the span from the start of `self` to the end of `last`.
+    pub fn extend_to(self, last: Self) -> Self {
+        Self {
+            end: last.end,
+            ..self
+        }
+    }
 }
 
 /// Index into [`TypedModel::variables`].
@@ -49,6 +58,9 @@ pub struct TypedModel {
     pub cover_properties: Vec<(CoverId, Property)>,
     /// One entry per `cover` declaration or statement.
     pub covers: Vec<Cover>,
+    /// The first expression that uses a value of one scalarset as a value of another of the same
+    /// size. Rumur allows that, and the two are then not independently symmetric.
+    pub scalarset_conversion: Option<Span>,
 }
 
 impl TypedModel {

@@ -20,7 +20,7 @@ pub struct Type {
     pub scalar_count: usize,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub enum TypeKind {
     Boolean,
     /// Any `i64`: the type of literals, arithmetic and `i := a to b` variables. Never declared.
@@ -45,7 +45,7 @@ pub enum TypeKind {
     },
 }
 
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct RecordField {
     pub name: String,
     pub type_id: TypeId,

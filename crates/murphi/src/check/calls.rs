@@ -1,0 +1,106 @@
+//! Calls and writable designators.
+
+use super::Checker;
+use super::scope::Symbol;
+use crate::error::{Diagnostic, Result};
+use crate::syntax::ast;
+use crate::typed::{Call, Expression, ExpressionKind, FunctionId, VariableId, VariableKind};
+
+impl Checker<'_> {
+    /// A function enters the symbol table after its body, which can nevertheless call it.
+    fn resolve_function(&self, name: &ast::Name) -> Result<FunctionId> {
+        match self.current_function {
+            Some(function) if self.model.functions[function].name == name.node => Ok(function),
+            _ => self
+                .scopes
+                .resolve_name(name, "function or procedure", |symbol| match symbol {
+                    Symbol::Function(function) => Some(function),
+                    _ => None,
+                }),
+        }
+    }
+
+    pub(super) fn check_call(&mut self, syntax: &ast::Call) -> Result<Call> {
+        let function = self.resolve_function(&syntax.name)?;
+        let parameters = self.model.functions[function].parameters.clone();
+        if parameters.len() != syntax.arguments.len() {
+            let (name, expected, found) =
+                (&syntax.name.node, parameters.len(), syntax.arguments.len());
+            let message = format!(
+                "wrong number of arguments for `{name}`: expected {expected}, found {found}"
+            );
+            return Err(Diagnostic::new(syntax.name.span, message));
+        }
+        let is_recursive = self.current_function == Some(function);
+        self.model.functions[function].is_recursive |= is_recursive;
+        self.call_count += 1;
+        let arguments = parameters
+            .into_iter()
+            .zip(&syntax.arguments)
+            .map(|(parameter, argument)| self.check_argument(parameter, argument))
+            .collect::<Result<_>>()?;
+        Ok(Call {
+            function,
+            arguments,
+        })
+    }
+
+    fn check_argument(
+        &mut self,
+        parameter: VariableId,
+        syntax: &ast::Expression,
+    ) -> Result<Expression> {
+        let type_id = self.model.variables[parameter].type_id;
+        if self.model.variables[parameter].kind == VariableKind::ValueParameter {
+            return self.check_expression_as(type_id, syntax);
+        }
+        let argument = self.check_expression(syntax)?;
+        self.require_writable(&argument, "be passed as a `var` parameter")?;
+        self.require_same_shape(type_id, &argument)?;
+        Ok(argument)
+    }
+
+    /// Checks the target of an assignment, `clear` or `undefine`.
+    pub(super) fn check_target(&mut self, syntax: &ast::Expression) -> Result<Expression> {
+        let target = self.check_expression(syntax)?;
+        self.require_writable(&target, "be modified")?;
+        Ok(target)
+    }
+
+    /// Returns the variable that contains the location of a designator, through aliases.
+    pub(super) fn find_root(&self, expression: &Expression) -> Option<VariableId> {
+        match &expression.kind {
+            ExpressionKind::Variable(variable) => {
+                Some(*self.alias_roots.get(variable).unwrap_or(variable))
+            }
+            ExpressionKind::Field { record: base, .. }
+            | ExpressionKind::Index { array: base, .. } => self.find_root(base),
+            _ => None,
+        }
+    }
+
+    fn require_writable(&self, target: &Expression, action: &str) -> Result<()> {
+        let subject = match self
+            .find_root(target)
+            .map(|root| &self.model.variables[root])
+        {
+            None => "a constant or computed value".to_owned(),
+            Some(variable) => match variable.kind {
+                VariableKind::ValueParameter => {
+                    format!("`{}` is a parameter without `var` and", variable.name)
+                }
+                VariableKind::Quantifier => {
+                    format!("`{}` is a loop or ruleset variable and", variable.name)
+                }
+                VariableKind::ValueAlias => {
+                    format!("`{}` is an alias of a computed value and", variable.name)
+                }
+                _ => return Ok(()),
+            },
+        };
+        Err(Diagnostic::new(
+            target.span,
+            format!("{subject} cannot {action}"),
+        ))
+    }
+}

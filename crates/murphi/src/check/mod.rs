@@ -1,0 +1,72 @@
+//! Name resolution and type checking, in one pass: Murphi requires declaration before use.
+
+mod calls;
+mod constants;
+mod declarations;
+mod expressions;
+mod operators;
+mod rules;
+mod scope;
+mod statements;
+mod types;
+
+use std::collections::HashMap;
+
+use crate::error::{Diagnostic, Result};
+use crate::syntax::ast;
+use crate::typed::{FunctionId, TypedModel, VariableId};
+
+#[derive(Default)]
+struct Checker<'a> {
+    model: TypedModel,
+    overrides: &'a [(String, String)],
+    scopes: scope::Scopes,
+    type_table: types::TypeTable,
+    context: rules::RuleContext,
+    current_function: Option<FunctionId>,
+    state_scalar_count: usize,
+    instance_count: u64,
+    header_bytes: usize,
+    /// The variable that contains the location of each reference alias.
+    alias_roots: HashMap<VariableId, VariableId>,
+    /// Number of calls checked so far.
+    call_count: usize,
+}
+
+pub fn check_model(items: &[ast::Item], overrides: &[(String, String)]) -> Result<TypedModel> {
+    let mut checker = Checker {
+        overrides,
+        ..Checker::default()
+    };
+    checker.check_items(items)?;
+    let model = checker.model;
+    let names: Vec<_> = model
+        .constants
+        .iter()
+        .map(|constant| constant.name.as_str())
+        .collect();
+    if let Some((name, _)) = overrides
+        .iter()
+        .find(|(name, _)| !names.contains(&name.as_str()))
+    {
+        let declared = if names.is_empty() {
+            "none".to_owned()
+        } else {
+            names.join(", ")
+        };
+        return Err(Diagnostic::without_span(format!(
+            "cannot override `{name}`: the model has no such top-level constant (declared: {declared})"
+        )));
+    }
+    Ok(model)
+}
+
+impl Checker<'_> {
+    /// Runs `check` in a new scope.
+    fn with_scope<T>(&mut self, check: impl FnOnce(&mut Self) -> Result<T>) -> Result<T> {
+        self.scopes.push_scope();
+        let result = check(self);
+        self.scopes.pop_scope();
+        result
+    }
+}

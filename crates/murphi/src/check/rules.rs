@@ -1,0 +1,173 @@
+//! Rules, start states, properties, and the rulesets and aliases around them.
+
+use super::Checker;
+use super::expressions::evaluate_interval;
+use crate::error::{Diagnostic, Result};
+use crate::limits::{MAX_HEADER_BYTES, MAX_INSTANCE_COUNT};
+use crate::syntax::ast;
+use crate::typed::{Alias, Domain, Header, Property, Rule, RulesetParameter, Span};
+
+/// The rulesets and aliases that enclose the current item.
+#[derive(Default)]
+pub struct RuleContext {
+    parameters: Vec<RulesetParameter>,
+    aliases: Vec<Alias>,
+    source_bytes: usize,
+}
+
+impl Checker<'_> {
+    pub(super) fn check_items(&mut self, items: &[ast::Item]) -> Result<()> {
+        items.iter().try_for_each(|item| self.check_item(item))
+    }
+
+    fn check_item(&mut self, item: &ast::Item) -> Result<()> {
+        match &item.node {
+            ast::ItemKind::Section(section) => {
+                self.check_section(section)?;
+            }
+            ast::ItemKind::Function(function) => self.check_function(function, item.span)?,
+            ast::ItemKind::StartState { name, body } => {
+                let header = self.create_header(
+                    name,
+                    "startstate",
+                    self.model.start_states.len(),
+                    item.span,
+                )?;
+                let start_state = self.check_rule(header, None, body)?;
+                self.model.start_states.push(start_state);
+            }
+            ast::ItemKind::Rule { name, guard, body } => {
+                let header = self.create_header(name, "rule", self.model.rules.len(), item.span)?;
+                let rule = self.check_rule(header, guard.as_ref(), body)?;
+                self.model.rules.push(rule);
+            }
+            ast::ItemKind::Property(property) => self.check_property(property, item.span)?,
+            ast::ItemKind::Ruleset(quantifiers, items) => {
+                self.check_group(&quantifiers.node, &[], quantifiers.span, items)?
+            }
+            ast::ItemKind::Alias(aliases, items) => {
+                self.check_group(&[], &aliases.node, aliases.span, items)?
+            }
+        }
+        Ok(())
+    }
+
+    /// Checks the `items` of a ruleset or an alias whose header is at `span`.
+    fn check_group(
+        &mut self,
+        quantifiers: &[ast::Quantifier],
+        aliases: &[ast::Binding<ast::Expression>],
+        span: Span,
+        items: &[ast::Item],
+    ) -> Result<()> {
+        let source_bytes = self.context.source_bytes;
+        let (parameter_count, alias_count) =
+            (self.context.parameters.len(), self.context.aliases.len());
+        self.with_scope(|checker| {
+            for quantifier in quantifiers {
+                let parameter = checker.check_ruleset_parameter(quantifier)?;
+                checker.context.parameters.push(parameter);
+            }
+            let aliases = checker.check_aliases(aliases)?;
+            checker.context.aliases.extend(aliases);
+            checker.context.source_bytes += (span.end - span.start) as usize;
+            checker.check_items(items)
+        })?;
+        self.context.parameters.truncate(parameter_count);
+        self.context.aliases.truncate(alias_count);
+        self.context.source_bytes = source_bytes;
+        Ok(())
+    }
+
+    fn check_ruleset_parameter(&mut self, syntax: &ast::Quantifier) -> Result<RulesetParameter> {
+        let quantifier = self.check_quantifier(syntax)?;
+        let variable = quantifier.variable;
+        let (first, step, count) = match &quantifier.domain {
+            Domain::Type => {
+                let bounds = self
+                    .model
+                    .types
+                    .get_bounds(self.model.variables[variable].type_id);
+                let (low, high) = bounds.expect("a quantifier has a scalar type");
+                (low, 1, high.abs_diff(low) + 1)
+            }
+            Domain::Interval { from, to, step } => {
+                evaluate_interval(from, to, step.as_ref(), quantifier.span)?
+            }
+        };
+        Ok(RulesetParameter {
+            variable,
+            first,
+            step,
+            count,
+        })
+    }
+
+    /// `index` counts the earlier declarations of the same `kind`.
+    fn create_header(
+        &mut self,
+        name: &Option<String>,
+        kind: &str,
+        index: usize,
+        span: Span,
+    ) -> Result<Header> {
+        let header = Header {
+            name: name
+                .clone()
+                .unwrap_or_else(|| format!("{kind} {}", index + 1)),
+            parameters: self.context.parameters.clone(),
+            aliases: self.context.aliases.clone(),
+            span,
+        };
+        self.instance_count = self.instance_count.saturating_add(header.count_instances());
+        if self.instance_count > MAX_INSTANCE_COUNT as u64 {
+            let message = format!(
+                "with this {kind}, the model exceeds the limit of {MAX_INSTANCE_COUNT} rule and property instances"
+            );
+            return Err(Diagnostic::new(span, message));
+        }
+        self.header_bytes += self.context.source_bytes;
+        if self.header_bytes > MAX_HEADER_BYTES {
+            let message = format!(
+                "ruleset and alias headers, counted once per enclosed rule, exceed the limit of {MAX_HEADER_BYTES} bytes"
+            );
+            return Err(Diagnostic::new(span, message));
+        }
+        Ok(header)
+    }
+
+    fn check_rule(
+        &mut self,
+        header: Header,
+        guard: Option<&ast::Expression>,
+        body: &ast::Body,
+    ) -> Result<Rule> {
+        let guard = guard.map(|guard| self.check_predicate(guard)).transpose()?;
+        let (locals, body) = self.with_scope(|checker| checker.check_body(body))?;
+        Ok(Rule {
+            header,
+            guard,
+            locals,
+            body,
+        })
+    }
+
+    fn check_property(&mut self, syntax: &ast::Property, span: Span) -> Result<()> {
+        let condition = self.check_predicate(&syntax.condition)?;
+        let (kind, index) = match syntax.kind {
+            ast::PropertyKind::Assertion => ("invariant", self.model.invariants.len()),
+            ast::PropertyKind::Assumption => ("assume", self.model.assumptions.len()),
+            ast::PropertyKind::Liveness => ("liveness", self.model.liveness.len()),
+            ast::PropertyKind::Cover => ("cover", self.add_cover(syntax, span)),
+        };
+        let header = self.create_header(&syntax.name, kind, index, span)?;
+        let property = Property { header, condition };
+        match syntax.kind {
+            ast::PropertyKind::Assertion => self.model.invariants.push(property),
+            ast::PropertyKind::Assumption => self.model.assumptions.push(property),
+            ast::PropertyKind::Liveness => self.model.liveness.push(property),
+            ast::PropertyKind::Cover => self.model.cover_properties.push((index, property)),
+        }
+        Ok(())
+    }
+}

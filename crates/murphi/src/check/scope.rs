@@ -1,0 +1,113 @@
+//! The symbol table.
+
+use std::collections::HashMap;
+
+use crate::error::{Diagnostic, Result};
+use crate::syntax::ast::Name;
+use crate::typed::{FunctionId, TypeId, VariableId};
+
+#[derive(Clone, Copy, Debug)]
+pub enum Symbol {
+    Constant(TypeId, i64),
+    Variable(VariableId),
+    Type(TypeId),
+    Function(FunctionId),
+}
+
+struct Declaration {
+    symbol: Symbol,
+    depth: usize,
+    line: u32,
+}
+
+#[derive(Default)]
+pub struct Scopes {
+    /// The visible and shadowed declarations of each name, innermost last.
+    declarations: HashMap<String, Vec<Declaration>>,
+    /// The names of each open scope other than the global one.
+    local_names: Vec<Vec<String>>,
+}
+
+impl Scopes {
+    pub fn push_scope(&mut self) {
+        self.local_names.push(Vec::new());
+    }
+
+    pub fn pop_scope(&mut self) {
+        for name in self.local_names.pop().unwrap_or_default() {
+            self.declarations.entry(name).or_default().pop();
+        }
+    }
+
+    pub fn is_global(&self) -> bool {
+        self.local_names.is_empty()
+    }
+
+    pub fn declare_symbol(&mut self, name: &Name, symbol: Symbol) -> Result<()> {
+        let depth = self.local_names.len();
+        let declarations = self.declarations.entry(name.node.clone()).or_default();
+        if let Some(previous) = declarations
+            .last()
+            .filter(|previous| previous.depth == depth)
+        {
+            let message = format!(
+                "`{}` is already declared on line {}",
+                name.node, previous.line
+            );
+            return Err(Diagnostic::new(name.span, message));
+        }
+        declarations.push(Declaration {
+            symbol,
+            depth,
+            line: name.span.line,
+        });
+        if let Some(names) = self.local_names.last_mut() {
+            names.push(name.node.clone());
+        }
+        Ok(())
+    }
+
+    /// Finds the innermost declaration of `name` that `select` accepts. `role` describes such a
+    /// declaration for error messages.
+    pub fn resolve_name<T>(
+        &self,
+        name: &Name,
+        role: &str,
+        select: impl Fn(Symbol) -> Option<T>,
+    ) -> Result<T> {
+        let declarations = self
+            .declarations
+            .get(&name.node)
+            .map_or(&[][..], Vec::as_slice);
+        let found = declarations
+            .iter()
+            .rev()
+            .find_map(|declaration| select(declaration.symbol));
+        found.ok_or_else(|| {
+            let text = &name.node;
+            let message = match declarations.last() {
+                Some(Declaration { line, .. }) => {
+                    format!("`{text}`, declared on line {line}, is not a {role}")
+                }
+                None => format!("unknown {role} `{text}`{}", self.suggest_correction(text)),
+            };
+            Diagnostic::new(name.span, message)
+        })
+    }
+
+    fn suggest_correction(&self, name: &str) -> String {
+        if name.eq_ignore_ascii_case("undefined") {
+            return "; use the `undefine` statement or `isundefined(...)`".to_owned();
+        }
+        let candidates = self
+            .declarations
+            .iter()
+            .filter(|(candidate, declarations)| {
+                !declarations.is_empty() && candidate.eq_ignore_ascii_case(name)
+            });
+        match candidates.map(|(candidate, _)| candidate).min() {
+            Some(candidate) => format!("; names are case-sensitive, and `{candidate}` exists"),
+            None => String::new(),
+        }
+    }
+}

@@ -1,0 +1,296 @@
+//! The grammar of Rumur's dialect. Every cycle of rules passes through `nested`, which bounds the
+//! recursion, and no two alternatives parse the same nested input, which keeps parsing linear.
+
+use super::ast::*;
+use super::lexer::{Token, TokenKind, parse_integer, tokenize_source};
+use super::tokens::TokenStream;
+use crate::typed::{BinaryOperator, UnaryOperator};
+
+pub fn parse_items(source: &str) -> crate::error::Result<Vec<Item>> {
+    let stream = TokenStream::new(tokenize_source(source)?);
+    let result = murphi::model(&stream, &stream);
+    match stream.get_fatal_error() {
+        Some(diagnostic) => Err(diagnostic.clone()),
+        None => result.map_err(|error| stream.describe_error(&error)),
+    }
+}
+
+fn combine_operands(left: Expression, operator: BinaryOperator, right: Expression) -> Expression {
+    left.append_operand(Operator::Binary(operator), right)
+}
+
+/// Resolves `\"` and `\\`. Other backslashes stay.
+fn unescape_string(text: &str) -> String {
+    let parts: Vec<_> = text
+        .split(r"\\")
+        .map(|part| part.replace(r#"\""#, "\""))
+        .collect();
+    parts.join(r"\")
+}
+
+peg::parser! {
+    grammar murphi<'a>(stream: &TokenStream<'a>) for TokenStream<'a> {
+        use BinaryOperator::*;
+
+        // Combinators and tokens.
+
+        rule nested<T>(inner: rule<T>) -> T
+            = enter() result:inner()? {? stream.leave_nesting(); result.ok_or("") }
+        rule enter() = index:position!() {? stream.enter_nesting(index) }
+
+        rule spanned<T>(inner: rule<T>) -> Spanned<T>
+            = start:position!() node:inner() end:position!() {
+                Spanned { node, span: stream.get_span(start, end) }
+            }
+
+        rule reject(pattern: rule<()>, message: &str)
+            = found:quiet!{spanned(&pattern)} {? Err(stream.abort_parse(found.span, message.to_owned())) }
+
+        rule token(kind: TokenKind) -> Token<'a> = quiet!{[token if token.kind == kind]}
+
+        /// An identifier that is a keyword only in CMurphi.
+        rule word(text: &str) = [token if token.kind == TokenKind::Identifier && token.text.eq_ignore_ascii_case(text)]
+
+        rule name() -> Name
+            = token:token(TokenKind::Identifier) { Spanned { node: token.text.to_owned(), span: token.span } }
+            / expected!("a name")
+
+        rule string() -> String
+            = token:token(TokenKind::String) { unescape_string(token.text) } / expected!("a string")
+
+        rule list<T>(element: rule<T>) -> Vec<T> = elements:(element() ++ ",") ","? { elements }
+
+        rule binding<T>(value: rule<T>) -> Binding<T>
+            = names:list(<name()>) ":" value:value() ";"* { Binding { names, value } }
+
+        rule end(closer: rule<()>) = "end" / quiet!{closer()}
+
+        // Expressions, from the lowest precedence to the highest.
+
+        rule expression() -> Expression = nested(<conditional()>)
+
+        rule conditional() -> Expression
+            = condition:implication() branches:(quiet!{"?"} a:expression() ":" b:expression() { (a, b) })? {
+                let Some((if_true, if_false)) = branches else { return condition };
+                let span = condition.span.extend_to(if_false.span);
+                Spanned { node: ExpressionKind::Conditional(Box::new([condition, if_true, if_false])), span }
+            }
+
+        rule implication() -> Expression
+            = left:logical() right:(
+                quiet!{"->"} right:logical() reject(<"->">, "`->` is not associative; add parentheses")? { right }
+            )? {
+                match right {
+                    Some(right) => left.append_operand(Operator::Implies, right),
+                    None => left,
+                }
+            }
+
+        rule logical() -> Expression = precedence! {
+            left:(@) quiet!{"||"} right:@ { left.append_operand(Operator::Or, right) }
+            --
+            left:(@) quiet!{"&&"} right:@ { left.append_operand(Operator::And, right) }
+            --
+            left:(@) quiet!{"|"} right:@ { combine_operands(left, BitOr, right) }
+            --
+            left:(@) quiet!{"^"} right:@ { combine_operands(left, BitXor, right) }
+            --
+            left:(@) quiet!{"&"} right:@ { combine_operands(left, BitAnd, right) }
+            --
+            operand:comparison() { operand }
+        }
+
+        rule comparison_operator() -> BinaryOperator = quiet!{
+            "=" { Equal } / "!=" { NotEqual } / "<" { Less } / "<=" { LessOrEqual }
+            / ">" { Greater } / ">=" { GreaterOrEqual }
+        }
+
+        rule comparison() -> Expression
+            = left:arithmetic() link:(
+                operator:comparison_operator() right:arithmetic()
+                reject(<comparison_operator() {}>, "comparisons do not chain; combine them with `&`")?
+                { (operator, right) }
+            )? {
+                match link {
+                    Some((operator, right)) => combine_operands(left, operator, right),
+                    None => left,
+                }
+            }
+
+        rule arithmetic() -> Expression = precedence! {
+            left:(@) operator:quiet!{"<<" { ShiftLeft } / ">>" { ShiftRight }} right:@ {
+                combine_operands(left, operator, right)
+            }
+            --
+            left:(@) operator:quiet!{"+" { Add } / "-" { Subtract }} right:@ {
+                combine_operands(left, operator, right)
+            }
+            --
+            left:(@) operator:quiet!{"*" { Multiply } / "/" { Divide } / "%" { Remainder }} right:@ {
+                combine_operands(left, operator, right)
+            }
+            --
+            operand:operand() { operand }
+        }
+
+        rule operand() -> Expression = spanned(<operand_kind()>) / expected!("an expression")
+
+        rule operand_kind() -> ExpressionKind
+            = &token(TokenKind::Identifier) kind:(call:call() { ExpressionKind::Call(call) } / designator()) { kind }
+            / token:token(TokenKind::Number) {?
+                parse_integer(token.text)
+                    .map(ExpressionKind::Integer)
+                    .map_err(|message| stream.abort_parse(token.span, message))
+            }
+            / value:quiet!{"true" { true } / "false" { false }} { ExpressionKind::Boolean(value) }
+            / quiet!{"("} inner:expression() ")" { ExpressionKind::Parenthesized(Box::new(inner)) }
+            / quiet!{"+"} inner:nested(<operand()>) { ExpressionKind::Parenthesized(Box::new(inner)) }
+            / quiet!{"!"} inner:nested(<comparison()>) { ExpressionKind::Unary(UnaryOperator::Not, Box::new(inner)) }
+            / operator:quiet!{"-" { UnaryOperator::Negate } / "~" { UnaryOperator::BitNot }}
+                inner:nested(<operand()>) { ExpressionKind::Unary(operator, Box::new(inner)) }
+            / quiet!{"forall"} quantifier:loop_header() body:expression() end(<"endforall">) {
+                ExpressionKind::Forall(Box::new(quantifier), Box::new(body))
+            }
+            / quiet!{"exists"} quantifier:loop_header() body:expression() end(<"endexists">) {
+                ExpressionKind::Exists(Box::new(quantifier), Box::new(body))
+            }
+            / quiet!{"isundefined"} "(" inner:spanned(<designator()>) ")" {
+                ExpressionKind::IsUndefined(Box::new(inner))
+            }
+
+        rule call() -> Call
+            = name:name() quiet!{"("} arguments:list(<expression()>)? ")" {
+                Call { name, arguments: arguments.unwrap_or_default() }
+            }
+
+        rule designator() -> ExpressionKind
+            = name:name() selectors:spanned(<selector()>)* { ExpressionKind::Designator(name, selectors) }
+
+        rule selector() -> Selector
+            = quiet!{"."} name:name() { Selector::Field(name) }
+            / quiet!{"["} index:expression() "]" { Selector::Index(index) }
+
+        rule quantifier() -> Quantifier = name:name() domain:spanned(<domain()>) { Quantifier { name, domain } }
+
+        rule loop_header() -> Quantifier
+            = quantifier:quantifier()
+                reject(<";" name()>, "several variables in one loop header are not supported; nest the loops")?
+                "do" { quantifier }
+
+        rule domain() -> Domain
+            = ":" domain:type_expression() { Domain::Type(domain) }
+            / ":=" from:expression() "to" to:expression() step:("by" step:expression() { Box::new(step) })? {
+                Domain::Interval { from, to, step }
+            }
+
+        // Types and declarations.
+
+        rule type_expression() -> Type = nested(<spanned(<type_kind()>)>)
+
+        rule type_kind() -> TypeKind
+            = "boolean" { TypeKind::Boolean }
+            / "enum" "{" members:list(<name()>) "}" { TypeKind::Enum(members) }
+            / "scalarset" "(" size:expression() ")" { TypeKind::Scalarset(Box::new(size)) }
+            / "record" fields:binding(<type_expression()>)* end(<"endrecord">) { TypeKind::Record(fields) }
+            / "array" "[" index:type_expression() "]" "of" element:type_expression() {
+                TypeKind::Array { index: Box::new(index), element: Box::new(element) }
+            }
+            / reject(<word("union") &"{">, "union types are not supported")?
+                reject(<word("multiset") &"[">, "multiset types are not supported")?
+                low:expression() ".." high:expression() { TypeKind::Range(Box::new([low, high])) }
+            / name:name() { TypeKind::Named(name) }
+
+        rule section() -> Section
+            = quiet!{"const"} bindings:binding(<expression()>)* { Section::Constants(bindings) }
+            / quiet!{"type"} bindings:binding(<type_expression()>)* { Section::Types(bindings) }
+            / quiet!{"var"} bindings:binding(<type_expression()>)* { Section::Variables(bindings) }
+
+        // Statements.
+
+        rule statements() -> Vec<Statement>
+            = quiet!{";"*} statements:(statement() ** (";"+)) ";"* { statements }
+
+        rule statement() -> Statement = nested(<spanned(<statement_kind()>)>) / expected!("a statement")
+
+        rule statement_kind() -> StatementKind
+            = &token(TokenKind::Identifier) kind:(
+                call:call() { StatementKind::Call(call) }
+                / target:spanned(<designator()>) ":=" value:expression() { StatementKind::Assign(target, value) }
+            ) { kind }
+            / quiet!{"if"} branches:(branch() ++ "elsif") otherwise:otherwise() end(<"endif">) {
+                StatementKind::If(branches, otherwise)
+            }
+            / quiet!{"switch"} value:expression() cases:case()* otherwise:otherwise() end(<"endswitch">) {
+                StatementKind::Switch(value, cases, otherwise)
+            }
+            / quiet!{"for"} quantifier:loop_header() body:statements() end(<"endfor">) {
+                StatementKind::For(Box::new(quantifier), body)
+            }
+            / quiet!{"while"} condition:expression() "do" body:statements() end(<"endwhile">) {
+                StatementKind::While(condition, body)
+            }
+            / quiet!{"alias"} aliases:binding(<expression()>)* "do" body:statements() end(<"endalias">) {
+                StatementKind::Alias(aliases, body)
+            }
+            / quiet!{"clear"} target:spanned(<designator()>) { StatementKind::Clear(target) }
+            / quiet!{"undefine"} target:spanned(<designator()>) { StatementKind::Undefine(target) }
+            / quiet!{"return"} value:expression()? { StatementKind::Return(value) }
+            / quiet!{"error"} message:string() { StatementKind::Error(message) }
+            / quiet!{"put"} value:(string() { None } / value:expression() { Some(value) }) { StatementKind::Put(value) }
+            / property:property() { StatementKind::Property(property) }
+
+        rule branch() -> (Expression, Vec<Statement>)
+            = condition:expression() "then" body:statements() { (condition, body) }
+
+        rule case() -> (Vec<Expression>, Vec<Statement>)
+            = "case" labels:list(<expression()>) ":" body:statements() { (labels, body) }
+
+        rule otherwise() -> Vec<Statement> = "else" body:statements() { body } / { Vec::new() }
+
+        rule property_kind() -> PropertyKind = quiet!{
+            ("assert" / "invariant") { PropertyKind::Assertion } / "assume" { PropertyKind::Assumption }
+            / "cover" { PropertyKind::Cover } / "liveness" { PropertyKind::Liveness }
+        }
+
+        rule property() -> Property
+            = kind:property_kind() name:string() condition:expression() { Property { kind, name: Some(name), condition } }
+            / kind:property_kind() condition:expression() name:string()? { Property { kind, name, condition } }
+
+        // Functions and rules.
+
+        rule body() -> Body = sections:section()* "begin"? statements:statements() { Body { sections, statements } }
+
+        rule parameter() -> Parameter
+            = marker:"var"? binding:binding(<type_expression()>) { Parameter { is_reference: marker.is_some(), binding } }
+
+        rule function() -> Function
+            = quiet!{"function" / "procedure"} name:name() "(" parameters:parameter()* ")"
+                return_type:(":" result:type_expression() { result })? ";"*
+                body:body() end(<"endfunction" / "endprocedure">) {
+                Function { name, parameters, return_type, body }
+            }
+
+        rule rule_item() -> ItemKind
+            = quiet!{"rule"} name:string()? guard:(guard:expression() "==>" { guard })? body:body() end(<"endrule">) {
+                ItemKind::Rule { name, guard, body }
+            }
+            / quiet!{"startstate"} name:string()? body:body() end(<"endstartstate">) { ItemKind::StartState { name, body } }
+            / quiet!{"ruleset"} quantifiers:spanned(<quantifier() ++ (";"+)>) ";"* "do"
+                items:nested(<items(<rule_item()>)>) end(<"endruleset">) { ItemKind::Ruleset(quantifiers, items) }
+            / aliases:spanned(<quiet!{"alias"} aliases:binding(<expression()>)* { aliases }>) "do"
+                items:nested(<items(<rule_item()>)>) end(<"endalias">) { ItemKind::Alias(aliases, items) }
+            / property:property() { ItemKind::Property(property) }
+            / expected!("a rule")
+
+        rule top_level_item() -> ItemKind
+            = section:section() { ItemKind::Section(section) }
+            / function:function() { ItemKind::Function(function) }
+            / reject(<word("cangetto") {}>, "`CANGETTO` is not supported; use `liveness`")? item:rule_item() { item }
+            / expected!("a declaration")
+
+        rule items(item: rule<ItemKind>) -> Vec<Item>
+            = quiet!{";"*} items:(item:spanned(&item) ";"* { item })* { items }
+
+        pub rule model() -> Vec<Item> = items:items(<top_level_item()>) token(TokenKind::End) { items }
+    }
+}

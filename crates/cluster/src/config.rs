@@ -44,6 +44,12 @@ pub enum VoterPolicy {
     Coordinators,
 }
 
+impl VoterPolicy {
+    pub fn includes(self, role: Role) -> bool {
+        self == Self::All || role == Role::Coordinator
+    }
+}
+
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct NodeConfig {

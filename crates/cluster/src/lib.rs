@@ -1,13 +1,18 @@
 //! Worker and coordinator processes, their connections, the replicated log and its client.
 
+pub mod api;
+pub mod client;
 pub mod config;
 pub mod context;
+pub mod launcher;
+pub mod local;
 pub mod log;
 pub mod net;
+pub mod node;
+mod raft;
 pub mod scheduler;
+mod server;
+mod store;
 pub mod worker;
 
-/// The index of a node in the cluster file.
-pub type NodeId = u64;
-/// The number of a run. A cluster counts its runs from 1.
-pub type RunId = u64;
+pub use fleetcheck_protocol::{NodeId, RunId};

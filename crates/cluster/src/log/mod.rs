@@ -1,21 +1,25 @@
 //! The replicated log, which holds the runs and their results.
 
+mod run;
 mod state;
 
 use std::sync::Arc;
 
 use futures::future::BoxFuture;
+use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 
+pub use run::*;
 pub use state::*;
 
 use crate::NodeId;
 
 /// The leader that a node believes in.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Leader {
     pub node_id: NodeId,
     pub address: String,
+    /// Greater than the term of every earlier leader.
     pub term: u64,
 }
 

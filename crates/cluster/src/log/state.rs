@@ -2,64 +2,18 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
-use std::time::{SystemTime, UNIX_EPOCH};
 
 use fleetcheck_engine::{LedgerUpdate, Tally};
-use fleetcheck_job::{JobError, RunResult, RunSpec};
+use fleetcheck_job::JobError;
 use serde::{Deserialize, Serialize};
 
+use super::{Outcome, Run, Submission};
 use crate::{NodeId, RunId};
 
 /// The limit on runs that are queued or running.
 pub const MAX_QUEUE_LENGTH: usize = 256;
-
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Submission {
-    /// Submissions with equal keys create one run.
-    pub key: String,
-    pub spec: RunSpec,
-    /// The first epoch starts once this many workers are connected. `None` means every worker of
-    /// the cluster that answers.
-    pub min_workers: Option<usize>,
-    /// Milliseconds since the Unix epoch, on the client's clock.
-    pub submitted_at_ms: u64,
-}
-
-impl Submission {
-    /// Creates a submission with a random key.
-    pub fn new(spec: RunSpec) -> Self {
-        let now = SystemTime::now().duration_since(UNIX_EPOCH);
-        Self {
-            key: format!("{:032x}", rand::random::<u128>()),
-            spec,
-            min_workers: None,
-            submitted_at_ms: now.unwrap_or_default().as_millis() as u64,
-        }
-    }
-}
-
-/// How a run ended.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub enum Outcome {
-    Result(Arc<RunResult>),
-    /// The message names the resource that was exhausted.
-    Incomplete(String),
-    Failed(JobError),
-    Cancelled,
-}
-
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Run {
-    pub id: RunId,
-    pub submission: Arc<Submission>,
-    /// 0 while the run is queued.
-    pub epoch: u64,
-    /// The members of `epoch`.
-    pub members: Vec<NodeId>,
-    /// The states of each complete level.
-    pub ledger: Vec<Tally>,
-    pub outcome: Option<Outcome>,
-}
+/// The limit on the total model text of those runs. Every node holds them in memory.
+pub const MAX_QUEUE_MIB: usize = 64;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Command {
@@ -67,7 +21,7 @@ pub enum Command {
     Cancel {
         run: RunId,
     },
-    /// `run` must be the active run, and `epoch` one more than its epoch.
+    /// `run` must be the active run, and `epoch` greater than its epoch.
     StartEpoch {
         run: RunId,
         epoch: u64,
@@ -99,7 +53,7 @@ pub enum Rejection {
     },
     #[error("the key {0:?} belongs to a run with another model or other options")]
     KeyConflict(String),
-    #[error("the queue is full; it holds at most {MAX_QUEUE_LENGTH} runs")]
+    #[error("the queue is full; it holds at most {MAX_QUEUE_LENGTH} runs and {MAX_QUEUE_MIB} MiB")]
     QueueFull,
 }
 
@@ -139,13 +93,13 @@ impl LogState {
                 epoch,
                 members,
             } => {
-                let active_run = self.get_run_in_epoch(run, epoch.wrapping_sub(1))?;
+                let active_run = self.get_fenced_run(run, epoch, u64::gt)?;
                 active_run.epoch = epoch;
                 active_run.members = members;
                 (run, None)
             }
             Command::AppendLedger { run, epoch, update } => {
-                let ledger = &mut self.get_run_in_epoch(run, epoch)?.ledger;
+                let ledger = &mut self.get_fenced_run(run, epoch, u64::eq)?.ledger;
                 (run, extend_ledger(ledger, &update)?)
             }
             Command::FinishRun {
@@ -153,7 +107,7 @@ impl LogState {
                 epoch,
                 outcome,
             } => {
-                self.get_run_in_epoch(run, epoch)?;
+                self.get_fenced_run(run, epoch, u64::eq)?;
                 (run, Some(outcome))
             }
         };
@@ -165,7 +119,12 @@ impl LogState {
     }
 
     fn enqueue_run(&mut self, submission: Arc<Submission>) -> Result<RunId, Rejection> {
-        if self.queue.len() >= MAX_QUEUE_LENGTH {
+        let queued = self.queue.iter().map(|run| &run.submission);
+        let model_bytes: usize = queued
+            .chain([&submission])
+            .map(|submission| submission.spec.model_text.len())
+            .sum();
+        if self.queue.len() >= MAX_QUEUE_LENGTH || model_bytes > MAX_QUEUE_MIB << 20 {
             return Err(Rejection::QueueFull);
         }
         self.last_run_id += 1;
@@ -180,10 +139,16 @@ impl LogState {
         Ok(self.last_run_id)
     }
 
-    fn get_run_in_epoch(&mut self, id: RunId, epoch: u64) -> Result<&mut Run, Rejection> {
+    /// Returns the active run if it is `id` and `accepts(epoch, its epoch)` holds.
+    fn get_fenced_run(
+        &mut self,
+        id: RunId,
+        epoch: u64,
+        accepts: fn(&u64, &u64) -> bool,
+    ) -> Result<&mut Run, Rejection> {
         let active_run = self.queue.front_mut().filter(|run| run.id == id);
         let run = active_run.ok_or(Rejection::InactiveRun(id))?;
-        if run.epoch != epoch {
+        if !accepts(&epoch, &run.epoch) {
             return Err(Rejection::StaleEpoch {
                 expected: epoch,
                 actual: run.epoch,

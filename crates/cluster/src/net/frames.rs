@@ -29,6 +29,10 @@ pub fn split_into_frames(stream: Stream, max_frame_bytes: usize) -> (FrameReader
 }
 
 impl FrameReader {
+    pub fn set_max_frame_bytes(&mut self, max_frame_bytes: usize) {
+        self.0.decoder_mut().set_max_frame_length(max_frame_bytes);
+    }
+
     /// Returns the next message. The end of the stream is an error. Cancel safe.
     pub async fn receive_message<T: DeserializeOwned>(&mut self) -> io::Result<T> {
         let frame = self.0.next().await.ok_or(io::ErrorKind::UnexpectedEof)??;

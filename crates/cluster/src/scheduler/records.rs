@@ -41,7 +41,7 @@ pub(super) fn create_record(run: &Run, previous: Option<&RunRecord>) -> RunRecor
             || encode_spec(&run.submission.spec),
             |previous| previous.spec.clone(),
         ),
-        options: Default::default(),
+        options: run.submission.options,
         epoch: run.epoch,
         members: run.members.clone(),
         ledger: run.ledger.clone(),

@@ -1,0 +1,85 @@
+//! The messages between a client and a node.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use fleetcheck_protocol::status::LiveStatus;
+use serde::{Deserialize, Serialize};
+
+use crate::config::{Role, VoterPolicy};
+use crate::log::{Leader, Run, RunSummary, Submission};
+use crate::{NodeId, RunId};
+
+/// The limit on a request, and so on a model, in MiB.
+pub const MAX_REQUEST_MIB: usize = 16;
+pub(crate) const MAX_RESPONSE_BYTES: usize = 1 << 30;
+/// The time for which a node that knows no leader waits for one before it answers.
+pub(crate) const LOCATE_WAIT: Duration = Duration::from_millis(500);
+
+/// Every request is safe to send again.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum Request {
+    /// Any node answers this. Only the leader answers the others.
+    LocateLeader,
+    Submit(Arc<Submission>),
+    /// Waits for the end of the run, but for no longer than `wait`.
+    GetRun {
+        id: RunId,
+        wait: Duration,
+    },
+    Cancel(RunId),
+    ListRuns {
+        max_count: usize,
+    },
+    GetStatus,
+    RemoveNode(NodeId),
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum Response {
+    IsLeader,
+    NotLeader { leader_address: Option<String> },
+    Refused(String),
+    Submitted(RunId),
+    Run(Box<RunStatus>),
+    Runs(Vec<RunSummary>),
+    Status(Box<ClusterStatus>),
+    Done,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RunStatus {
+    pub run: Run,
+    /// Empty once the run has ended.
+    pub live: LiveStatus,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ClusterStatus {
+    pub leader: Leader,
+    pub voters: VoterPolicy,
+    pub members: Vec<MemberStatus>,
+    /// The runs that have not ended, oldest first.
+    pub queue: Vec<RunSummary>,
+    pub live: LiveStatus,
+}
+
+/// A member of the log, as the leader sees it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct MemberStatus {
+    pub node_id: NodeId,
+    pub role: Role,
+    pub address: String,
+    pub is_voter: bool,
+    /// The node is admitted, and answers the leader.
+    pub is_up: bool,
+    pub is_caught_up: bool,
+    /// Time since the node last answered, if it has answered this leader.
+    pub silence: Option<Duration>,
+}
+
+impl MemberStatus {
+    pub fn is_current(&self) -> bool {
+        self.is_up && self.is_caught_up
+    }
+}

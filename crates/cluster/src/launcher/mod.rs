@@ -1,0 +1,273 @@
+//! Starts all nodes of a cluster as processes on this machine.
+
+mod processes;
+
+use std::fs::File;
+use std::net::TcpListener;
+use std::os::fd::OwnedFd;
+use std::os::unix::process::CommandExt;
+use std::path::{Path, PathBuf};
+use std::process::{Command, Stdio};
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, bail};
+use fleetcheck_protocol::status::WorkerState;
+use serde::{Deserialize, Serialize};
+use tempfile::TempDir;
+
+use self::processes::ProcessGroup;
+pub use self::processes::bind_to_parent;
+use crate::api::ClusterStatus;
+use crate::client::{self, Client};
+use crate::config::{ClusterConfig, NodeConfig, Role, VoterPolicy, write_file_atomically};
+use crate::node::{bind_listener, raise_file_limit};
+
+pub const DEFAULT_COORDINATOR_COUNT: usize = 3;
+const START_TIMEOUT: Duration = Duration::from_secs(180);
+const TEMPORARY_PREFIX: &str = "local-cluster-";
+const LOG_FILE_NAME: &str = "node.log";
+
+#[derive(Clone, Debug, Default)]
+pub struct LaunchOptions {
+    /// Receives `nodes.json` and the directories of the nodes.
+    pub data_directory: PathBuf,
+    /// Per worker. The default divides the cores among the workers.
+    pub thread_count: Option<usize>,
+    /// Per worker, in bytes. The default divides the memory among the workers.
+    pub memory_limit: Option<u64>,
+}
+
+/// One entry of `nodes.json`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct LaunchedNode {
+    pub role: Role,
+    pub pid: u32,
+    pub data_dir: PathBuf,
+    pub address: String,
+}
+
+/// Running nodes. They are killed when this is dropped or this process ends, and never restarted.
+pub struct LocalCluster {
+    pub config: ClusterConfig,
+    pub client: Client,
+    /// By node id.
+    pub nodes: Vec<LaunchedNode>,
+    // Fields are dropped in order: the processes end before their directory is removed.
+    processes: ProcessGroup,
+    temporary_directory: Option<(TempDir, File)>,
+}
+
+impl LocalCluster {
+    /// Starts a new cluster of `worker_count` workers on free loopback ports, and waits for all of
+    /// them. Its log and its segments are removed with it.
+    pub fn start_temporary(worker_count: usize, options: &LaunchOptions) -> Result<Self> {
+        raise_file_limit();
+        let directory = create_temporary_directory(&options.data_directory)?;
+        let mut listeners = Vec::new();
+        let mut nodes = Vec::new();
+        for role in list_roles(DEFAULT_COORDINATOR_COUNT, worker_count) {
+            let listener = bind_listener("127.0.0.1:0")?;
+            let address = listener.local_addr()?.to_string();
+            nodes.push(NodeConfig { role, address });
+            listeners.push(listener);
+        }
+        let path = directory.0.path();
+        let config = ClusterConfig::create(path, nodes, VoterPolicy::All)?;
+        let mut cluster = Self::start_nodes(config, listeners, path, options)?;
+        cluster.temporary_directory = Some(directory);
+        Ok(cluster)
+    }
+
+    /// Starts the nodes of `config` on their stored logs, if any, and waits for all of them.
+    pub fn start(config: ClusterConfig, options: &LaunchOptions) -> Result<Self> {
+        raise_file_limit();
+        let listeners = config.nodes.iter().map(|node| bind_listener(&node.address));
+        let listeners = listeners.collect::<Result<_>>()?;
+        Self::start_nodes(config, listeners, &options.data_directory, options)
+    }
+
+    fn start_nodes(
+        config: ClusterConfig,
+        listeners: Vec<TcpListener>,
+        nodes_directory: &Path,
+        options: &LaunchOptions,
+    ) -> Result<Self> {
+        let nodes_file = options.data_directory.join("nodes.json");
+        _ = std::fs::remove_file(&nodes_file);
+        let launch = Launch::new(&config, nodes_directory, options)?;
+        let directories: Vec<_> = (0..listeners.len())
+            .map(|id| launch.get_directory(id))
+            .collect();
+        // Node 0 forms the cluster from the nodes that answer it, so it starts last.
+        let commands = (listeners.into_iter().enumerate().rev())
+            .map(move |(id, listener)| launch.create_command(id, listener));
+        let processes = ProcessGroup::start(commands)?;
+        let pids = processes.pids.iter().rev();
+        let nodes = (config.nodes.iter().zip(pids).zip(directories))
+            .map(|((node, &pid), data_dir)| LaunchedNode {
+                role: node.role,
+                pid,
+                data_dir,
+                address: node.address.clone(),
+            })
+            .collect();
+        let mut cluster = Self {
+            client: Client::new(&config)?,
+            config,
+            nodes,
+            processes,
+            temporary_directory: None,
+        };
+        cluster.wait_for_nodes()?;
+        write_file_atomically(&nodes_file, &serde_json::to_vec_pretty(&cluster.nodes)?)?;
+        Ok(cluster)
+    }
+
+    fn wait_for_nodes(&mut self) -> Result<()> {
+        let started_at = Instant::now();
+        self.client.set_timeout(Duration::from_secs(2));
+        let mut ready_count = 0;
+        while started_at.elapsed() < START_TIMEOUT {
+            if let Some(node) = self.list_exited_nodes().first() {
+                let log = std::fs::read_to_string(node.data_dir.join(LOG_FILE_NAME))?;
+                let last_line = log.lines().last().unwrap_or_default();
+                bail!("the {} at {} exited: {last_line}", node.role, node.address);
+            }
+            if let Ok(status) = self.client.get_status() {
+                ready_count = count_ready_nodes(&status);
+            }
+            if ready_count >= self.nodes.len() {
+                self.client.set_timeout(client::DEFAULT_TIMEOUT);
+                return Ok(());
+            }
+            std::thread::sleep(started_at.elapsed() / 16);
+        }
+        bail!(
+            "only {ready_count} of {} nodes started within {START_TIMEOUT:?}",
+            self.nodes.len()
+        )
+    }
+
+    fn list_exited_nodes(&self) -> Vec<&LaunchedNode> {
+        let indexes = self.processes.list_exited().into_iter();
+        indexes
+            .map(|index| &self.nodes[self.nodes.len() - 1 - index])
+            .collect()
+    }
+
+    /// Describes a loss of nodes after which no run can finish, unless the nodes are restarted.
+    pub fn find_fatal_loss(&self) -> Option<String> {
+        let exited = self.list_exited_nodes();
+        let is_worker = |node: &&LaunchedNode| node.role == Role::Worker;
+        let worker_count = self.nodes.iter().filter(is_worker).count();
+        if exited.iter().copied().filter(is_worker).count() == worker_count {
+            return Some("every worker has exited".to_owned());
+        }
+        let (exited_count, node_count) = (exited.len(), self.nodes.len());
+        // Dead voters are demoted until two thirds of the nodes remain, and half of those may fail.
+        (node_count - exited_count <= node_count / 3)
+            .then(|| format!("{exited_count} of {node_count} nodes have exited"))
+    }
+}
+
+/// Returns the roles of a new cluster's nodes, in the order of their ids.
+pub fn list_roles(coordinator_count: usize, worker_count: usize) -> impl Iterator<Item = Role> {
+    std::iter::repeat_n(Role::Coordinator, coordinator_count)
+        .chain(std::iter::repeat_n(Role::Worker, worker_count))
+}
+
+/// Counts the nodes that hold the log and, if they are workers, are connected to the scheduler.
+fn count_ready_nodes(status: &ClusterStatus) -> usize {
+    let workers = status.live.workers.iter();
+    let connected = workers.filter(|worker| worker.state != WorkerState::Disconnected);
+    let connected: std::collections::HashSet<_> = connected.map(|worker| worker.node).collect();
+    let members = status.members.iter().filter(|member| member.is_current());
+    members
+        .filter(|member| member.role == Role::Coordinator || connected.contains(&member.node_id))
+        .count()
+}
+
+/// Creates a directory in `parent` and locks it. Removes those that killed processes left.
+fn create_temporary_directory(parent: &Path) -> Result<(TempDir, File)> {
+    let create = || -> Result<_> {
+        std::fs::create_dir_all(parent)?;
+        let parent_lock = File::open(parent)?;
+        parent_lock.lock()?;
+        for entry in std::fs::read_dir(parent)? {
+            let entry = entry?;
+            if entry
+                .file_name()
+                .to_string_lossy()
+                .starts_with(TEMPORARY_PREFIX)
+                && File::open(entry.path()).is_ok_and(|lock| lock.try_lock().is_ok())
+            {
+                _ = std::fs::remove_dir_all(entry.path());
+            }
+        }
+        let directory = TempDir::with_prefix_in(TEMPORARY_PREFIX, parent)?;
+        let lock = File::open(directory.path())?;
+        lock.lock()?;
+        Ok((directory, lock))
+    };
+    create().with_context(|| format!("cannot create a directory in {}", parent.display()))
+}
+
+/// What the command lines of a cluster's nodes have in common.
+struct Launch {
+    config: ClusterConfig,
+    nodes_directory: PathBuf,
+    thread_count: usize,
+    memory_limit: u64,
+}
+
+impl Launch {
+    fn new(
+        config: &ClusterConfig,
+        nodes_directory: &Path,
+        options: &LaunchOptions,
+    ) -> Result<Self> {
+        let workers = config.nodes.iter().filter(|node| node.role == Role::Worker);
+        let worker_count = workers.count().max(1);
+        Ok(Self {
+            config: config.clone(),
+            nodes_directory: std::path::absolute(nodes_directory)?,
+            thread_count: (options.thread_count)
+                .unwrap_or_else(|| fleetcheck_job::get_default_thread_count() / worker_count)
+                .max(1),
+            memory_limit: (options.memory_limit).unwrap_or_else(|| {
+                fleetcheck_job::get_default_memory_limit() / worker_count as u64
+            }),
+        })
+    }
+
+    fn get_directory(&self, id: usize) -> PathBuf {
+        self.nodes_directory.join(format!("node-{id}"))
+    }
+
+    /// The node inherits `listener` as its standard input, so no other process can take its port.
+    fn create_command(&self, id: usize, listener: TcpListener) -> Result<Command> {
+        let directory = self.get_directory(id);
+        std::fs::create_dir_all(&directory)
+            .with_context(|| format!("cannot create {}", directory.display()))?;
+        let role = self.config.nodes[id].role;
+        let mut command = Command::new(std::env::current_exe()?);
+        command
+            .arg(role.to_string())
+            .args(["--node", &id.to_string()])
+            .args(["--launcher-pid", &std::process::id().to_string()])
+            .arg("--cluster")
+            .arg(self.config.get_path())
+            .arg("--data-dir")
+            .arg(&directory)
+            .stdin(OwnedFd::from(listener))
+            .stdout(Stdio::null())
+            .stderr(File::create(directory.join(LOG_FILE_NAME))?)
+            // Ctrl-C reaches only the launcher, which decides when the nodes stop.
+            .process_group(0);
+        if role == Role::Worker {
+            command.args(["--threads", &self.thread_count.to_string()]);
+            command.args(["--memory-limit", &self.memory_limit.to_string()]);
+        }
+        Ok(command)
+    }
+}

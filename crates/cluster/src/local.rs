@@ -1,0 +1,87 @@
+//! The one-member log that saves the runs of a single machine.
+//!
+//! With one member, a commit is one fsync, so there is no election and no entry to replay. Each
+//! call holds the lock of the database only while it reads or writes.
+
+use std::fs::File;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use anyhow::{Context, Result};
+use redb::Durability;
+
+use crate::RunId;
+use crate::log::{Outcome, Run, RunSummary, Submission};
+use crate::store::Store;
+
+pub struct LocalLog {
+    directory: PathBuf,
+}
+
+impl LocalLog {
+    pub fn new(data_directory: &Path) -> Self {
+        Self {
+            directory: data_directory.to_owned(),
+        }
+    }
+
+    /// Saves a run that has ended. It is durable on return.
+    pub fn save_run(&self, submission: Submission, outcome: Outcome) -> Result<Run> {
+        self.with_store(|store| {
+            let last_run = store.read_summaries(1)?.pop();
+            let run = Run {
+                id: last_run.map_or(1, |summary| summary.id + 1),
+                submission: Arc::new(submission),
+                epoch: 1,
+                members: Vec::new(),
+                ledger: Vec::new(),
+                outcome: Some(outcome),
+            };
+            store.insert_runs(std::slice::from_ref(&run), Durability::Immediate)?;
+            Ok(run)
+        })
+    }
+
+    pub fn get_run(&self, id: RunId) -> Result<Option<Run>> {
+        self.with_store(|store| store.read_run(id))
+    }
+
+    /// Returns the last `max_count` runs, newest first.
+    pub fn list_runs(&self, max_count: usize) -> Result<Vec<RunSummary>> {
+        self.with_store(|store| store.read_summaries(max_count))
+    }
+
+    fn with_store<T>(&self, action: impl FnOnce(&Store) -> Result<T>) -> Result<T> {
+        let lock = std::fs::create_dir_all(&self.directory)
+            .and_then(|()| File::create(self.directory.join("runs.lock")))
+            .with_context(|| format!("cannot write to {}", self.directory.display()))?;
+        lock.lock()?;
+        let store = Store::open(&self.directory.join("runs.redb"), "local runs")?;
+        action(&store)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use fleetcheck_job::RunSpec;
+
+    use super::*;
+
+    #[test]
+    fn concurrent_writers_get_distinct_ids() {
+        let directory = tempfile::tempdir().unwrap();
+        let log = LocalLog::new(directory.path());
+        std::thread::scope(|scope| {
+            for index in 0..8 {
+                let log = &log;
+                scope.spawn(move || {
+                    let submission = Submission::new(RunSpec::new(format!("{index}.m"), ""));
+                    let run = log.save_run(submission, Outcome::Cancelled).unwrap();
+                    assert_eq!(log.get_run(run.id).unwrap(), Some(run));
+                });
+            }
+        });
+        let summaries = log.list_runs(100).unwrap();
+        assert!(summaries.iter().map(|run| run.id).eq((1..=8).rev()));
+    }
+}

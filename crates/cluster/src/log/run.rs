@@ -1,0 +1,137 @@
+//! A run as the log records it.
+
+use std::sync::Arc;
+use std::time::{SystemTime, UNIX_EPOCH};
+
+use fleetcheck_engine::Tally;
+use fleetcheck_job::{JobError, RunResult, RunSpec, Verdict};
+use fleetcheck_protocol::RunOptions;
+use serde::{Deserialize, Serialize};
+
+use crate::{NodeId, RunId};
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Submission {
+    /// Submissions with equal keys create one run.
+    pub key: String,
+    pub spec: RunSpec,
+    pub options: RunOptions,
+    /// Milliseconds since the Unix epoch, on the client's clock.
+    pub submitted_at_ms: u64,
+}
+
+impl Submission {
+    /// Creates a submission with a random key and default options.
+    pub fn new(spec: RunSpec) -> Self {
+        let now = SystemTime::now().duration_since(UNIX_EPOCH);
+        Self {
+            key: format!("{:032x}", rand::random::<u128>()),
+            spec,
+            options: RunOptions::default(),
+            submitted_at_ms: now.unwrap_or_default().as_millis() as u64,
+        }
+    }
+}
+
+/// How a run ended.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Outcome {
+    Result(Arc<RunResult>),
+    /// The message names the resource that was exhausted.
+    Incomplete(String),
+    Failed(JobError),
+    Cancelled,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Run {
+    pub id: RunId,
+    pub submission: Arc<Submission>,
+    /// 0 while the run is queued.
+    pub epoch: u64,
+    /// The members of `epoch`.
+    pub members: Vec<NodeId>,
+    /// The states of each complete level.
+    pub ledger: Vec<Tally>,
+    pub outcome: Option<Outcome>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum RunPhase {
+    Queued,
+    Running,
+    Verified,
+    Violation,
+    Witness,
+    Incomplete,
+    Failed,
+    Cancelled,
+}
+
+impl std::fmt::Display for RunPhase {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter) -> std::fmt::Result {
+        self.serialize(formatter)
+    }
+}
+
+/// One row of the list of runs.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RunSummary {
+    pub id: RunId,
+    pub phase: RunPhase,
+    pub model_file: String,
+    pub submitted_at_ms: u64,
+    /// Distinct states of the result, or else of the complete levels.
+    pub states: u64,
+}
+
+impl Run {
+    pub fn get_phase(&self) -> RunPhase {
+        match &self.outcome {
+            None if self.epoch == 0 => RunPhase::Queued,
+            None => RunPhase::Running,
+            Some(Outcome::Result(result)) => match result.verdict {
+                Verdict::Verified => RunPhase::Verified,
+                Verdict::Violation => RunPhase::Violation,
+                Verdict::Witness => RunPhase::Witness,
+                Verdict::Incomplete => RunPhase::Incomplete,
+            },
+            Some(Outcome::Incomplete(_)) => RunPhase::Incomplete,
+            Some(Outcome::Failed(_)) => RunPhase::Failed,
+            Some(Outcome::Cancelled) => RunPhase::Cancelled,
+        }
+    }
+
+    /// Returns the saved result. Without one, returns an incomplete result that is not saved.
+    pub fn get_result(&self) -> Result<RunResult, JobError> {
+        let create_incomplete = |reason: &str| {
+            RunResult::create_incomplete(&self.submission.spec, &self.ledger, reason)
+        };
+        let mut result = match &self.outcome {
+            Some(Outcome::Result(result)) => RunResult {
+                saved: true,
+                ..RunResult::clone(result)
+            },
+            Some(Outcome::Failed(error)) => return Err(error.clone()),
+            Some(Outcome::Incomplete(reason)) => create_incomplete(reason),
+            Some(Outcome::Cancelled) => create_incomplete("the run was cancelled"),
+            None => create_incomplete(&format!("the run is {}", self.get_phase())),
+        };
+        result.run_id = Some(self.id.to_string());
+        Ok(result)
+    }
+
+    pub fn create_summary(&self) -> RunSummary {
+        RunSummary {
+            id: self.id,
+            phase: self.get_phase(),
+            model_file: self.submission.spec.file_name.clone(),
+            submitted_at_ms: self.submission.submitted_at_ms,
+            states: match &self.outcome {
+                Some(Outcome::Result(result)) => result.states,
+                _ => self.ledger.iter().map(|level| level.count).sum(),
+            },
+        }
+    }
+}

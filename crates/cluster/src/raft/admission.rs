@@ -1,0 +1,109 @@
+//! Keeps a restarted node out of every quorum until its log is known to be current.
+//!
+//! A node cannot tell whether its disk was wiped or rolled back, so it distrusts its log after
+//! every start. It acknowledges nothing until it is *admitted*, and it does not vote until it has
+//! then caught up, which makes it *confirmed*. There are two ways to be admitted:
+//!
+//! - A leader learns the node's incarnation and then commits an entry without the node. Whatever an
+//!   earlier incarnation acknowledged precedes that entry, and no election in which an earlier
+//!   incarnation voted can still succeed.
+//! - Without a leader, a candidate surveys so many nodes that one of them must hold every committed
+//!   entry, and finds its own log to be the longest. See the `survey` module.
+//!
+//! `journal/restarted-members.md` has the argument.
+
+use std::collections::HashMap;
+use std::sync::{Mutex, OnceLock};
+
+use tokio::sync::Notify;
+
+use super::link::lock;
+use super::messages::{Admission, Incarnation};
+use super::types::LogId;
+use crate::NodeId;
+
+/// The admission of this process.
+pub struct Gate {
+    pub incarnation: Incarnation,
+    admission: OnceLock<Admission>,
+}
+
+impl Gate {
+    pub fn new() -> Self {
+        Self {
+            incarnation: rand::random(),
+            admission: OnceLock::new(),
+        }
+    }
+
+    /// Returns `admission` if it is for this incarnation.
+    pub fn validate(&self, admission: Option<Admission>) -> Option<Admission> {
+        admission.filter(|admission| admission.incarnation == self.incarnation)
+    }
+
+    /// Records a valid `admission`. The node must have stored the vote of its issuer.
+    pub fn admit(&self, admission: Option<Admission>) {
+        if let Some(admission) = self.validate(admission) {
+            _ = self.admission.set(admission);
+        }
+    }
+
+    pub fn is_admitted(&self) -> bool {
+        self.admission.get().is_some()
+    }
+
+    pub fn is_confirmed(&self, last_log_id: Option<LogId>) -> bool {
+        (self.admission.get()).is_some_and(|admission| last_log_id >= admission.catch_up_log_id)
+    }
+}
+
+/// The admissions that this node has issued since its last candidacy began.
+#[derive(Default)]
+pub struct Issuer {
+    issued: Mutex<HashMap<NodeId, Admission>>,
+    waiting: Mutex<HashMap<NodeId, Incarnation>>,
+    has_waiting: Notify,
+}
+
+impl Issuer {
+    pub fn get_admission(&self, node: NodeId) -> Option<Admission> {
+        lock(&self.issued).get(&node).copied()
+    }
+
+    pub fn issue(
+        &self,
+        nodes: impl IntoIterator<Item = (NodeId, Incarnation)>,
+        catch_up_log_id: Option<LogId>,
+    ) {
+        let create_admission = |incarnation| Admission {
+            incarnation,
+            catch_up_log_id,
+        };
+        let admissions = (nodes.into_iter()).map(|(node, id)| (node, create_admission(id)));
+        lock(&self.issued).extend(admissions);
+    }
+
+    pub fn revoke_all(&self) {
+        lock(&self.issued).clear();
+    }
+
+    /// Records that `incarnation` of `node` refused a request.
+    pub fn add_waiting(&self, node: NodeId, incarnation: Incarnation) {
+        lock(&self.waiting).insert(node, incarnation);
+        self.has_waiting.notify_one();
+    }
+
+    /// Returns the waiting incarnations that have no admission yet, once there are any.
+    pub async fn take_waiting(&self) -> HashMap<NodeId, Incarnation> {
+        loop {
+            self.has_waiting.notified().await;
+            let mut waiting = std::mem::take(&mut *lock(&self.waiting));
+            waiting.retain(|&node, &mut incarnation| {
+                (self.get_admission(node)).is_none_or(|issued| issued.incarnation != incarnation)
+            });
+            if !waiting.is_empty() {
+                return waiting;
+            }
+        }
+    }
+}

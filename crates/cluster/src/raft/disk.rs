@@ -1,0 +1,46 @@
+//! The thread that performs a node's writes in order, so that no fsync delays a heartbeat.
+
+use std::io;
+use std::sync::{Arc, mpsc};
+
+use tokio::sync::oneshot;
+
+use crate::store::Store;
+
+type Task = Box<dyn FnOnce(&Store) + Send>;
+
+#[derive(Clone)]
+pub struct Disk {
+    /// For reads, which do not wait for writes.
+    pub store: Arc<Store>,
+    tasks: mpsc::Sender<Task>,
+}
+
+impl Disk {
+    pub fn start(store: Store) -> io::Result<Self> {
+        let store = Arc::new(store);
+        let (tasks, receiver) = mpsc::channel::<Task>();
+        let thread_store = store.clone();
+        std::thread::Builder::new()
+            .name("log".to_owned())
+            .spawn(move || receiver.iter().for_each(|task| task(&thread_store)))?;
+        Ok(Self { store, tasks })
+    }
+
+    /// Queues `task` behind all earlier tasks.
+    pub fn spawn_task(&self, task: impl FnOnce(&Store) + Send + 'static) -> io::Result<()> {
+        let result = self.tasks.send(Box::new(task));
+        result.map_err(|_| io::Error::other("the thread of the log has stopped"))
+    }
+
+    /// Queues `task` behind all earlier tasks, and waits for it.
+    pub async fn run_task<T: Send + 'static>(
+        &self,
+        task: impl FnOnce(&Store) -> anyhow::Result<T> + Send + 'static,
+    ) -> io::Result<T> {
+        let (sender, receiver) = oneshot::channel();
+        self.spawn_task(move |store| _ = sender.send(task(store)))?;
+        let result = receiver.await.map_err(io::Error::other)?;
+        result.map_err(io::Error::other)
+    }
+}

@@ -1,0 +1,256 @@
+//! Starts elections, in place of openraft's timer.
+//!
+//! With hundreds of voters, uniformly random timeouts start dozens of elections at once. Here the
+//! coordinators go first, in order. Workers follow with exponentially distributed delays, and every
+//! survey postpones the nodes that it reaches.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Result, bail};
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use openraft::async_runtime::WatchReceiver;
+use rand::seq::IteratorRandom;
+use tokio::time::{Instant, sleep_until, timeout};
+
+use super::Member;
+use super::messages::{Position, Reply, Request};
+use super::survey::{Decision, Survey};
+use super::types::Membership;
+use crate::NodeId;
+use crate::config::{NodeConfig, Role};
+use crate::log::Leader;
+
+/// The number of nodes that a node without a vote asks for the leader at a time.
+const SAMPLE_SIZE: usize = 3;
+/// Coordinators beyond this rank share one time slot.
+const MAX_COORDINATOR_RANK: u32 = 4;
+
+impl Member {
+    /// Looks for a leader or campaigns whenever none is heard. Returns if this node must stop.
+    pub(super) async fn run_elections(&self) -> anyhow::Error {
+        let is_founder = (self.node_id as usize) < self.config.founder_count;
+        let mut attempted_at = None;
+        loop {
+            if is_founder || attempted_at.is_some() {
+                tokio::select! {
+                    () = self.wait_for_turn(attempted_at) => {}
+                    () = self.campaign_requested.notified() => {}
+                }
+            }
+            if self.get_position().leader.is_none() {
+                let leader = match self.get_candidate_membership() {
+                    Some(membership) => self.campaign(membership).await,
+                    None => self.sample_leader().await,
+                };
+                if let Some(leader) = leader
+                    && let Err(error) = self.announce(&leader).await
+                {
+                    return error;
+                }
+            }
+            attempted_at = Some(Instant::now());
+        }
+    }
+
+    async fn wait_for_turn(&self, attempted_at: Option<Instant>) {
+        let delay = self.draw_delay();
+        loop {
+            let contact = self.leadership.get_contact();
+            // A voter refuses to vote for one lease after it heard from a leader or restarted.
+            let is_leased = contact.term.is_some() || self.get_last_log_id().is_some();
+            let lease = if is_leased {
+                self.timing.lease
+            } else {
+                Duration::ZERO
+            };
+            let last_attempt = contact.postponed_at.max(attempted_at);
+            let retry_at = last_attempt.map(|time| time + self.timing.lease / 2);
+            let start = contact.heard_at + lease;
+            let deadline = retry_at.map_or(start, |time| time.max(start)) + delay;
+            if deadline <= Instant::now() {
+                return;
+            }
+            sleep_until(deadline).await;
+        }
+    }
+
+    fn draw_delay(&self) -> Duration {
+        let slot = self.timing.heartbeat / 2;
+        let has_log = self.get_last_log_id().is_some();
+        let lower_nodes = &self.config.nodes[..self.node_id as usize];
+        let rank = lower_nodes
+            .iter()
+            .filter(|node| node.role == Role::Coordinator);
+        let rank = (rank.count() as u32).min(MAX_COORDINATOR_RANK);
+        match (self.get_own_node().role, has_log) {
+            (Role::Coordinator, false) => self.timing.lease * rank,
+            (Role::Coordinator, true) => slot * rank + slot.mul_f64(rand::random_range(0.5..1.0)),
+            (Role::Worker, false) => self.timing.lease.mul_f64(rand::random_range(1.0..2.0)),
+            (Role::Worker, true) => {
+                // The expected number of workers whose delay has passed doubles with each slot.
+                let draw = rand::random_range(1.0..2.0 + self.config.nodes.len() as f64);
+                slot.mul_f64(f64::from(MAX_COORDINATOR_RANK + 2) + f64::log2(draw))
+            }
+        }
+    }
+
+    /// Returns the membership for a campaign, if this node may be a candidate.
+    fn get_candidate_membership(&self) -> Option<Membership> {
+        let metrics = self.raft.server_metrics().borrow_watched().clone();
+        let stored = &metrics.membership_config;
+        let mut voters =
+            (stored.voter_ids()).chain(metrics.committed_membership_config.voter_ids());
+        if stored.log_id().is_some() {
+            let is_voter = voters.any(|node| node == self.node_id);
+            return is_voter.then(|| stored.membership().clone());
+        }
+        let founders = self.config.iter_nodes().take(self.config.founder_count);
+        let founders: BTreeMap<_, _> = founders.map(|(id, node)| (id, node.clone())).collect();
+        if founders.get(&self.node_id)?.role != Role::Coordinator {
+            return None;
+        }
+        let voters = (founders.iter()).filter(|(_, node)| self.config.voters.includes(node.role));
+        let voters: BTreeSet<NodeId> = voters.map(|(&id, _)| id).collect();
+        Membership::new(vec![voters], founders).ok()
+    }
+
+    /// Surveys the voters and acts on the result. Returns a leader that one of them hears.
+    async fn campaign(&self, membership: Membership) -> Option<Leader> {
+        let survey = self.survey_voters(&membership).await;
+        let decision = survey.decide();
+        tracing::info!(
+            ?decision,
+            answer_count = survey.positions.len(),
+            voter_count = membership.voter_ids().count(),
+            "surveyed the voters"
+        );
+        match decision {
+            Decision::Elect => self.start_election(&survey, membership, false).await,
+            Decision::Recover => self.start_election(&survey, membership, true).await,
+            Decision::Defer(node_id) => {
+                let address = &membership.get_node(&node_id)?.address;
+                self.call_directly(node_id, address, Request::Campaign)
+                    .await;
+            }
+            Decision::Wait => {
+                let leaders = survey
+                    .positions
+                    .into_values()
+                    .filter_map(|voter| voter.leader);
+                return leaders.max_by_key(|leader| leader.term);
+            }
+        }
+        None
+    }
+
+    async fn survey_voters(&self, membership: &Membership) -> Survey {
+        let mut survey = Survey {
+            candidate: self.node_id,
+            voter_sets: membership.get_joint_config().clone(),
+            node_count: membership.nodes().count(),
+            positions: BTreeMap::from([(self.node_id, self.get_position())]),
+        };
+        let request = &Arc::new(Request::Survey { is_candidate: true });
+        let ask_voter = async |node_id| {
+            let address = &membership.get_node(&node_id)?.address;
+            let target = self.transport.create_target(node_id, address);
+            let router = &self.transport.router;
+            match (router.call(target, request.clone(), self.timing.lease)).await {
+                Some(Reply::Position(position)) => Some((node_id, position)),
+                _ => None,
+            }
+        };
+        let others = membership.voter_ids().filter(|&node| node != self.node_id);
+        let answers: FuturesUnordered<_> = others.map(ask_voter).collect();
+        let mut answers = answers.ready_chunks(survey.node_count);
+        while let Some(chunk) = answers.next().await {
+            survey.positions.extend(chunk.into_iter().flatten());
+            if survey.can_elect() {
+                break;
+            }
+        }
+        survey
+    }
+
+    async fn start_election(&self, survey: &Survey, membership: Membership, admits_voters: bool) {
+        let own = &survey.positions[&self.node_id];
+        let max_term = survey.positions.values().map(|voter| voter.term).max();
+        let max_term = max_term.unwrap_or_default();
+        let is_unchanged = self.get_last_log_id() == own.last_log_id;
+        if !is_unchanged || self.get_position().leader.is_some() {
+            return;
+        }
+        if own.last_log_id.is_some() && own.term < max_term {
+            // A voter with an old disk has forgotten terms that only the others remember.
+            self.abandon_term(max_term).await;
+            let term = self
+                .raft
+                .with_raft_state(|state| state.vote_ref().leader_id.term);
+            if !term.await.is_ok_and(|term| term >= max_term) {
+                return;
+            }
+        }
+        let issuer = &self.transport.issuer;
+        issuer.revoke_all();
+        if admits_voters {
+            let voters = survey.positions.iter();
+            let incarnations = voters.map(|(&node, voter)| (node, voter.incarnation));
+            issuer.issue(incarnations, own.last_log_id);
+        }
+        if own.last_log_id.is_some() {
+            _ = self.raft.trigger().elect(false).await;
+        } else if let Err(error) = self.raft.initialize(membership).await {
+            tracing::warn!(%error, "cannot form the cluster");
+            return;
+        }
+        self.wait_for_election(max_term).await;
+    }
+
+    /// Waits for the end of this node's election.
+    async fn wait_for_election(&self, last_term: u64) {
+        let is_new = |leader: &Option<Leader>| {
+            leader
+                .as_ref()
+                .is_some_and(|leader| leader.term > last_term)
+        };
+        let mut leader = self.leadership.leader.subscribe();
+        // Without a bound that grows, slow disks would make every election time out.
+        let attempt_timeout = self.timing.lease + self.get_position().leaderless_time / 2;
+        let attempt_timeout = attempt_timeout.min(4 * self.timing.lease);
+        _ = timeout(attempt_timeout, leader.wait_for(is_new)).await;
+    }
+
+    /// Asks a few nodes for the leader.
+    async fn sample_leader(&self) -> Option<Leader> {
+        let others = || (self.config.iter_nodes()).filter(|&(id, _)| id != self.node_id);
+        let coordinators = others().filter(|(_, node)| node.role == Role::Coordinator);
+        let mut sample = others().choose_multiple(&mut rand::rng(), SAMPLE_SIZE - 1);
+        sample.extend(coordinators.choose(&mut rand::rng()));
+        let ask_node = async |(node_id, node): (NodeId, &NodeConfig)| {
+            let request = Request::Survey {
+                is_candidate: false,
+            };
+            self.call_directly(node_id, &node.address, request).await
+        };
+        let mut answers: FuturesUnordered<_> = sample.into_iter().map(ask_node).collect();
+        while let Some(answer) = answers.next().await {
+            if let Some(Reply::Position(Position { leader, .. })) = answer
+                && leader.is_some()
+            {
+                return leader;
+            }
+        }
+        None
+    }
+
+    async fn announce(&self, leader: &Leader) -> Result<()> {
+        let request = Request::Announce(self.node_id, self.get_own_node().clone());
+        match (self.call_directly(leader.node_id, &leader.address, request)).await {
+            Some(Reply::Refused(reason)) => bail!("the leader refused this node: {reason}"),
+            _ => Ok(()),
+        }
+    }
+}

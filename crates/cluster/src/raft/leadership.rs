@@ -1,0 +1,159 @@
+//! Tracks who leads, and makes a leader without a quorum step down.
+
+use std::sync::Mutex;
+use std::time::Duration;
+
+use openraft::ServerState;
+use openraft::async_runtime::WatchReceiver;
+use openraft::raft::VoteRequest;
+use tokio::sync::watch;
+use tokio::time::{Instant, sleep};
+
+use super::Member;
+use super::link::lock;
+use super::messages::Admission;
+use super::types::Vote;
+use crate::NodeId;
+use crate::log::Leader;
+
+#[derive(Clone, Copy)]
+pub struct Contact {
+    /// The time of the last message of a leader, or else of this node's start.
+    pub heard_at: Instant,
+    /// The term of that leader.
+    pub term: Option<u64>,
+    /// The time of the last survey or vote of another candidate.
+    pub postponed_at: Option<Instant>,
+}
+
+pub struct Leadership {
+    /// Names only a leader that has committed an entry of its own term.
+    pub leader: watch::Sender<Option<Leader>>,
+    contact: Mutex<Contact>,
+    lease: Duration,
+}
+
+impl Leadership {
+    pub fn new(lease: Duration) -> Self {
+        Self {
+            leader: watch::Sender::new(None),
+            contact: Mutex::new(Contact {
+                heard_at: Instant::now(),
+                term: None,
+                postponed_at: None,
+            }),
+            lease,
+        }
+    }
+
+    pub fn get_contact(&self) -> Contact {
+        *lock(&self.contact)
+    }
+
+    /// Records a sign of life of `leader`, unless a later leader is alive.
+    pub fn record_contact(&self, leader: Leader, is_ready: bool) {
+        let mut contact = lock(&self.contact);
+        if contact.term > Some(leader.term) && contact.heard_at.elapsed() < self.lease {
+            return;
+        }
+        contact.heard_at = Instant::now();
+        contact.term = Some(leader.term);
+        if is_ready {
+            self.publish_leader(Some(leader));
+        }
+    }
+
+    pub fn postpone_candidacy(&self) {
+        lock(&self.contact).postponed_at = Some(Instant::now());
+    }
+
+    fn publish_leader(&self, leader: Option<Leader>) {
+        self.leader.send_if_modified(|current| {
+            let is_changed = *current != leader;
+            if is_changed {
+                tracing::info!(?leader, "the leader changed");
+                *current = leader;
+            }
+            is_changed
+        });
+    }
+
+    /// Forgets a leader that is silent, or that is `follower`.
+    fn expire_leader(&self, follower: NodeId) {
+        let contact = lock(&self.contact);
+        let leader_id = self.leader.borrow().as_ref().map(|leader| leader.node_id);
+        if leader_id == Some(follower) || contact.heard_at.elapsed() >= self.lease {
+            self.publish_leader(None);
+        }
+    }
+}
+
+impl Member {
+    /// Keeps `Leadership` current. Returns when openraft has stopped.
+    pub(super) async fn track_leadership(&self) -> anyhow::Error {
+        let mut server_metrics = self.raft.server_metrics();
+        let mut apply_progress = self.raft.watch_apply_progress();
+        let mut elected: Option<(Vote, Instant)> = None;
+        loop {
+            let metrics = self.raft.metrics().borrow_watched().clone();
+            if let Err(error) = metrics.running_state {
+                return anyhow::Error::new(error).context("the log has stopped");
+            }
+            let node_count = metrics.membership_config.nodes().count();
+            let router = &self.transport.router;
+            router.set_node_count(node_count.max(self.config.nodes.len()));
+
+            let vote = metrics.vote;
+            if metrics.state == ServerState::Leader && vote.leader_id.node_id == self.node_id {
+                elected.take_if(|(elected_vote, _)| *elected_vote != vote);
+                let tenure = elected.get_or_insert((vote, Instant::now())).1.elapsed();
+                let silence = match metrics.last_quorum_acked {
+                    _ if metrics.membership_config.voter_ids().eq([self.node_id]) => Duration::ZERO,
+                    Some(time) => openraft::Instant::elapsed(&*time).min(tenure),
+                    None => tenure,
+                };
+                let applied_leader_id = metrics.last_applied.map(|log_id| log_id.leader_id);
+                (self.update_own_leadership(
+                    vote,
+                    silence,
+                    applied_leader_id == Some(vote.leader_id),
+                ))
+                .await;
+            } else {
+                self.leadership.expire_leader(self.node_id);
+            }
+            tokio::select! {
+                Ok(()) = server_metrics.changed() => {}
+                Ok(()) = apply_progress.changed() => {}
+                () = sleep(self.timing.heartbeat) => {}
+            }
+        }
+    }
+
+    async fn update_own_leadership(&self, vote: Vote, quorum_silence: Duration, is_ready: bool) {
+        let term = vote.leader_id.term;
+        if quorum_silence > 2 * self.timing.lease {
+            tracing::warn!(?quorum_silence, "stepping down without a quorum");
+            self.abandon_term(term).await;
+            return;
+        }
+        // A leader's log holds every committed entry.
+        self.gate.admit(Some(Admission {
+            incarnation: self.gate.incarnation,
+            catch_up_log_id: self.get_last_log_id(),
+        }));
+        let leader = Leader {
+            node_id: self.node_id,
+            address: self.transport.own_address.clone(),
+            term,
+        };
+        self.leadership.record_contact(leader, is_ready);
+    }
+
+    /// Votes for a node that does not exist, which outranks every real leader of `term` and none of
+    /// a later term. A leader steps down, and the next candidacy has a term above `term`.
+    pub(super) async fn abandon_term(&self, term: u64) {
+        let request = VoteRequest::new(Vote::new(term, NodeId::MAX), self.get_last_log_id());
+        _ = self.raft.vote(request).await;
+    }
+}

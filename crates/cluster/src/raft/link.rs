@@ -1,0 +1,177 @@
+//! Multiplexed calls over one connection per peer.
+
+use std::collections::HashMap;
+use std::io;
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::Duration;
+
+use tokio::sync::{mpsc, oneshot};
+use tokio::time::{Instant, timeout};
+
+use super::messages::{CallFrame, CallId, MAX_FRAME_BYTES, Reply, ReplyFrame, Request, Target};
+use crate::net::{FrameReader, FrameWriter, Network, Service, split_into_frames};
+
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
+/// A connection is closed once it has been silent for this long beyond the timeout of its calls.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// Receives the reply of a call. `None` means that a relay did not reach the target; the sender is
+/// dropped if the connection fails.
+pub type ReplySender = oneshot::Sender<Option<Reply>>;
+
+pub struct Batch {
+    pub request: Arc<Request>,
+    pub calls: Vec<(Target, ReplySender)>,
+    pub timeout: Duration,
+}
+
+#[derive(Default)]
+struct LinkState {
+    pending: HashMap<CallId, ReplySender>,
+    received_at: Option<Instant>,
+    /// The time by which the peer must send a frame.
+    deadline: Option<Instant>,
+}
+
+/// A connection. Once it fails, the next call creates another.
+#[derive(Clone)]
+struct Link {
+    batches: mpsc::UnboundedSender<Batch>,
+    state: Arc<Mutex<LinkState>>,
+}
+
+pub struct Links {
+    network: Arc<dyn Network>,
+    by_address: Mutex<HashMap<String, Link>>,
+}
+
+pub(super) fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().expect("no holder of the lock panics")
+}
+
+impl Links {
+    pub fn new(network: Arc<dyn Network>) -> Self {
+        Self {
+            network,
+            by_address: Mutex::default(),
+        }
+    }
+
+    /// Sends `request` to `target` itself. Returns `None` without a reply in `call_timeout`.
+    pub async fn call_directly(
+        &self,
+        target: Target,
+        request: Arc<Request>,
+        call_timeout: Duration,
+    ) -> Option<Reply> {
+        let (sender, receiver) = oneshot::channel();
+        let address = target.address.clone();
+        let batch = Batch {
+            request,
+            calls: vec![(target, sender)],
+            timeout: call_timeout,
+        };
+        self.send_batch(&address, batch);
+        timeout(call_timeout, receiver).await.ok()?.ok()?
+    }
+
+    pub fn send_batch(&self, address: &str, batch: Batch) {
+        let mut links = lock(&self.by_address);
+        let open_link = links.get(address).filter(|link| !link.batches.is_closed());
+        let link = open_link.cloned().unwrap_or_else(|| {
+            let link = self.open_link(address.to_owned());
+            links.insert(address.to_owned(), link.clone());
+            link
+        });
+        _ = link.batches.send(batch);
+    }
+
+    /// Whether a frame has arrived from `address` since `time`.
+    pub fn has_heard_from(&self, address: &str, time: Instant) -> bool {
+        let links = lock(&self.by_address);
+        let link = links.get(address);
+        link.is_some_and(|link| lock(&link.state).received_at >= Some(time))
+    }
+
+    fn open_link(&self, address: String) -> Link {
+        let (batches, receiver) = mpsc::unbounded_channel();
+        let state = Arc::<Mutex<LinkState>>::default();
+        let (network, task_state) = (self.network.clone(), state.clone());
+        tokio::spawn(async move {
+            let result = run_link(&*network, &address, receiver, &task_state).await;
+            tracing::debug!(address, ?result, "log connection closed");
+            lock(&task_state).pending.clear();
+        });
+        Link { batches, state }
+    }
+}
+
+async fn run_link(
+    network: &dyn Network,
+    address: &str,
+    batches: mpsc::UnboundedReceiver<Batch>,
+    state: &Mutex<LinkState>,
+) -> io::Result<()> {
+    let stream = timeout(CONNECT_TIMEOUT, network.connect(address, Service::Log)).await??;
+    let (reader, writer) = split_into_frames(stream, MAX_FRAME_BYTES);
+    tokio::select! {
+        result = send_calls(writer, batches, state) => result,
+        result = receive_replies(reader, state) => result,
+    }
+}
+
+async fn send_calls(
+    mut writer: FrameWriter,
+    mut batches: mpsc::UnboundedReceiver<Batch>,
+    state: &Mutex<LinkState>,
+) -> io::Result<()> {
+    let mut call_ids = 0..;
+    while let Some(batch) = batches.recv().await {
+        let mut calls = Vec::new();
+        {
+            let mut state = lock(state);
+            for ((target, sender), call_id) in batch.calls.into_iter().zip(&mut call_ids) {
+                if !sender.is_closed() {
+                    state.pending.insert(call_id, sender);
+                    calls.push((call_id, target));
+                }
+            }
+            state.deadline.get_or_insert(Instant::now() + batch.timeout);
+        }
+        let frame = CallFrame {
+            request: batch.request,
+            calls,
+            timeout: batch.timeout,
+        };
+        writer.send_message(&frame).await?;
+    }
+    Ok(())
+}
+
+/// Fails when the peer is silent: TCP alone would retransmit at ever longer intervals, and would
+/// notice the end of a partition late.
+async fn receive_replies(mut reader: FrameReader, state: &Mutex<LinkState>) -> io::Result<()> {
+    loop {
+        let frame = timeout(IDLE_TIMEOUT, reader.receive_message::<ReplyFrame>()).await;
+        let mut state = lock(state);
+        let now = Instant::now();
+        match frame {
+            Ok(frame) => {
+                (state.received_at, state.deadline) = (Some(now), None);
+                for (call_id, reply) in frame? {
+                    if let Some(sender) = state.pending.remove(&call_id) {
+                        _ = sender.send(reply);
+                    }
+                }
+            }
+            Err(elapsed) => {
+                state.pending.retain(|_, sender| !sender.is_closed());
+                if state.pending.is_empty() && state.deadline.is_none()
+                    || state.deadline.is_some_and(|deadline| deadline < now)
+                {
+                    return Err(elapsed.into());
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,202 @@
+//! The leader's duties towards the members: admission, joining, retirement and the voter set.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use openraft::ChangeMembers;
+use openraft::async_runtime::WatchReceiver;
+use tokio::time::{Instant, sleep};
+
+use super::Member;
+use super::link::lock;
+use super::messages::Reply;
+use crate::NodeId;
+use crate::api::MemberStatus;
+use crate::config::{NodeConfig, Role, VoterPolicy};
+
+/// A voter that is silent for this long becomes a learner, if enough voters remain.
+const DEMOTION_TIMEOUT: Duration = Duration::from_secs(60);
+/// A worker leads for at least this long before it hands over to a coordinator.
+const HANDOVER_DELAY: Duration = Duration::from_secs(10);
+/// A member that lacks more entries than this is not caught up.
+const MAX_LAG: u64 = 2;
+
+impl Member {
+    /// Admits restarted nodes, all that are waiting with one entry.
+    pub(super) async fn admit_nodes(&self) -> anyhow::Error {
+        let issuer = &self.transport.issuer;
+        loop {
+            let waiting = issuer.take_waiting().await;
+            if let Ok(response) = self.raft.write_blank().await {
+                let nodes: Vec<NodeId> = waiting.keys().copied().collect();
+                tracing::info!(node_count = nodes.len(), "admitted restarted nodes");
+                issuer.issue(waiting, Some(response.log_id));
+                _ = self.raft.trigger().reset_backoff(nodes).await;
+                _ = self.raft.trigger().heartbeat().await;
+            }
+        }
+    }
+
+    pub(super) async fn answer_announcement(&self, node_id: NodeId, node: &NodeConfig) -> Reply {
+        if !self.is_leader() {
+            return Reply::Done;
+        }
+        if self.retired_nodes.borrow().contains(&node_id) {
+            return Reply::Refused(format!("node {node_id} was removed from the cluster"));
+        }
+        let membership = self.get_membership();
+        match membership.get_node(&node_id) {
+            Some(known) if known != node => {
+                let NodeConfig { role, address } = known;
+                return Reply::Refused(format!("node {node_id} is the {role} at {address}"));
+            }
+            Some(_) => _ = self.raft.trigger().reset_backoff([node_id]).await,
+            None => _ = lock(&self.announced_nodes).insert(node_id, node.clone()),
+        }
+        Reply::Done
+    }
+
+    /// Returns the members as the leader sees them.
+    pub fn list_members(&self) -> Vec<MemberStatus> {
+        let metrics = self.raft.metrics().borrow_watched().clone();
+        let voters: BTreeSet<NodeId> = metrics.membership_config.voter_ids().collect();
+        let acknowledged_at = metrics.heartbeat.unwrap_or_default();
+        let matched = metrics.replication.unwrap_or_default();
+        let committed_index = metrics.local_committed.map_or(0, |log_id| log_id.index);
+        let describe_member = |(&node_id, node): (&NodeId, &NodeConfig)| {
+            let silence = match acknowledged_at.get(&node_id) {
+                _ if node_id == self.node_id => Some(Duration::ZERO),
+                Some(Some(time)) => Some(openraft::Instant::elapsed(&**time)),
+                _ => None,
+            };
+            let matched = matched.get(&node_id).copied().flatten();
+            MemberStatus {
+                node_id,
+                role: node.role,
+                address: node.address.clone(),
+                is_voter: voters.contains(&node_id),
+                is_up: silence.is_some_and(|silence| silence < self.timing.lease),
+                is_caught_up: matched.is_some_and(|id| id.index + MAX_LAG >= committed_index),
+                silence,
+            }
+        };
+        let nodes = metrics.membership_config.nodes();
+        nodes.map(describe_member).collect()
+    }
+
+    /// Keeps the membership current while this node leads.
+    pub(super) async fn maintain_membership(&self) -> anyhow::Error {
+        let mut leader = self.leadership.leader.subscribe();
+        loop {
+            _ = leader.wait_for(|leader| self.is_self(leader)).await;
+            let elected_at = Instant::now();
+            let mut handover_at = elected_at + HANDOVER_DELAY;
+            while self.is_leader() {
+                let members = self.list_members();
+                if let Some(change) = self.plan_change(&members, elected_at.elapsed()) {
+                    let result = self.raft.change_membership(change, true).await;
+                    tracing::info!(error = ?result.err(), "changed the membership");
+                } else if handover_at < Instant::now() {
+                    handover_at += HANDOVER_DELAY;
+                    self.hand_over(&members).await;
+                }
+                sleep(self.timing.heartbeat).await;
+            }
+        }
+    }
+
+    fn plan_change(
+        &self,
+        members: &[MemberStatus],
+        tenure: Duration,
+    ) -> Option<ChangeMembers<NodeId, NodeConfig>> {
+        let announced: BTreeMap<_, _> = std::mem::take(&mut lock(&self.announced_nodes));
+        if !announced.is_empty() {
+            return Some(ChangeMembers::AddNodes(announced));
+        }
+        let retired_nodes = self.retired_nodes.borrow().clone();
+        let (retired, kept): (Vec<_>, Vec<_>) =
+            (members.iter()).partition(|member| retired_nodes.contains(&member.node_id));
+        let voters = select_voters(&kept, self.config.voters, tenure);
+        if *self.get_membership().get_joint_config() != [voters.clone()] {
+            return Some(ChangeMembers::ReplaceAllVoters(voters));
+        }
+        let retired: BTreeSet<_> = retired.iter().map(|member| member.node_id).collect();
+        (!retired.is_empty()).then_some(ChangeMembers::RemoveNodes(retired))
+    }
+
+    /// Passes the leadership from a worker to a coordinator, which has its core to itself.
+    async fn hand_over(&self, members: &[MemberStatus]) {
+        let mut successors = members.iter().filter(|member| {
+            member.role == Role::Coordinator && member.is_voter && member.is_current()
+        });
+        if let (Role::Worker, Some(successor)) = (self.get_own_node().role, successors.next()) {
+            _ = self.raft.trigger().transfer_leader(successor.node_id).await;
+        }
+    }
+}
+
+/// Returns the members that should vote.
+///
+/// A dead voter lowers the number of further failures that the log survives, so it is demoted. But
+/// a third of all members may fail at any time, so at least twice that number plus one keep voting.
+fn select_voters(
+    members: &[&MemberStatus],
+    policy: VoterPolicy,
+    tenure: Duration,
+) -> BTreeSet<NodeId> {
+    let eligible = || members.iter().filter(|member| policy.includes(member.role));
+    let min_voter_count = match policy {
+        VoterPolicy::All => 2 * (members.len() / 3) + 1,
+        VoterPolicy::Coordinators => usize::MAX,
+    };
+    let (dead, alive): (Vec<&&MemberStatus>, Vec<_>) = eligible()
+        .filter(|member| member.is_voter || member.is_current())
+        .partition(|member| member.silence.unwrap_or(tenure) >= DEMOTION_TIMEOUT);
+    let dead = dead
+        .iter()
+        .take(min_voter_count.saturating_sub(alive.len()));
+    alive
+        .iter()
+        .chain(dead)
+        .map(|member| member.node_id)
+        .collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Selects among workers, each of which is `(is_voter, is_up)`.
+    fn select_workers(workers: &[(bool, bool)]) -> Vec<NodeId> {
+        let members: Vec<_> = (0..)
+            .zip(workers)
+            .map(|(node_id, &(is_voter, is_up))| MemberStatus {
+                node_id,
+                role: Role::Worker,
+                address: String::new(),
+                is_voter,
+                is_up,
+                is_caught_up: is_up,
+                silence: is_up.then_some(Duration::ZERO),
+            })
+            .collect();
+        let members: Vec<_> = members.iter().collect();
+        Vec::from_iter(select_voters(&members, VoterPolicy::All, DEMOTION_TIMEOUT))
+    }
+
+    #[test]
+    fn promotes_only_learners_that_are_caught_up() {
+        let workers = [(true, true), (false, true), (false, false)];
+        assert_eq!(select_workers(&workers), [0, 1]);
+    }
+
+    #[test]
+    fn demotes_dead_voters_down_to_two_thirds_plus_one() {
+        let mut workers = [(true, true); 9];
+        workers[8].1 = false;
+        assert_eq!(select_workers(&workers), [0, 1, 2, 3, 4, 5, 6, 7]);
+        workers[5..].fill((true, false));
+        assert_eq!(select_workers(&workers), [0, 1, 2, 3, 4, 5, 6]);
+    }
+}

@@ -1,0 +1,245 @@
+//! A member of the replicated log, built on openraft.
+
+mod admission;
+mod disk;
+mod election;
+mod leadership;
+mod link;
+mod log_store;
+mod membership;
+mod messages;
+mod router;
+mod service;
+mod state_machine;
+mod survey;
+mod transport;
+mod types;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use anyhow::Result;
+use futures::future::BoxFuture;
+use openraft::async_runtime::WatchReceiver;
+use openraft::{ReadPolicy, SnapshotPolicy};
+use tokio::sync::{Notify, watch};
+
+use self::admission::{Gate, Issuer};
+use self::disk::Disk;
+use self::leadership::Leadership;
+use self::link::Links;
+use self::log_store::LogStore;
+use self::messages::{Position, Reply, Request};
+use self::router::Router;
+use self::state_machine::StateMachine;
+use self::transport::Transport;
+use self::types::{LogId, Payload, Raft, StoredMembership};
+use crate::config::{ClusterConfig, NodeConfig};
+use crate::log::{Command, Leader, LogState, ProposeError, ReplicatedLog};
+use crate::net::Network;
+use crate::store::Store;
+use crate::{NodeId, RunId};
+
+/// A snapshot is taken after this many entries, and as many entries before it are kept.
+const SNAPSHOT_INTERVAL: u64 = 64;
+
+#[derive(Clone, Copy)]
+struct Timing {
+    heartbeat: Duration,
+    /// A follower that has not heard from its leader for this long may vote for another.
+    lease: Duration,
+}
+
+impl Timing {
+    fn new(node_count: usize) -> Self {
+        let heartbeat = Duration::from_millis(200 + node_count as u64 / 2);
+        Self {
+            heartbeat,
+            lease: 6 * heartbeat,
+        }
+    }
+
+    fn create_raft_config(self) -> Result<openraft::Config> {
+        let lease_ms = self.lease.as_millis() as u64;
+        let config = openraft::Config {
+            heartbeat_interval: self.heartbeat.as_millis() as u64,
+            election_timeout_min: lease_ms - 1,
+            election_timeout_max: lease_ms,
+            // The `election` module starts every election.
+            enable_elect: false,
+            enable_leader_restore: Some(false),
+            // The `admission` module makes a reverted log safe.
+            allow_log_reversion: Some(true),
+            backoff: Some("50ms 100ms ...2s".to_owned()),
+            snapshot_policy: SnapshotPolicy::LogsSinceLast(SNAPSHOT_INTERVAL),
+            max_in_snapshot_log_to_keep: SNAPSHOT_INTERVAL,
+            max_payload_entries: 16,
+            ..Default::default()
+        };
+        Ok(config.validate()?)
+    }
+}
+
+pub struct Member {
+    node_id: NodeId,
+    config: ClusterConfig,
+    timing: Timing,
+    raft: Raft,
+    disk: Disk,
+    transport: Arc<Transport>,
+    gate: Gate,
+    leadership: Leadership,
+    campaign_requested: Notify,
+    /// Nodes that asked this leader to add them.
+    announced_nodes: Mutex<BTreeMap<NodeId, NodeConfig>>,
+    runs: watch::Receiver<Arc<LogState>>,
+    retired_nodes: watch::Receiver<BTreeSet<NodeId>>,
+}
+
+impl Member {
+    /// Loads the log from `store`. `config` must list `node_id`.
+    pub async fn load(
+        node_id: NodeId,
+        config: ClusterConfig,
+        store: Store,
+        network: Arc<dyn Network>,
+    ) -> Result<Arc<Self>> {
+        let timing = Timing::new(config.nodes.len());
+        let disk = Disk::start(store)?;
+        let transport = Arc::new(Transport {
+            own_address: config.nodes[node_id as usize].address.clone(),
+            router: Router::start(Links::new(network)),
+            issuer: Issuer::default(),
+            store: disk.store.clone(),
+            call_timeout: timing.lease,
+        });
+        transport.router.set_node_count(config.nodes.len());
+        let state_machine = StateMachine::load(disk.clone())?;
+        let runs = state_machine.runs.subscribe();
+        let retired_nodes = state_machine.retired_nodes.subscribe();
+        let raft = Raft::new(
+            node_id,
+            Arc::new(timing.create_raft_config()?),
+            transport.clone(),
+            LogStore::new(disk.clone()),
+            state_machine,
+        )
+        .await?;
+        // The metrics describe the stored log only once openraft's task has handled a request.
+        raft.with_raft_state(|_| ()).await?;
+        Ok(Arc::new(Self {
+            node_id,
+            config,
+            timing,
+            raft,
+            disk,
+            transport,
+            gate: Gate::new(),
+            leadership: Leadership::new(timing.lease),
+            campaign_requested: Notify::new(),
+            announced_nodes: Mutex::default(),
+            runs,
+            retired_nodes,
+        }))
+    }
+
+    /// Takes part in the log until this node must stop, and returns the cause.
+    pub async fn run(&self) -> anyhow::Error {
+        tokio::select! {
+            error = self.track_leadership() => error,
+            error = self.run_elections() => error,
+            error = self.admit_nodes() => error,
+            error = self.maintain_membership() => error,
+        }
+    }
+
+    pub fn get_store(&self) -> &Store {
+        &self.disk.store
+    }
+
+    pub fn get_cluster_config(&self) -> &ClusterConfig {
+        &self.config
+    }
+
+    pub fn is_leader(&self) -> bool {
+        self.is_self(&self.leadership.leader.borrow())
+    }
+
+    /// Returns once the applied state holds every entry that was committed before the call.
+    pub async fn confirm_leadership(&self) -> Result<(), ProposeError> {
+        let result = self.raft.ensure_linearizable(ReadPolicy::ReadIndex).await;
+        result.map(drop).map_err(|_| ProposeError::NotLeader)
+    }
+
+    /// Bars `node` from the cluster. The leader then removes it from the membership.
+    pub async fn retire_node(&self, node: NodeId) -> Result<(), ProposeError> {
+        let result = self.raft.client_write(Payload::RetireNode(node)).await;
+        result.map(drop).map_err(|_| ProposeError::NotLeader)
+    }
+
+    fn is_self(&self, leader: &Option<Leader>) -> bool {
+        (leader.as_ref()).is_some_and(|leader| leader.node_id == self.node_id)
+    }
+
+    fn get_own_node(&self) -> &NodeConfig {
+        &self.config.nodes[self.node_id as usize]
+    }
+
+    fn get_last_log_id(&self) -> Option<LogId> {
+        self.raft.data_metrics().borrow_watched().last_log
+    }
+
+    fn get_membership(&self) -> Arc<StoredMembership> {
+        let metrics = self.raft.server_metrics();
+        metrics.borrow_watched().membership_config.clone()
+    }
+
+    fn is_confirmed(&self) -> bool {
+        self.gate.is_confirmed(self.get_last_log_id())
+    }
+
+    fn get_position(&self) -> Position {
+        let last_log_id = self.get_last_log_id();
+        let leaderless_time = self.leadership.get_contact().heard_at.elapsed();
+        let leader = self.leadership.leader.borrow().clone();
+        Position {
+            incarnation: self.gate.incarnation,
+            is_confirmed: self.gate.is_confirmed(last_log_id),
+            term: self.raft.metrics().borrow_watched().current_term,
+            last_log_id,
+            leader: leader.filter(|_| leaderless_time < self.timing.lease),
+            leaderless_time,
+        }
+    }
+
+    async fn call_directly(&self, node: NodeId, address: &str, request: Request) -> Option<Reply> {
+        let target = self.transport.create_target(node, address);
+        let links = &self.transport.router.links;
+        (links.call_directly(target, Arc::new(request), self.timing.lease)).await
+    }
+}
+
+impl ReplicatedLog for Member {
+    fn propose_command(&self, command: Command) -> BoxFuture<'_, Result<RunId, ProposeError>> {
+        Box::pin(async move {
+            let mut leader = self.watch_leader();
+            tokio::select! {
+                biased;
+                _ = leader.wait_for(|leader| !self.is_self(leader)) => Err(ProposeError::NotLeader),
+                result = self.raft.client_write(Payload::Run(command)) => {
+                    let response = result.ok().and_then(|response| response.data);
+                    Ok(response.ok_or(ProposeError::NotLeader)??)
+                }
+            }
+        })
+    }
+
+    fn watch_state(&self) -> watch::Receiver<Arc<LogState>> {
+        self.runs.clone()
+    }
+
+    fn watch_leader(&self) -> watch::Receiver<Option<Leader>> {
+        self.leadership.leader.subscribe()
+    }
+}

@@ -1,0 +1,205 @@
+//! Routes the calls of a leader or a candidate through relays.
+//!
+//! Raft sends nearly the same request to every member. In a large cluster, equal requests for one
+//! group of members travel as one frame to a relay in that group, which forwards them and returns
+//! the replies together. A relay only carries messages, so it adds nothing to what Raft trusts.
+//! See `journal/wide-voter-set.md`.
+
+use std::collections::HashMap;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use tokio::sync::{mpsc, oneshot};
+use tokio::time::{Instant, sleep, timeout};
+
+use super::link::{Batch, Links, ReplySender, lock};
+use super::messages::{Reply, Request, Target};
+use crate::NodeId;
+
+/// Near the square root of the largest intended cluster.
+const GROUP_SIZE: u64 = 24;
+/// Smaller clusters use no relays.
+const MIN_RELAYED_NODE_COUNT: usize = 2 * GROUP_SIZE as usize;
+/// A relay that stays silent for this long is replaced.
+const RELAY_TIMEOUT: Duration = Duration::from_millis(300);
+const MAX_RELAY_ATTEMPTS: usize = 3;
+/// For this long, a node that failed is no relay, and one that its relay missed is called directly.
+const PENALTY_TIME: Duration = Duration::from_secs(10);
+const BATCH_LINGER: Duration = Duration::from_millis(1);
+
+struct Call {
+    target: Target,
+    request: Arc<Request>,
+    timeout: Duration,
+    reply: ReplySender,
+    /// Receives the relay that carries the call.
+    relay: oneshot::Sender<Target>,
+}
+
+#[derive(Default)]
+struct Routes {
+    /// By group.
+    relays: HashMap<u64, Target>,
+    failed_at: HashMap<NodeId, Instant>,
+    missed_by_relay_at: HashMap<NodeId, Instant>,
+}
+
+fn is_penalized(times: &HashMap<NodeId, Instant>, node: NodeId) -> bool {
+    (times.get(&node)).is_some_and(|time| time.elapsed() < PENALTY_TIME)
+}
+
+pub struct Router {
+    pub links: Arc<Links>,
+    uses_relays: AtomicBool,
+    routes: Arc<Mutex<Routes>>,
+    calls: mpsc::UnboundedSender<Call>,
+}
+
+impl Router {
+    pub fn start(links: Links) -> Self {
+        let (links, routes) = (Arc::new(links), Arc::<Mutex<Routes>>::default());
+        let (calls, receiver) = mpsc::unbounded_channel();
+        tokio::spawn(send_batches(receiver, links.clone(), routes.clone()));
+        Self {
+            links,
+            uses_relays: AtomicBool::new(false),
+            routes,
+            calls,
+        }
+    }
+
+    pub fn set_node_count(&self, node_count: usize) {
+        let uses_relays = node_count >= MIN_RELAYED_NODE_COUNT;
+        self.uses_relays.store(uses_relays, Ordering::Relaxed);
+    }
+
+    /// Sends `request` to `target`, perhaps more than once. Returns `None` without a reply in
+    /// `call_timeout`.
+    pub async fn call(
+        &self,
+        target: Target,
+        request: Arc<Request>,
+        call_timeout: Duration,
+    ) -> Option<Reply> {
+        let node = target.node_id;
+        let is_relayed = self.uses_relays.load(Ordering::Relaxed)
+            && !is_penalized(&lock(&self.routes).missed_by_relay_at, node);
+        let reply = if is_relayed {
+            let call = self.call_through_relay(target, request, call_timeout);
+            timeout(call_timeout, call).await.ok().flatten()
+        } else {
+            (self.links.call_directly(target, request, call_timeout)).await
+        };
+        if reply.is_none() {
+            // Attempts alternate between the two routes until one works.
+            let mut routes = lock(&self.routes);
+            routes.failed_at.insert(node, Instant::now());
+            if is_relayed {
+                routes.missed_by_relay_at.insert(node, Instant::now());
+            } else {
+                routes.missed_by_relay_at.remove(&node);
+            }
+        }
+        reply
+    }
+
+    async fn call_through_relay(
+        &self,
+        target: Target,
+        request: Arc<Request>,
+        call_timeout: Duration,
+    ) -> Option<Reply> {
+        for _ in 0..MAX_RELAY_ATTEMPTS {
+            let (reply_sender, mut reply) = oneshot::channel();
+            let (relay_sender, relay) = oneshot::channel();
+            _ = self.calls.send(Call {
+                target: target.clone(),
+                request: request.clone(),
+                timeout: call_timeout,
+                reply: reply_sender,
+                relay: relay_sender,
+            });
+            let Ok(relay) = relay.await else { break };
+            let sent_at = Instant::now();
+            let result = match timeout(RELAY_TIMEOUT, &mut reply).await {
+                Ok(result) => result.ok(),
+                Err(_) if self.links.has_heard_from(&relay.address, sent_at) => reply.await.ok(),
+                Err(_) => None,
+            };
+            if let Some(reply) = result {
+                return reply;
+            }
+            let mut routes = lock(&self.routes);
+            routes.failed_at.insert(relay.node_id, Instant::now());
+        }
+        (self.links.call_directly(target, request, call_timeout)).await
+    }
+}
+
+impl Routes {
+    /// Keeps the group's relay until it fails. Returns `None` if every target has failed too.
+    fn select_relay(&mut self, calls: &[Call]) -> Option<Target> {
+        let group = calls.first()?.target.node_id / GROUP_SIZE;
+        let targets = calls.iter().map(|call| &call.target);
+        let mut candidates = self.relays.get(&group).into_iter().chain(targets);
+        let relay = candidates.find(|node| !is_penalized(&self.failed_at, node.node_id))?;
+        let relay = relay.clone();
+        self.relays.insert(group, relay.clone());
+        Some(relay)
+    }
+}
+
+/// Whether one frame can carry both requests. Entries with equal log ids are equal.
+fn are_equivalent(first: &Arc<Request>, second: &Arc<Request>) -> bool {
+    match (&**first, &**second) {
+        (Request::Append { request: a, .. }, Request::Append { request: b, .. }) => {
+            (a.vote, a.prev_log_id, a.last_log_id(), a.leader_commit)
+                == (b.vote, b.prev_log_id, b.last_log_id(), b.leader_commit)
+        }
+        (Request::Vote(a), Request::Vote(b)) => a == b,
+        _ => Arc::ptr_eq(first, second),
+    }
+}
+
+async fn send_batches(
+    mut receiver: mpsc::UnboundedReceiver<Call>,
+    links: Arc<Links>,
+    routes: Arc<Mutex<Routes>>,
+) {
+    let mut calls = Vec::new();
+    while receiver.recv_many(&mut calls, usize::MAX).await > 0 {
+        sleep(BATCH_LINGER).await;
+        calls.extend(std::iter::from_fn(|| receiver.try_recv().ok()));
+        for calls in partition_calls(calls.drain(..)) {
+            // Without a relay the calls are dropped, and their callers send them directly.
+            let Some(relay) = lock(&routes).select_relay(&calls) else {
+                continue;
+            };
+            let mut batch = Batch {
+                request: calls[0].request.clone(),
+                calls: Vec::new(),
+                timeout: calls[0].timeout,
+            };
+            for call in calls {
+                _ = call.relay.send(relay.clone());
+                batch.calls.push((call.target, call.reply));
+            }
+            links.send_batch(&relay.address, batch);
+        }
+    }
+}
+
+/// Partitions `calls` by group and request.
+fn partition_calls(calls: impl Iterator<Item = Call>) -> impl Iterator<Item = Vec<Call>> {
+    let mut groups = HashMap::<u64, Vec<Vec<Call>>>::new();
+    for call in calls {
+        let batches = groups.entry(call.target.node_id / GROUP_SIZE).or_default();
+        let is_match = |batch: &&mut Vec<Call>| are_equivalent(&batch[0].request, &call.request);
+        match batches.iter_mut().find(is_match) {
+            Some(batch) => batch.push(call),
+            None => batches.push(vec![call]),
+        }
+    }
+    groups.into_values().flatten()
+}

@@ -1,0 +1,183 @@
+//! Answers the requests of other members, and relays those that are for a third node.
+
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use openraft::raft::{AppendEntriesRequest, AppendError, VoteRequest};
+use redb::Durability;
+use tokio::sync::mpsc;
+use tokio::time::{Instant, timeout, timeout_at};
+
+use super::Member;
+use super::messages::{Admission, CallFrame, MAX_FRAME_BYTES, Reply, ReplyFrame, Request, Target};
+use super::types::{Snapshot, Types};
+use crate::log::Leader;
+use crate::net::{Stream, split_into_frames};
+use crate::store::Store;
+
+/// A relay returns the replies that it has after this time, and then at doubling intervals.
+const REPLY_LINGER: Duration = Duration::from_millis(25);
+/// Callers close idle connections earlier; this removes those of dead machines.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
+
+impl Member {
+    /// Serves one connection of the log service until it fails.
+    pub async fn serve_connection(self: Arc<Self>, stream: Stream) -> io::Result<()> {
+        let (mut reader, mut writer) = split_into_frames(stream, MAX_FRAME_BYTES);
+        let (replies, mut receiver) = mpsc::unbounded_channel();
+        let receive_calls = async {
+            loop {
+                let frame = timeout(IDLE_TIMEOUT, reader.receive_message()).await??;
+                tokio::spawn(self.clone().answer_frame(frame, replies.clone()));
+            }
+        };
+        let send_replies = async {
+            while let Some(frame) = receiver.recv().await {
+                writer.send_message(&frame).await?;
+            }
+            Ok(())
+        };
+        tokio::select! {
+            result = receive_calls => result,
+            result = send_replies => result,
+        }
+    }
+
+    async fn answer_frame(
+        self: Arc<Self>,
+        frame: CallFrame,
+        replies: mpsc::UnboundedSender<ReplyFrame>,
+    ) {
+        let (member, request) = (&self, &frame.request);
+        let mut must_acknowledge = (frame.calls.iter()).any(|call| call.1.node_id != self.node_id);
+        let answer_call = async |(call_id, target): (_, Target)| {
+            let reply = if target.node_id == member.node_id {
+                member.answer_request(request, target.admission).await
+            } else if target.address == member.transport.own_address {
+                None
+            } else {
+                let links = &member.transport.router.links;
+                (links.call_directly(target, request.clone(), frame.timeout)).await
+            };
+            (call_id, reply)
+        };
+        let mut answers: FuturesUnordered<_> = frame.calls.into_iter().map(answer_call).collect();
+        let mut linger = REPLY_LINGER;
+        while !answers.is_empty() {
+            let deadline = Instant::now() + linger;
+            let mut batch = Vec::new();
+            while let Ok(Some(answer)) = timeout_at(deadline, answers.next()).await {
+                batch.push(answer);
+            }
+            if std::mem::take(&mut must_acknowledge) || !batch.is_empty() {
+                _ = replies.send(batch);
+            }
+            linger *= 2;
+        }
+    }
+
+    /// Returns `None` if the log has stopped.
+    async fn answer_request(
+        &self,
+        request: &Request,
+        admission: Option<Admission>,
+    ) -> Option<Reply> {
+        let admission = self.gate.validate(admission);
+        let may_store = admission.is_some() || self.gate.is_admitted();
+        Some(match request {
+            Request::Append {
+                request,
+                leader_address,
+            } => {
+                if may_store {
+                    return self
+                        .append_entries(request, admission, leader_address)
+                        .await;
+                }
+                self.record_leader(request, leader_address);
+                Reply::NotAdmitted(self.gate.incarnation)
+            }
+            Request::StoreRuns(_) | Request::InstallSnapshot(..) if !may_store => {
+                Reply::NotAdmitted(self.gate.incarnation)
+            }
+            Request::StoreRuns(runs) => {
+                let runs = runs.clone();
+                let insert = move |store: &Store| store.insert_runs(&runs, Durability::Immediate);
+                self.disk.run_task(insert).await.ok()?;
+                Reply::Done
+            }
+            Request::InstallSnapshot(vote, meta, applied) => {
+                let snapshot = Snapshot {
+                    meta: meta.clone(),
+                    snapshot: applied.clone(),
+                };
+                let response = self.raft.install_full_snapshot(*vote, snapshot).await;
+                Reply::SnapshotInstalled(response.ok()?.vote)
+            }
+            Request::Vote(request) => self.answer_vote(request, admission).await?,
+            Request::TransferLeader(request) if self.is_confirmed() => {
+                self.transport.issuer.revoke_all();
+                _ = self.raft.handle_transfer_leader(request.clone()).await;
+                Reply::Done
+            }
+            Request::TransferLeader(_) => Reply::NotAdmitted(self.gate.incarnation),
+            Request::Survey { is_candidate } => {
+                if *is_candidate {
+                    self.leadership.postpone_candidacy();
+                }
+                Reply::Position(self.get_position())
+            }
+            Request::Campaign => {
+                self.campaign_requested.notify_one();
+                Reply::Done
+            }
+            Request::Announce(node_id, node) => self.answer_announcement(*node_id, node).await,
+        })
+    }
+
+    async fn append_entries(
+        &self,
+        request: &AppendEntriesRequest<Types>,
+        admission: Option<Admission>,
+        leader_address: &str,
+    ) -> Option<Reply> {
+        let reply = match self.raft.append_entries(request.clone()).await.ok()? {
+            Ok(log_id) => Reply::Appended(log_id),
+            Err(AppendError::Conflict { log_id, .. }) => Reply::Conflict(log_id),
+            Err(AppendError::HigherVote(vote)) => return Some(Reply::HigherVote(vote)),
+        };
+        self.gate.admit(admission);
+        self.record_leader(request, leader_address);
+        Some(reply)
+    }
+
+    fn record_leader(&self, request: &AppendEntriesRequest<Types>, address: &str) {
+        let leader_id = request.vote.leader_id;
+        let leader = Leader {
+            node_id: leader_id.node_id,
+            address: address.to_owned(),
+            term: leader_id.term,
+        };
+        let is_ready = (request.leader_commit).is_some_and(|log_id| log_id.leader_id == leader_id);
+        self.leadership.record_contact(leader, is_ready);
+    }
+
+    async fn answer_vote(
+        &self,
+        request: &VoteRequest<Types>,
+        admission: Option<Admission>,
+    ) -> Option<Reply> {
+        if admission.is_none() && !self.is_confirmed() {
+            return Some(Reply::NotAdmitted(self.gate.incarnation));
+        }
+        let response = self.raft.vote(request.clone()).await.ok()?;
+        if response.vote_granted {
+            self.gate.admit(admission);
+            self.leadership.postpone_candidacy();
+        }
+        Some(Reply::Vote(response))
+    }
+}

@@ -1,0 +1,172 @@
+//! Applies committed entries, and builds and installs snapshots.
+//!
+//! A snapshot holds the runs that have not ended. The others are in the store, and are sent to a
+//! follower before its snapshot.
+
+use std::collections::BTreeSet;
+use std::io;
+use std::sync::Arc;
+
+use futures::{Stream, TryStreamExt};
+use openraft::storage::{EntryResponder, RaftStateMachine};
+use openraft::{EntryPayload, RaftSnapshotBuilder};
+use redb::Durability;
+use tokio::sync::watch;
+
+use super::disk::Disk;
+use super::types::{Applied, LogId, Payload, Snapshot, SnapshotMeta, StoredMembership, Types};
+use crate::log::{Command, LogState, Rejection};
+use crate::store::{Store, write_record};
+use crate::{NodeId, RunId};
+
+const SNAPSHOT_RECORD: &str = "snapshot";
+
+pub struct StateMachine {
+    disk: Disk,
+    meta: SnapshotMeta,
+    pub runs: watch::Sender<Arc<LogState>>,
+    pub retired_nodes: watch::Sender<BTreeSet<NodeId>>,
+}
+
+impl StateMachine {
+    /// Starts from the stored snapshot.
+    pub fn load(disk: Disk) -> io::Result<Self> {
+        let (meta, applied) = read_snapshot(&disk.store)?.unwrap_or_default();
+        Ok(Self {
+            disk,
+            meta,
+            runs: watch::Sender::new(applied.runs),
+            retired_nodes: watch::Sender::new(applied.retired_nodes),
+        })
+    }
+
+    async fn apply_command(&self, command: Command) -> io::Result<Result<RunId, Rejection>> {
+        let mut state = LogState::clone(&self.runs.borrow());
+        let apply = move |store: &Store| Ok((store.apply_command(&mut state, command)?, state));
+        let (response, state) = self.disk.run_task(apply).await?;
+        self.runs.send_replace(Arc::new(state));
+        Ok(response)
+    }
+}
+
+fn read_snapshot(store: &Store) -> io::Result<Option<(SnapshotMeta, Applied)>> {
+    store.read_record(SNAPSHOT_RECORD).map_err(io::Error::other)
+}
+
+/// Stores a snapshot, unless a later one was installed while this one was being built.
+async fn save_snapshot(disk: &Disk, meta: SnapshotMeta, applied: Applied) -> io::Result<()> {
+    disk.run_task(move |store| {
+        if read_snapshot(store)?.is_some_and(|(stored, _)| stored.last_log_id > meta.last_log_id) {
+            return Ok(());
+        }
+        store.write(Durability::Immediate, |transaction| {
+            write_record(transaction, SNAPSHOT_RECORD, &(meta, applied))
+        })
+    })
+    .await
+}
+
+impl RaftStateMachine<Types> for StateMachine {
+    type SnapshotData = Applied;
+    type SnapshotBuilder = SnapshotBuilder;
+
+    async fn applied_state(&mut self) -> io::Result<(Option<LogId>, StoredMembership)> {
+        Ok((self.meta.last_log_id, self.meta.last_membership.clone()))
+    }
+
+    async fn apply<Entries>(&mut self, mut entries: Entries) -> io::Result<()>
+    where
+        Entries: Stream<Item = io::Result<EntryResponder<Types>>> + Unpin + Send,
+    {
+        while let Some((entry, responder)) = entries.try_next().await? {
+            let mut response = None;
+            match entry.payload {
+                EntryPayload::Blank => {}
+                EntryPayload::Normal(Payload::Run(command)) => {
+                    response = Some(self.apply_command(command).await?);
+                }
+                EntryPayload::Normal(Payload::RetireNode(node)) => {
+                    self.retired_nodes
+                        .send_modify(|nodes| _ = nodes.insert(node));
+                }
+                EntryPayload::Membership(membership) => {
+                    self.meta.last_membership =
+                        StoredMembership::new(Some(entry.log_id), membership);
+                }
+            }
+            self.meta.last_log_id = Some(entry.log_id);
+            if let Some(responder) = responder {
+                responder.send(response);
+            }
+        }
+        Ok(())
+    }
+
+    async fn get_snapshot_builder(&mut self) -> SnapshotBuilder {
+        SnapshotBuilder {
+            disk: self.disk.clone(),
+            snapshot: Snapshot {
+                meta: self.meta.clone(),
+                snapshot: Applied {
+                    runs: self.runs.borrow().clone(),
+                    retired_nodes: self.retired_nodes.borrow().clone(),
+                },
+            },
+        }
+    }
+
+    async fn install_snapshot(&mut self, meta: &SnapshotMeta, applied: Applied) -> io::Result<()> {
+        save_snapshot(&self.disk, meta.clone(), applied.clone()).await?;
+        self.meta = meta.clone();
+        self.runs.send_replace(applied.runs);
+        self.retired_nodes.send_replace(applied.retired_nodes);
+        Ok(())
+    }
+
+    async fn get_current_snapshot(&mut self) -> io::Result<Option<Snapshot>> {
+        let stored = read_snapshot(&self.disk.store)?;
+        Ok(stored.map(|(meta, snapshot)| Snapshot { meta, snapshot }))
+    }
+}
+
+pub struct SnapshotBuilder {
+    disk: Disk,
+    snapshot: Snapshot,
+}
+
+impl RaftSnapshotBuilder<Types> for SnapshotBuilder {
+    type SnapshotData = Applied;
+
+    async fn build_snapshot(&mut self) -> io::Result<Snapshot> {
+        let Snapshot { meta, snapshot } = self.snapshot.clone();
+        save_snapshot(&self.disk, meta, snapshot).await?;
+        Ok(self.snapshot.clone())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use openraft::StorageError;
+    use openraft::testing::log::{StoreBuilder, Suite};
+    use tempfile::TempDir;
+
+    use super::*;
+    use crate::raft::log_store::LogStore;
+
+    struct Builder;
+
+    impl StoreBuilder<Types, LogStore, StateMachine, TempDir> for Builder {
+        async fn build(&self) -> Result<(TempDir, LogStore, StateMachine), StorageError<Types>> {
+            let directory = tempfile::tempdir().unwrap();
+            let store = Store::open(&directory.path().join("log.redb"), "test").unwrap();
+            let disk = Disk::start(store).unwrap();
+            let state_machine = StateMachine::load(disk.clone()).unwrap();
+            Ok((directory, LogStore::new(disk), state_machine))
+        }
+    }
+
+    #[tokio::test]
+    async fn passes_the_storage_suite_of_openraft() {
+        Suite::test_all(Builder).await.unwrap();
+    }
+}

@@ -1,0 +1,173 @@
+//! openraft's network interface.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use openraft::errors::{RPCError, ReplicationClosed, StreamingError, Unreachable};
+use openraft::network::RPCOption;
+use openraft::raft::{
+    AppendEntriesRequest, AppendError, AppendResult, SnapshotResponse, TransferLeaderRequest,
+    TransferLeaderResponse, VoteRequest, VoteResponse,
+};
+use openraft::{AnyError, RaftNetworkFactory, RaftNetworkV2};
+
+use super::admission::Issuer;
+use super::messages::{Reply, Request, Target};
+use super::router::Router;
+use super::types::{Applied, Snapshot, Types, Vote};
+use crate::NodeId;
+use crate::config::NodeConfig;
+use crate::store::Store;
+
+const SNAPSHOT_CHUNK_BYTES: usize = 1 << 20;
+const SNAPSHOT_CHUNK_TIMEOUT: Duration = Duration::from_secs(20);
+/// The timeout of a request with entries, which may be large and need an fsync, in call timeouts.
+const APPEND_TIMEOUT_FACTOR: u32 = 8;
+
+pub struct Transport {
+    pub own_address: String,
+    pub router: Router,
+    pub issuer: Issuer,
+    pub store: Arc<Store>,
+    pub call_timeout: Duration,
+}
+
+impl Transport {
+    pub fn create_target(&self, node_id: NodeId, address: &str) -> Target {
+        Target {
+            node_id,
+            address: address.to_owned(),
+            admission: self.issuer.get_admission(node_id),
+        }
+    }
+}
+
+impl RaftNetworkFactory<Types> for Arc<Transport> {
+    type Network = Peer;
+
+    async fn new_client(&mut self, node_id: NodeId, node: &NodeConfig) -> Peer {
+        Peer {
+            transport: self.clone(),
+            node_id,
+            address: node.address.clone(),
+        }
+    }
+}
+
+pub struct Peer {
+    transport: Arc<Transport>,
+    node_id: NodeId,
+    address: String,
+}
+
+impl Peer {
+    async fn call(&self, request: Request, timeout: Duration) -> Option<Reply> {
+        let target = self.transport.create_target(self.node_id, &self.address);
+        let router = &self.transport.router;
+        match request {
+            Request::Append { .. } | Request::Vote(_) => {
+                router.call(target, Arc::new(request), timeout).await
+            }
+            _ => {
+                (router
+                    .links
+                    .call_directly(target, Arc::new(request), timeout))
+                .await
+            }
+        }
+    }
+
+    /// Converts an unexpected reply into an error.
+    fn create_error(&self, reply: Option<Reply>) -> Unreachable<Types> {
+        if let Some(Reply::NotAdmitted(incarnation)) = reply {
+            self.transport.issuer.add_waiting(self.node_id, incarnation);
+        }
+        Unreachable::new(&AnyError::error(format!("the reply is {reply:?}")))
+    }
+
+    async fn send_snapshot(
+        &self,
+        vote: Vote,
+        Snapshot { meta, snapshot }: Snapshot,
+    ) -> Result<SnapshotResponse<Types>, Unreachable<Types>> {
+        let mut first_id = 1;
+        while first_id <= snapshot.runs.last_run_id {
+            let ids = first_id..=snapshot.runs.last_run_id;
+            let runs = (self.transport.store.read_runs(ids, SNAPSHOT_CHUNK_BYTES))
+                .map_err(|error| Unreachable::new(&AnyError::error(error)))?;
+            let Some(last_run) = runs.last() else { break };
+            first_id = last_run.id + 1;
+            match (self.call(Request::StoreRuns(runs), SNAPSHOT_CHUNK_TIMEOUT)).await {
+                Some(Reply::Done) => {}
+                reply => return Err(self.create_error(reply)),
+            }
+        }
+        let request = Request::InstallSnapshot(vote, meta, snapshot);
+        match self.call(request, SNAPSHOT_CHUNK_TIMEOUT).await {
+            Some(Reply::SnapshotInstalled(vote)) => Ok(SnapshotResponse::new(vote)),
+            reply => Err(self.create_error(reply)),
+        }
+    }
+}
+
+impl RaftNetworkV2<Types> for Peer {
+    type SnapshotData = Applied;
+
+    async fn append_entries(
+        &mut self,
+        request: AppendEntriesRequest<Types>,
+        _: RPCOption,
+    ) -> Result<AppendResult<Types>, RPCError<Types>> {
+        let mut timeout = self.transport.call_timeout;
+        if !request.entries.is_empty() {
+            timeout *= APPEND_TIMEOUT_FACTOR;
+        }
+        let request = Request::Append {
+            request,
+            leader_address: self.transport.own_address.clone(),
+        };
+        match self.call(request, timeout).await {
+            Some(Reply::Appended(log_id)) => Ok(Ok(log_id)),
+            Some(Reply::Conflict(log_id)) => Ok(Err(AppendError::Conflict { log_id, hint: None })),
+            Some(Reply::HigherVote(vote)) => Ok(Err(AppendError::HigherVote(vote))),
+            reply => Err(self.create_error(reply).into()),
+        }
+    }
+
+    async fn vote(
+        &mut self,
+        request: VoteRequest<Types>,
+        _: RPCOption,
+    ) -> Result<VoteResponse<Types>, RPCError<Types>> {
+        let timeout = self.transport.call_timeout * APPEND_TIMEOUT_FACTOR;
+        match self.call(Request::Vote(request), timeout).await {
+            Some(Reply::Vote(response)) => Ok(response),
+            reply => Err(self.create_error(reply).into()),
+        }
+    }
+
+    async fn full_snapshot(
+        &mut self,
+        vote: Vote,
+        snapshot: Snapshot,
+        cancel: impl Future<Output = ReplicationClosed> + Send + 'static,
+        _: RPCOption,
+    ) -> Result<SnapshotResponse<Types>, StreamingError<Types>> {
+        tokio::select! {
+            result = self.send_snapshot(vote, snapshot) => Ok(result?),
+            closed = cancel => Err(closed.into()),
+        }
+    }
+
+    async fn transfer_leader(
+        &mut self,
+        request: TransferLeaderRequest<Types>,
+        _: RPCOption,
+    ) -> Result<TransferLeaderResponse<Types>, RPCError<Types>> {
+        let request = Request::TransferLeader(request);
+        match self.call(request, self.transport.call_timeout).await {
+            Some(Reply::Done) => Ok(Ok(())),
+            reply => Err(self.create_error(reply).into()),
+        }
+    }
+}

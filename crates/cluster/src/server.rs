@@ -1,0 +1,170 @@
+//! Answers clients.
+//!
+//! A run that has ended never changes, so it is returned at once. Every other answer waits until a
+//! quorum confirms this leader, so an isolated leader returns nothing that is out of date.
+
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use fleetcheck_protocol::status::LiveStatus;
+use tokio::time::timeout;
+
+use crate::api::{
+    ClusterStatus, LOCATE_WAIT, MAX_REQUEST_MIB, MAX_RESPONSE_BYTES, Request, Response, RunStatus,
+};
+use crate::log::{Command, LogState, ProposeError, Rejection, ReplicatedLog, Run};
+use crate::net::{Stream, split_into_frames};
+use crate::raft::Member;
+use crate::scheduler::Scheduler;
+use crate::{NodeId, RunId};
+
+const IDLE_TIMEOUT: Duration = Duration::from_secs(120);
+
+#[derive(Debug, thiserror::Error)]
+enum RequestError {
+    #[error(transparent)]
+    Log(#[from] ProposeError),
+    #[error("the log has no run {0}")]
+    UnknownRun(RunId),
+    #[error("{0}")]
+    Invalid(String),
+    #[error("cannot read the log: {0:#}")]
+    Storage(#[from] anyhow::Error),
+}
+
+pub struct Server {
+    pub member: Arc<Member>,
+    pub scheduler: Scheduler,
+}
+
+impl Server {
+    /// Serves one client until its connection fails.
+    pub async fn serve_connection(&self, stream: Stream) -> io::Result<()> {
+        let (mut reader, mut writer) = split_into_frames(stream, MAX_RESPONSE_BYTES);
+        reader.set_max_frame_bytes(MAX_REQUEST_MIB << 20);
+        loop {
+            let request = timeout(IDLE_TIMEOUT, reader.receive_message()).await??;
+            let response = match self.answer_request(request).await {
+                Ok(response) => response,
+                Err(RequestError::Log(ProposeError::NotLeader)) => Response::NotLeader {
+                    leader_address: (self.member.watch_leader().borrow().clone())
+                        .map(|leader| leader.address),
+                },
+                Err(error @ RequestError::Storage(_)) => return Err(io::Error::other(error)),
+                Err(error) => Response::Refused(error.to_string()),
+            };
+            timeout(IDLE_TIMEOUT, writer.send_message(&response)).await??;
+        }
+    }
+
+    async fn answer_request(&self, request: Request) -> Result<Response, RequestError> {
+        if let Request::LocateLeader = request {
+            _ = timeout(
+                LOCATE_WAIT,
+                self.member.watch_leader().wait_for(Option::is_some),
+            )
+            .await;
+        }
+        if !self.member.is_leader() {
+            return Err(ProposeError::NotLeader.into());
+        }
+        match request {
+            Request::LocateLeader => Ok(Response::IsLeader),
+            Request::Submit(submission) => {
+                let command = Command::Submit(submission);
+                Ok(Response::Submitted(
+                    self.member.propose_command(command).await?,
+                ))
+            }
+            Request::GetRun { id, wait } => self.wait_for_run(id, wait.min(IDLE_TIMEOUT)).await,
+            Request::Cancel(run) => {
+                match self.member.propose_command(Command::Cancel { run }).await {
+                    Ok(_) | Err(ProposeError::Rejected(Rejection::InactiveRun(_))) => {
+                        self.get_run(run)
+                    }
+                    Err(error) => Err(error.into()),
+                }
+            }
+            Request::ListRuns { max_count } => self.list_runs(max_count).await,
+            Request::GetStatus => self.get_status().await,
+            Request::RemoveNode(node) => self.remove_node(node).await,
+        }
+    }
+
+    fn get_state(&self) -> Arc<LogState> {
+        self.member.watch_state().borrow().clone()
+    }
+
+    fn get_run(&self, id: RunId) -> Result<Response, RequestError> {
+        let run = self.member.get_store().find_run(&self.get_state(), id)?;
+        let run = run.ok_or(RequestError::UnknownRun(id))?;
+        let live = match run.outcome {
+            None => self.scheduler.get_status(),
+            Some(_) => LiveStatus::default(),
+        };
+        Ok(Response::Run(Box::new(RunStatus { run, live })))
+    }
+
+    async fn wait_for_run(&self, id: RunId, wait: Duration) -> Result<Response, RequestError> {
+        let mut state = self.member.watch_state();
+        let has_ended = |state: &Arc<LogState>| {
+            (1..=state.last_run_id).contains(&id) && state.get_run(id).is_none()
+        };
+        let confirm_leadership = async {
+            tokio::time::sleep(wait).await;
+            self.member.confirm_leadership().await
+        };
+        tokio::select! {
+            biased;
+            Ok(()) = async { state.wait_for(has_ended).await.map(drop) } => {}
+            result = confirm_leadership => result?,
+        }
+        self.get_run(id)
+    }
+
+    async fn list_runs(&self, max_count: usize) -> Result<Response, RequestError> {
+        self.member.confirm_leadership().await?;
+        // A run moves from the state to the store, so reading in this order misses none.
+        let state = self.get_state();
+        let mut runs = self.member.get_store().read_summaries(max_count)?;
+        runs.extend(state.queue.iter().map(Run::create_summary));
+        runs.sort_by_key(|run| std::cmp::Reverse(run.id));
+        runs.dedup_by_key(|run| run.id);
+        runs.truncate(max_count);
+        Ok(Response::Runs(runs))
+    }
+
+    async fn get_status(&self) -> Result<Response, RequestError> {
+        self.member.confirm_leadership().await?;
+        let leader = self.member.watch_leader().borrow().clone();
+        Ok(Response::Status(Box::new(ClusterStatus {
+            leader: leader.ok_or(ProposeError::NotLeader)?,
+            voters: self.member.get_cluster_config().voters,
+            members: self.member.list_members(),
+            queue: self
+                .get_state()
+                .queue
+                .iter()
+                .map(Run::create_summary)
+                .collect(),
+            live: self.scheduler.get_status(),
+        })))
+    }
+
+    async fn remove_node(&self, node: NodeId) -> Result<Response, RequestError> {
+        self.member.confirm_leadership().await?;
+        let members = self.member.list_members();
+        let voters = members.iter().filter(|member| member.is_voter);
+        let remaining: Vec<_> = voters.filter(|member| member.node_id != node).collect();
+        let current_count = remaining.iter().filter(|voter| voter.is_current()).count();
+        if current_count <= remaining.len() / 2 {
+            return Err(RequestError::Invalid(format!(
+                "without node {node}, only {current_count} of {} voters would be up",
+                remaining.len()
+            )));
+        }
+        self.member.retire_node(node).await?;
+        Ok(Response::Done)
+    }
+}

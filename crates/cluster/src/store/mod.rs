@@ -1,0 +1,130 @@
+//! A node's database: the entries of the log, its latest snapshot and the runs that have ended.
+
+mod runs;
+
+use std::fs::File;
+use std::path::Path;
+
+use anyhow::{Context, Result, ensure};
+use redb::{
+    Database, Durability, ReadTransaction, ReadableDatabase, ReadableTable, TableDefinition,
+    WriteTransaction,
+};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+const FORMAT_VERSION: u32 = 1;
+const CACHE_BYTES: usize = 1 << 20;
+
+/// Single values by name.
+const RECORDS: TableDefinition<&str, &[u8]> = TableDefinition::new("records");
+/// Log entries by index.
+pub const ENTRIES: TableDefinition<u64, &[u8]> = TableDefinition::new("entries");
+
+pub struct Store {
+    database: Database,
+}
+
+impl Store {
+    /// Opens or creates the database at `path`. Refuses one whose owner is not `owner`.
+    pub fn open(path: &Path, owner: &str) -> Result<Self> {
+        Self::open_database(path, owner)
+            .with_context(|| format!("cannot use the log {}", path.display()))
+    }
+
+    fn open_database(path: &Path, owner: &str) -> Result<Self> {
+        let directory = path.with_file_name(".");
+        std::fs::create_dir_all(path.with_file_name(""))?;
+        let database = Database::builder()
+            .set_cache_size(CACHE_BYTES)
+            .create(path)?;
+        let store = Self { database };
+        if store.begin_read()?.list_tables()?.next().is_none() {
+            store.write(Durability::Immediate, |transaction| {
+                transaction.open_table(ENTRIES)?;
+                runs::create_tables(transaction)?;
+                write_record(transaction, "version", &FORMAT_VERSION)?;
+                write_record(transaction, "owner", &owner)
+            })?;
+            File::open(directory)?.sync_all()?;
+        } else {
+            // After a process crash, the page cache can hold a commit that the disk lacks.
+            File::open(path)?.sync_data()?;
+        }
+        let version: u32 = store.read_record("version")?.unwrap_or_default();
+        ensure!(
+            version == FORMAT_VERSION,
+            "it has format version {version}, but this checker reads only version {FORMAT_VERSION}"
+        );
+        let actual_owner: String = store.read_record("owner")?.unwrap_or_default();
+        ensure!(
+            actual_owner == owner,
+            "it belongs to {actual_owner}, not to {owner}"
+        );
+        Ok(store)
+    }
+
+    pub fn begin_read(&self) -> Result<ReadTransaction> {
+        Ok(self.database.begin_read()?)
+    }
+
+    /// Runs `change` in one transaction. A durable commit makes all earlier commits durable too.
+    pub fn write(
+        &self,
+        durability: Durability,
+        change: impl FnOnce(&WriteTransaction) -> Result<()>,
+    ) -> Result<()> {
+        let mut transaction = self.database.begin_write()?;
+        transaction.set_durability(durability)?;
+        change(&transaction)?;
+        Ok(transaction.commit()?)
+    }
+
+    pub fn read_record<T: DeserializeOwned>(&self, name: &str) -> Result<Option<T>> {
+        let table = self.begin_read()?.open_table(RECORDS)?;
+        let row = table.get(name)?;
+        Ok(row
+            .map(|row| postcard::from_bytes(row.value()))
+            .transpose()?)
+    }
+}
+
+pub fn write_record(
+    transaction: &WriteTransaction,
+    name: &str,
+    value: &impl Serialize,
+) -> Result<()> {
+    let mut table = transaction.open_table(RECORDS)?;
+    table.insert(name, postcard::to_stdvec(value)?.as_slice())?;
+    Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn get_open_error(path: &Path, owner: &str) -> String {
+        format!("{:#}", Store::open(path, owner).err().unwrap())
+    }
+
+    #[test]
+    fn refuses_another_owner() {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join("log.redb");
+        Store::open(&path, "node 1").unwrap();
+        assert!(get_open_error(&path, "node 2").contains("belongs to node 1, not to node 2"));
+    }
+
+    #[test]
+    fn refuses_an_unknown_version() {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join("log.redb");
+        Store::open(&path, "node 1")
+            .unwrap()
+            .write(Durability::Immediate, |transaction| {
+                write_record(transaction, "version", &99u32)
+            })
+            .unwrap();
+        assert!(get_open_error(&path, "node 1").contains("format version 99"));
+    }
+}

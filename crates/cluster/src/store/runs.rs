@@ -1,0 +1,114 @@
+//! The runs that have ended. Rows are immutable and are never removed.
+//!
+//! The tables can be ahead of a node's `LogState`, because a restart replays the log from the last
+//! snapshot and because a snapshot's runs arrive before it does.
+
+use std::ops::RangeInclusive;
+
+use anyhow::{Context, Result};
+use redb::{Durability, ReadableTable, TableDefinition, WriteTransaction};
+
+use super::Store;
+use crate::RunId;
+use crate::log::{Command, LogState, Rejection, Run, RunSummary};
+
+const RUNS: TableDefinition<RunId, &[u8]> = TableDefinition::new("runs");
+const SUMMARIES: TableDefinition<RunId, &[u8]> = TableDefinition::new("summaries");
+/// Run ids by submission key.
+const KEYS: TableDefinition<&str, RunId> = TableDefinition::new("keys");
+
+pub(super) fn create_tables(transaction: &WriteTransaction) -> Result<()> {
+    transaction.open_table(RUNS)?;
+    transaction.open_table(SUMMARIES)?;
+    transaction.open_table(KEYS)?;
+    Ok(())
+}
+
+impl Store {
+    pub fn insert_runs(&self, runs: &[Run], durability: Durability) -> Result<()> {
+        self.write(durability, |transaction| {
+            for run in runs {
+                let summary = postcard::to_stdvec(&run.create_summary())?;
+                let row = postcard::to_stdvec(run)?;
+                let key = run.submission.key.as_str();
+                transaction.open_table(RUNS)?.insert(run.id, &*row)?;
+                transaction
+                    .open_table(SUMMARIES)?
+                    .insert(run.id, &*summary)?;
+                transaction.open_table(KEYS)?.insert(key, run.id)?;
+            }
+            Ok(())
+        })
+    }
+
+    /// Returns the first runs of `ids`, stopping once their rows exceed `max_bytes`.
+    pub fn read_runs(&self, ids: RangeInclusive<RunId>, max_bytes: usize) -> Result<Vec<Run>> {
+        let table = self.begin_read()?.open_table(RUNS)?;
+        let mut runs = Vec::new();
+        let mut byte_count = 0;
+        for row in table.range(ids)? {
+            let row = row?.1;
+            runs.push(postcard::from_bytes(row.value())?);
+            byte_count += row.value().len();
+            if byte_count > max_bytes {
+                break;
+            }
+        }
+        Ok(runs)
+    }
+
+    pub fn read_run(&self, id: RunId) -> Result<Option<Run>> {
+        Ok(self.read_runs(id..=id, 0)?.pop())
+    }
+
+    /// Returns the last `max_count` runs, newest first.
+    pub fn read_summaries(&self, max_count: usize) -> Result<Vec<RunSummary>> {
+        let table = self.begin_read()?.open_table(SUMMARIES)?;
+        let rows = table.iter()?.rev().take(max_count);
+        rows.map(|row| Ok(postcard::from_bytes(row?.1.value())?))
+            .collect()
+    }
+
+    /// Returns run `id` as of `state`, whether or not it has ended.
+    pub fn find_run(&self, state: &LogState, id: RunId) -> Result<Option<Run>> {
+        match state.get_run(id) {
+            Some(run) => Ok(Some(run.clone())),
+            None if id <= state.last_run_id => self.read_run(id),
+            None => Ok(None),
+        }
+    }
+
+    fn find_run_by_key(&self, state: &LogState, key: &str) -> Result<Option<Run>> {
+        if let Some(run) = state.queue.iter().find(|run| run.submission.key == key) {
+            return Ok(Some(run.clone()));
+        }
+        let table = self.begin_read()?.open_table(KEYS)?;
+        let id = table.get(key)?.map(|row| row.value());
+        id.map_or(Ok(None), |id| self.find_run(state, id))
+    }
+
+    /// Applies `command` to `state`, deduplicates submissions and stores a run that ends.
+    pub fn apply_command(
+        &self,
+        state: &mut LogState,
+        command: Command,
+    ) -> Result<Result<RunId, Rejection>> {
+        if let Command::Submit(submission) = &command
+            && let Some(run) = self.find_run_by_key(state, &submission.key)?
+        {
+            let is_retry = run.submission.spec == submission.spec;
+            let conflict = Rejection::KeyConflict(submission.key.clone());
+            return Ok(is_retry.then_some(run.id).ok_or(conflict));
+        }
+        let effect = match state.apply_command(command) {
+            Ok(effect) => effect,
+            Err(rejection) => return Ok(Err(rejection)),
+        };
+        if let Some(run) = effect.ended_run {
+            // The log entry is durable, and is purged only after a durable snapshot.
+            self.insert_runs(&[run], Durability::None)
+                .context("cannot store an ended run")?;
+        }
+        Ok(Ok(effect.run_id))
+    }
+}

@@ -42,7 +42,7 @@ pub fn generate_model(seed: u64, profile: Profile) -> GeneratedModel {
     generator.random.shuffle(&mut traps);
     traps.truncate(generator.choose(&[0, 0, 1, 1, 1, 2]));
 
-    let total_bits = generator.choose(&[0, 3, 7, 10, 11, 12, 13, 14, 15]);
+    let total_bits = generator.choose(&[0, 5, 10, 12, 13, 14, 15, 16, 17, 18]);
     let free_bits = f64::from(total_bits) - 3.5 * traps.len() as f64;
     if total_bits == 0 && traps.is_empty() {
         generator.add_minimal_component();

@@ -1,0 +1,67 @@
+//! Optimizes a program under the invariant that most fields are never undefined.
+//!
+//! A field is always defined if it is defined in every start state and no rule leaves it
+//! undefined. Reads of such a field need no check, so most guard conjuncts cannot fail.
+
+use fleetcheck_model::ir::{Condition, Interval, Program};
+use fleetcheck_model::optimizer::Optimizer;
+
+use crate::parallel::map_in_parallel;
+
+/// Each pass follows undefined values through one more copy. After this many, every field is
+/// taken to be possibly undefined.
+const MAX_PASS_COUNT: usize = 8;
+
+/// Optimizes the parts of `program` that do not depend on the reachable states.
+pub fn optimize_start_states(program: &mut Program, thread_count: usize) {
+    let optimizer = Optimizer::new(program);
+    let entry_codes = vec![Interval::from_value(0); program.layout.get_fields().len()];
+    let functions = map_in_parallel(&program.functions, thread_count, |function| {
+        optimizer.optimize_function(function)
+    });
+    let start_states = map_in_parallel(&program.start_states, thread_count, |command| {
+        optimizer.optimize_command(command, &entry_codes).0
+    });
+    (program.functions, program.start_states) = (functions, start_states);
+}
+
+/// Optimizes the rules and conditions. `may_be_undefined` tells for each field whether a start
+/// state leaves it undefined.
+pub fn optimize_rules(program: &mut Program, may_be_undefined: &[bool], thread_count: usize) {
+    let source = program.clone();
+    let optimizer = Optimizer::new(&source);
+    let get_codes = |(field, may_be_undefined): (usize, &bool)| {
+        Interval::new(
+            (!may_be_undefined).into(),
+            source.layout.get_domain(field).get_codes().high,
+        )
+    };
+    let mut entry_codes: Vec<_> = may_be_undefined.iter().enumerate().map(get_codes).collect();
+    for pass in 1.. {
+        let results = map_in_parallel(&source.rules, thread_count, |rule| {
+            optimizer.optimize_command(rule, &entry_codes)
+        });
+        let mut has_changed = false;
+        for field in results
+            .iter()
+            .flat_map(|(_, undefined_fields)| undefined_fields)
+        {
+            has_changed |= std::mem::replace(&mut entry_codes[*field].low, 0) != 0;
+        }
+        if !has_changed {
+            program.rules = results.into_iter().map(|(rule, _)| rule).collect();
+            break;
+        }
+        if pass == MAX_PASS_COUNT {
+            entry_codes.iter_mut().for_each(|codes| codes.low = 0);
+        }
+    }
+    let optimize = |condition: &Condition| optimizer.optimize_condition(condition, &entry_codes);
+    program.invariants = map_in_parallel(&source.invariants, thread_count, optimize);
+    program.liveness = map_in_parallel(&source.liveness, thread_count, optimize);
+    program.assumptions = map_in_parallel(&source.assumptions, thread_count, optimize);
+    program.cover_conditions =
+        map_in_parallel(&source.cover_conditions, thread_count, |(index, cover)| {
+            (*index, optimize(cover))
+        });
+}

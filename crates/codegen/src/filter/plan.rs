@@ -1,0 +1,142 @@
+//! Decides how the guard conjuncts of many rules are evaluated together.
+//!
+//! Each distinct conjunct is evaluated once, and adds the rules that contain it to up to three
+//! rule sets, the *columns*. Conjuncts that read a few adjacent bits go into lookup tables.
+
+use std::ops::Range;
+
+use fleetcheck_model::Field;
+use fleetcheck_model::ir::{Effects, Expr};
+use rustc_hash::FxHashMap;
+
+use super::table::{self, Table};
+
+/// One routine covers at most this many words of a rule set, so its columns mostly fit registers.
+const MAX_PLAN_WORDS: usize = 8;
+
+/// A routine takes no further word once its conjuncts have this many nodes.
+const MAX_PLAN_SIZE: usize = 20_000;
+
+/// A rule is possible if it is outside `NotTrue`, and failing if it is in `Failed` but outside
+/// `Disabled`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Column {
+    /// A conjunct is false or fails.
+    NotTrue,
+    /// A conjunct fails.
+    Failed,
+    /// A conjunct is false, and none before it can fail.
+    Disabled,
+}
+
+/// The rules in one word of a rule set that a conjunct can add to each column.
+pub struct RuleWord {
+    /// Relative to the first word of the plan.
+    pub word: usize,
+    masks: [u64; 3],
+}
+
+impl RuleWord {
+    pub fn get_mask(&self, column: Column) -> u64 {
+        self.masks[column as usize]
+    }
+}
+
+/// A distinct conjunct and the rules that contain it.
+pub struct Test {
+    pub conjunct: Expr,
+    pub rules: Vec<RuleWord>,
+}
+
+/// The work of one filter routine.
+pub struct Plan {
+    /// The words of the rule sets that it writes.
+    pub words: Range<usize>,
+    pub tables: Vec<Table>,
+    /// The tests that are in no table, smallest first.
+    pub tests: Vec<Test>,
+    rule_count: usize,
+}
+
+impl Plan {
+    /// Returns the bits of `word` that stand for a rule.
+    pub fn get_rule_mask(&self, word: usize) -> u64 {
+        get_word_mask(self.rule_count, word)
+    }
+}
+
+/// Returns word `word` of the set `0..count`, in which that word is not empty.
+pub fn get_word_mask(count: usize, word: usize) -> u64 {
+    u64::MAX >> (64 * (word + 1)).saturating_sub(count)
+}
+
+/// Splits a rule set into the ranges of words that each get a plan. `guards` holds the conjuncts
+/// of each rule in evaluation order.
+pub fn partition_words(guards: &[Vec<&Expr>]) -> Vec<Range<usize>> {
+    let mut ranges: Vec<Range<usize>> = Vec::new();
+    let mut size = 0;
+    for (word, guards) in guards.chunks(64).enumerate() {
+        match ranges.last_mut() {
+            Some(range) if range.len() < MAX_PLAN_WORDS && size < MAX_PLAN_SIZE => range.end += 1,
+            _ => {
+                ranges.push(word..word + 1);
+                size = 0;
+            }
+        }
+        size += guards
+            .iter()
+            .flatten()
+            .map(|conjunct| conjunct.get_size())
+            .sum::<usize>();
+    }
+    ranges
+}
+
+pub fn create_plan(fields: &[Field], guards: &[Vec<&Expr>], words: Range<usize>) -> Plan {
+    let rule_count = guards.len();
+    let tests = collect_tests(&guards[64 * words.start..rule_count.min(64 * words.end)]);
+    let (tables, mut tests) = table::build_tables(fields, tests);
+    tests.sort_by_key(|test| test.conjunct.get_size());
+    Plan {
+        words,
+        tables,
+        tests,
+        rule_count,
+    }
+}
+
+fn collect_tests(guards: &[Vec<&Expr>]) -> Vec<Test> {
+    let can_fail = |conjunct: &&Expr| conjunct.get_effects().contains(Effects::FAIL);
+    let mut tests = Vec::new();
+    let mut test_indexes = FxHashMap::default();
+    for (rule, conjuncts) in guards.iter().enumerate() {
+        let first_fallible = conjuncts.iter().position(can_fail);
+        for (index, conjunct) in conjuncts.iter().enumerate() {
+            let test_index = *test_indexes.entry(*conjunct).or_insert_with(|| {
+                tests.push(Test {
+                    conjunct: (*conjunct).clone(),
+                    rules: Vec::new(),
+                });
+                tests.len() - 1
+            });
+            let rules = &mut tests[test_index].rules;
+            if rules.last().is_none_or(|last| last.word != rule / 64) {
+                rules.push(RuleWord {
+                    word: rule / 64,
+                    masks: [0; 3],
+                });
+            }
+            // A rule that cannot fail needs no `Disabled` bit.
+            let columns = [
+                true,
+                can_fail(conjunct),
+                first_fallible.is_some_and(|first| index <= first),
+            ];
+            let last = rules.len() - 1;
+            for (mask, is_member) in rules[last].masks.iter_mut().zip(columns) {
+                *mask |= u64::from(is_member) << (rule % 64);
+            }
+        }
+    }
+    tests
+}

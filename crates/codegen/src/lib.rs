@@ -1,0 +1,16 @@
+//! Compiles the IR to native code for the host CPU, with Cranelift.
+//!
+//! Generated code is *total*: on any state, even one outside the canonical encoding, it stays
+//! within its buffers, never traps and terminates. That allows speculative evaluation, and makes
+//! the safe wrappers sound.
+
+mod definedness;
+mod emit;
+mod filter;
+mod model;
+mod native;
+mod parallel;
+mod runtime;
+
+pub use filter::Predicates;
+pub use model::{CompiledModel, compile_program};

@@ -1,0 +1,280 @@
+//! The compiled model.
+
+use std::sync::OnceLock;
+
+use fleetcheck_model::analysis::Analysis;
+use fleetcheck_model::ir::{Command, Condition, Effects, Expr, Program};
+use fleetcheck_model::{
+    CompileError, Description, FailureId, Filters, Model, Outcome, PropertyKind,
+};
+use rustc_hash::FxHashMap;
+use smallvec::SmallVec;
+
+use crate::definedness;
+use crate::emit::Status;
+use crate::filter::{Predicates, SplitFilters};
+use crate::native::{Compiler, NativeCommand, NativeCondition};
+use crate::parallel::run_on_deep_stack;
+
+/// Optimizes `program` and compiles it on up to `thread_count` threads.
+///
+/// A thread that runs the result needs a stack of 16 MiB.
+pub fn compile_program(
+    program: Program,
+    thread_count: usize,
+) -> Result<CompiledModel, CompileError> {
+    run_on_deep_stack(|| CompiledModel::new(program, thread_count))
+}
+
+/// A program as native code, which is released when the model and its filters are dropped.
+pub struct CompiledModel {
+    program: Program,
+    description: Description,
+    compiler: Compiler,
+    start_states: Vec<Transition>,
+    rules: Vec<Transition>,
+    assumptions: Vec<NativeCondition>,
+    liveness: Vec<NativeCondition>,
+    /// Compiled on first use. The filters check the invariants until one is violated.
+    invariants: OnceLock<Vec<NativeCondition>>,
+}
+
+/// A rule or a start state.
+struct Transition {
+    command: NativeCommand,
+    /// `None` if the status of the command is the outcome.
+    epilogue: Option<Box<Epilogue>>,
+}
+
+/// What remains to be done after a command.
+struct Epilogue {
+    /// Indexes of the global assumptions to evaluate.
+    assumptions: Vec<usize>,
+}
+
+impl CompiledModel {
+    fn new(mut program: Program, thread_count: usize) -> Result<Self, CompileError> {
+        definedness::optimize_start_states(&mut program, thread_count);
+        let compiler = Compiler::new(&program, thread_count)?;
+        let start_states =
+            compile_distinct(&compiler, &Analysis::new(&program), &program.start_states)?;
+        let may_be_undefined = find_undefined_fields(&program, &start_states);
+        definedness::optimize_rules(&mut program, &may_be_undefined, thread_count);
+
+        let analysis = Analysis::new(&program);
+        let description = analysis.describe_program();
+        let create_transition = |command, source: &Command, assumptions: Vec<usize>| {
+            let has_covers = analysis
+                .get_command_footprint(source)
+                .effects
+                .contains(Effects::COVER);
+            let epilogue =
+                (has_covers || !assumptions.is_empty()).then(|| Box::new(Epilogue { assumptions }));
+            Transition { command, epilogue }
+        };
+        let start_states = (start_states.into_iter().zip(&program.start_states))
+            .map(|(command, source)| {
+                create_transition(command, source, (0..program.assumptions.len()).collect())
+            })
+            .collect();
+        let rules = compile_distinct(&compiler, &analysis, &program.rules)?;
+        let rules = (rules
+            .into_iter()
+            .zip(&program.rules)
+            .zip(&description.rules))
+        .map(|((command, source), rule)| {
+            create_transition(
+                command,
+                source,
+                analysis.list_affected_assumptions(&rule.write_mask),
+            )
+        })
+        .collect();
+        let assumptions = compile_conditions(&compiler, &analysis, &program.assumptions)?;
+        let liveness = compile_conditions(&compiler, &analysis, &program.liveness)?;
+        Ok(Self {
+            program,
+            description,
+            compiler,
+            start_states,
+            rules,
+            assumptions,
+            liveness,
+            invariants: OnceLock::new(),
+        })
+    }
+
+    /// Returns the optimized program, from which the description was derived.
+    pub fn get_program(&self) -> &Program {
+        &self.program
+    }
+
+    /// Compiles pure conditions over the state and functions of [`Self::get_program`].
+    pub fn compile_predicates(&self, predicates: &[Expr]) -> Result<Predicates, CompileError> {
+        run_on_deep_stack(|| Predicates::compile(&self.compiler, &self.program, predicates))
+    }
+
+    #[inline]
+    fn run_transition(
+        &self,
+        transition: &Transition,
+        state: &[u64],
+        successor: &mut [u64],
+        covers: &mut [u8],
+    ) -> Outcome {
+        match &transition.epilogue {
+            None => convert_status(transition.command.run(state, successor, covers)),
+            Some(epilogue) => {
+                self.run_with_epilogue(&transition.command, epilogue, state, successor, covers)
+            }
+        }
+    }
+
+    /// Cover hits count only if the command fires and no assumption discards its successor.
+    #[inline(never)]
+    fn run_with_epilogue(
+        &self,
+        command: &NativeCommand,
+        epilogue: &Epilogue,
+        state: &[u64],
+        successor: &mut [u64],
+        covers: &mut [u8],
+    ) -> Outcome {
+        let mut hits = SmallVec::<[u8; 64]>::from_slice(covers);
+        let outcome = convert_status(command.run(state, successor, &mut hits));
+        if outcome != Outcome::Fired {
+            return outcome;
+        }
+        for index in &epilogue.assumptions {
+            match self.assumptions[*index].evaluate(successor).into_truth() {
+                Ok(true) => {}
+                Ok(false) => return Outcome::Pruned,
+                Err(failure) => return Outcome::Failed(failure),
+            }
+        }
+        covers.copy_from_slice(&hits);
+        Outcome::Fired
+    }
+
+    fn get_invariants(&self) -> &[NativeCondition] {
+        self.invariants.get_or_init(|| {
+            let Self {
+                compiler, program, ..
+            } = self;
+            run_on_deep_stack(|| {
+                compile_conditions(compiler, &Analysis::new(program), &program.invariants)
+            })
+            .expect("an invariant that compiles in a filter compiles alone")
+        })
+    }
+}
+
+impl Model for CompiledModel {
+    fn get_description(&self) -> &Description {
+        &self.description
+    }
+
+    fn run_start_state(&self, index: usize, state: &mut [u64], covers: &mut [u8]) -> Outcome {
+        self.run_transition(
+            &self.start_states[index],
+            &vec![0; self.description.word_count],
+            state,
+            covers,
+        )
+    }
+
+    fn fire_rule(
+        &self,
+        rule: usize,
+        state: &[u64],
+        successor: &mut [u64],
+        covers: &mut [u8],
+    ) -> Outcome {
+        self.run_transition(&self.rules[rule], state, successor, covers)
+    }
+
+    fn evaluate_property(
+        &self,
+        kind: PropertyKind,
+        index: usize,
+        state: &[u64],
+    ) -> Result<bool, FailureId> {
+        let conditions = match kind {
+            PropertyKind::Invariant => self.get_invariants(),
+            PropertyKind::Liveness => &self.liveness,
+        };
+        conditions[index].evaluate(state).into_truth()
+    }
+
+    fn create_filters(&self, leaf_mask: &[u64]) -> Result<Box<dyn Filters>, CompileError> {
+        Ok(Box::new(run_on_deep_stack(|| {
+            SplitFilters::compile(&self.compiler, &self.program, leaf_mask)
+        })?))
+    }
+}
+
+#[inline]
+fn convert_status(status: Status) -> Outcome {
+    match status {
+        Status::True => Outcome::Fired,
+        Status::False | Status::Abandoned => Outcome::Disabled,
+        Status::Failed(failure) => Outcome::Failed(failure),
+    }
+}
+
+/// Compiles `commands`. Instances that became identical share their code.
+fn compile_distinct(
+    compiler: &Compiler,
+    analysis: &Analysis,
+    commands: &[Command],
+) -> Result<Vec<NativeCommand>, CompileError> {
+    let mut distinct = Vec::new();
+    let mut distinct_indexes = FxHashMap::default();
+    let indexes: Vec<_> = (commands.iter())
+        .map(|command| {
+            *distinct_indexes
+                .entry((&command.guard, &command.body))
+                .or_insert_with(|| {
+                    distinct.push(command);
+                    distinct.len() - 1
+                })
+        })
+        .collect();
+    let compiled = compiler.compile_commands(analysis, &distinct)?;
+    Ok(indexes
+        .into_iter()
+        .map(|index| compiled[index].clone())
+        .collect())
+}
+
+fn compile_conditions(
+    compiler: &Compiler,
+    analysis: &Analysis,
+    conditions: &[Condition],
+) -> Result<Vec<NativeCondition>, CompileError> {
+    let values: Vec<_> = conditions
+        .iter()
+        .map(|condition| std::slice::from_ref(&condition.value))
+        .collect();
+    compiler.compile_conjunctions(analysis, &values)
+}
+
+/// Runs the start states, and tells for each field whether one of them leaves it undefined.
+fn find_undefined_fields(program: &Program, start_states: &[NativeCommand]) -> Vec<bool> {
+    let fields = program.layout.get_fields();
+    let empty_state = vec![0; program.layout.get_word_count()];
+    let (mut state, mut covers) = (empty_state.clone(), vec![0; program.covers.len()]);
+    let mut may_be_undefined = vec![false; fields.len()];
+    for start_state in start_states {
+        match convert_status(start_state.run(&empty_state, &mut state, &mut covers)) {
+            // The others may each run into the step limit too, and the search ends anyway.
+            Outcome::Failed(_) => return vec![true; fields.len()],
+            Outcome::Disabled => continue,
+            Outcome::Fired | Outcome::Pruned => {}
+        }
+        for (field, may_be_undefined) in fields.iter().zip(&mut may_be_undefined) {
+            *may_be_undefined |= state[field.word] & field.get_mask() == 0;
+        }
+    }
+    may_be_undefined
+}

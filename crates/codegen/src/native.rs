@@ -1,0 +1,287 @@
+//! Runs Cranelift, owns executable memory, and calls generated code.
+//!
+//! Invariant: a wrapper holds everything whose address is in its code, and checks the length of
+//! every buffer that it passes. Generated code is total (see the crate's documentation), so no
+//! buffer content can make a call unsound.
+#![allow(unsafe_code)]
+
+use std::cell::RefCell;
+use std::fmt::Display;
+use std::sync::atomic::Ordering;
+use std::sync::{Arc, Mutex};
+
+use cranelift_codegen::isa::OwnedTargetIsa;
+use cranelift_codegen::settings::{self, Configurable};
+use cranelift_codegen::{Context, control::ControlPlane};
+use cranelift_frontend::{FunctionBuilder, FunctionBuilderContext};
+use cranelift_jit::{JITBuilder, JITModule};
+use cranelift_module::Module;
+use fleetcheck_model::CompileError;
+use fleetcheck_model::analysis::Analysis;
+use fleetcheck_model::ir::{Command, Expr, Program};
+
+use crate::emit::{Emitter, Status};
+use crate::filter::Plan;
+use crate::parallel::map_in_parallel;
+use crate::runtime::Runtime;
+
+/// Two frames of this size and the 6 MiB that recursion may take fit a 16 MiB stack with room to spare.
+const MAX_FRAME_BYTES: u32 = 3 << 20;
+
+/// The native signature of every routine but the model's own functions.
+type Entry = unsafe extern "C" fn(state: *const u64, output: *mut u64, extra: *mut u8) -> u64;
+
+fn convert_error(error: impl Display) -> CompileError {
+    CompileError(error.to_string())
+}
+
+/// Executable memory, which is released on drop.
+struct CodeMemory(Mutex<Option<JITModule>>);
+
+impl Drop for CodeMemory {
+    fn drop(&mut self) {
+        if let Ok(Some(module)) = self.0.get_mut().map(Option::take) {
+            // SAFETY: every `Routine` that points into the module holds a reference to `self`.
+            unsafe { module.free_memory() };
+        }
+    }
+}
+
+/// What the routines of one program share.
+pub struct Compiler {
+    isa: OwnedTargetIsa,
+    thread_count: usize,
+    runtime: Arc<Runtime>,
+    functions: Option<Arc<CodeMemory>>,
+}
+
+impl Compiler {
+    /// Compiles the functions of `program`. Routines may call only those.
+    pub fn new(program: &Program, thread_count: usize) -> Result<Self, CompileError> {
+        let runtime = Arc::new(Runtime::new(program));
+        let mut compiler = Self {
+            isa: create_host_isa()?,
+            thread_count,
+            runtime,
+            functions: None,
+        };
+        let (memory, addresses) = compiler
+            .compile_all(&program.functions, |emitter, function| {
+                emitter.emit_function(function)
+            })?;
+        for (entry, address) in compiler.runtime.function_table.iter().zip(addresses) {
+            entry.store(address as usize, Ordering::Release);
+        }
+        compiler.functions = Some(memory);
+        Ok(compiler)
+    }
+
+    pub fn get_thread_count(&self) -> usize {
+        self.thread_count
+    }
+
+    /// `analysis` belongs to the program of `self`, here and below.
+    pub fn compile_commands(
+        &self,
+        analysis: &Analysis,
+        commands: &[&Command],
+    ) -> Result<Vec<NativeCommand>, CompileError> {
+        let routines = self.compile_routines(commands, |emitter, command| {
+            emitter.emit_command(analysis, command)
+        })?;
+        Ok(routines.into_iter().map(NativeCommand).collect())
+    }
+
+    /// Compiles one routine per conjunction. Its conjuncts may reuse the same locals.
+    pub fn compile_conjunctions(
+        &self,
+        analysis: &Analysis,
+        conjunctions: &[&[Expr]],
+    ) -> Result<Vec<NativeCondition>, CompileError> {
+        let routines = self.compile_routines(conjunctions, |emitter, conjuncts| {
+            emitter.emit_conjunction(analysis, conjuncts)
+        })?;
+        Ok(routines.into_iter().map(NativeCondition).collect())
+    }
+
+    pub fn compile_filters(&self, plans: Vec<Plan>) -> Result<Vec<NativeFilter>, CompileError> {
+        let routines = self.compile_routines(&plans, |emitter, plan| emitter.emit_filter(plan))?;
+        Ok(routines
+            .into_iter()
+            .zip(plans)
+            .map(|(routine, plan)| NativeFilter { routine, plan })
+            .collect())
+    }
+
+    fn compile_routines<T: Sync>(
+        &self,
+        sources: &[T],
+        emit: impl Fn(&mut Emitter, &T) + Sync,
+    ) -> Result<Vec<Routine>, CompileError> {
+        let (memory, addresses) = self.compile_all(sources, emit)?;
+        let dependencies = Arc::new((memory, self.functions.clone(), self.runtime.clone()));
+        let create_routine = |address| Routine {
+            // SAFETY: the emitter gives every routine the signature `Entry`.
+            entry: unsafe { std::mem::transmute::<*const u8, Entry>(address) },
+            word_count: self.runtime.word_count,
+            cover_count: self.runtime.cover_count,
+            _dependencies: dependencies.clone(),
+        };
+        Ok(addresses.into_iter().map(create_routine).collect())
+    }
+
+    fn compile_all<T: Sync>(
+        &self,
+        sources: &[T],
+        emit: impl Fn(&mut Emitter, &T) + Sync,
+    ) -> Result<(Arc<CodeMemory>, Vec<*const u8>), CompileError> {
+        let codes = map_in_parallel(sources, self.thread_count, |source| {
+            self.compile_one(|emitter| emit(emitter, source))
+        });
+        let mut module = JITModule::new(JITBuilder::with_isa(
+            self.isa.clone(),
+            cranelift_module::default_libcall_names(),
+        ));
+        let addresses = load_codes(&mut module, codes);
+        Ok((Arc::new(CodeMemory(Mutex::new(Some(module)))), addresses?))
+    }
+
+    /// Returns machine code without relocations: the emitter calls only through addresses.
+    fn compile_one(&self, emit: impl FnOnce(&mut Emitter)) -> Result<Vec<u8>, CompileError> {
+        thread_local! {
+            static CONTEXTS: RefCell<(Context, FunctionBuilderContext)> = RefCell::new((Context::new(), FunctionBuilderContext::new()));
+        }
+        CONTEXTS.with_borrow_mut(|(context, builder_context)| {
+            context.clear();
+            context.func.signature.call_conv = self.isa.default_call_conv();
+            let mut emitter = Emitter::new(FunctionBuilder::new(&mut context.func, builder_context), &self.runtime);
+            emit(&mut emitter);
+            emitter.finish(self.isa.frontend_config());
+            let frame_bytes = context.func.fixed_stack_size();
+            if frame_bytes > MAX_FRAME_BYTES {
+                return Err(CompileError(format!(
+                    "the local variables of one rule or function take {frame_bytes} bytes; the limit is {MAX_FRAME_BYTES}"
+                )));
+            }
+            let code = context.compile(&*self.isa, &mut ControlPlane::default()).map_err(|error| convert_error(format!("{error:?}")))?;
+            assert!(code.buffer.relocs().is_empty(), "generated code has relocations");
+            Ok(code.code_buffer().to_vec())
+        })
+    }
+}
+
+fn create_host_isa() -> Result<OwnedTargetIsa, CompileError> {
+    let mut flags = settings::builder();
+    let verifier = if cfg!(debug_assertions) {
+        "true"
+    } else {
+        "false"
+    };
+    for (name, value) in [
+        ("opt_level", "speed"),
+        ("enable_verifier", verifier),
+        ("unwind_info", "false"),
+        ("enable_probestack", "true"),
+        ("probestack_strategy", "inline"),
+    ] {
+        flags.set(name, value).map_err(convert_error)?;
+    }
+    cranelift_native::builder()
+        .map_err(convert_error)?
+        .finish(settings::Flags::new(flags))
+        .map_err(convert_error)
+}
+
+fn load_codes(
+    module: &mut JITModule,
+    codes: Vec<Result<Vec<u8>, CompileError>>,
+) -> Result<Vec<*const u8>, CompileError> {
+    let signature = module.make_signature();
+    let mut ids = Vec::new();
+    for code in codes {
+        let id = module
+            .declare_anonymous_function(&signature)
+            .map_err(convert_error)?;
+        module
+            .define_function_bytes(id, 32, &code?, &[])
+            .map_err(convert_error)?;
+        ids.push(id);
+    }
+    module.finalize_definitions().map_err(convert_error)?;
+    Ok(ids
+        .into_iter()
+        .map(|id| module.get_finalized_function(id))
+        .collect())
+}
+
+#[derive(Clone)]
+struct Routine {
+    entry: Entry,
+    word_count: usize,
+    cover_count: usize,
+    /// Keeps alive the code, the functions that it calls, and the runtime.
+    _dependencies: Arc<dyn Send + Sync>,
+}
+
+/// A rule or start state, without the global assumptions.
+#[derive(Clone)]
+pub struct NativeCommand(Routine);
+
+impl NativeCommand {
+    #[inline]
+    pub fn run(&self, state: &[u64], successor: &mut [u64], covers: &mut [u8]) -> Status {
+        let Routine {
+            entry,
+            word_count,
+            cover_count,
+            ..
+        } = self.0;
+        assert!(
+            state.len() >= word_count
+                && successor.len() >= word_count
+                && covers.len() >= cover_count
+        );
+        // SAFETY: see the module's invariant.
+        Status::decode(unsafe {
+            entry(state.as_ptr(), successor.as_mut_ptr(), covers.as_mut_ptr())
+        })
+    }
+}
+
+pub struct NativeCondition(Routine);
+
+impl NativeCondition {
+    #[inline]
+    pub fn evaluate(&self, state: &[u64]) -> Status {
+        assert!(state.len() >= self.0.word_count);
+        // SAFETY: see the module's invariant. A condition uses only its first argument.
+        Status::decode(unsafe {
+            (self.0.entry)(state.as_ptr(), std::ptr::null_mut(), std::ptr::null_mut())
+        })
+    }
+}
+
+pub struct NativeFilter {
+    routine: Routine,
+    /// Owns the lookup tables that the code reads.
+    plan: Plan,
+}
+
+impl NativeFilter {
+    /// Overwrites the words of both rule sets that the plan covers.
+    #[inline]
+    pub fn run(&self, state: &[u64], possible: &mut [u64], failing: &mut [u64]) {
+        let end = self.plan.words.end;
+        assert!(
+            state.len() >= self.routine.word_count && possible.len() >= end && failing.len() >= end
+        );
+        // SAFETY: see the module's invariant.
+        unsafe {
+            (self.routine.entry)(
+                state.as_ptr(),
+                possible.as_mut_ptr(),
+                failing.as_mut_ptr().cast(),
+            )
+        };
+    }
+}

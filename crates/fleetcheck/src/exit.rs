@@ -2,6 +2,7 @@
 
 use std::process::ExitCode;
 
+use fleetcheck_cluster::client::ClientError;
 use fleetcheck_job::{JobError, Verdict};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -49,6 +50,11 @@ pub fn report_error(error: &anyhow::Error) -> ExitStatus {
         "error: "
     };
     crate::output::print_stderr(&format!("{prefix}{}", message.trim_end()));
+    match error.downcast_ref() {
+        Some(ClientError::Unavailable { .. }) => return ExitStatus::Incomplete,
+        Some(ClientError::Refused(_)) => return ExitStatus::Invalid,
+        None => {}
+    }
     match (error.downcast_ref(), error.downcast_ref()) {
         (Some(CommandError::Incomplete(_)), _) => ExitStatus::Incomplete,
         (Some(CommandError::Invalid(_)), _) | (_, Some(JobError::Invalid(_))) => {

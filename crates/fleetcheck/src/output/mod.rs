@@ -3,6 +3,7 @@
 pub mod html;
 mod itf;
 mod report;
+pub mod status;
 pub mod text;
 
 use std::io::Write;

@@ -1,0 +1,294 @@
+//! `fleetcheck cluster`.
+
+use std::net::TcpListener;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, ensure};
+use clap::{Args, Subcommand, ValueEnum};
+use fleetcheck_cluster::NodeId;
+use fleetcheck_cluster::config::{CLUSTER_FILE_NAME, ClusterConfig, NodeConfig, Role, VoterPolicy};
+use fleetcheck_cluster::launcher::{
+    DEFAULT_COORDINATOR_COUNT, LaunchOptions, LocalCluster, list_roles,
+};
+use signal_hook::consts::{SIGINT, SIGTERM};
+use signal_hook::iterator::Signals;
+
+use super::cluster_arguments::{
+    ClusterFileArgument, TimeoutArgument, WorkerResourceArguments, load_config, mark_invalid,
+};
+use crate::arguments::LogArguments;
+use crate::exit::ExitStatus;
+use crate::output::status::format_cluster_status;
+use crate::output::{print_json, print_stdout, read_text_file};
+
+const DEFAULT_PORT: u16 = 7400;
+const DEFAULT_WORKER_COUNT: u16 = 4;
+/// Below the ports that Linux gives to outgoing connections.
+const LOOPBACK_PORTS: std::ops::Range<u16> = 10_000..32_768;
+
+#[derive(Debug, Subcommand)]
+#[command(after_help = "\
+Examples:
+  fleetcheck cluster up --data-dir demo --workers 4
+  fleetcheck cluster init fleet --hosts hosts.txt --coordinators 5
+  fleetcheck cluster status --cluster fleet/cluster.toml")]
+pub enum ClusterCommand {
+    /// Write the cluster file and the credentials of a new cluster
+    Init(InitArguments),
+    /// Run all nodes on this machine until interrupted
+    Up(UpArguments),
+    /// Show the leader, the queue and every node
+    Status(StatusArguments),
+    /// Append nodes to the cluster file; they join when they start
+    Add(AddArguments),
+    /// Remove a node from a running cluster for good
+    Remove(RemoveArguments),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, ValueEnum)]
+enum Voters {
+    /// Survives the loss of any third of the nodes
+    All,
+    /// Stops when a majority of the coordinators is lost
+    Coordinators,
+}
+
+#[derive(Args, Debug)]
+struct ShapeArguments {
+    /// The number of coordinators [default: 3]
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(1..=100))]
+    coordinators: Option<u16>,
+    /// The number of workers on loopback [default: 4]
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(1..=10_000))]
+    workers: Option<u16>,
+    /// The nodes that vote in the log [default: all]
+    #[arg(long, value_enum)]
+    voters: Option<Voters>,
+}
+
+#[derive(Args, Debug)]
+pub struct InitArguments {
+    /// The directory that receives the files
+    #[arg(value_name = "DIR", default_value = ".")]
+    directory: PathBuf,
+    /// A file with one HOST or HOST:PORT per line, coordinators first [default: loopback]
+    #[arg(long, value_name = "FILE", conflicts_with = "workers")]
+    hosts: Option<PathBuf>,
+    #[command(flatten)]
+    shape: ShapeArguments,
+}
+
+#[derive(Args, Debug)]
+pub struct UpArguments {
+    /// The cluster file [default: cluster.toml in the data directory, created if it is missing]
+    #[arg(long, value_name = "FILE", conflicts_with_all = ["workers", "coordinators", "voters"])]
+    cluster: Option<PathBuf>,
+    /// Directory for nodes.json and the nodes [default: the cluster file's, or else in the user's state directory]
+    #[arg(long, value_name = "DIR")]
+    data_dir: Option<PathBuf>,
+    #[command(flatten)]
+    shape: ShapeArguments,
+    #[command(flatten)]
+    resources: WorkerResourceArguments,
+}
+
+#[derive(Args, Debug)]
+pub struct StatusArguments {
+    #[command(flatten)]
+    file: ClusterFileArgument,
+    #[command(flatten)]
+    timeout: TimeoutArgument,
+    /// Print one JSON object
+    #[arg(long)]
+    json: bool,
+}
+
+#[derive(Args, Debug)]
+pub struct AddArguments {
+    /// The addresses of the new nodes
+    #[arg(value_name = "HOST[:PORT]", required = true)]
+    hosts: Vec<String>,
+    /// Add coordinators instead of workers
+    #[arg(long)]
+    coordinator: bool,
+    #[command(flatten)]
+    file: ClusterFileArgument,
+}
+
+#[derive(Args, Debug)]
+pub struct RemoveArguments {
+    /// The index of the node
+    node: NodeId,
+    #[command(flatten)]
+    file: ClusterFileArgument,
+    #[command(flatten)]
+    timeout: TimeoutArgument,
+}
+
+pub fn run_cluster(command: &ClusterCommand) -> Result<ExitStatus> {
+    match command {
+        ClusterCommand::Init(arguments) => {
+            let hosts = arguments.hosts.as_deref();
+            let config = create_cluster(&arguments.directory, hosts, &arguments.shape)?;
+            let path = config.get_path();
+            print_stdout(&format!(
+                "wrote {} with {} nodes",
+                path.display(),
+                config.nodes.len()
+            ))?;
+        }
+        ClusterCommand::Up(arguments) => run_all_nodes(arguments)?,
+        ClusterCommand::Status(arguments) => {
+            let status = arguments
+                .timeout
+                .create_client(&arguments.file.cluster)?
+                .get_status()?;
+            if arguments.json {
+                print_json(&status)?;
+            } else {
+                print_stdout(&format_cluster_status(&status))?;
+            }
+        }
+        ClusterCommand::Add(arguments) => add_nodes(arguments)?,
+        ClusterCommand::Remove(arguments) => {
+            let mut client = arguments.timeout.create_client(&arguments.file.cluster)?;
+            client.remove_node(arguments.node)?;
+            print_stdout(&format!("removed node {}", arguments.node))?;
+        }
+    }
+    Ok(ExitStatus::Success)
+}
+
+fn create_cluster(
+    directory: &Path,
+    hosts_file: Option<&Path>,
+    shape: &ShapeArguments,
+) -> Result<ClusterConfig> {
+    let coordinator_count = shape
+        .coordinators
+        .map_or(DEFAULT_COORDINATOR_COUNT, usize::from);
+    let worker_count = usize::from(shape.workers.unwrap_or(DEFAULT_WORKER_COUNT));
+    let addresses = match hosts_file {
+        Some(path) => read_hosts(path, coordinator_count),
+        None => find_loopback_addresses(coordinator_count + worker_count),
+    };
+    let addresses = addresses.map_err(mark_invalid)?;
+    let roles = list_roles(coordinator_count, addresses.len() - coordinator_count);
+    let nodes = roles
+        .zip(addresses)
+        .map(|(role, address)| NodeConfig { role, address });
+    let voters = match shape.voters {
+        None | Some(Voters::All) => VoterPolicy::All,
+        Some(Voters::Coordinators) => VoterPolicy::Coordinators,
+    };
+    ClusterConfig::create(directory, nodes.collect(), voters).map_err(mark_invalid)
+}
+
+fn read_hosts(path: &Path, coordinator_count: usize) -> Result<Vec<String>> {
+    let text = read_text_file(path)?;
+    let lines = text.lines().filter_map(|line| line.split('#').next());
+    let hosts = lines.flat_map(str::split_whitespace);
+    let addresses: Vec<String> = hosts.map(add_default_port).collect();
+    ensure!(
+        addresses.len() > coordinator_count,
+        "{} lists {} hosts, but {coordinator_count} coordinators and a worker need more",
+        path.display(),
+        addresses.len()
+    );
+    Ok(addresses)
+}
+
+fn add_default_port(host: &str) -> String {
+    if host.contains(':') && !host.ends_with(']') {
+        host.to_owned()
+    } else {
+        format!("{host}:{DEFAULT_PORT}")
+    }
+}
+
+/// Starts at a random port, so that clusters that are not running rarely share one.
+fn find_loopback_addresses(count: usize) -> Result<Vec<String>> {
+    let first_port = rand::random_range(LOOPBACK_PORTS);
+    let ports = (first_port..LOOPBACK_PORTS.end).chain(LOOPBACK_PORTS.start..first_port);
+    let addresses = ports.map(|port| format!("127.0.0.1:{port}"));
+    let free = addresses.filter(|address| TcpListener::bind(address).is_ok());
+    let free: Vec<String> = free.take(count).collect();
+    ensure!(free.len() == count, "fewer than {count} ports are free");
+    Ok(free)
+}
+
+fn run_all_nodes(arguments: &UpArguments) -> Result<()> {
+    let (config, data_directory) = match (&arguments.cluster, arguments.data_dir.clone()) {
+        (Some(path), data_directory) => {
+            let config = load_config(path)?;
+            let data_directory = data_directory.unwrap_or_else(|| config.directory.clone());
+            (config, data_directory)
+        }
+        (None, data_directory) => {
+            let default_directory = || LogArguments::default().get_data_directory();
+            let directory = data_directory.map_or_else(default_directory, Ok)?;
+            (
+                load_or_create_cluster(&directory, &arguments.shape)?,
+                directory,
+            )
+        }
+    };
+    let options = LaunchOptions {
+        data_directory,
+        thread_count: arguments.resources.get_thread_count(),
+        memory_limit: arguments.resources.get_memory_limit(),
+    };
+    let cluster = LocalCluster::start(config, &options).map_err(mark_invalid)?;
+    let mut signals = Signals::new([SIGINT, SIGTERM]).context("cannot handle signals")?;
+    print_stdout(&format!(
+        "{} nodes are up; use them with --cluster {}, and stop them with Ctrl-C",
+        cluster.nodes.len(),
+        cluster.config.get_path().display()
+    ))?;
+    signals.forever().next();
+    Ok(())
+}
+
+fn load_or_create_cluster(directory: &Path, shape: &ShapeArguments) -> Result<ClusterConfig> {
+    let path = directory.join(CLUSTER_FILE_NAME);
+    if !path.exists() {
+        return create_cluster(directory, None, shape);
+    }
+    let config = load_config(&path)?;
+    let has_count = |role, expected: Option<u16>| {
+        let nodes = config.nodes.iter().filter(|node| node.role == role);
+        expected.is_none_or(|expected| nodes.count() == usize::from(expected))
+    };
+    let is_wide = config.voters == VoterPolicy::All;
+    if has_count(Role::Coordinator, shape.coordinators)
+        && has_count(Role::Worker, shape.workers)
+        && shape
+            .voters
+            .is_none_or(|voters| (voters == Voters::All) == is_wide)
+    {
+        return Ok(config);
+    }
+    Err(mark_invalid(anyhow::anyhow!(
+        "{} describes a different cluster; omit the options or choose another --data-dir",
+        path.display()
+    )))
+}
+
+fn add_nodes(arguments: &AddArguments) -> Result<()> {
+    let mut config = arguments.file.load_config()?;
+    let first_index = config.nodes.len();
+    let role = if arguments.coordinator {
+        Role::Coordinator
+    } else {
+        Role::Worker
+    };
+    let addresses = arguments.hosts.iter().map(|host| add_default_port(host));
+    config
+        .nodes
+        .extend(addresses.map(|address| NodeConfig { role, address }));
+    config.save().map_err(mark_invalid)?;
+    for (id, node) in config.iter_nodes().skip(first_index) {
+        print_stdout(&format!("node {id} is the {role} at {}", node.address))?;
+    }
+    Ok(())
+}

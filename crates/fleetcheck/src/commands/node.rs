@@ -1,0 +1,107 @@
+//! `fleetcheck coordinator` and `fleetcheck worker`.
+
+use std::io::IsTerminal;
+use std::os::fd::AsFd;
+use std::path::PathBuf;
+
+use anyhow::{Context, Result, bail, ensure};
+use clap::Args;
+use fleetcheck_cluster::NodeId;
+use fleetcheck_cluster::config::{ClusterConfig, Role};
+use fleetcheck_cluster::launcher::bind_to_parent;
+use fleetcheck_cluster::node::{self, Node, NodeOptions};
+use tracing_subscriber::EnvFilter;
+
+use super::cluster_arguments::{ClusterFileArgument, WorkerResourceArguments};
+use crate::arguments::LogArguments;
+use crate::exit::{CommandError, ExitStatus};
+
+#[derive(Args, Debug)]
+#[command(after_help = "\
+Examples:
+  fleetcheck coordinator --cluster /etc/fleetcheck/cluster.toml --node 0
+  fleetcheck worker --cluster /etc/fleetcheck/cluster.toml --node host17 --data-dir /var/lib/fleetcheck")]
+pub struct NodeArguments {
+    #[command(flatten)]
+    file: ClusterFileArgument,
+    /// This node in the cluster file: its index, its HOST:PORT, or its HOST
+    #[arg(long)]
+    node: String,
+    /// Directory for this node's log and segments [default: in the user's state directory]
+    #[arg(long, value_name = "DIR")]
+    data_dir: Option<PathBuf>,
+    /// Listen here instead of on the node's address, such as 0.0.0.0:7400 behind NAT
+    #[arg(long, value_name = "HOST:PORT")]
+    listen: Option<String>,
+    #[command(flatten)]
+    resources: WorkerResourceArguments,
+    /// Standard input is the listening socket, and the node ends with this parent process
+    #[arg(long, hide = true)]
+    launcher_pid: Option<u32>,
+}
+
+pub fn run_node(role: Role, arguments: &NodeArguments) -> Result<ExitStatus> {
+    arguments.launcher_pid.map(bind_to_parent).transpose()?;
+    let filter = std::env::var("FLEETCHECK_LOG");
+    tracing_subscriber::fmt()
+        .with_env_filter(EnvFilter::new(
+            filter.as_deref().unwrap_or("fleetcheck=info"),
+        ))
+        .with_writer(std::io::stderr)
+        .with_ansi(std::io::stderr().is_terminal())
+        .init();
+    let config = arguments.file.load_config()?;
+    let node = create_options(role, config, arguments)
+        .and_then(Node::start)
+        .with_context(|| CommandError::Invalid(format!("cannot start the {role}")))?;
+    Err(node.run())
+}
+
+fn create_options(
+    role: Role,
+    config: ClusterConfig,
+    arguments: &NodeArguments,
+) -> Result<NodeOptions> {
+    let node_id = find_node(&config, role, &arguments.node)?;
+    let address = &config.nodes[node_id as usize].address;
+    let listener = match arguments.launcher_pid {
+        Some(_) => std::io::stdin().as_fd().try_clone_to_owned()?.into(),
+        None => node::bind_listener(arguments.listen.as_ref().unwrap_or(address))?,
+    };
+    let data_directory = match &arguments.data_dir {
+        Some(directory) => directory.clone(),
+        None => LogArguments::default()
+            .get_data_directory()?
+            .join(format!("cluster-{}/node-{node_id}", config.cluster_id)),
+    };
+    let resources = &arguments.resources;
+    Ok(NodeOptions {
+        data_directory,
+        config,
+        node_id,
+        listener,
+        thread_count: (resources.get_thread_count())
+            .unwrap_or_else(fleetcheck_job::get_default_thread_count),
+        memory_limit: (resources.get_memory_limit())
+            .unwrap_or_else(fleetcheck_job::get_default_memory_limit),
+    })
+}
+
+/// Returns the one node with `role` whose index, address or host is `name`.
+fn find_node(config: &ClusterConfig, role: Role, name: &str) -> Result<NodeId> {
+    let matches = config.iter_nodes().filter(|(id, node)| {
+        let host = node.address.rsplit_once(':').map(|(host, _)| host);
+        name.parse() == Ok(*id) || node.address == name || host == Some(name)
+    });
+    let mut ids = matches
+        .filter(|(_, node)| node.role == role)
+        .map(|(id, _)| id);
+    let Some(id) = ids.next() else {
+        bail!("the cluster file has no {role} {name:?}");
+    };
+    ensure!(
+        ids.next().is_none(),
+        "the host {name:?} has several {role}s; pass an index or HOST:PORT"
+    );
+    Ok(id)
+}

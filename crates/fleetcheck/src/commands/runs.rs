@@ -1,0 +1,172 @@
+//! `fleetcheck submit`, `status`, `cancel` and `runs`.
+
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use clap::Args;
+use fleetcheck_cluster::RunId;
+use fleetcheck_cluster::api::RunStatus;
+use fleetcheck_cluster::local::LocalLog;
+use fleetcheck_cluster::log::{RunSummary, Submission};
+use serde_json::json;
+
+use super::cluster_arguments::{ClusterFileArgument, TimeoutArgument};
+use crate::arguments::{LogArguments, OutputArguments, RunArguments};
+use crate::exit::{CommandError, ExitStatus};
+use crate::output::status::{format_live_run, format_run_table};
+use crate::output::{print_json, print_stdout, text};
+
+#[derive(Args, Debug)]
+#[command(after_help = "\
+Examples:
+  fleetcheck submit outbox.m --cluster cluster.toml
+  fleetcheck submit outbox.m --cluster cluster.toml --key nightly-2027-01-08 --json")]
+pub struct SubmitArguments {
+    #[command(flatten)]
+    run: RunArguments,
+    #[command(flatten)]
+    file: ClusterFileArgument,
+    /// Submissions with the same key create one run, so a script can retry [default: random]
+    #[arg(long)]
+    key: Option<String>,
+    #[command(flatten)]
+    timeout: TimeoutArgument,
+    /// Print one JSON object
+    #[arg(long)]
+    json: bool,
+}
+
+#[derive(Args, Debug)]
+pub struct StatusArguments {
+    /// The id of the run [default: the last run]
+    run: Option<RunId>,
+    #[command(flatten)]
+    query: QueryArguments,
+}
+
+#[derive(Args, Debug)]
+pub struct CancelArguments {
+    /// The id of the run
+    run: RunId,
+    #[command(flatten)]
+    file: ClusterFileArgument,
+    #[command(flatten)]
+    timeout: TimeoutArgument,
+    /// Print one JSON object
+    #[arg(long)]
+    json: bool,
+}
+
+#[derive(Args, Debug)]
+pub struct RunsArguments {
+    /// List at most this many runs
+    #[arg(long, value_name = "N", default_value_t = 50)]
+    limit: usize,
+    #[command(flatten)]
+    query: QueryArguments,
+}
+
+#[derive(Args, Debug)]
+struct QueryArguments {
+    #[command(flatten)]
+    log: LogArguments,
+    #[command(flatten)]
+    timeout: TimeoutArgument,
+    /// Print JSON
+    #[arg(long)]
+    json: bool,
+}
+
+impl QueryArguments {
+    fn list_runs(&self, max_count: usize) -> Result<Vec<RunSummary>> {
+        match &self.log.cluster {
+            Some(path) => Ok(self.timeout.create_client(path)?.list_runs(max_count)?),
+            None => LocalLog::new(&self.log.get_data_directory()?).list_runs(max_count),
+        }
+    }
+
+    fn get_run(&self, id: RunId) -> Result<RunStatus> {
+        if let Some(path) = &self.log.cluster {
+            return Ok(self
+                .timeout
+                .create_client(path)?
+                .wait_for_run(id, Duration::ZERO)?);
+        }
+        let run = LocalLog::new(&self.log.get_data_directory()?).get_run(id)?;
+        Ok(RunStatus {
+            run: run.context(CommandError::Invalid(format!(
+                "the local log has no run {id}"
+            )))?,
+            live: Default::default(),
+        })
+    }
+}
+
+pub fn run_submit(arguments: &SubmitArguments) -> Result<ExitStatus> {
+    let mut submission = Submission::new(arguments.run.create_spec()?);
+    if let Some(key) = &arguments.key {
+        submission.key.clone_from(key);
+    }
+    let mut client = arguments.timeout.create_client(&arguments.file.cluster)?;
+    let id = client
+        .submit_run(&submission)
+        .with_context(|| format!("cannot submit the run with --key {}", submission.key))?;
+    if arguments.json {
+        print_json(&json!({"run_id": id.to_string(), "key": submission.key}))?;
+    } else {
+        print_stdout(&id.to_string())?;
+    }
+    Ok(ExitStatus::Success)
+}
+
+/// Exits with the code of the run's verdict, which is `incomplete` until the run has ended.
+pub fn run_status(arguments: &StatusArguments) -> Result<ExitStatus> {
+    let query = &arguments.query;
+    let id = match arguments.run {
+        Some(id) => id,
+        None => (query.list_runs(1)?.first().map(|run| run.id))
+            .context(CommandError::Invalid("the log has no runs".to_owned()))?,
+    };
+    let status = query.get_run(id)?;
+    let result = status.run.get_result()?;
+    if query.json {
+        #[derive(serde::Serialize)]
+        struct Report<'a, Result, Live> {
+            #[serde(flatten)]
+            result: &'a Result,
+            phase: String,
+            live: &'a Live,
+        }
+        print_json(&Report {
+            result: &result,
+            phase: status.run.get_phase().to_string(),
+            live: &status.live,
+        })?;
+    } else if status.run.outcome.is_some() {
+        print_stdout(&text::format_result(&result, &OutputArguments::default()))?;
+    } else {
+        print_stdout(&format_live_run(&status))?;
+    }
+    Ok(result.verdict.into())
+}
+
+pub fn run_cancel(arguments: &CancelArguments) -> Result<ExitStatus> {
+    let mut client = arguments.timeout.create_client(&arguments.file.cluster)?;
+    let run = client.cancel_run(arguments.run)?.run;
+    if arguments.json {
+        print_json(&run.create_summary())?;
+    } else {
+        print_stdout(&format!("run {}: {}", run.id, run.get_phase()))?;
+    }
+    Ok(ExitStatus::Success)
+}
+
+pub fn run_runs(arguments: &RunsArguments) -> Result<ExitStatus> {
+    let runs = arguments.query.list_runs(arguments.limit)?;
+    if arguments.query.json {
+        print_json(&runs)?;
+    } else {
+        print_stdout(&format_run_table(&runs))?;
+    }
+    Ok(ExitStatus::Success)
+}

@@ -1,0 +1,160 @@
+//! Runs, nodes and progress as tables.
+
+use std::collections::HashMap;
+use std::time::{Duration, UNIX_EPOCH};
+
+use comfy_table::Table;
+use fleetcheck_cluster::api::{ClusterStatus, MemberStatus, RunStatus};
+use fleetcheck_cluster::log::RunSummary;
+use fleetcheck_protocol::status::{LevelTiming, LiveStatus, WorkerStatus};
+use indicatif::{HumanBytes, HumanCount};
+
+/// The number of recent levels and of recent events that are shown.
+const RECENT_COUNT: usize = 10;
+const WORKER_HEADER: [&str; 7] = [
+    "WORK", "STATES", "MEMORY", "SENT", "STEALS", "COMPUTE", "WAIT",
+];
+
+fn format_table(header: &[&str], rows: impl Iterator<Item = Vec<String>>) -> String {
+    let mut table = Table::new();
+    table.load_preset(comfy_table::presets::NOTHING);
+    table.set_header(header).add_rows(rows);
+    table
+        .column_iter_mut()
+        .for_each(|column| _ = column.set_padding((0, 2)));
+    table.trim_fmt()
+}
+
+pub fn format_run_table(runs: &[RunSummary]) -> String {
+    let rows = runs.iter().map(|run| {
+        let submitted_at = UNIX_EPOCH + Duration::from_millis(run.submitted_at_ms);
+        vec![
+            run.id.to_string(),
+            run.phase.to_string(),
+            HumanCount(run.states).to_string(),
+            humantime::format_rfc3339_seconds(submitted_at).to_string(),
+            run.model_file.clone(),
+        ]
+    });
+    format_table(&["RUN", "PHASE", "STATES", "SUBMITTED", "MODEL"], rows)
+}
+
+/// Describes a run that has not ended.
+pub fn format_live_run(RunStatus { run, live }: &RunStatus) -> String {
+    let mut sections = vec![format!(
+        "run {} is {}: incomplete, with {} levels in the log",
+        run.id,
+        run.get_phase(),
+        run.ledger.len()
+    )];
+    if let Some(status) = live.run.as_ref().filter(|status| status.run == run.id) {
+        let progress = &status.progress;
+        sections.push(format!(
+            "{}: depth {}, {} distinct, {} queued, {} workers, {} evictions",
+            progress.phase,
+            progress.depth,
+            HumanCount(progress.state_count),
+            HumanCount(progress.queued_count),
+            status.member_count,
+            status.eviction_count
+        ));
+        sections.push(format_levels(&status.levels));
+        let rows = (live.workers.iter())
+            .map(|worker| [vec![worker.node.to_string()], format_worker(worker)].concat());
+        sections.push(format_table(
+            &[&["NODE"], &WORKER_HEADER[..]].concat(),
+            rows,
+        ));
+    }
+    sections.extend(format_events(live));
+    sections.join("\n\n")
+}
+
+pub fn format_cluster_status(status: &ClusterStatus) -> String {
+    let members = &status.members;
+    let count = |predicate: fn(&&MemberStatus) -> bool| members.iter().filter(predicate).count();
+    let mut sections = vec![format!(
+        "node {} leads in term {}; {} of {} nodes and {} of {} voters are up",
+        status.leader.node_id,
+        status.leader.term,
+        count(|member| member.is_up),
+        members.len(),
+        count(|member| member.is_up && member.is_voter),
+        count(|member| member.is_voter),
+    )];
+    if !status.queue.is_empty() {
+        sections.push(format_run_table(&status.queue));
+    }
+    let workers = status.live.workers.iter();
+    let workers: HashMap<_, _> = workers.map(|worker| (worker.node, worker)).collect();
+    let rows = members.iter().map(|member| {
+        let health = match (member.is_up, member.is_caught_up) {
+            (false, _) => "down",
+            (true, false) => "catching up",
+            (true, true) if member.is_voter => "voter",
+            (true, true) => "learner",
+        };
+        let (id, role) = (member.node_id.to_string(), member.role.to_string());
+        let mut row = vec![id, role, member.address.clone(), health.to_owned()];
+        row.extend(
+            workers
+                .get(&member.node_id)
+                .into_iter()
+                .flat_map(|worker| format_worker(worker)),
+        );
+        row
+    });
+    let header = [&["NODE", "ROLE", "ADDRESS", "LOG"], &WORKER_HEADER[..]].concat();
+    sections.push(format_table(&header, rows));
+    sections.extend(format_events(&status.live));
+    sections.join("\n\n")
+}
+
+fn format_worker(worker: &WorkerStatus) -> Vec<String> {
+    let metrics = &worker.metrics;
+    vec![
+        format!("{:?}", worker.state).to_lowercase(),
+        HumanCount(metrics.owned_state_count).to_string(),
+        HumanBytes(metrics.memory_bytes).to_string(),
+        HumanBytes(metrics.sent_bytes).to_string(),
+        metrics.stolen_chunk_count.to_string(),
+        format!("{:.1?}", metrics.compute_time),
+        format!("{:.1?}", metrics.wait_time),
+    ]
+}
+
+fn format_levels(levels: &[LevelTiming]) -> String {
+    let recent = &levels[levels.len().saturating_sub(RECENT_COUNT)..];
+    let rows = recent.iter().map(|level| {
+        let imbalance = level
+            .max_compute_time
+            .saturating_sub(level.mean_compute_time);
+        let communication = level.wall_time.saturating_sub(level.max_compute_time);
+        vec![
+            level.depth.to_string(),
+            level.phase.clone(),
+            format!("{:.1?}", level.mean_compute_time),
+            format!("{imbalance:.1?}"),
+            format!("{communication:.1?}"),
+            HumanBytes(level.batch_bytes).to_string(),
+        ]
+    });
+    let header = [
+        "LEVEL",
+        "PHASE",
+        "COMPUTE",
+        "IMBALANCE",
+        "COMMUNICATION",
+        "SENT",
+    ];
+    format_table(&header, rows)
+}
+
+fn format_events(live: &LiveStatus) -> Option<String> {
+    let recent = &live.events[live.events.len().saturating_sub(RECENT_COUNT)..];
+    let rows = recent.iter().map(|event| {
+        let age = humantime::format_duration(Duration::from_secs(event.age.as_secs()));
+        vec![age.to_string(), event.kind.to_string()]
+    });
+    (!recent.is_empty()).then(|| format_table(&["AGE", "EVENT"], rows))
+}

@@ -1,5 +1,6 @@
-//! Test support: a random model generator, a naive reference checker and a seed runner.
+//! Test support: a random model generator, a naive reference checker and a runner for Rumur.
 
 pub mod generator;
 pub mod reference;
+pub mod rumur;
 pub mod seeds;

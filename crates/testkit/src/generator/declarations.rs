@@ -79,7 +79,7 @@ impl Generator {
                 _ => self.generate_type(2),
             };
             let bit_count = value_type.count_values().log2();
-            if bit_count > free_bits.max(1.0) {
+            if bit_count > free_bits.max(1.0) || (bit_count == 0.0 && self.draw_flag(0.9)) {
                 self.sections.definitions.truncate(definition_count);
                 continue;
             }

@@ -135,7 +135,13 @@ impl Generator {
             9 => (format!("(~{})", left.text), !left.high, !left.low),
             10 => {
                 let bound = 2 * magnitude.max(right.get_magnitude()) + 1;
-                (join(self.choose(&["&", "|", "^"])), -bound, bound)
+                // Rumur 2022 takes `&` and `|` on some integer operands for Boolean operators.
+                let operators: &[_] = if self.profile == Profile::Rumur {
+                    &["^"]
+                } else {
+                    &["&", "|", "^"]
+                };
+                (join(self.choose(operators)), -bound, bound)
             }
             11 => (
                 format!("({} >> {shift})", left.text),
@@ -238,6 +244,7 @@ impl Generator {
         let text = &source.text;
         Some(match value {
             None => format!("isundefined({text})"),
+            Some(_) if source.is_optional && self.draw_flag(0.25) => format!("isundefined({text})"),
             Some(value) if !source.is_optional || self.draw_hazard() => {
                 format!("({text} {operator} {value})")
             }

@@ -102,13 +102,20 @@ struct Generator {
 impl Generator {
     fn new(seed: u64, profile: Profile) -> Self {
         let mut random = fastrand::Rng::with_seed(seed);
+        let mut sections = Sections::default();
+        if profile == Profile::Rumur {
+            // Rumur computes in the narrowest C type that holds every declared range.
+            sections
+                .definitions
+                .push(format!("type Wide: -{0} .. {0};", 1u64 << 61));
+        }
         Self {
             hazard_rate: if random.f64() < 0.2 { 0.06 } else { 0.0 },
             has_rare_statements: random.f64() < 0.35,
             random,
             profile,
             name_count: 0,
-            sections: Sections::default(),
+            sections,
             index_types: Vec::new(),
             constants: Vec::new(),
             scope: Vec::new(),

@@ -3,6 +3,7 @@
 //! `FLEETCHECK_SEED_COUNT` and `FLEETCHECK_FIRST_SEED` select the seeds of the randomized tests.
 
 mod generator;
+mod rumur;
 
 use fleetcheck_murphi::{TypedModel, parse_model};
 

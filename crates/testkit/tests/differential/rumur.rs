@@ -1,0 +1,70 @@
+//! Runs Debian's `rumur` on generated models. This checks the reference itself.
+
+use fleetcheck_testkit::generator::{Profile, generate_model};
+use fleetcheck_testkit::reference::{Cause, Deadlock, Options, StateGraph};
+use fleetcheck_testkit::rumur::run_rumur;
+use fleetcheck_testkit::seeds::check_seeds;
+
+use crate::{STATE_LIMIT, parse_text};
+
+#[test]
+#[ignore = "needs rumur and a C compiler"]
+fn rumur_agrees_on_generated_models() {
+    let statistics = check_seeds(100, |seed, statistics| {
+        let text = generate_model(seed, Profile::Rumur).text;
+        let model = parse_text(&text);
+        let Some(graph) = StateGraph::explore_model(&model, STATE_LIMIT) else {
+            return statistics.count_case("too large");
+        };
+        let deadlock = [
+            Deadlock::Off,
+            Deadlock::Off,
+            Deadlock::Stuck,
+            Deadlock::Stuttering,
+        ][seed as usize % 4];
+        let expected = graph.compute_expectation(&Options {
+            deadlock,
+            check_liveness: true,
+            ..Options::default()
+        });
+        let actual = run_rumur(&text, deadlock);
+        let context = format!("seed {seed}: {actual:?}, expected {expected:?}");
+        let is_liveness = |cause: &Cause| matches!(cause, Cause::Liveness(_));
+        match &expected.violation {
+            None => {
+                let counts = (expected.concrete_state_count, expected.transition_count);
+                assert_eq!(
+                    (actual.state_count, actual.transition_count),
+                    counts,
+                    "{context}"
+                );
+                assert!(actual.errors.is_empty(), "{context}");
+                assert_eq!(
+                    actual.missed_covers.len(),
+                    model.covers.len() - expected.covers_hit.len(),
+                    "{context}"
+                );
+                statistics.count_case("equal counts");
+            }
+            Some(violation) if violation.causes.iter().all(is_liveness) => {
+                // Rumur skips liveness after a missed cover.
+                let is_reported = actual.errors.iter().any(|error| error.contains("liveness"));
+                assert!(is_reported || !actual.missed_covers.is_empty(), "{context}");
+                statistics.count_case("liveness violation");
+            }
+            Some(violation) => {
+                // Rumur may report an error in a successor before a deadlock in the same level.
+                let slack = usize::from(violation.causes.contains(&Cause::Deadlock));
+                let lengths = violation.length..=violation.length + slack;
+                assert!(
+                    actual
+                        .trace_length
+                        .is_some_and(|length| lengths.contains(&length)),
+                    "{context}"
+                );
+                statistics.count_case("equal trace length");
+            }
+        }
+    });
+    statistics.assert_cases_occur(&["equal counts", "liveness violation", "equal trace length"]);
+}

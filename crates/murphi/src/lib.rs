@@ -4,11 +4,13 @@ mod check;
 mod error;
 pub mod interpreter;
 pub mod limits;
+mod lower;
 pub mod replay;
 pub mod schedule;
 pub mod symmetry;
 mod syntax;
 pub mod typed;
+mod witness;
 
 pub use error::ModelError;
 pub use typed::TypedModel;
@@ -35,4 +37,10 @@ pub fn parse_model(
         source,
         ..model
     })
+}
+
+/// Lowers a model to the guarded-command IR. It fails only if the model exceeds a size limit.
+pub fn lower_model(model: &TypedModel) -> Result<fleetcheck_model::ir::Program, ModelError> {
+    stacker::grow(STACK_BYTES, || lower::lower_program(model))
+        .map_err(|diagnostic| diagnostic.render(&model.file_name, &model.source))
 }

@@ -18,6 +18,13 @@ pub const MAX_INSTANCE_COUNT: usize = 1 << 18;
 /// Source bytes of ruleset and alias headers, counted once for each rule or property within them.
 pub const MAX_HEADER_BYTES: usize = MAX_FILE_BYTES;
 
+/// Operators, operands and statements of the model, counted once per rule or property instance.
+/// `clear` counts once per scalar.
+pub const MAX_EXPANDED_SIZE: usize = 1 << 23;
+
+/// Scalars in the local variables and temporary copies of one rule, property or function.
+pub const MAX_LOCAL_COUNT: usize = 1 << 18;
+
 /// Loop iterations plus calls that one outermost loop or call may take at run time.
 pub const MAX_STEP_COUNT: u64 = ir::MAX_STEP_COUNT;
 

@@ -4,7 +4,7 @@ use super::Checker;
 use super::scope::Symbol;
 use crate::error::{Diagnostic, Result};
 use crate::syntax::ast;
-use crate::typed::{Call, Expression, ExpressionKind, FunctionId, VariableId, VariableKind};
+use crate::typed::{Call, Expression, FunctionId, VariableId, VariableKind};
 
 impl Checker<'_> {
     /// A function enters the symbol table after its body, which can nevertheless call it.
@@ -69,14 +69,8 @@ impl Checker<'_> {
 
     /// Returns the variable that contains the location of a designator, through aliases.
     pub(super) fn find_root(&self, expression: &Expression) -> Option<VariableId> {
-        match &expression.kind {
-            ExpressionKind::Variable(variable) => {
-                Some(*self.alias_roots.get(variable).unwrap_or(variable))
-            }
-            ExpressionKind::Field { record: base, .. }
-            | ExpressionKind::Index { array: base, .. } => self.find_root(base),
-            _ => None,
-        }
+        let variable = expression.find_variable()?;
+        Some(*self.alias_roots.get(&variable).unwrap_or(&variable))
     }
 
     fn require_writable(&self, target: &Expression, action: &str) -> Result<()> {

@@ -1,5 +1,7 @@
 //! Constant expressions and overrides.
 
+use fleetcheck_model::ir::Operator;
+
 use super::Checker;
 use crate::error::{Diagnostic, Result};
 use crate::syntax::{ast, parse_integer};
@@ -12,13 +14,6 @@ pub fn is_constant(expression: &Expression) -> bool {
         expression.kind,
         Variable(_) | Call(_) | Forall(..) | Exists(..)
     ) && expression.kind.list_operands().into_iter().all(is_constant)
-}
-
-/// Returns the number of values from `from` to `to`, saturating, or `None` if `step` is 0 or leads
-/// away from `to`.
-pub fn count_interval(from: i64, to: i64, step: i64) -> Option<u64> {
-    let is_valid = step != 0 && (from == to || (from < to) == (step > 0));
-    is_valid.then(|| (from.abs_diff(to) / step.unsigned_abs()).saturating_add(1))
 }
 
 pub fn evaluate_constant(expression: &Expression) -> Result<i64> {
@@ -73,24 +68,11 @@ fn apply_operator(operator: BinaryOperator, left: i64, right: i64) -> Option<i64
         -63..0 => left >> -count,
         _ => 0,
     };
-    Some(match operator {
-        BinaryOperator::Add => left.checked_add(right)?,
-        BinaryOperator::Subtract => left.checked_sub(right)?,
-        BinaryOperator::Multiply => left.checked_mul(right)?,
-        BinaryOperator::Divide => left.checked_div(right)?,
-        BinaryOperator::Remainder => left.checked_rem(right)?,
-        BinaryOperator::ShiftLeft => shift_left(right),
-        BinaryOperator::ShiftRight => shift_left(right.saturating_neg()),
-        BinaryOperator::BitAnd => left & right,
-        BinaryOperator::BitOr => left | right,
-        BinaryOperator::BitXor => left ^ right,
-        BinaryOperator::Equal => (left == right).into(),
-        BinaryOperator::NotEqual => (left != right).into(),
-        BinaryOperator::Less => (left < right).into(),
-        BinaryOperator::LessOrEqual => (left <= right).into(),
-        BinaryOperator::Greater => (left > right).into(),
-        BinaryOperator::GreaterOrEqual => (left >= right).into(),
-    })
+    match operator {
+        BinaryOperator::ShiftLeft => Some(shift_left(right)),
+        BinaryOperator::ShiftRight => Some(shift_left(right.saturating_neg())),
+        _ => Operator::from(operator).evaluate(left, right),
+    }
 }
 
 impl Checker<'_> {

@@ -1,14 +1,14 @@
 //! Expressions, designators and quantifiers.
 
 use super::Checker;
-use super::constants::{count_interval, evaluate_constant, is_constant};
+use super::constants::{evaluate_constant, is_constant};
 use super::scope::Symbol;
 use crate::error::{Diagnostic, Result};
 use crate::limits::MAX_NESTING_DEPTH;
 use crate::syntax::ast;
 use crate::typed::{
     BinaryOperator, Domain, Expression, ExpressionKind, Quantifier, Span, TypeId, TypeKind,
-    UnaryOperator, VariableKind,
+    UnaryOperator, VariableKind, count_interval,
 };
 
 fn limit_height(expression: Expression) -> Result<Expression> {

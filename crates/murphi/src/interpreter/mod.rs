@@ -7,7 +7,6 @@ mod evaluation;
 mod expressions;
 mod statements;
 
-use fleetcheck_model::ir::Domain;
 use fleetcheck_model::{Failure, Instance, Layout};
 
 use crate::TypedModel;
@@ -84,15 +83,6 @@ pub struct Interpreter<'m> {
 
 impl<'m> Interpreter<'m> {
     pub fn new(model: &'m TypedModel) -> Self {
-        let mut layout = Layout::default();
-        for scalar in model.list_state_scalars() {
-            let bounds = model.types.get_bounds(scalar.type_id);
-            let domain = bounds.and_then(|(low, high)| Domain::new(low, high));
-            layout.add_field(
-                scalar.name,
-                domain.expect("the type checker bounds every state scalar"),
-            );
-        }
         let covers = model
             .cover_properties
             .iter()
@@ -105,7 +95,7 @@ impl<'m> Interpreter<'m> {
             liveness: instantiate_all(model.liveness.iter().enumerate()),
             cover_properties: instantiate_all(covers),
             assumptions: instantiate_all(model.assumptions.iter().enumerate()),
-            layout,
+            layout: model.create_layout(),
         }
     }
 

@@ -1,5 +1,7 @@
 //! Expressions and statements. Operands and arguments are evaluated from left to right.
 
+use fleetcheck_model::ir::Operator;
+
 use super::{CoverId, FunctionId, Span, TypeId, VariableId};
 
 #[derive(Clone, Debug)]
@@ -24,6 +26,16 @@ impl Expression {
             type_id,
             span,
             height,
+        }
+    }
+
+    /// Returns the variable with which a designator starts, or `None` for any other expression.
+    pub fn find_variable(&self) -> Option<VariableId> {
+        match &self.kind {
+            ExpressionKind::Variable(variable) => Some(*variable),
+            ExpressionKind::Field { record: base, .. }
+            | ExpressionKind::Index { array: base, .. } => base.find_variable(),
+            _ => None,
         }
     }
 
@@ -148,6 +160,30 @@ pub enum BinaryOperator {
     LessOrEqual,
     Greater,
     GreaterOrEqual,
+}
+
+/// The IR's operator has the same meaning, except for shift counts outside `0..64`.
+impl From<BinaryOperator> for Operator {
+    fn from(operator: BinaryOperator) -> Self {
+        match operator {
+            BinaryOperator::Add => Self::Add,
+            BinaryOperator::Subtract => Self::Subtract,
+            BinaryOperator::Multiply => Self::Multiply,
+            BinaryOperator::Divide => Self::Divide,
+            BinaryOperator::Remainder => Self::Remainder,
+            BinaryOperator::ShiftLeft => Self::ShiftLeft,
+            BinaryOperator::ShiftRight => Self::ShiftRight,
+            BinaryOperator::BitAnd => Self::BitAnd,
+            BinaryOperator::BitOr => Self::BitOr,
+            BinaryOperator::BitXor => Self::BitXor,
+            BinaryOperator::Equal => Self::Equal,
+            BinaryOperator::NotEqual => Self::NotEqual,
+            BinaryOperator::Less => Self::Less,
+            BinaryOperator::LessOrEqual => Self::LessEqual,
+            BinaryOperator::Greater => Self::Greater,
+            BinaryOperator::GreaterOrEqual => Self::GreaterEqual,
+        }
+    }
 }
 
 /// A call. The argument of a `var` parameter is a writable designator with the parameter's shape

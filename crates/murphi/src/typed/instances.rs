@@ -1,8 +1,15 @@
 //! The canonical order of ruleset instances and of the scalars of the state.
 
-use fleetcheck_model::Instance;
+use fleetcheck_model::{Instance, Layout};
 
 use super::{Header, Scalar, TypedModel, VariableKind};
+
+/// Returns the number of values from `from` to `to`, saturating, or `None` if `step` is 0 or leads
+/// away from `to`.
+pub fn count_interval(from: i64, to: i64, step: i64) -> Option<u64> {
+    let is_valid = step != 0 && (from == to || (from < to) == (step > 0));
+    is_valid.then(|| (from.abs_diff(to) / step.unsigned_abs()).saturating_add(1))
+}
 
 impl Header {
     /// Returns the number of instances, saturating.
@@ -35,6 +42,15 @@ impl TypedModel {
             .filter(|variable| matches!(variable.kind, VariableKind::Global { .. }))
             .flat_map(|variable| self.types.list_scalars(&variable.name, variable.type_id))
             .collect()
+    }
+
+    /// Assigns the scalars of the state to bits.
+    pub fn create_layout(&self) -> Layout {
+        let mut layout = Layout::default();
+        for scalar in self.list_state_scalars() {
+            layout.add_field(scalar.name, self.types.get_domain(scalar.type_id));
+        }
+        layout
     }
 
     /// Describes an instance of `header`, which has index `declaration` among those of its kind.

@@ -9,6 +9,7 @@ mod instances;
 mod types;
 
 pub use code::*;
+pub use instances::count_interval;
 pub use types::*;
 
 /// A byte range of the source text and the 1-based line on which it starts.

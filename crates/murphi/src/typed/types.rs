@@ -2,6 +2,8 @@
 
 use std::ops::Index;
 
+use fleetcheck_model::ir;
+
 /// Index into [`Types`]. A scalarset is identified by its `TypeId`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord)]
 pub struct TypeId(pub usize);
@@ -109,6 +111,14 @@ impl Types {
             TypeKind::Scalarset { size } => Some((0, size - 1)),
             TypeKind::Record { .. } | TypeKind::Array { .. } => None,
         }
+    }
+
+    /// Returns the values of a declared scalar type, which excludes [`TypeId::INTEGER`].
+    pub fn get_domain(&self, type_id: TypeId) -> ir::Domain {
+        let domain = self
+            .get_bounds(type_id)
+            .and_then(|(low, high)| ir::Domain::new(low, high));
+        domain.expect("the type checker bounds every declared scalar type")
     }
 
     pub fn is_scalar(&self, type_id: TypeId) -> bool {

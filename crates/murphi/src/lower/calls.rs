@@ -1,0 +1,308 @@
+//! Calls: inlined within the budget, and otherwise, or if recursive, made at run time.
+//!
+//! A run-time function takes the code of each scalar value parameter, the address of every other
+//! parameter, and last the address for a record or array result.
+
+use fleetcheck_model::ir::{self, Base, Expr, Interval, Label, Location, Operator};
+
+use super::expressions::{attach_prelude, compare_constant};
+use super::failures::Cause;
+use super::storage::{Binding, Capture, undefine_slots};
+use super::{Lowerer, ROUTINE_BUDGET};
+use crate::error::Result;
+use crate::typed::{
+    Call, Expression, Function, FunctionId, Span, Statement, StatementKind, TypeId, VariableId,
+    VariableKind,
+};
+
+/// Inlined calls that may enclose one another, which bounds the depth of the IR.
+const MAX_INLINE_DEPTH: usize = 16;
+
+/// Where the result of a function goes.
+#[derive(Clone)]
+pub enum ResultTarget {
+    /// It is the value of the call.
+    Scalar(TypeId),
+    Aggregate(Location),
+}
+
+#[derive(Clone)]
+pub struct ReturnTarget {
+    label: Label,
+    result: Option<ResultTarget>,
+}
+
+/// Whether the function's body is one `return` statement, which lowers to an expression.
+fn is_single_return(function: &Function) -> bool {
+    function.locals.is_empty()
+        && matches!(
+            function.body[..],
+            [Statement {
+                kind: StatementKind::Return(_),
+                ..
+            }]
+        )
+}
+
+impl Lowerer<'_> {
+    /// `result` is the temporary that receives a record or an array.
+    pub(super) fn lower_call(&mut self, call: &Call, result: Option<Location>, span: Span) -> Expr {
+        let function = &self.model.functions[call.function];
+        let is_inlined = self.reserve_inlining(call.function);
+        let has_writes = self.summaries.summarize_call(call).has_writes;
+        let is_substituted = is_inlined && !has_writes && is_single_return(function);
+        let capture = if is_substituted {
+            Capture::Substitute
+        } else {
+            Capture::Store
+        };
+        let mut prelude = Vec::new();
+        // An argument may call the same function, so no parameter is bound before all are lowered.
+        let arguments: Vec<_> = (function.parameters.iter().zip(&call.arguments))
+            .map(|(&parameter, argument)| {
+                self.lower_argument(parameter, argument, has_writes, capture, &mut prelude)
+            })
+            .collect();
+        if prelude.iter().any(Expr::is_divergent) {
+            return Expr::sequence(prelude);
+        }
+        let value = if is_inlined {
+            self.lower_function(call.function, arguments, result)
+        } else {
+            self.create_call(call.function, arguments, result, span)
+        };
+        attach_prelude(prelude, value)
+    }
+
+    fn reserve_inlining(&mut self, id: FunctionId) -> bool {
+        let function = &self.model.functions[id];
+        let local_types = function
+            .locals
+            .iter()
+            .map(|&local| self.model.variables[local].type_id);
+        let cost = self.summaries.get_function(id).size
+            + local_types
+                .map(|type_id| self.count_slots(type_id))
+                .sum::<usize>();
+        let is_inlined = !function.is_recursive
+            && cost <= self.routine.inline_budget
+            && self.routine.return_targets.len() < MAX_INLINE_DEPTH;
+        if is_inlined {
+            self.routine.inline_budget -= cost;
+        }
+        is_inlined
+    }
+
+    /// `has_writes` tells whether the function or any argument may write.
+    fn lower_argument(
+        &mut self,
+        parameter: VariableId,
+        argument: &Expression,
+        has_writes: bool,
+        capture: Capture,
+        prelude: &mut Vec<Expr>,
+    ) -> Binding {
+        let parameter = &self.model.variables[parameter];
+        if parameter.kind == VariableKind::ReferenceParameter {
+            let location = self.lower_location(argument);
+            return Binding::Location(self.capture_location(location, capture, prelude));
+        }
+        if !self.model.types.is_scalar(parameter.type_id) {
+            return Binding::Location(
+                self.capture_aggregate(argument, has_writes, capture, prelude),
+            );
+        }
+        let domain = self.model.types.get_domain(parameter.type_id);
+        let failure = self
+            .failures
+            .intern_failure(Cause::ValueRange, argument.span);
+        let binding = if argument.is_designator() {
+            self.lower_designator(argument)
+        } else {
+            Binding::Value(self.lower_scalar(argument))
+        };
+        if let Binding::Value(value) = binding {
+            return Binding::Value(self.capture_value(
+                value.check_range(domain.get_values(), failure),
+                capture,
+                prelude,
+            ));
+        }
+        let code = self.load_code(binding, argument.type_id);
+        let code = self.capture_value(code, capture, prelude);
+        let argument_domain = self.model.types.get_domain(argument.type_id);
+        if argument_domain == domain {
+            return Binding::Code(code);
+        }
+        let converted = Expr::branch(
+            compare_constant(Operator::Equal, &code, 0),
+            Expr::constant(0),
+            domain.encode_value(argument_domain.decode_value(code, failure), failure),
+        );
+        Binding::Code(self.capture_value(converted, capture, prelude))
+    }
+
+    fn lower_function(
+        &mut self,
+        id: FunctionId,
+        arguments: Vec<Binding>,
+        result: Option<Location>,
+    ) -> Expr {
+        let function = &self.model.functions[id];
+        for (&parameter, argument) in function.parameters.iter().zip(arguments) {
+            self.bindings[parameter] = argument;
+        }
+        let result = result
+            .map(ResultTarget::Aggregate)
+            .or(function.return_type.map(ResultTarget::Scalar));
+        let end = match result {
+            Some(_) => Expr::fail(
+                self.failures
+                    .intern_failure(Cause::MissingReturn(id), function.span),
+            ),
+            None => Expr::skip(),
+        };
+        self.lower_body(&function.locals, &function.body, result, end)
+    }
+
+    /// Lowers the body of a function or a rule. `end` runs if no `return` statement does.
+    pub(super) fn lower_body(
+        &mut self,
+        locals: &[VariableId],
+        body: &[Statement],
+        result: Option<ResultTarget>,
+        end: Expr,
+    ) -> Expr {
+        let mut statements = Vec::new();
+        for &local in locals {
+            let length = self.count_slots(self.model.variables[local].type_id);
+            let location = self.allocate_locals(length);
+            statements.push(undefine_slots(location.clone(), length));
+            self.bindings[local] = Binding::Location(location);
+        }
+        let label = self.create_label();
+        self.routine
+            .return_targets
+            .push(ReturnTarget { label, result });
+        statements.extend([self.lower_block(body), end]);
+        self.routine.return_targets.pop();
+        Expr::block(label, Expr::sequence(statements))
+    }
+
+    pub(super) fn lower_return(&mut self, value: Option<&Expression>) -> Expr {
+        let ReturnTarget { label, result } = self
+            .routine
+            .return_targets
+            .last()
+            .expect("a statement is in a body")
+            .clone();
+        let value = match result.zip(value) {
+            None => Expr::skip(),
+            Some((ResultTarget::Aggregate(location), value)) => {
+                self.evaluate_into(&location, value)
+            }
+            Some((ResultTarget::Scalar(type_id), value)) => {
+                let failure = self.failures.intern_failure(Cause::ValueRange, value.span);
+                self.lower_scalar(value)
+                    .check_range(self.model.types.get_domain(type_id).get_values(), failure)
+            }
+        };
+        Expr::exit(label, value)
+    }
+
+    fn create_call(
+        &mut self,
+        id: FunctionId,
+        arguments: Vec<Binding>,
+        result: Option<Location>,
+        span: Span,
+    ) -> Expr {
+        let (function, types) = (&self.model.functions[id], &self.model.types);
+        let limit = self.failures.intern_failure(Cause::CallLimit, span);
+        let take_address = |location, type_id: TypeId, is_mutable| match types[type_id].scalar_count
+        {
+            0 => Expr::constant(0),
+            length => Expr::address(location, length, is_mutable),
+        };
+        let parameters = function
+            .parameters
+            .iter()
+            .map(|&parameter| &self.model.variables[parameter]);
+        let arguments = parameters
+            .zip(arguments)
+            .map(|(parameter, argument)| match argument {
+                // `lower_argument` has checked the range, so the encoding cannot fail.
+                Binding::Value(value) => types
+                    .get_domain(parameter.type_id)
+                    .encode_value(value, limit),
+                Binding::Code(code) => code,
+                Binding::Location(location) => take_address(
+                    location,
+                    parameter.type_id,
+                    parameter.kind == VariableKind::ReferenceParameter,
+                ),
+            });
+        let result = result
+            .zip(function.return_type)
+            .map(|(location, type_id)| take_address(location, type_id, true));
+        let (low, high) = function
+            .return_type
+            .and_then(|type_id| types.get_bounds(type_id))
+            .unwrap_or((0, 0));
+        let index = *self.function_indexes.entry(id).or_insert_with(|| {
+            self.called_functions.push(id);
+            self.called_functions.len() - 1
+        });
+        Expr::call(
+            index,
+            arguments.chain(result).collect(),
+            Interval::new(low, high),
+            limit,
+        )
+    }
+
+    /// Lowers the functions that are called at run time, and those that they call.
+    pub(super) fn lower_called_functions(&mut self) -> Result<Vec<ir::Function>> {
+        let mut functions = Vec::new();
+        while let Some(&id) = self.called_functions.get(functions.len()) {
+            let span = self.model.functions[id].span;
+            let ((parameter_count, body), local_count) =
+                self.lower_routine(span, ROUTINE_BUDGET, |lowerer| {
+                    lowerer.lower_called_function(id)
+                })?;
+            functions.push(ir::Function {
+                parameter_count,
+                local_count,
+                body,
+            });
+        }
+        Ok(functions)
+    }
+
+    /// Returns the number of parameters and the body.
+    fn lower_called_function(&mut self, id: FunctionId) -> (usize, Expr) {
+        let (function, types) = (&self.model.functions[id], &self.model.types);
+        let mut arguments = Vec::new();
+        for &parameter in &function.parameters {
+            let (parameter, local) = (&self.model.variables[parameter], self.allocate_locals(1));
+            arguments.push(
+                if parameter.kind == VariableKind::ValueParameter
+                    && types.is_scalar(parameter.type_id)
+                {
+                    Binding::Code(self.load_code(Binding::Location(local), parameter.type_id))
+                } else {
+                    Binding::Location(Location::new(Base::Reference(local.offset), 0))
+                },
+            );
+        }
+        let aggregate = function
+            .return_type
+            .filter(|&type_id| !types.is_scalar(type_id));
+        let result =
+            aggregate.map(|_| Location::new(Base::Reference(self.allocate_locals(1).offset), 0));
+        (
+            self.routine.local_count,
+            self.lower_function(id, arguments, result),
+        )
+    }
+}

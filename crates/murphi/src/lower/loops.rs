@@ -1,0 +1,177 @@
+//! `for`, `forall` and `exists`: unrolled within the budget, and otherwise run-time loops.
+
+use fleetcheck_model::ir::{Expr, Operator};
+
+use super::Lowerer;
+use super::expressions::{attach_prelude, compare_constant};
+use super::failures::Cause;
+use super::storage::{Binding, Capture};
+use crate::typed::{Domain, Quantifier, Span, count_interval};
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum LoopKind {
+    For,
+    Forall,
+    Exists,
+}
+
+/// Expressions without effects whose values do not change while the loop runs.
+struct Bounds {
+    from: Expr,
+    to: Expr,
+    step: Expr,
+}
+
+impl Bounds {
+    /// Returns the first value, the step and the number of iterations, if they are known.
+    fn get_constants(&self) -> Option<(i64, i64, u64)> {
+        let (from, step) = (self.from.get_constant()?, self.step.get_constant()?);
+        Some((
+            from,
+            step,
+            count_interval(from, self.to.get_constant()?, step)?,
+        ))
+    }
+}
+
+impl Lowerer<'_> {
+    /// `lower_iteration` lowers the body, which has `body_size` syntax nodes.
+    pub(super) fn lower_quantifier(
+        &mut self,
+        kind: LoopKind,
+        quantifier: &Quantifier,
+        body_size: usize,
+        lower_iteration: impl Fn(&mut Self) -> Expr,
+    ) -> Expr {
+        let mut prelude = Vec::new();
+        let bounds = self.lower_bounds(quantifier, &mut prelude);
+        if prelude.iter().any(Expr::is_divergent) {
+            return Expr::sequence(prelude);
+        }
+        let value = match bounds.get_constants() {
+            Some((from, step, count)) if self.reserve_unrolling(count, body_size) => {
+                let iterations = (0..count as i64).map(|index| {
+                    let value = from.wrapping_add(index.wrapping_mul(step));
+                    self.bindings[quantifier.variable] = Binding::Value(Expr::constant(value));
+                    lower_iteration(self)
+                });
+                match kind {
+                    LoopKind::For => Expr::sequence(iterations),
+                    LoopKind::Forall => Expr::all(iterations),
+                    LoopKind::Exists => Expr::any(iterations),
+                }
+            }
+            _ => self.create_loop(kind, quantifier, &bounds, lower_iteration),
+        };
+        attach_prelude(prelude, value)
+    }
+
+    fn reserve_unrolling(&mut self, count: u64, body_size: usize) -> bool {
+        let cost = (count as usize - 1).saturating_mul(body_size + 1);
+        let remaining = self.routine.unroll_budget.checked_sub(cost);
+        remaining
+            .inspect(|&remaining| self.routine.unroll_budget = remaining)
+            .is_some()
+    }
+
+    fn lower_bounds(&mut self, quantifier: &Quantifier, prelude: &mut Vec<Expr>) -> Bounds {
+        let Domain::Interval { from, to, step } = &quantifier.domain else {
+            let type_id = self.model.variables[quantifier.variable].type_id;
+            let values = self.model.types.get_domain(type_id).get_values();
+            let [from, to, step] = [values.low, values.high, 1].map(Expr::constant);
+            return Bounds { from, to, step };
+        };
+        let (from, to) = (
+            self.store_scalar(from, prelude),
+            self.store_scalar(to, prelude),
+        );
+        let compare_bounds = |operator| Expr::binary(operator, from.clone(), to.clone());
+        let Some(step) = step else {
+            let step = Expr::branch(
+                compare_bounds(Operator::Greater),
+                Expr::constant(-1),
+                Expr::constant(1),
+            );
+            return Bounds {
+                step: self.capture_value(step, Capture::Store, prelude),
+                from,
+                to,
+            };
+        };
+        let step = self.store_scalar(step, prelude);
+        let is_valid = Expr::any([
+            Expr::all([
+                compare_constant(Operator::Greater, &step, 0),
+                compare_bounds(Operator::LessEqual),
+            ]),
+            Expr::all([
+                compare_constant(Operator::Less, &step, 0),
+                compare_bounds(Operator::GreaterEqual),
+            ]),
+        ]);
+        let failure = self
+            .failures
+            .intern_failure(Cause::LoopStep, quantifier.span);
+        prelude.push(Expr::branch(is_valid, Expr::skip(), Expr::fail(failure)));
+        Bounds { from, to, step }
+    }
+
+    /// A valid interval is never empty, so the loop tests its bound after the body.
+    fn create_loop(
+        &mut self,
+        kind: LoopKind,
+        quantifier: &Quantifier,
+        bounds: &Bounds,
+        lower_iteration: impl Fn(&mut Self) -> Expr,
+    ) -> Expr {
+        let (label, counter) = (self.create_label(), self.allocate_locals(1));
+        let value = Expr::load(
+            counter.clone(),
+            bounds.from.get_range().join(bounds.to.get_range()),
+        );
+        self.bindings[quantifier.variable] = Binding::Value(value.clone());
+        let exit_with = |result| Expr::exit(label, Expr::boolean(result));
+        let body = lower_iteration(self);
+        let body = match kind {
+            LoopKind::For => body,
+            LoopKind::Forall => Expr::branch(body, Expr::skip(), exit_with(false)),
+            LoopKind::Exists => Expr::branch(body, exit_with(true), Expr::skip()),
+        };
+        let (has_next, next) = self.advance_counter(&value, bounds, quantifier.span);
+        let advance = Expr::branch(
+            has_next,
+            Expr::store(counter.clone(), next),
+            exit_with(kind == LoopKind::Forall),
+        );
+        let limit = self
+            .failures
+            .intern_failure(Cause::LoopLimit, quantifier.span);
+        Expr::sequence([
+            Expr::store(counter, bounds.from.clone()),
+            Expr::block(label, Expr::repeat(Expr::sequence([body, advance]), limit)),
+        ])
+    }
+
+    /// Returns whether `value + step` is within the bounds, and that sum. The test never overflows.
+    fn advance_counter(&mut self, value: &Expr, bounds: &Bounds, span: Span) -> (Expr, Expr) {
+        let next = self.apply_arithmetic(Operator::Add, value.clone(), bounds.step.clone(), span);
+        let mut test_direction = |within: Operator, extreme: i64| {
+            let last_safe = self.apply_arithmetic(
+                Operator::Subtract,
+                Expr::constant(extreme),
+                bounds.step.clone(),
+                span,
+            );
+            Expr::all([
+                Expr::binary(within, value.clone(), last_safe),
+                Expr::binary(within, next.clone(), bounds.to.clone()),
+            ])
+        };
+        let has_next = Expr::branch(
+            compare_constant(Operator::Greater, &bounds.step, 0),
+            test_direction(Operator::LessEqual, i64::MAX),
+            test_direction(Operator::GreaterEqual, i64::MIN),
+        );
+        (has_next, next)
+    }
+}

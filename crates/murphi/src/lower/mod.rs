@@ -1,0 +1,267 @@
+//! Lowering of the typed tree to the guarded-command IR.
+//!
+//! This is a partial evaluator. Ruleset parameters, the variables of unrolled loops and constant
+//! arguments of inlined calls are bound to constants, and the IR's constructors fold the rest.
+
+mod calls;
+mod expressions;
+mod failures;
+mod loops;
+mod statements;
+mod storage;
+mod summary;
+
+use std::collections::HashMap;
+
+use fleetcheck_model::Instance;
+use fleetcheck_model::ir::{Base, Command, Condition, Expr, Label, Location, Program};
+
+use self::storage::{Binding, Capture};
+use self::summary::{Summaries, Summary};
+use crate::error::{Diagnostic, Result};
+use crate::limits::{MAX_EXPANDED_SIZE, MAX_LOCAL_COUNT};
+use crate::typed::{
+    Expression, FunctionId, Header, Property, Rule, Span, TypedModel, VariableKind,
+};
+
+/// Syntax nodes that inlining, and separately unrolling, may add to all routines together.
+const TOTAL_BUDGET: usize = 1 << 21;
+/// The same for one routine.
+const ROUTINE_BUDGET: usize = 1 << 13;
+/// The same for a start state, which runs only once.
+const START_STATE_BUDGET: usize = 1 << 9;
+
+struct Lowerer<'m> {
+    model: &'m TypedModel,
+    summaries: Summaries,
+    failures: failures::FailureTable<'m>,
+    /// Indexed by variable. An entry is meaningful while its variable is in scope.
+    bindings: Vec<Binding>,
+    /// The functions that are called at run time, in the order of `Program::functions`.
+    called_functions: Vec<FunctionId>,
+    function_indexes: HashMap<FunctionId, usize>,
+    routine_budget: usize,
+    routine: Routine,
+}
+
+/// The command, condition or function that is being lowered.
+#[derive(Default)]
+struct Routine {
+    local_count: usize,
+    label_count: Label,
+    inline_budget: usize,
+    unroll_budget: usize,
+    /// What `return` statements do, innermost inlined call last.
+    return_targets: Vec<calls::ReturnTarget>,
+}
+
+pub fn lower_program(model: &TypedModel) -> Result<Program> {
+    let mut lowerer = Lowerer::new(model)?;
+    let covers = model
+        .covers
+        .iter()
+        .zip(0..)
+        .map(|(cover, declaration)| Instance {
+            name: cover.name.clone(),
+            declaration,
+            parameters: Vec::new(),
+            line: cover.span.line,
+        });
+    let cover_properties = model
+        .cover_properties
+        .iter()
+        .map(|(cover, property)| (*cover, property));
+    let cover_conditions = lowerer.lower_properties(cover_properties)?.into_iter();
+    Ok(Program {
+        layout: model.create_layout(),
+        start_states: lowerer.lower_rules(&model.start_states, START_STATE_BUDGET)?,
+        rules: lowerer.lower_rules(&model.rules, ROUTINE_BUDGET)?,
+        invariants: lowerer.lower_properties(model.invariants.iter().enumerate())?,
+        liveness: lowerer.lower_properties(model.liveness.iter().enumerate())?,
+        assumptions: lowerer.lower_properties(model.assumptions.iter().enumerate())?,
+        cover_conditions: cover_conditions
+            .map(|condition| (condition.instance.declaration as usize, condition))
+            .collect(),
+        covers: covers.collect(),
+        functions: lowerer.lower_called_functions()?,
+        failures: lowerer.failures.into_failures(),
+    })
+}
+
+/// Returns the number of routines that the model may need, unless it is too large.
+fn count_routines(model: &TypedModel, summaries: &Summaries) -> Result<usize> {
+    let rules = model.start_states.iter().chain(&model.rules).map(|rule| {
+        let entry = summaries.summarize_entry(&rule.header, rule.guard.as_ref());
+        (
+            &rule.header,
+            entry + summaries.summarize_block(model, &rule.body),
+        )
+    });
+    let properties = [&model.invariants, &model.liveness, &model.assumptions]
+        .into_iter()
+        .flatten()
+        .chain(model.cover_properties.iter().map(|(_, property)| property))
+        .map(|property| {
+            (
+                &property.header,
+                summaries.summarize_entry(&property.header, Some(&property.condition)),
+            )
+        });
+    let functions = model
+        .functions
+        .iter()
+        .enumerate()
+        .map(|(id, function)| (function.span, 1, summaries.get_function(id)));
+    let instances = rules
+        .chain(properties)
+        .map(|(header, summary)| (header.span, header.count_instances() as usize, summary));
+    let (mut routine_count, mut total_size) = (0, 0);
+    for (span, count, Summary { size, .. }) in functions.chain(instances) {
+        routine_count += count;
+        total_size += count * size;
+        if total_size > MAX_EXPANDED_SIZE {
+            let message = format!(
+                "with its rulesets instantiated, the model exceeds the limit of {MAX_EXPANDED_SIZE} operations"
+            );
+            return Err(Diagnostic::new(span, message));
+        }
+    }
+    Ok(routine_count)
+}
+
+impl<'m> Lowerer<'m> {
+    fn new(model: &'m TypedModel) -> Result<Self> {
+        let summaries = Summaries::new(model);
+        let routine_count = count_routines(model, &summaries)?;
+        let bindings = model.variables.iter().map(|variable| match variable.kind {
+            VariableKind::Global { offset } => {
+                Binding::Location(Location::new(Base::State, offset))
+            }
+            _ => Binding::Value(Expr::skip()),
+        });
+        Ok(Self {
+            model,
+            summaries,
+            failures: failures::FailureTable::new(model),
+            bindings: bindings.collect(),
+            called_functions: Vec::new(),
+            function_indexes: HashMap::new(),
+            routine_budget: TOTAL_BUDGET / routine_count.max(1),
+            routine: Routine::default(),
+        })
+    }
+
+    /// Runs `lower` for a new routine at `span`, and returns its result and its number of locals.
+    fn lower_routine<T>(
+        &mut self,
+        span: Span,
+        budget: usize,
+        lower: impl FnOnce(&mut Self) -> T,
+    ) -> Result<(T, usize)> {
+        let budget = budget.min(self.routine_budget);
+        self.routine = Routine {
+            inline_budget: budget,
+            unroll_budget: budget,
+            ..Routine::default()
+        };
+        let result = lower(self);
+        if self.routine.local_count > MAX_LOCAL_COUNT {
+            let message = format!(
+                "local variables and temporary copies exceed the limit of {MAX_LOCAL_COUNT} scalars"
+            );
+            return Err(Diagnostic::new(span, message));
+        }
+        Ok((result, self.routine.local_count))
+    }
+
+    fn create_label(&mut self) -> Label {
+        self.routine.label_count += 1;
+        self.routine.label_count
+    }
+
+    fn lower_rules(&mut self, rules: &[Rule], budget: usize) -> Result<Vec<Command>> {
+        let mut commands = Vec::new();
+        for (declaration, rule) in rules.iter().enumerate() {
+            for arguments in rule.header.list_arguments() {
+                let ((guard, body), local_count) =
+                    self.lower_routine(rule.header.span, budget, |lowerer| {
+                        lowerer.lower_rule(rule, &arguments)
+                    })?;
+                let instance = self
+                    .model
+                    .describe_instance(declaration, &rule.header, &arguments);
+                commands.push(Command {
+                    instance,
+                    local_count,
+                    guard,
+                    body,
+                });
+            }
+        }
+        Ok(commands)
+    }
+
+    /// Returns the guard and the body.
+    fn lower_rule(&mut self, rule: &Rule, arguments: &[i64]) -> (Expr, Expr) {
+        let (guard, capture) = self.lower_entry(&rule.header, arguments, rule.guard.as_ref());
+        if !guard.get_range().contains(1) {
+            return (guard, Expr::skip());
+        }
+        let mut statements = Vec::new();
+        if capture == Capture::Substitute {
+            self.bind_aliases(&rule.header.aliases, Capture::Store, &mut statements);
+        }
+        statements.push(self.lower_body(&rule.locals, &rule.body, None, Expr::skip()));
+        (guard, Expr::sequence(statements))
+    }
+
+    fn lower_properties<'p>(
+        &mut self,
+        properties: impl Iterator<Item = (usize, &'p Property)>,
+    ) -> Result<Vec<Condition>> {
+        let mut conditions = Vec::new();
+        for (declaration, Property { header, condition }) in properties {
+            for arguments in header.list_arguments() {
+                let ((value, _), local_count) =
+                    self.lower_routine(header.span, ROUTINE_BUDGET, |lowerer| {
+                        lowerer.lower_entry(header, &arguments, Some(condition))
+                    })?;
+                let instance = self
+                    .model
+                    .describe_instance(declaration, header, &arguments);
+                conditions.push(Condition {
+                    instance,
+                    local_count,
+                    value,
+                });
+            }
+        }
+        Ok(conditions)
+    }
+
+    /// Binds the parameters and aliases of `header` and lowers a guard or a property. Also returns
+    /// how the aliases were bound: substituted ones keep the conjuncts of `condition` independent,
+    /// but are invalid in code that writes.
+    fn lower_entry(
+        &mut self,
+        header: &Header,
+        arguments: &[i64],
+        condition: Option<&Expression>,
+    ) -> (Expr, Capture) {
+        for (parameter, &argument) in header.parameters.iter().zip(arguments) {
+            self.bindings[parameter.variable] = Binding::Value(Expr::constant(argument));
+        }
+        let has_writes = self.summaries.summarize_entry(header, condition).has_writes;
+        let capture = if has_writes {
+            Capture::Store
+        } else {
+            Capture::Substitute
+        };
+        let mut prelude = Vec::new();
+        self.bind_aliases(&header.aliases, capture, &mut prelude);
+        let value = condition.map_or(Expr::boolean(true), |condition| {
+            self.lower_scalar(condition)
+        });
+        (expressions::attach_prelude(prelude, value), capture)
+    }
+}

@@ -1,0 +1,197 @@
+//! Statements.
+
+use fleetcheck_model::ir::{Expr, Operator};
+
+use super::Lowerer;
+use super::failures::Cause;
+use super::loops::LoopKind;
+use super::storage::{Capture, copy_slots, undefine_slots};
+use crate::typed::{Expression, Span, Statement, StatementKind};
+
+/// Branches of an `if` or `switch` that are nested. More become a flat list with exits, which
+/// bounds the depth of the IR.
+const MAX_NESTED_BRANCHES: usize = 32;
+
+/// The code of the lowest value of any scalar type.
+const LOWEST_CODE: i64 = 1;
+
+impl Lowerer<'_> {
+    pub(super) fn lower_block(&mut self, block: &[Statement]) -> Expr {
+        Expr::sequence(
+            block
+                .iter()
+                .map(|statement| self.lower_statement(statement)),
+        )
+    }
+
+    fn lower_statement(&mut self, statement: &Statement) -> Expr {
+        let span = statement.span;
+        match &statement.kind {
+            StatementKind::Assign { target, value } => self.lower_assignment(target, value),
+            StatementKind::Clear(target) => self.lower_clear(target),
+            StatementKind::Undefine(target) => undefine_slots(
+                self.lower_location(target),
+                self.count_slots(target.type_id),
+            ),
+            StatementKind::If {
+                branches,
+                otherwise,
+            } => self.lower_branches(branches, otherwise, Self::lower_scalar),
+            StatementKind::Switch {
+                value,
+                cases,
+                otherwise,
+            } => self.lower_switch(value, cases, otherwise),
+            StatementKind::For { quantifier, body } => {
+                let size = self.summaries.summarize_block(self.model, body).size;
+                self.lower_quantifier(LoopKind::For, quantifier, size, |lowerer| {
+                    lowerer.lower_block(body)
+                })
+            }
+            StatementKind::While { condition, body } => self.lower_while(condition, body, span),
+            StatementKind::Alias { aliases, body } => {
+                let mut statements = Vec::new();
+                self.bind_aliases(aliases, Capture::Store, &mut statements);
+                statements.push(self.lower_block(body));
+                Expr::sequence(statements)
+            }
+            StatementKind::Call(call) => {
+                let types = &self.model.types;
+                let aggregate = self.model.functions[call.function]
+                    .return_type
+                    .filter(|&result| !types.is_scalar(result));
+                let result = aggregate.map(|result| self.allocate_locals(self.count_slots(result)));
+                Expr::sequence([self.lower_call(call, result, span), Expr::skip()])
+            }
+            StatementKind::Return(value) => self.lower_return(value.as_ref()),
+            StatementKind::Assert { condition, message } => {
+                let failure =
+                    self.failures
+                        .intern_statement(span, message.as_ref(), condition.span);
+                Expr::branch(
+                    self.lower_scalar(condition),
+                    Expr::skip(),
+                    Expr::fail(failure),
+                )
+            }
+            StatementKind::Assume(condition) => {
+                Expr::branch(self.lower_scalar(condition), Expr::skip(), Expr::abandon())
+            }
+            StatementKind::Cover { cover, condition } => Expr::branch(
+                self.lower_scalar(condition),
+                Expr::cover(*cover),
+                Expr::skip(),
+            ),
+            StatementKind::Error(message) => {
+                Expr::fail(self.failures.intern_statement(span, Some(message), span))
+            }
+        }
+    }
+
+    /// Murphi evaluates `value` before the indexes of `target`, and the IR after them.
+    fn lower_assignment(&mut self, target: &Expression, value: &Expression) -> Expr {
+        let mut statements = Vec::new();
+        let location = self.lower_location(target);
+        let assignment = if self.model.types.is_scalar(target.type_id) {
+            let value = match location.indexes.len() {
+                0 => self.lower_scalar(value),
+                _ => self.store_scalar(value, &mut statements),
+            };
+            let failure = self.failures.intern_failure(Cause::ValueRange, target.span);
+            Expr::store(
+                location,
+                self.model
+                    .types
+                    .get_domain(target.type_id)
+                    .encode_value(value, failure),
+            )
+        } else {
+            let may_change = self.summaries.summarize_expression(target).has_writes;
+            let source = self.capture_aggregate(value, may_change, Capture::Store, &mut statements);
+            copy_slots(location, source, self.count_slots(target.type_id))
+        };
+        statements.push(assignment);
+        Expr::sequence(statements)
+    }
+
+    fn lower_clear(&mut self, target: &Expression) -> Expr {
+        let mut statements = Vec::new();
+        let location = self.lower_location(target);
+        let location = self.capture_location(location, Capture::Store, &mut statements);
+        let stores = (0..self.count_slots(target.type_id)).map(|offset| {
+            Expr::store(
+                location.clone().add_offset(offset),
+                Expr::constant(LOWEST_CODE),
+            )
+        });
+        Expr::sequence(statements.into_iter().chain(stores).chain([Expr::skip()]))
+    }
+
+    fn lower_switch(
+        &mut self,
+        value: &Expression,
+        cases: &[(Vec<Expression>, Vec<Statement>)],
+        otherwise: &[Statement],
+    ) -> Expr {
+        let mut statements = Vec::new();
+        let value = self.store_scalar(value, &mut statements);
+        statements.push(self.lower_branches(cases, otherwise, |lowerer, labels| {
+            Expr::any(labels.iter().map(|label| {
+                Expr::binary(Operator::Equal, value.clone(), lowerer.lower_scalar(label))
+            }))
+        }));
+        Expr::sequence(statements)
+    }
+
+    /// Runs the first branch whose condition holds. Unreachable branches are not lowered.
+    fn lower_branches<T>(
+        &mut self,
+        branches: &[(T, Vec<Statement>)],
+        otherwise: &[Statement],
+        lower_condition: impl Fn(&mut Self, &T) -> Expr,
+    ) -> Expr {
+        let mut lowered = Vec::new();
+        let mut is_exhaustive = false;
+        for (condition, body) in branches {
+            let condition = lower_condition(self, condition);
+            let body = if condition.get_range().contains(1) {
+                &body[..]
+            } else {
+                &[]
+            };
+            is_exhaustive = !condition.get_range().contains(0);
+            lowered.push((condition, self.lower_block(body)));
+            if is_exhaustive {
+                break;
+            }
+        }
+        let otherwise = self.lower_block(if is_exhaustive { &[] } else { otherwise });
+        if lowered.len() <= MAX_NESTED_BRANCHES {
+            return lowered
+                .into_iter()
+                .rfold(otherwise, |rest, (condition, body)| {
+                    Expr::branch(condition, body, rest)
+                });
+        }
+        let label = self.create_label();
+        let tests = lowered.into_iter().map(|(condition, body)| {
+            Expr::branch(
+                condition,
+                Expr::sequence([body, Expr::exit(label, Expr::skip())]),
+                Expr::skip(),
+            )
+        });
+        Expr::block(label, Expr::sequence(tests.chain([otherwise])))
+    }
+
+    fn lower_while(&mut self, condition: &Expression, body: &[Statement], span: Span) -> Expr {
+        let label = self.create_label();
+        let iteration = Expr::branch(
+            self.lower_scalar(condition),
+            self.lower_block(body),
+            Expr::exit(label, Expr::skip()),
+        );
+        let limit = self.failures.intern_failure(Cause::LoopLimit, span);
+        Expr::block(label, Expr::repeat(iteration, limit))
+    }
+}

@@ -10,9 +10,9 @@ pub mod schedule;
 pub mod symmetry;
 mod syntax;
 pub mod typed;
-mod witness;
 
 pub use error::ModelError;
+pub use lower::LowerOptions;
 pub use typed::TypedModel;
 
 /// Stack size for recursion over a tree of depth [`limits::MAX_NESTING_DEPTH`], in any build
@@ -40,7 +40,10 @@ pub fn parse_model(
 }
 
 /// Lowers a model to the guarded-command IR. It fails only if the model exceeds a size limit.
-pub fn lower_model(model: &TypedModel) -> Result<fleetcheck_model::ir::Program, ModelError> {
-    stacker::grow(STACK_BYTES, || lower::lower_program(model))
+pub fn lower_model(
+    model: &TypedModel,
+    options: &LowerOptions,
+) -> Result<fleetcheck_model::ir::Program, ModelError> {
+    stacker::grow(STACK_BYTES, || lower::lower_program(model, options))
         .map_err(|diagnostic| diagnostic.render(&model.file_name, &model.source))
 }

@@ -2,7 +2,7 @@
 
 use std::path::PathBuf;
 
-use fleetcheck_murphi::{lower_model, parse_model};
+use fleetcheck_murphi::{LowerOptions, lower_model, parse_model};
 
 #[test]
 #[ignore = "needs FLEETCHECK_SHARED"]
@@ -18,7 +18,10 @@ fn accepts_the_same_models_as_rumur() {
         };
         assert_eq!(file, detail_file);
         let result = parse_model(file, std::fs::read(corpus.join(file)).unwrap(), &[]);
-        match (verdict, result.and_then(|model| lower_model(&model))) {
+        match (
+            verdict,
+            result.and_then(|model| lower_model(&model, &LowerOptions::default())),
+        ) {
             ("rejected", Ok(_)) => disagreements.push(format!("{file} is accepted")),
             ("rejected", Err(_)) | (_, Ok(_)) => {}
             (_, Err(error)) if origin != "rumur" && error.message.contains("not supported") => {}

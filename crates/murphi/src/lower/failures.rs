@@ -5,7 +5,7 @@ use std::collections::HashMap;
 use fleetcheck_model::{Failure, FailureId};
 
 use crate::limits::{MAX_CALL_DEPTH, MAX_STEP_COUNT};
-use crate::typed::{FunctionId, Span, TypedModel};
+use crate::typed::{CoverId, FunctionId, Span, TypedModel};
 
 /// Characters of source text that a message quotes.
 const QUOTE_CHARACTERS: usize = 200;
@@ -19,6 +19,7 @@ pub enum Cause {
     Division,
     LoopStep,
     MissingReturn(FunctionId),
+    Witness(CoverId),
     LoopLimit,
     CallLimit,
     /// An `assert` or `error` statement.
@@ -99,6 +100,7 @@ fn describe_cause(model: &TypedModel, cause: Cause, span: Span) -> String {
             "function {} ends without a return value",
             model.functions[function].name
         ),
+        Cause::Witness(cover) => model.covers[cover].name.clone(),
         Cause::LoopLimit => format!("more than {MAX_STEP_COUNT} loop iterations and calls"),
         Cause::CallLimit => format!(
             "more than {MAX_CALL_DEPTH} nested calls, or {MAX_STEP_COUNT} loop iterations and calls"

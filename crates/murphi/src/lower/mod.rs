@@ -21,7 +21,7 @@ use self::summary::{Summaries, Summary};
 use crate::error::{Diagnostic, Result};
 use crate::limits::{MAX_EXPANDED_SIZE, MAX_LOCAL_COUNT};
 use crate::typed::{
-    Expression, FunctionId, Header, Property, Rule, Span, TypedModel, VariableKind,
+    CoverId, Expression, FunctionId, Header, Property, Rule, Span, TypedModel, VariableKind,
 };
 
 /// Syntax nodes that inlining, and separately unrolling, may add to all routines together.
@@ -31,7 +31,15 @@ const ROUTINE_BUDGET: usize = 1 << 13;
 /// The same for a start state, which runs only once.
 const START_STATE_BUDGET: usize = 1 << 9;
 
+#[derive(Clone, Copy, Debug, Default)]
+pub struct LowerOptions {
+    /// A cover whose hits become violations, so that the search returns a witness schedule. A
+    /// declaration becomes the last invariants, and a statement an assertion, of its negation.
+    pub witness: Option<CoverId>,
+}
+
 struct Lowerer<'m> {
+    witness: Option<CoverId>,
     model: &'m TypedModel,
     summaries: Summaries,
     failures: failures::FailureTable<'m>,
@@ -55,8 +63,8 @@ struct Routine {
     return_targets: Vec<calls::ReturnTarget>,
 }
 
-pub fn lower_program(model: &TypedModel) -> Result<Program> {
-    let mut lowerer = Lowerer::new(model)?;
+pub fn lower_program(model: &TypedModel, options: &LowerOptions) -> Result<Program> {
+    let mut lowerer = Lowerer::new(model, options)?;
     let covers = model
         .covers
         .iter()
@@ -71,17 +79,26 @@ pub fn lower_program(model: &TypedModel) -> Result<Program> {
         .cover_properties
         .iter()
         .map(|(cover, property)| (*cover, property));
-    let cover_conditions = lowerer.lower_properties(cover_properties)?.into_iter();
+    let mut invariants = lowerer.lower_properties(model.invariants.iter().enumerate())?;
+    let mut cover_conditions = Vec::new();
+    for mut condition in lowerer.lower_properties(cover_properties)? {
+        let cover = condition.instance.declaration as CoverId;
+        if options.witness == Some(cover) {
+            condition.instance.declaration = model.invariants.len() as u32;
+            condition.value = !condition.value;
+            invariants.push(condition);
+        } else {
+            cover_conditions.push((cover, condition));
+        }
+    }
     Ok(Program {
         layout: model.create_layout(),
         start_states: lowerer.lower_rules(&model.start_states, START_STATE_BUDGET)?,
         rules: lowerer.lower_rules(&model.rules, ROUTINE_BUDGET)?,
-        invariants: lowerer.lower_properties(model.invariants.iter().enumerate())?,
+        invariants,
         liveness: lowerer.lower_properties(model.liveness.iter().enumerate())?,
         assumptions: lowerer.lower_properties(model.assumptions.iter().enumerate())?,
-        cover_conditions: cover_conditions
-            .map(|condition| (condition.instance.declaration as usize, condition))
-            .collect(),
+        cover_conditions,
         covers: covers.collect(),
         functions: lowerer.lower_called_functions()?,
         failures: lowerer.failures.into_failures(),
@@ -130,7 +147,7 @@ fn count_routines(model: &TypedModel, summaries: &Summaries) -> Result<usize> {
 }
 
 impl<'m> Lowerer<'m> {
-    fn new(model: &'m TypedModel) -> Result<Self> {
+    fn new(model: &'m TypedModel, options: &LowerOptions) -> Result<Self> {
         let summaries = Summaries::new(model);
         let routine_count = count_routines(model, &summaries)?;
         let bindings = model.variables.iter().map(|variable| match variable.kind {
@@ -140,6 +157,7 @@ impl<'m> Lowerer<'m> {
             _ => Binding::Value(Expr::skip()),
         });
         Ok(Self {
+            witness: options.witness,
             model,
             summaries,
             failures: failures::FailureTable::new(model),

@@ -77,11 +77,14 @@ impl Lowerer<'_> {
             StatementKind::Assume(condition) => {
                 Expr::branch(self.lower_scalar(condition), Expr::skip(), Expr::abandon())
             }
-            StatementKind::Cover { cover, condition } => Expr::branch(
-                self.lower_scalar(condition),
-                Expr::cover(*cover),
-                Expr::skip(),
-            ),
+            StatementKind::Cover { cover, condition } => {
+                let hit = if self.witness == Some(*cover) {
+                    Expr::fail(self.failures.intern_failure(Cause::Witness(*cover), span))
+                } else {
+                    Expr::cover(*cover)
+                };
+                Expr::branch(self.lower_scalar(condition), hit, Expr::skip())
+            }
             StatementKind::Error(message) => {
                 Expr::fail(self.failures.intern_statement(span, Some(message), span))
             }

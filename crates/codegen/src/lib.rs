@@ -10,7 +10,9 @@ mod filter;
 mod model;
 mod native;
 mod parallel;
+mod row_sort;
 mod runtime;
 
 pub use filter::Predicates;
 pub use model::{CompiledModel, compile_program};
+pub use row_sort::{BitPosition, Column, Ranks, RowSorter, RowTable, Ties};

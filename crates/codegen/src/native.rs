@@ -23,6 +23,7 @@ use fleetcheck_model::ir::{Command, Expr, Program};
 use crate::emit::{Emitter, Status};
 use crate::filter::Plan;
 use crate::parallel::map_in_parallel;
+use crate::row_sort::{Column, RowTable};
 use crate::runtime::Runtime;
 
 /// Two frames of this size and the 6 MiB that recursion may take fit a 16 MiB stack with room to spare.
@@ -111,6 +112,19 @@ impl Compiler {
             .zip(plans)
             .map(|(routine, plan)| NativeFilter { routine, plan })
             .collect())
+    }
+
+    pub fn compile_row_sorter(&self, tables: &[RowTable]) -> Result<NativeRowSorter, CompileError> {
+        let routines = self.compile_routines(&[true, false], |emitter, &is_sorting| {
+            emitter.emit_row_routine(tables, is_sorting)
+        })?;
+        let columns = tables.iter().flat_map(RowTable::list_columns);
+        let positions = columns.flat_map(Column::get_positions);
+        Ok(NativeRowSorter {
+            sort: routines[0].clone(),
+            find_ties: routines[1].clone(),
+            word_count: positions.map(|entry| entry.word + 1).max().unwrap_or(0),
+        })
     }
 
     fn compile_routines<T: Sync>(
@@ -283,5 +297,36 @@ impl NativeFilter {
                 failing.as_mut_ptr().cast(),
             )
         };
+    }
+}
+
+pub struct NativeRowSorter {
+    sort: Routine,
+    find_ties: Routine,
+    /// The routines access no word from this index on, and use only their first argument.
+    word_count: usize,
+}
+
+impl NativeRowSorter {
+    #[inline]
+    pub fn sort_rows(&self, state: &mut [u64]) -> u64 {
+        assert!(state.len() >= self.word_count);
+        // SAFETY: see the module's invariant. The pointer allows the writes.
+        unsafe {
+            (self.sort.entry)(
+                state.as_mut_ptr(),
+                std::ptr::null_mut(),
+                std::ptr::null_mut(),
+            )
+        }
+    }
+
+    #[inline]
+    pub fn find_ties(&self, state: &[u64]) -> u64 {
+        assert!(state.len() >= self.word_count);
+        // SAFETY: see the module's invariant. This routine writes nothing.
+        unsafe {
+            (self.find_ties.entry)(state.as_ptr(), std::ptr::null_mut(), std::ptr::null_mut())
+        }
     }
 }

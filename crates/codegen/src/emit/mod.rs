@@ -10,6 +10,7 @@ mod call;
 mod control;
 mod filter;
 mod routine;
+mod row_sort;
 mod speculation;
 mod state;
 

@@ -1,8 +1,9 @@
-//! The symmetry conditions on expressions.
+//! The symmetry conditions on expressions. The type checker has already excluded arithmetic and
+//! ordering on scalarsets.
 
 use super::access::{Access, Location, Operation, Value};
 use super::walker::{Binding, Iteration, Walker, grow_stack};
-use crate::typed::{BinaryOperator, Expression, ExpressionKind, TypeId, TypeKind};
+use crate::typed::{Expression, ExpressionKind};
 
 impl Walker<'_> {
     /// Records the reads and effects of evaluating `expression`.
@@ -14,12 +15,6 @@ impl Walker<'_> {
                 Value::Unknown
             }
         }
-    }
-
-    /// Visits an expression whose value is used as a `target`.
-    pub(super) fn visit_operand(&mut self, expression: &Expression, target: TypeId) -> Value {
-        self.check_conversion(expression.type_id, target, expression.span);
-        self.visit_expression(expression)
     }
 
     /// Returns the location of a designator without reading it; `None` for a read-only copy.
@@ -43,12 +38,8 @@ impl Walker<'_> {
                 extend_path(self.visit_location(record), Value::Constant(*field as i64))
             }
             ExpressionKind::Index { array, index } => {
-                let TypeKind::Array { index: target, .. } = self.model.types[array.type_id].kind
-                else {
-                    unreachable!("the type checker accepts a subscript only on an array");
-                };
                 let location = self.visit_location(array);
-                extend_path(location, self.visit_operand(index, target))
+                extend_path(location, self.visit_expression(index))
             }
             _ => {
                 self.visit_operation(expression);
@@ -58,44 +49,20 @@ impl Walker<'_> {
     }
 
     fn visit_operation(&mut self, expression: &Expression) {
-        use BinaryOperator::{Equal, NotEqual};
-        let operands: Vec<(&Expression, TypeId)> = match &expression.kind {
-            ExpressionKind::Unary(_, operand) => vec![(operand, TypeId::INTEGER)],
-            ExpressionKind::IsUndefined(operand) => vec![(operand, operand.type_id)],
-            ExpressionKind::Binary(Equal | NotEqual, left, right) => {
-                vec![(left, right.type_id), (right, right.type_id)]
-            }
-            ExpressionKind::Binary(_, left, right) | ExpressionKind::Implies(left, right) => {
-                vec![(left, TypeId::INTEGER), (right, TypeId::INTEGER)]
-            }
-            ExpressionKind::And(operands) | ExpressionKind::Or(operands) => {
-                let operands = operands.iter();
-                operands.map(|operand| (operand, TypeId::BOOLEAN)).collect()
-            }
-            ExpressionKind::Conditional {
-                condition,
-                if_true,
-                if_false,
-            } => vec![
-                (condition, TypeId::BOOLEAN),
-                (if_true, expression.type_id),
-                (if_false, expression.type_id),
-            ],
+        match &expression.kind {
             ExpressionKind::Forall(quantifier, body) | ExpressionKind::Exists(quantifier, body) => {
                 let visit_body = |walker: &mut Self| _ = walker.visit_expression(body);
-                return self.visit_iteration(quantifier, visit_body, |iteration, accesses| {
+                self.visit_iteration(quantifier, visit_body, |iteration, accesses| {
                     has_side_effect(iteration, accesses)
                         .then(|| "a quantifier over it has a side effect".to_owned())
                 });
             }
-            ExpressionKind::Call(call) => return self.visit_call(call, expression.span),
-            ExpressionKind::Constant(_)
-            | ExpressionKind::Variable(_)
-            | ExpressionKind::Field { .. }
-            | ExpressionKind::Index { .. } => unreachable!("visit_reference handles these"),
-        };
-        for (operand, target) in operands {
-            self.visit_operand(operand, target);
+            ExpressionKind::Call(call) => self.visit_call(call, expression.span),
+            kind => {
+                for operand in kind.list_operands() {
+                    self.visit_expression(operand);
+                }
+            }
         }
     }
 }

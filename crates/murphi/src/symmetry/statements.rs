@@ -6,7 +6,6 @@ use super::walker::{Walker, grow_stack};
 use crate::TypedModel;
 use crate::typed::{
     BinaryOperator, Domain, Expression, ExpressionKind, Quantifier, Statement, StatementKind,
-    TypeId,
 };
 
 impl Walker<'_> {
@@ -39,7 +38,7 @@ impl Walker<'_> {
             StatementKind::Switch { value, cases, .. } => {
                 self.visit_expression(value);
                 for label in cases.iter().flat_map(|(labels, _)| labels) {
-                    self.visit_operand(label, value.type_id);
+                    self.visit_expression(label);
                 }
             }
             StatementKind::For { quantifier, body } => return self.visit_loop(quantifier, body),
@@ -49,8 +48,8 @@ impl Walker<'_> {
             StatementKind::Alias { aliases, .. } => self.bind_aliases(aliases),
             StatementKind::Call(call) => self.visit_call(call, statement.span),
             StatementKind::Return(value) => {
-                if let (Some(value), Some(target)) = (value, self.get_return_type()) {
-                    self.visit_operand(value, target);
+                if let Some(value) = value {
+                    self.visit_expression(value);
                 }
             }
             StatementKind::Assume(condition) => {
@@ -73,12 +72,12 @@ impl Walker<'_> {
     fn visit_assignment(&mut self, target: &Expression, value: &Expression) {
         let accumulation = match_accumulation(self.model, target, value);
         let Some((mut operation, amount)) = accumulation else {
-            let value = self.visit_operand(value, target.type_id);
+            let value = self.visit_expression(value);
             let location = self.visit_location(target);
             return self.record_access(location, Operation::Assign(value));
         };
         let (first_access, serial) = (self.accesses.len(), self.next_serial);
-        self.visit_operand(amount, TypeId::INTEGER);
+        self.visit_expression(amount);
         let location = self.visit_location(target);
         let mut operand_accesses = self.accesses[first_access..].iter();
         if operand_accesses.any(|access| access.is_shared_write(serial)) {

@@ -5,8 +5,8 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 use super::access::{Access, Location, Operation, Serial, Value};
 use crate::TypedModel;
 use crate::typed::{
-    Alias, Call, Domain, FunctionId, Header, Property, Quantifier, Span, TypeId, TypeKind,
-    VariableId, VariableKind,
+    Alias, Call, Domain, FunctionId, Header, Property, Quantifier, Span, TypeId, VariableId,
+    VariableKind,
 };
 
 /// Bound on inlined calls, whose number can be exponential in the size of the model.
@@ -59,6 +59,12 @@ pub(super) fn walk_model(model: &TypedModel, check_liveness: bool) -> Walker<'_>
         visited_functions: BTreeSet::new(),
         reasons: BTreeMap::new(),
     };
+    if let Some(span) = model.scalarset_conversion {
+        walker.reject_all(
+            span,
+            "a value of one scalarset is used as a value of another",
+        );
+    }
     for rule in &model.rules {
         walker.bind_header(&rule.header);
         if let Some(guard) = &rule.guard {
@@ -105,34 +111,6 @@ impl Walker<'_> {
         }
     }
 
-    /// Rejects every scalarset that meets another type when a `source` is used as a `target`.
-    pub fn check_conversion(&mut self, source: TypeId, target: TypeId, span: Span) {
-        let types = &self.model.types;
-        let mut pairs = vec![(source, target)];
-        while let Some((source, target)) = pairs.pop() {
-            match (&types[source].kind, &types[target].kind) {
-                _ if source == target => {}
-                (TypeKind::Record { fields: left }, TypeKind::Record { fields: right }) => {
-                    let fields = left.iter().zip(right);
-                    pairs.extend(fields.map(|(left, right)| (left.type_id, right.type_id)));
-                }
-                (
-                    &TypeKind::Array { index, element },
-                    &TypeKind::Array {
-                        index: target_index,
-                        element: target_element,
-                    },
-                ) => pairs.extend([(index, target_index), (element, target_element)]),
-                _ => {
-                    for type_id in [source, target] {
-                        let reason = "its values are used as numbers or as values of another type";
-                        self.reject_scalarset(type_id, span.line, reason);
-                    }
-                }
-            }
-        }
-    }
-
     pub fn record_access(&mut self, location: Option<Location>, operation: Operation) {
         if let Some(location) = location.filter(|_| !self.iterations.is_empty()) {
             self.accesses.push(Access {
@@ -175,7 +153,7 @@ impl Walker<'_> {
         let type_id = self.model.variables[quantifier.variable].type_id;
         if let Domain::Interval { from, to, step } = &quantifier.domain {
             for bound in [from, to].into_iter().chain(step) {
-                self.visit_operand(bound, TypeId::INTEGER);
+                self.visit_expression(bound);
             }
         }
         let serial = self.bind_quantified(quantifier.variable);
@@ -206,7 +184,6 @@ impl Walker<'_> {
         let mut bindings = HashMap::new();
         for (&parameter, argument) in function.parameters.iter().zip(&call.arguments) {
             let variable = &model.variables[parameter];
-            self.check_conversion(argument.type_id, variable.type_id, span);
             let binding = match variable.kind {
                 VariableKind::ReferenceParameter => self.visit_reference(argument),
                 _ => Binding::Value(self.visit_expression(argument)),
@@ -239,12 +216,6 @@ impl Walker<'_> {
         self.visit_statements(&function.body);
         self.bindings = caller_bindings;
         self.calls.pop();
-    }
-
-    /// Returns the declared result type of the innermost active function.
-    pub fn get_return_type(&self) -> Option<TypeId> {
-        let &(function, _) = self.calls.last()?;
-        self.model.functions[function].return_type
     }
 
     fn visit_recursive_call(&mut self, call: &Call, span: Span) {

@@ -1,0 +1,115 @@
+//! Native code that sorts the rows of small tables whose cells are scattered over a state.
+//!
+//! Each row is gathered into a key of a few registers, with the row's index in the lowest bits,
+//! which makes the sort stable. A sorting network orders the keys without branches.
+
+use fleetcheck_model::CompileError;
+use fleetcheck_model::ir::Program;
+
+use crate::native::{Compiler, NativeRowSorter};
+
+/// Bits of a row index or rank.
+pub(crate) const INDEX_BITS: u32 = 4;
+pub(crate) const INDEX_MASK: u64 = (1 << INDEX_BITS) - 1;
+
+/// Bound on the rows of all tables together, so that their ranks fit in one word.
+pub(crate) const MAX_ROW_COUNT: usize = 16;
+
+/// Bound on the columns of a table times its rows, which limits the compilation time.
+const MAX_CELL_COUNT: usize = 512;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct BitPosition {
+    pub word: usize,
+    pub shift: u32,
+}
+
+#[derive(Clone, Debug)]
+pub enum Column {
+    /// `width` bits at one position per row.
+    Bits {
+        positions: Vec<BitPosition>,
+        width: u32,
+    },
+    /// One field that holds 0, or 1 plus the index of a row. It sorts as a flag in each row, and
+    /// refers to the same row afterwards.
+    Reference { position: BitPosition, width: u32 },
+}
+
+/// Rows are ordered by the major columns, then by the minor columns.
+#[derive(Clone, Debug)]
+pub struct RowTable {
+    pub row_count: usize,
+    pub major_columns: Vec<Column>,
+    pub minor_columns: Vec<Column>,
+}
+
+/// The new index of each row. The rows of all tables are numbered consecutively.
+#[derive(Clone, Copy, Debug)]
+pub struct Ranks(u64);
+
+impl Ranks {
+    #[inline]
+    pub fn get_rank(self, row: usize) -> usize {
+        (self.0 >> (row as u32 * INDEX_BITS) & INDEX_MASK) as usize
+    }
+}
+
+/// Bit `i` tells whether row `i` equals row `i - 1` of the same table.
+#[derive(Clone, Copy, Debug)]
+pub struct Ties {
+    /// Equal in the major columns.
+    pub major_columns: u16,
+    /// Equal in all columns.
+    pub rows: u16,
+}
+
+/// Sorts the tables of a state in place.
+pub struct RowSorter(NativeRowSorter);
+
+impl RowSorter {
+    /// Whether `tables` are within the limits on rows and cells.
+    pub fn is_supported(tables: &[RowTable]) -> bool {
+        let count_cells = |table: &RowTable| table.list_columns().count() * table.row_count;
+        tables.iter().map(|table| table.row_count).sum::<usize>() <= MAX_ROW_COUNT
+            && tables
+                .iter()
+                .all(|table| count_cells(table) <= MAX_CELL_COUNT)
+    }
+
+    /// `tables` must be supported, and their cells disjoint.
+    pub fn new(tables: &[RowTable]) -> Result<Self, CompileError> {
+        assert!(Self::is_supported(tables), "the tables exceed the limits");
+        let compiler = Compiler::new(&Program::default(), 1)?;
+        Ok(Self(compiler.compile_row_sorter(tables)?))
+    }
+
+    #[inline]
+    pub fn sort_rows(&self, state: &mut [u64]) -> Ranks {
+        Ranks(self.0.sort_rows(state))
+    }
+
+    #[inline]
+    pub fn find_ties(&self, state: &[u64]) -> Ties {
+        let bits = self.0.find_ties(state);
+        Ties {
+            major_columns: bits as u16,
+            rows: (bits >> MAX_ROW_COUNT) as u16,
+        }
+    }
+}
+
+impl RowTable {
+    pub(crate) fn list_columns(&self) -> impl Iterator<Item = &Column> {
+        self.major_columns.iter().chain(&self.minor_columns)
+    }
+}
+
+impl Column {
+    pub(crate) fn get_positions(&self) -> &[BitPosition] {
+        match self {
+            Self::Bits { positions, .. } => positions,
+            Self::Reference { position, .. } => std::slice::from_ref(position),
+        }
+    }
+}

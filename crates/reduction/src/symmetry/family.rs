@@ -1,0 +1,213 @@
+//! The fields that permutations act on, grouped so that each group is mapped onto itself.
+
+use fleetcheck_codegen::BitPosition;
+use fleetcheck_model::Field;
+
+use super::Action;
+
+/// The fields that differ only in their scalarset subscripts, such as `channel[i][j].kind`.
+/// Families of plain values that are adjacent at every subscript are merged into a wider one.
+pub(super) struct Family {
+    /// The scalarset of each subscript, outermost first.
+    pub subscript_scalarsets: Vec<usize>,
+    /// The scalarset whose values the fields hold.
+    pub value_scalarset: Option<usize>,
+    pub width: u32,
+    /// The position of each member, in row-major order of the subscripts.
+    pub positions: Vec<BitPosition>,
+    /// The elements in the subscripts of each member, concatenated.
+    elements: Vec<u8>,
+    /// Per subscript, the distance in `positions` between consecutive values.
+    strides: Vec<usize>,
+    /// The first element of `value_scalarset`.
+    first_value: Option<usize>,
+}
+
+/// The families of one part of the state.
+pub(super) struct FamilySet {
+    pub families: Vec<Family>,
+    /// State mask of all members.
+    pub mask: Vec<u64>,
+}
+
+impl Family {
+    /// Creates the family whose member with every subscript 0 is field `first`.
+    fn new(action: &Action, first: usize) -> Self {
+        let coordinates = &action.layout.field_coordinates[first];
+        let mut members = vec![first];
+        let mut strides: Vec<usize> = Vec::new();
+        for coordinate in coordinates {
+            let size = action.layout.sizes[coordinate.scalarset];
+            let offsets = (0..size).map(|value| value * coordinate.stride);
+            members = (members.iter())
+                .flat_map(|member| offsets.clone().map(move |offset| member + offset))
+                .collect();
+            strides.iter_mut().for_each(|stride| *stride *= size);
+            strides.push(1);
+        }
+        let value_scalarset = action.layout.field_scalarsets[first];
+        Self {
+            subscript_scalarsets: coordinates.iter().map(|entry| entry.scalarset).collect(),
+            value_scalarset,
+            width: action.fields[first].width,
+            positions: (members.iter().map(|&member| &action.fields[member]))
+                .map(|&Field { word, shift, .. }| BitPosition { word, shift })
+                .collect(),
+            elements: (members.iter())
+                .flat_map(|&member| &action.layout.field_coordinates[member])
+                .map(|coordinate| action.get_element(coordinate) as u8)
+                .collect(),
+            strides,
+            first_value: value_scalarset.map(|scalarset| action.element_ranges[scalarset].start),
+        }
+    }
+
+    /// Whether each member of `next` directly follows the corresponding member of this family.
+    fn can_absorb(&self, next: &Self) -> bool {
+        self.value_scalarset.is_none()
+            && next.value_scalarset.is_none()
+            && self.subscript_scalarsets == next.subscript_scalarsets
+            && (self.positions.iter().zip(&next.positions))
+                .all(|(low, high)| low.word == high.word && low.shift + self.width == high.shift)
+    }
+
+    fn get_value_mask(&self) -> u64 {
+        u64::MAX >> (64 - self.width)
+    }
+
+    /// Whether a member relates several elements, so that its signature depends on their colors.
+    pub fn is_relation(&self) -> bool {
+        self.strides.len() + usize::from(self.value_scalarset.is_some()) > 1
+    }
+
+    /// Calls `visit(subscript elements, code)` for each member that is defined in `state`, until it
+    /// returns false. Returns whether it never did.
+    #[inline(always)]
+    fn visit_members(&self, state: &[u64], mut visit: impl FnMut(&[u8], u64) -> bool) -> bool {
+        let (arity, mask) = (self.strides.len(), self.get_value_mask());
+        self.positions.iter().enumerate().all(|(member, position)| {
+            let code = (state[position.word] >> position.shift) & mask;
+            code == 0 || visit(&self.elements[member * arity..][..arity], code)
+        })
+    }
+
+    /// Returns the position and the code of the image of a defined member.
+    #[inline(always)]
+    fn map_member(&self, labeling: &[u8], subscripts: &[u8], code: u64) -> (BitPosition, u64) {
+        let mut member = 0;
+        // The subscripts of member 0 are the first elements of their scalarsets.
+        for ((&element, &first), stride) in subscripts.iter().zip(&self.elements).zip(&self.strides)
+        {
+            member += usize::from(labeling[usize::from(element)] - first) * stride;
+        }
+        let code = self.first_value.map_or(code, |first| {
+            u64::from(labeling[first + code as usize - 1]) + 1 - first as u64
+        });
+        (self.positions[member], code)
+    }
+
+    /// Adds to the signature of each element a hash of the members in which it occurs. The hash
+    /// sees other elements only through `colors` and equality, so it is invariant under labelings.
+    fn add_signatures(&self, salt: u64, state: &[u64], colors: &[u8], signatures: &mut [u64]) {
+        self.visit_members(state, |subscripts, code| {
+            let value = self.first_value.map(|first| first + code as usize - 1);
+            let mut hash = mix_hash(salt, value.map_or(code, |value| colors[value].into()));
+            let mut previous = value;
+            for element in subscripts.iter().map(|&element| usize::from(element)) {
+                let is_repeated = previous.replace(element) == Some(element);
+                hash = mix_hash(
+                    hash,
+                    u64::from(colors[element]) << 1 | u64::from(is_repeated),
+                );
+            }
+            for element in subscripts
+                .iter()
+                .map(|&element| element.into())
+                .chain(value)
+            {
+                signatures[element] = signatures[element].wrapping_add(hash);
+                hash = mix_hash(hash, 0);
+            }
+            true
+        });
+    }
+}
+
+impl FamilySet {
+    /// Collects the families whose members satisfy `is_included`.
+    pub fn new(action: &Action, is_included: impl Fn(&Field) -> bool) -> Self {
+        let mut families: Vec<Family> = Vec::new();
+        for (index, field) in action.fields.iter().enumerate() {
+            let coordinates = &action.layout.field_coordinates[index];
+            let is_fixed =
+                coordinates.is_empty() && action.layout.field_scalarsets[index].is_none();
+            let is_first = coordinates.iter().all(|coordinate| coordinate.value == 0);
+            if is_fixed || !is_first || !is_included(field) {
+                continue;
+            }
+            let family = Family::new(action, index);
+            match families.last_mut() {
+                Some(last) if last.can_absorb(&family) => last.width += family.width,
+                _ => families.push(family),
+            }
+        }
+        let mut mask = vec![0; action.word_count];
+        for family in &families {
+            for position in &family.positions {
+                mask[position.word] |= family.get_value_mask() << position.shift;
+            }
+        }
+        Self { families, mask }
+    }
+
+    /// Overwrites this set's fields in `image` with those of the image of `state`.
+    pub fn write_image(&self, labeling: &[u8], state: &[u64], image: &mut [u64]) {
+        for (word, mask) in image.iter_mut().zip(&self.mask) {
+            *word &= !mask;
+        }
+        for family in &self.families {
+            family.visit_members(state, |subscripts, code| {
+                let (position, code) = family.map_member(labeling, subscripts, code);
+                image[position.word] |= code << position.shift;
+                true
+            });
+        }
+    }
+
+    /// Whether `labeling` leaves this set's fields of `state` unchanged. It suffices to test the
+    /// defined members, because a bijection that maps them to defined members does so for no other.
+    pub fn is_automorphism(&self, labeling: &[u8], state: &[u64]) -> bool {
+        self.families.iter().all(|family| {
+            family.visit_members(state, |subscripts, code| {
+                let (position, code) = family.map_member(labeling, subscripts, code);
+                (state[position.word] >> position.shift) & family.get_value_mask() == code
+            })
+        })
+    }
+
+    /// Overwrites `signatures` from the families that satisfy `is_included`. Returns whether a
+    /// relation was among them.
+    pub fn compute_signatures(
+        &self,
+        is_included: impl Fn(&Family) -> bool,
+        state: &[u64],
+        colors: &[u8],
+        signatures: &mut [u64],
+    ) -> bool {
+        signatures.fill(0);
+        let mut has_relation = false;
+        for (family, index) in self.families.iter().zip(1..) {
+            if is_included(family) {
+                has_relation |= family.is_relation();
+                family.add_signatures(mix_hash(0, index), state, colors, signatures);
+            }
+        }
+        has_relation
+    }
+}
+
+/// A folded multiply. A collision only weakens refinement; canonical forms stay exact.
+fn mix_hash(hash: u64, value: u64) -> u64 {
+    let product = u128::from(hash ^ value ^ 0x2545_f491_4f6c_dd1d) * 0x9e37_79b9_7f4a_7c15;
+    (product >> 64) as u64 ^ product as u64
+}

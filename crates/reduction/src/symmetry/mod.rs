@@ -1,0 +1,225 @@
+//! Symmetry reduction over scalarsets.
+//!
+//! The values of all permuted scalarsets are numbered consecutively and called *elements*. A
+//! *labeling* maps each element to an element of the same scalarset, bijectively.
+
+mod family;
+mod partition;
+mod rows;
+mod search;
+
+use std::collections::HashSet;
+use std::ops::Range;
+use std::sync::Arc;
+
+use fleetcheck_model::{
+    Canonicalizer, CompileError, Coordinate, Description, Field, ScalarsetLayout, Symmetry,
+};
+
+use family::FamilySet;
+use rows::RowCanonicalizer;
+use search::SearchCanonicalizer;
+
+/// The product of the symmetric groups of several scalarsets, acting on a model's states and rules.
+#[derive(Clone)]
+pub struct ScalarsetGroup {
+    action: Arc<Action>,
+    /// Every field that a permutation can move or change.
+    families: Arc<FamilySet>,
+    fixed_mask: Vec<u64>,
+}
+
+/// A member of a [`ScalarsetGroup`].
+#[derive(Clone, Debug)]
+pub struct Permutation {
+    labeling: Vec<u8>,
+}
+
+/// A [`ScalarsetLayout`] together with the positions of the fields and the numbering of elements.
+struct Action {
+    layout: ScalarsetLayout,
+    fields: Vec<Field>,
+    word_count: usize,
+    /// The elements of each scalarset.
+    element_ranges: Vec<Range<usize>>,
+}
+
+impl Action {
+    fn count_elements(&self) -> usize {
+        self.element_ranges.last().map_or(0, |range| range.end)
+    }
+
+    fn get_element(&self, coordinate: &Coordinate) -> usize {
+        self.element_ranges[coordinate.scalarset].start + coordinate.value
+    }
+
+    /// Returns the image of `rule` under the labeling `get_label`.
+    fn permute_rule(&self, rule: usize, get_label: impl Fn(usize) -> usize) -> usize {
+        let coordinates = self.layout.rule_coordinates[rule].iter();
+        coordinates.fold(rule, |image, coordinate| {
+            let element = self.get_element(coordinate);
+            image + get_label(element) * coordinate.stride - element * coordinate.stride
+        })
+    }
+}
+
+impl ScalarsetGroup {
+    /// Creates the group of `layout`, which must describe the fields and rules of `description`.
+    pub fn new(layout: ScalarsetLayout, description: &Description) -> Self {
+        assert_eq!(layout.field_coordinates.len(), description.fields.len());
+        assert_eq!(layout.rule_coordinates.len(), description.rules.len());
+        let mut element_count = 0;
+        let element_ranges = (layout.sizes.iter())
+            .map(|size| {
+                element_count += size;
+                element_count - size..element_count
+            })
+            .collect();
+        assert!(element_count <= ScalarsetLayout::MAX_VALUE_COUNT);
+        let action = Action {
+            layout,
+            fields: description.fields.clone(),
+            word_count: description.word_count,
+            element_ranges,
+        };
+        let families = FamilySet::new(&action, |_| true);
+        Self {
+            fixed_mask: families.mask.iter().map(|word| !word).collect(),
+            families: Arc::new(families),
+            action: Arc::new(action),
+        }
+    }
+
+    /// Returns the permutation that maps value `v` of scalarset `s` to `images[s][v]`.
+    pub fn create_permutation(&self, images: &[Vec<usize>]) -> Permutation {
+        let scalarsets = self.action.element_ranges.iter().zip(images);
+        let labels = scalarsets.flat_map(|(range, images)| {
+            assert_eq!(images.len(), range.len());
+            images.iter().map(|image| (range.start + image) as u8)
+        });
+        Permutation {
+            labeling: labels.collect(),
+        }
+    }
+
+    /// Returns the distinct permutations among `draw_count` draws from a fixed random sequence.
+    pub fn sample_permutations(&self, draw_count: usize) -> impl Iterator<Item = Permutation> {
+        let mut random = fastrand::Rng::with_seed(0);
+        let mut labeling: Vec<u8> = (0..self.action.count_elements() as u8).collect();
+        let mut seen = HashSet::new();
+        (0..draw_count).filter_map(move |_| {
+            for range in &self.action.element_ranges {
+                random.shuffle(&mut labeling[range.clone()]);
+            }
+            let labeling = labeling.clone();
+            (seen.insert(labeling.clone())).then_some(Permutation { labeling })
+        })
+    }
+
+    /// Returns the number of values of each scalarset.
+    pub fn get_sizes(&self) -> &[usize] {
+        &self.action.layout.sizes
+    }
+
+    pub fn permute_state(&self, permutation: &Permutation, state: &[u64]) -> Vec<u64> {
+        let mut image = state.to_vec();
+        (self.families).write_image(&permutation.labeling, state, &mut image);
+        image
+    }
+
+    pub fn permute_rule(&self, permutation: &Permutation, rule: usize) -> usize {
+        let get_label = |element| usize::from(permutation.labeling[element]);
+        self.action.permute_rule(rule, get_label)
+    }
+
+    /// Whether every permutation of `scalarset` maps `states` onto itself.
+    pub fn is_closed(&self, scalarset: usize, states: &HashSet<Vec<u64>>) -> bool {
+        let elements = self.action.element_ranges[scalarset].clone();
+        // The transpositions of adjacent values generate the symmetric group.
+        (elements.start + 1..elements.end).all(|element| {
+            let mut labeling: Vec<u8> = (0..self.action.count_elements() as u8).collect();
+            labeling.swap(element - 1, element);
+            let permutation = Permutation { labeling };
+            (states.iter()).all(|state| states.contains(&self.permute_state(&permutation, state)))
+        })
+    }
+
+    /// Creates the canonicalizer that handles every layout. [`Symmetry::create_canonicalizer`]
+    /// prefers a faster one where that applies.
+    pub fn create_general_canonicalizer(&self, leaf_mask: &[u64]) -> Box<dyn Canonicalizer> {
+        let parts = self.split_families(leaf_mask);
+        Box::new(SearchCanonicalizer::new(self.action.clone(), parts))
+    }
+
+    /// Returns the families of the core and of the leaf.
+    fn split_families(&self, leaf_mask: &[u64]) -> [FamilySet; 2] {
+        [false, true].map(|is_leaf| {
+            FamilySet::new(&self.action, |field| {
+                (leaf_mask[field.word] & field.get_mask() != 0) == is_leaf
+            })
+        })
+    }
+}
+
+impl Symmetry for ScalarsetGroup {
+    fn get_fixed_mask(&self) -> &[u64] {
+        &self.fixed_mask
+    }
+
+    fn get_field_orbit(&self, field: usize) -> usize {
+        find_least_image(field, &self.action.layout.field_coordinates[field])
+    }
+
+    fn get_rule_orbit(&self, rule: usize) -> usize {
+        find_least_image(rule, &self.action.layout.rule_coordinates[rule])
+    }
+
+    fn create_canonicalizer(
+        &self,
+        leaf_mask: &[u64],
+    ) -> Result<Box<dyn Canonicalizer>, CompileError> {
+        match RowCanonicalizer::new(&self.action, &self.split_families(leaf_mask))? {
+            Some(canonicalizer) => Ok(Box::new(canonicalizer)),
+            None => Ok(self.create_general_canonicalizer(leaf_mask)),
+        }
+    }
+}
+
+/// Returns the least image of `index`: it numbers the values of each scalarset in order of first
+/// occurrence, from the largest stride down.
+fn find_least_image(index: usize, coordinates: &[Coordinate]) -> usize {
+    let mut coordinates = coordinates.to_vec();
+    coordinates.sort_by_key(|coordinate| std::cmp::Reverse(coordinate.stride));
+    let mut seen: Vec<(usize, usize)> = Vec::new();
+    coordinates.iter().fold(index, |image, coordinate| {
+        let key = (coordinate.scalarset, coordinate.value);
+        let earlier = seen.iter().take_while(|&&other| other != key);
+        let value = earlier.filter(|other| other.0 == key.0).count();
+        if !seen.contains(&key) {
+            seen.push(key);
+        }
+        image + value * coordinate.stride - coordinate.value * coordinate.stride
+    })
+}
+
+/// Returns the index of a Young subgroup in the group, saturating: the number of ways to assign
+/// the elements of each scalarset to consecutive cells. `continues_cell(i)` tells whether elements
+/// `i - 1` and `i` share a cell.
+fn count_assignments(action: &Action, continues_cell: impl Fn(usize) -> bool) -> u128 {
+    let mut count: u128 = 1;
+    for range in &action.element_ranges {
+        let mut cell_size = 1;
+        for (element, assigned_count) in (range.start + 1..range.end).zip(2..) {
+            cell_size = if continues_cell(element) {
+                cell_size + 1
+            } else {
+                1
+            };
+            let Some(product) = count.checked_mul(assigned_count) else {
+                return u128::MAX;
+            };
+            count = product / cell_size;
+        }
+    }
+    count
+}

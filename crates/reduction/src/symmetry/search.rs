@@ -1,0 +1,270 @@
+//! Canonical forms for any layout, by individualization and refinement.
+//!
+//! A node of the search tree is an ordered partition of the elements, refined by signatures that
+//! are invariant under permutation. A cell is *homogeneous* if all of its permutations are
+//! automorphisms. A node branches on its first other cell, one child per element. At a *terminal*
+//! every cell is homogeneous, so the order within the cells does not affect the image. The
+//! representative is the least image of a terminal; the set of those depends only on the orbit.
+//!
+//! The search looks only at the core until every cell is homogeneous for the core, which fixes the
+//! core of the image. From there it looks only at the leaf.
+
+use std::cell::RefCell;
+use std::cmp::Ordering;
+use std::ops::Range;
+use std::sync::Arc;
+
+use fleetcheck_model::Canonicalizer;
+
+use super::family::{Family, FamilySet};
+use super::partition::Partition;
+use super::{Action, count_assignments};
+
+const CORE: usize = 0;
+const LEAF: usize = 1;
+
+pub(super) struct SearchCanonicalizer {
+    action: Arc<Action>,
+    /// Indexed by [`CORE`] and [`LEAF`].
+    parts: [FamilySet; 2],
+    /// One cell per scalarset.
+    root: Partition,
+}
+
+#[derive(Default)]
+struct Node {
+    partition: Partition,
+    /// The part of the state that the search looks at.
+    part: usize,
+    /// The cell to branch on; `None` at a terminal.
+    branch_cell: Option<Range<usize>>,
+    /// The image of the first terminal below this node, once it has been probed.
+    image: Vec<u64>,
+}
+
+/// Buffers that a thread reuses, so that a search allocates nothing after the first few.
+#[derive(Default)]
+struct Workspace {
+    free_nodes: Vec<Node>,
+    signatures: Vec<u64>,
+    labeling: Vec<u8>,
+    /// The terminal with the least image so far.
+    best: Node,
+    /// The number of terminals whose image equals that of `best`, pruned ones included.
+    best_count: u128,
+}
+
+thread_local! {
+    static WORKSPACE: RefCell<Workspace> = RefCell::default();
+}
+
+struct Search<'a> {
+    parts: &'a [FamilySet; 2],
+    state: &'a [u64],
+    workspace: &'a mut Workspace,
+}
+
+impl SearchCanonicalizer {
+    pub fn new(action: Arc<Action>, parts: [FamilySet; 2]) -> Self {
+        Self {
+            root: Partition::new(&action.element_ranges),
+            action,
+            parts,
+        }
+    }
+
+    /// Returns a search of `state` and its root, refined by the core.
+    fn begin_search<'a>(
+        &'a self,
+        state: &'a [u64],
+        workspace: &'a mut Workspace,
+    ) -> (Search<'a>, Node) {
+        workspace.signatures.resize(self.root.order.len(), 0);
+        workspace.labeling.resize(self.root.order.len(), 0);
+        workspace.best_count = 0;
+        let mut search = Search {
+            parts: &self.parts,
+            state,
+            workspace,
+        };
+        let mut root = search.create_node(&self.root, CORE);
+        search.refine_node(&mut root, |_| true);
+        (search, root)
+    }
+
+    /// Leaves the least terminal of `state` in `workspace.best`.
+    fn find_best(&self, state: &[u64], workspace: &mut Workspace) {
+        let (mut search, mut root) = self.begin_search(state, workspace);
+        search.select_branch_cell(&mut root);
+        if root.branch_cell.is_none() {
+            search.probe_node(&mut root);
+        }
+        search.visit_node(root, 1);
+    }
+}
+
+impl Canonicalizer for SearchCanonicalizer {
+    fn canonicalize_state(&self, state: &mut [u64], rule: Option<usize>) -> Option<usize> {
+        WORKSPACE.with_borrow_mut(|workspace| {
+            self.find_best(state, workspace);
+            state.copy_from_slice(&workspace.best.image);
+            let rule = rule?;
+            let labeling = &mut workspace.labeling;
+            workspace.best.partition.write_labeling(labeling);
+            Some((self.action).permute_rule(rule, |element| labeling[element].into()))
+        })
+    }
+
+    /// The automorphisms correspond to the labelings that give the least image: `best_count`
+    /// terminals, times the orders within their cells.
+    fn count_orbit(&self, state: &[u64]) -> u128 {
+        WORKSPACE.with_borrow_mut(|workspace| {
+            self.find_best(state, workspace);
+            let partition = &workspace.best.partition;
+            match count_assignments(&self.action, |position| partition.continues_cell(position)) {
+                u128::MAX => u128::MAX,
+                count => count / workspace.best_count,
+            }
+        })
+    }
+
+    /// If refinement leaves only homogeneous cells, the rest of the search depends on nothing but
+    /// their boundaries and the leaf.
+    fn classify_core(&self, core: &[u64]) -> Option<u64> {
+        let element_count = Some(self.root.order.len()).filter(|&count| count <= 64)?;
+        WORKSPACE.with_borrow_mut(|workspace| {
+            let (mut search, root) = self.begin_search(core, workspace);
+            let is_young = search.find_inhomogeneous_cell(&root).is_none();
+            let ties = (0..element_count).filter(|&index| root.partition.continues_cell(index));
+            let class = ties.map(|index| 1 << index).sum();
+            workspace.free_nodes.push(root);
+            is_young.then_some(class)
+        })
+    }
+}
+
+impl Search<'_> {
+    fn create_node(&mut self, partition: &Partition, part: usize) -> Node {
+        let mut node = self.workspace.free_nodes.pop().unwrap_or_default();
+        node.partition.copy_from(partition);
+        node.part = part;
+        node
+    }
+
+    fn create_child(&mut self, parent: &Node, cell: Range<usize>, position: usize) -> Node {
+        let mut child = self.create_node(&parent.partition, parent.part);
+        child.partition.individualize_element(cell, position);
+        self.refine_node(&mut child, Family::is_relation);
+        self.select_branch_cell(&mut child);
+        child
+    }
+
+    /// Splits cells by the families that satisfy `is_included`, then by relations to a fixed point.
+    fn refine_node(&mut self, node: &mut Node, mut is_included: fn(&Family) -> bool) {
+        let (part, partition) = (&self.parts[node.part], &mut node.partition);
+        let signatures = &mut self.workspace.signatures;
+        while !partition.is_discrete() && !part.families.is_empty() {
+            let has_relation =
+                part.compute_signatures(is_included, self.state, &partition.colors, signatures);
+            if !partition.split_cells(signatures) || !has_relation {
+                break;
+            }
+            is_included = Family::is_relation;
+        }
+    }
+
+    /// Sets `branch_cell`, and turns to the leaf if the core is decided.
+    fn select_branch_cell(&mut self, node: &mut Node) {
+        node.branch_cell = self.find_inhomogeneous_cell(node);
+        if node.branch_cell.is_none() && node.part == CORE {
+            node.part = LEAF;
+            self.refine_node(node, |_| true);
+            node.branch_cell = self.find_inhomogeneous_cell(node);
+        }
+    }
+
+    fn find_inhomogeneous_cell(&mut self, node: &Node) -> Option<Range<usize>> {
+        let part = &self.parts[node.part];
+        if node.partition.is_discrete() || part.families.is_empty() {
+            return None;
+        }
+        let labeling = &mut self.workspace.labeling;
+        let mut is_cycle_automorphism = |cycle: &[u8]| {
+            (labeling.iter_mut().enumerate()).for_each(|(index, label)| *label = index as u8);
+            for pair in cycle.windows(2) {
+                labeling.swap(pair[0].into(), pair[1].into());
+            }
+            part.is_automorphism(labeling, self.state)
+        };
+        // A transposition and a full cycle generate all permutations of a cell.
+        node.partition.list_tied_cells().find(|cell| {
+            let elements = &node.partition.order[cell.clone()];
+            !is_cycle_automorphism(&elements[..2])
+                || (elements.len() > 2 && !is_cycle_automorphism(elements))
+        })
+    }
+
+    /// Sets `node.image` by following first children down to a terminal.
+    fn probe_node(&mut self, node: &mut Node) {
+        if let Some(cell) = node.branch_cell.clone() {
+            let mut child = self.create_child(node, cell.clone(), cell.start);
+            self.probe_node(&mut child);
+            std::mem::swap(&mut node.image, &mut child.image);
+            return self.workspace.free_nodes.push(child);
+        }
+        let labeling = &mut self.workspace.labeling;
+        node.partition.write_labeling(labeling);
+        self.state.clone_into(&mut node.image);
+        for part in self.parts {
+            part.write_image(labeling, self.state, &mut node.image);
+        }
+    }
+
+    /// Visits a subtree that stands for `weight` isomorphic ones. A terminal must have its image.
+    fn visit_node(&mut self, node: Node, weight: u128) {
+        let Some(cell) = node.branch_cell.clone() else {
+            return self.record_terminal(node, weight);
+        };
+        let mut first = self.create_child(&node, cell.clone(), cell.start);
+        self.probe_node(&mut first);
+        let mut first_count = 1;
+        for position in cell.start + 1..cell.end {
+            let mut child = self.create_child(&node, cell.clone(), position);
+            self.probe_node(&mut child);
+            if child.image == first.image {
+                // The two labelings differ by an automorphism, which maps one subtree to the other.
+                first_count += 1;
+                self.workspace.free_nodes.push(child);
+            } else {
+                self.visit_node(child, weight);
+            }
+        }
+        self.visit_node(first, weight.saturating_mul(first_count));
+        self.workspace.free_nodes.push(node);
+    }
+
+    fn record_terminal(&mut self, mut node: Node, weight: u128) {
+        let ordering = match self.workspace.best_count {
+            0 => Ordering::Less,
+            _ => self.compare_images(&node.image, &self.workspace.best.image),
+        };
+        let workspace = &mut *self.workspace;
+        match ordering {
+            Ordering::Less => {
+                std::mem::swap(&mut workspace.best, &mut node);
+                workspace.best_count = weight;
+            }
+            Ordering::Equal => workspace.best_count = workspace.best_count.saturating_add(weight),
+            Ordering::Greater => {}
+        }
+        workspace.free_nodes.push(node);
+    }
+
+    /// Compares the cores first.
+    fn compare_images(&self, left: &[u64], right: &[u64]) -> Ordering {
+        let masks = &self.parts[CORE].mask;
+        let [left_core, right_core] =
+            [left, right].map(|image| image.iter().zip(masks).map(|(word, mask)| word & mask));
+        left_core.cmp(right_core).then_with(|| left.cmp(right))
+    }
+}

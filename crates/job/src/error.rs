@@ -12,6 +12,12 @@ pub enum JobError {
     Internal(String),
 }
 
+impl From<fleetcheck_murphi::ModelError> for JobError {
+    fn from(error: fleetcheck_murphi::ModelError) -> Self {
+        Self::Invalid(error.report)
+    }
+}
+
 /// Refuses a serialized `kind` whose `version` is not [`FORMAT_VERSION`](crate::FORMAT_VERSION).
 pub fn check_format_version(kind: &str, version: u32) -> Result<(), JobError> {
     if version == crate::FORMAT_VERSION {

@@ -4,12 +4,21 @@
 //! nodes. They round-trip through both JSON and postcard, so they use no serde attribute that
 //! needs a self-describing format.
 
+mod compile;
+mod counterexample;
 mod error;
+mod job;
+mod replay;
 mod resources;
 mod result;
+mod settings;
 mod spec;
+mod trace;
 
 pub use error::*;
+pub use fleetcheck_murphi::schedule::Schedule;
+pub use job::{Job, prepare, validate_spec};
+pub use replay::{ReplayReport, ReplayStatus, replay_schedule};
 pub use resources::*;
 pub use result::*;
 pub use spec::*;

@@ -119,6 +119,9 @@ pub struct Violation {
     pub property: String,
     pub parameters: Vec<Binding>,
     pub line: Option<u32>,
+    /// The run-time error in an invariant, or how far the interpreter confirmed a liveness
+    /// violation.
+    pub detail: Option<String>,
     /// Rule firings. `None` for a cover that was never hit, which has no schedule.
     pub length: Option<usize>,
     /// The content of the schedule file.

@@ -5,6 +5,7 @@ mod error;
 pub mod interpreter;
 pub mod limits;
 mod lower;
+mod outline;
 pub mod replay;
 pub mod schedule;
 pub mod symmetry;
@@ -13,6 +14,7 @@ pub mod typed;
 
 pub use error::ModelError;
 pub use lower::LowerOptions;
+pub use outline::outline_model;
 pub use typed::TypedModel;
 
 /// Stack size for recursion over a tree of depth [`limits::MAX_NESTING_DEPTH`], in any build

@@ -6,4 +6,4 @@ mod lexer;
 mod tokens;
 
 pub use grammar::parse_items;
-pub use lexer::{decode_source, parse_integer};
+pub use lexer::{decode_source, parse_integer, tokenize_source};

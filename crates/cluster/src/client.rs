@@ -69,13 +69,18 @@ struct Session {
 impl Client {
     /// Loads the client credential. The first request connects.
     pub fn new(config: &ClusterConfig) -> anyhow::Result<Self> {
+        Self::with_principal(config, Principal::Client)
+    }
+
+    /// Loads the credential of `principal`, for a machine that has only the node credential.
+    pub fn with_principal(config: &ClusterConfig, principal: Principal) -> anyhow::Result<Self> {
         let mut nodes = config.nodes.clone();
         nodes.shuffle(&mut rand::rng());
         nodes.sort_by_key(|node| node.role != Role::Coordinator);
         Ok(Self {
             runtime: (tokio::runtime::Builder::new_current_thread().enable_all()).build()?,
             session: Session {
-                network: TlsNetwork::load(&config.directory, Principal::Client)?,
+                network: TlsNetwork::load(&config.directory, principal)?,
                 addresses: nodes.into_iter().map(|node| node.address).collect(),
                 leader: None,
                 detail: None,

@@ -5,6 +5,7 @@ use std::path::PathBuf;
 use anyhow::{Context, Result};
 use bytesize::ByteSize;
 use clap::{Args, ValueEnum};
+use fleetcheck_cluster::log::Submission;
 use fleetcheck_engine::{DeadlockMode, Tuning};
 use fleetcheck_job::{PartialOrderReduction, RunOptions, RunSpec};
 use serde::Deserialize;
@@ -79,6 +80,9 @@ pub struct ResourceArguments {
     /// Spread over every worker from level 0
     #[arg(long)]
     pub full_width: bool,
+    /// Dimensions of the exchange grid; 1 is a direct all-to-all [default: by worker count]
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u8).range(1..=4))]
+    pub grid_dimensions: Option<u8>,
     /// Set a field of the engine's tuning (repeatable)
     #[arg(long, hide = true, value_name = "KEY=VALUE", value_parser = parse_assignment)]
     pub tuning: Vec<(String, String)>,
@@ -172,6 +176,14 @@ impl RunArguments {
             memory_limit: self.resources.memory_limit.map(|size| size.as_u64()),
         };
         Ok(spec)
+    }
+}
+
+impl ResourceArguments {
+    pub fn create_submission(&self, spec: RunSpec) -> Submission {
+        let mut submission = Submission::new(spec);
+        submission.options.grid_dimensions = self.grid_dimensions;
+        submission
     }
 }
 

@@ -50,6 +50,10 @@ pub fn report_error(error: &anyhow::Error) -> ExitStatus {
         "error: "
     };
     crate::output::print_stderr(&format!("{prefix}{}", message.trim_end()));
+    classify_error(error)
+}
+
+pub fn classify_error(error: &anyhow::Error) -> ExitStatus {
     match error.downcast_ref() {
         Some(ClientError::Unavailable { .. }) => return ExitStatus::Incomplete,
         Some(ClientError::Refused(_)) => return ExitStatus::Invalid,

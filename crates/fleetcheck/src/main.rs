@@ -2,9 +2,12 @@
 
 mod arguments;
 mod commands;
+mod dashboard;
 mod exit;
 mod output;
 mod progress;
+mod runner;
+mod suite;
 
 use std::process::ExitCode;
 

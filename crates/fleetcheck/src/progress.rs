@@ -3,7 +3,10 @@
 use std::io::IsTerminal;
 use std::time::{Duration, Instant};
 
+use fleetcheck_cluster::NodeId;
+use fleetcheck_cluster::log::Run;
 use fleetcheck_engine::Progress;
+use fleetcheck_protocol::status::{LiveStatus, WorkerState};
 use indicatif::{HumanBytes, HumanCount, ProgressBar, ProgressStyle};
 
 use crate::output::{escape_controls, print_stderr};
@@ -14,9 +17,9 @@ const LOG_INTERVAL: Duration = Duration::from_secs(10);
 /// What a cluster adds to the progress of the search.
 #[derive(Clone, Debug, Default)]
 pub struct ClusterProgress {
-    /// The name and the resident bytes of the node that uses the most memory.
-    pub fullest_node: Option<(String, u64)>,
-    pub lost_node_count: u64,
+    /// The id and the resident bytes of the node that uses the most memory.
+    pub fullest_node: Option<(NodeId, u64)>,
+    pub lost_node_count: u32,
 }
 
 /// Shows progress until it is dropped.
@@ -69,6 +72,36 @@ impl Drop for ProgressDisplay {
     }
 }
 
+/// Returns the progress of `run`, with the memory of all workers, and the health of the cluster.
+pub fn summarize_run(run: &Run, live: &LiveStatus) -> (Progress, ClusterProgress) {
+    let active = live
+        .run
+        .as_ref()
+        .filter(|active| active.run == run.id && active.epoch_count > 0);
+    let Some(active) = active else {
+        let phase = format!("run {} is {}", run.id, run.get_phase());
+        return (
+            Progress {
+                phase,
+                ..Progress::default()
+            },
+            ClusterProgress::default(),
+        );
+    };
+    let workers = (live.workers.iter())
+        .filter(|worker| worker.state == WorkerState::Active)
+        .map(|worker| (worker.node, worker.metrics.memory_bytes));
+    let progress = Progress {
+        memory_bytes: workers.clone().map(|(_, memory_bytes)| memory_bytes).sum(),
+        ..active.progress.clone()
+    };
+    let cluster = ClusterProgress {
+        fullest_node: workers.max_by_key(|&(_, memory_bytes)| memory_bytes),
+        lost_node_count: active.eviction_count,
+    };
+    (progress, cluster)
+}
+
 fn format_progress(
     progress: &Progress,
     cluster: Option<&ClusterProgress>,
@@ -85,8 +118,8 @@ fn format_progress(
         HumanBytes(progress.memory_bytes),
     );
     if let Some(cluster) = cluster {
-        if let Some((name, memory_bytes)) = &cluster.fullest_node {
-            text += &format!(", fullest node {name} ({})", HumanBytes(*memory_bytes));
+        if let Some((node, memory_bytes)) = &cluster.fullest_node {
+            text += &format!(", fullest node {node} ({})", HumanBytes(*memory_bytes));
         }
         text += &format!(", {} node losses", cluster.lost_node_count);
     }
@@ -108,13 +141,13 @@ mod tests {
             ..Progress::default()
         };
         let cluster = ClusterProgress {
-            fullest_node: Some(("worker-3".to_owned(), 2 << 20)),
+            fullest_node: Some((3, 2 << 20)),
             lost_node_count: 2,
         };
         assert_eq!(
             format_progress(&progress, Some(&cluster), Duration::from_secs(4)),
             "[4 s] exploring: depth 7, 2,000,000 distinct, 1,500 queued, 500,000 states/s, \
-             3.00 MiB, fullest node worker-3 (2.00 MiB), 2 node losses"
+             3.00 MiB, fullest node 3 (2.00 MiB), 2 node losses"
         );
     }
 }

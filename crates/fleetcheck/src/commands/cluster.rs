@@ -17,6 +17,7 @@ use super::cluster_arguments::{
     ClusterFileArgument, TimeoutArgument, WorkerResourceArguments, load_config, mark_invalid,
 };
 use crate::arguments::LogArguments;
+use crate::dashboard::{DashboardArguments, start_dashboard};
 use crate::exit::ExitStatus;
 use crate::output::status::format_cluster_status;
 use crate::output::{print_json, print_stdout, read_text_file};
@@ -90,6 +91,8 @@ pub struct UpArguments {
     shape: ShapeArguments,
     #[command(flatten)]
     resources: WorkerResourceArguments,
+    #[command(flatten)]
+    dashboard: DashboardArguments,
 }
 
 #[derive(Args, Debug)]
@@ -239,6 +242,7 @@ fn run_all_nodes(arguments: &UpArguments) -> Result<()> {
         memory_limit: arguments.resources.get_memory_limit(),
     };
     let cluster = LocalCluster::start(config, &options).map_err(mark_invalid)?;
+    start_dashboard(&arguments.dashboard, &cluster.config)?;
     let mut signals = Signals::new([SIGINT, SIGTERM]).context("cannot handle signals")?;
     print_stdout(&format!(
         "{} nodes are up; use them with --cluster {}, and stop them with Ctrl-C",

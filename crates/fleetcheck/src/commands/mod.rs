@@ -3,18 +3,34 @@
 mod check;
 mod cluster;
 mod cluster_arguments;
+mod diff;
+mod init;
 mod node;
+mod replay;
+mod report;
 mod runs;
+mod suite;
+mod wait;
 
 use anyhow::Result;
-use clap::{Parser, Subcommand};
+use clap::{CommandFactory, Parser, Subcommand};
+use clap_complete::Shell;
 use fleetcheck_cluster::config::Role;
 
 use crate::exit::ExitStatus;
+use crate::output::print_stdout;
 
 /// A distributed explicit-state model checker for Murphi models
 #[derive(Debug, Parser)]
-#[command(name = "fleetcheck", version)]
+#[command(
+    name = "fleetcheck",
+    version,
+    after_help = "\
+Examples:
+  fleetcheck init
+  fleetcheck check outbox.m --const UPDATE_COUNT=1
+  fleetcheck suite suite.toml --junit junit.xml"
+)]
 pub struct CommandLine {
     #[command(subcommand)]
     pub command: Command,
@@ -24,6 +40,16 @@ pub struct CommandLine {
 pub enum Command {
     /// Check a model and save the verdict
     Check(Box<check::CheckArguments>),
+    /// Run a counterexample again, on this machine
+    Replay(replay::ReplayArguments),
+    /// Check many models against their expected verdicts
+    Suite(suite::SuiteArguments),
+    /// Print a saved run, or export its HTML report, schedule or trace
+    Report(report::ReportArguments),
+    /// Compare two saved runs
+    Diff(diff::DiffArguments),
+    /// Write the outbox model and a suite file
+    Init(init::InitArguments),
     /// Create, start, inspect or resize a cluster
     #[command(subcommand)]
     Cluster(cluster::ClusterCommand),
@@ -35,21 +61,45 @@ pub enum Command {
     Submit(Box<runs::SubmitArguments>),
     /// Show the progress or the result of a run
     Status(runs::StatusArguments),
+    /// Wait for the result of a run
+    Wait(wait::WaitArguments),
     /// End a queued or running run
     Cancel(runs::CancelArguments),
     /// List runs, newest first
     Runs(runs::RunsArguments),
+    /// Print a completion script
+    #[command(after_help = "Example:\n  source <(fleetcheck completions bash)")]
+    Completions { shell: Shell },
 }
 
 pub fn run_command(command: Command) -> Result<ExitStatus> {
     match command {
         Command::Check(arguments) => check::run_check(&arguments),
+        Command::Replay(arguments) => replay::run_replay(&arguments),
+        Command::Suite(arguments) => suite::run_suite(&arguments),
+        Command::Report(arguments) => report::run_report(&arguments),
+        Command::Diff(arguments) => diff::run_diff(&arguments),
+        Command::Init(arguments) => init::run_init(&arguments),
         Command::Cluster(command) => cluster::run_cluster(&command),
         Command::Coordinator(arguments) => node::run_node(Role::Coordinator, &arguments),
         Command::Worker(arguments) => node::run_node(Role::Worker, &arguments),
         Command::Submit(arguments) => runs::run_submit(&arguments),
         Command::Status(arguments) => runs::run_status(&arguments),
+        Command::Wait(arguments) => wait::run_wait(&arguments),
         Command::Cancel(arguments) => runs::run_cancel(&arguments),
         Command::Runs(arguments) => runs::run_runs(&arguments),
+        Command::Completions { shell } => print_completions(shell),
     }
+}
+
+fn print_completions(shell: Shell) -> Result<ExitStatus> {
+    let mut script = Vec::new();
+    clap_complete::generate(
+        shell,
+        &mut CommandLine::command(),
+        "fleetcheck",
+        &mut script,
+    );
+    print_stdout(&String::from_utf8(script)?)?;
+    Ok(ExitStatus::Success)
 }

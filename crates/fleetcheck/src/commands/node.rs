@@ -14,6 +14,7 @@ use tracing_subscriber::EnvFilter;
 
 use super::cluster_arguments::{ClusterFileArgument, WorkerResourceArguments};
 use crate::arguments::LogArguments;
+use crate::dashboard::{DashboardArguments, start_dashboard};
 use crate::exit::{CommandError, ExitStatus};
 
 #[derive(Args, Debug)]
@@ -35,6 +36,8 @@ pub struct NodeArguments {
     listen: Option<String>,
     #[command(flatten)]
     resources: WorkerResourceArguments,
+    #[command(flatten)]
+    dashboard: DashboardArguments,
     /// Standard input is the listening socket, and the node ends with this parent process
     #[arg(long, hide = true)]
     launcher_pid: Option<u32>,
@@ -51,6 +54,7 @@ pub fn run_node(role: Role, arguments: &NodeArguments) -> Result<ExitStatus> {
         .with_ansi(std::io::stderr().is_terminal())
         .init();
     let config = arguments.file.load_config()?;
+    start_dashboard(&arguments.dashboard, &config)?;
     let node = create_options(role, config, arguments)
         .and_then(Node::start)
         .with_context(|| CommandError::Invalid(format!("cannot start the {role}")))?;

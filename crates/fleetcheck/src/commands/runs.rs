@@ -7,7 +7,7 @@ use clap::Args;
 use fleetcheck_cluster::RunId;
 use fleetcheck_cluster::api::RunStatus;
 use fleetcheck_cluster::local::LocalLog;
-use fleetcheck_cluster::log::{RunSummary, Submission};
+use fleetcheck_cluster::log::RunSummary;
 use serde_json::json;
 
 use super::cluster_arguments::{ClusterFileArgument, TimeoutArgument};
@@ -103,7 +103,9 @@ impl QueryArguments {
 }
 
 pub fn run_submit(arguments: &SubmitArguments) -> Result<ExitStatus> {
-    let mut submission = Submission::new(arguments.run.create_spec()?);
+    let spec = arguments.run.create_spec()?;
+    fleetcheck_job::validate_spec(&spec)?;
+    let mut submission = arguments.run.resources.create_submission(spec);
     if let Some(key) = &arguments.key {
         submission.key.clone_from(key);
     }

@@ -56,12 +56,12 @@ pub fn write_file(path: &Path, content: &str) -> Result<()> {
         .with_context(|| CommandError::Invalid(format!("cannot write {}", path.display())))
 }
 
-/// Reads a file that the user named. Invalid UTF-8 is replaced and a byte order mark selects the
-/// encoding.
+/// Reads a file that the user named. A byte order mark selects the encoding, invalid sequences are
+/// replaced, and CRLF becomes LF.
 pub fn read_text_file(path: &Path) -> Result<String> {
     let bytes = std::fs::read(path)
         .with_context(|| CommandError::Invalid(format!("cannot read {}", path.display())))?;
-    Ok(encoding_rs::UTF_8.decode(&bytes).0.into_owned())
+    Ok(encoding_rs::UTF_8.decode(&bytes).0.replace("\r\n", "\n"))
 }
 
 /// Prints `value` as one line of JSON on stdout.

@@ -132,6 +132,11 @@ pub fn list_facts(result: &RunResult) -> Vec<Fact> {
                 .collect(),
         ),
     ];
+    let detail = result
+        .violation
+        .as_ref()
+        .and_then(|violation| violation.detail.clone());
+    facts.insert(0, ("detail", detail.into_iter().collect()));
     if result.verdict != Verdict::Incomplete {
         facts.extend(list_search_facts(result));
     }

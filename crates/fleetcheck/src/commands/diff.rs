@@ -1,0 +1,189 @@
+//! `fleetcheck diff`.
+
+use std::collections::BTreeMap;
+
+use anyhow::Result;
+use clap::Args;
+use fleetcheck_job::{RunResult, Verdict};
+use indicatif::HumanCount;
+use itertools::{EitherOrBoth, Itertools};
+use serde::Serialize;
+
+use crate::arguments::LogArguments;
+use crate::exit::ExitStatus;
+use crate::output::text::{format_facts, format_headline, format_reductions};
+use crate::output::{print_json, print_stdout};
+use crate::runner::load_result;
+
+#[derive(Args, Debug)]
+#[command(after_help = "\
+Examples:
+  fleetcheck diff 12 15
+  fleetcheck diff last-week.json today.json")]
+pub struct DiffArguments {
+    /// A run id, or a file that holds the output of --json
+    old: String,
+    /// The same, for the newer run
+    new: String,
+    /// Print one JSON object on stdout
+    #[arg(long)]
+    json: bool,
+    #[command(flatten)]
+    log: LogArguments,
+}
+
+#[derive(Serialize)]
+struct Pair<T> {
+    old: T,
+    new: T,
+}
+
+#[derive(Serialize)]
+struct Comparison {
+    verdict: Pair<Verdict>,
+    states: Pair<u64>,
+    depth: Pair<u32>,
+    same_state_digest: bool,
+    added: Vec<String>,
+    removed: Vec<String>,
+    changed: Vec<String>,
+    rules_no_longer_fired: Vec<String>,
+    rules_newly_fired: Vec<String>,
+    witnesses_lost: Vec<String>,
+    witnesses_gained: Vec<String>,
+    warnings: Vec<String>,
+}
+
+pub fn run_diff(arguments: &DiffArguments) -> Result<ExitStatus> {
+    let old = load_result(&arguments.old, &arguments.log)?;
+    let new = load_result(&arguments.new, &arguments.log)?;
+    let comparison = compare_results(&old, &new);
+    if arguments.json {
+        print_json(&comparison)?;
+    } else {
+        print_stdout(&format_comparison(&old, &new, comparison))?;
+    }
+    Ok(ExitStatus::Success)
+}
+
+fn compare_results(old: &RunResult, new: &RunResult) -> Comparison {
+    let (mut added, mut removed, mut changed) = (Vec::new(), Vec::new(), Vec::new());
+    let pairs = (old.declaration_hashes.iter())
+        .merge_join_by(&new.declaration_hashes, |left, right| left.0.cmp(right.0));
+    for pair in pairs {
+        match pair {
+            EitherOrBoth::Left((label, _)) => removed.push(label.clone()),
+            EitherOrBoth::Right((label, _)) => added.push(label.clone()),
+            EitherOrBoth::Both(left, right) if left.1 != right.1 => changed.push(left.0.clone()),
+            EitherOrBoth::Both(..) => {}
+        }
+    }
+    Comparison {
+        verdict: Pair {
+            old: old.verdict,
+            new: new.verdict,
+        },
+        states: Pair {
+            old: old.states,
+            new: new.states,
+        },
+        depth: Pair {
+            old: old.depth,
+            new: new.depth,
+        },
+        same_state_digest: old.state_digest == new.state_digest,
+        added,
+        removed,
+        changed,
+        rules_no_longer_fired: list_rules_fired_only_in(old, new),
+        rules_newly_fired: list_rules_fired_only_in(new, old),
+        witnesses_lost: list_covers_hit_only_in(old, new),
+        witnesses_gained: list_covers_hit_only_in(new, old),
+        warnings: list_warnings(old, new),
+    }
+}
+
+/// Lists the rules of both models that fired in `result` but not in `other`.
+fn list_rules_fired_only_in(result: &RunResult, other: &RunResult) -> Vec<String> {
+    (result.rule_coverage.iter())
+        .filter(|rule| rule.fired > 0 && other.rules_never_fired.contains(&rule.name))
+        .map(|rule| rule.name.clone())
+        .collect()
+}
+
+fn list_covers_hit_only_in(result: &RunResult, other: &RunResult) -> Vec<String> {
+    let covers = result.covers_hit.iter();
+    covers
+        .filter(|name| !other.covers_hit.contains(name))
+        .cloned()
+        .collect()
+}
+
+fn list_warnings(old: &RunResult, new: &RunResult) -> Vec<String> {
+    let is_exhaustive = |result: &RunResult| {
+        let has_schedule =
+            (result.violation.as_ref()).is_some_and(|found| found.schedule.is_some());
+        result.verdict != Verdict::Incomplete && !has_schedule && !result.bounds.reached_max_depth
+    };
+    let mut warnings = Vec::new();
+    if !is_exhaustive(old) || !is_exhaustive(new) {
+        warnings.push("a run stopped early, so its counts and coverage are partial".to_owned());
+    } else if new.concrete_states < old.concrete_states / 2 {
+        warnings.push(
+            "the state count fell by more than half; check for a guard that is too strong"
+                .to_owned(),
+        );
+    }
+    let (old_reductions, new_reductions) = (format_reductions(old), format_reductions(new));
+    if old_reductions != new_reductions {
+        warnings.push(format!(
+            "the reductions differ: {old_reductions} -> {new_reductions}"
+        ));
+    }
+    warnings
+}
+
+fn format_comparison(old: &RunResult, new: &RunResult, comparison: Comparison) -> String {
+    let states = if comparison.same_state_digest {
+        format!("{} in both, with the same digest", HumanCount(new.states))
+    } else {
+        let percent = 100.0 * (new.states as f64 / old.states.max(1) as f64 - 1.0);
+        format!(
+            "{} -> {} ({percent:+.1}%)",
+            HumanCount(old.states),
+            HumanCount(new.states)
+        )
+    };
+    let format_constants = |constants: &BTreeMap<String, String>| {
+        constants
+            .iter()
+            .map(|(name, value)| format!(" {name}={value}"))
+            .join("")
+    };
+    let describe_run = |result: &RunResult| {
+        vec![
+            format!(
+                "{}{}",
+                result.model_file,
+                format_constants(&result.constants)
+            ),
+            format_headline(result),
+        ]
+    };
+    let mut facts = vec![
+        ("old", describe_run(old)),
+        ("new", describe_run(new)),
+        ("added", comparison.added),
+        ("removed", comparison.removed),
+        ("changed", comparison.changed),
+        ("states", vec![states]),
+        ("depth", vec![format!("{} -> {}", old.depth, new.depth)]),
+        ("rules no longer fired", comparison.rules_no_longer_fired),
+        ("rules newly fired", comparison.rules_newly_fired),
+        ("witnesses lost", comparison.witnesses_lost),
+        ("witnesses gained", comparison.witnesses_gained),
+        ("warnings", comparison.warnings),
+    ];
+    facts.retain(|(_, values)| !values.is_empty());
+    format_facts(&facts)
+}

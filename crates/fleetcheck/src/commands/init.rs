@@ -1,0 +1,46 @@
+//! `fleetcheck init`.
+
+use std::path::PathBuf;
+
+use anyhow::{Result, bail};
+use clap::Args;
+
+use crate::exit::{CommandError, ExitStatus};
+use crate::output::text::format_command;
+use crate::output::{print_stdout, write_file};
+
+const MODEL: &str = include_str!("../../../../models/outbox.m");
+const SUITE: &str = include_str!("../../templates/suite.toml");
+
+#[derive(Args, Debug)]
+#[command(after_help = "\
+Example:
+  fleetcheck init models && fleetcheck suite models/suite.toml")]
+pub struct InitArguments {
+    /// Where to write outbox.m and suite.toml
+    #[arg(value_name = "DIR", default_value = ".")]
+    directory: PathBuf,
+}
+
+pub fn run_init(arguments: &InitArguments) -> Result<ExitStatus> {
+    let model_path = arguments.directory.join("outbox.m");
+    let suite_path = arguments.directory.join("suite.toml");
+    if let Some(path) = [&model_path, &suite_path]
+        .into_iter()
+        .find(|path| path.exists())
+    {
+        bail!(CommandError::Invalid(format!(
+            "{} already exists; no file was written",
+            path.display()
+        )));
+    }
+    write_file(&model_path, MODEL)?;
+    write_file(&suite_path, SUITE)?;
+    let (model, suite) = (model_path.to_string_lossy(), suite_path.to_string_lossy());
+    print_stdout(&format!(
+        "Wrote {model} and {suite}. Next:\n  {}\n  {}",
+        format_command(["check", &model, "--const", "UPDATE_COUNT=1"]),
+        format_command(["suite", &suite]),
+    ))?;
+    Ok(ExitStatus::Success)
+}

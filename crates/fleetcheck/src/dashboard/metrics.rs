@@ -1,0 +1,103 @@
+//! The status of a cluster in the OpenMetrics text format.
+
+use std::sync::atomic::AtomicU64;
+
+use fleetcheck_cluster::api::ClusterStatus;
+use fleetcheck_protocol::status::{LevelTiming, RunStatus, WorkerState, WorkerStatus};
+use prometheus_client::metrics::family::Family;
+use prometheus_client::metrics::gauge::Gauge;
+use prometheus_client::registry::Registry;
+
+/// The name of a gauge, its help text, and its value for one item.
+type Metric<T> = (&'static str, &'static str, fn(&T) -> f64);
+type Labels = Vec<(&'static str, String)>;
+
+#[rustfmt::skip]
+const CLUSTER_METRICS: &[Metric<ClusterStatus>] = &[
+    ("leader_node", "Id of the leader", |status| status.leader.node_id as f64),
+    ("leader_term", "Term of the leader", |status| status.leader.term as f64),
+    ("nodes", "Members of the log", |status| status.members.len() as f64),
+    ("nodes_up", "Members that answer the leader", |status| status.members.iter().filter(|member| member.is_up).count() as f64),
+    ("unfinished_runs", "Runs that are queued or running", |status| status.queue.len() as f64),
+];
+
+#[rustfmt::skip]
+const RUN_METRICS: &[Metric<RunStatus>] = &[
+    ("run_id", "Id of the active or last run", |run| run.run as f64),
+    ("run_active", "1 while the run is active", |run| run.is_active.into()),
+    ("run_elapsed_seconds", "Time under this leader", |run| run.elapsed.as_secs_f64()),
+    ("run_depth", "Last complete level", |run| run.progress.depth.into()),
+    ("run_states", "Distinct states", |run| run.progress.state_count as f64),
+    ("run_queued_states", "Successors that wait for the next level", |run| run.progress.queued_count as f64),
+    ("run_transitions", "Rule firings", |run| run.progress.transition_count as f64),
+    ("run_epochs", "Epochs under this leader", |run| run.epoch_count.into()),
+    ("run_evictions", "Workers evicted under this leader", |run| run.eviction_count.into()),
+];
+
+#[rustfmt::skip]
+const WORKER_METRICS: &[Metric<WorkerStatus>] = &[
+    ("worker_connected", "1 if connected to the leader", |worker| (worker.state != WorkerState::Disconnected).into()),
+    ("worker_states", "Owned states", |worker| worker.metrics.owned_state_count as f64),
+    ("worker_memory_bytes", "Resident memory", |worker| worker.metrics.memory_bytes as f64),
+    ("worker_memory_limit_bytes", "Memory limit", |worker| worker.memory_limit as f64),
+    ("worker_disk_bytes", "Bytes written in this run", |worker| worker.metrics.disk_bytes as f64),
+    ("worker_sent_bytes", "Bytes sent in this run", |worker| worker.metrics.sent_bytes as f64),
+    ("worker_received_bytes", "Bytes received in this run", |worker| worker.metrics.received_bytes as f64),
+    ("worker_sent_messages", "Messages sent in this run", |worker| worker.metrics.sent_message_count as f64),
+    ("worker_stolen_chunks", "Chunks expanded for others in this run", |worker| worker.metrics.stolen_chunk_count as f64),
+    ("worker_compute_seconds", "Computation time in this run", |worker| worker.metrics.compute_time.as_secs_f64()),
+    ("worker_wait_seconds", "Time spent waiting for others in this run", |worker| worker.metrics.wait_time.as_secs_f64()),
+];
+
+#[rustfmt::skip]
+const LEVEL_METRICS: &[Metric<LevelTiming>] = &[
+    ("level_wall_seconds", "Wall time of a recent level", |level| level.wall_time.as_secs_f64()),
+    ("level_max_compute_seconds", "Computation time of the slowest worker", |level| level.max_compute_time.as_secs_f64()),
+    ("level_mean_compute_seconds", "Mean computation time of the workers", |level| level.mean_compute_time.as_secs_f64()),
+    ("level_batch_bytes", "Bytes that the workers produced for each other", |level| level.batch_bytes as f64),
+];
+
+pub fn format_metrics(status: &ClusterStatus) -> String {
+    let mut registry = Registry::with_prefix("fleetcheck");
+    let live = &status.live;
+    register_gauges(
+        &mut registry,
+        CLUSTER_METRICS,
+        std::slice::from_ref(status),
+        |_| Vec::new(),
+    );
+    register_gauges(&mut registry, RUN_METRICS, live.run.as_slice(), |_| {
+        Vec::new()
+    });
+    register_gauges(&mut registry, WORKER_METRICS, &live.workers, |worker| {
+        vec![("node", worker.node.to_string())]
+    });
+    let levels = live.run.as_ref().map_or(&[][..], |run| &run.levels);
+    register_gauges(&mut registry, LEVEL_METRICS, levels, |level| {
+        vec![
+            ("phase", level.phase.clone()),
+            ("depth", level.depth.to_string()),
+        ]
+    });
+    let mut text = String::new();
+    prometheus_client::encoding::text::encode(&mut text, &registry)
+        .expect("writing to a string succeeds");
+    text
+}
+
+fn register_gauges<T>(
+    registry: &mut Registry,
+    metrics: &[Metric<T>],
+    items: &[T],
+    get_labels: fn(&T) -> Labels,
+) {
+    for (name, help, get_value) in metrics {
+        let family = Family::<Labels, Gauge<f64, AtomicU64>>::default();
+        for item in items {
+            family
+                .get_or_create(&get_labels(item))
+                .inc_by(get_value(item));
+        }
+        registry.register(*name, *help, family);
+    }
+}

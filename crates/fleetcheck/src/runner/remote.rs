@@ -1,0 +1,185 @@
+//! Submits a run to a cluster and follows it to its end.
+
+use std::path::Path;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result};
+use fleetcheck_cluster::RunId;
+use fleetcheck_cluster::api::RunStatus;
+use fleetcheck_cluster::client::{Client, ClientError, DEFAULT_TIMEOUT};
+use fleetcheck_cluster::config::ClusterConfig;
+use fleetcheck_cluster::launcher::LocalCluster;
+use fleetcheck_cluster::log::{Run, Submission};
+use fleetcheck_job::RunResult;
+
+use super::{StopCondition, StopReason};
+use crate::exit::CommandError;
+use crate::output::print_stderr;
+use crate::output::text::format_command;
+use crate::progress::{ProgressDisplay, summarize_run};
+
+/// The longest time for which the leader holds a status request. It answers at once when the run
+/// ends.
+const STATUS_WAIT: Duration = Duration::from_millis(500);
+/// The timeout of a first attempt. It is short, so that a signal takes effect soon.
+const FIRST_TIMEOUT: Duration = Duration::from_secs(2);
+
+pub fn connect_client(cluster_file: &Path) -> Result<Client> {
+    ClusterConfig::load(cluster_file)
+        .and_then(|config| Client::new(&config))
+        .with_context(|| {
+            CommandError::Invalid(format!(
+                "cannot use the cluster file {}",
+                cluster_file.display()
+            ))
+        })
+}
+
+pub enum RunFollower<'a> {
+    /// A cluster that ends with this process.
+    Local(&'a mut LocalCluster),
+    /// A client of a running cluster, and its cluster file.
+    Remote(&'a mut Client, &'a Path),
+}
+
+impl RunFollower<'_> {
+    /// Submits a run and waits for its result. A deadline cancels the run; a signal does not.
+    pub(super) fn execute_run(
+        &mut self,
+        submission: &Submission,
+        stop: &StopCondition,
+    ) -> Result<RunResult> {
+        let create_incomplete =
+            |reason| RunResult::create_incomplete(&submission.spec, &[], reason);
+        // A running cluster that does not answer at all is more likely misconfigured than electing.
+        let timeout = matches!(self, Self::Remote(..)).then_some(DEFAULT_TIMEOUT);
+        let run_id =
+            match self.retry_request(stop, timeout, |client| client.submit_run(submission))? {
+                Ok(run_id) => run_id,
+                Err(reason) => return Ok(create_incomplete(reason)),
+            };
+        let (run, reason) = self.follow_run(run_id, stop)?;
+        if reason.is_some() && stop.get_reason() == Some(StopReason::Deadline) {
+            if let Err(error) = self.get_client().cancel_run(run_id) {
+                print_stderr(&format!("Run {run_id} may still be active: {error}"));
+            }
+        } else if reason.is_some() {
+            self.print_continuation(run_id);
+        }
+        match run {
+            Some(run) => create_result(&run, reason),
+            None => Ok(create_incomplete(reason.unwrap_or_default())),
+        }
+    }
+
+    /// Waits for the result of a submitted run. The run continues if `stop` applies first.
+    pub fn wait_for_result(&mut self, run_id: RunId, stop: &StopCondition) -> Result<RunResult> {
+        match self.follow_run(run_id, stop)? {
+            (Some(run), reason) => create_result(&run, reason),
+            (None, reason) => Err(CommandError::Incomplete(reason.unwrap_or_default()).into()),
+        }
+    }
+
+    /// Shows progress until the run ends. Returns the last version of the run that the leader
+    /// sent and, if the run has not ended, the reason to stop waiting.
+    fn follow_run(
+        &mut self,
+        run_id: RunId,
+        stop: &StopCondition,
+    ) -> Result<(Option<Run>, Option<String>)> {
+        let mut display = ProgressDisplay::new();
+        let mut last_run = None;
+        loop {
+            let status: RunStatus = match self.retry_request(stop, None, |client| {
+                client.wait_for_run(run_id, STATUS_WAIT)
+            })? {
+                Ok(status) => status,
+                Err(reason) => return Ok((last_run, Some(reason))),
+            };
+            if status.run.outcome.is_some() {
+                return Ok((Some(status.run), None));
+            }
+            if let Some(reason) = self.find_stop_reason(stop) {
+                return Ok((Some(status.run), Some(reason)));
+            }
+            let (progress, cluster) = summarize_run(&status.run, &status.live);
+            display.update(&progress, Some(&cluster));
+            last_run = Some(status.run);
+        }
+    }
+
+    /// Repeats `request` while the cluster is unavailable. The inner error is the reason to stop.
+    fn retry_request<T>(
+        &mut self,
+        stop: &StopCondition,
+        total_timeout: Option<Duration>,
+        request: impl Fn(&mut Client) -> Result<T, ClientError>,
+    ) -> Result<Result<T, String>> {
+        let start_time = Instant::now();
+        let mut timeout = FIRST_TIMEOUT;
+        loop {
+            self.get_client().set_timeout(timeout);
+            let detail = match request(self.get_client()) {
+                Ok(response) => return Ok(Ok(response)),
+                Err(ClientError::Unavailable { detail, .. }) => detail,
+                Err(error) => return Err(error.into()),
+            };
+            let elapsed = start_time.elapsed();
+            let message = format!(
+                "no leader with a quorum has answered for {} s; {detail}",
+                elapsed.as_secs()
+            );
+            if let Some(reason) = self.find_stop_reason(stop) {
+                return Ok(Err(format!("{reason}; {message}")));
+            }
+            if total_timeout.is_some_and(|limit| elapsed >= limit) {
+                return Ok(Err(message));
+            }
+            print_stderr(&format!("Waiting: {message}"));
+            timeout = (timeout * 2).min(DEFAULT_TIMEOUT);
+        }
+    }
+
+    fn get_client(&mut self) -> &mut Client {
+        match self {
+            Self::Local(cluster) => &mut cluster.client,
+            Self::Remote(client, _) => client,
+        }
+    }
+
+    fn find_stop_reason(&self, stop: &StopCondition) -> Option<String> {
+        stop.get_reason()
+            .map(|reason| reason.to_string())
+            .or_else(|| match self {
+                Self::Local(cluster) => cluster.find_fatal_loss(),
+                Self::Remote(..) => None,
+            })
+    }
+
+    fn print_continuation(&self, run_id: RunId) {
+        let Self::Remote(_, file) = self else {
+            return print_stderr(
+                "The run ends with its local cluster. A run on a cluster from `fleetcheck cluster up` can be resumed.",
+            );
+        };
+        let [wait, cancel] = ["wait", "cancel"].map(|command| {
+            format_command([
+                command,
+                &run_id.to_string(),
+                "--cluster",
+                &file.to_string_lossy(),
+            ])
+        });
+        print_stderr(&format!(
+            "The run continues on the cluster. Use one of:\n  {wait}\n  {cancel}"
+        ));
+    }
+}
+
+fn create_result(run: &Run, stop_reason: Option<String>) -> Result<RunResult> {
+    let result = run.get_result()?;
+    Ok(RunResult {
+        incomplete_reason: stop_reason.or(result.incomplete_reason.clone()),
+        ..result
+    })
+}

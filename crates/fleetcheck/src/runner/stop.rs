@@ -1,0 +1,53 @@
+//! Signals and deadlines that end a run early.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::{Duration, Instant};
+
+use anyhow::Result;
+use signal_hook::consts::{SIGINT, SIGTERM};
+
+use crate::exit::ExitStatus;
+
+pub struct StopCondition {
+    is_interrupted: Arc<AtomicBool>,
+    deadline: Option<Instant>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum StopReason {
+    #[error("interrupted")]
+    Interrupt,
+    #[error("the deadline passed")]
+    Deadline,
+}
+
+impl StopCondition {
+    /// Handles SIGINT and SIGTERM from now on. A second signal ends the process at once.
+    pub fn new(timeout: Option<Duration>) -> Result<Self> {
+        let is_interrupted = Arc::new(AtomicBool::new(false));
+        for signal in [SIGINT, SIGTERM] {
+            let status = ExitStatus::Incomplete as i32;
+            signal_hook::flag::register_conditional_shutdown(
+                signal,
+                status,
+                is_interrupted.clone(),
+            )?;
+            signal_hook::flag::register(signal, is_interrupted.clone())?;
+        }
+        Ok(Self {
+            is_interrupted,
+            deadline: timeout.and_then(|timeout| Instant::now().checked_add(timeout)),
+        })
+    }
+
+    pub fn get_reason(&self) -> Option<StopReason> {
+        if self.is_interrupted.load(Ordering::Relaxed) {
+            return Some(StopReason::Interrupt);
+        }
+        let has_expired = self
+            .deadline
+            .is_some_and(|deadline| Instant::now() >= deadline);
+        has_expired.then_some(StopReason::Deadline)
+    }
+}

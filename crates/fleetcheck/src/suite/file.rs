@@ -1,0 +1,132 @@
+//! The TOML file that lists the cases of a suite.
+
+use std::collections::BTreeMap;
+use std::path::Path;
+
+use anyhow::{Context, Result, bail, ensure};
+use fleetcheck_job::Verdict;
+use itertools::Itertools;
+use serde::Deserialize;
+
+use super::{Case, Expectation};
+use crate::arguments::{Deadlock, Por, ResourceArguments, RunArguments, Switch};
+use crate::exit::CommandError;
+use crate::output::read_text_file;
+
+const SUITE_VERSION: u32 = 1;
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct SuiteFile {
+    version: u32,
+    #[serde(default)]
+    run: Vec<Entry>,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Entry {
+    name: String,
+    model: String,
+    #[serde(default)]
+    constants: BTreeMap<String, toml::Value>,
+    #[serde(default)]
+    por: Por,
+    symmetry: Option<Switch>,
+    deadlock: Option<Deadlock>,
+    #[serde(default)]
+    skip_liveness: bool,
+    max_depth: Option<u32>,
+    witness: Option<String>,
+    verdict: Verdict,
+    property: Option<String>,
+    length: Option<usize>,
+    states: Option<u64>,
+    depth: Option<u32>,
+    estimated_states: Option<u64>,
+}
+
+/// Reads the suite at `path` and validates every model, so that no run starts before a typing
+/// error is reported. Returns the cases whose name contains `filter`, smallest first: by expected
+/// or estimated states (0 if the entry has neither), then by the number of state fields.
+pub fn load_cases(path: &Path, filter: &str, resources: &ResourceArguments) -> Result<Vec<Case>> {
+    let text = read_text_file(path)?;
+    let directory = path.parent().unwrap_or(Path::new(""));
+    parse_cases(&text, directory, filter, resources)
+        .with_context(|| CommandError::Invalid(format!("invalid suite {}", path.display())))
+}
+
+fn parse_cases(
+    text: &str,
+    directory: &Path,
+    filter: &str,
+    resources: &ResourceArguments,
+) -> Result<Vec<Case>> {
+    let suite: SuiteFile = toml::from_str(text)?;
+    ensure!(
+        suite.version == SUITE_VERSION,
+        "version is {}, but this checker reads only version {SUITE_VERSION}",
+        suite.version
+    );
+    ensure!(!suite.run.is_empty(), "it has no [[run]] table");
+    if let Some(name) = suite
+        .run
+        .iter()
+        .map(|entry| &entry.name)
+        .duplicates()
+        .next()
+    {
+        bail!("two runs have the name {name:?}");
+    }
+    let mut sized_cases = Vec::new();
+    for entry in suite.run.iter().filter(|entry| entry.name.contains(filter)) {
+        let create_context = || format!("run {:?}", entry.name);
+        let case = entry
+            .create_case(directory, resources)
+            .with_context(create_context)?;
+        let field_count = fleetcheck_job::validate_spec(&case.spec).with_context(create_context)?;
+        let state_count = entry.states.or(entry.estimated_states).unwrap_or(0);
+        sized_cases.push(((state_count, field_count), case));
+    }
+    ensure!(!sized_cases.is_empty(), "no run name contains {filter:?}");
+    sized_cases.sort_by_key(|(size, _)| *size);
+    Ok(sized_cases.into_iter().map(|(_, case)| case).collect())
+}
+
+impl Entry {
+    fn create_case(&self, directory: &Path, resources: &ResourceArguments) -> Result<Case> {
+        ensure!(
+            self.verdict != Verdict::Incomplete,
+            "verdict must be \"verified\", \"violation\" or \"witness\""
+        );
+        let constants = self.constants.iter().map(|(name, value)| {
+            let text = value
+                .as_str()
+                .map_or_else(|| value.to_string(), str::to_owned);
+            (name.clone(), text)
+        });
+        let arguments = RunArguments {
+            // A suite that was written on Windows may separate directories with backslashes.
+            model: directory.join(self.model.replace('\\', "/")),
+            constants: constants.collect(),
+            por: self.por,
+            symmetry: self.symmetry,
+            deadlock: self.deadlock,
+            skip_liveness: self.skip_liveness,
+            max_depth: self.max_depth,
+            witness: self.witness.clone(),
+            resources: resources.clone(),
+        };
+        Ok(Case {
+            name: self.name.clone(),
+            spec: arguments.create_spec()?,
+            expectation: Expectation {
+                verdict: self.verdict,
+                property: self.property.clone(),
+                length: self.length,
+                states: self.states,
+                depth: self.depth,
+            },
+        })
+    }
+}

@@ -1,0 +1,42 @@
+//! Suite results as JUnit XML.
+
+use anyhow::Result;
+use quick_junit::{NonSuccessKind, Report, TestCase, TestCaseStatus, TestSuite};
+
+use super::{CaseReport, CaseStatus};
+use crate::arguments::OutputArguments;
+use crate::output::escape_controls;
+use crate::output::text::format_result;
+
+/// Formats one test case per report. An incomplete run is an error, so that it fails the gate.
+pub fn format_junit(suite_name: &str, reports: &[CaseReport]) -> Result<String> {
+    let mut suite = TestSuite::new(suite_name);
+    suite.add_test_cases(
+        reports
+            .iter()
+            .map(|report| create_test_case(suite_name, report)),
+    );
+    let mut junit = Report::new("fleetcheck");
+    junit.set_time(reports.iter().map(|report| report.duration).sum());
+    junit.add_test_suite(suite);
+    Ok(junit.to_string()?)
+}
+
+fn create_test_case(suite_name: &str, report: &CaseReport) -> TestCase {
+    let mut status = match report.status {
+        CaseStatus::Passed => TestCaseStatus::success(),
+        CaseStatus::Failed => TestCaseStatus::non_success(NonSuccessKind::Failure),
+        _ => TestCaseStatus::non_success(NonSuccessKind::Error),
+    };
+    status.set_type(report.status.get_label());
+    status.set_message(escape_controls(&report.message));
+    let mut case = TestCase::new(escape_controls(&report.name), status);
+    case.set_classname(suite_name).set_time(report.duration);
+    if let Some(result) = &report.result {
+        case.set_system_out(escape_controls(&format_result(
+            result,
+            &OutputArguments::default(),
+        )));
+    }
+    case
+}

@@ -1,0 +1,130 @@
+//! Suites: runs with expected results, as a gate for CI.
+
+pub mod file;
+pub mod junit;
+
+use std::time::Duration;
+
+use fleetcheck_job::{RunResult, RunSpec, Verdict};
+
+use crate::exit::ExitStatus;
+use crate::output::text::format_headline;
+
+/// One run of a suite.
+#[derive(Debug)]
+pub struct Case {
+    pub name: String,
+    pub spec: RunSpec,
+    pub expectation: Expectation,
+}
+
+/// What the result of a case must be. `None` accepts any value.
+#[derive(Debug)]
+pub struct Expectation {
+    pub verdict: Verdict,
+    pub property: Option<String>,
+    pub length: Option<usize>,
+    pub states: Option<u64>,
+    pub depth: Option<u32>,
+}
+
+#[derive(Debug, serde::Serialize)]
+pub struct CaseReport {
+    pub name: String,
+    pub status: CaseStatus,
+    /// The headline of the result, preceded by the differences from the expectation.
+    pub message: String,
+    #[serde(skip)]
+    pub duration: Duration,
+    pub result: Option<RunResult>,
+}
+
+/// Ordered by precedence: the greatest status of a suite gives its exit code.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, serde::Serialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum CaseStatus {
+    Passed,
+    Incomplete,
+    Failed,
+    Invalid,
+    Error,
+}
+
+impl CaseStatus {
+    pub fn get_label(self) -> &'static str {
+        match self {
+            Self::Passed => "passed",
+            Self::Incomplete => "incomplete",
+            Self::Failed => "failed",
+            Self::Invalid => "invalid",
+            Self::Error => "error",
+        }
+    }
+}
+
+impl From<CaseStatus> for ExitStatus {
+    fn from(status: CaseStatus) -> Self {
+        match status {
+            CaseStatus::Passed => Self::Success,
+            CaseStatus::Incomplete => Self::Incomplete,
+            CaseStatus::Failed => Self::Violation,
+            CaseStatus::Invalid => Self::Invalid,
+            CaseStatus::Error => Self::Internal,
+        }
+    }
+}
+
+impl Expectation {
+    /// Compares `result` with the expectation, and returns the status and the message.
+    pub fn judge_result(&self, result: &RunResult) -> (CaseStatus, String) {
+        let headline = format_headline(result);
+        if result.verdict == Verdict::Incomplete {
+            return (CaseStatus::Incomplete, headline);
+        }
+        if result.verdict != self.verdict {
+            let expected = format!("{:?}", self.verdict).to_lowercase();
+            return (
+                CaseStatus::Failed,
+                format!("expected verdict {expected}. {headline}"),
+            );
+        }
+        let violation = result.violation.as_ref();
+        let differences: Vec<String> = [
+            compare_field(
+                "property",
+                self.property.as_ref(),
+                violation.map(|found| &found.property),
+            ),
+            compare_field(
+                "length",
+                self.length,
+                violation.and_then(|found| found.length),
+            ),
+            compare_field("states", self.states, Some(result.states)),
+            compare_field("depth", self.depth, Some(result.depth)),
+        ]
+        .into_iter()
+        .flatten()
+        .collect();
+        if differences.is_empty() {
+            (CaseStatus::Passed, headline)
+        } else {
+            (
+                CaseStatus::Failed,
+                format!("{}. {headline}", differences.join("; ")),
+            )
+        }
+    }
+}
+
+fn compare_field<T: PartialEq + std::fmt::Debug>(
+    name: &str,
+    expected: Option<T>,
+    actual: Option<T>,
+) -> Option<String> {
+    match (expected?, actual) {
+        (expected, Some(actual)) if expected == actual => None,
+        (expected, Some(actual)) => Some(format!("expected {name} {expected:?}, found {actual:?}")),
+        (expected, None) => Some(format!("expected {name} {expected:?}, found none")),
+    }
+}

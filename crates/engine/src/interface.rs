@@ -58,6 +58,22 @@ pub struct Tuning {
     pub stealing: Option<bool>,
     /// Map most states into one narrow hash range, to test shard splitting.
     pub skewed_hash: bool,
+    /// Send batches uncompressed. That saves a few percent of the processor time on loopback and
+    /// multiplies the traffic, so it suits only a network faster than LZ4. See
+    /// `journal/locality.md`.
+    pub uncompressed_batches: bool,
+    /// Milliseconds between checkpoints; 10,000 by default. With 0, every level is saved before
+    /// the next begins.
+    pub checkpoint_interval_ms: Option<u64>,
+    /// The excess of states on one member or shard from which shards split and move.
+    pub rebalance_threshold: Option<u64>,
+    /// The level size from which a search leaves its first, single shard.
+    pub widening_threshold: Option<u64>,
+    /// A lower capacity for the leaf dictionary, to test its overflow.
+    pub leaf_limit: Option<usize>,
+    /// Choose the leaf at random, to test splits that the planner would not choose. Unlike the
+    /// other settings, this changes the transition count and the digest under symmetry.
+    pub random_leaf_seed: Option<u64>,
 }
 
 /// The resources of one member.

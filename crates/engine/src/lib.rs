@@ -1,5 +1,25 @@
 //! Level-synchronous breadth-first search over hash shards.
+//!
+//! | Module | Job |
+//! |---|---|
+//! | `plan` | Derives the split of the state into core and leaf, and the rule order |
+//! | `space` | Represents states under that split, and memoizes what depends on the leaf alone |
+//! | `store` | Holds a member's shards in memory and on disk |
+//! | `work` | Does one member's part of a round |
+//! | `search` | Checks the ledger and decides the next round; replicated on every member |
+//! | `node` | Joins them into a [`Participant`] |
 
+mod bits;
+mod checksum;
+mod error;
 mod interface;
+mod node;
+mod plan;
+mod prefetch;
+mod search;
+mod space;
+mod store;
+mod work;
 
 pub use interface::*;
+pub use node::{Node, run_alone};

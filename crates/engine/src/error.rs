@@ -1,0 +1,63 @@
+//! Reasons for which a member's round stops early.
+
+use serde::{Deserialize, Serialize};
+
+use crate::EngineError;
+
+/// A condition that voids the round, and from which the search recovers by itself.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Interruption {
+    /// Spilled data could not be read back. Its shard is rebuilt.
+    DataLoss,
+    /// The leaf dictionary is full. The search is rebuilt with a narrower leaf.
+    LeafOverflow,
+}
+
+#[derive(Debug)]
+pub enum RoundError {
+    Interrupted(Interruption),
+    Fatal(Box<EngineError>),
+}
+
+impl RoundError {
+    pub fn is_data_loss(&self) -> bool {
+        matches!(self, Self::Interrupted(Interruption::DataLoss))
+    }
+}
+
+pub type RoundResult<T = ()> = Result<T, RoundError>;
+
+impl From<EngineError> for RoundError {
+    fn from(error: EngineError) -> Self {
+        Self::Fatal(Box::new(error))
+    }
+}
+
+impl From<Interruption> for RoundError {
+    fn from(interruption: Interruption) -> Self {
+        Self::Interrupted(interruption)
+    }
+}
+
+/// A round reads files only to get back what it spilled.
+impl From<std::io::Error> for RoundError {
+    fn from(error: std::io::Error) -> Self {
+        tracing::warn!("spilled states are unreadable and will be recomputed: {error}");
+        Interruption::DataLoss.into()
+    }
+}
+
+/// Returns [`EngineError::Internal`] with the formatted message unless the condition holds.
+macro_rules! ensure {
+    ($condition:expr, $($message:tt)+) => {
+        if !$condition {
+            return Err($crate::EngineError::Internal(format!($($message)+)).into());
+        }
+    };
+}
+pub(crate) use ensure;
+
+/// Returns a function that turns an error into an internal error about `subject`.
+pub fn describe_error<E: std::fmt::Display>(subject: &str) -> impl FnOnce(E) -> EngineError {
+    move |error| EngineError::Internal(format!("{subject}: {error}"))
+}

@@ -1,0 +1,68 @@
+//! Which member owns which range of placement hashes.
+
+use std::ops::Range;
+
+use serde::{Deserialize, Serialize};
+
+use crate::checksum::HASH_LIMIT;
+
+/// A liveness query names its shard in 16 bits.
+pub const MAX_SHARD_COUNT: usize = 1 << 16;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Assignment {
+    pub range: Range<u64>,
+    pub owner: u32,
+    /// The levels that the shard held when the map was made. It needs no successors for them.
+    pub level_count: u32,
+}
+
+/// Assignments in ascending order. Their ranges tile `0..HASH_LIMIT`.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ShardMap {
+    pub shards: Vec<Assignment>,
+    /// For each equal slice of the hash space, the first shard that overlaps it.
+    first_shards: Vec<u32>,
+    slice_shift: u32,
+}
+
+impl ShardMap {
+    pub fn new(mut shards: Vec<Assignment>) -> Self {
+        shards.sort_by_key(|shard| shard.range.start);
+        let end = shards.iter().try_fold(0, |start, shard| {
+            (shard.range.start == start && !shard.range.is_empty()).then_some(shard.range.end)
+        });
+        assert_eq!(
+            end,
+            Some(HASH_LIMIT),
+            "the shards do not tile the hash space"
+        );
+        let slice_count = 2 * shards.len().next_power_of_two() as u64;
+        let slice_shift = (HASH_LIMIT / slice_count).ilog2();
+        let first_shards = (0..=slice_count).map(|slice| {
+            shards.partition_point(|shard| shard.range.end <= slice << slice_shift) as u32
+        });
+        Self {
+            first_shards: first_shards.collect(),
+            slice_shift,
+            shards,
+        }
+    }
+
+    #[inline]
+    pub fn find_shard(&self, placement: u64) -> usize {
+        let slice = (placement >> self.slice_shift) as usize;
+        let [first, last] = [slice, slice + 1].map(|slice| self.first_shards[slice] as usize);
+        first + self.shards[first..last].partition_point(|shard| shard.range.end <= placement)
+    }
+
+    /// Returns the owner of the only shard, while the search is narrow.
+    pub fn get_sole_owner(&self) -> Option<u32> {
+        (self.shards.len() == 1).then(|| self.shards[0].owner)
+    }
+
+    pub fn get_least_level_count(&self) -> u32 {
+        let level_counts = self.shards.iter().map(|shard| shard.level_count);
+        level_counts.min().unwrap_or(0)
+    }
+}

@@ -1,0 +1,88 @@
+//! The leaf dictionary: dense ids for packed leaves.
+//!
+//! Ids belong to one member and one generation. They never travel between members.
+
+use std::sync::Arc;
+
+use foldhash::HashMap;
+
+use super::Space;
+use crate::error::Interruption;
+
+/// Leaf ids have 20 bits, less one block that a leaf set reserves for empty slots.
+pub const MAX_LEAF_COUNT: usize = (1 << 20) - 16;
+
+#[derive(Clone, Copy)]
+pub struct Leaf {
+    pub prehash: u128,
+    pub value: u64,
+    /// Bit `i` is set once this leaf has passed the state checks in context `i`.
+    pub passed_contexts: u64,
+}
+
+/// One thread's copy of the dictionary. It takes the lock only for a leaf that it has not seen.
+pub struct LeafTable {
+    space: Arc<Space>,
+    ids: HashMap<u64, u32>,
+    leaves: Vec<Leaf>,
+}
+
+impl LeafTable {
+    pub fn new(space: Arc<Space>) -> Self {
+        Self {
+            space,
+            ids: HashMap::default(),
+            leaves: Vec::new(),
+        }
+    }
+
+    #[inline]
+    pub fn intern_leaf(&mut self, value: u64) -> Result<u32, Interruption> {
+        match self.ids.get(&value) {
+            Some(&id) => Ok(id),
+            None => self.insert_leaf(value),
+        }
+    }
+
+    #[inline]
+    pub fn get_leaf(&mut self, id: u32) -> &mut Leaf {
+        if id as usize >= self.leaves.len() {
+            self.synchronize();
+        }
+        &mut self.leaves[id as usize]
+    }
+
+    #[cold]
+    fn insert_leaf(&mut self, value: u64) -> Result<u32, Interruption> {
+        let space = Arc::clone(&self.space);
+        let mut values = space.dictionary.write();
+        self.copy_new_leaves(&values);
+        if !self.ids.contains_key(&value) {
+            if values.len() >= space.leaf_limit {
+                return Err(Interruption::LeafOverflow);
+            }
+            values.push(value);
+            self.copy_new_leaves(&values);
+        }
+        Ok(self.ids[&value])
+    }
+
+    #[cold]
+    fn synchronize(&mut self) {
+        let space = Arc::clone(&self.space);
+        self.copy_new_leaves(&space.dictionary.read());
+    }
+
+    fn copy_new_leaves(&mut self, values: &[u64]) {
+        let (empty_core, mut state) = (self.space.create_state(), self.space.create_state());
+        for &value in &values[self.leaves.len()..] {
+            self.space.split.join_state(&empty_core, value, &mut state);
+            self.ids.insert(value, self.leaves.len() as u32);
+            self.leaves.push(Leaf {
+                prehash: self.space.hasher.compute_prehash(&state),
+                value,
+                passed_contexts: 0,
+            });
+        }
+    }
+}

@@ -1,0 +1,218 @@
+//! The visited leaves of each group, as sparse bitmaps in one arena.
+//!
+//! A *slot* covers a block of 16 consecutive leaf ids: its upper half is the block index plus 1,
+//! its lower half the bitmap, and 0 is an empty slot. A set of one slot lives in its handle. A
+//! larger set is a linear-probing table of a power-of-two number of slots.
+
+use crate::bits::iterate_word;
+use crate::prefetch::prefetch_element;
+
+const BITMAP_MASK: u32 = 0xffff;
+const SLOTS_PER_CACHE_LINE: usize = 16;
+const MAX_PREFETCHED_SLOTS: usize = 512;
+/// At most 2^16 slots are in use, so no table has more than 2^17.
+const ORDER_COUNT: usize = 18;
+
+/// Locates one set. All zeros is the empty set.
+#[derive(Clone, Copy, Default)]
+pub struct SetHandle {
+    /// The table's position in the arena, or the only slot if `order` is 0.
+    position: u32,
+    used_count: u16,
+    /// The table has `1 << order` slots.
+    order: u16,
+}
+
+impl SetHandle {
+    pub fn is_inline(self) -> bool {
+        self.order == 0
+    }
+}
+
+impl From<u64> for SetHandle {
+    #[inline]
+    fn from(word: u64) -> Self {
+        Self {
+            position: word as u32,
+            used_count: (word >> 32) as u16,
+            order: (word >> 48) as u16,
+        }
+    }
+}
+
+impl From<SetHandle> for u64 {
+    #[inline]
+    fn from(handle: SetHandle) -> Self {
+        u64::from(handle.position)
+            | u64::from(handle.used_count) << 32
+            | u64::from(handle.order) << 48
+    }
+}
+
+/// Returns the slot that holds only `leaf`.
+#[inline]
+fn create_slot(leaf: u32) -> u32 {
+    (leaf / 16 + 1) << 16 | 1 << (leaf % 16)
+}
+
+/// Returns the index of the slot that covers the block of `slot`, or of the empty slot for it.
+#[inline]
+fn find_slot(table: &[u32], slot: u32) -> usize {
+    let hash = (slot >> 16).wrapping_mul(0x9e37_79b9);
+    let mut index = ((u64::from(hash) * table.len() as u64) >> 32) as usize;
+    while table[index] != 0 && (table[index] ^ slot) > BITMAP_MASK {
+        index = (index + 1) & (table.len() - 1);
+    }
+    index
+}
+
+#[derive(Default)]
+pub struct LeafSets {
+    /// The first `ORDER_COUNT` elements are the heads of the free lists, one per table size. The
+    /// first slot of a free table links to the next.
+    pub arena: Vec<u32>,
+}
+
+impl LeafSets {
+    /// Adds `leaf`, and returns whether it is new.
+    #[inline]
+    pub fn insert_leaf(&mut self, handle: &mut SetHandle, leaf: u32) -> bool {
+        let slot = create_slot(leaf);
+        loop {
+            let (target, capacity) = if handle.order == 0 {
+                (&mut handle.position, 1)
+            } else {
+                let table = &mut self.arena[handle.position as usize..][..1 << handle.order];
+                let capacity = table.len() - table.len() / 4;
+                (&mut table[find_slot(table, slot)], capacity)
+            };
+            let previous = *target;
+            if (previous ^ slot) > BITMAP_MASK {
+                if usize::from(handle.used_count) == capacity {
+                    self.grow_set(handle);
+                    continue;
+                }
+                handle.used_count += 1;
+            }
+            *target = previous | slot;
+            return previous & slot & BITMAP_MASK == 0;
+        }
+    }
+
+    pub fn remove_leaf(&mut self, handle: &mut SetHandle, leaf: u32) {
+        let slot = create_slot(leaf);
+        let table = match handle.order {
+            0 => std::slice::from_mut(&mut handle.position),
+            order => &mut self.arena[handle.position as usize..][..1 << order],
+        };
+        let index = if table.len() == 1 {
+            0
+        } else {
+            find_slot(table, slot)
+        };
+        table[index] &= !(slot & BITMAP_MASK);
+    }
+
+    #[inline]
+    fn get_slots<'a>(&'a self, handle: &'a SetHandle) -> &'a [u32] {
+        match handle.order {
+            0 => std::slice::from_ref(&handle.position),
+            order => &self.arena[handle.position as usize..][..1 << order],
+        }
+    }
+
+    #[inline]
+    pub fn for_each_leaf(&self, handle: SetHandle, mut visit: impl FnMut(u32)) {
+        for &slot in self.get_slots(&handle) {
+            for bit in iterate_word((slot & BITMAP_MASK).into()) {
+                visit(((slot >> 16) - 1) * 16 + bit as u32);
+            }
+        }
+    }
+
+    pub fn count_leaves(&self, handle: SetHandle) -> u64 {
+        let slots = self.get_slots(&handle).iter();
+        slots
+            .map(|slot| u64::from((slot & BITMAP_MASK).count_ones()))
+            .sum()
+    }
+
+    #[inline]
+    pub fn prefetch_set(&self, handle: SetHandle) {
+        if handle.order != 0 {
+            let slot_count = MAX_PREFETCHED_SLOTS.min(1 << handle.order);
+            for offset in (0..slot_count).step_by(SLOTS_PER_CACHE_LINE) {
+                prefetch_element(&self.arena, handle.position as usize + offset);
+            }
+        }
+    }
+
+    #[cold]
+    fn grow_set(&mut self, handle: &mut SetHandle) {
+        let old = *handle;
+        handle.order = (old.order + 1).max(2);
+        handle.position = self.allocate_table(handle.order.into());
+        for index in 0..1 << old.order {
+            let slot = self.get_slots(&old)[index];
+            if slot != 0 {
+                let table = &mut self.arena[handle.position as usize..][..1 << handle.order];
+                table[find_slot(table, slot)] = slot;
+            }
+        }
+        self.free_set(old);
+    }
+
+    pub fn free_set(&mut self, handle: SetHandle) {
+        if handle.order != 0 {
+            self.arena[handle.position as usize] = self.arena[usize::from(handle.order)];
+            self.arena[usize::from(handle.order)] = handle.position;
+        }
+    }
+
+    fn allocate_table(&mut self, order: usize) -> u32 {
+        if self.arena.is_empty() {
+            self.arena.resize(ORDER_COUNT, 0);
+        }
+        let free = self.arena[order] as usize;
+        if free != 0 {
+            self.arena[order] = self.arena[free];
+            self.arena[free..][..1 << order].fill(0);
+            return free as u32;
+        }
+        let position = self.arena.len();
+        super::reserve_gradually(&mut self.arena, 1 << order);
+        self.arena.resize(position + (1 << order), 0);
+        u32::try_from(position).expect("the leaf sets of one shard exceed 2^32 slots")
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use super::*;
+
+    #[test]
+    fn sets_agree_with_the_standard_library() {
+        let mut random = fastrand::Rng::with_seed(2);
+        let mut sets = LeafSets::default();
+        for leaf_count in [1, 16, 17, 300, 5000, (1 << 20) - 16] {
+            let mut handle = SetHandle::default();
+            let mut expected = BTreeSet::new();
+            for _ in 0..2 * leaf_count {
+                let leaf = random.u32(0..leaf_count);
+                assert_eq!(sets.insert_leaf(&mut handle, leaf), expected.insert(leaf));
+                if random.u32(0..4) == 0 {
+                    sets.remove_leaf(&mut handle, leaf);
+                    expected.remove(&leaf);
+                }
+            }
+            let mut actual = Vec::new();
+            sets.for_each_leaf(handle, |leaf| actual.push(leaf));
+            actual.sort_unstable();
+            assert_eq!(sets.count_leaves(handle), expected.len() as u64);
+            assert_eq!(actual, Vec::from_iter(expected));
+            sets.free_set(handle);
+        }
+    }
+}

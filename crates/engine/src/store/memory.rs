@@ -1,0 +1,97 @@
+//! The memory budget of a member.
+
+use std::io;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+
+use crate::EngineError;
+
+/// The resident size is read again after this share of the limit has been allocated.
+const MEASUREMENT_DIVISOR: u64 = 128;
+
+/// What must move to disk. Each level includes those before it.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Pressure {
+    None,
+    History,
+    Tables,
+    Inboxes,
+}
+
+/// Accounts for the memory of shards and inboxes, and checks the resident size against it.
+pub struct MemoryBudget {
+    limit: u64,
+    /// The part of the limit that was free when the search began.
+    available: u64,
+    can_spill: bool,
+    used: AtomicU64,
+    allocated_since_measurement: AtomicU64,
+    is_nearly_full: AtomicBool,
+}
+
+pub fn get_resident_bytes() -> u64 {
+    memory_stats::memory_stats().map_or(0, |statistics| statistics.physical_mem as u64)
+}
+
+impl MemoryBudget {
+    pub fn new(limit: u64, can_spill: bool) -> Self {
+        Self {
+            limit,
+            available: limit.saturating_sub(get_resident_bytes()).max(limit / 8),
+            can_spill,
+            used: AtomicU64::new(0),
+            allocated_since_measurement: AtomicU64::new(0),
+            is_nearly_full: AtomicBool::new(false),
+        }
+    }
+
+    /// Records that an allocation changed from `*accounted` to `bytes`.
+    pub fn update_usage(&self, accounted: &mut usize, bytes: usize) {
+        let previous = std::mem::replace(accounted, bytes) as u64;
+        self.used
+            .fetch_add((bytes as u64).wrapping_sub(previous), Relaxed);
+        (self.allocated_since_measurement)
+            .fetch_add((bytes as u64).saturating_sub(previous), Relaxed);
+    }
+
+    pub fn get_used_percentage(&self) -> u64 {
+        self.used.load(Relaxed) / (self.available / 100).max(1)
+    }
+
+    pub fn get_pressure(&self) -> Result<Pressure, EngineError> {
+        if self.allocated_since_measurement.load(Relaxed) > self.limit / MEASUREMENT_DIVISOR {
+            self.allocated_since_measurement.store(0, Relaxed);
+            self.measure_process()?;
+        }
+        Ok(match self.get_used_percentage() {
+            _ if !self.can_spill => Pressure::None,
+            _ if self.is_nearly_full.load(Relaxed) => Pressure::Inboxes,
+            0..45 => Pressure::None,
+            45..55 => Pressure::History,
+            55..65 => Pressure::Tables,
+            65.. => Pressure::Inboxes,
+        })
+    }
+
+    fn measure_process(&self) -> Result<(), EngineError> {
+        let resident = get_resident_bytes();
+        self.is_nearly_full
+            .store(resident > self.limit / 8 * 7, Relaxed);
+        if resident > self.limit {
+            let remedy = match self.can_spill {
+                true => "even with states spilled to disk",
+                false => "and there is no directory to spill to",
+            };
+            return Err(EngineError::Exhausted(format!(
+                "out of memory: the process needs more than its memory limit of {} bytes, {remedy}",
+                self.limit
+            )));
+        }
+        Ok(())
+    }
+}
+
+pub fn describe_spill_error(error: io::Error) -> EngineError {
+    EngineError::Exhausted(format!(
+        "out of disk space: memory is at its limit and spilling to disk failed: {error}"
+    ))
+}

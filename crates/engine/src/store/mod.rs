@@ -1,0 +1,93 @@
+//! A member's shards.
+
+mod checkpoint;
+mod frontier;
+mod groups;
+mod history;
+mod inbox;
+mod leaf_set;
+mod marks;
+mod memory;
+mod record_file;
+mod runs;
+mod shard;
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, AtomicU64, Ordering::Relaxed};
+
+use parking_lot::Mutex;
+
+pub use checkpoint::{Checkpointer, Manifest};
+pub use frontier::Frontier;
+pub use groups::GroupTable;
+pub use history::History;
+pub use marks::Marks;
+pub use memory::{MemoryBudget, get_resident_bytes};
+pub use record_file::RunDirectory;
+pub use runs::{Run, iterate_runs};
+pub use shard::Shard;
+
+use crate::space::Space;
+use inbox::Inbox;
+
+/// A shard with everything that belongs to it on its owner.
+pub struct OwnedShard {
+    pub range: Range<u64>,
+    /// The shard holds all its states of the levels below this. It may hold one more level, of a
+    /// round that has not closed.
+    pub level_count: AtomicU32,
+    pub state_count: AtomicU64,
+    pub states: Mutex<Shard>,
+    /// One inbox is read in a round while the other is filled for the next.
+    pub inboxes: [Mutex<Inbox>; 2],
+    pub marks: Mutex<Marks>,
+}
+
+impl OwnedShard {
+    /// Empties the shard and deletes its files.
+    pub fn clear(&self) {
+        self.states.lock().clear();
+        self.level_count.store(0, Relaxed);
+        self.state_count.store(0, Relaxed);
+    }
+}
+
+/// Creates shards.
+pub struct Storage {
+    pub budget: Arc<MemoryBudget>,
+    pub directory: Option<RunDirectory>,
+}
+
+impl Storage {
+    pub fn create_shard(&self, space: &Arc<Space>, range: Range<u64>) -> Arc<OwnedShard> {
+        let get_file = |extension: &str| {
+            let name = format!("{:012x}-{:012x}.{extension}", range.start, range.end);
+            Some(self.directory.as_ref()?.get_file(&name, space.generation))
+        };
+        let (segment, spill_file) = (get_file("segment"), get_file("table"));
+        let states = Shard::new(
+            Arc::clone(space),
+            Arc::clone(&self.budget),
+            segment,
+            spill_file,
+        );
+        Arc::new(OwnedShard {
+            level_count: AtomicU32::new(0),
+            state_count: AtomicU64::new(0),
+            states: Mutex::new(states),
+            inboxes: ["inbox0", "inbox1"]
+                .map(|name| Mutex::new(Inbox::new(get_file(name), Arc::clone(&self.budget)))),
+            marks: Mutex::default(),
+            range,
+        })
+    }
+}
+
+/// Reserves room with a growth factor of 1.25, so that little memory lies unused.
+#[inline]
+fn reserve_gradually<T>(vector: &mut Vec<T>, additional: usize) {
+    if vector.capacity() - vector.len() < additional {
+        vector.reserve_exact(additional.max(vector.len() / 4).max(64));
+    }
+}

@@ -1,0 +1,102 @@
+//! Append-only files of checksummed records.
+//!
+//! A record is its length (8 bytes), its checksum (8 bytes) and its payload. The checksum covers
+//! the format version, the run's identity, the generation, the file name and the record's offset,
+//! so a record from anywhere else reads as corrupt.
+
+use std::fs::{self, File, OpenOptions};
+use std::io;
+use std::os::unix::fs::FileExt;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use bytemuck::Pod;
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+
+const FORMAT_VERSION: u32 = 1;
+const HEADER_SIZE: u64 = 16;
+
+/// The directory of one member's files for one run.
+#[derive(Clone)]
+pub struct RunDirectory {
+    pub path: PathBuf,
+    pub identity: [u8; 32],
+    pub written_bytes: Arc<AtomicU64>,
+}
+
+impl RunDirectory {
+    /// Returns an empty view of the file. Its first append overwrites what the file holds.
+    pub fn get_file(&self, name: &str, generation: u32) -> RecordFile {
+        let versions = [FORMAT_VERSION, generation].map(u32::to_le_bytes);
+        RecordFile {
+            path: self.path.join(name),
+            seed: xxh3_64(&[&self.identity, versions.as_flattened(), name.as_bytes()].concat()),
+            length: 0,
+            written_bytes: Arc::clone(&self.written_bytes),
+        }
+    }
+}
+
+#[derive(Clone)]
+pub struct RecordFile {
+    pub path: PathBuf,
+    seed: u64,
+    /// The offset of the next record. Lowering it discards records.
+    pub length: u64,
+    written_bytes: Arc<AtomicU64>,
+}
+
+impl RecordFile {
+    /// Appends a record and returns its offset.
+    pub fn append_record<T: Pod>(&mut self, payload: &[T]) -> io::Result<u64> {
+        let payload: &[u8] = bytemuck::cast_slice(payload);
+        let offset = self.length;
+        let checksum = xxh3_64_with_seed(payload, self.seed ^ offset);
+        let header = [payload.len() as u64, checksum].map(u64::to_le_bytes);
+        let file =
+            (OpenOptions::new().write(true).create(true).truncate(false)).open(&self.path)?;
+        file.write_all_at(header.as_flattened(), offset)?;
+        file.write_all_at(payload, offset + HEADER_SIZE)?;
+        self.length += HEADER_SIZE + payload.len() as u64;
+        self.written_bytes
+            .fetch_add(self.length - offset, Ordering::Relaxed);
+        Ok(offset)
+    }
+
+    /// Reads the record at `offset`, and advances `offset` past it.
+    pub fn read_record<T: Pod>(&self, offset: &mut u64) -> io::Result<Vec<T>> {
+        let file = File::open(&self.path)?;
+        let mut header = [[0; 8]; 2];
+        file.read_exact_at(header.as_flattened_mut(), *offset)?;
+        let [length, checksum] = header.map(u64::from_le_bytes);
+        let describe_corruption = || {
+            io::Error::other(format!(
+                "corrupt record at {offset} of {}",
+                self.path.display()
+            ))
+        };
+        if length > file.metadata()?.len() {
+            return Err(describe_corruption());
+        }
+        let mut payload = vec![T::zeroed(); length as usize / size_of::<T>()];
+        let bytes = bytemuck::cast_slice_mut(&mut payload);
+        file.read_exact_at(bytes, *offset + HEADER_SIZE)?;
+        if xxh3_64_with_seed(bytes, self.seed ^ *offset) != checksum {
+            return Err(describe_corruption());
+        }
+        *offset += HEADER_SIZE + length;
+        Ok(payload)
+    }
+
+    pub fn synchronize(&self) -> io::Result<()> {
+        File::open(&self.path)?.sync_data()
+    }
+
+    /// Deletes the file if this view has written to it. A file that stays behind is harmless.
+    pub fn remove(&mut self) {
+        if std::mem::take(&mut self.length) > 0 {
+            let _ = fs::remove_file(&self.path);
+        }
+    }
+}

@@ -1,0 +1,66 @@
+//! The unit of all traffic between shards.
+//!
+//! A *run* is a core, a key and some entries. In exploration the key is the level of the states.
+//! In a buffer, a run is the core's words followed by 32-bit values, padded to whole words: the
+//! two halves of the key, the entry count and the entries.
+
+use crate::Tally;
+use crate::checksum::CoreHash;
+
+const HEADER_LENGTH: usize = 3;
+
+#[derive(Clone, Copy)]
+pub struct Run<'a> {
+    pub core: &'a [u64],
+    pub key: u64,
+    pub entries: &'a [u32],
+}
+
+impl Run<'_> {
+    #[inline]
+    pub fn append_to(self, buffer: &mut Vec<u64>) {
+        let (first, rest) = self.entries.split_first().expect("a run is not empty");
+        let header = [
+            self.key,
+            bytemuck::cast([self.entries.len() as u32, *first]),
+        ];
+        buffer.reserve(self.core.len() + 2 + rest.len().div_ceil(2));
+        buffer.extend(self.core.iter().chain(&header));
+        let (pairs, odd) = rest.as_chunks::<2>();
+        buffer.extend(pairs.iter().map(|&pair| bytemuck::cast::<_, u64>(pair)));
+        buffer.extend(
+            odd.iter()
+                .map(|&entry| bytemuck::cast::<_, u64>([entry, 0])),
+        );
+    }
+
+    /// Returns the run's share of the tallies of sent and received entries on one member.
+    #[inline]
+    pub fn compute_tally(self, hash: CoreHash) -> Tally {
+        let terms = self
+            .entries
+            .iter()
+            .map(|&entry| u64::from(entry) * u64::from(entry | 1) + 1);
+        let factor = hash.0 ^ u128::from(self.key);
+        Tally {
+            count: self.entries.len() as u64,
+            checksum: factor.wrapping_mul(terms.fold(0, u64::wrapping_add).into()),
+        }
+    }
+}
+
+/// Iterates over the runs of a buffer.
+#[inline]
+pub fn iterate_runs(mut buffer: &[u64], word_count: usize) -> impl Iterator<Item = Run<'_>> {
+    std::iter::from_fn(move || {
+        let (core, rest) = buffer.split_at_checked(word_count)?;
+        let values: &[u32] = bytemuck::cast_slice(rest);
+        let entries = &values[HEADER_LENGTH..][..values[2] as usize];
+        buffer = &rest[(HEADER_LENGTH + entries.len()).div_ceil(2)..];
+        Some(Run {
+            core,
+            key: rest[0],
+            entries,
+        })
+    })
+}

@@ -1,0 +1,327 @@
+//! Executes the search's steps on one member's shards.
+
+use std::cmp::Reverse;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::Instant;
+
+use super::holdings::Holdings;
+use super::predecessor::PredecessorFilter;
+use super::router::Destinations;
+use super::threads::Threads;
+use super::{ChunkQueue, Worker};
+use crate::error::{RoundError, RoundResult};
+use crate::search::{Capacity, Inventory, LevelStep, Report, Search, Step};
+use crate::space::Space;
+use crate::store::{Manifest, OwnedShard, Storage};
+use crate::{EngineError, Outbox};
+
+/// A member's connection to the others in a round.
+#[derive(Clone, Copy)]
+pub struct Link<'a> {
+    pub outbox: &'a dyn Outbox,
+    pub chunks: &'a ChunkQueue,
+    pub is_aborted: &'a AtomicBool,
+}
+
+pub struct Member {
+    pub index: u32,
+    pub space: Arc<Space>,
+    pub storage: Storage,
+    pub holdings: Holdings,
+    /// A checkpoint that the next inventory loads.
+    pub manifest: Option<Manifest>,
+    capacity: Capacity,
+    threads: Threads,
+    /// The index of the inboxes that the current round fills.
+    inbox: usize,
+    report: Report,
+    /// A planted fault for tests: the states of an aborted level stay in the store.
+    pub skips_rollback: bool,
+}
+
+/// The parts of a member that run tasks.
+struct Round<'a> {
+    threads: &'a mut Threads,
+    report: &'a mut Report,
+    holdings: &'a Holdings,
+    destinations: Destinations<'a>,
+    chunks: &'a ChunkQueue,
+}
+
+impl Member {
+    pub fn new(space: Space, storage: Storage, capacity: Capacity) -> Self {
+        let space = Arc::new(space);
+        Self {
+            index: 0,
+            threads: Threads::new(&space, capacity.thread_count as usize),
+            space,
+            storage,
+            holdings: Holdings::default(),
+            manifest: None,
+            capacity,
+            inbox: 0,
+            report: Report::default(),
+            skips_rollback: false,
+        }
+    }
+
+    /// Runs the search's current step. `batches` is what other members sent in the previous round.
+    pub fn run_step(
+        &mut self,
+        search: &Search,
+        batches: &[Vec<u8>],
+        link: Link,
+    ) -> Result<(), EngineError> {
+        self.report = Report::default();
+        self.inbox = 1 - self.inbox;
+        let start = Instant::now();
+        let result = self.dispatch_step(search, batches, link);
+        link.chunks.mark_complete();
+        if matches!(search.step, Step::Level(_)) {
+            let sizes = self.holdings.get_shard_sizes();
+            let load = search.balancer.measure_load(
+                self.index as usize,
+                &sizes,
+                self.report.inserted.count,
+                search.ledger.total.count,
+            );
+            self.report.load = load;
+            self.report.load.max_busy_micros = start.elapsed().as_micros() as u64;
+            self.report.load.total_busy_micros = self.report.load.max_busy_micros;
+        } else {
+            self.report.statistics.rule_counts.clear();
+        }
+        self.record_interruption(result)
+    }
+
+    pub fn run_chunk(
+        &mut self,
+        search: &Search,
+        bytes: &[u8],
+        link: Link,
+    ) -> Result<(), EngineError> {
+        let Step::Level(step) = search.step else {
+            return Err(EngineError::Internal(
+                "a chunk was stolen outside a level".into(),
+            ));
+        };
+        let mut round = self.create_round(search, link);
+        let destinations = round.destinations;
+        let result = round.run_tasks(&[bytes], |worker, bytes| {
+            let chunk = worker.decode_chunk(bytes)?;
+            worker.expand_chunk(&chunk, step, &destinations)
+        });
+        self.record_interruption(result)
+    }
+
+    pub fn take_report(&mut self) -> Report {
+        std::mem::take(&mut self.report)
+    }
+
+    fn record_interruption(&mut self, result: RoundResult) -> Result<(), EngineError> {
+        match result {
+            Ok(()) => {}
+            Err(RoundError::Fatal(error)) => return Err(*error),
+            Err(RoundError::Interrupted(interruption)) => {
+                self.report.interruption = self.report.interruption.max(Some(interruption));
+            }
+        }
+        Ok(())
+    }
+
+    fn create_round<'a>(&'a mut self, search: &Search, link: Link<'a>) -> Round<'a> {
+        Round {
+            threads: &mut self.threads,
+            report: &mut self.report,
+            holdings: &self.holdings,
+            chunks: link.chunks,
+            destinations: Destinations {
+                map: &self.holdings.map,
+                shards: &self.holdings.by_index,
+                owned_count: self.holdings.owned.len(),
+                member_count: search.balancer.capacities.len(),
+                inbox: self.inbox,
+                outbox: link.outbox,
+                is_aborted: link.is_aborted,
+            },
+        }
+    }
+
+    fn dispatch_step(&mut self, search: &Search, batches: &[Vec<u8>], link: Link) -> RoundResult {
+        if !search.step.consumes_traffic() {
+            self.holdings.discard_traffic();
+        }
+        if search.generation > self.space.generation {
+            self.start_generation(search.generation)?;
+        }
+        if matches!(search.step, Step::Inventory) {
+            return self.take_inventory(search, link);
+        }
+        let retired = self.follow_map(search, link)?;
+        let index = self.index;
+        let mut round = self.create_round(search, link);
+        let destinations = &round.destinations.clone();
+        if search.step.consumes_traffic() {
+            let arrivals = Destinations {
+                inbox: 1 - destinations.inbox,
+                ..*destinations
+            };
+            (round.threads).run_tasks(batches, &arrivals, round.report, |worker, batch| {
+                worker.receive_batch(batch, &arrivals)
+            })?;
+        }
+        match &search.step {
+            Step::Seed if destinations.shards[0].is_some() => {
+                round.run_tasks(&[()], |worker, ()| worker.send_start_states(destinations))
+            }
+            Step::Level(step) => round.explore_level(*step),
+            Step::Survey { piece_size } => round
+                .visit_shards(|worker, _, shard| worker.survey_shard(shard, index, *piece_size)),
+            Step::Transfer => round.run_tasks(&retired, |worker, shard| {
+                worker.dissolve_shard(shard, destinations)
+            }),
+            Step::Install => {
+                round.visit_shards(|worker, _, shard| worker.install_shard(shard, destinations))
+            }
+            Step::Audit => {
+                round.visit_shards(|worker, _, shard| {
+                    let mut states = shard.states.lock();
+                    worker.report.inserted += states.scan_table(&mut worker.leaves)?;
+                    Ok(states.relieve_pressure()?)
+                })?;
+                self.report
+                    .member_states
+                    .push((index, self.report.inserted.count));
+                Ok(())
+            }
+            Step::Sweep(step) => round.visit_shards(|worker, index, shard| {
+                worker.sweep_shard(index, shard, step, destinations)
+            }),
+            Step::FindPredecessor { level, target } => {
+                let filter = PredecessorFilter::new(round.threads.get_space(), target);
+                round.visit_shards(|worker, _, shard| {
+                    worker.find_predecessor(shard, *level, &filter)
+                })
+            }
+            Step::Inventory | Step::Seed | Step::Finished(_) => Ok(()),
+        }
+    }
+
+    /// Drops all shards, whose leaf ids mean nothing under another split.
+    fn start_generation(&mut self, generation: u32) -> Result<(), EngineError> {
+        self.holdings
+            .iterate_shards()
+            .for_each(|shard| shard.clear());
+        self.holdings = Holdings::default();
+        self.manifest = None;
+        self.space = Arc::new(Space::new(
+            &self.space.problem,
+            &self.space.plan,
+            generation,
+        )?);
+        self.threads = Threads::new(&self.space, self.threads.get_thread_count());
+        Ok(())
+    }
+
+    fn take_inventory(&mut self, search: &Search, link: Link) -> RoundResult {
+        if let Some(manifest) = self.manifest.take() {
+            self.holdings =
+                Holdings::from_shards(manifest.create_shards(&self.storage, &self.space));
+            self.create_round(search, link)
+                .visit_shards(|worker, index, shard| {
+                    manifest.restore_shard(index, shard, &mut worker.leaves);
+                    Ok(shard.states.lock().relieve_pressure()?)
+                })?;
+        }
+        self.report.ledger = Some(Box::new(search.ledger.clone()));
+        self.report.inventories.push(Inventory {
+            member: self.index,
+            capacity: self.capacity,
+            generation: self.space.generation,
+            shards: self.holdings.list_shards(self.index),
+        });
+        Ok(())
+    }
+
+    /// Adopts a new map and rolls the kept shards back to it. Returns the shards to transfer.
+    fn follow_map(&mut self, search: &Search, link: Link) -> RoundResult<Vec<Arc<OwnedShard>>> {
+        if Arc::ptr_eq(&search.map, &self.holdings.map) {
+            return Ok(Vec::new());
+        }
+        link.chunks.set_space(&self.space);
+        let mut retired =
+            self.holdings
+                .apply_map(&search.map, self.index, &self.storage, &self.space);
+        if !matches!(search.step, Step::Transfer) {
+            retired.drain(..).for_each(|shard| shard.clear());
+        }
+        let skips_rollback = self.skips_rollback;
+        self.create_round(search, link)
+            .visit_shards(|_, _, shard| {
+                let mut states = shard.states.lock();
+                if !skips_rollback {
+                    states.roll_back(shard.level_count.load(Relaxed))?;
+                }
+                shard
+                    .state_count
+                    .store(states.history.get_total().count, Relaxed);
+                Ok(states.relieve_pressure()?)
+            })?;
+        Ok(retired)
+    }
+}
+
+impl Round<'_> {
+    fn run_tasks<T: Sync>(
+        &mut self,
+        tasks: &[T],
+        run: impl Fn(&mut Worker, &T) -> RoundResult + Sync,
+    ) -> RoundResult {
+        self.threads
+            .run_tasks(tasks, &self.destinations, self.report, run)
+    }
+
+    fn visit_shards(
+        &mut self,
+        visit: impl Fn(&mut Worker, usize, &OwnedShard) -> RoundResult + Sync,
+    ) -> RoundResult {
+        self.visit_listed_shards(&self.holdings.owned, visit)
+    }
+
+    /// Visits shards in parallel. One whose spilled data is lost is emptied, to be rebuilt.
+    fn visit_listed_shards(
+        &mut self,
+        shards: &[(usize, Arc<OwnedShard>)],
+        visit: impl Fn(&mut Worker, usize, &OwnedShard) -> RoundResult + Sync,
+    ) -> RoundResult {
+        self.run_tasks(shards, |worker, (index, shard)| {
+            visit(worker, *index, shard).inspect_err(|error| {
+                if error.is_data_loss() {
+                    shard.clear();
+                }
+            })
+        })
+    }
+
+    fn explore_level(&mut self, step: LevelStep) -> RoundResult {
+        let (destinations, chunks) = (self.destinations, self.chunks);
+        let count_words =
+            |shard: &OwnedShard| shard.inboxes[1 - destinations.inbox].lock().word_count;
+        let mut active = self.holdings.owned.clone();
+        active.retain(|(_, shard)| step.is_replay || count_words(shard) > 0);
+        // The largest go first, so that the threads finish together.
+        active.sort_by_cached_key(|(_, shard)| Reverse(count_words(shard)));
+        self.visit_listed_shards(&active, |worker, _, shard| {
+            worker.explore_shard(shard, step, chunks, &destinations)
+        })?;
+        if !step.is_stealing {
+            return Ok(());
+        }
+        chunks.mark_complete();
+        self.threads
+            .run_until_idle(usize::MAX, &destinations, self.report, |worker| {
+                Some(worker.expand_chunk(&chunks.pop_chunk()?, step, &destinations))
+            })
+    }
+}

@@ -1,0 +1,199 @@
+//! Whom the leader evicts, and when.
+
+use std::time::Duration;
+
+use fleetcheck_protocol::status::{EventKind, EvictionCause};
+
+use crate::faults::{Fault, create_partitions};
+use crate::synthetic::SyntheticWorkload;
+use crate::world::{COORDINATOR_COUNT, Scenario, World};
+
+const SECOND: Duration = Duration::from_secs(1);
+
+/// Runs about a minute of work on `worker_count` workers, with faults at the given seconds.
+fn run_with_faults(worker_count: usize, faults: impl IntoIterator<Item = (u32, Fault)>) -> World {
+    let workload = SyntheticWorkload::new(200, 3 * worker_count as u64);
+    let faults = faults
+        .into_iter()
+        .map(|(time, fault)| (SECOND * time, fault))
+        .collect();
+    let world = World::run_scenario(Scenario {
+        unit_time: SECOND / 10,
+        faults,
+        ..Scenario::new(worker_count, workload)
+    });
+    world.check_outcome(&workload.compute_summary()).unwrap();
+    world
+}
+
+fn find_second_epoch_time(world: &World) -> Duration {
+    let mut epochs = world
+        .scheduler_events
+        .iter()
+        .filter(|(_, event)| matches!(event, EventKind::EpochStarted { .. }));
+    epochs.nth(1).expect("a second epoch started").0
+}
+
+#[test]
+fn simultaneous_crashes_cost_one_epoch_and_no_timeout() {
+    let world = run_with_faults(
+        24,
+        (0..8).map(|index| {
+            (
+                10,
+                Fault::Crash {
+                    host: 3 * index,
+                    is_power_loss: false,
+                },
+            )
+        }),
+    );
+    assert_eq!((world.count_epochs(), world.record.members.len()), (2, 16));
+    assert!(find_second_epoch_time(&world) < SECOND * 41 / 4);
+}
+
+#[test]
+fn a_paused_worker_is_evicted_and_rejoins() {
+    let world = run_with_faults(
+        6,
+        [(
+            10,
+            Fault::Pause {
+                host: 0,
+                duration: 20 * SECOND,
+            },
+        )],
+    );
+    assert_eq!(
+        world.list_evictions(),
+        [(0, EvictionCause::HeartbeatTimeout)]
+    );
+    assert!(find_second_epoch_time(&world) < 14 * SECOND);
+    assert_eq!((world.count_epochs(), world.record.members.len()), (3, 6));
+}
+
+#[test]
+fn a_pause_of_every_host_evicts_nobody() {
+    let pauses = (0..6 + COORDINATOR_COUNT).map(|host| {
+        (
+            10,
+            Fault::Pause {
+                host,
+                duration: 30 * SECOND,
+            },
+        )
+    });
+    assert_eq!(run_with_faults(6, pauses).count_epochs(), 1);
+}
+
+#[test]
+fn a_partition_between_workers_evicts_the_minority() {
+    for worker_count in [6, 36] {
+        for direction_count in 1..=2 {
+            let boundary = worker_count / 3;
+            let partitions =
+                create_partitions((0..boundary).collect(), (boundary..worker_count).collect());
+            let faults = partitions
+                .into_iter()
+                .take(direction_count)
+                .map(|partition| (10, Fault::Partition(partition)));
+            let world = run_with_faults(worker_count, faults);
+            let mut members = world.record.members.clone();
+            members.sort_unstable();
+            assert_eq!(
+                members,
+                Vec::from_iter(boundary as u64..worker_count as u64)
+            );
+        }
+    }
+}
+
+#[test]
+fn a_link_that_closes_once_evicts_nobody() {
+    let world = run_with_faults(
+        6,
+        [(
+            10,
+            Fault::ResetLink {
+                host: 2,
+                is_silent: false,
+            },
+        )],
+    );
+    assert_eq!((world.count_epochs(), world.list_evictions()), (2, vec![]));
+}
+
+#[test]
+fn a_worker_that_keeps_restarting_is_excluded() {
+    let restarts = (1..100).flat_map(|index| {
+        [
+            Fault::Crash {
+                host: 1,
+                is_power_loss: false,
+            },
+            Fault::Start {
+                host: 1,
+                disk_fault: None,
+            },
+        ]
+        .map(|fault| (3 * index, fault))
+    });
+    let world = run_with_faults(6, restarts);
+    assert!(world.count_epochs() <= 5, "{:?}", world.scheduler_events);
+}
+
+#[test]
+fn a_very_slow_worker_is_evicted() {
+    for (extra_compute_factor, extra_latency) in [(50, Duration::ZERO), (0, 2 * SECOND)] {
+        let world = run_with_faults(
+            6,
+            [(
+                10,
+                Fault::Slow {
+                    host: 4,
+                    extra_compute_factor,
+                    extra_latency,
+                },
+            )],
+        );
+        assert_eq!(world.list_evictions()[0], (4, EvictionCause::Straggler));
+    }
+}
+
+#[test]
+fn a_worker_that_computes_alone_for_minutes_is_not_evicted() {
+    let workload = SyntheticWorkload {
+        skewed_chunk_count: 300,
+        ..SyntheticWorkload::new(1, 300)
+    };
+    let world = World::run_scenario(Scenario {
+        unit_time: SECOND,
+        ..Scenario::new(6, workload)
+    });
+    world.check_outcome(&workload.compute_summary()).unwrap();
+    assert_eq!(world.count_epochs(), 1);
+}
+
+#[test]
+fn a_new_leader_continues_the_epoch() {
+    let faults = [
+        (
+            10,
+            Fault::CrashLeader {
+                election_time: 8 * SECOND,
+            },
+        ),
+        (
+            30,
+            Fault::PauseLeader {
+                duration: 10 * SECOND,
+            },
+        ),
+    ];
+    let world = run_with_faults(6, faults);
+    let adoptions = world
+        .scheduler_events
+        .iter()
+        .filter(|(_, event)| matches!(event, EventKind::EpochAdopted { .. }));
+    assert_eq!((adoptions.count(), world.record.epoch >> 32), (2, 1));
+}

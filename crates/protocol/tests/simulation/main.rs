@@ -1,0 +1,14 @@
+//! A seeded, deterministic simulation of the worker and scheduler state machines.
+//!
+//! `FLEETCHECK_SEEDS=START..END` selects the seeds of the randomized tests.
+
+mod checks;
+mod detection_tests;
+mod exchange_tests;
+mod faults;
+mod leader;
+mod network;
+mod process;
+mod random_tests;
+mod synthetic;
+mod world;

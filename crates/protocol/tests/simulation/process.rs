@@ -1,0 +1,315 @@
+//! Drives one worker: its connections, its timer and its compute thread.
+
+use std::cell::RefCell;
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use fleetcheck_engine::{EngineError, Outbox};
+use fleetcheck_protocol::message::{
+    Envelope, Item, LeaderMessage, Outcome, Peer, RunEpoch, WorkerId,
+};
+use fleetcheck_protocol::{
+    Backend, BatchRefusal, Epoch, RunId, Search, TaskResult, Worker, WorkerOutput,
+};
+use rand::Rng;
+use rand_chacha::ChaCha8Rng;
+
+use crate::faults::{DiskFault, PlantedFault};
+use crate::network::{Endpoint, Frame, Host};
+use crate::world::{Event, World};
+
+/// What the workers of a scenario search.
+pub trait Workload {
+    fn create_search(
+        &self,
+        host: Host,
+        planted_fault: Option<PlantedFault>,
+    ) -> Arc<dyn SimulatedSearch>;
+
+    fn damage_disk(&self, _host: Host, _fault: DiskFault, _random: &mut ChaCha8Rng) {}
+}
+
+/// A search whose calls return at once, and then take simulated time.
+pub trait SimulatedSearch: Search {
+    /// Returns the units of work since the last call.
+    fn take_work_units(&self) -> u32;
+
+    /// Expands one of the chunks that `run_round` left for thieves, so that they have simulated
+    /// time to arrive. Returns false if none is left.
+    fn run_deferred_chunk(&self, outbox: &dyn Outbox) -> bool;
+}
+
+#[derive(Default)]
+struct RecordingOutbox(Mutex<VecDeque<(usize, Vec<u8>)>>);
+
+impl Outbox for RecordingOutbox {
+    fn send_batch(&self, member: usize, batch: Vec<u8>) -> Result<(), EngineError> {
+        self.0.lock().unwrap().push_back((member, batch));
+        Ok(())
+    }
+}
+
+struct RunningTask {
+    run_epoch: Option<RunEpoch>,
+    outbox: RecordingOutbox,
+    result: TaskResult,
+    is_blocked: bool,
+}
+
+pub struct Process {
+    pub id: WorkerId,
+    pub machine: Worker,
+    pub session: Option<Endpoint>,
+    pub peers: Vec<WorkerId>,
+    search: RefCell<Option<Arc<dyn SimulatedSearch>>>,
+    task: Option<RunningTask>,
+    next_tick_at: Duration,
+    cpu_time: Duration,
+    epoch: Epoch,
+    /// For [`PlantedFault::AcceptStaleEpoch`].
+    stale_items: BTreeMap<WorkerId, Vec<Item>>,
+}
+
+struct ProcessBackend<'a>(&'a World, &'a Process);
+
+impl Backend for ProcessBackend<'_> {
+    fn prepare_search(&self, _run: RunId, _spec: &[u8]) -> Result<Arc<dyn Search>, Outcome> {
+        let scenario = &self.0.scenario;
+        let search = scenario
+            .workload
+            .create_search(self.1.id.node as usize, scenario.planted_fault);
+        self.1.search.replace(Some(search.clone()));
+        Ok(search)
+    }
+
+    fn remove_ended_runs(&self, active_run: Option<RunId>) {
+        assert_eq!(
+            active_run,
+            Some(self.0.record.run),
+            "the files of the active run were removed"
+        );
+    }
+}
+
+impl Process {
+    /// Moves the batches of an earlier epoch into the next message of the current one.
+    fn bypass_fencing(&mut self, peer: WorkerId, envelope: &mut Envelope) {
+        let stale_items = self.stale_items.entry(peer).or_default();
+        if envelope.run_epoch.epoch < self.epoch {
+            stale_items.extend(
+                envelope
+                    .items
+                    .drain(..)
+                    .filter(|item| matches!(item, Item::Batch(_))),
+            );
+        } else {
+            envelope.items.splice(..0, stale_items.drain(..));
+        }
+    }
+}
+
+impl World {
+    pub fn start_process(&mut self, host: Host) {
+        let id = WorkerId {
+            node: host as u64,
+            incarnation: self.allocate_id(),
+        };
+        self.processes[host] = Some(Process {
+            id,
+            machine: Worker::new(
+                Peer {
+                    id,
+                    address: String::new(),
+                },
+                1,
+                0,
+            ),
+            session: None,
+            peers: Vec::new(),
+            search: RefCell::new(None),
+            task: None,
+            next_tick_at: self.now,
+            cpu_time: Duration::ZERO,
+            epoch: 0,
+            stale_items: BTreeMap::new(),
+        });
+        let delay = Duration::from_millis(self.random.random_range(0..10));
+        self.schedule_event(delay, Event::WorkerTick(id, self.now));
+    }
+
+    /// Calls `input` if `worker` is running, and executes the outputs. Returns whether it runs.
+    fn drive_process(
+        &mut self,
+        worker: WorkerId,
+        input: impl FnOnce(&mut Self, &mut Process, Duration),
+    ) -> bool {
+        let host = worker.node as usize;
+        let Some(mut process) = self.processes[host].take_if(|process| process.id == worker) else {
+            return false;
+        };
+        let now = self.read_clock(host);
+        input(self, &mut process, now);
+        self.start_task(&mut process, now);
+        for output in process.machine.take_outputs() {
+            self.execute_output(&mut process, output);
+        }
+        let interval = process.machine.get_tick_interval();
+        if self.now + interval < process.next_tick_at {
+            process.next_tick_at = self.now + interval;
+            self.schedule_event(interval, Event::WorkerTick(worker, process.next_tick_at));
+        }
+        self.processes[host] = Some(process);
+        true
+    }
+
+    fn execute_output(&mut self, process: &mut Process, output: WorkerOutput) {
+        let local = Endpoint::Worker(process.id);
+        match output {
+            WorkerOutput::SendToPeer(peer, envelope) => {
+                self.send_frame((local, Endpoint::Worker(peer)), Frame::Peer(envelope))
+            }
+            WorkerOutput::SendToLeader(message) => {
+                if let Some(session) = process.session {
+                    self.send_frame((local, session), Frame::FromWorker(message));
+                }
+            }
+            WorkerOutput::SetPeers(peers) => {
+                process.peers = peers.iter().map(|peer| peer.id).collect()
+            }
+            WorkerOutput::CloseLink(peer) => self.close_connection((local, Endpoint::Worker(peer))),
+            WorkerOutput::CloseSession => self.close_session(process),
+        }
+    }
+
+    fn close_session(&mut self, process: &mut Process) {
+        process.machine.handle_session_closed();
+        if let Some(session) = process.session.take() {
+            self.close_connection((Endpoint::Worker(process.id), session));
+        }
+    }
+
+    pub fn tick_process(&mut self, worker: WorkerId, time: Duration) {
+        self.drive_process(worker, |world, process, now| {
+            if time != process.next_tick_at {
+                return;
+            }
+            process.next_tick_at = Duration::MAX;
+            let host = worker.node as usize;
+            if process.task.as_ref().is_some_and(|task| !task.is_blocked) {
+                process.cpu_time += process.machine.get_tick_interval()
+                    / (1 + world.hosts[host].extra_compute_factor);
+            }
+            process.machine.handle_tick(now, process.cpu_time);
+            process
+                .machine
+                .take_outputs()
+                .into_iter()
+                .for_each(|output| world.execute_output(process, output));
+            world.follow_leader(process, now);
+        });
+    }
+
+    /// Opens a session with the current leader, if the process hears from it and has none.
+    fn follow_leader(&mut self, process: &mut Process, now: Duration) {
+        let (term, host) = (self.term, process.id.node as usize);
+        let leader_host = self.find_leader_host(term);
+        let is_following = matches!(process.session, Some(Endpoint::Leader { term: current, .. }) if current == term);
+        let is_reachable = !self.network.is_blocked(leader_host, host)
+            && !self.network.is_blocked(host, leader_host);
+        if !is_following && is_reachable && self.leaders.contains_key(&term) {
+            self.close_session(process);
+            process.session = Some(Endpoint::Leader {
+                term,
+                session: self.allocate_id(),
+            });
+            process.machine.open_session(now);
+        }
+    }
+
+    /// Returns whether the process is running.
+    pub fn deliver_to_process(&mut self, worker: WorkerId, sender: Endpoint, frame: Frame) -> bool {
+        self.drive_process(worker, |world, process, now| match (sender, frame) {
+            (Endpoint::Worker(peer), Frame::Peer(mut envelope)) => {
+                if world.scenario.planted_fault == Some(PlantedFault::AcceptStaleEpoch) {
+                    process.bypass_fencing(peer, &mut envelope);
+                }
+                process.machine.handle_envelope(now, peer, envelope);
+            }
+            (Endpoint::Worker(peer), _) => process.machine.handle_link_closed(now, peer),
+            _ if process.session != Some(sender) => {}
+            (_, Frame::FromLeader(message)) => {
+                if let LeaderMessage::Directive(directive) = &message {
+                    process.epoch = process.epoch.max(directive.epoch);
+                }
+                process.machine.handle_leader_message(now, message);
+            }
+            _ => world.close_session(process),
+        })
+    }
+
+    /// Executes the next task, or resumes a blocked one.
+    fn start_task(&mut self, process: &mut Process, now: Duration) {
+        if let Some(task) = process
+            .task
+            .as_mut()
+            .filter(|task| task.is_blocked && !process.machine.is_send_blocked())
+        {
+            task.is_blocked = false;
+            self.schedule_event(Duration::ZERO, Event::ContinueTask(process.id));
+        } else if let Some(task) = process.machine.poll_task(now) {
+            let (run_epoch, outbox) = (task.get_run_epoch(), RecordingOutbox::default());
+            let result = task.execute(&ProcessBackend(self, process), &outbox);
+            process.task = Some(RunningTask {
+                run_epoch,
+                outbox,
+                result,
+                is_blocked: false,
+            });
+            self.spend_compute_time(process);
+        }
+    }
+
+    fn spend_compute_time(&mut self, process: &Process) {
+        let unit_count = process
+            .search
+            .borrow()
+            .as_ref()
+            .map_or(0, |search| search.take_work_units());
+        let factor = 1 + self.hosts[process.id.node as usize].extra_compute_factor;
+        let duration = (self.scenario.unit_time * unit_count * factor)
+            .mul_f64(self.random.random_range(0.8..1.2));
+        self.schedule_event(duration, Event::ContinueTask(process.id));
+    }
+
+    /// Sends the task's batches as credit allows, then expands a deferred chunk or completes it.
+    pub fn continue_task(&mut self, worker: WorkerId) {
+        self.drive_process(worker, |world, process, now| {
+            let task = process.task.as_mut().expect("the event belongs to a task");
+            let batches = task.outbox.0.get_mut().unwrap();
+            while let Some((member, batch)) = batches.pop_front() {
+                let result =
+                    process
+                        .machine
+                        .send_batch(now, task.run_epoch.unwrap(), member, batch);
+                if let Err(BatchRefusal::NoCredit(batch)) = result {
+                    batches.push_front((member, batch));
+                    task.is_blocked = true;
+                    return;
+                }
+            }
+            if process
+                .search
+                .get_mut()
+                .as_ref()
+                .is_some_and(|search| search.run_deferred_chunk(&task.outbox))
+            {
+                world.spend_compute_time(process);
+            } else {
+                process
+                    .machine
+                    .complete_task(now, process.task.take().unwrap().result);
+            }
+        });
+    }
+}

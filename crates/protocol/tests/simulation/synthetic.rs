@@ -1,0 +1,280 @@
+//! A participant without a model, for tests of the protocol alone.
+//!
+//! Each level is a fixed set of numbered chunks. Expanding a chunk sends one batch to a
+//! pseudo-random member, and a level closes only if every chunk and every batch was counted once.
+
+use std::sync::{Arc, Mutex};
+
+use fleetcheck_engine::{
+    Advance, EngineError, LedgerUpdate, Outbox, Participant, Progress, StealReply, Summary, Tally,
+};
+use fleetcheck_protocol::Search;
+use fleetcheck_protocol::message::{Outcome, decode_message, encode_message};
+
+use crate::faults::PlantedFault;
+use crate::network::Host;
+use crate::process::{SimulatedSearch, Workload};
+
+#[derive(Clone, Copy)]
+pub struct SyntheticWorkload {
+    pub level_count: u64,
+    pub chunks_per_level: u64,
+    /// Member 0 owns this many of each level's chunks, besides its share of the rest.
+    pub skewed_chunk_count: u64,
+    pub batch_bytes: usize,
+    pub is_stealing_enabled: bool,
+}
+
+impl SyntheticWorkload {
+    pub fn new(level_count: u64, chunks_per_level: u64) -> Self {
+        Self {
+            level_count,
+            chunks_per_level,
+            skewed_chunk_count: 0,
+            batch_bytes: 8,
+            is_stealing_enabled: false,
+        }
+    }
+
+    /// Returns the summary of every run that does not end with an error.
+    pub fn compute_summary(&self) -> Summary {
+        Summary {
+            level_counts: vec![self.chunks_per_level; self.level_count as usize],
+            ..Summary::default()
+        }
+    }
+
+    fn compute_tally(&self, level: u64) -> Tally {
+        let (first, count) = (level * self.chunks_per_level, self.chunks_per_level);
+        Tally {
+            count,
+            checksum: sum_squares(first + count) - sum_squares(first),
+        }
+    }
+}
+
+/// Returns the sum of the squares of `0..end`.
+fn sum_squares(end: u64) -> u128 {
+    let end = u128::from(end);
+    (2 * end.pow(3) + end - 3 * end.pow(2)) / 6
+}
+
+fn add_tally(sum: &mut Tally, tally: Tally) {
+    sum.count += tally.count;
+    sum.checksum += tally.checksum;
+}
+
+fn create_tally(chunk: u64) -> Tally {
+    Tally {
+        count: 1,
+        checksum: u128::from(chunk).pow(2),
+    }
+}
+
+fn decode_chunk(bytes: &[u8]) -> u64 {
+    u64::from_le_bytes(
+        *bytes
+            .first_chunk()
+            .expect("batches and chunks start with a chunk number"),
+    )
+}
+
+impl Workload for SyntheticWorkload {
+    fn create_search(
+        &self,
+        _host: Host,
+        _planted_fault: Option<PlantedFault>,
+    ) -> Arc<dyn SimulatedSearch> {
+        Arc::new(SyntheticSearch {
+            workload: *self,
+            state: Mutex::default(),
+        })
+    }
+}
+
+#[derive(Default)]
+struct State {
+    member: u64,
+    member_count: u64,
+    first_level: u64,
+    round: u64,
+    /// `None` until `run_round`.
+    queue: Option<Vec<u64>>,
+    /// The batches of the previous, the current and the next round.
+    received: [Tally; 3],
+    work_units: u32,
+}
+
+struct SyntheticSearch {
+    workload: SyntheticWorkload,
+    state: Mutex<State>,
+}
+
+impl SyntheticSearch {
+    fn expand_chunk(&self, state: &mut State, chunk: u64, outbox: &dyn Outbox) {
+        state.work_units += 1;
+        let destination = (chunk.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 32) % state.member_count;
+        if destination == state.member {
+            return add_tally(&mut state.received[1], create_tally(chunk));
+        }
+        let mut batch = chunk.to_le_bytes().to_vec();
+        batch.resize(self.workload.batch_bytes, 0);
+        outbox
+            .send_batch(destination as usize, batch)
+            .expect("the simulator takes every batch");
+    }
+}
+
+impl Participant for SyntheticSearch {
+    fn begin_epoch(
+        &self,
+        member: usize,
+        member_count: usize,
+        committed: &[Tally],
+    ) -> Result<(), EngineError> {
+        let (member, member_count, first_level) =
+            (member as u64, member_count as u64, committed.len() as u64);
+        *self.state.lock().unwrap() = State {
+            member,
+            member_count,
+            first_level,
+            ..State::default()
+        };
+        Ok(())
+    }
+
+    fn abort_epoch(&self) {
+        self.state.lock().unwrap().queue = Some(Vec::new());
+    }
+
+    fn run_round(&self, outbox: &dyn Outbox) -> Result<(), EngineError> {
+        let mut state = self.state.lock().unwrap();
+        let SyntheticWorkload {
+            chunks_per_level,
+            skewed_chunk_count,
+            ..
+        } = self.workload;
+        let first_chunk = (state.first_level + state.round) * chunks_per_level;
+        let skewed = 0..if state.member == 0 {
+            skewed_chunk_count
+        } else {
+            0
+        };
+        let balanced = (skewed_chunk_count + state.member..chunks_per_level)
+            .step_by(state.member_count as usize);
+        let mut queue: Vec<u64> = skewed
+            .chain(balanced)
+            .map(|index| first_chunk + index)
+            .collect();
+        if !self.workload.is_stealing_enabled {
+            queue
+                .drain(..)
+                .for_each(|chunk| self.expand_chunk(&mut state, chunk, outbox));
+        }
+        state.queue = Some(queue);
+        Ok(())
+    }
+
+    fn deliver_batch(&self, round: u64, batch: Vec<u8>) -> Result<(), EngineError> {
+        let mut state = self.state.lock().unwrap();
+        assert!(
+            round == state.round || round == state.round + 1,
+            "round {round} is closed or too far ahead"
+        );
+        let index = (round + 1 - state.round) as usize;
+        add_tally(
+            &mut state.received[index],
+            create_tally(decode_chunk(&batch)),
+        );
+        Ok(())
+    }
+
+    fn is_stealing_enabled(&self) -> bool {
+        self.workload.is_stealing_enabled
+    }
+
+    fn take_chunk(&self, round: u64) -> StealReply {
+        let mut state = self.state.lock().unwrap();
+        assert_eq!(round, state.round);
+        match state.queue.as_mut().map(Vec::pop) {
+            None => StealReply::NotYet,
+            Some(None) => StealReply::Empty,
+            Some(Some(chunk)) => StealReply::Chunk(chunk.to_le_bytes().to_vec()),
+        }
+    }
+
+    fn run_chunk(&self, chunk: &[u8], outbox: &dyn Outbox) -> Result<(), EngineError> {
+        self.expand_chunk(&mut self.state.lock().unwrap(), decode_chunk(chunk), outbox);
+        Ok(())
+    }
+
+    fn take_report(&self) -> Vec<u8> {
+        encode_message(&self.state.lock().unwrap().received[0])
+    }
+
+    fn merge_reports(&self, reports: &[Vec<u8>]) -> Result<Vec<u8>, EngineError> {
+        let mut sum = Tally::default();
+        reports
+            .iter()
+            .for_each(|report| add_tally(&mut sum, decode_message(report).unwrap()));
+        Ok(encode_message(&sum))
+    }
+
+    fn advance_round(&self, merged_report: &[u8]) -> Result<Advance, EngineError> {
+        let mut state = self.state.lock().unwrap();
+        let (round, level) = (state.round, state.first_level + state.round);
+        state.received = [state.received[1], state.received[2], Tally::default()];
+        (state.round, state.queue) = (round + 1, None);
+        if round == 0 {
+            return Ok(Advance::Continue(LedgerUpdate::default()));
+        }
+        let received: Tally = decode_message(merged_report).unwrap();
+        if received != self.workload.compute_tally(level - 1) {
+            return Err(EngineError::Internal(format!(
+                "level {} does not balance",
+                level - 1
+            )));
+        }
+        Ok(if level >= self.workload.level_count {
+            Advance::Finished(Box::new(self.workload.compute_summary()))
+        } else {
+            Advance::Continue(LedgerUpdate {
+                first_level: level as u32 - 1,
+                levels: vec![received],
+            })
+        })
+    }
+
+    fn get_progress(&self) -> Progress {
+        let state = self.state.lock().unwrap();
+        Progress {
+            phase: "exploring".into(),
+            depth: (state.first_level + state.round) as u32,
+            ..Progress::default()
+        }
+    }
+}
+
+impl Search for SyntheticSearch {
+    fn get_participant(&self) -> &dyn Participant {
+        self
+    }
+
+    fn encode_result(&self, summary: Summary) -> Result<Vec<u8>, Outcome> {
+        Ok(encode_message(&summary))
+    }
+}
+
+impl SimulatedSearch for SyntheticSearch {
+    fn take_work_units(&self) -> u32 {
+        std::mem::take(&mut self.state.lock().unwrap().work_units)
+    }
+
+    fn run_deferred_chunk(&self, outbox: &dyn Outbox) -> bool {
+        let mut state = self.state.lock().unwrap();
+        let chunk = state.queue.as_mut().and_then(Vec::pop);
+        chunk
+            .map(|chunk| self.expand_chunk(&mut state, chunk, outbox))
+            .is_some()
+    }
+}

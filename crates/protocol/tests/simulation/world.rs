@@ -1,0 +1,239 @@
+//! The event loop. All time and all randomness of a simulation come from here.
+
+use std::collections::BTreeMap;
+use std::rc::Rc;
+use std::time::Duration;
+
+use fleetcheck_protocol::message::{Outcome, WorkerId};
+use fleetcheck_protocol::status::EventKind;
+use fleetcheck_protocol::{Proposal, RunOptions, RunRecord, StallFreeClock};
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+use crate::faults::{Fault, PlantedFault};
+use crate::leader::Leader;
+use crate::network::{Channel, Endpoint, Frame, Host, Network};
+use crate::process::{Process, Workload};
+
+pub const COORDINATOR_COUNT: usize = 3;
+/// A blocked frame, or an event of a paused host, is retried at this interval.
+const RETRY_INTERVAL: Duration = Duration::from_millis(200);
+
+#[derive(Clone)]
+pub struct Scenario {
+    pub seed: u64,
+    pub worker_count: usize,
+    pub options: RunOptions,
+    pub workload: Rc<dyn Workload>,
+    /// The simulated time of one unit of work.
+    pub unit_time: Duration,
+    pub faults: Vec<(Duration, Fault)>,
+    pub planted_fault: Option<PlantedFault>,
+}
+
+impl Scenario {
+    pub fn new(worker_count: usize, workload: impl Workload + 'static) -> Self {
+        Self {
+            seed: 0,
+            worker_count,
+            options: RunOptions {
+                min_workers: worker_count,
+                ..RunOptions::default()
+            },
+            workload: Rc::new(workload),
+            unit_time: Duration::from_millis(1),
+            faults: Vec::new(),
+            planted_fault: None,
+        }
+    }
+}
+
+pub enum Event {
+    Deliver(Channel),
+    /// Ignored unless the time is the worker's `next_tick_at`.
+    WorkerTick(WorkerId, Duration),
+    ContinueTask(WorkerId),
+    LeaderTick {
+        term: u64,
+    },
+    Commit {
+        term: u64,
+        proposal: Proposal,
+    },
+    Inject(Fault),
+}
+
+#[derive(Default)]
+pub struct HostState {
+    pub clock: StallFreeClock,
+    pub paused_until: Duration,
+    /// Computation takes `1 + extra_compute_factor` times as long.
+    pub extra_compute_factor: u32,
+    pub extra_latency: Duration,
+}
+
+pub struct World {
+    pub scenario: Scenario,
+    pub now: Duration,
+    pub random: ChaCha8Rng,
+    pub network: Network,
+    pub hosts: Vec<HostState>,
+    /// By node id.
+    pub processes: Vec<Option<Process>>,
+    /// By term. Leaders of earlier terms may still run.
+    pub leaders: BTreeMap<u64, Leader>,
+    /// The replicated log, modelled as one linearizable register. Only `term` may write it.
+    pub record: RunRecord,
+    pub term: u64,
+    pub saved_outcome: Option<Outcome>,
+    /// What the client was told.
+    pub reported_outcome: Option<Outcome>,
+    pub scheduler_events: Vec<(Duration, EventKind)>,
+    pub leader_message_count: u64,
+    events: BTreeMap<(Duration, u64), Event>,
+    last_id: u64,
+}
+
+impl World {
+    /// Runs `scenario` until its client is told an outcome, or for one simulated hour.
+    pub fn run_scenario(scenario: Scenario) -> Self {
+        let mut world = Self::new(scenario);
+        while world.reported_outcome.is_none() && world.now < Duration::from_secs(3600) {
+            let ((time, _), event) = world.events.pop_first().expect("ticks never end");
+            world.now = time;
+            world.handle_event(event);
+        }
+        world
+    }
+
+    fn new(scenario: Scenario) -> Self {
+        let worker_count = scenario.worker_count;
+        let mut world = Self {
+            now: Duration::ZERO,
+            random: ChaCha8Rng::seed_from_u64(scenario.seed),
+            network: Network::default(),
+            hosts: (0..worker_count + COORDINATOR_COUNT)
+                .map(|_| HostState::default())
+                .collect(),
+            processes: (0..worker_count).map(|_| None).collect(),
+            leaders: BTreeMap::new(),
+            record: RunRecord {
+                run: 1,
+                spec: [].into(),
+                options: scenario.options,
+                epoch: 0,
+                members: Vec::new(),
+                ledger: Vec::new(),
+            },
+            term: 0,
+            saved_outcome: None,
+            reported_outcome: None,
+            scheduler_events: Vec::new(),
+            leader_message_count: 0,
+            events: BTreeMap::new(),
+            last_id: 0,
+            scenario,
+        };
+        world.elect_leader();
+        (0..worker_count).for_each(|node| world.start_process(node));
+        for (time, fault) in world.scenario.faults.clone() {
+            world.schedule_event(time, Event::Inject(fault));
+        }
+        world
+    }
+
+    pub fn allocate_id(&mut self) -> u64 {
+        self.last_id += 1;
+        self.last_id
+    }
+
+    pub fn schedule_event(&mut self, delay: Duration, event: Event) {
+        let id = self.allocate_id();
+        self.events.insert((self.now + delay, id), event);
+    }
+
+    pub fn read_clock(&mut self, host: Host) -> Duration {
+        self.hosts[host].clock.read_time(self.now)
+    }
+
+    pub fn find_leader_host(&self, term: u64) -> Host {
+        self.scenario.worker_count + term as usize % COORDINATOR_COUNT
+    }
+
+    fn find_host(&self, endpoint: Endpoint) -> Host {
+        match endpoint {
+            Endpoint::Worker(worker) => worker.node as usize,
+            Endpoint::Leader { term, .. } => self.find_leader_host(term),
+        }
+    }
+
+    /// Most frames take about 0.3 ms, and a few take much longer.
+    pub fn send_frame(&mut self, channel: Channel, frame: Frame) {
+        self.network.push_frame(channel, frame);
+        let max_micros = if self.random.random_ratio(1, 200) {
+            20_000
+        } else {
+            500
+        };
+        let latency = Duration::from_micros(self.random.random_range(100..max_micros));
+        let extra_latency = self.hosts[self.find_host(channel.0)].extra_latency;
+        self.schedule_event(latency + extra_latency, Event::Deliver(channel));
+    }
+
+    /// Loses what is in transit, and tells the receiver of `channel`.
+    pub fn close_connection(&mut self, channel: Channel) {
+        self.network.discard_frames(channel);
+        self.network.discard_frames((channel.1, channel.0));
+        self.send_frame(channel, Frame::Closed);
+    }
+
+    fn handle_event(&mut self, event: Event) {
+        let host = match event {
+            Event::Deliver((_, receiver)) => Some(self.find_host(receiver)),
+            Event::WorkerTick(worker, _) | Event::ContinueTask(worker) => {
+                Some(worker.node as usize)
+            }
+            Event::LeaderTick { term } | Event::Commit { term, .. } => {
+                Some(self.find_leader_host(term))
+            }
+            Event::Inject(_) => None,
+        };
+        if let Some(host) = host.filter(|&host| self.hosts[host].paused_until > self.now) {
+            // Timers often fire before the sockets are read.
+            let jitter = Duration::from_micros(self.random.random_range(0..1000));
+            return self.schedule_event(self.hosts[host].paused_until - self.now + jitter, event);
+        }
+        match event {
+            Event::Deliver(channel) => self.deliver_frame(channel),
+            Event::WorkerTick(worker, time) => self.tick_process(worker, time),
+            Event::ContinueTask(worker) => self.continue_task(worker),
+            Event::LeaderTick { term } => self.tick_leader(term),
+            Event::Commit { term, proposal } => self.commit_proposal(term, proposal),
+            Event::Inject(fault) => self.inject_fault(fault),
+        }
+    }
+
+    /// Delivers the oldest frame in transit, so a channel never reorders.
+    fn deliver_frame(&mut self, channel: Channel) {
+        let (sender, receiver) = channel;
+        if self
+            .network
+            .is_blocked(self.find_host(sender), self.find_host(receiver))
+        {
+            return self.schedule_event(RETRY_INTERVAL, Event::Deliver(channel));
+        }
+        let Some(frame) = self.network.pop_frame(channel) else {
+            return;
+        };
+        let needs_reset = !matches!(frame, Frame::Closed);
+        let is_received = match receiver {
+            Endpoint::Worker(worker) => self.deliver_to_process(worker, sender, frame),
+            Endpoint::Leader { term, session } => {
+                self.deliver_to_leader(term, session, sender, frame)
+            }
+        };
+        if !is_received && needs_reset {
+            self.close_connection((receiver, sender));
+        }
+    }
+}

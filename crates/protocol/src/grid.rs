@@ -2,6 +2,9 @@
 
 use serde::{Deserialize, Serialize};
 
+/// Keeps the arithmetic on cells within 32 bits.
+const MAX_MEMBER_COUNT: u32 = 1 << 16;
+
 /// Members arranged as the cells of a grid, in mixed-radix order with dimension 0 varying fastest.
 ///
 /// A batch corrects one coordinate per *stage*, in order of dimension, so it takes at most one hop
@@ -38,6 +41,12 @@ impl Grid {
             .find(|side| side.saturating_pow(dimensions) >= member_count)
             .unwrap_or(member_count.max(2));
         Self { member_count, side }
+    }
+
+    /// Whether a grid that was received satisfies the invariants of [`Self::new`].
+    pub(crate) fn is_valid(&self) -> bool {
+        (1..=MAX_MEMBER_COUNT).contains(&self.member_count)
+            && (2..=self.member_count.max(2)).contains(&self.side)
     }
 
     pub fn get_member_count(&self) -> u32 {

@@ -176,6 +176,19 @@ pub struct Directive {
     pub assignment: Option<Assignment>,
 }
 
+impl Directive {
+    /// Whether the assignment, if there is one, agrees with its grid.
+    pub(crate) fn is_valid(&self) -> bool {
+        self.assignment
+            .as_ref()
+            .is_none_or(|Assignment { grid, member, .. }| {
+                grid.is_valid()
+                    && *member < grid.get_member_count()
+                    && grid.list_neighbors(*member).len() == self.peers.len()
+            })
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Assignment {
     /// Opaque; passed to [`Backend::prepare_search`](crate::Backend::prepare_search).

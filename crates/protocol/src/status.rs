@@ -58,11 +58,15 @@ pub struct LevelTiming {
 pub(crate) fn append_level_timing(levels: &mut Vec<LevelTiming>, timing: LevelTiming) {
     match levels.last_mut() {
         Some(last) if last.phase == timing.phase && last.depth == timing.depth => {
-            last.round_count += timing.round_count;
-            last.wall_time += timing.wall_time;
-            last.max_compute_time += timing.max_compute_time;
-            last.mean_compute_time += timing.mean_compute_time;
-            last.batch_bytes += timing.batch_bytes;
+            last.round_count = last.round_count.saturating_add(timing.round_count);
+            last.wall_time = last.wall_time.saturating_add(timing.wall_time);
+            last.max_compute_time = last
+                .max_compute_time
+                .saturating_add(timing.max_compute_time);
+            last.mean_compute_time = last
+                .mean_compute_time
+                .saturating_add(timing.mean_compute_time);
+            last.batch_bytes = last.batch_bytes.saturating_add(timing.batch_bytes);
         }
         _ => levels.push(timing),
     }

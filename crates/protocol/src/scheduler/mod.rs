@@ -146,7 +146,8 @@ impl Scheduler {
     pub fn handle_message(&mut self, now: Duration, worker: WorkerId, message: WorkerMessage) {
         self.now = now;
         match message {
-            WorkerMessage::Hello(hello) => self.connect_worker(hello),
+            WorkerMessage::Hello(hello) if hello.peer.id == worker => self.connect_worker(hello),
+            WorkerMessage::Hello(_) => {}
             WorkerMessage::Heartbeat(heartbeat) => self.receive_heartbeat(worker, *heartbeat),
             WorkerMessage::LinkFailed {
                 run_epoch,

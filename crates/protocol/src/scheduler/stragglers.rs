@@ -15,7 +15,7 @@ const WINDOW: Duration = Duration::from_secs(15);
 const MIN_CPU_SHARE: f64 = 0.08;
 /// Round-trip times below this are never slow.
 const MIN_SLOW_ROUND_TRIP_TIME: Duration = Duration::from_millis(300);
-const SLOW_ROUND_TRIP_FACTOR: u32 = 20;
+const SLOW_ROUND_TRIP_FACTOR: f64 = 20.0;
 
 struct Samples {
     first: WorkerMetrics,
@@ -27,7 +27,7 @@ impl Samples {
     fn compute_busy_share(&self) -> f64 {
         let wait_time = self.last.wait_time.saturating_sub(self.first.wait_time);
         let compute_time = self.get_compute_time();
-        compute_time.div_duration_f64((compute_time + wait_time).max(WINDOW / 2))
+        compute_time.div_duration_f64(compute_time.saturating_add(wait_time).max(WINDOW / 2))
     }
 
     fn is_starved(&self) -> bool {
@@ -73,29 +73,33 @@ impl StragglerDetector {
             return Vec::new();
         }
         let samples = std::mem::replace(self, Self::new(now)).samples;
-        let waiting_count = samples
-            .values()
-            .filter(|samples| samples.compute_busy_share() < 0.15)
-            .count();
-        if samples.len() < 2 || 2 * waiting_count < samples.len() {
+        if samples.len() < 2 {
             return Vec::new();
         }
-        let mut round_trip_times: Vec<_> = samples
-            .values()
-            .map(|samples| samples.min_round_trip_time)
-            .collect();
-        round_trip_times.sort_unstable();
-        let median = round_trip_times[(samples.len() - 1) / 2];
-        let slow_round_trip_time = median
-            .saturating_mul(SLOW_ROUND_TRIP_FACTOR)
-            .max(MIN_SLOW_ROUND_TRIP_TIME);
-        let is_slow = |samples: &Samples| {
-            samples.is_starved() || samples.min_round_trip_time > slow_round_trip_time
-        };
-        let stragglers = samples.iter().filter(|(_, samples)| is_slow(samples));
+        let busy_share = find_median(samples.values().map(Samples::compute_busy_share));
+        let round_trip_time = find_median(
+            samples
+                .values()
+                .map(|samples| samples.min_round_trip_time.as_secs_f64()),
+        );
+        let slow_round_trip_time =
+            Duration::try_from_secs_f64(round_trip_time * SLOW_ROUND_TRIP_FACTOR)
+                .unwrap_or(Duration::MAX)
+                .max(MIN_SLOW_ROUND_TRIP_TIME);
+        let stragglers = samples.iter().filter(|(_, samples)| {
+            (busy_share < 0.15 && samples.is_starved())
+                || (busy_share < 0.5 && samples.min_round_trip_time > slow_round_trip_time)
+        });
         stragglers
             .map(|(&worker, _)| worker)
             .take(samples.len().div_ceil(3))
             .collect()
     }
+}
+
+/// Returns the lower median of `values`, which must not be empty.
+fn find_median(values: impl Iterator<Item = f64>) -> f64 {
+    let mut values: Vec<_> = values.collect();
+    values.sort_by(f64::total_cmp);
+    values[(values.len() - 1) / 2]
 }

@@ -56,6 +56,7 @@ impl Worker {
                 session.timeouts = Timeouts::for_worker_count(worker_count);
                 self.effects.metrics.round_trip_time = now.saturating_sub(sent_at);
             }
+            LeaderMessage::Directive(directive) if !directive.is_valid() => self.close_session(),
             LeaderMessage::Directive(directive) => {
                 let was_member = self.member.is_some();
                 self.apply_directive(*directive);
@@ -72,6 +73,11 @@ impl Worker {
         self.session = None;
     }
 
+    fn close_session(&mut self) {
+        self.session = None;
+        self.effects.outputs.push(WorkerOutput::CloseSession);
+    }
+
     pub(super) fn check_session(&mut self) {
         let Some(Session {
             timeouts,
@@ -82,8 +88,7 @@ impl Worker {
             return;
         };
         if self.effects.now >= last_received_at + timeouts.session {
-            self.session = None;
-            self.effects.outputs.push(WorkerOutput::CloseSession);
+            self.close_session();
         } else if self.effects.now >= last_sent_at + timeouts.heartbeat_interval {
             self.send_heartbeat();
         }

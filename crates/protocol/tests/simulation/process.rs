@@ -84,9 +84,9 @@ impl Backend for ProcessBackend<'_> {
     }
 
     fn remove_ended_runs(&self, active_run: Option<RunId>) {
-        assert_eq!(
-            active_run,
-            Some(self.0.record.run),
+        let is_kept = active_run == Some(self.0.record.run);
+        assert!(
+            is_kept || self.0.scenario.mutation_period.is_some(),
             "the files of the active run were removed"
         );
     }
@@ -166,6 +166,9 @@ impl World {
     fn execute_output(&mut self, process: &mut Process, output: WorkerOutput) {
         let local = Endpoint::Worker(process.id);
         match output {
+            // A mutated directive may name a node that does not exist.
+            WorkerOutput::SendToPeer(peer, _) | WorkerOutput::CloseLink(peer)
+                if peer.node >= self.processes.len() as u64 => {}
             WorkerOutput::SendToPeer(peer, envelope) => {
                 self.send_frame((local, Endpoint::Worker(peer)), Frame::Peer(envelope))
             }

@@ -31,7 +31,7 @@ pub fn generate_scenario(
     scenario
 }
 
-fn generate_synthetic_scenario(seed: u64) -> (Scenario, SyntheticWorkload) {
+pub fn generate_synthetic_scenario(seed: u64) -> (Scenario, SyntheticWorkload) {
     let random = &mut ChaCha8Rng::seed_from_u64(seed);
     let workload = SyntheticWorkload {
         skewed_chunk_count: random.random_range(0..30),

@@ -10,6 +10,7 @@ use fleetcheck_engine::{
 };
 use fleetcheck_protocol::Search;
 use fleetcheck_protocol::message::{Outcome, decode_message, encode_message};
+use serde::de::DeserializeOwned;
 
 use crate::faults::PlantedFault;
 use crate::network::Host;
@@ -60,8 +61,8 @@ fn sum_squares(end: u64) -> u128 {
 }
 
 fn add_tally(sum: &mut Tally, tally: Tally) {
-    sum.count += tally.count;
-    sum.checksum += tally.checksum;
+    sum.count = sum.count.wrapping_add(tally.count);
+    sum.checksum = sum.checksum.wrapping_add(tally.checksum);
 }
 
 fn create_tally(chunk: u64) -> Tally {
@@ -71,12 +72,8 @@ fn create_tally(chunk: u64) -> Tally {
     }
 }
 
-fn decode_chunk(bytes: &[u8]) -> u64 {
-    u64::from_le_bytes(
-        *bytes
-            .first_chunk()
-            .expect("batches and chunks start with a chunk number"),
-    )
+fn decode_value<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, EngineError> {
+    decode_message(bytes).map_err(|error| EngineError::Internal(error.to_string()))
 }
 
 impl Workload for SyntheticWorkload {
@@ -117,7 +114,7 @@ impl SyntheticSearch {
         if destination == state.member {
             return add_tally(&mut state.received[1], create_tally(chunk));
         }
-        let mut batch = chunk.to_le_bytes().to_vec();
+        let mut batch = encode_message(&chunk);
         batch.resize(self.workload.batch_bytes, 0);
         outbox
             .send_batch(destination as usize, batch)
@@ -184,7 +181,7 @@ impl Participant for SyntheticSearch {
         let index = (round + 1 - state.round) as usize;
         add_tally(
             &mut state.received[index],
-            create_tally(decode_chunk(&batch)),
+            create_tally(decode_value(&batch)?),
         );
         Ok(())
     }
@@ -199,12 +196,16 @@ impl Participant for SyntheticSearch {
         match state.queue.as_mut().map(Vec::pop) {
             None => StealReply::NotYet,
             Some(None) => StealReply::Empty,
-            Some(Some(chunk)) => StealReply::Chunk(chunk.to_le_bytes().to_vec()),
+            Some(Some(chunk)) => StealReply::Chunk(encode_message(&chunk)),
         }
     }
 
     fn run_chunk(&self, chunk: &[u8], outbox: &dyn Outbox) -> Result<(), EngineError> {
-        self.expand_chunk(&mut self.state.lock().unwrap(), decode_chunk(chunk), outbox);
+        self.expand_chunk(
+            &mut self.state.lock().unwrap(),
+            decode_value(chunk)?,
+            outbox,
+        );
         Ok(())
     }
 
@@ -214,9 +215,9 @@ impl Participant for SyntheticSearch {
 
     fn merge_reports(&self, reports: &[Vec<u8>]) -> Result<Vec<u8>, EngineError> {
         let mut sum = Tally::default();
-        reports
-            .iter()
-            .for_each(|report| add_tally(&mut sum, decode_message(report).unwrap()));
+        for report in reports {
+            add_tally(&mut sum, decode_value(report)?);
+        }
         Ok(encode_message(&sum))
     }
 
@@ -228,7 +229,7 @@ impl Participant for SyntheticSearch {
         if round == 0 {
             return Ok(Advance::Continue(LedgerUpdate::default()));
         }
-        let received: Tally = decode_message(merged_report).unwrap();
+        let received: Tally = decode_value(merged_report)?;
         if received != self.workload.compute_tally(level - 1) {
             return Err(EngineError::Internal(format!(
                 "level {} does not balance",

@@ -27,8 +27,11 @@ pub struct Scenario {
     pub workload: Rc<dyn Workload>,
     /// The simulated time of one unit of work.
     pub unit_time: Duration,
+    pub deadline: Duration,
     pub faults: Vec<(Duration, Fault)>,
     pub planted_fault: Option<PlantedFault>,
+    /// One in this many frames is mutated in transit.
+    pub mutation_period: Option<u32>,
 }
 
 impl Scenario {
@@ -42,8 +45,10 @@ impl Scenario {
             },
             workload: Rc::new(workload),
             unit_time: Duration::from_millis(1),
+            deadline: Duration::from_secs(3600),
             faults: Vec::new(),
             planted_fault: None,
+            mutation_period: None,
         }
     }
 }
@@ -95,10 +100,10 @@ pub struct World {
 }
 
 impl World {
-    /// Runs `scenario` until its client is told an outcome, or for one simulated hour.
+    /// Runs `scenario` until its client is told an outcome, or until its deadline.
     pub fn run_scenario(scenario: Scenario) -> Self {
         let mut world = Self::new(scenario);
-        while world.reported_outcome.is_none() && world.now < Duration::from_secs(3600) {
+        while world.reported_outcome.is_none() && world.now < world.scenario.deadline {
             let ((time, _), event) = world.events.pop_first().expect("ticks never end");
             world.now = time;
             world.handle_event(event);
@@ -169,6 +174,12 @@ impl World {
 
     /// Most frames take about 0.3 ms, and a few take much longer.
     pub fn send_frame(&mut self, channel: Channel, frame: Frame) {
+        let frame = match self.scenario.mutation_period {
+            Some(period) if self.random.random_ratio(1, period) => {
+                frame.mutate_encoding(&mut self.random)
+            }
+            _ => frame,
+        };
         self.network.push_frame(channel, frame);
         let max_micros = if self.random.random_ratio(1, 200) {
             20_000

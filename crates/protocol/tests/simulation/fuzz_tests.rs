@@ -1,0 +1,71 @@
+//! Seeded fuzzing of the wire decoder, and of the state machines with whatever it accepts.
+
+use std::fmt::Debug;
+use std::time::Duration;
+
+use fleetcheck_protocol::message::{decode_message, encode_message};
+use rand::Rng;
+use rand_chacha::ChaCha8Rng;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+use crate::checks::check_seeds;
+use crate::network::Frame;
+use crate::random_tests::generate_synthetic_scenario;
+use crate::world::{Scenario, World};
+
+/// The encoding of the greatest 64-bit integer, which is also the greatest length.
+const MAX_VARINT: [u8; 10] = [0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0x01];
+
+impl Frame {
+    /// Returns the frame that a mutated encoding decodes to. A decoding error closes the connection.
+    pub fn mutate_encoding(self, random: &mut ChaCha8Rng) -> Self {
+        let mutated = match self {
+            Self::Peer(envelope) => mutate_message(&envelope, random).map(Self::Peer),
+            Self::FromWorker(message) => mutate_message(&message, random).map(Self::FromWorker),
+            Self::FromLeader(message) => mutate_message(&message, random).map(Self::FromLeader),
+            Self::Closed => None,
+        };
+        mutated.unwrap_or(Self::Closed)
+    }
+}
+
+fn mutate_message<T: Serialize + DeserializeOwned + PartialEq + Debug>(
+    message: &T,
+    random: &mut ChaCha8Rng,
+) -> Option<T> {
+    let mut bytes = encode_message(message);
+    assert_eq!(decode_message::<T>(&bytes).as_ref(), Ok(message));
+    let index = random.random_range(0..bytes.len());
+    match random.random_range(0..6) {
+        0 => bytes.truncate(index),
+        1 => bytes[index] ^= 1 << random.random_range(0..8),
+        2 => bytes[index] = random.random_range(0..4),
+        3 => drop(bytes.splice(index..=index, MAX_VARINT)),
+        4 => drop(bytes.splice(index..=index, [0xff, 0xff, 0xff, 0xff, 0x0f])),
+        _ => random.fill(&mut bytes[index..]),
+    }
+    decode_message(&bytes).ok()
+}
+
+/// TLS keeps real frames intact, so any outcome is acceptable here, but no node may panic.
+#[test]
+fn mutated_frames_never_crash_a_node() {
+    check_seeds(500, |seed| {
+        let (scenario, _) = generate_synthetic_scenario(seed);
+        let deadline = Duration::from_secs(60);
+        let mutation_period = Some(4 << (seed % 6));
+        let world = World::run_scenario(Scenario {
+            mutation_period,
+            deadline,
+            faults: Vec::new(),
+            ..scenario
+        });
+        world
+            .processes
+            .iter()
+            .all(Option::is_some)
+            .then_some(())
+            .ok_or("a worker has ended".into())
+    });
+}

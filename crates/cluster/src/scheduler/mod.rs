@@ -14,7 +14,7 @@ use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::time::timeout;
 
-pub(crate) use self::records::decode_spec;
+pub(crate) use self::records::{convert_job_error, decode_spec};
 use self::records::{create_command, create_record};
 use crate::NodeId;
 use crate::context::NodeContext;

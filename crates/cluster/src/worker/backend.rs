@@ -2,11 +2,13 @@
 
 use std::sync::Arc;
 
-use fleetcheck_protocol::message::Outcome;
+use fleetcheck_engine::{Node, Participant, Resources, Summary};
+use fleetcheck_job::Job;
+use fleetcheck_protocol::message::{Outcome, encode_message};
 use fleetcheck_protocol::{Backend, RunId, Search};
 
 use crate::context::NodeContext;
-use crate::scheduler::decode_spec;
+use crate::scheduler::{convert_job_error, decode_spec};
 
 pub(super) struct EngineBackend {
     context: NodeContext,
@@ -23,9 +25,24 @@ impl EngineBackend {
 }
 
 impl Backend for EngineBackend {
-    fn prepare_search(&self, _run: RunId, spec: &[u8]) -> Result<Arc<dyn Search>, Outcome> {
-        decode_spec(spec)?;
-        Err(Outcome::Internal("this build has no search engine".into()))
+    fn prepare_search(&self, run: RunId, spec: &[u8]) -> Result<Arc<dyn Search>, Outcome> {
+        let spec = decode_spec(spec)?;
+        let job = fleetcheck_job::prepare(&spec).map_err(convert_job_error)?;
+        let name = self.format_directory_name(run);
+        let resources = Resources {
+            thread_count: spec
+                .options
+                .thread_count
+                .unwrap_or(self.context.thread_count),
+            memory_limit: spec
+                .options
+                .memory_limit
+                .unwrap_or(self.context.memory_limit),
+            identity: spec.compute_identity(&name),
+            directory: Some(self.context.segment_directory.join(name)),
+        };
+        let node = Node::new(job.get_problem(), resources)?;
+        Ok(Arc::new(EngineSearch { job, node }))
     }
 
     fn remove_ended_runs(&self, active_run: Option<RunId>) {
@@ -41,5 +58,22 @@ impl Backend for EngineBackend {
                 tracing::warn!(path = %entry.path().display(), %error, "cannot remove the segments of an ended run");
             }
         }
+    }
+}
+
+struct EngineSearch {
+    job: Job,
+    node: Node,
+}
+
+impl Search for EngineSearch {
+    fn get_participant(&self) -> &dyn Participant {
+        &self.node
+    }
+
+    fn encode_result(&self, summary: Summary) -> Result<Vec<u8>, Outcome> {
+        Ok(encode_message(
+            &self.job.finish(summary).map_err(convert_job_error)?,
+        ))
     }
 }

@@ -33,7 +33,7 @@ pub struct Token<'a> {
     pub span: Span,
 }
 
-/// Removes a byte order mark, converts CRLF to LF and replaces invalid UTF-8.
+/// Removes a byte order mark, converts line ends to LF and replaces invalid UTF-8.
 pub fn decode_source(bytes: &[u8]) -> Result<String> {
     if bytes.len() > MAX_FILE_BYTES {
         return Err(Diagnostic::without_span(format!(
@@ -46,7 +46,10 @@ pub fn decode_source(bytes: &[u8]) -> Result<String> {
         ));
     }
     let text = String::from_utf8_lossy(bytes);
-    Ok(text.trim_start_matches('\u{feff}').replace("\r\n", "\n"))
+    Ok(text
+        .trim_start_matches('\u{feff}')
+        .replace("\r\n", "\n")
+        .replace('\r', "\n"))
 }
 
 /// Parses an unsigned literal: hexadecimal after `0x`, octal after `0`, and otherwise decimal.
@@ -79,7 +82,7 @@ fn classify_word(word: &str) -> (TokenKind, &str) {
 peg::parser! {
     grammar scanner() for str {
         rule skip() = (
-            [' ' | '\t' | '\n' | '\r' | '\x0b' | '\x0c' | '\u{a0}' | '\u{feff}']
+            [' ' | '\t' | '\n' | '\x0b' | '\x0c' | '\u{a0}' | '\u{feff}']
             / "--" [^ '\n']*
             / "/*" (!"*/" [_])* "*/"
         )*
@@ -100,6 +103,7 @@ peg::parser! {
             / ['"' | '“'] text:$(("\\" [_] / [^ '"' | '”'])*) [_] { Ok((TokenKind::String, text)) }
             / ['"' | '“'] { Err("the string has no closing quote".to_owned()) }
             / "/*" { Err("the comment has no closing `*/`".to_owned()) }
+            / "//" { Err("a line comment starts with `--`, not `//`".to_owned()) }
             / text:operator() { Ok((TokenKind::Symbol, text)) }
             / character:[_] {
                 Err(format!("unexpected character `{character}` (U+{:04X})", character as u32))

@@ -1,0 +1,114 @@
+//! What users read when a model is invalid.
+
+use std::fmt::Write;
+
+use crate::compile_source;
+
+/// Each case is the second line of a model that starts with these declarations.
+const DECLARATIONS: &str = "const N: 2; type P: scalarset(N); E: enum { A, B }; \
+    var x: 0..3; b: boolean; p: P; r: record f: E end; a: array [P] of boolean;\n";
+
+fn render_reports(cases: &[&str]) -> String {
+    let mut reports = String::new();
+    for case in cases {
+        let error = compile_source(format!("{DECLARATIONS}{case}\n")).expect_err(case);
+        writeln!(reports, "{error}\n").unwrap();
+    }
+    reports
+}
+
+#[test]
+fn reports_syntax_errors() {
+    let reports = render_reports(&[
+        "rule begin x := 1 x := 2 end",
+        "rule begin x = 1; end",
+        "rule x = 1 begin x := 2 end",
+        "rule begin x := ; end",
+        "rule begin if b x := 1 end end",
+        "rule begin for i: P do a[i] := b; endif end",
+        "rule begin x := 1;",
+        "var y 0..1;",
+        "var y: ;",
+        "var type: boolean;",
+        "rule \"unfinished begin end",
+        "/* unfinished",
+        "invariant x = 09",
+        "invariant x = 9223372036854775808",
+        "invariant x @ 1",
+        "invariant 0 < x < 3",
+        "invariant b -> b -> b",
+        "// comment",
+        "end",
+    ]);
+    insta::assert_snapshot!(reports);
+}
+
+#[test]
+fn reports_unsupported_features() {
+    let reports = render_reports(&[
+        "type U: union { P, E };",
+        "type M: MultiSet [3] of E;",
+        "invariant forall i: P; j: P do a[i] = a[j] end",
+        "rule begin x := UNDEFINED end",
+    ]);
+    insta::assert_snapshot!(reports);
+}
+
+#[test]
+fn reports_type_errors() {
+    let reports = render_reports(&[
+        "invariant X = 1",
+        "invariant b = E",
+        "var x: boolean;",
+        "type T: record g, g: E end;",
+        "type T: 3 .. N;",
+        "type T: 0 .. x;",
+        "type T: scalarset(N - 2);",
+        "const M: 1 / (N - 2);",
+        "const M: x;",
+        "rule begin p := 0 end",
+        "rule begin x := b end",
+        "rule begin r.g := A end",
+        "rule begin a[0] := true end",
+        "rule begin x[0] := 1 end",
+        "rule begin N := 1 end",
+        "rule begin if x then end end",
+        "rule begin b := isundefined(r) end",
+        "rule begin for i := N to 1 do end end",
+        "rule begin return 1 end",
+        "rule begin liveness b end",
+        "ruleset i: 0..1 do rule begin alias j: i do j := 0 end end end",
+        "procedure f(v: E); begin v := A end",
+        "procedure f(var v: 0..2); begin f(x) end",
+        "procedure f(); begin f(1) end",
+        "procedure f(); begin b := f() end",
+        "function f(): E; begin return end",
+    ]);
+    insta::assert_snapshot!(reports);
+}
+
+#[test]
+fn counts_columns_in_characters() {
+    let error = compile_source("\n\t/* é */ invariant unknown").unwrap_err();
+    assert_eq!(error.position, Some((2, 20)));
+    assert!(error.report.contains("model.m:2:20"), "{error}");
+}
+
+#[test]
+fn escapes_control_characters() {
+    let source = "/* \x1b[2J \u{202e} \u{9b} */ invariant \x07";
+    let error = fleetcheck_murphi::parse_model("\x1b]0;title.m", source, &[]).unwrap_err();
+    let is_raw =
+        |character: char| character == '\u{202e}' || (character.is_control() && character != '\n');
+    assert!(!error.report.contains(is_raw), "{:?}", error.report);
+    assert!(error.report.contains(r"\u{1b}[2J"), "{error}");
+}
+
+#[test]
+fn clips_long_lines_and_names() {
+    let padding = "x".repeat(100_000);
+    let error =
+        compile_source(format!("/*{padding}*/ invariant {padding} /*{padding}*/")).unwrap_err();
+    assert_eq!(error.position, Some((1, 100_016)));
+    assert!(error.report.len() < 2_000, "{} bytes", error.report.len());
+}

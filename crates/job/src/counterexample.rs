@@ -4,6 +4,7 @@ use fleetcheck_engine::{Counterexample, DeadlockMode, ViolationKind};
 use fleetcheck_model::{FailureId, PropertyKind};
 use fleetcheck_murphi::replay::{self, Replay, ReplayOutcome, replay_schedule};
 use fleetcheck_murphi::schedule::{Schedule, Target};
+use fleetcheck_murphi::typed::CoverId;
 
 use crate::trace::describe_violation;
 use crate::{Job, JobError, Violation};
@@ -28,13 +29,44 @@ impl Job {
                 stuttering: self.settings.deadlock == DeadlockMode::Stuttering,
             },
         };
-        // The compiled model reports a hit of the witness cover as a failure.
-        if let (Target::Failure, Some(cover)) = (target, self.settings.witness)
-            && let Ok(witness) = self.confirm_target(counterexample, Target::Cover(cover as u32))
-        {
-            return Ok(witness);
+        match self.settings.witness {
+            Some(cover) if self.is_witness_hit(counterexample.kind, cover) => {
+                self.confirm_witness(counterexample, cover)
+            }
+            _ => self.confirm_target(counterexample, target),
         }
-        self.confirm_target(counterexample, target)
+    }
+
+    /// Lowering turns a witness cover into the last invariants, or into a failure with its name.
+    fn is_witness_hit(&self, kind: ViolationKind, cover: CoverId) -> bool {
+        let description = self.compiled.model.get_description();
+        match kind {
+            ViolationKind::Invariant(index) => {
+                let declaration = description.invariants[index as usize].instance.declaration;
+                declaration as usize == self.typed_model.invariants.len()
+            }
+            ViolationKind::StepFailed(id) => {
+                description.failures[id as usize].message == self.typed_model.covers[cover].name
+            }
+            _ => false,
+        }
+    }
+
+    fn confirm_witness(
+        &self,
+        counterexample: &Counterexample,
+        cover: CoverId,
+    ) -> Result<Violation, JobError> {
+        let witness = self.confirm_target(counterexample, Target::Cover(cover as u32));
+        // The condition of the cover, or the rest of the step that hits it, may fail instead.
+        let violation = witness.or_else(|_| self.confirm_target(counterexample, Target::Failure));
+        violation.map_err(|error| match counterexample.kind {
+            ViolationKind::StepFailed(_) => JobError::Invalid(format!(
+                "no witness for cover {:?}: an `assume` discards the first step that reaches it; move the assumption before the cover",
+                self.typed_model.covers[cover].name
+            )),
+            _ => error,
+        })
     }
 
     fn confirm_target(

@@ -67,6 +67,16 @@ pub struct Firing {
     pub covers_hit: Vec<CoverId>,
 }
 
+impl Firing {
+    /// Returns the hits that count: those of a firing whose successor is kept.
+    pub fn get_counted_covers(&self) -> &[CoverId] {
+        match self.effect {
+            Effect::Fired(_) => &self.covers_hit,
+            _ => &[],
+        }
+    }
+}
+
 /// A model with its rulesets instantiated. Every list is in source order.
 #[derive(Debug)]
 pub struct Interpreter<'m> {

@@ -2,6 +2,7 @@
 //!
 //! `FLEETCHECK_SEED_COUNT` and `FLEETCHECK_FIRST_SEED` select the seeds of the randomized tests.
 
+mod compiled;
 mod generator;
 mod rumur;
 

@@ -39,11 +39,19 @@ fn rumur_agrees_on_generated_models() {
                     "{context}"
                 );
                 assert!(actual.errors.is_empty(), "{context}");
-                assert_eq!(
-                    actual.missed_covers.len(),
-                    model.covers.len() - expected.covers_hit.len(),
-                    "{context}"
-                );
+                for (index, cover) in model.covers.iter().enumerate() {
+                    let is_hit = !actual.missed_covers.contains(&cover.name);
+                    let is_expected = expected.covers_hit.contains(&index);
+                    // Rumur 2022 also counts statements in firings that are then discarded.
+                    let may_differ = is_hit
+                        && text.contains("assume")
+                        && model.cover_properties.iter().all(|(id, _)| *id != index);
+                    assert!(
+                        is_hit == is_expected || may_differ,
+                        "{}, {context}",
+                        cover.name
+                    );
+                }
                 statistics.count_case("equal counts");
             }
             Some(violation) if violation.causes.iter().all(is_liveness) => {

@@ -1,0 +1,377 @@
+//! The schedule file and its replay, on the original model and on edited ones.
+
+use std::collections::BTreeMap;
+
+use fleetcheck_murphi::replay::{
+    Replay, ReplayOutcome, Scalar, Violation, ViolationKind, replay_schedule,
+};
+use fleetcheck_murphi::schedule::{Schedule, ScheduleError, Target};
+use fleetcheck_murphi::{TypedModel, parse_model};
+
+/// Rule instances 0 and 1 increment a counter; 2 and 3 reset one.
+const COUNTERS: &str = r#"
+type Process: scalarset(2);
+var count: array [Process] of 0 .. 3;
+startstate begin for p: Process do count[p] := 0; end; end;
+ruleset p: Process do
+  rule "increment" count[p] < 3 ==> begin count[p] := count[p] + 1; end;
+  rule "reset" count[p] = 1 ==> begin count[p] := 0; cover "was reset" true; end;
+  invariant "small" count[p] < 2;
+  liveness "can be zero" count[p] = 0;
+  cover "is one" count[p] = 1;
+end;
+"#;
+
+fn parse_text(text: &str) -> TypedModel {
+    parse_model("model.m", text, &[]).unwrap_or_else(|error| panic!("{error}"))
+}
+
+fn create_schedule(text: &str, target: Target, rules: &[u32]) -> Schedule {
+    Schedule::from_indexes(&parse_text(text), BTreeMap::new(), target, 0, rules).unwrap()
+}
+
+fn replay_text(text: &str, schedule: &Schedule) -> Replay {
+    let schedule = Schedule::parse_json(schedule.to_json().as_bytes()).unwrap();
+    replay_schedule(&parse_text(text), &schedule, 1000)
+}
+
+#[track_caller]
+fn expect_reproduced(text: &str, schedule: &Schedule) -> Violation {
+    match replay_text(text, schedule).outcome {
+        ReplayOutcome::Reproduced(violation) => violation,
+        outcome => panic!("{outcome}"),
+    }
+}
+
+#[test]
+fn the_file_format_is_stable() {
+    let constants = BTreeMap::from([("LIMIT".to_owned(), "3".to_owned())]);
+    let schedule = Schedule {
+        constants,
+        ..create_schedule(COUNTERS, Target::Invariant(1), &[1])
+    };
+    let expected = serde_json::json!({
+        "version": 1,
+        "constants": {"LIMIT": "3"},
+        "violation": {"invariant": {"name": "small", "parameters": {"p": "Process_1"}}},
+        "start_state": {"name": "startstate 1", "checksum": "020d2994"},
+        "steps": [{"name": "increment", "parameters": {"p": "Process_1"}}],
+    });
+    assert_eq!(
+        serde_json::from_str::<serde_json::Value>(&schedule.to_json()).unwrap(),
+        expected
+    );
+}
+
+#[test]
+fn line_ends_and_a_byte_order_mark_change_nothing() {
+    let convert = |text: &str| format!("\u{feff}{}", text.replace('\n', "\r\n"));
+    let schedule = create_schedule(COUNTERS, Target::Invariant(1), &[1, 1]);
+    assert_eq!(
+        create_schedule(&convert(COUNTERS), Target::Invariant(1), &[1, 1]),
+        schedule
+    );
+    assert_eq!(
+        Schedule::parse_json(convert(&schedule.to_json()).as_bytes()),
+        Ok(schedule)
+    );
+}
+
+#[test]
+fn an_unknown_version_is_refused_before_the_other_fields() {
+    let result = Schedule::parse_json(br#"{"version": 2, "other": []}"#);
+    assert_eq!(result, Err(ScheduleError::UnknownVersion(2)));
+}
+
+#[test]
+fn an_invariant_violation_shows_its_parameters_and_changed_fields() {
+    let replay = replay_text(
+        COUNTERS,
+        &create_schedule(COUNTERS, Target::Invariant(1), &[1, 0, 1]),
+    );
+    assert_eq!(
+        replay.outcome.to_string(),
+        r#"reproduced: invariant "small" is violated for p = Process_1 at step 3"#
+    );
+    let last_step = &replay.steps[3];
+    assert_eq!(
+        (last_step.instance.name.as_str(), last_step.instance.line),
+        ("increment", 6)
+    );
+    assert_eq!(last_step.state, [Scalar::Integer(1), Scalar::Integer(2)]);
+    let [change] = &last_step.changes[..] else {
+        panic!("{:?}", last_step.changes)
+    };
+    assert_eq!(replay.field_names[change.field], "count[Process_1]");
+    assert_eq!(
+        (&change.before, &change.after),
+        (&Scalar::Integer(1), &Scalar::Integer(2))
+    );
+}
+
+#[test]
+fn an_edited_model_says_what_changed() {
+    let schedule = create_schedule(COUNTERS, Target::Invariant(1), &[1, 1]);
+    let cases = [
+        (
+            "count[p] < 3",
+            "count[p] < 1",
+            r#"step 2 no longer applies: "increment" (line 6) is not enabled"#,
+        ),
+        (
+            "count[p] < 2",
+            "count[p] < 3",
+            "every step applies, and the violation is gone",
+        ),
+        (
+            "\"increment\"",
+            "\"add\"",
+            r#"step 1 no longer applies: the model has no rule "increment""#,
+        ),
+        (
+            "\"small\"",
+            "\"tiny\"",
+            r#"undecided: the model has no invariant "small""#,
+        ),
+        (
+            "scalarset(2)",
+            "scalarset(1)",
+            r#"undecided: parameter "p" of invariant "small" has no value "Process_1""#,
+        ),
+        (
+            "invariant \"small\"",
+            "assume count[p] < 2; invariant \"small\"",
+            "step 2 no longer applies: \"increment\" (line 6) leads to a state that an assumption excludes",
+        ),
+        (
+            "count[p] + 1;",
+            "count[p] + 1; error \"new\";",
+            r#"a different violation occurs: run-time failure "new" for p = Process_1 at step 1"#,
+        ),
+        (
+            "count[p] < 2;",
+            "true; invariant \"other\" count[p] = 0;",
+            r#"a different violation occurs: invariant "other" is violated for p = Process_1 at step 1"#,
+        ),
+    ];
+    for (old, new, expected) in cases {
+        assert_eq!(
+            replay_text(&COUNTERS.replace(old, new), &schedule)
+                .outcome
+                .to_string(),
+            expected
+        );
+    }
+}
+
+#[test]
+fn unnamed_and_duplicate_rules_are_found_after_insertions() {
+    for name in ["", "\"step\""] {
+        let create_text = |inserted: &str| {
+            format!(
+                "var x: 0 .. 9; startstate begin x := 0; end; {inserted}
+                 rule {name} x = 0 ==> begin x := 1; end; rule {name} x = 1 ==> begin x := 2; end;
+                 invariant x != 2;"
+            )
+        };
+        let schedule = create_schedule(&create_text(""), Target::Invariant(0), &[0, 1]);
+        let edited = create_text(&format!("rule {name} begin x := 7; end; invariant x != 9;"));
+        assert_eq!(expect_reproduced(&edited, &schedule).length, 2);
+    }
+}
+
+#[test]
+fn rules_with_equal_text_and_shadowed_parameters_stay_distinct() {
+    let text = "var x: 0 .. 1; y: 0 .. 1; startstate begin x := 0; y := 0; end;
+        ruleset i: 0 .. 1 do ruleset i: 0 .. 1 do
+          alias v: x do rule begin v := i; end; end;
+          alias v: y do rule begin v := i; end; end;
+        end; end; invariant y = 0;";
+    assert_eq!(
+        expect_reproduced(text, &create_schedule(text, Target::Invariant(0), &[6, 5])).length,
+        2
+    );
+}
+
+#[test]
+fn liveness_is_confirmed_by_a_search_from_the_last_state() {
+    let text = COUNTERS.replace("count[p] < 2", "true");
+    let schedule = create_schedule(&text, Target::Liveness(0), &[0, 0]);
+    let violation = expect_reproduced(&text, &schedule);
+    assert_eq!(
+        (violation.kind, violation.length),
+        (ViolationKind::Liveness, 2)
+    );
+    assert!(violation.detail.unwrap().contains("8 explored"));
+
+    let corrected = text.replace("\"reset\" count[p] = 1", "\"reset\" count[p] = 3");
+    assert_eq!(
+        replay_text(&corrected, &schedule).outcome,
+        ReplayOutcome::Gone
+    );
+    let limited = replay_schedule(&parse_text(&text), &schedule, 2).outcome;
+    assert!(
+        matches!(limited, ReplayOutcome::Undecided { .. }),
+        "{limited}"
+    );
+}
+
+#[test]
+fn deadlocks_are_confirmed_in_their_mode() {
+    let text = "var x: 0 .. 1; startstate begin x := 0; end; rule begin x := 1; end;";
+    let replay_deadlock = |stuttering, rules| {
+        replay_text(
+            text,
+            &create_schedule(text, Target::Deadlock { stuttering }, rules),
+        )
+        .outcome
+    };
+    assert_eq!(
+        replay_deadlock(true, &[0]).to_string(),
+        "reproduced: deadlock at step 1"
+    );
+    assert_eq!(replay_deadlock(true, &[]), ReplayOutcome::Gone);
+    assert_eq!(replay_deadlock(false, &[0]), ReplayOutcome::Gone);
+}
+
+#[test]
+fn failures_are_confirmed_in_start_states_rules_and_properties() {
+    let cases: [(&str, &[u32], &str); 4] = [
+        (
+            "startstate begin x := x; end;",
+            &[],
+            "read of undefined value `x`",
+        ),
+        (
+            "startstate begin x := 1; end; rule begin x := x + 1; end;",
+            &[0],
+            "assigned value 2 is outside the range 0..1 in `x`",
+        ),
+        (
+            "startstate begin x := 0; end; rule 1 / x = 1 ==> begin end;",
+            &[0],
+            "division by zero in `1 / x`",
+        ),
+        (
+            "startstate begin x := 0; end; rule begin undefine x; end; cover x = 1;",
+            &[0],
+            "read of undefined value `x`",
+        ),
+    ];
+    for (declarations, rules, message) in cases {
+        let text = format!("var x: 0 .. 1; {declarations}");
+        let violation = expect_reproduced(&text, &create_schedule(&text, Target::Failure, rules));
+        assert_eq!(
+            (violation.property.as_str(), violation.length),
+            (message, rules.len())
+        );
+    }
+    let result = Schedule::from_indexes(
+        &parse_text(COUNTERS),
+        BTreeMap::new(),
+        Target::Failure,
+        0,
+        &[0],
+    );
+    assert_eq!(result, Err(ScheduleError::MissingFailure));
+}
+
+#[test]
+fn cover_statements_and_declarations_are_confirmed() {
+    for (cover, rules, name) in [(0, &[1, 3][..], "was reset"), (1, &[1], "is one")] {
+        let violation = expect_reproduced(
+            COUNTERS,
+            &create_schedule(COUNTERS, Target::Cover(cover), rules),
+        );
+        assert_eq!(
+            (violation.property.as_str(), violation.length),
+            (name, rules.len())
+        );
+        assert_eq!(
+            violation.parameters,
+            [("p".to_owned(), "Process_1".to_owned())]
+        );
+    }
+}
+
+#[test]
+fn endless_recursion_is_undecided() {
+    let text = "var x: boolean; startstate begin x := false; end; rule \"r\" begin x := true; end; invariant !x;";
+    let edited = text
+        .replace(
+            "startstate",
+            "function f(): boolean; begin return f(); end; startstate",
+        )
+        .replace(":= true", ":= f()");
+    let outcome = replay_text(&edited, &create_schedule(text, Target::Invariant(0), &[0])).outcome;
+    assert_eq!(
+        outcome.to_string(),
+        "undecided: line 1: more than 1000 nested calls"
+    );
+}
+
+/// Returns `original` with a few bytes or runs of bytes replaced, removed or repeated.
+fn mutate_bytes(original: &[u8], random: &mut fastrand::Rng) -> Vec<u8> {
+    const TOKENS: [&str; 8] = [
+        "null",
+        "-1",
+        "18446744073709551615",
+        "[[[[",
+        "{}",
+        "\\u001b",
+        "\"occurrence\": 9,",
+        "0",
+    ];
+    let mut bytes = original.to_vec();
+    for _ in 0..random.usize(1..4) {
+        let start = random.usize(..=bytes.len());
+        let range = start..bytes.len().min(start + random.usize(..12));
+        let replacement = match random.u8(..4) {
+            0 => Vec::new(),
+            1 => vec![random.u8(..)],
+            2 => bytes[range.clone()].repeat(random.usize(2..300)),
+            _ => TOKENS[random.usize(..TOKENS.len())].into(),
+        };
+        bytes.splice(range, replacement);
+    }
+    bytes
+}
+
+#[test]
+fn mutated_schedules_give_an_outcome_or_a_printable_error() {
+    let model = parse_text(COUNTERS);
+    let targets = [
+        Target::Invariant(1),
+        Target::Liveness(1),
+        Target::Cover(0),
+        Target::Deadlock { stuttering: true },
+    ];
+    let originals =
+        targets.map(|target| create_schedule(COUNTERS, target, &[1, 3, 1, 1]).to_json());
+    let mut parsed_count = 0;
+    for seed in 0..50_000 {
+        let bytes = mutate_bytes(
+            originals[seed % 4].as_bytes(),
+            &mut fastrand::Rng::with_seed(seed as u64),
+        );
+        let message = match Schedule::parse_json(&bytes) {
+            Ok(schedule) => {
+                parsed_count += 1;
+                assert_eq!(
+                    Schedule::parse_json(schedule.to_json().as_bytes()).as_ref(),
+                    Ok(&schedule)
+                );
+                replay_schedule(&model, &schedule, 100).outcome.to_string()
+            }
+            Err(error) => error.to_string(),
+        };
+        assert!(
+            !message.contains(char::is_control),
+            "seed {seed}: {message:?}"
+        );
+    }
+    assert!(
+        parsed_count > 1000,
+        "only {parsed_count} mutations reached the replay"
+    );
+}

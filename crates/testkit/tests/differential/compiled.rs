@@ -1,0 +1,340 @@
+//! The compiled model against the interpreter, in every reachable state and for every rule.
+
+use std::collections::{BTreeSet, HashMap};
+
+use fleetcheck_codegen::compile_program;
+use fleetcheck_model::{Description, Filters, Model, Outcome, Part, PropertyKind};
+use fleetcheck_murphi::interpreter::{Effect, Firing, Interpreter, Slot};
+use fleetcheck_murphi::{LowerOptions, lower_model};
+use fleetcheck_testkit::generator::{Profile, generate_model};
+use fleetcheck_testkit::reference::StateGraph;
+use fleetcheck_testkit::seeds::{Statistics, check_seeds};
+
+use crate::{STATE_LIMIT, parse_text};
+
+/// States per model; larger graphs are sampled.
+const SAMPLE_SIZE: usize = 400;
+
+struct Comparison<'a> {
+    interpreter: &'a Interpreter<'a>,
+    compiled: &'a dyn Model,
+    description: &'a Description,
+    filters: Box<dyn Filters>,
+    leaf_mask: Vec<u64>,
+    /// The first state and successor that were seen, by rule and by the value of its read set.
+    firings: HashMap<(usize, Vec<u64>), (Vec<u64>, Outcome, Vec<u64>)>,
+    /// The same for the results of `check_state(Part::Mixed, ..)`.
+    mixed_checks: HashMap<Vec<u64>, (Result<bool, u32>, Vec<u8>)>,
+    statistics: &'a Statistics,
+}
+
+fn apply_mask(state: &[u64], mask: &[u64]) -> Vec<u64> {
+    state
+        .iter()
+        .zip(mask)
+        .map(|(word, mask)| word & mask)
+        .collect()
+}
+
+fn list_hits(covers: &[u8]) -> BTreeSet<usize> {
+    (0..covers.len())
+        .filter(|&cover| covers[cover] != 0)
+        .collect()
+}
+
+impl Comparison<'_> {
+    fn pack_state(&self, state: &[Slot]) -> Vec<u64> {
+        self.interpreter.layout.pack_state(state.iter().copied())
+    }
+
+    fn compare_description(&self) {
+        let (interpreter, description) = (self.interpreter, self.description);
+        assert_eq!(description.fields, interpreter.layout.get_fields());
+        let rules = interpreter
+            .rules
+            .iter()
+            .map(|rule| rule.describe_instance(interpreter.model));
+        assert!(rules.eq(description.rules.iter().map(|rule| rule.instance.clone())));
+        let starts = interpreter
+            .start_states
+            .iter()
+            .map(|start| start.describe_instance(interpreter.model));
+        assert!(starts.eq(description.start_states.iter().cloned()));
+        assert_eq!(description.invariants.len(), interpreter.invariants.len());
+        assert_eq!(description.liveness.len(), interpreter.liveness.len());
+    }
+
+    /// Compares `expected` with what `run` does to a successor and a cover buffer.
+    fn compare_firing(
+        &self,
+        expected: &Firing,
+        context: &dyn std::fmt::Debug,
+        run: impl Fn(&mut [u64], &mut [u8]) -> Outcome,
+    ) -> (Outcome, Vec<u64>) {
+        let mut successor = vec![u64::MAX; self.description.word_count];
+        let mut covers = vec![0; self.description.covers.len()];
+        let outcome = run(&mut successor, &mut covers);
+        let is_equal = match (&expected.effect, outcome) {
+            (Effect::Disabled, Outcome::Disabled) | (Effect::Pruned, Outcome::Pruned) => true,
+            (Effect::Fired(state), Outcome::Fired) => self.pack_state(state) == successor,
+            (Effect::Failed(failure), Outcome::Failed(id)) => {
+                self.description.failures[id as usize].line == failure.line
+            }
+            _ => false,
+        };
+        assert!(
+            is_equal,
+            "{context:?}: {outcome:?} {:?}, expected {expected:?}",
+            self.describe_result(outcome, &successor)
+        );
+        let expected_hits = expected.get_counted_covers().iter().copied().collect();
+        assert_eq!(list_hits(&covers), expected_hits, "{context:?}");
+        (outcome, successor)
+    }
+
+    fn describe_result(&self, outcome: Outcome, successor: &[u64]) -> String {
+        match outcome {
+            Outcome::Fired => format!("{:?}", self.interpreter.layout.unpack_state(successor)),
+            Outcome::Failed(id) => format!("{:?}", self.description.failures[id as usize]),
+            Outcome::Disabled | Outcome::Pruned => String::new(),
+        }
+    }
+
+    fn compare_start_states(&self) {
+        for (index, start_state) in self.interpreter.start_states.iter().enumerate() {
+            let expected = self.interpreter.run_start_state(start_state);
+            self.compare_firing(&expected, &("start state", index), |state, covers| {
+                self.compiled.run_start_state(index, state, covers)
+            });
+        }
+    }
+
+    fn compare_rules(&mut self, state: &[Slot]) {
+        let packed = self.pack_state(state);
+        let candidates = self.list_candidate_rules(&packed);
+        let mut outcome_counts = [0; 4];
+        for (index, rule) in self.interpreter.rules.iter().enumerate() {
+            let context = (&self.description.rules[index].instance, state);
+            let (outcome, successor) = self.compare_firing(
+                &self.interpreter.fire_rule(rule, state),
+                &context,
+                |successor, covers| self.compiled.fire_rule(index, &packed, successor, covers),
+            );
+            let is_candidate = candidates[index / 64] >> (index % 64) & 1 == 1;
+            assert!(
+                is_candidate || outcome == Outcome::Disabled,
+                "the filters drop {context:?}"
+            );
+            self.check_footprint(index, &packed, outcome, successor);
+            outcome_counts[match outcome {
+                Outcome::Disabled => 0,
+                Outcome::Fired => 1,
+                Outcome::Pruned => 2,
+                Outcome::Failed(_) => 3,
+            }] += 1;
+        }
+        for (label, count) in ["disabled", "fired", "pruned", "failed"]
+            .into_iter()
+            .zip(outcome_counts)
+        {
+            self.statistics.add_cases(label, count);
+        }
+    }
+
+    /// Returns `state` with only `part`, which is all that the engine passes for that part.
+    fn select_part(&self, part: Part, state: &[u64]) -> Vec<u64> {
+        let select_bits = |(word, mask): (&u64, &u64)| match part {
+            Part::Core => word & !mask,
+            Part::Leaf => word & mask,
+            Part::Mixed => *word,
+        };
+        state.iter().zip(&self.leaf_mask).map(select_bits).collect()
+    }
+
+    fn list_candidate_rules(&self, state: &[u64]) -> Vec<u64> {
+        let word_count = self.description.rules.len().div_ceil(64);
+        let [core, leaf] = [Part::Core, Part::Leaf].map(|part| {
+            let (mut possible, mut failing) = (vec![0; word_count], vec![0; word_count]);
+            self.filters.filter_rules(
+                part,
+                &self.select_part(part, state),
+                &mut possible,
+                &mut failing,
+            );
+            (possible, failing)
+        });
+        (0..word_count)
+            .map(|word| core.0[word] & leaf.0[word] | core.1[word] | leaf.1[word])
+            .collect()
+    }
+
+    /// States that agree on the read set must give the same outcome and the same writes.
+    fn check_footprint(
+        &mut self,
+        index: usize,
+        state: &[u64],
+        outcome: Outcome,
+        successor: Vec<u64>,
+    ) {
+        let rule = &self.description.rules[index];
+        let (first_state, first_outcome, first_successor) = &*(self.firings)
+            .entry((index, apply_mask(state, &rule.read_mask)))
+            .or_insert_with(|| (state.to_vec(), outcome, successor.clone()));
+        assert_eq!(
+            outcome, *first_outcome,
+            "the read set of {:?} is too small",
+            rule.instance
+        );
+        for field in self
+            .description
+            .fields
+            .iter()
+            .filter(|_| outcome == Outcome::Fired)
+        {
+            let read_field = |state: &[u64]| state[field.word] & field.get_mask();
+            let is_changed = read_field(state) != read_field(&successor);
+            assert!(
+                !is_changed || read_field(&rule.write_mask) != 0,
+                "{:?} writes {}",
+                rule.instance,
+                field.name
+            );
+            let is_written = is_changed || read_field(first_state) != read_field(first_successor);
+            let is_determined = read_field(&successor) == read_field(first_successor);
+            assert!(
+                !is_written || is_determined,
+                "the read set of {:?} does not determine {}",
+                rule.instance,
+                field.name
+            );
+        }
+    }
+
+    fn compare_properties(&self, state: &[Slot]) {
+        let kinds = [
+            (
+                PropertyKind::Invariant,
+                &self.interpreter.invariants,
+                &self.description.invariants,
+            ),
+            (
+                PropertyKind::Liveness,
+                &self.interpreter.liveness,
+                &self.description.liveness,
+            ),
+        ];
+        let packed = self.pack_state(state);
+        for (kind, properties, descriptions) in kinds {
+            for (index, (property, description)) in properties.iter().zip(descriptions).enumerate()
+            {
+                let expected = self
+                    .interpreter
+                    .evaluate_property(property, state)
+                    .map_err(|failure| failure.line);
+                for input in [&packed, &apply_mask(&packed, &description.read_mask)] {
+                    let actual = self.compiled.evaluate_property(kind, index, input);
+                    let actual = actual.map_err(|id| self.description.failures[id as usize].line);
+                    assert_eq!(actual, expected, "{:?} in {state:?}", description.instance);
+                }
+            }
+        }
+    }
+
+    fn compare_state_checks(&mut self, state: &[Slot]) {
+        let (interpreter, packed) = (self.interpreter, self.pack_state(state));
+        let [core, leaf, mixed] = [Part::Core, Part::Leaf, Part::Mixed].map(|part| {
+            let mut covers = vec![0; self.description.covers.len()];
+            (
+                self.filters
+                    .check_state(part, &self.select_part(part, &packed), &mut covers),
+                covers,
+            )
+        });
+        let mixed_key = apply_mask(&packed, self.filters.get_mixed_read_mask());
+        assert_eq!(
+            *self.mixed_checks.entry(mixed_key).or_insert(mixed.clone()),
+            mixed,
+            "the mixed read mask is too small"
+        );
+
+        let evaluate = |property| interpreter.evaluate_property(property, state);
+        let results = [core.0, leaf.0, mixed.0];
+        let holds = interpreter
+            .invariants
+            .iter()
+            .all(|invariant| evaluate(invariant) == Ok(true));
+        assert_eq!(
+            !results.contains(&Ok(false)),
+            holds,
+            "invariants in {state:?}"
+        );
+        if holds {
+            let has_failure = interpreter
+                .cover_properties
+                .iter()
+                .any(|cover| evaluate(cover).is_err());
+            assert_eq!(
+                results.iter().any(Result::is_err),
+                has_failure,
+                "covers in {state:?}"
+            );
+            let expected_hits = interpreter
+                .cover_properties
+                .iter()
+                .filter(|cover| evaluate(cover) == Ok(true));
+            let hits: BTreeSet<_> = [core.1, leaf.1, mixed.1]
+                .iter()
+                .flat_map(|covers| list_hits(covers))
+                .collect();
+            assert!(
+                has_failure || hits == expected_hits.map(|cover| cover.index).collect(),
+                "covers in {state:?}"
+            );
+        }
+    }
+}
+
+pub fn compare_with_interpreter(text: &str, seed: u64, statistics: &Statistics) {
+    let model = parse_text(text);
+    let Some(graph) = StateGraph::explore_model(&model, STATE_LIMIT) else {
+        return statistics.count_case("too large");
+    };
+    let compiled =
+        compile_program(lower_model(&model, &LowerOptions::default()).unwrap(), 1).unwrap();
+    let description = compiled.get_description();
+    let mut random = fastrand::Rng::with_seed(seed);
+    let mut leaf_mask = vec![0; description.word_count];
+    let leaf_share = random.f64();
+    for field in description
+        .fields
+        .iter()
+        .filter(|_| random.f64() < leaf_share)
+    {
+        leaf_mask[field.word] |= field.get_mask();
+    }
+    let mut comparison = Comparison {
+        interpreter: &graph.interpreter,
+        compiled: &compiled,
+        description,
+        filters: compiled.create_filters(&leaf_mask).unwrap(),
+        leaf_mask,
+        firings: HashMap::new(),
+        mixed_checks: HashMap::new(),
+        statistics,
+    };
+    comparison.compare_description();
+    comparison.compare_start_states();
+    for state in random.choose_multiple(&graph.states, SAMPLE_SIZE) {
+        comparison.compare_rules(state);
+        comparison.compare_properties(state);
+        comparison.compare_state_checks(state);
+    }
+}
+
+#[test]
+fn compiled_code_agrees_with_the_interpreter() {
+    let statistics = check_seeds(400, |seed, statistics| {
+        compare_with_interpreter(&generate_model(seed, Profile::Full).text, seed, statistics);
+    });
+    statistics.assert_cases_occur(&["disabled", "fired", "pruned", "failed"]);
+}

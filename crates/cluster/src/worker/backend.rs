@@ -26,14 +26,16 @@ impl EngineBackend {
 
 impl Backend for EngineBackend {
     fn prepare_search(&self, run: RunId, spec: &[u8]) -> Result<Arc<dyn Search>, Outcome> {
-        let spec = decode_spec(spec)?;
+        let mut spec = decode_spec(spec)?;
+        // The compiler uses the thread count too.
+        let thread_count = *spec
+            .options
+            .thread_count
+            .get_or_insert(self.context.thread_count);
         let job = fleetcheck_job::prepare(&spec).map_err(convert_job_error)?;
         let name = self.format_directory_name(run);
         let resources = Resources {
-            thread_count: spec
-                .options
-                .thread_count
-                .unwrap_or(self.context.thread_count),
+            thread_count,
             memory_limit: spec
                 .options
                 .memory_limit

@@ -1,7 +1,7 @@
 //! Confirms the engine's counterexample with the reference interpreter.
 
 use fleetcheck_engine::{Counterexample, DeadlockMode, ViolationKind};
-use fleetcheck_model::{FailureId, PropertyKind};
+use fleetcheck_model::{FailureId, Model, PropertyKind};
 use fleetcheck_murphi::replay::{self, Replay, ReplayOutcome, replay_schedule};
 use fleetcheck_murphi::schedule::{Schedule, Target};
 use fleetcheck_murphi::typed::CoverId;
@@ -138,21 +138,15 @@ impl Job {
     }
 
     /// Returns the run-time failure that ends `counterexample`, if one does.
-    fn find_failure(&self, counterexample: &Counterexample) -> Option<FailureId> {
+    pub(crate) fn find_failure(&self, counterexample: &Counterexample) -> Option<FailureId> {
         let invariant = match counterexample.kind {
             ViolationKind::StepFailed(id) | ViolationKind::PropertyFailed(id) => return Some(id),
             ViolationKind::Invariant(index) => index as usize,
             ViolationKind::Deadlock | ViolationKind::Liveness(_) => return None,
         };
-        let model = &self.compiled.model;
-        let description = model.get_description();
-        let mut covers = vec![0; description.covers.len()];
-        let mut state = vec![0; description.word_count];
-        model.run_start_state(counterexample.start_state as usize, &mut state, &mut covers);
-        for &rule in &counterexample.rules {
-            model.fire_rule(rule as usize, &state.clone(), &mut state, &mut covers);
-        }
-        model
+        let state = (self.compiled).run_path(counterexample.start_state, &counterexample.rules);
+        self.compiled
+            .model
             .evaluate_property(PropertyKind::Invariant, invariant, &state)
             .err()
     }

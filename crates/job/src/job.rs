@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use fleetcheck_engine::{Problem, Summary, Tally};
+use fleetcheck_model::Model;
 use fleetcheck_murphi::TypedModel;
 use itertools::Itertools;
 use sha2::{Digest, Sha256};
@@ -10,6 +11,7 @@ use sha2::{Digest, Sha256};
 use crate::compile::{Compiled, compile_model};
 use crate::result::{compute_depth, format_digest};
 use crate::settings::Settings;
+use crate::symmetry::HIDDEN_FAILURE_REASON;
 use crate::trace::describe_missed_cover;
 use crate::{
     JobError, PropertyKind, RuleCoverage, RunResult, RunSpec, Verdict, check_format_version,
@@ -63,7 +65,7 @@ impl Job {
         Problem {
             model: self.compiled.model.clone(),
             reduction: self.compiled.reduction.clone(),
-            symmetry: self.compiled.symmetry.clone(),
+            symmetry: self.compiled.symmetry.clone().map(|group| group as _),
             deadlock: self.settings.deadlock,
             check_liveness: self.settings.checks_liveness(),
             max_depth: options.max_depth,
@@ -88,7 +90,10 @@ impl Job {
         let model = &self.typed_model;
         self.check_summary_shape(&summary)?;
         let violation = match &summary.counterexample {
-            Some(counterexample) => Some(self.confirm_counterexample(counterexample)?),
+            Some(counterexample) => match self.confirm_in_any_order(counterexample)? {
+                None => return Ok(self.create_incomplete(&[], HIDDEN_FAILURE_REASON)),
+                violation => violation,
+            },
             None => (self.settings.find_missed_cover(&summary.covers_hit))
                 .map(|cover| describe_missed_cover(model, cover)),
         };

@@ -13,6 +13,7 @@ mod resources;
 mod result;
 mod settings;
 mod spec;
+mod symmetry;
 mod trace;
 
 pub use error::*;

@@ -75,6 +75,7 @@ pub struct Bounds {
 pub struct Reductions {
     pub por: PartialOrderReduction,
     pub symmetry: bool,
+    /// Why some or all of the model's scalarsets are not permuted.
     pub symmetry_off_reason: Option<String>,
 }
 

@@ -105,7 +105,8 @@ pub trait Symmetry: Send + Sync {
     /// Returns the state mask of the fields that no permutation moves or changes.
     fn get_fixed_mask(&self) -> &[u64];
 
-    /// Returns the least field index that a permutation maps `field` to.
+    /// Returns the least index of the fields that differ from `field` only in scalarset subscripts.
+    /// They form its *orbit*, which no permutation leaves.
     fn get_field_orbit(&self, field: usize) -> usize;
 
     /// Returns the least rule index that a permutation maps `rule` to.

@@ -231,7 +231,8 @@ pub fn format_reductions(result: &RunResult) -> String {
         PartialOrderReduction::Stubborn => "stubborn sets",
     };
     match &result.reductions.symmetry_off_reason {
-        _ if result.reductions.symmetry => format!("{por}, symmetry"),
+        Some(reason) if result.reductions.symmetry => format!("{por}, symmetry (not of {reason})"),
+        None if result.reductions.symmetry => format!("{por}, symmetry"),
         Some(reason) => format!("{por}, no symmetry ({reason})"),
         None => por.to_owned(),
     }

@@ -29,6 +29,22 @@ pub struct SymmetryAnalysis {
     analyzed_functions: BTreeSet<FunctionId>,
 }
 
+impl SymmetryAnalysis {
+    /// Makes asymmetric each scalarset whose index in `symmetric` satisfies `is_rejected`. Returns
+    /// whether there was one.
+    pub fn reject_scalarsets(&mut self, is_rejected: impl Fn(usize) -> bool, reason: &str) -> bool {
+        let old_count = self.symmetric.len();
+        for (index, scalarset) in std::mem::take(&mut self.symmetric).into_iter().enumerate() {
+            if is_rejected(index) {
+                self.asymmetric.insert(scalarset, reason.to_owned());
+            } else {
+                self.symmetric.push(scalarset);
+            }
+        }
+        self.symmetric.len() < old_count
+    }
+}
+
 /// Analyses the rules and properties of `model`. Liveness properties count only if
 /// `check_liveness` is set.
 pub fn analyze_symmetry(model: &TypedModel, check_liveness: bool) -> SymmetryAnalysis {

@@ -167,7 +167,11 @@ impl Symmetry for ScalarsetGroup {
     }
 
     fn get_field_orbit(&self, field: usize) -> usize {
-        find_least_image(field, &self.action.layout.field_coordinates[field])
+        let coordinates = self.action.layout.field_coordinates[field].iter();
+        field
+            - coordinates
+                .map(|entry| entry.value * entry.stride)
+                .sum::<usize>()
     }
 
     fn get_rule_orbit(&self, rule: usize) -> usize {

@@ -1,0 +1,239 @@
+//! Compares the canonicalizers with an enumeration of all permutations.
+
+mod support;
+
+use std::collections::{BTreeSet, HashMap};
+
+use fleetcheck_model::{Canonicalizer, Layout, Model, Symmetry};
+use fleetcheck_murphi::symmetry::{analyze_symmetry, describe_scalarsets};
+use fleetcheck_reduction::{Permutation, ScalarsetGroup};
+use itertools::Itertools;
+
+struct Fixture {
+    group: ScalarsetGroup,
+    layout: Layout,
+    rule_count: usize,
+}
+
+impl Fixture {
+    fn new(p_size: usize, q_size: usize, variables: &str) -> Self {
+        let (typed, model) = support::compile_model(&format!(
+            "type P: scalarset({p_size}); Q: scalarset({q_size}); var {variables}
+             startstate begin end;
+             ruleset p: P; i: 0..1; q: Q; r: P do rule begin end; end; rule begin end;"
+        ));
+        let scalarsets = describe_scalarsets(&typed, &analyze_symmetry(&typed, true).symmetric);
+        Self {
+            group: ScalarsetGroup::new(scalarsets, model.get_description()),
+            layout: model.get_program().layout.clone(),
+            rule_count: model.get_description().rules.len(),
+        }
+    }
+
+    fn list_permutations(&self) -> Vec<Permutation> {
+        (self.group.get_sizes().iter())
+            .map(|&size| (0..size).permutations(size).collect_vec())
+            .multi_cartesian_product()
+            .map(|images| self.group.create_permutation(&images))
+            .collect()
+    }
+
+    /// Sparse states are frequent, because they have ties and automorphisms.
+    fn generate_state(&self, random: &mut fastrand::Rng) -> Vec<u64> {
+        let (density, spread) = (random.f32() * 1.3, random.i64(1..6));
+        self.layout
+            .pack_state((0..self.layout.get_fields().len()).map(|field| {
+                let values = self.layout.get_domain(field).get_values();
+                let value = random.i64(values.low..=values.high.min(values.low + spread));
+                (random.f32() < density).then_some(value)
+            }))
+    }
+
+    fn generate_leaf_mask(&self, random: &mut fastrand::Rng) -> Vec<u64> {
+        let fields = self.layout.get_fields();
+        let is_leaf = fields.iter().map(|_| random.bool()).collect_vec();
+        let mut mask = vec![0; self.layout.get_word_count()];
+        for (index, field) in fields.iter().enumerate() {
+            if is_leaf[self.group.get_field_orbit(index)] {
+                mask[field.word] |= field.get_mask();
+            }
+        }
+        mask
+    }
+}
+
+fn split_state(state: &[u64], leaf_mask: &[u64]) -> (Vec<u64>, Vec<u64>) {
+    let words = state.iter().zip(leaf_mask);
+    words
+        .map(|(word, mask)| (word & !mask, word & mask))
+        .unzip()
+}
+
+fn join_state(core: &[u64], leaf: &[u64]) -> Vec<u64> {
+    core.iter()
+        .zip(leaf)
+        .map(|(core, leaf)| core | leaf)
+        .collect()
+}
+
+fn find_representative(canonicalizer: &dyn Canonicalizer, state: &[u64]) -> Vec<u64> {
+    let mut representative = state.to_vec();
+    canonicalizer.canonicalize_state(&mut representative, None);
+    representative
+}
+
+/// Checks every promise of [`Canonicalizer`] on random states.
+fn check_canonicalizer(fixture: &Fixture, canonicalizer: &dyn Canonicalizer, leaf_mask: &[u64]) {
+    let (group, permutations) = (&fixture.group, fixture.list_permutations());
+    let mut random = fastrand::Rng::with_seed(leaf_mask[0]);
+    let mut class_cores = HashMap::new();
+    for _ in 0..60 {
+        let state = fixture.generate_state(&mut random);
+        let rule = random.usize(..fixture.rule_count);
+        let mut representative = state.clone();
+        let image = canonicalizer.canonicalize_state(&mut representative, Some(rule));
+        assert!(permutations.iter().any(|permutation| {
+            group.permute_state(permutation, &state) == representative
+                && Some(group.permute_rule(permutation, rule)) == image
+        }));
+        let orbit: BTreeSet<_> = (permutations.iter())
+            .map(|permutation| group.permute_state(permutation, &state))
+            .collect();
+        for member in &orbit {
+            assert_eq!(find_representative(canonicalizer, member), representative);
+        }
+        assert_eq!(
+            canonicalizer.count_orbit(&representative),
+            orbit.len() as u128
+        );
+
+        let (core, _) = split_state(&representative, leaf_mask);
+        let (original_core, leaf) = split_state(&state, leaf_mask);
+        assert_eq!(find_representative(canonicalizer, &original_core), core);
+        if let Some(class) = canonicalizer.classify_core(&core) {
+            let other_core = class_cores.entry(class).or_insert_with(|| core.clone());
+            let [result, expected] = [&core, other_core].map(|core| {
+                let mut state = join_state(core, &leaf);
+                let image = canonicalizer.canonicalize_state(&mut state, Some(rule));
+                let (new_core, new_leaf) = split_state(&state, leaf_mask);
+                assert_eq!(&new_core, core);
+                (new_leaf, image, canonicalizer.count_orbit(&state))
+            });
+            assert_eq!(result, expected);
+        }
+    }
+}
+
+fn check_layout(p_size: usize, q_size: usize, variables: &str) {
+    let fixture = Fixture::new(p_size, q_size, variables);
+    let mut random = fastrand::Rng::with_seed(1);
+    for _ in 0..8 {
+        let leaf_mask = fixture.generate_leaf_mask(&mut random);
+        let preferred = fixture.group.create_canonicalizer(&leaf_mask).unwrap();
+        let general = fixture.group.create_general_canonicalizer(&leaf_mask);
+        for canonicalizer in [preferred, general] {
+            check_canonicalizer(&fixture, &*canonicalizer, &leaf_mask);
+        }
+    }
+}
+
+#[test]
+fn canonicalizes_rows() {
+    for size in 2..=6 {
+        let variables = "fixed: 0..9; a: array [P] of record x: boolean; y: 0..2; end;
+                         b: array [0..1] of array [P] of boolean; owners: array [0..1] of P;";
+        check_layout(size, 1, variables);
+    }
+}
+
+#[test]
+fn canonicalizes_rows_of_several_words_and_scalarsets() {
+    let variables = "a: array [P] of array [0..3] of 0..1000000000; b: array [Q] of boolean;
+                     c: array [P] of 0..9000000000000000000; p: P; q: Q;";
+    check_layout(3, 3, variables);
+}
+
+#[test]
+fn canonicalizes_functions() {
+    check_layout(5, 1, "next: array [P] of P; flag: array [P] of boolean;");
+    check_layout(
+        3,
+        3,
+        "data: array [P] of Q; owner: array [Q] of P; last: Q;",
+    );
+}
+
+#[test]
+fn canonicalizes_nested_indexes() {
+    check_layout(
+        5,
+        1,
+        "edge: array [P] of array [P] of 0..0; mark: array [P] of 0..0;",
+    );
+    let variables = "a: array [P] of array [0..1] of array [Q] of record x: P; y: 0..0; end;
+                     b: array [Q] of array [P] of array [P] of 0..0;";
+    check_layout(3, 2, variables);
+}
+
+/// Refinement cannot separate the elements of a permutation's cycles, so the search must branch.
+#[test]
+fn counts_conjugacy_classes() {
+    let fixture = Fixture::new(7, 1, "next: array [P] of P;");
+    let canonicalizer = fixture.group.create_canonicalizer(&[0]).unwrap();
+    let class_sizes = (0..7).permutations(7).counts_by(|images| {
+        let state = fixture.layout.pack_state(images.into_iter().map(Some));
+        find_representative(&*canonicalizer, &state)
+    });
+    assert_eq!(class_sizes.len(), 15, "7 has 15 integer partitions");
+    for (representative, size) in class_sizes {
+        assert_eq!(canonicalizer.count_orbit(&representative), size as u128);
+    }
+}
+
+/// An enumeration of the 20! automorphisms would not end.
+#[test]
+fn prunes_automorphisms_that_are_not_transpositions() {
+    let fixture = Fixture::new(20, 20, "data: array [P] of Q;");
+    let canonicalizer = fixture.group.create_canonicalizer(&[0, 0]).unwrap();
+    let state = fixture.layout.pack_state((0..20).map(Some));
+    let reversed = fixture.layout.pack_state((0..20).rev().map(Some));
+    let representative = find_representative(&*canonicalizer, &state);
+    assert_eq!(
+        find_representative(&*canonicalizer, &reversed),
+        representative
+    );
+    assert_eq!(
+        canonicalizer.count_orbit(&representative),
+        (1..=20).product()
+    );
+}
+
+/// A sorting network that sorts all sequences of two values sorts every sequence.
+#[test]
+fn counts_orbits_of_bits() {
+    for size in 2..=17 {
+        let fixture = Fixture::new(size, 1, "bits: array [P] of boolean;");
+        let canonicalizer = fixture.group.create_canonicalizer(&[0]).unwrap();
+        let orbit_sizes = (0..1 << size).counts_by(|bits| {
+            let values = (0..size).map(|index| Some(bits >> index & 1));
+            find_representative(&*canonicalizer, &fixture.layout.pack_state(values))
+        });
+        assert_eq!(orbit_sizes.len(), size + 1);
+        for (representative, orbit_size) in orbit_sizes {
+            assert_eq!(
+                canonicalizer.count_orbit(&representative),
+                orbit_size as u128
+            );
+        }
+    }
+}
+
+#[test]
+fn finds_least_rule_of_each_orbit() {
+    let fixture = Fixture::new(3, 2, "data: array [P] of Q;");
+    let permutations = fixture.list_permutations();
+    for rule in 0..fixture.rule_count {
+        let images = (permutations.iter()).map(|entry| fixture.group.permute_rule(entry, rule));
+        assert_eq!(Some(fixture.group.get_rule_orbit(rule)), images.min());
+    }
+}

@@ -1,0 +1,195 @@
+//! Compares searches under stubborn sets with full searches, on models built around known traps.
+
+mod support;
+
+use std::collections::{BTreeSet, HashSet};
+
+use fleetcheck_codegen::CompiledModel;
+use fleetcheck_model::{Model, Outcome, PropertyKind, StubbornSets};
+use fleetcheck_reduction::{GuardedStubbornSets, StubbornError};
+
+/// Two counters that no property reads, so that most states have a reduced set.
+const BACKGROUND: &str = "
+    var ticks: array [0..1] of 0..3;
+    ruleset i: 0..1 do rule ticks[i] < 3 ==> begin ticks[i] := ticks[i] + 1; end; end;";
+
+#[derive(Debug, PartialEq, Eq, PartialOrd, Ord)]
+enum Finding {
+    Failure,
+    Invariant(usize),
+    Goal(usize),
+    Cover,
+    Deadlock(Vec<u64>),
+}
+
+/// Explores past violations, and returns everything found and the number of states.
+fn explore_model(
+    model: &CompiledModel,
+    sets: Option<&GuardedStubbornSets>,
+) -> (BTreeSet<Finding>, usize) {
+    let description = model.get_description();
+    let mut covers = vec![0; description.covers.len()];
+    let mut successor = vec![0; description.word_count];
+    model.run_start_state(0, &mut successor, &mut covers);
+    let mut visited = HashSet::from([successor.clone()]);
+    let mut stack = vec![successor.clone()];
+    let mut findings = BTreeSet::new();
+    while let Some(state) = stack.pop() {
+        let invariants = (0..description.invariants.len()).filter(|&index| {
+            model.evaluate_property(PropertyKind::Invariant, index, &state) != Ok(true)
+        });
+        let goals = (0..description.liveness.len()).filter(|&index| {
+            model.evaluate_property(PropertyKind::Liveness, index, &state) == Ok(true)
+        });
+        findings.extend(
+            invariants
+                .map(Finding::Invariant)
+                .chain(goals.map(Finding::Goal)),
+        );
+        let mut selected = vec![u64::MAX; description.rules.len().div_ceil(64)];
+        if let Some(sets) = sets {
+            sets.select_rules(&state, &mut selected);
+        }
+        let mut is_deadlock = true;
+        for rule in (0..description.rules.len()).filter(|r| selected[r / 64] >> (r % 64) & 1 != 0) {
+            match model.fire_rule(rule, &state, &mut successor, &mut covers) {
+                Outcome::Fired => {
+                    is_deadlock &= successor == state;
+                    if visited.insert(successor.clone()) {
+                        stack.push(successor.clone());
+                    }
+                }
+                Outcome::Pruned => is_deadlock = false,
+                Outcome::Failed(_) => _ = findings.insert(Finding::Failure),
+                Outcome::Disabled => {}
+            }
+        }
+        findings.extend(is_deadlock.then_some(Finding::Deadlock(state)));
+    }
+    findings.extend(covers.contains(&1).then_some(Finding::Cover));
+    (findings, visited.len())
+}
+
+/// Checks that the reduced search is smaller, and finds what the full one does, `expected` included.
+fn check_trap(items: &str, expected: Finding) {
+    let (_, model) = support::compile_model(&format!(
+        "var x, y, z: 0..3; u: 0..1; cells: array [0..3] of 0..3; {BACKGROUND}
+         startstate begin clear x; clear y; clear z; clear u; clear cells; clear ticks; end;
+         {items}"
+    ));
+    let sets = GuardedStubbornSets::new(model.clone(), true).unwrap();
+    let (full_findings, full_count) = explore_model(&model, None);
+    let (findings, count) = explore_model(&model, Some(&sets));
+    assert!(full_findings.contains(&expected), "{full_findings:?}");
+    assert_eq!(findings, full_findings);
+    assert!(count < full_count, "{count} of {full_count} states");
+}
+
+const POSTPONED_RULE: &str = "rule begin x := (x + 1) % 4; end;
+    rule y = 0 ==> begin y := 1; z := 1; end; rule y = 0 ==> begin y := 2; end; invariant z = 0;";
+
+#[test]
+fn fires_a_rule_that_a_cycle_could_postpone() {
+    check_trap(POSTPONED_RULE, Finding::Invariant(0));
+}
+
+#[test]
+fn misses_the_postponed_rule_without_the_proviso() {
+    let (_, model) = support::compile_model(&format!(
+        "var x, y, z: 0..3; startstate begin x := 0; y := 0; z := 0; end; {POSTPONED_RULE}"
+    ));
+    let sets = GuardedStubbornSets::new(model.clone(), true).unwrap();
+    assert!(
+        explore_model(&model, Some(&sets.remove_proviso()))
+            .0
+            .is_empty()
+    );
+}
+
+#[test]
+fn waits_for_a_rule_that_another_process_enables() {
+    let items = "rule x = 0 ==> begin x := 1; end; rule y < 3 ==> begin y := y + 1; end;
+                 rule y = 3 & x = 0 ==> begin error \"reached\"; end;";
+    check_trap(items, Finding::Failure);
+}
+
+#[test]
+fn visits_an_intermediate_state_that_a_property_observes() {
+    let rules = "rule x < 3 ==> begin x := x + 1; end; rule y < 3 ==> begin y := y + 1; end;";
+    check_trap(
+        &format!("{rules} invariant !(x = 1 & y = 2);"),
+        Finding::Invariant(0),
+    );
+    check_trap(
+        &format!("{rules} invariant x - y != -3;"),
+        Finding::Invariant(0),
+    );
+    check_trap(
+        &format!("{rules} liveness x = 1 & y = 2;"),
+        Finding::Goal(0),
+    );
+    let cover = "rule x = 1 ==> begin cover \"both\" y = 2; end;";
+    check_trap(&format!("{rules} {cover}"), Finding::Cover);
+}
+
+/// The last conjunct stays false, yet the guard fails once `u` is undefined.
+#[test]
+fn finds_a_failure_before_a_false_conjunct() {
+    let items = "rule x = 0 ==> begin x := 1; end; rule y = 0 ==> begin y := 1; undefine u; end;
+                 rule x = 0 & u = 0 & z = 1 ==> begin z := 0; end;";
+    check_trap(items, Finding::Failure);
+}
+
+#[test]
+fn follows_a_dynamic_index() {
+    let items = "rule cells[2] = 0 ==> begin cells[2] := 1; end;
+                 rule y < 2 ==> begin y := y + 1; end;
+                 rule y = 2 & z = 0 ==> begin z := 2 - cells[y]; end; invariant z != 2;";
+    check_trap(items, Finding::Invariant(0));
+}
+
+#[test]
+fn keeps_the_only_order_that_an_assumption_allows() {
+    let items = "rule x = 0 ==> begin x := 1; end; rule y < 2 ==> begin y := y + 1; end;
+                 assume !(x = 1 & y = 1); invariant y != 2;";
+    check_trap(items, Finding::Invariant(0));
+    let items = "rule x = 0 ==> begin x := 1; end; rule y = 0 ==> begin y := 1; end;
+                 rule z = 0 ==> begin assume y = 1 & x = 0; z := 1; end; invariant z = 0;";
+    check_trap(items, Finding::Invariant(0));
+}
+
+#[test]
+fn selects_among_more_than_64_rules() {
+    let items =
+        "ruleset i: 0..99 do rule x = i % 4 & y = i / 25 ==> begin x := (x + 1) % 4; end; end;
+                 rule y < 3 & x = 3 ==> begin y := y + 1; end; invariant y != 3;";
+    check_trap(items, Finding::Invariant(0));
+}
+
+#[test]
+fn reduces_loosely_coupled_processes_tenfold() {
+    let (_, model) = support::compile_model(
+        "type P: 0..4; var step: array [P] of 0..9; is_locked: boolean;
+         startstate begin clear step; is_locked := false; end;
+         ruleset p: P do
+           rule step[p] < 8 ==> begin step[p] := step[p] + 1; end;
+           rule !is_locked & step[p] = 8 ==> begin is_locked := true; step[p] := 9; end;
+           rule step[p] = 9 ==> begin is_locked := false; step[p] := 0; end;
+         end;
+         invariant forall p: P do forall q: P do step[p] = 9 & step[q] = 9 -> p = q end end;",
+    );
+    let sets = GuardedStubbornSets::new(model.clone(), true).unwrap();
+    let (full_findings, full_count) = explore_model(&model, None);
+    let (findings, count) = explore_model(&model, Some(&sets));
+    assert_eq!(findings, full_findings);
+    assert!(10 * count <= full_count, "{count} of {full_count} states");
+}
+
+#[test]
+fn refuses_too_many_rules() {
+    let (_, model) = support::compile_model(
+        "var x: boolean; startstate begin end; ruleset i: 0..20000 do rule begin end; end;",
+    );
+    let result = GuardedStubbornSets::new(model, true);
+    assert!(matches!(result, Err(StubbornError::TooLarge(20001))));
+}

@@ -4,9 +4,8 @@ use std::fs::{self, File, TryLockError};
 use std::path::{Path, PathBuf};
 use std::sync::mpsc::{self, RecvTimeoutError};
 
-use super::pending::{Node, run_alone};
 use anyhow::{Context, Result};
-use fleetcheck_engine::{EngineError, Resources, Summary, Tally};
+use fleetcheck_engine::{EngineError, Node, Participant, Resources, Summary, Tally, run_alone};
 use fleetcheck_job::{
     MODEL_STACK_BYTES, RunResult, RunSpec, get_default_memory_limit, get_default_thread_count,
 };
@@ -124,6 +123,9 @@ fn supervise_search(
                 ledger.truncate(update.first_level as usize);
                 ledger.extend(update.levels);
             });
+            if matches!(outcome, Err(EngineError::Aborted)) {
+                node.save_checkpoint();
+            }
             sender
                 .send(outcome)
                 .expect("the receiver outlives the search");

@@ -1,7 +1,6 @@
 //! Executes runs in this process or on a cluster, and reads saved results.
 
 mod local;
-mod pending;
 mod remote;
 mod stop;
 

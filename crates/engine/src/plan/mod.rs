@@ -27,6 +27,9 @@ pub struct Plan {
 impl Plan {
     pub fn derive(problem: &Problem) -> Result<Arc<Self>, EngineError> {
         let leaf_masks = leaf::choose_leaf_masks(problem);
+        let fields = problem.model.get_description().fields.iter();
+        let leaf = fields.filter(|field| leaf_masks[0][field.word] & field.get_mask() != 0);
+        tracing::debug!(leaf = ?Vec::from_iter(leaf.map(|field| &field.name)), "chose the leaf");
         let canonicalizer = problem.symmetry.as_ref();
         let canonicalizer = canonicalizer.map(|group| group.create_canonicalizer(&leaf_masks[0]));
         Ok(Arc::new(Self {

@@ -1,6 +1,7 @@
 //! Tests of the parser, the type checker and the lowering.
 
 mod diagnostics;
+mod documentation;
 mod input;
 mod limits;
 mod lowering;

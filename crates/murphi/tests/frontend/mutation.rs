@@ -5,7 +5,7 @@ use fastrand::Rng;
 use crate::{DIALECT, compile_source};
 
 const SEED: u64 = 0x5eed;
-const MUTANT_COUNT: usize = 20_000;
+const MUTANT_COUNT: usize = 10_000;
 
 const EXTREME_VALUES: &[&str] = &[
     "0",

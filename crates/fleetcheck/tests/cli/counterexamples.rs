@@ -1,0 +1,121 @@
+//! Traces, witnesses, replay and exports.
+
+use serde_json::{Value, json};
+
+use crate::support::{COUNTER, Sandbox, assert_contains};
+
+fn create_violation() -> Sandbox {
+    let sandbox = Sandbox::new(COUNTER);
+    sandbox.check_model(
+        "--const LIMIT=6 --schedule-out schedule.json --itf-out trace.json",
+        1,
+    );
+    sandbox
+}
+
+#[test]
+fn trace_shows_rule_line_and_changes_and_its_commands_replay_it() {
+    let sandbox = Sandbox::new(COUNTER);
+    let output = sandbox.run_command("check model.m --const LIMIT=6 --data-dir 'my data'", 1);
+    assert_eq!(
+        output.get_first_line(),
+        "Violation: invariant \"count stays small\" fails after 6 steps"
+    );
+    assert_contains(
+        &output.stdout,
+        "  6. \"counter increments\"  model.m:5\n       count: 5 -> 6\n",
+    );
+
+    let commands: Vec<_> = (output.stdout.lines())
+        .filter_map(|line| line.strip_prefix("  fleetcheck "))
+        .collect();
+    sandbox.run_command(commands[0], 0);
+    assert_contains(
+        sandbox.run_command(commands[1], 1).get_first_line(),
+        "count stays small",
+    );
+}
+
+#[test]
+fn replay_names_the_first_step_that_no_longer_applies() {
+    let sandbox = create_violation();
+    sandbox.write_file("corrected.m", COUNTER.replace("count < LIMIT", "count < 4"));
+    let output = sandbox.run_command("replay corrected.m schedule.json", 0);
+    assert_contains(output.get_first_line(), "step 5");
+    let replay = sandbox
+        .run_command("replay corrected.m schedule.json --json", 0)
+        .parse_json();
+    assert_eq!(replay["outcome"], "not-applicable");
+}
+
+#[test]
+fn replay_reports_another_violation_on_the_way() {
+    let sandbox = create_violation();
+    sandbox.write_file(
+        "stricter.m",
+        COUNTER.replace("<= 5", "<= 6") + "invariant \"below two\" count < 2;",
+    );
+    let replay = sandbox
+        .run_command("replay stricter.m schedule.json --json", 1)
+        .parse_json();
+    assert_eq!(replay["outcome"], "other-violation");
+    assert_eq!(replay["violation"]["property"], "below two");
+}
+
+#[test]
+fn itf_trace_has_one_state_per_step() {
+    let trace: Value = serde_json::from_str(&create_violation().read_file("trace.json")).unwrap();
+    assert_eq!(trace["vars"], json!(["count"]));
+    assert_eq!(trace["states"].as_array().unwrap().len(), 7);
+    assert_eq!(trace["states"][6]["count"], json!({"#bigint": "6"}));
+    assert_eq!(trace["states"][6]["#meta"]["rule"], "counter increments");
+}
+
+#[test]
+fn failing_statement_is_the_last_step() {
+    let sandbox = Sandbox::new(COUNTER.replace(
+        "begin count := 0; end;\ninv",
+        "begin error \"overflow\"; end;\ninv",
+    ));
+    let violation = &sandbox.check_model("--schedule-out schedule.json", 1)["violation"];
+    assert_eq!(violation["kind"], "assertion");
+    assert_contains(violation["property"].as_str().unwrap(), "overflow");
+    assert_eq!(violation["length"], 4);
+    sandbox.run_command("replay model.m schedule.json", 1);
+}
+
+#[test]
+fn witness_is_a_shortest_schedule_that_hits_the_cover() {
+    let sandbox = Sandbox::new(format!(
+        "{COUNTER}
+        cover \"reaches two\" count = 2;
+        cover \"reaches nine\" count = 9;
+        rule \"observer reads\" count = 3 ==> begin cover \"is read\" true; end;"
+    ));
+    for (cover, length) in [("reaches two", 2), ("is read", 4)] {
+        let result = sandbox.check_model(
+            &format!("--witness '{cover}' --schedule-out witness.json"),
+            0,
+        );
+        assert_eq!(result["verdict"], "witness");
+        assert_eq!(result["violation"]["property"], cover);
+        assert_eq!(result["violation"]["length"], length);
+        sandbox.run_command("replay model.m witness.json", 1);
+    }
+    let result = sandbox.check_model("--witness 'reaches nine'", 1);
+    assert_eq!(result["violation"]["property"], "reaches nine");
+    let output = sandbox.run_command("check model.m --witness unknown", 2);
+    assert_contains(&output.stderr, "\"reaches two\"");
+}
+
+#[test]
+fn control_characters_of_a_model_are_escaped_in_the_terminal() {
+    let sandbox = Sandbox::new(
+        COUNTER
+            .replace("counter increments", "\x1b[2Jcounter")
+            .replace("small", "\u{9b}31m"),
+    );
+    let output = sandbox.run_command("check model.m --const LIMIT=6", 1);
+    assert_contains(&output.stdout, "\\u{1b}[2Jcounter");
+    assert!(!output.stdout.contains(['\x1b', '\u{9b}']));
+}

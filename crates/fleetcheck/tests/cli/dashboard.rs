@@ -1,0 +1,88 @@
+//! The live page and the metrics of a cluster on loopback.
+
+use std::process::Stdio;
+
+use crate::support::{COUNTER, ChildGuard, Sandbox, assert_contains, read_after_marker};
+
+pub const CLUSTER: &str = "--cluster cluster/cluster.toml";
+
+/// Starts a cluster, and returns its launcher and the URL of its live page.
+pub fn start_cluster(sandbox: &Sandbox, options: &str) -> (ChildGuard, String) {
+    let arguments =
+        format!("cluster up --data-dir cluster --threads 1 --http 127.0.0.1:0 {options}");
+    let mut command = sandbox.create_command(&arguments);
+    let mut launcher = ChildGuard(
+        command
+            .stdout(Stdio::null())
+            .stderr(Stdio::piped())
+            .spawn()
+            .unwrap(),
+    );
+    let url = read_after_marker(launcher.0.stderr.take().unwrap(), "Live page: ");
+    (launcher, url)
+}
+
+pub fn create_http_agent() -> ureq::Agent {
+    let config = ureq::Agent::config_builder()
+        .http_status_as_error(false)
+        .proxy(None);
+    config.build().into()
+}
+
+/// Returns the status code and the body.
+pub fn fetch_url(url: &str, headers: &[(&str, &str)]) -> (u16, String) {
+    let request = (headers.iter()).fold(create_http_agent().get(url), |request, &(name, value)| {
+        request.header(name, value)
+    });
+    let mut response = request.call().unwrap();
+    (
+        response.status().as_u16(),
+        response.body_mut().read_to_string().unwrap(),
+    )
+}
+
+#[test]
+fn metrics_show_the_last_run_and_each_worker() {
+    let sandbox = Sandbox::new(COUNTER);
+    let (_launcher, url) = start_cluster(&sandbox, "--workers 2");
+    let result = sandbox.check_model(CLUSTER, 0);
+    assert_eq!(
+        sandbox
+            .run_command(&format!("report 1 --json {CLUSTER}"), 0)
+            .parse_json(),
+        result
+    );
+
+    let (status, metrics) = fetch_url(&format!("{url}metrics"), &[]);
+    assert_eq!(status, 200);
+    assert_contains(&metrics, "fleetcheck_run_id{} 1.0\n");
+    assert_contains(&metrics, "fleetcheck_worker_connected{node=\"4\"} 1.0\n");
+
+    assert_eq!(fetch_url(&url, &[]).0, 200);
+    assert_eq!(fetch_url(&url, &[("Host", "other.invalid")]).0, 403);
+    assert_eq!(
+        create_http_agent()
+            .post(&url)
+            .send_empty()
+            .unwrap()
+            .status(),
+        405
+    );
+}
+
+#[test]
+fn token_is_required_on_every_path() {
+    const TOKEN: &str = "0123456789abcdef";
+    let sandbox = Sandbox::new("");
+    sandbox.write_file("token", format!("{TOKEN}\r\n"));
+    let (_launcher, root) = start_cluster(&sandbox, "--workers 1 --http-token-file token");
+    for url in [root.clone(), format!("{root}metrics")] {
+        assert_eq!(fetch_url(&url, &[]).0, 401);
+        assert_eq!(fetch_url(&format!("{url}?token=0123"), &[]).0, 401);
+        assert_eq!(fetch_url(&format!("{url}?token={TOKEN}"), &[]).0, 200);
+        assert_eq!(
+            fetch_url(&url, &[("Authorization", &format!("Bearer {TOKEN}"))]).0,
+            200
+        );
+    }
+}

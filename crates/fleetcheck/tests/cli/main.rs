@@ -1,0 +1,11 @@
+//! End-to-end tests of the binary on one machine.
+
+mod browser;
+mod counterexamples;
+mod dashboard;
+mod input;
+mod outbox;
+mod saved_runs;
+mod suite;
+mod support;
+mod verdicts;

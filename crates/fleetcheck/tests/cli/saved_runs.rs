@@ -1,0 +1,104 @@
+//! The local log, `report`, `diff` and resumption.
+
+use std::path::Path;
+use std::process::Stdio;
+use std::time::Duration;
+
+use serde_json::json;
+
+use crate::support::{COUNTER, OUTBOX, Output, Sandbox, assert_contains};
+
+fn count_entries(directory: &Path) -> usize {
+    std::fs::read_dir(directory).map_or(0, Iterator::count)
+}
+
+#[test]
+fn report_returns_the_saved_result() {
+    let sandbox = Sandbox::new(COUNTER);
+    let result = sandbox.check_model("--const LIMIT=6 --schedule-out first.json", 1);
+    let run_id = result["run_id"].as_str().unwrap();
+    let output = sandbox.run_command(
+        &format!("report {run_id} --json --schedule-out second.json"),
+        0,
+    );
+    assert_eq!(output.parse_json(), result);
+    assert_eq!(
+        sandbox.read_file("first.json"),
+        sandbox.read_file("second.json")
+    );
+    assert_eq!(count_entries(&sandbox.get_path("data/segments")), 0);
+}
+
+#[test]
+fn concurrent_checks_share_a_data_directory() {
+    let sandbox = Sandbox::new(COUNTER);
+    let mut run_ids: Vec<String> = std::thread::scope(|scope| {
+        let threads = [(); 6].map(|()| scope.spawn(|| sandbox.check_model("", 0)));
+        threads
+            .map(|thread| thread.join().unwrap()["run_id"].to_string())
+            .into()
+    });
+    run_ids.sort();
+    run_ids.dedup();
+    assert_eq!(run_ids.len(), 6);
+}
+
+#[test]
+fn diff_lists_changed_rules_and_lost_witnesses() {
+    let model = format!("{COUNTER} cover \"reaches three\" count = 3;");
+    let sandbox = Sandbox::new(&model);
+    sandbox.check_model("", 0);
+    let edited = model
+        .replace("count < LIMIT", "count < 2")
+        .replace("count <= 5", "count   <= /* layout only */ 5")
+        + "rule \"clock rewinds\" count = 2 ==> begin count := 0; end;";
+    sandbox.write_file("model.m", edited);
+    sandbox.write_file("new.json", sandbox.check_model("", 1).to_string());
+
+    let comparison = sandbox
+        .run_command("diff 1 new.json --json", 0)
+        .parse_json();
+    assert_eq!(
+        comparison["changed"],
+        json!(["rule \"counter increments\""])
+    );
+    assert_eq!(comparison["added"], json!(["rule \"clock rewinds\""]));
+    assert_eq!(comparison["states"], json!({"old": 4, "new": 3}));
+    assert_eq!(comparison["rules_no_longer_fired"], json!(["clock resets"]));
+    assert_eq!(comparison["witnesses_lost"], json!(["reaches three"]));
+    assert_contains(
+        &sandbox.run_command("diff 1 2", 0).stdout,
+        "4 -> 3 (-25.0%)",
+    );
+}
+
+#[test]
+fn interrupted_run_is_incomplete_and_resumes() {
+    let sandbox = Sandbox::new(OUTBOX);
+    let options = "--const UPDATE_COUNT=1 --symmetry off --threads 1";
+    let mut command = sandbox.create_command(&format!("check model.m --json {options}"));
+    let mut child = command
+        .stdout(Stdio::piped())
+        .stderr(Stdio::piped())
+        .spawn()
+        .unwrap();
+    let segments = sandbox.get_path("data/segments");
+    while count_entries(&segments) == 0 {
+        assert_eq!(
+            child.try_wait().unwrap(),
+            None,
+            "the run ended before the signal"
+        );
+        std::thread::sleep(Duration::from_millis(1));
+    }
+    let process_id = rustix::process::Pid::from_child(&child);
+    rustix::process::kill_process(process_id, rustix::process::Signal::INT).unwrap();
+    let output = Output::from(child.wait_with_output().unwrap());
+    assert_eq!(output.exit_code, 3, "{output:?}");
+    assert_eq!(output.parse_json()["verdict"], "incomplete");
+    assert_contains(&output.stderr, "resume");
+    assert_eq!(count_entries(&segments), 1);
+
+    assert_eq!(sandbox.check_model(options, 0)["states"], 4_661_656);
+    assert_eq!(count_entries(&segments), 0);
+}

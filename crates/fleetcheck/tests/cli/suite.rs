@@ -1,0 +1,113 @@
+//! `suite` and `init`.
+
+use crate::support::{COUNTER, OUTBOX, Sandbox, assert_contains, encode_for_windows};
+
+const SUITE: &str = r#"
+version = 1
+
+[[run]]
+name = "larger"
+model = "model.m"
+constants = { LIMIT = 5 }
+verdict = "verified"
+states = 6
+
+[[run]]
+name = "<defect> & more"
+model = '.\model.m'
+constants = { LIMIT = 6 }
+verdict = "violation"
+property = "count stays small"
+length = 6
+"#;
+
+#[test]
+fn init_writes_a_suite_that_passes_and_overwrites_nothing() {
+    let sandbox = Sandbox::new("");
+    sandbox.run_command("init new/models", 0);
+    assert_contains(
+        &sandbox.run_command("suite new/models/suite.toml", 0).stdout,
+        "3 passed",
+    );
+    sandbox.write_file("new/models/outbox.m", "edited");
+    sandbox.run_command("init new/models", 2);
+    assert_eq!(sandbox.read_file("new/models/outbox.m"), "edited");
+}
+
+#[test]
+fn runs_go_smallest_first_and_leave_artifacts() {
+    let sandbox = Sandbox::new(COUNTER);
+    for content in encode_for_windows(SUITE) {
+        sandbox.write_file("suite.toml", content);
+        let report = sandbox
+            .run_command("suite suite.toml --json --artifact-dir out", 0)
+            .parse_json();
+        assert_eq!(report["runs"][0]["name"], "<defect> & more");
+        assert_eq!(report["runs"][1]["name"], "larger");
+    }
+    sandbox.run_command("replay model.m out/01-defect-more.schedule.json", 1);
+    sandbox.run_command("report out/02-larger.json", 0);
+}
+
+#[test]
+fn each_unexpected_field_fails_the_gate() {
+    let sandbox = Sandbox::new(COUNTER);
+    for (original, replacement, message) in [
+        ("LIMIT = 5", "LIMIT = 7", "expected verdict verified"),
+        ("LIMIT = 6", "LIMIT = 2", "expected verdict violation"),
+        ("states = 6", "states = 7", "expected states 7, found 6"),
+        ("states = 6", "depth = 1", "expected depth 1, found 5"),
+        ("length = 6", "length = 5", "expected length 5, found 6"),
+        ("stays small", "is even", "expected property"),
+    ] {
+        sandbox.write_file("suite.toml", SUITE.replace(original, replacement));
+        let output = sandbox.run_command("suite suite.toml --junit junit.xml", 1);
+        assert_contains(&output.stdout, message);
+        let xml = sandbox.read_file("junit.xml");
+        let document = roxmltree::Document::parse(&xml).unwrap();
+        assert_eq!(document.root_element().attribute("failures"), Some("1"));
+        let mut names = document
+            .descendants()
+            .filter_map(|node| node.attribute("name"));
+        assert!(names.any(|name| name == "<defect> & more"));
+    }
+}
+
+#[test]
+fn invalid_suite_is_refused_before_any_run() {
+    let sandbox = Sandbox::new(COUNTER);
+    for (original, replacement, cause) in [
+        ("version = 1", "version = 2", "version is 2"),
+        ("states = 6", "state = 6", "unknown field `state`"),
+        ("LIMIT = 5", "LIMT = 5", "LIMT"),
+        ("\"model.m\"", "\"missing.m\"", "missing.m"),
+        ("<defect> & more", "larger", "two runs"),
+        ("\"verified\"", "\"incomplete\"", "verdict must be"),
+        (SUITE, "version = 1", "no [[run]]"),
+    ] {
+        sandbox.write_file("suite.toml", SUITE.replace(original, replacement));
+        let output = sandbox.run_command("suite suite.toml", 2);
+        assert_contains(&output.stderr, cause);
+        assert_eq!(output.stdout, "");
+    }
+}
+
+#[test]
+fn deadline_makes_a_run_incomplete() {
+    let sandbox = Sandbox::new(OUTBOX);
+    sandbox.write_file(
+        "suite.toml",
+        r#"version = 1
+        [[run]]
+        name = "10^11 states"
+        model = "model.m"
+        constants = { CRASH_LIMIT = 2, TIMEOUT_LIMIT = 2 }
+        verdict = "verified""#,
+    );
+    let output = sandbox.run_command(
+        "suite suite.toml --deadline 1s --threads 1 --junit junit.xml",
+        3,
+    );
+    assert_contains(&output.stdout, "Incomplete: the deadline passed;");
+    assert_contains(&sandbox.read_file("junit.xml"), "<error ");
+}

@@ -1,0 +1,147 @@
+//! Verdicts, their bounds, and the defaults of options.
+
+use serde_json::{Value, json};
+
+use crate::support::{COUNTER, Sandbox, assert_contains};
+
+/// Stops at `done = true`, which is a deadlock unless a liveness property judges it.
+const TERMINATING: &str = r#"
+var done: boolean;
+startstate begin done := false; end;
+rule "finish" !done ==> begin done := true; end;
+"#;
+
+fn list_unchecked_kinds(result: &Value) -> Vec<&str> {
+    let properties = result["properties_not_checked"].as_array().unwrap();
+    properties
+        .iter()
+        .map(|property| property["kind"].as_str().unwrap())
+        .collect()
+}
+
+#[test]
+fn verified_result_has_the_contract_fields() {
+    let result = Sandbox::new(COUNTER).check_model("--const LIMIT=4 --por none", 0);
+    let expected = json!({
+        "verdict": "verified",
+        "saved": true,
+        "states": 5,
+        "transitions": 5,
+        "depth": 4,
+        "level_counts": [1, 1, 1, 1, 1],
+        "worker_states": [5],
+        "violation": null,
+        "constants": {"LIMIT": "4"},
+        "deadlock": "stuttering",
+        "properties_not_checked": [],
+        "rules_never_fired": [],
+        "checker_version": env!("CARGO_PKG_VERSION"),
+    });
+    for (field, value) in expected.as_object().unwrap() {
+        assert_eq!(&result[field], value, "{field}");
+    }
+    assert_eq!(result["state_digest"].as_str().unwrap().len(), 32);
+    assert_eq!(result["model_hash"].as_str().unwrap().len(), 64);
+}
+
+#[test]
+fn depth_bound_is_exact_and_stated() {
+    let sandbox = Sandbox::new(COUNTER);
+    let output = sandbox.run_command("check model.m --const LIMIT=9 --max-depth 5", 0);
+    assert_eq!(
+        output.get_first_line(),
+        "Verified through depth 5: 6 states, depth 5"
+    );
+    let result = sandbox.check_model("--const LIMIT=9 --max-depth 6", 1);
+    assert_eq!(result["violation"]["length"], 6);
+}
+
+#[test]
+fn deadlock_is_checked_unless_the_model_declares_liveness() {
+    let sandbox = Sandbox::new(TERMINATING);
+    assert_eq!(sandbox.check_model("", 1)["violation"]["kind"], "deadlock");
+    assert_eq!(
+        list_unchecked_kinds(&sandbox.check_model("--deadlock off", 0)),
+        ["deadlock"]
+    );
+
+    sandbox.write_file("model.m", format!("{TERMINATING} liveness \"ends\" done;"));
+    assert_eq!(sandbox.check_model("", 0)["deadlock"], "off");
+    assert_eq!(
+        sandbox.check_model("--deadlock stuck", 1)["violation"]["kind"],
+        "deadlock"
+    );
+}
+
+#[test]
+fn unchecked_liveness_is_never_reported_as_verified() {
+    let sandbox = Sandbox::new(format!("{TERMINATING} liveness \"restarts\" !done;"));
+    assert_eq!(sandbox.check_model("", 1)["violation"]["kind"], "liveness");
+    for option in ["--skip-liveness", "--max-depth 9"] {
+        let result = sandbox.check_model(option, 0);
+        assert_eq!(list_unchecked_kinds(&result), ["liveness", "deadlock"]);
+        let output = sandbox.run_command(&format!("check model.m {option}"), 0);
+        assert_contains(output.get_first_line(), "safety only");
+    }
+}
+
+#[test]
+fn cover_that_is_never_hit_is_a_violation_except_under_a_depth_bound() {
+    let sandbox = Sandbox::new(format!("{COUNTER} cover \"reaches four\" count = 4;"));
+    let result = sandbox.check_model("", 1);
+    assert_eq!(result["violation"]["kind"], "cover");
+    assert_eq!(result["covers_never_hit"], json!(["reaches four"]));
+
+    let result = sandbox.check_model("--const LIMIT=4 --max-depth 2", 0);
+    assert_eq!(result["covers_never_hit"], json!(["reaches four"]));
+    assert_eq!(list_unchecked_kinds(&result), ["cover"]);
+
+    assert_eq!(
+        sandbox.check_model("--const LIMIT=4", 0)["covers_hit"],
+        json!(["reaches four"])
+    );
+}
+
+#[test]
+fn rule_that_never_fires_is_listed() {
+    let sandbox = Sandbox::new(format!(
+        "{COUNTER} rule \"unreachable\" count > 7 ==> begin count := 0; end;"
+    ));
+    assert_eq!(
+        sandbox.check_model("", 0)["rules_never_fired"],
+        json!(["unreachable"])
+    );
+}
+
+#[test]
+fn unsound_symmetry_is_turned_off_with_a_reason() {
+    let sandbox = Sandbox::new(
+        r#"
+        type Process: scalarset(3);
+        var owner: Process;
+        startstate begin for p: Process do owner := p; end; end;
+        ruleset p: Process do rule "take" owner != p ==> begin owner := p; end; end;
+        ruleset p: Process do liveness "can own" owner = p; end;
+        "#,
+    );
+    for option in ["", "--symmetry on"] {
+        let result = sandbox.check_model(option, 0);
+        assert_eq!(result["states"], 3);
+        assert_eq!(result["reductions"]["symmetry"], false);
+        assert!(result["reductions"]["symmetry_off_reason"].is_string());
+    }
+}
+
+#[test]
+fn stubborn_sets_with_a_depth_bound_are_refused() {
+    let output = Sandbox::new(COUNTER).run_command("check model.m --por stubborn --max-depth 2", 2);
+    assert_contains(&output.stderr, "--max-depth");
+}
+
+#[test]
+fn endless_loop_is_an_invalid_model() {
+    let sandbox = Sandbox::new(format!(
+        "{COUNTER} rule \"spins\" count = 2 ==> begin while count > 0 do count := 1; end; end;"
+    ));
+    assert_contains(&sandbox.run_command("check model.m", 2).stderr, "model.m:8");
+}

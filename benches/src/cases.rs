@@ -4,9 +4,10 @@ use std::fs;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
+use fleetcheck_benchmark::model_text;
 use serde::Deserialize;
 
-use crate::{get_workspace_directory, model_text};
+use crate::get_workspace_directory;
 
 const OUTBOX_TABLE: &str = include_str!("../../models/expected/sizes.tsv");
 const MODEL_TABLE: &str = include_str!("../cases.tsv");

@@ -2,7 +2,6 @@
 
 mod cases;
 mod checkers;
-mod model_text;
 mod process;
 mod report;
 

@@ -1,0 +1,3 @@
+//! The part of the benchmark that the Rumur cross-check of the model library shares.
+
+pub mod model_text;

@@ -1,0 +1,81 @@
+//! Confirms the expected results in `models/suite.toml` with Rumur.
+
+use std::fs;
+use std::path::Path;
+
+use fleetcheck_benchmark::model_text::override_constants;
+use fleetcheck_testkit::reference::Deadlock;
+use fleetcheck_testkit::rumur::run_rumur;
+use rayon::prelude::*;
+use regex::Regex;
+use serde::Deserialize;
+
+#[derive(Deserialize)]
+struct Suite {
+    run: Vec<Run>,
+}
+
+#[derive(Deserialize)]
+struct Run {
+    name: String,
+    model: String,
+    #[serde(default)]
+    constants: toml::Table,
+    witness: Option<String>,
+    property: Option<String>,
+    length: Option<usize>,
+    states: Option<u64>,
+}
+
+fn read_library_file(name: &str) -> String {
+    fs::read_to_string(
+        Path::new(env!("CARGO_MANIFEST_DIR"))
+            .join("../models")
+            .join(name),
+    )
+    .unwrap()
+}
+
+/// Applies the constants of `run`. Rumur has no witnesses, so their cover becomes an assertion
+/// of its negation.
+fn create_model_text(run: &Run) -> String {
+    let constants: Vec<String> = run
+        .constants
+        .iter()
+        .map(|(name, value)| format!("{name}={value}"))
+        .collect();
+    let text = override_constants(&read_library_file(&run.model), &constants).unwrap();
+    let Some(name) = &run.witness else {
+        return text;
+    };
+    let cover = Regex::new(&format!(r#"cover ("{}") ([^;]*);"#, regex::escape(name))).unwrap();
+    cover.replace(&text, "assert $1 !($2);").into_owned()
+}
+
+fn confirm_run(run: &Run) {
+    let result = run_rumur(&create_model_text(run), Deadlock::Off);
+    let context = format!("{}: {result:?}", run.name);
+    let Some(property) = run.property.as_ref().or(run.witness.as_ref()) else {
+        assert!(
+            result.errors.is_empty() && result.missed_covers.is_empty(),
+            "{context}"
+        );
+        assert_eq!(Some(result.state_count), run.states, "{context}");
+        return;
+    };
+    let error = result.errors.first().expect(&context);
+    assert!(error.contains(property), "{context}");
+    // Rumur's liveness traces are not shortest.
+    if error.starts_with("liveness") {
+        assert!(result.trace_length >= run.length, "{context}");
+    } else {
+        assert_eq!(result.trace_length, run.length, "{context}");
+    }
+}
+
+#[test]
+#[ignore = "needs rumur and a C compiler"]
+fn rumur_confirms_every_expected_result() {
+    let suite: Suite = toml::from_str(&read_library_file("suite.toml")).unwrap();
+    suite.run.par_iter().for_each(confirm_run);
+}

@@ -123,6 +123,19 @@ impl Node {
         self.state.lock().member.skips_rollback = true;
     }
 
+    /// Makes `run_round` leave its chunks in the queue, so that a single-threaded simulator can
+    /// interleave thieves with [`Node::take_deferred_chunk`].
+    #[cfg(feature = "planted-faults")]
+    pub fn defer_chunks(&self) {
+        self.chunks.defer_chunks();
+    }
+
+    /// Takes a chunk of the current round, for this member's own `run_chunk`.
+    #[cfg(feature = "planted-faults")]
+    pub fn take_deferred_chunk(&self) -> StealReply {
+        self.take_chunk(self.state.lock().round)
+    }
+
     fn create_link<'a>(&'a self, outbox: &'a dyn Outbox) -> Link<'a> {
         Link {
             outbox,

@@ -25,6 +25,8 @@ struct Queue {
     /// Every chunk of the round has been pushed.
     is_complete: bool,
     encoder: Option<(Arc<Space>, LeafTable)>,
+    /// For the simulator: only thieves take chunks.
+    is_deferred: bool,
 }
 
 #[derive(Default)]
@@ -71,7 +73,13 @@ impl ChunkQueue {
     }
 
     pub fn pop_chunk(&self) -> Option<Vec<u64>> {
-        self.0.lock().chunks.pop()
+        let queue = &mut *self.0.lock();
+        queue.chunks.pop_if(|_| !queue.is_deferred)
+    }
+
+    #[cfg(feature = "planted-faults")]
+    pub fn defer_chunks(&self) {
+        self.0.lock().is_deferred = true;
     }
 
     pub fn steal_chunk(&self, round: u64) -> StealReply {

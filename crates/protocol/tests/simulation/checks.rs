@@ -1,12 +1,11 @@
 //! What every simulation must satisfy, and measurements of a finished one.
 
-use std::ops::Range;
-use std::sync::Mutex;
-
 use fleetcheck_engine::Summary;
 use fleetcheck_protocol::NodeId;
 use fleetcheck_protocol::message::{Outcome, decode_message};
 use fleetcheck_protocol::status::{EventKind, EvictionCause, WorkerMetrics};
+
+use fleetcheck_testkit::seeds::Statistics;
 
 use crate::world::World;
 
@@ -35,6 +34,29 @@ impl World {
         Ok(())
     }
 
+    /// Panics unless [`Self::check_outcome`] passes, and counts the events of the run by kind.
+    pub fn assert_outcome(&self, expected: &Summary, statistics: &Statistics) {
+        if let Err(error) = self.check_outcome(expected) {
+            panic!(
+                "{error}\nfaults: {:?}\nevents: {:?}",
+                self.scenario.faults, self.scheduler_events
+            );
+        }
+        for (_, event) in &self.scheduler_events {
+            match event {
+                EventKind::WorkerEvicted { cause, .. } => statistics.count_case(cause.to_string()),
+                EventKind::WorkerJoined { .. } => statistics.count_case("join"),
+                EventKind::EpochAdopted { .. } => statistics.count_case("adopted epoch"),
+                EventKind::EpochStarted { .. } => statistics.count_case("epoch"),
+                _ => {}
+            }
+        }
+        statistics.add_cases(
+            "stolen chunk",
+            self.sum_metric(|metrics| metrics.stolen_chunk_count),
+        );
+    }
+
     pub fn sum_metric(&self, select: impl Fn(&WorkerMetrics) -> u64) -> u64 {
         self.processes
             .iter()
@@ -60,50 +82,4 @@ impl World {
             .filter(|(_, event)| matches!(event, EventKind::EpochStarted { .. }))
             .count()
     }
-}
-
-/// Returns `0..default_count`, or the range in `FLEETCHECK_SEEDS`, such as `17..18`.
-fn select_seeds(default_count: u64) -> Range<u64> {
-    let Ok(text) = std::env::var("FLEETCHECK_SEEDS") else {
-        return 0..default_count;
-    };
-    let bounds = text
-        .split_once("..")
-        .and_then(|(start, end)| Some(start.parse().ok()?..end.parse().ok()?));
-    bounds.expect("FLEETCHECK_SEEDS must be a range, such as 0..1000")
-}
-
-/// Calls `check_seed` for each selected seed on up to 12 threads, and fails if any call does.
-pub fn check_seeds(default_count: u64, check_seed: impl Fn(u64) -> Result<(), String> + Sync) {
-    let (seeds, failures) = (
-        Mutex::new(select_seeds(default_count)),
-        Mutex::new(Vec::new()),
-    );
-    let take_seed = || seeds.lock().unwrap().next();
-    std::thread::scope(|scope| {
-        for _ in 0..std::thread::available_parallelism()
-            .map_or(1, usize::from)
-            .min(12)
-        {
-            scope.spawn(|| {
-                while let Some(seed) = take_seed() {
-                    let result =
-                        std::panic::catch_unwind(std::panic::AssertUnwindSafe(|| check_seed(seed)));
-                    if let Err(error) = result.unwrap_or_else(|_| Err("panicked".into())) {
-                        failures
-                            .lock()
-                            .unwrap()
-                            .push(format!("FLEETCHECK_SEEDS={seed}..{}: {error}", seed + 1));
-                    }
-                }
-            });
-        }
-    });
-    let failures = failures.into_inner().unwrap();
-    assert!(
-        failures.is_empty(),
-        "{} seeds failed:\n{}",
-        failures.len(),
-        failures[..failures.len().min(10)].join("\n")
-    );
 }

@@ -12,7 +12,6 @@ use crate::world::{COORDINATOR_COUNT, Event, World};
 
 /// A deliberate bug, to show that the checks can fail.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-#[allow(dead_code)]
 pub enum PlantedFault {
     DropStolenChunk,
     KeepAbortedInserts,

@@ -1,9 +1,10 @@
 //! A seeded, deterministic simulation of the worker and scheduler state machines.
 //!
-//! `FLEETCHECK_SEEDS=START..END` selects the seeds of the randomized tests.
+//! `FLEETCHECK_FIRST_SEED` and `FLEETCHECK_SEED_COUNT` select the seeds of the randomized tests.
 
 mod checks;
 mod detection_tests;
+mod engine;
 mod exchange_tests;
 mod faults;
 mod fuzz_tests;

@@ -1,30 +1,40 @@
 //! Shows that the checks of the randomized tests fail when a bug is planted.
 
 use crate::faults::PlantedFault;
-use crate::random_tests::generate_synthetic_scenario;
+use crate::random_tests::generate_engine_scenario;
 use crate::world::{Scenario, World};
 
-/// Returns the errors of the first seeds that fail with `fault` planted.
-fn collect_errors(fault: PlantedFault) -> Vec<String> {
-    let errors = (0..200).filter_map(|seed| {
-        let (scenario, workload) = generate_synthetic_scenario(seed);
+/// Returns the error of the first seed that fails with `fault` planted.
+fn find_first_error(fault: PlantedFault) -> String {
+    let error = (0..300).find_map(|seed| {
+        let (scenario, expected) = generate_engine_scenario(seed);
         let world = World::run_scenario(Scenario {
             planted_fault: Some(fault),
             ..scenario
         });
-        world.check_outcome(&workload.compute_summary()).err()
+        world.check_outcome(&expected).err()
     });
-    let errors: Vec<_> = errors.take(3).collect();
-    assert!(!errors.is_empty(), "{fault:?} was not caught");
-    errors
+    let error = error.unwrap_or_else(|| panic!("{fault:?} was not caught"));
+    println!("{fault:?}: {error}");
+    error
+}
+
+#[test]
+fn the_ledger_catches_a_dropped_stolen_chunk() {
+    assert!(find_first_error(PlantedFault::DropStolenChunk).contains("Internal"));
+}
+
+#[test]
+fn the_ledger_catches_the_inserts_of_an_aborted_level() {
+    assert!(find_first_error(PlantedFault::KeepAbortedInserts).contains("Internal"));
 }
 
 #[test]
 fn accepting_a_stale_epoch_is_caught() {
-    collect_errors(PlantedFault::AcceptStaleEpoch);
+    assert!(find_first_error(PlantedFault::AcceptStaleEpoch).contains("Internal"));
 }
 
 #[test]
 fn reporting_before_the_commit_is_caught() {
-    assert!(collect_errors(PlantedFault::ReportBeforeCommit)[0].contains("the log lacks"));
+    assert!(find_first_error(PlantedFault::ReportBeforeCommit).contains("the log lacks"));
 }

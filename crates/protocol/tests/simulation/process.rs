@@ -109,6 +109,14 @@ impl Process {
     }
 }
 
+fn drop_stolen_chunks(envelope: &mut Envelope) {
+    for item in &mut envelope.items {
+        if let Item::StealReply { chunk } = item {
+            *chunk = None;
+        }
+    }
+}
+
 impl World {
     pub fn start_process(&mut self, host: Host) {
         let id = WorkerId {
@@ -234,8 +242,12 @@ impl World {
     pub fn deliver_to_process(&mut self, worker: WorkerId, sender: Endpoint, frame: Frame) -> bool {
         self.drive_process(worker, |world, process, now| match (sender, frame) {
             (Endpoint::Worker(peer), Frame::Peer(mut envelope)) => {
-                if world.scenario.planted_fault == Some(PlantedFault::AcceptStaleEpoch) {
-                    process.bypass_fencing(peer, &mut envelope);
+                match world.scenario.planted_fault {
+                    Some(PlantedFault::AcceptStaleEpoch) => {
+                        process.bypass_fencing(peer, &mut envelope)
+                    }
+                    Some(PlantedFault::DropStolenChunk) => drop_stolen_chunks(&mut envelope),
+                    _ => {}
                 }
                 process.machine.handle_envelope(now, peer, envelope);
             }

@@ -1,0 +1,189 @@
+//! The real engine on one thread per worker, with real files.
+
+use std::fs;
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use fleetcheck_engine::{
+    DeadlockMode, Node, Outbox, Participant, Problem, Resources, StealReply, Summary, Tuning,
+    run_alone,
+};
+use fleetcheck_job::{PartialOrderReduction, RunSpec, prepare};
+use fleetcheck_protocol::Search;
+use fleetcheck_protocol::message::{Outcome, encode_message};
+use fleetcheck_testkit::generator::{Profile, generate_model};
+use rand::Rng;
+use rand::seq::IndexedRandom;
+use rand_chacha::ChaCha8Rng;
+use tempfile::TempDir;
+
+use crate::faults::{DiskFault, PlantedFault};
+use crate::network::Host;
+use crate::process::{SimulatedSearch, Workload};
+
+const CURSOR: &str = include_str!("../../../../models/cursor.m");
+const DEDUP: &str = include_str!("../../../../models/dedup.m");
+
+/// Models of the library, each with a constant to set to false.
+const LIBRARY_MODELS: &[(&str, Option<&str>)] = &[
+    (CURSOR, None),
+    (CURSOR, Some("FENCE_GAPS")),
+    (DEDUP, None),
+    (DEDUP, None),
+    (DEDUP, Some("RETAIN_UNTIL_RETIRED")),
+];
+
+pub struct EngineWorkload {
+    problem: Problem,
+    /// Holds one directory per host. `None` keeps all states in memory.
+    disks: Option<TempDir>,
+}
+
+fn generate_spec(random: &mut ChaCha8Rng) -> RunSpec {
+    let mut spec = if random.random() {
+        let &(text, defect) = LIBRARY_MODELS.choose(random).unwrap();
+        let mut spec = RunSpec::new("model.m", text);
+        spec.constants
+            .extend(defect.map(|name| (name.into(), "false".into())));
+        spec
+    } else {
+        RunSpec::new(
+            "model.m",
+            generate_model(random.random(), Profile::Full).text,
+        )
+    };
+    let options = &mut spec.options;
+    options.thread_count = Some(1);
+    options.por = if random.random_ratio(1, 4) {
+        PartialOrderReduction::None
+    } else {
+        PartialOrderReduction::EdgeLean
+    };
+    options.symmetry = random.random::<bool>().then_some(false);
+    options.deadlock = random.random_ratio(3, 4).then_some(DeadlockMode::Off);
+    options.max_depth = random
+        .random_ratio(1, 10)
+        .then(|| random.random_range(0..12));
+    options.full_width = random.random_ratio(2, 3);
+    // Every setting that would otherwise depend on the wall clock is fixed.
+    options.tuning = Tuning {
+        stealing: Some(random.random()),
+        checkpoint_interval_ms: Some(0),
+        whole_state_placement: random.random_ratio(1, 4),
+        skewed_hash: random.random_ratio(1, 4),
+        rebalance_threshold: random
+            .random::<bool>()
+            .then(|| random.random_range(20..500)),
+        widening_threshold: Some(random.random_range(1..300)),
+        ..Tuning::default()
+    };
+    spec
+}
+
+impl EngineWorkload {
+    pub fn generate(random: &mut ChaCha8Rng) -> Self {
+        let problem = prepare(&generate_spec(random)).unwrap().get_problem();
+        Self {
+            problem,
+            disks: random.random_ratio(1, 3).then(|| TempDir::new().unwrap()),
+        }
+    }
+
+    /// Returns the summary of a search without a cluster, and about how many rounds it takes.
+    pub fn search_alone(&self) -> (Summary, u32) {
+        let summary = run_alone(&self.create_node(None), &[], drop).unwrap();
+        let sweeps_levels = self.problem.check_liveness || summary.counterexample.is_some();
+        let round_count = 4 + summary.level_counts.len() as u32 * (1 + u32::from(sweeps_levels));
+        (
+            Summary {
+                member_states: Vec::new(),
+                ..summary
+            },
+            round_count,
+        )
+    }
+
+    fn create_node(&self, directory: Option<PathBuf>) -> Node {
+        let resources = Resources {
+            thread_count: 1,
+            memory_limit: 1 << 40,
+            directory,
+            identity: [1; 32],
+        };
+        Node::new(self.problem.clone(), resources).unwrap()
+    }
+
+    fn find_directory(&self, host: Host) -> Option<PathBuf> {
+        self.disks
+            .as_ref()
+            .map(|disks| disks.path().join(host.to_string()))
+    }
+}
+
+impl Workload for EngineWorkload {
+    fn create_search(
+        &self,
+        host: Host,
+        planted_fault: Option<PlantedFault>,
+    ) -> Arc<dyn SimulatedSearch> {
+        let node = self.create_node(self.find_directory(host));
+        node.defer_chunks();
+        if planted_fault == Some(PlantedFault::KeepAbortedInserts) {
+            node.skip_rollback();
+        }
+        Arc::new(EngineSearch { node })
+    }
+
+    fn damage_disk(&self, host: Host, fault: DiskFault, random: &mut ChaCha8Rng) {
+        let entries = self
+            .find_directory(host)
+            .and_then(|directory| fs::read_dir(directory).ok());
+        let mut paths: Vec<_> = entries
+            .into_iter()
+            .flatten()
+            .map(|entry| entry.unwrap().path())
+            .collect();
+        paths.sort();
+        let Some(path) = paths.choose(random) else {
+            return;
+        };
+        let mut bytes = fs::read(path).unwrap();
+        let index = (random.random::<f64>() * bytes.len() as f64) as usize;
+        match fault {
+            DiskFault::Wipe => return paths.iter().for_each(|path| fs::remove_file(path).unwrap()),
+            DiskFault::RemoveFile => return fs::remove_file(path).unwrap(),
+            DiskFault::TruncateFile => bytes.truncate(index),
+            DiskFault::FlipBit => bytes
+                .iter_mut()
+                .skip(index)
+                .take(1)
+                .for_each(|byte| *byte ^= 1),
+        }
+        fs::write(path, bytes).unwrap();
+    }
+}
+
+struct EngineSearch {
+    node: Node,
+}
+
+impl Search for EngineSearch {
+    fn get_participant(&self) -> &dyn Participant {
+        &self.node
+    }
+
+    fn encode_result(&self, summary: Summary) -> Result<Vec<u8>, Outcome> {
+        Ok(encode_message(&summary))
+    }
+}
+
+impl SimulatedSearch for EngineSearch {
+    fn take_work_units(&self) -> u32 {
+        1
+    }
+
+    fn run_deferred_chunk(&self, outbox: &dyn Outbox) -> bool {
+        // An aborted epoch leaves its chunks in the queue.
+        matches!(self.node.take_deferred_chunk(), StealReply::Chunk(chunk) if self.node.run_chunk(&chunk, outbox).is_ok())
+    }
+}

@@ -1,0 +1,123 @@
+//! Read and write sets are tight, and filters keep every rule that may fail.
+
+use fleetcheck_codegen::{CompiledModel, compile_program};
+use fleetcheck_model::{Model, Outcome, Part};
+use fleetcheck_murphi::{lower_model, parse_model};
+
+const DECLARATIONS: &str = "
+    type Cell: record key: 0..3; value: 0..3; end;
+    var index: 0..1; cells: array [0..3] of Cell; count: 0..3; spare: 0..3;
+    startstate begin clear index; clear cells; clear count; end;";
+
+fn compile_rules(rules: &str) -> CompiledModel {
+    let model = parse_model("test.m", format!("{DECLARATIONS}{rules}"), &[]).unwrap();
+    compile_program(lower_model(&model).unwrap(), 2).unwrap()
+}
+
+/// Returns the names of the fields that the first rule reads, and of those that it writes.
+fn list_footprint(rules: &str) -> [String; 2] {
+    let model = compile_rules(rules);
+    let description = model.get_description();
+    [
+        &description.rules[0].read_mask,
+        &description.rules[0].write_mask,
+    ]
+    .map(|mask| {
+        let fields = description
+            .fields
+            .iter()
+            .filter(|field| mask[field.word] & field.get_mask() != 0);
+        fields
+            .map(|field| field.name.as_str())
+            .collect::<Vec<_>>()
+            .join(" ")
+    })
+}
+
+fn get_start_state(model: &CompiledModel) -> [u64; 1] {
+    let mut state = [0];
+    assert_eq!(
+        model.run_start_state(0, &mut state, &mut []),
+        Outcome::Fired
+    );
+    state
+}
+
+/// Returns whether the filters let the first rule through in the start state, with `spare` as leaf.
+fn is_candidate(rules: &str) -> bool {
+    let model = compile_rules(rules);
+    let leaf_mask = model.get_description().fields.last().unwrap().get_mask();
+    let filters = model.create_filters(&[leaf_mask]).unwrap();
+    let [core, leaf] = [Part::Core, Part::Leaf].map(|part| {
+        let (mut possible, mut failing) = ([0], [0]);
+        filters.filter_rules(part, &get_start_state(&model), &mut possible, &mut failing);
+        (possible[0], failing[0])
+    });
+    (core.0 & leaf.0) | core.1 | leaf.1 != 0
+}
+
+#[test]
+fn dynamic_index_touches_only_reachable_fields() {
+    let footprint = list_footprint("rule begin cells[index + 1].value := count; end;");
+    assert_eq!(footprint, ["index count", "cells[1].value cells[2].value"]);
+}
+
+#[test]
+fn guard_narrows_dynamic_index() {
+    let footprint = list_footprint("rule count >= 3 ==> begin cells[count].key := 1; end;");
+    assert_eq!(footprint, ["count", "cells[3].key"]);
+}
+
+#[test]
+fn local_copy_of_aggregate_touches_only_changed_fields() {
+    let rule = "rule var next: array [0..3] of Cell; begin next := cells; next[2].key := next[0].value; cells := next; end;";
+    assert_eq!(list_footprint(rule), ["cells[0].value", "cells[2].key"]);
+}
+
+#[test]
+fn rule_reads_inputs_of_affected_assumptions_only() {
+    let rules = "rule begin count := 1; end; assume count >= index; assume cells[0].key < 2;";
+    assert_eq!(list_footprint(rules), ["index count", "count"]);
+}
+
+#[test]
+fn field_that_a_rule_undefines_keeps_its_check() {
+    let model = compile_rules(
+        "rule begin undefine cells[1]; end; rule begin cells[0] := cells[1]; end; rule begin count := cells[0].key; end;",
+    );
+    let mut state = get_start_state(&model);
+    let outcomes = [0, 1, 2].map(|rule| model.fire_rule(rule, &state.clone(), &mut state, &mut []));
+    assert!(
+        matches!(
+            outcomes,
+            [Outcome::Fired, Outcome::Fired, Outcome::Failed(_)]
+        ),
+        "{outcomes:?}"
+    );
+}
+
+#[test]
+fn false_conjunct_excludes_rule_unless_earlier_one_may_fail() {
+    assert!(!is_candidate("rule count = 1 & spare = 2 ==> begin end;"));
+    assert!(!is_candidate(
+        "rule (isundefined(spare) | count = 2) & count = 1 ==> begin end;"
+    ));
+    assert!(!is_candidate(
+        "rule !isundefined(spare) & spare = 1 ==> begin end;"
+    ));
+    assert!(is_candidate("rule spare = 1 & count = 1 ==> begin end;"));
+    assert!(is_candidate(
+        "rule spare = count & index = 1 ==> begin end;"
+    ));
+}
+
+#[test]
+fn predicates_are_evaluated_independently() {
+    let model = compile_rules("rule count = 1 & spare = 1 & index = 0 ==> begin end;");
+    let predicates = model
+        .compile_predicates(model.get_program().rules[0].guard.get_conjuncts())
+        .unwrap();
+    let (mut false_set, mut failing_set) = ([0], [0]);
+    predicates.evaluate(&get_start_state(&model), &mut false_set, &mut failing_set);
+    assert_eq!((false_set, failing_set), ([0b001], [0b010]));
+}

@@ -8,7 +8,7 @@ use std::time::Instant;
 
 use fleetcheck_codegen::{CompiledModel, compile_program};
 use fleetcheck_model::{Filters, Model, Outcome, Part};
-use fleetcheck_murphi::{lower_model, parse_model};
+use fleetcheck_murphi::{LowerOptions, lower_model, parse_model};
 use rustc_hash::FxHashSet;
 
 const SAMPLE_SIZE: usize = 100_000;
@@ -136,7 +136,10 @@ fn main() -> Result<(), Box<dyn Error>> {
         .map(parse_constant)
         .collect::<Option<_>>()
         .ok_or("a constant must be NAME=VALUE")?;
-    let program = lower_model(&parse_model(&path, std::fs::read(&path)?, &constants)?)?;
+    let program = lower_model(
+        &parse_model(&path, std::fs::read(&path)?, &constants)?,
+        &LowerOptions::default(),
+    )?;
     let (rule_seconds, model) = measure_time(|| compile_program(program.clone(), 1));
     let model = model?;
     let description = model.get_description();

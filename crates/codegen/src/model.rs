@@ -3,7 +3,7 @@
 use std::sync::OnceLock;
 
 use fleetcheck_model::analysis::Analysis;
-use fleetcheck_model::ir::{Command, Condition, Effects, Expr, Program};
+use fleetcheck_model::ir::{Command, Effects, Expr, Program};
 use fleetcheck_model::{
     CompileError, Description, FailureId, Filters, Model, Outcome, PropertyKind,
 };
@@ -90,8 +90,8 @@ impl CompiledModel {
             )
         })
         .collect();
-        let assumptions = compile_conditions(&compiler, &analysis, &program.assumptions)?;
-        let liveness = compile_conditions(&compiler, &analysis, &program.liveness)?;
+        let assumptions = compiler.compile_conditions(&analysis, &program.assumptions)?;
+        let liveness = compiler.compile_conditions(&analysis, &program.liveness)?;
         Ok(Self {
             program,
             description,
@@ -162,7 +162,7 @@ impl CompiledModel {
                 compiler, program, ..
             } = self;
             run_on_deep_stack(|| {
-                compile_conditions(compiler, &Analysis::new(program), &program.invariants)
+                compiler.compile_conditions(&Analysis::new(program), &program.invariants)
             })
             .expect("an invariant that compiles in a filter compiles alone")
         })
@@ -245,18 +245,6 @@ fn compile_distinct(
         .into_iter()
         .map(|index| compiled[index].clone())
         .collect())
-}
-
-fn compile_conditions(
-    compiler: &Compiler,
-    analysis: &Analysis,
-    conditions: &[Condition],
-) -> Result<Vec<NativeCondition>, CompileError> {
-    let values: Vec<_> = conditions
-        .iter()
-        .map(|condition| std::slice::from_ref(&condition.value))
-        .collect();
-    compiler.compile_conjunctions(analysis, &values)
 }
 
 /// Runs the start states, and tells for each field whether one of them leaves it undefined.

@@ -18,10 +18,10 @@ use cranelift_jit::{JITBuilder, JITModule};
 use cranelift_module::Module;
 use fleetcheck_model::CompileError;
 use fleetcheck_model::analysis::Analysis;
-use fleetcheck_model::ir::{Command, Expr, Program};
+use fleetcheck_model::ir::{Command, Condition, Program};
 
 use crate::emit::{Emitter, Status};
-use crate::filter::Plan;
+use crate::filter::{Check, Plan};
 use crate::parallel::map_in_parallel;
 use crate::row_sort::{Column, RowTable};
 use crate::runtime::Runtime;
@@ -93,16 +93,33 @@ impl Compiler {
         Ok(routines.into_iter().map(NativeCommand).collect())
     }
 
-    /// Compiles one routine per conjunction. Its conjuncts may reuse the same locals.
-    pub fn compile_conjunctions(
+    pub fn compile_conditions(
         &self,
         analysis: &Analysis,
-        conjunctions: &[&[Expr]],
+        conditions: &[Condition],
     ) -> Result<Vec<NativeCondition>, CompileError> {
-        let routines = self.compile_routines(conjunctions, |emitter, conjuncts| {
-            emitter.emit_conjunction(analysis, conjuncts)
+        let routines = self.compile_routines(conditions, |emitter, condition| {
+            emitter.emit_condition(analysis, &condition.value)
         })?;
         Ok(routines.into_iter().map(NativeCondition).collect())
+    }
+
+    pub fn compile_checks(
+        &self,
+        analysis: &Analysis,
+        checks: Vec<Check>,
+    ) -> Result<Vec<NativeCheck>, CompileError> {
+        let routines = self.compile_routines(&checks, |emitter, check| {
+            emitter.emit_check(analysis, check)
+        })?;
+        Ok(routines
+            .into_iter()
+            .zip(checks)
+            .map(|(routine, check)| NativeCheck {
+                routine,
+                _tables: check.violations,
+            })
+            .collect())
     }
 
     pub fn compile_filters(&self, plans: Vec<Plan>) -> Result<Vec<NativeFilter>, CompileError> {
@@ -271,6 +288,22 @@ impl NativeCondition {
         // SAFETY: see the module's invariant. A condition uses only its first argument.
         Status::decode(unsafe {
             (self.0.entry)(state.as_ptr(), std::ptr::null_mut(), std::ptr::null_mut())
+        })
+    }
+}
+
+pub struct NativeCheck {
+    routine: Routine,
+    _tables: Option<Plan>,
+}
+
+impl NativeCheck {
+    #[inline]
+    pub fn run(&self, state: &[u64], covers: &mut [u8]) -> Status {
+        assert!(state.len() >= self.routine.word_count && covers.len() >= self.routine.cover_count);
+        // SAFETY: see the module's invariant. A check does not use its second argument.
+        Status::decode(unsafe {
+            (self.routine.entry)(state.as_ptr(), std::ptr::null_mut(), covers.as_mut_ptr())
         })
     }
 }

@@ -55,11 +55,7 @@ impl Runtime {
                 field.shift,
                 field.get_mask(),
             ),
-            None => (
-                std::ptr::with_exposed_provenance_mut(reference as usize * 8),
-                0,
-                u64::MAX,
-            ),
+            None => (get_pointer(8 * reference), 0, u64::MAX),
         }
     }
 }
@@ -125,4 +121,34 @@ pub unsafe extern "C" fn compare_slots(
     (0..length)
         .all(|offset| load(left + offset) == load(right + offset))
         .into()
+}
+
+/// Takes the addresses of two disjoint runs of words, not references.
+pub unsafe extern "C" fn copy_words(
+    _: &Runtime,
+    _: *mut u64,
+    target: u64,
+    source: u64,
+    length: u64,
+) -> u64 {
+    // SAFETY: the caller vouches for both runs.
+    unsafe { get_pointer(target).copy_from_nonoverlapping(get_pointer(source), length as usize) };
+    0
+}
+
+/// Takes the address of a run of words, not a reference.
+pub unsafe extern "C" fn clear_words(
+    _: &Runtime,
+    _: *mut u64,
+    target: u64,
+    _: u64,
+    length: u64,
+) -> u64 {
+    // SAFETY: the caller vouches for the run.
+    unsafe { get_pointer(target).write_bytes(0, length as usize) };
+    0
+}
+
+fn get_pointer(address: u64) -> *mut u64 {
+    std::ptr::with_exposed_provenance_mut(address as usize)
 }

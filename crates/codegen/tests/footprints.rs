@@ -2,7 +2,7 @@
 
 use fleetcheck_codegen::{CompiledModel, compile_program};
 use fleetcheck_model::{Model, Outcome, Part};
-use fleetcheck_murphi::{lower_model, parse_model};
+use fleetcheck_murphi::{LowerOptions, lower_model, parse_model};
 
 const DECLARATIONS: &str = "
     type Cell: record key: 0..3; value: 0..3; end;
@@ -11,7 +11,7 @@ const DECLARATIONS: &str = "
 
 fn compile_rules(rules: &str) -> CompiledModel {
     let model = parse_model("test.m", format!("{DECLARATIONS}{rules}"), &[]).unwrap();
-    compile_program(lower_model(&model).unwrap(), 2).unwrap()
+    compile_program(lower_model(&model, &LowerOptions::default()).unwrap(), 2).unwrap()
 }
 
 /// Returns the names of the fields that the first rule reads, and of those that it writes.

@@ -86,8 +86,8 @@ pub trait Filters: Send + Sync {
     /// rule sets. The bits of the other part in `state` are ignored.
     ///
     /// A rule outside `(core.possible & leaf.possible) | core.failing | leaf.failing` is
-    /// guaranteed to be [`Outcome::Disabled`] and to hit no cover. `failing` includes the rules
-    /// in which a conjunct of this part is the first to fail at run time.
+    /// guaranteed to be [`Outcome::Disabled`] and to hit no cover. `failing` holds the rules
+    /// that may fail at run time before they reach a conjunct of the other part.
     fn filter_rules(&self, part: Part, state: &[u64], possible: &mut [u64], failing: &mut [u64]);
 
     /// Evaluates the invariant conjuncts and cover declarations that read `part`. Returns

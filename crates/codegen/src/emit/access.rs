@@ -79,8 +79,8 @@ impl Emitter<'_> {
         }
         if !self.locals.frame_indexes.is_empty() {
             let length = self.locals.frame_indexes.len();
-            let (frame, zero) = (self.allocate_words(length), self.emit_constant(0));
-            self.fill_words(frame, length, |_, _| zero);
+            let frame = self.allocate_words(length);
+            self.clear_words(frame, length);
             self.locals.frame = Some(frame);
         }
     }

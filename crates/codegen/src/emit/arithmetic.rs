@@ -71,7 +71,7 @@ impl Emitter<'_> {
         (result, has_failed)
     }
 
-    pub(super) fn emit_check(
+    pub(super) fn emit_range_check(
         &mut self,
         operand: &Expr,
         allowed: Interval,

@@ -68,7 +68,7 @@ impl Emitter<'_> {
             let entry =
                 emitter.emit_constant(emitter.runtime.function_table[function].as_ptr() as i64);
             let callee = emitter.ins().load(I64, MemFlagsData::trusted(), entry, 0);
-            let covers = emitter.covers.expect("a routine with a call has covers");
+            let covers = emitter.get_covers();
             let implicit = [
                 emitter.get_state_pointer(),
                 covers,

@@ -27,37 +27,59 @@ impl Emitter<'_> {
     pub fn emit_filter(&mut self, plan: &Plan) {
         let [state, possible, failing] = self.begin_entry();
         self.state.pointer = Some(state);
-        let accumulators = Accumulators(
-            plan.words
-                .clone()
-                .map(|_| [(); 3].map(|()| self.builder.declare_var(I64)))
-                .collect(),
-        );
-        let zero = self.emit_constant(0);
-        accumulators
-            .0
-            .iter()
-            .flatten()
-            .for_each(|variable| self.builder.def_var(*variable, zero));
-        plan.tables
-            .iter()
-            .for_each(|table| self.emit_table_lookup(table, &accumulators));
-        plan.tests
-            .iter()
-            .for_each(|test| self.emit_test(test, &accumulators));
-        for (word, variables) in plan.words.clone().zip(&accumulators.0) {
-            let [not_true, failed, disabled] =
-                variables.map(|variable| self.builder.use_var(variable));
-            let all_rules = self.emit_constant(plan.get_rule_mask(word) as i64);
-            for (set, included, excluded) in
-                [(possible, all_rules, not_true), (failing, failed, disabled)]
-            {
-                let bits = self.ins().band_not(included, excluded);
+        for (word, (enabled, failed)) in plan.words.clone().zip(self.emit_plan(plan)) {
+            let overriding = self.emit_constant(plan.overriding[word - plan.words.start] as i64);
+            let other_failed = self.ins().band_not(failed, overriding);
+            let sets = [
+                (possible, self.ins().bor(enabled, other_failed)),
+                (failing, self.ins().band(failed, overriding)),
+            ];
+            for (set, bits) in sets {
                 self.ins()
                     .store(MemFlagsData::trusted(), bits, set, 8 * word as i32);
             }
         }
         self.return_status(Status::True);
+    }
+
+    /// Returns a non-zero value if some guard of `plan` holds or fails.
+    pub(super) fn emit_any_candidate(&mut self, plan: &Plan) -> Value {
+        let sets = self.emit_plan(plan).into_iter().flat_map(<[_; 2]>::from);
+        sets.reduce(|left, right| self.ins().bor(left, right))
+            .expect("a plan has a word")
+    }
+
+    /// Returns, per word of `plan`, the guards that hold and a superset of those that fail.
+    fn emit_plan(&mut self, plan: &Plan) -> Vec<(Value, Value)> {
+        let variables = plan
+            .words
+            .clone()
+            .map(|_| [(); 3].map(|()| self.builder.declare_var(I64)));
+        let accumulators = Accumulators(variables.collect());
+        let zero = self.emit_constant(0);
+        for variable in accumulators.0.iter().flatten() {
+            self.builder.def_var(*variable, zero);
+        }
+        for table in &plan.tables {
+            self.emit_table_lookup(table, &accumulators);
+        }
+        for test in &plan.tests {
+            self.emit_test(test, &accumulators);
+        }
+        let finish_word = |(word, variables): (usize, [Variable; 3])| {
+            let [not_true, failed, disabled] =
+                variables.map(|variable| self.builder.use_var(variable));
+            let all_rules = self.emit_constant(plan.get_rule_mask(word) as i64);
+            (
+                self.ins().band_not(all_rules, not_true),
+                self.ins().band_not(failed, disabled),
+            )
+        };
+        plan.words
+            .clone()
+            .zip(accumulators.0)
+            .map(finish_word)
+            .collect()
     }
 
     fn emit_table_lookup(&mut self, table: &Table, accumulators: &Accumulators) {
@@ -71,9 +93,12 @@ impl Emitter<'_> {
         let offset = self.ins().imul_imm_u(row, 8 * table.columns.len() as i64);
         let address = self.ins().iadd_imm_s(offset, table.cells.as_ptr() as i64);
         for (index, &(word, column)) in table.columns.iter().enumerate() {
-            let bits = self
-                .ins()
-                .load(I64, MemFlagsData::trusted(), address, 8 * index as i32);
+            let bits = self.ins().load(
+                I64,
+                MemFlagsData::trusted().with_readonly().with_can_move(),
+                address,
+                8 * index as i32,
+            );
             self.accumulate_bits(accumulators.get_variable(word, column), bits);
         }
     }
@@ -146,8 +171,7 @@ impl Emitter<'_> {
             return (flag, self.builder.use_var(has_failed));
         }
         let next = self.builder.create_block();
-        self.stop_block = self.builder.create_block();
-        self.builder.append_block_param(self.stop_block, I64);
+        self.replace_stop_block();
         let flag = self.emit_flag(condition);
         self.builder.def_var(holds, flag);
         self.ins().jump(next, &[]);

@@ -7,8 +7,10 @@
 mod access;
 mod arithmetic;
 mod call;
+mod condition;
 mod control;
 mod filter;
+mod patterns;
 mod routine;
 mod row_sort;
 mod speculation;
@@ -20,7 +22,7 @@ use cranelift_codegen::ir::{Block, InstBuilder, MemFlagsData, Value};
 use cranelift_codegen::isa::TargetFrontendConfig;
 use cranelift_frontend::{FuncInstBuilder, FunctionBuilder, Variable};
 use fleetcheck_model::FailureId;
-use fleetcheck_model::ir::{Expr, Kind, Label, Operator};
+use fleetcheck_model::ir::{Expr, Kind, Label};
 
 use self::access::Locals;
 use self::call::Budget;
@@ -47,7 +49,7 @@ impl Status {
         }
     }
 
-    /// Returns the result of a condition, which an `assume` statement makes true.
+    /// Returns the result of a condition or a check, which is never abandoned.
     #[inline]
     pub fn into_truth(self) -> Result<bool, FailureId> {
         match self {
@@ -149,7 +151,7 @@ impl<'a> Emitter<'a> {
                 return self.ins().uextend(I64, flag);
             }
             Kind::Check(value, allowed, failure) => {
-                return self.emit_check(value, *allowed, *failure);
+                return self.emit_range_check(value, *allowed, *failure);
             }
             Kind::If(condition, then, otherwise) => {
                 return self.emit_if(condition, then, otherwise);
@@ -192,9 +194,7 @@ impl<'a> Emitter<'a> {
                 self.ins().icmp(code, left, right)
             }
             // A stored Boolean is tested on its code.
-            Kind::Binary(Operator::Add, code, addend, None)
-                if let Some(addend) = addend.get_constant() =>
-            {
+            _ if let Some((code, addend)) = expr.split_sum() => {
                 let code = self.emit_value(code);
                 self.ins()
                     .icmp_imm_s(IntCC::NotEqual, code, addend.wrapping_neg())
@@ -222,15 +222,17 @@ impl<'a> Emitter<'a> {
         }
     }
 
+    fn get_covers(&self) -> Value {
+        self.covers
+            .expect("a routine that may hit a cover has a buffer for it")
+    }
+
     fn emit_cover(&mut self, index: usize) {
         assert!(
             index < self.runtime.cover_count,
             "cover {index} is not declared"
         );
-        let (hit, covers) = (
-            self.emit_constant_flag(true),
-            self.covers.expect("the routine has covers"),
-        );
+        let (hit, covers) = (self.emit_constant_flag(true), self.get_covers());
         self.ins()
             .store(MemFlagsData::trusted(), hit, covers, index as i32);
     }

@@ -1,19 +1,22 @@
-//! The prologues and epilogues of commands and conditions.
+//! The prologues and epilogues of routines.
 
-use cranelift_codegen::ir::condcodes::IntCC;
-use cranelift_codegen::ir::types::I64;
+use cranelift_codegen::ir::types::{I64, I64X2};
 use cranelift_codegen::ir::{Block, InstBuilder, MemFlagsData, Value};
 use fleetcheck_model::analysis::Analysis;
-use fleetcheck_model::ir::{Command, Effects, Expr};
+use fleetcheck_model::ir::{Command, Effects};
 
 use super::access::needs_references;
 use super::{Emitter, Status};
+use crate::runtime;
 
 /// A command that writes more words than this updates the successor in memory.
 const MAX_REGISTER_WORDS: usize = 6;
 
-/// More words than this are copied by a loop.
-const MAX_UNROLLED_WORDS: usize = 16;
+/// More words than this are copied two at a time.
+const MAX_SCALAR_WORDS: usize = 4;
+
+/// More words than this are copied or cleared by a helper.
+const MAX_UNROLLED_WORDS: usize = 32;
 
 impl Emitter<'_> {
     /// The routine takes the state, the successor and the covers.
@@ -53,35 +56,6 @@ impl Emitter<'_> {
         self.end_routine(false_block);
     }
 
-    /// The routine takes the state. Writes go to a copy, which later conjuncts see.
-    pub fn emit_conjunction(&mut self, analysis: &Analysis, conjuncts: &[Expr]) {
-        let [state, ..] = self.begin_entry();
-        self.state.pointer = Some(state);
-        if conjuncts.iter().any(|conjunct| {
-            analysis
-                .get_footprint(conjunct)
-                .effects
-                .contains(Effects::WRITE_STATE)
-        }) {
-            let copy = self.allocate_words(self.runtime.word_count);
-            self.move_state_to(copy);
-        }
-        let false_block = self.builder.create_block();
-        for conjunct in conjuncts {
-            self.begin_condition(conjunct);
-            self.require_condition(conjunct, false_block);
-        }
-        self.end_routine(false_block);
-    }
-
-    /// Gives `condition` fresh locals, and a buffer that absorbs its cover hits.
-    pub(super) fn begin_condition(&mut self, condition: &Expr) {
-        self.begin_locals(&[condition]);
-        if condition.get_effects().contains(Effects::COVER) {
-            self.covers = Some(self.allocate_words(self.runtime.cover_count.div_ceil(8)));
-        }
-    }
-
     pub(super) fn begin_entry(&mut self) -> [Value; 3] {
         self.begin_routine(3, 1)
             .try_into()
@@ -102,6 +76,13 @@ impl Emitter<'_> {
         self.builder.block_params(entry).to_vec()
     }
 
+    /// Sends later failures to a new stop block, and returns the previous one.
+    pub(super) fn replace_stop_block(&mut self) -> Block {
+        let block = self.builder.create_block();
+        self.builder.append_block_param(block, I64);
+        std::mem::replace(&mut self.stop_block, block)
+    }
+
     /// Continues in the stop block, and returns the status that it received.
     pub(super) fn enter_stop_block(&mut self) -> Value {
         self.builder.set_cold_block(self.stop_block);
@@ -114,7 +95,7 @@ impl Emitter<'_> {
         self.ins().return_(&[code]);
     }
 
-    fn end_routine(&mut self, false_block: Block) {
+    pub(super) fn end_routine(&mut self, false_block: Block) {
         self.return_status(Status::True);
         self.enter_block(false_block);
         self.return_status(Status::False);
@@ -129,7 +110,7 @@ impl Emitter<'_> {
     }
 
     /// Copies the state to `target`, where later code reads and writes it.
-    fn move_state_to(&mut self, target: Value) {
+    pub(super) fn move_state_to(&mut self, target: Value) {
         self.copy_state_to(target);
         self.state.pointer = Some(target);
         self.state.is_writable = true;
@@ -139,11 +120,21 @@ impl Emitter<'_> {
         let (source, word_count) = (self.get_state_pointer(), self.runtime.word_count);
         let mut words: Vec<_> = (0..word_count).collect();
         if word_count > MAX_UNROLLED_WORDS {
-            self.fill_words(target, word_count, |emitter, offset| {
-                let address = emitter.ins().iadd(source, offset);
-                emitter.ins().load(I64, MemFlagsData::trusted(), address, 0)
-            });
+            self.call_helper(runtime::copy_words, target, source, word_count);
             words = self.state.registers.keys().copied().collect();
+        } else if word_count > MAX_SCALAR_WORDS {
+            let is_scalar = |word: &usize| {
+                [word & !1, word | 1]
+                    .iter()
+                    .any(|word| *word == word_count || self.state.registers.contains_key(word))
+            };
+            let paired_words: Vec<_>;
+            (words, paired_words) = words.into_iter().partition(is_scalar);
+            for word in paired_words.into_iter().step_by(2) {
+                let flags = MemFlagsData::new().with_notrap();
+                let pair = self.ins().load(I64X2, flags, source, 8 * word as i32);
+                self.ins().store(flags, pair, target, 8 * word as i32);
+            }
         }
         for word in words {
             let value = self.load_word(word);
@@ -152,43 +143,16 @@ impl Emitter<'_> {
         }
     }
 
-    /// Stores `word_count` words at `target`. `emit_word` computes each from its byte offset.
-    pub(super) fn fill_words(
-        &mut self,
-        target: Value,
-        word_count: usize,
-        emit_word: impl Fn(&mut Self, Value) -> Value,
-    ) {
-        let store_word = |emitter: &mut Self, offset| {
-            let (value, address) = (
-                emit_word(emitter, offset),
-                emitter.ins().iadd(target, offset),
-            );
-            emitter
-                .ins()
-                .store(MemFlagsData::trusted(), value, address, 0);
-        };
-        if word_count <= MAX_UNROLLED_WORDS {
-            for word in 0..word_count {
-                let offset = self.emit_constant(8 * word as i64);
-                store_word(self, offset);
-            }
+    /// Sets `word_count` words at `target` to 0.
+    pub(super) fn clear_words(&mut self, target: Value, word_count: usize) {
+        let zero = self.emit_constant(0);
+        if word_count > MAX_UNROLLED_WORDS {
+            self.call_helper(runtime::clear_words, target, zero, word_count);
             return;
         }
-        let [body, next] = [(); 2].map(|()| self.builder.create_block());
-        let (offset, zero) = (
-            self.builder.append_block_param(body, I64),
-            self.emit_constant(0),
-        );
-        self.ins().jump(body, &[zero.into()]);
-        self.builder.switch_to_block(body);
-        store_word(self, offset);
-        let offset = self.ins().iadd_imm_u(offset, 8);
-        let has_more =
+        for word in 0..word_count {
             self.ins()
-                .icmp_imm_u(IntCC::UnsignedLessThan, offset, 8 * word_count as i64);
-        self.ins().brif(has_more, body, &[offset.into()], next, &[]);
-        self.builder.seal_block(body);
-        self.enter_block(next);
+                .store(MemFlagsData::trusted(), zero, target, 8 * word as i32);
+        }
     }
 }

@@ -7,12 +7,11 @@ use cranelift_codegen::ir::condcodes::IntCC;
 use cranelift_codegen::ir::types::I64;
 use cranelift_codegen::ir::{InstBuilder, MemFlagsData, Value};
 use cranelift_frontend::Variable;
-use fleetcheck_model::ir::{Base, Expr, Kind, Operator};
 
 use super::Emitter;
 
 /// Where the words of the current state are.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct StateStorage {
     pub pointer: Option<Value>,
     /// Whether stores go through `pointer`. If not, they go to `registers`.
@@ -37,9 +36,6 @@ pub enum Position {
         bit: Value,
     },
 }
-
-/// Per word, a mask and the bits under it.
-type BitPatterns = BTreeMap<usize, (u64, u64)>;
 
 fn get_low_mask(width: u32) -> i64 {
     (u64::MAX >> (64 - width)) as i64
@@ -68,7 +64,7 @@ impl Emitter<'_> {
     }
 
     /// Replaces the bits under `mask` by `bits`, if the predicate holds.
-    fn update_word(&mut self, word: usize, mask: Value, bits: Value) {
+    pub(super) fn update_word(&mut self, word: usize, mask: Value, bits: Value) {
         let old = self.load_word(word);
         let new = self.merge_bits(old, mask, bits);
         if let Some(&variable) = self.state.registers.get(&word) {
@@ -164,108 +160,5 @@ impl Emitter<'_> {
                 }
             }
         }
-    }
-
-    /// Emits all of a sequence but its last item, which it returns. Consecutive stores of constants
-    /// become one update per word.
-    pub(super) fn emit_leading_statements<'e>(&mut self, items: &'e [Expr]) -> &'e Expr {
-        static SKIP: std::sync::LazyLock<Expr> = std::sync::LazyLock::new(Expr::skip);
-        let mut patterns = BitPatterns::new();
-        for (index, item) in items.iter().enumerate() {
-            if let Some((fields, code)) = match_constant_store(item) {
-                fields.for_each(|field| self.add_to_pattern(&mut patterns, field, code));
-                continue;
-            }
-            self.store_patterns(std::mem::take(&mut patterns));
-            if index + 1 == items.len() {
-                return item;
-            }
-            self.emit_value(item);
-        }
-        self.store_patterns(patterns);
-        &SKIP
-    }
-
-    fn store_patterns(&mut self, patterns: BitPatterns) {
-        for (word, (mask, bits)) in patterns {
-            let [mask, bits] = [mask, bits].map(|value| self.emit_constant(value as i64));
-            self.update_word(word, mask, bits);
-        }
-    }
-
-    fn add_to_pattern(&self, patterns: &mut BitPatterns, field: usize, code: i64) {
-        let field = &self.runtime.fields[field];
-        let (mask, bits) = patterns.entry(field.word).or_default();
-        *mask |= field.get_mask();
-        *bits = (*bits & !field.get_mask()) | (code as u64) << field.shift;
-    }
-
-    /// Among operands of a connective that can be reordered, emits those that compare a field with
-    /// a constant as one comparison per word. Returns their flags and the other operands.
-    pub(super) fn emit_masked_comparisons<'e>(
-        &mut self,
-        items: &'e [Expr],
-        is_conjunction: bool,
-    ) -> (Vec<Value>, Vec<&'e Expr>) {
-        let mut patterns = BitPatterns::new();
-        let mut fields = Vec::new();
-        let mut rest = Vec::new();
-        for item in items {
-            match match_required_code(item, is_conjunction) {
-                Some((field, code)) if !fields.contains(&field) => {
-                    fields.push(field);
-                    self.add_to_pattern(&mut patterns, field, code);
-                }
-                _ => rest.push(item),
-            }
-        }
-        if patterns.len() == fields.len() {
-            return (Vec::new(), items.iter().collect());
-        }
-        let code = if is_conjunction {
-            IntCC::Equal
-        } else {
-            IntCC::NotEqual
-        };
-        let compare_word = |(word, (mask, bits))| {
-            let word = self.load_word(word);
-            let masked = self.ins().band_imm_s(word, mask as i64);
-            self.ins().icmp_imm_s(code, masked, bits as i64)
-        };
-        (patterns.into_iter().map(compare_word).collect(), rest)
-    }
-}
-
-/// Returns the fields that `statement` sets to a constant code, and that code.
-fn match_constant_store(statement: &Expr) -> Option<(Range<usize>, i64)> {
-    let (location, length, code) = match statement.get_kind() {
-        Kind::Store(location, value) => (location, 1, value.get_constant()?),
-        Kind::Undefine(location, length) => (location, *length, 0),
-        _ => return None,
-    };
-    (location.base == Base::State && location.is_static())
-        .then(|| (location.offset..location.offset + length, code))
-}
-
-/// Returns a field and a code if `condition` has the value `truth` exactly when they are equal.
-fn match_required_code(condition: &Expr, truth: bool) -> Option<(usize, i64)> {
-    let (load, code) = match condition.get_kind() {
-        Kind::Not(operand) => return match_required_code(operand, !truth),
-        Kind::Binary(Operator::Equal, load, code, _) if truth => (load, code.get_constant()?),
-        Kind::Binary(Operator::NotEqual, load, code, _) if !truth => (load, code.get_constant()?),
-        Kind::Binary(Operator::Add, load, addend, None) => {
-            (load, i64::from(truth).checked_sub(addend.get_constant()?)?)
-        }
-        _ => return None,
-    };
-    match load.get_kind() {
-        Kind::Load(location)
-            if location.base == Base::State
-                && location.is_static()
-                && load.get_range().contains(code) =>
-        {
-            Some((location.offset, code))
-        }
-        _ => None,
     }
 }

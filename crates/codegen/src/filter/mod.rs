@@ -1,8 +1,10 @@
 //! Guards and properties, fused by the part of the state that they read.
 
+mod check;
 mod plan;
 mod table;
 
+pub use check::Check;
 pub use plan::{Column, Plan, RuleWord, Test};
 pub use table::Table;
 
@@ -11,40 +13,36 @@ use fleetcheck_model::ir::{Effects, Expr, Program};
 use fleetcheck_model::{CompileError, FailureId, Filters, Part};
 use rustc_hash::FxHashSet;
 
-use crate::native::{Compiler, NativeCondition, NativeFilter};
+use self::plan::Guard;
+use crate::emit::Status;
+use crate::native::{Compiler, NativeCheck, NativeFilter};
 use crate::parallel::map_in_parallel;
 
 /// A guard conjunct with more nodes than this is left to the rule, which evaluates it lazily.
 const MAX_CONJUNCT_SIZE: usize = 1_000;
 
-/// Invariant conjuncts are fused into routines of about this many nodes.
-const MAX_CHECK_SIZE: usize = 4_000;
-
-/// Evaluates one list of conjuncts per bit of a set.
+/// Evaluates one guard per bit of a set.
 struct SetFilter(Vec<NativeFilter>);
 
 impl SetFilter {
     fn compile(
         compiler: &Compiler,
         program: &Program,
-        guards: &[Vec<&Expr>],
+        guards: &[Guard],
     ) -> Result<Self, CompileError> {
-        let create_plan = |words: &std::ops::Range<usize>| {
-            plan::create_plan(program.layout.get_fields(), guards, words.clone())
-        };
-        let plans = map_in_parallel(
-            &plan::partition_words(guards),
+        let plans = plan::create_plans(
+            program.layout.get_fields(),
+            guards,
             compiler.get_thread_count(),
-            create_plan,
         );
         compiler.compile_filters(plans).map(Self)
     }
 
     #[inline]
     fn run(&self, state: &[u64], possible: &mut [u64], failing: &mut [u64]) {
-        self.0
-            .iter()
-            .for_each(|filter| filter.run(state, possible, failing));
+        for filter in &self.0 {
+            filter.run(state, possible, failing);
+        }
     }
 }
 
@@ -61,13 +59,17 @@ impl Predicates {
         predicates: &[Expr],
     ) -> Result<Self, CompileError> {
         let analysis = Analysis::new(program);
-        assert!(
-            predicates
-                .iter()
-                .all(|predicate| analysis.get_footprint(predicate).is_pure()),
-            "a predicate has side effects"
-        );
-        let guards: Vec<_> = predicates.iter().map(|predicate| vec![predicate]).collect();
+        let create_guard = |predicate: &Expr| {
+            assert!(
+                analysis.get_footprint(predicate).is_pure(),
+                "a predicate has side effects"
+            );
+            Guard {
+                conjuncts: vec![predicate.clone()],
+                is_overriding: true,
+            }
+        };
+        let guards: Vec<_> = predicates.iter().map(create_guard).collect();
         Ok(Self {
             filter: SetFilter::compile(compiler, program, &guards)?,
             count: predicates.len(),
@@ -84,17 +86,11 @@ impl Predicates {
     }
 }
 
-/// The invariant conjuncts and cover declarations of one part.
-struct StateCheck {
-    invariants: Vec<NativeCondition>,
-    covers: Vec<(usize, NativeCondition)>,
-}
-
 pub struct SplitFilters {
     /// Indexed by [`Part`].
-    guards: Vec<SetFilter>,
+    guards: [SetFilter; 2],
     /// Indexed by [`Part`].
-    checks: Vec<StateCheck>,
+    checks: [Vec<NativeCheck>; 3],
     mixed_read_mask: Vec<u64>,
 }
 
@@ -111,23 +107,20 @@ impl SplitFilters {
             leaf_mask,
         };
         let selected = map_in_parallel(&program.rules, compiler.get_thread_count(), |rule| {
-            split.select_conjuncts(&rule.guard)
+            split.split_guard(&rule.guard)
         });
         let (core, leaf): (Vec<_>, Vec<_>) = selected.into_iter().map(<(_, _)>::from).unzip();
-        let guards = [core, leaf]
-            .iter()
-            .map(|guards| SetFilter::compile(compiler, program, guards))
-            .collect::<Result<_, _>>()?;
-        let mut checks = Vec::new();
-        let mut mixed_read_mask = Vec::new();
-        for part in [Part::Core, Part::Leaf, Part::Mixed] {
-            let (check, read_mask) = split.compile_check(part)?;
-            checks.push(check);
-            mixed_read_mask = read_mask;
-        }
+        let (mixed_checks, mixed_read_mask) = split.compile_checks(Part::Mixed)?;
         Ok(Self {
-            guards,
-            checks,
+            guards: [
+                SetFilter::compile(compiler, program, &core)?,
+                SetFilter::compile(compiler, program, &leaf)?,
+            ],
+            checks: [
+                split.compile_checks(Part::Core)?.0,
+                split.compile_checks(Part::Leaf)?.0,
+                mixed_checks,
+            ],
             mixed_read_mask,
         })
     }
@@ -139,18 +132,12 @@ impl Filters for SplitFilters {
     }
 
     fn check_state(&self, part: Part, state: &[u64], covers: &mut [u8]) -> Result<bool, FailureId> {
-        let check = &self.checks[part as usize];
-        if !check
-            .invariants
+        let mut statuses = self.checks[part as usize]
             .iter()
-            .all(|invariant| invariant.evaluate(state).into_truth() == Ok(true))
-        {
-            return Ok(false);
-        }
-        for (index, condition) in &check.covers {
-            covers[*index] |= u8::from(condition.evaluate(state).into_truth()?);
-        }
-        Ok(true)
+            .map(|check| check.run(state, covers));
+        statuses
+            .find(|status| *status != Status::True)
+            .map_or(Ok(true), Status::into_truth)
     }
 
     fn get_mixed_read_mask(&self) -> &[u64] {
@@ -166,26 +153,27 @@ struct Split<'a> {
     leaf_mask: &'a [u64],
 }
 
-impl<'a> Split<'a> {
+impl Split<'_> {
     fn classify_footprint(&self, footprint: &Footprint) -> Part {
         let words = || footprint.read_mask.iter().zip(self.leaf_mask);
-        match (
-            words().any(|(read, leaf)| read & leaf != 0),
-            words().any(|(read, leaf)| read & !leaf != 0),
-        ) {
+        let reads_leaf = words().any(|(read, leaf)| read & leaf != 0);
+        let reads_core = words().any(|(read, leaf)| read & !leaf != 0);
+        match (reads_leaf, reads_core) {
             (false, _) => Part::Core,
             (true, false) => Part::Leaf,
             (true, true) => Part::Mixed,
         }
     }
 
-    /// Returns the conjuncts of `guard` that the core filter and the leaf filter evaluate.
+    /// Returns what the core filter and the leaf filter evaluate of `guard`.
     ///
     /// A false conjunct disables the rule only if all before it complete without an effect. So the
     /// selection ends at the first conjunct with an effect, and at the first one that may fail
-    /// without a filter noticing.
-    fn select_conjuncts(&self, guard: &'a Expr) -> [Vec<&'a Expr>; 2] {
-        let mut selected = [Vec::new(), Vec::new()];
+    /// without a filter noticing. A failure must override the other filter only if that one
+    /// evaluates a later conjunct.
+    fn split_guard(&self, guard: &Expr) -> [Guard; 2] {
+        let mut guards = <[Guard; 2]>::default();
+        let mut can_fail = [false; 2];
         for (index, conjunct) in guard.get_conjuncts().iter().enumerate() {
             let footprint = self.analysis.get_footprint(conjunct);
             let part = self.classify_footprint(&footprint);
@@ -195,16 +183,19 @@ impl<'a> Split<'a> {
             if !footprint.is_pure() {
                 break;
             } else if part != Part::Mixed && is_cheap {
-                selected[part as usize].push(conjunct);
-            } else if footprint.effects.contains(Effects::FAIL) {
+                let (own, other) = (part as usize, 1 - part as usize);
+                guards[own].conjuncts.push(conjunct.clone());
+                can_fail[own] |= plan::can_fail(conjunct);
+                guards[other].is_overriding |= can_fail[other];
+            } else if plan::can_fail(conjunct) {
                 break;
             }
         }
-        selected
+        guards
     }
 
-    /// Returns the check of `part` and the state mask of its inputs.
-    fn compile_check(&self, part: Part) -> Result<(StateCheck, Vec<u64>), CompileError> {
+    /// Returns the checks of `part` and the state mask of their inputs.
+    fn compile_checks(&self, part: Part) -> Result<(Vec<NativeCheck>, Vec<u64>), CompileError> {
         let mut read_mask = vec![0; self.leaf_mask.len()];
         let mut reads_part = |condition: &Expr| {
             let footprint = self.analysis.get_footprint(condition);
@@ -214,60 +205,41 @@ impl<'a> Split<'a> {
             }
             is_match
         };
-        let invariants = self
+        let mut seen = FxHashSet::default();
+        let clauses = self
             .program
             .invariants
             .iter()
-            .map(|invariant| &invariant.value);
-        let (pure, impure): (Vec<_>, Vec<_>) =
-            invariants.partition(|value| self.analysis.get_footprint(value).is_pure());
-        let mut seen = FxHashSet::default();
-        let conjuncts = pure.into_iter().flat_map(Expr::get_conjuncts);
-        let mut groups = group_conjuncts(
-            conjuncts.filter(|conjunct| reads_part(conjunct) && seen.insert(*conjunct)),
-        );
-        groups.extend(
-            impure
-                .into_iter()
-                .filter(|value| reads_part(value))
-                .map(|value| vec![value.clone()]),
-        );
-        let groups: Vec<_> = groups.iter().map(Vec::as_slice).collect();
-        let invariants = self
-            .compiler
-            .compile_conjunctions(&self.analysis, &groups)?;
-
+            .flat_map(|invariant| self.list_clauses(&invariant.value));
+        let clauses = clauses
+            .filter(|clause| reads_part(clause) && seen.insert(*clause))
+            .collect();
         let covers = self
             .program
             .cover_conditions
             .iter()
-            .filter(|(_, cover)| reads_part(&cover.value));
-        let (indexes, covers): (Vec<_>, Vec<_>) = covers
-            .map(|(index, cover)| (*index, std::slice::from_ref(&cover.value)))
-            .unzip();
-        let covers = indexes
-            .into_iter()
-            .zip(
-                self.compiler
-                    .compile_conjunctions(&self.analysis, &covers)?,
-            )
+            .map(|(index, cover)| (*index, &cover.value));
+        let covers = covers
+            .filter(|(_, condition)| reads_part(condition))
             .collect();
-        Ok((StateCheck { invariants, covers }, read_mask))
+        let checks = check::create_checks(
+            self.program.layout.get_fields(),
+            clauses,
+            covers,
+            self.compiler.get_thread_count(),
+        );
+        Ok((
+            self.compiler.compile_checks(&self.analysis, checks)?,
+            read_mask,
+        ))
     }
-}
 
-fn group_conjuncts<'a>(conjuncts: impl Iterator<Item = &'a Expr>) -> Vec<Vec<Expr>> {
-    let mut groups: Vec<Vec<Expr>> = Vec::new();
-    let mut size = 0;
-    for conjunct in conjuncts {
-        size += conjunct.get_size();
-        match groups.last_mut() {
-            Some(group) if size <= MAX_CHECK_SIZE => group.push(conjunct.clone()),
-            _ => {
-                groups.push(vec![conjunct.clone()]);
-                size = conjunct.get_size();
-            }
+    /// Returns conditions that can be checked in any order, and all hold exactly if `invariant` does.
+    fn list_clauses<'e>(&self, invariant: &'e Expr) -> &'e [Expr] {
+        if self.analysis.get_footprint(invariant).is_pure() {
+            invariant.get_conjuncts()
+        } else {
+            std::slice::from_ref(invariant)
         }
     }
-    groups
 }

@@ -10,6 +10,7 @@ use fleetcheck_model::ir::{Effects, Expr};
 use rustc_hash::FxHashMap;
 
 use super::table::{self, Table};
+use crate::parallel::map_in_parallel;
 
 /// One routine covers at most this many words of a rule set, so its columns mostly fit registers.
 const MAX_PLAN_WORDS: usize = 8;
@@ -48,6 +49,19 @@ pub struct Test {
     pub rules: Vec<RuleWord>,
 }
 
+/// The conjuncts of one rule that a filter evaluates.
+#[derive(Default)]
+pub struct Guard {
+    /// In evaluation order.
+    pub conjuncts: Vec<Expr>,
+    /// Whether a failure goes into the `failing` set. If not, it only makes the rule possible.
+    pub is_overriding: bool,
+}
+
+pub fn can_fail(conjunct: &Expr) -> bool {
+    conjunct.get_effects().contains(Effects::FAIL)
+}
+
 /// The work of one filter routine.
 pub struct Plan {
     /// The words of the rule sets that it writes.
@@ -55,6 +69,8 @@ pub struct Plan {
     pub tables: Vec<Table>,
     /// The tests that are in no table, smallest first.
     pub tests: Vec<Test>,
+    /// Per word, the rules whose guard is overriding.
+    pub overriding: Vec<u64>,
     rule_count: usize,
 }
 
@@ -70,9 +86,15 @@ pub fn get_word_mask(count: usize, word: usize) -> u64 {
     u64::MAX >> (64 * (word + 1)).saturating_sub(count)
 }
 
-/// Splits a rule set into the ranges of words that each get a plan. `guards` holds the conjuncts
-/// of each rule in evaluation order.
-pub fn partition_words(guards: &[Vec<&Expr>]) -> Vec<Range<usize>> {
+/// Returns plans that together cover `guards`.
+pub fn create_plans(fields: &[Field], guards: &[Guard], thread_count: usize) -> Vec<Plan> {
+    map_in_parallel(&partition_words(guards), thread_count, |words| {
+        create_plan(fields, guards, words.clone())
+    })
+}
+
+/// Splits a rule set into the ranges of words that each get a plan.
+fn partition_words(guards: &[Guard]) -> Vec<Range<usize>> {
     let mut ranges: Vec<Range<usize>> = Vec::new();
     let mut size = 0;
     for (word, guards) in guards.chunks(64).enumerate() {
@@ -85,36 +107,43 @@ pub fn partition_words(guards: &[Vec<&Expr>]) -> Vec<Range<usize>> {
         }
         size += guards
             .iter()
-            .flatten()
-            .map(|conjunct| conjunct.get_size())
+            .flat_map(|guard| &guard.conjuncts)
+            .map(Expr::get_size)
             .sum::<usize>();
     }
     ranges
 }
 
-pub fn create_plan(fields: &[Field], guards: &[Vec<&Expr>], words: Range<usize>) -> Plan {
+fn create_plan(fields: &[Field], guards: &[Guard], words: Range<usize>) -> Plan {
     let rule_count = guards.len();
-    let tests = collect_tests(&guards[64 * words.start..rule_count.min(64 * words.end)]);
+    let guards = &guards[64 * words.start..rule_count.min(64 * words.end)];
+    let pack_word = |guards: &[Guard]| {
+        guards
+            .iter()
+            .rfold(0, |word, guard| word << 1 | u64::from(guard.is_overriding))
+    };
+    let overriding = guards.chunks(64).map(pack_word).collect();
+    let tests = collect_tests(guards);
     let (tables, mut tests) = table::build_tables(fields, tests);
     tests.sort_by_key(|test| test.conjunct.get_size());
     Plan {
         words,
         tables,
         tests,
+        overriding,
         rule_count,
     }
 }
 
-fn collect_tests(guards: &[Vec<&Expr>]) -> Vec<Test> {
-    let can_fail = |conjunct: &&Expr| conjunct.get_effects().contains(Effects::FAIL);
+fn collect_tests(guards: &[Guard]) -> Vec<Test> {
     let mut tests = Vec::new();
     let mut test_indexes = FxHashMap::default();
-    for (rule, conjuncts) in guards.iter().enumerate() {
+    for (rule, Guard { conjuncts, .. }) in guards.iter().enumerate() {
         let first_fallible = conjuncts.iter().position(can_fail);
         for (index, conjunct) in conjuncts.iter().enumerate() {
-            let test_index = *test_indexes.entry(*conjunct).or_insert_with(|| {
+            let test_index = *test_indexes.entry(conjunct).or_insert_with(|| {
                 tests.push(Test {
-                    conjunct: (*conjunct).clone(),
+                    conjunct: conjunct.clone(),
                     rules: Vec::new(),
                 });
                 tests.len() - 1

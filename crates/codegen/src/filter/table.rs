@@ -53,7 +53,7 @@ pub fn build_tables(fields: &[Field], tests: Vec<Test>) -> (Vec<Table>, Vec<Test
 
 /// Returns the word and the bits that `conjunct` reads, if they fit a table and
 /// [`evaluate_expr`] supports it.
-fn find_input_bits(fields: &[Field], conjunct: &Expr) -> Option<(usize, Range<u32>)> {
+pub fn find_input_bits(fields: &[Field], conjunct: &Expr) -> Option<(usize, Range<u32>)> {
     let mut inputs = Vec::new();
     let mut is_supported = true;
     conjunct.visit_nodes(&mut |node| match node.get_kind() {

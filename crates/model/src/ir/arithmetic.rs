@@ -64,6 +64,18 @@ impl Operator {
         })
     }
 
+    /// Returns the operator that gives the same result with the operands exchanged, if there is one.
+    fn swap_operands(self) -> Option<Self> {
+        Some(match self {
+            Self::Add | Self::Multiply | Self::Equal | Self::NotEqual => self,
+            Self::Less => Self::Greater,
+            Self::LessEqual => Self::GreaterEqual,
+            Self::Greater => Self::Less,
+            Self::GreaterEqual => Self::LessEqual,
+            _ => return None,
+        })
+    }
+
     /// Returns a superset of the results for operands in the non-empty intervals `left` and
     /// `right`, and whether the operation may fail.
     pub fn evaluate_range(self, left: Interval, right: Interval) -> (Interval, bool) {
@@ -173,17 +185,35 @@ impl Expr {
         if let Some(value) = range.get_constant() {
             return Self::sequence([left, right, Self::constant(value)]);
         }
-        if let Some(folded) = right
-            .get_constant()
-            .and_then(|value| left.fold_constant(operator, value))
-        {
-            return folded;
+        let folded = match (left.get_constant(), right.get_constant()) {
+            (_, Some(value)) => left.fold_constant(operator, value),
+            (Some(value), _) => operator
+                .swap_operands()
+                .map(|swapped| Self::binary(swapped, right.clone(), Self::constant(value))),
+            _ => Self::cancel_addends(operator, &left, &right),
+        };
+        folded.unwrap_or_else(|| {
+            Self::new(
+                Kind::Binary(operator, left, right, None),
+                range,
+                Effects::empty(),
+            )
+        })
+    }
+
+    /// Returns the term and the constant of a sum that cannot overflow.
+    pub fn split_sum(&self) -> Option<(&Self, i64)> {
+        match self.get_kind() {
+            Kind::Binary(Operator::Add, term, addend, None) => Some((term, addend.get_constant()?)),
+            _ => None,
         }
-        Self::new(
-            Kind::Binary(operator, left, right, None),
-            range,
-            Effects::empty(),
-        )
+    }
+
+    /// Compares two values of one type by their codes.
+    fn cancel_addends(operator: Operator, left: &Self, right: &Self) -> Option<Self> {
+        operator.negate_comparison()?;
+        let ((left, left_addend), (right, right_addend)) = (left.split_sum()?, right.split_sum()?);
+        (left_addend == right_addend).then(|| Self::binary(operator, left.clone(), right.clone()))
     }
 
     /// Simplifies `self operator value`, which cannot fail. Constants move out of sums, so that a
@@ -198,10 +228,7 @@ impl Expr {
             }
             _ => {}
         }
-        let Kind::Binary(Operator::Add, term, addend, None) = self.get_kind() else {
-            return None;
-        };
-        let addend = addend.get_constant()?;
+        let (term, addend) = self.split_sum()?;
         if operator == Operator::Add {
             return Some(term.clone().add_constant(addend.checked_add(value)?));
         }

@@ -238,9 +238,7 @@ impl<'a> Propagation<'a> {
         match value.get_kind() {
             _ if range.is_empty() => {}
             Kind::Check(operand, ..) => self.narrow(operand, range),
-            Kind::Binary(Operator::Add, term, addend, None)
-                if let Some(addend) = addend.get_constant() =>
-            {
+            _ if let Some((term, addend)) = value.split_sum() => {
                 self.narrow(term, Interval::new(range.low - addend, range.high - addend));
             }
             Kind::Load(location) if location.is_static() => {

@@ -14,7 +14,8 @@ use crate::settings::Settings;
 use crate::symmetry::HIDDEN_FAILURE_REASON;
 use crate::trace::describe_missed_cover;
 use crate::{
-    JobError, PropertyKind, RuleCoverage, RunResult, RunSpec, Verdict, check_format_version,
+    Binding, JobError, PropertyKind, RuleCoverage, RunResult, RunSpec, Verdict, Violation,
+    check_format_version,
 };
 
 /// A run that is ready for the engine.
@@ -77,11 +78,21 @@ impl Job {
     /// Creates the result of a run that ended after the ledger entries in `levels`.
     pub fn create_incomplete(&self, levels: &[Tally], reason: impl Into<String>) -> RunResult {
         let mut result = RunResult::create_incomplete(&self.spec, levels, reason);
+        let model = &self.typed_model;
+        let constants = model.constants.iter().map(|constant| Binding {
+            name: constant.name.clone(),
+            value: model.types.format_value(constant.type_id, constant.value),
+        });
+        result.bounds.constants = constants.collect();
+        let assumptions = model.assumptions.iter();
+        result.bounds.assumptions = assumptions
+            .map(|property| property.header.name.clone())
+            .collect();
         result.bounds.safety_only = self.settings.is_safety_only();
         result.reductions.symmetry = self.compiled.symmetry.is_some();
         result.reductions.symmetry_off_reason = self.compiled.symmetry_off_reason.clone();
         result.deadlock = self.settings.deadlock;
-        result.declaration_hashes = hash_declarations(&self.typed_model);
+        result.declaration_hashes = hash_declarations(model);
         result
     }
 
@@ -111,8 +122,12 @@ impl Job {
             let selected = covers.filter(|(_, is_hit)| **is_hit == expected);
             selected.map(|(cover, _)| cover.name.clone()).collect()
         };
+        let has_stopped = violation
+            .as_ref()
+            .is_some_and(Violation::has_stopped_search);
         let (properties_checked, properties_not_checked) =
-            self.settings.classify_properties(model, &covers_hit);
+            self.settings
+                .classify_properties(model, &covers_hit, has_stopped);
         let rule_coverage = self.sum_rule_counts(&summary.rule_counts);
         let unfired_rules = rule_coverage.iter().filter(|rule| rule.fired == 0);
         let mut common = self.create_incomplete(&[], "");

@@ -69,6 +69,10 @@ pub struct Bounds {
     pub reached_max_depth: bool,
     /// The model declares liveness properties, and they were not checked.
     pub safety_only: bool,
+    /// Every top-level constant with its value in this run, in source order.
+    pub constants: Vec<Binding>,
+    /// The names of the top-level `assume` declarations.
+    pub assumptions: Vec<String>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -133,7 +137,7 @@ pub struct Violation {
     pub sources: BTreeMap<u32, String>,
 }
 
-/// A ruleset parameter and its value as source text.
+/// A ruleset parameter or a constant, and its value as source text.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Binding {
     pub name: String,
@@ -159,7 +163,23 @@ pub struct Change {
     pub after: String,
 }
 
+impl Violation {
+    /// Whether the search stopped at this violation, before it had expanded every state.
+    pub fn has_stopped_search(&self) -> bool {
+        !matches!(self.kind, PropertyKind::Liveness | PropertyKind::Cover)
+    }
+}
+
 impl RunResult {
+    /// Whether the search ended before it had expanded every state within the bounds.
+    pub fn is_partial(&self) -> bool {
+        self.verdict == Verdict::Incomplete
+            || self
+                .violation
+                .as_ref()
+                .is_some_and(Violation::has_stopped_search)
+    }
+
     /// Creates the result of a run that ended after the ledger entries in `levels`.
     pub fn create_incomplete(spec: &RunSpec, levels: &[Tally], reason: impl Into<String>) -> Self {
         let level_counts: Vec<u64> = levels.iter().map(|level| level.count).collect();

@@ -75,19 +75,24 @@ impl Settings {
         &self,
         model: &TypedModel,
         covers_hit: &[bool],
+        has_stopped_at_counterexample: bool,
     ) -> (Vec<CheckedProperty>, Vec<UncheckedProperty>) {
+        let stop_reason =
+            has_stopped_at_counterexample.then_some("the search stopped at a counterexample");
+        let bound_reason = self
+            .has_depth_bound
+            .then_some("it was not hit within --max-depth");
         let invariants = (model.invariants.iter())
             .map(|property| (PropertyKind::Invariant, property.header.name.as_str(), None));
         let liveness = model.liveness.iter().map(|property| {
             (
                 PropertyKind::Liveness,
                 property.header.name.as_str(),
-                self.liveness_off_reason,
+                self.liveness_off_reason.or(stop_reason),
             )
         });
         let covers = model.covers.iter().zip(covers_hit).map(|(cover, is_hit)| {
-            let reason =
-                (self.has_depth_bound && !is_hit).then_some("it was not hit within --max-depth");
+            let reason = stop_reason.or(bound_reason).filter(|_| !is_hit);
             (PropertyKind::Cover, cover.name.as_str(), reason)
         });
         let deadlock_reason =

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use clap::Args;
 use fleetcheck_job::{RunResult, Verdict};
 use indicatif::HumanCount;
@@ -10,7 +10,7 @@ use itertools::{EitherOrBoth, Itertools};
 use serde::Serialize;
 
 use crate::arguments::LogArguments;
-use crate::exit::ExitStatus;
+use crate::exit::{CommandError, ExitStatus};
 use crate::output::text::{format_facts, format_headline, format_reductions};
 use crate::output::{print_json, print_stdout};
 use crate::runner::load_result;
@@ -55,8 +55,8 @@ struct Comparison {
 }
 
 pub fn run_diff(arguments: &DiffArguments) -> Result<ExitStatus> {
-    let old = load_result(&arguments.old, &arguments.log)?;
-    let new = load_result(&arguments.new, &arguments.log)?;
+    let old = load_finished_result(&arguments.old, &arguments.log)?;
+    let new = load_finished_result(&arguments.new, &arguments.log)?;
     let comparison = compare_results(&old, &new);
     if arguments.json {
         print_json(&comparison)?;
@@ -64,6 +64,19 @@ pub fn run_diff(arguments: &DiffArguments) -> Result<ExitStatus> {
         print_stdout(&format_comparison(&old, &new, comparison))?;
     }
     Ok(ExitStatus::Success)
+}
+
+/// An incomplete result has no coverage, so every witness would appear to be lost.
+fn load_finished_result(reference: &str, log: &LogArguments) -> Result<RunResult> {
+    let result = load_result(reference, log)?;
+    ensure!(
+        result.verdict != Verdict::Incomplete,
+        CommandError::Incomplete(format!(
+            "cannot compare run {reference}. {}",
+            format_headline(&result)
+        ))
+    );
+    Ok(result)
 }
 
 fn compare_results(old: &RunResult, new: &RunResult) -> Comparison {
@@ -120,11 +133,8 @@ fn list_covers_hit_only_in(result: &RunResult, other: &RunResult) -> Vec<String>
 }
 
 fn list_warnings(old: &RunResult, new: &RunResult) -> Vec<String> {
-    let is_exhaustive = |result: &RunResult| {
-        let has_schedule =
-            (result.violation.as_ref()).is_some_and(|found| found.schedule.is_some());
-        result.verdict != Verdict::Incomplete && !has_schedule && !result.bounds.reached_max_depth
-    };
+    let is_exhaustive =
+        |result: &RunResult| !result.is_partial() && !result.bounds.reached_max_depth;
     let mut warnings = Vec::new();
     if !is_exhaustive(old) || !is_exhaustive(new) {
         warnings.push("a run stopped early, so its counts and coverage are partial".to_owned());

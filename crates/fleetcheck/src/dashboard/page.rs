@@ -146,7 +146,8 @@ fn render_worker(worker: &WorkerStatus) -> Markup {
 }
 
 fn render_levels(levels: &[LevelTiming]) -> Markup {
-    let render_time = |time: Duration| html! { td.number { (format!("{time:.0?}")) } };
+    let render_time =
+        |time: Duration| html! { td.number { (HumanCount(time.as_millis() as u64)) " ms" } };
     html! {
         section #levels {
             h2 { "Recent levels" }

@@ -6,15 +6,18 @@ mod report;
 pub mod status;
 pub mod text;
 
-use std::io::Write;
+use std::fs::File;
+use std::io::{Read, Write};
 use std::path::Path;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use fleetcheck_job::RunResult;
 use serde::Serialize;
 
 use crate::arguments::OutputArguments;
 use crate::exit::{CommandError, ExitStatus};
+
+const MAX_INPUT_BYTES: u64 = 256 << 20;
 
 /// Prints `result`, writes the files that `output` names, and returns the verdict's exit status.
 pub fn emit_result(result: &RunResult, output: &OutputArguments) -> Result<ExitStatus> {
@@ -59,7 +62,19 @@ pub fn write_file(path: &Path, content: &str) -> Result<()> {
 /// Reads a file that the user named. A byte order mark selects the encoding, invalid sequences are
 /// replaced, and CRLF becomes LF.
 pub fn read_text_file(path: &Path) -> Result<String> {
-    let bytes = std::fs::read(path)
+    let read_bytes = || {
+        let mut bytes = Vec::new();
+        let length = File::open(path)?
+            .take(MAX_INPUT_BYTES + 1)
+            .read_to_end(&mut bytes)?;
+        ensure!(
+            length as u64 <= MAX_INPUT_BYTES,
+            "it exceeds the limit of {} MiB",
+            MAX_INPUT_BYTES >> 20
+        );
+        Ok(bytes)
+    };
+    let bytes = read_bytes()
         .with_context(|| CommandError::Invalid(format!("cannot read {}", path.display())))?;
     Ok(encoding_rs::UTF_8.decode(&bytes).0.replace("\r\n", "\n"))
 }

@@ -113,6 +113,7 @@ fn render_step_detail(index: usize, step: &TraceStep) -> Markup {
                         tr {
                             th { (change.field) }
                             td { del { (change.before) } }
+                            td.muted { "→" }
                             td { ins data-field=(change.field) { (change.after) } }
                         }
                     }

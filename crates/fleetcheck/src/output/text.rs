@@ -111,12 +111,16 @@ pub fn format_trace(trace: &[TraceStep], model_file: &str) -> String {
     lines.join("\n")
 }
 
+const VALUE_WIDTH: usize = 76;
+
 /// A label and its values. A fact without values is not shown.
 pub type Fact = (&'static str, Vec<String>);
 
 /// Lists what the text and the HTML report state about `result`.
 pub fn list_facts(result: &RunResult) -> Vec<Fact> {
-    let constants = result.constants.iter();
+    let overrides = result.constants.iter();
+    let defaults = (result.bounds.constants.iter())
+        .filter(|constant| !result.constants.contains_key(&constant.name));
     let mut facts = vec![
         (
             "model",
@@ -126,10 +130,12 @@ pub fn list_facts(result: &RunResult) -> Vec<Fact> {
             )],
         ),
         (
-            "constants",
-            constants
-                .map(|(name, value)| format!("{name}={value}"))
-                .collect(),
+            "overrides",
+            join_words(overrides.map(|(name, value)| format!("{name}={value}"))),
+        ),
+        (
+            "other constants",
+            join_words(defaults.map(|constant| format!("{}={}", constant.name, constant.value))),
         ),
     ];
     let detail = result
@@ -153,6 +159,15 @@ pub fn list_facts(result: &RunResult) -> Vec<Fact> {
     facts
 }
 
+/// Joins `words` into lines of at most `VALUE_WIDTH` bytes, unless a word is longer.
+fn join_words(words: impl Iterator<Item = String>) -> Vec<String> {
+    let lines = words.coalesce(|line, word| match line.len() + word.len() < VALUE_WIDTH {
+        true => Ok(format!("{line} {word}")),
+        false => Err((line, word)),
+    });
+    lines.collect()
+}
+
 fn list_search_facts(result: &RunResult) -> Vec<Fact> {
     let mut states = HumanCount(result.states).to_string();
     if result.reductions.symmetry {
@@ -173,14 +188,11 @@ fn list_search_facts(result: &RunResult) -> Vec<Fact> {
         ),
         ("state digest", vec![result.state_digest.clone()]),
         ("reductions", vec![format_reductions(result)]),
+        ("assumptions", quote_names(&result.bounds.assumptions)),
     ];
     // A search that stopped at a counterexample says nothing about the other properties or about
     // coverage.
-    if result
-        .violation
-        .as_ref()
-        .is_none_or(|violation| violation.schedule.is_none())
-    {
+    if !result.is_partial() {
         facts.extend([
             (
                 "checked",

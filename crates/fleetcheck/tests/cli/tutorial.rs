@@ -1,0 +1,86 @@
+//! Follows `docs/tutorial.md`. The info string of each code block says what to do with it:
+//!
+//! - `console [exit=N]`: run each `$ ` line. The lines after it, except `...`, must start lines of
+//!   its output, in that order.
+//! - `LANGUAGE quote=FILE`: the file must contain the block.
+//! - `LANGUAGE append=FILE`: append the block to the file.
+//! - `diff file=FILE`: apply the block as one hunk.
+
+use pulldown_cmark::{CodeBlockKind, Event, Parser, Tag};
+
+use crate::support::{Sandbox, assert_contains};
+
+const TUTORIAL: &str = include_str!("../../../../docs/tutorial.md");
+
+/// Returns the info string and the text of each fenced code block.
+fn extract_code_blocks(markdown: &str) -> Vec<(String, String)> {
+    let mut blocks = Vec::new();
+    let mut events = Parser::new(markdown);
+    while let Some(event) = events.next() {
+        if let Event::Start(Tag::CodeBlock(CodeBlockKind::Fenced(info))) = event {
+            let text = events.by_ref().map_while(|event| match event {
+                Event::Text(text) => Some(text.into_string()),
+                _ => None,
+            });
+            blocks.push((info.into_string(), text.collect()));
+        }
+    }
+    blocks
+}
+
+fn run_transcript(sandbox: &Sandbox, transcript: &str, expected_exit_code: i32) {
+    for entry in format!("\n{transcript}").split("\n$ ").skip(1) {
+        let mut lines = entry.lines();
+        let arguments = lines.next().unwrap().strip_prefix("fleetcheck ").unwrap();
+        let stdout = sandbox.run_command(arguments, expected_exit_code).stdout;
+        let mut output_lines = stdout.lines();
+        for expected in lines.filter(|&line| line != "...") {
+            assert!(
+                output_lines.any(|line| line.starts_with(expected)),
+                "{arguments}: expected {expected:?} in:\n{stdout}"
+            );
+        }
+    }
+}
+
+fn apply_hunk(text: &str, hunk: &str) -> String {
+    let select_side = |other_marker: char| -> String {
+        let lines = hunk.split_inclusive('\n');
+        lines
+            .filter(|line| !line.starts_with(other_marker))
+            .map(|line| &line[1..])
+            .collect()
+    };
+    let (old, new) = (select_side('+'), select_side('-'));
+    assert_eq!(
+        text.matches(&old).count(),
+        1,
+        "expected one match of:\n{old}"
+    );
+    text.replace(&old, &new)
+}
+
+#[test]
+fn commands_and_edits_give_the_documented_output() {
+    let sandbox = Sandbox::new("");
+    for (info, block) in extract_code_blocks(TUTORIAL) {
+        match info.split([' ', '=']).collect::<Vec<_>>()[..] {
+            ["console"] => run_transcript(&sandbox, &block, 0),
+            ["console", "exit", code] => run_transcript(&sandbox, &block, code.parse().unwrap()),
+            [_, "quote", file] => assert_contains(&sandbox.read_file(file), &block),
+            [_, "append", file] => sandbox.write_file(file, sandbox.read_file(file) + &block),
+            ["diff", "file", file] => {
+                sandbox.write_file(file, apply_hunk(&sandbox.read_file(file), &block));
+            }
+            _ => panic!("code block with unknown info string {info:?}"),
+        }
+    }
+    assert_contains(
+        &sandbox.read_file("late-copy.html"),
+        "receiver expires record",
+    );
+    assert_contains(
+        &sandbox.read_file("junit.xml"),
+        "expiry after the last copy is safe",
+    );
+}

@@ -56,7 +56,7 @@ impl Member {
     }
 
     async fn wait_for_turn(&self, attempted_at: Option<Instant>) {
-        let delay = self.draw_delay();
+        let draw = rand::random();
         loop {
             let contact = self.leadership.get_contact();
             // A voter refuses to vote for one lease after it heard from a leader or restarted.
@@ -69,15 +69,17 @@ impl Member {
             let last_attempt = contact.postponed_at.max(attempted_at);
             let retry_at = last_attempt.map(|time| time + self.timing.lease / 2);
             let start = contact.heard_at + lease;
-            let deadline = retry_at.map_or(start, |time| time.max(start)) + delay;
+            let deadline =
+                retry_at.map_or(start, |time| time.max(start)) + self.compute_delay(draw);
             if deadline <= Instant::now() {
                 return;
             }
-            sleep_until(deadline).await;
+            sleep_until(deadline.min(Instant::now() + self.timing.lease)).await;
         }
     }
 
-    fn draw_delay(&self) -> Duration {
+    /// `draw` is uniform in `0.0..1.0`.
+    fn compute_delay(&self, draw: f64) -> Duration {
         let slot = self.timing.heartbeat / 2;
         let has_log = self.get_last_log_id().is_some();
         let lower_nodes = &self.config.nodes[..self.node_id as usize];
@@ -87,12 +89,12 @@ impl Member {
         let rank = (rank.count() as u32).min(MAX_COORDINATOR_RANK);
         match (self.get_own_node().role, has_log) {
             (Role::Coordinator, false) => self.timing.lease * rank,
-            (Role::Coordinator, true) => slot * rank + slot.mul_f64(rand::random_range(0.5..1.0)),
-            (Role::Worker, false) => self.timing.lease.mul_f64(rand::random_range(1.0..2.0)),
+            (Role::Coordinator, true) => slot * rank + slot.mul_f64(0.5 + draw / 2.0),
+            (Role::Worker, false) => self.timing.lease.mul_f64(1.0 + draw),
             (Role::Worker, true) => {
                 // The expected number of workers whose delay has passed doubles with each slot.
-                let draw = rand::random_range(1.0..2.0 + self.config.nodes.len() as f64);
-                slot.mul_f64(f64::from(MAX_COORDINATOR_RANK + 2) + f64::log2(draw))
+                let position = 1.0 + draw * self.config.nodes.len() as f64;
+                slot.mul_f64(f64::from(MAX_COORDINATOR_RANK + 2) + position.log2())
             }
         }
     }

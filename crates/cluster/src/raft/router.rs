@@ -24,7 +24,7 @@ const MIN_RELAYED_NODE_COUNT: usize = 2 * GROUP_SIZE as usize;
 /// A relay that stays silent for this long is replaced.
 const RELAY_TIMEOUT: Duration = Duration::from_millis(300);
 const MAX_RELAY_ATTEMPTS: usize = 3;
-/// For this long, a node that failed is no relay, and one that its relay missed is called directly.
+/// The time for which a failure affects the choice of routes and relays.
 const PENALTY_TIME: Duration = Duration::from_secs(10);
 const BATCH_LINGER: Duration = Duration::from_millis(1);
 
@@ -43,6 +43,7 @@ struct Routes {
     relays: HashMap<u64, Target>,
     failed_at: HashMap<NodeId, Instant>,
     missed_by_relay_at: HashMap<NodeId, Instant>,
+    missed_directly_at: HashMap<NodeId, Instant>,
 }
 
 fn is_penalized(times: &HashMap<NodeId, Instant>, node: NodeId) -> bool {
@@ -83,8 +84,8 @@ impl Router {
         call_timeout: Duration,
     ) -> Option<Reply> {
         let node = target.node_id;
-        let is_relayed = self.uses_relays.load(Ordering::Relaxed)
-            && !is_penalized(&lock(&self.routes).missed_by_relay_at, node);
+        let is_relayed =
+            self.uses_relays.load(Ordering::Relaxed) && !lock(&self.routes).prefers_direct(node);
         let reply = if is_relayed {
             let call = self.call_through_relay(target, request, call_timeout);
             timeout(call_timeout, call).await.ok().flatten()
@@ -92,13 +93,12 @@ impl Router {
             (self.links.call_directly(target, request, call_timeout)).await
         };
         if reply.is_none() {
-            // Attempts alternate between the two routes until one works.
             let mut routes = lock(&self.routes);
             routes.failed_at.insert(node, Instant::now());
             if is_relayed {
                 routes.missed_by_relay_at.insert(node, Instant::now());
             } else {
-                routes.missed_by_relay_at.remove(&node);
+                routes.missed_directly_at.insert(node, Instant::now());
             }
         }
         reply
@@ -138,11 +138,22 @@ impl Router {
 }
 
 impl Routes {
-    /// Keeps the group's relay until it fails. Returns `None` if every target has failed too.
+    /// A node that neither route reaches is left to its relay, which spares the leader.
+    fn prefers_direct(&self, node: NodeId) -> bool {
+        is_penalized(&self.missed_by_relay_at, node)
+            && !is_penalized(&self.missed_directly_at, node)
+    }
+
+    /// Keeps the group's relay until it fails. Returns `None` if no node qualifies.
     fn select_relay(&mut self, calls: &[Call]) -> Option<Target> {
         let group = calls.first()?.target.node_id / GROUP_SIZE;
         let targets = calls.iter().map(|call| &call.target);
-        let mut candidates = self.relays.get(&group).into_iter().chain(targets);
+        let mut candidates = self
+            .relays
+            .get(&group)
+            .into_iter()
+            .chain(targets)
+            .chain(self.relays.values());
         let relay = candidates.find(|node| !is_penalized(&self.failed_at, node.node_id))?;
         let relay = relay.clone();
         self.relays.insert(group, relay.clone());

@@ -13,7 +13,7 @@ use tokio::time::{Instant, timeout, timeout_at};
 
 use super::Member;
 use super::messages::{Admission, CallFrame, MAX_FRAME_BYTES, Reply, ReplyFrame, Request, Target};
-use super::types::{Snapshot, Types};
+use super::types::{LogId, Snapshot, Types, Vote};
 use crate::log::Leader;
 use crate::net::{Stream, split_into_frames};
 use crate::store::Store;
@@ -110,6 +110,8 @@ impl Member {
                 Reply::Done
             }
             Request::InstallSnapshot(vote, meta, applied) => {
+                self.truncate_superseded_entries(*vote, meta.last_log_id)
+                    .await?;
                 let snapshot = Snapshot {
                     meta: meta.clone(),
                     snapshot: applied.clone(),
@@ -152,6 +154,36 @@ impl Member {
         self.gate.admit(admission);
         self.record_leader(request, leader_address);
         Some(reply)
+    }
+
+    /// Removes entries that precede `snapshot_log_id` by index but come from a later leader, and so
+    /// can never be committed. openraft 0.10.2 keeps them, and its last log id then moves backwards.
+    async fn truncate_superseded_entries(
+        &self,
+        vote: Vote,
+        snapshot_log_id: Option<LogId>,
+    ) -> Option<()> {
+        let snapshot_log_id = snapshot_log_id?;
+        while let Some(last) = self
+            .raft
+            .with_raft_state(|state| state.log_ids.last().copied())
+            .await
+            .ok()?
+            && last > snapshot_log_id
+            && last.index < snapshot_log_id.index
+        {
+            let conflicting_request = AppendEntriesRequest {
+                vote,
+                prev_log_id: Some(LogId::new(vote.leader_id, last.index)),
+                entries: Vec::new(),
+                leader_commit: None,
+            };
+            let result = self.raft.append_entries(conflicting_request).await.ok()?;
+            if !matches!(result, Err(AppendError::Conflict { .. })) {
+                break;
+            }
+        }
+        Some(())
     }
 
     fn record_leader(&self, request: &AppendEntriesRequest<Types>, address: &str) {

@@ -2,8 +2,11 @@
 //!
 //! `FLEETCHECK_SEED_COUNT` and `FLEETCHECK_FIRST_SEED` select the seeds of the randomized tests.
 
+mod combinations;
 mod compiled;
 mod generator;
+mod job_cache;
+mod product;
 mod rumur;
 
 use fleetcheck_murphi::{TypedModel, parse_model};

@@ -1,0 +1,165 @@
+//! The product against the reference on random models, under every permitted set of options.
+
+use std::collections::HashMap;
+
+use fleetcheck_engine::{DeadlockMode, Tuning};
+use fleetcheck_job::{PartialOrderReduction, RunOptions, RunResult, Verdict};
+use fleetcheck_murphi::TypedModel;
+use fleetcheck_murphi::symmetry::analyze_symmetry;
+use fleetcheck_testkit::generator::{Profile, generate_model};
+use fleetcheck_testkit::reference::{Options, StateGraph};
+use fleetcheck_testkit::seeds::{Statistics, check_seeds};
+use itertools::iproduct;
+
+use crate::job_cache::JobCache;
+use crate::product::{ALL_REDUCTIONS, create_plain_options, expect_reference_result, run_product};
+use crate::{STATE_LIMIT, parse_text};
+
+/// Lists every permitted combination that can make a difference to `model`.
+pub fn list_combinations(model: &TypedModel, max_depth: u32) -> Vec<RunOptions> {
+    let has_symmetry = !analyze_symmetry(model, false).symmetric.is_empty();
+    let deadlock_modes = [
+        DeadlockMode::Off,
+        DeadlockMode::Stuck,
+        DeadlockMode::Stuttering,
+    ];
+    let bounds = [(false, None), (true, None), (false, Some(max_depth))];
+    iproduct!(ALL_REDUCTIONS, [false, true], deadlock_modes, bounds)
+        .filter(|&(por, symmetry, _, (skip_liveness, max_depth))| {
+            let is_refused =
+                por == PartialOrderReduction::Stubborn && (symmetry || max_depth.is_some());
+            !is_refused
+                && (has_symmetry || !symmetry)
+                && !(skip_liveness && model.liveness.is_empty())
+        })
+        .map(
+            |(por, symmetry, deadlock, (skip_liveness, max_depth))| RunOptions {
+                por,
+                symmetry: Some(symmetry),
+                deadlock: Some(deadlock),
+                skip_liveness,
+                max_depth,
+                ..create_plain_options()
+            },
+        )
+        .collect()
+}
+
+/// Draws settings under which a small model takes the paths of a large one.
+fn draw_tuning(seed: u64, random: &mut fastrand::Rng) -> Tuning {
+    Tuning {
+        random_leaf_seed: Some(2 * seed + random.u64(..2)),
+        leaf_limit: (random.u8(..8) == 0).then(|| random.usize(2..20)),
+        whole_state_placement: random.u8(..8) == 0,
+        skewed_hash: random.u8(..8) == 0,
+        widening_threshold: (random.u8(..4) == 0).then(|| random.u64(1..50)),
+        rebalance_threshold: (random.u8(..8) == 0).then(|| random.u64(5..200)),
+        ..Tuning::default()
+    }
+}
+
+/// Compares the product with `graph` under each combination, with random tuning. About one run in
+/// `unshared_period` takes the exact path of `fleetcheck check`: its own job and the planner's leaf.
+pub fn check_combinations(
+    graph: &StateGraph,
+    seed: u64,
+    unshared_period: u32,
+    statistics: &Statistics,
+) {
+    let model = graph.interpreter.model;
+    let mut random = fastrand::Rng::with_seed(seed);
+    let mut jobs = JobCache::new(model);
+    let mut canonical_outputs = HashMap::new();
+    for mut options in list_combinations(model, random.u32(..7)) {
+        options.thread_count = Some(if random.u8(..16) == 0 { 3 } else { 1 });
+        let result = if random.u32(..unshared_period) == 0 {
+            statistics.count_case("unshared runs");
+            run_product(&model.source, &options)
+        } else {
+            options.tuning = draw_tuning(seed, &mut random);
+            jobs.run_product(&options)
+        };
+        let result = expect_reference_result(graph, &options, result);
+        count_result(graph, &result, statistics);
+        if options.por != PartialOrderReduction::Stubborn && !result.reductions.symmetry {
+            let output = match result.violation.and_then(|violation| violation.schedule) {
+                // A shared job labels every deadlock as stuttering.
+                Some(schedule) => schedule.replace("\"stuttering\": false", "\"stuttering\": true"),
+                None => result.state_digest,
+            };
+            let key = format!(
+                "{:?}",
+                (options.deadlock, options.skip_liveness, options.max_depth)
+            );
+            let first_output = canonical_outputs.entry(key).or_insert(output.clone());
+            assert_eq!(
+                output, *first_output,
+                "the digest or schedule varies with {options:?}"
+            );
+        }
+    }
+}
+
+fn count_result(graph: &StateGraph, result: &RunResult, statistics: &Statistics) {
+    statistics.count_case("runs");
+    statistics.count_case(match &result.violation {
+        Some(violation) => format!("{:?}", violation.kind),
+        None => format!("{:?}", result.verdict),
+    });
+    if result.verdict == Verdict::Verified
+        && !result.bounds.reached_max_depth
+        && result.states < graph.states.len() as u64
+    {
+        statistics.count_case(if result.reductions.symmetry {
+            "reduced by symmetry"
+        } else {
+            "reduced by stubborn sets"
+        });
+    }
+}
+
+/// In a model with no violation, each cover that the reference hits has a witness.
+fn check_witnesses(graph: &StateGraph, statistics: &Statistics) {
+    let (model, expected) = (
+        graph.interpreter.model,
+        graph.compute_expectation(&Options::default()),
+    );
+    for &cover in expected
+        .covers_hit
+        .iter()
+        .filter(|_| expected.violation.is_none())
+    {
+        let options = RunOptions {
+            witness: Some(model.covers[cover].name.clone()),
+            por: ALL_REDUCTIONS[cover % ALL_REDUCTIONS.len()],
+            symmetry: None,
+            ..create_plain_options()
+        };
+        let result = run_product(&model.source, &options).unwrap_or_else(|error| panic!("{error}"));
+        assert_eq!(result.verdict, Verdict::Witness, "{options:?}");
+        statistics.count_case("Witness");
+    }
+}
+
+#[test]
+fn every_combination_gives_the_reference_result() {
+    let statistics = check_seeds(200, |seed, statistics| {
+        let model = parse_text(&generate_model(seed, Profile::Full).text);
+        let Some(graph) = StateGraph::explore_model(&model, STATE_LIMIT) else {
+            return statistics.count_case("too large");
+        };
+        check_combinations(&graph, seed, 100, statistics);
+        check_witnesses(&graph, statistics);
+    });
+    let kinds = [
+        "Verified",
+        "Invariant",
+        "Assertion",
+        "Deadlock",
+        "Liveness",
+        "Cover",
+        "Witness",
+    ];
+    statistics.assert_cases_occur(&kinds);
+    statistics.assert_cases_occur(&["reduced by symmetry", "reduced by stubborn sets"]);
+}

@@ -1,0 +1,211 @@
+//! Runs the product on one machine and compares its result with the reference checker's.
+
+use fleetcheck_engine::{DeadlockMode, Node, Problem, Resources, Summary, run_alone};
+use fleetcheck_job::{
+    Job, JobError, PartialOrderReduction, PropertyKind, RunOptions, RunResult, RunSpec, Verdict,
+    Violation, prepare,
+};
+use fleetcheck_murphi::symmetry::analyze_symmetry;
+use fleetcheck_testkit::reference::{
+    Cause, Deadlock, Expectation, ExpectedViolation, Options, StateGraph,
+};
+
+pub const ALL_REDUCTIONS: [PartialOrderReduction; 3] = [
+    PartialOrderReduction::None,
+    PartialOrderReduction::EdgeLean,
+    PartialOrderReduction::Stubborn,
+];
+
+/// Returns options for one thread with no reduction and no deadlock detection.
+pub fn create_plain_options() -> RunOptions {
+    RunOptions {
+        por: PartialOrderReduction::None,
+        symmetry: Some(false),
+        deadlock: Some(DeadlockMode::Off),
+        thread_count: Some(1),
+        ..RunOptions::default()
+    }
+}
+
+pub fn search_problem(problem: Problem, thread_count: usize) -> Summary {
+    let resources = Resources {
+        thread_count,
+        memory_limit: 8 << 30,
+        directory: None,
+        identity: [0; 32],
+    };
+    let result = Node::new(problem, resources).and_then(|node| run_alone(&node, &[], drop));
+    result.unwrap_or_else(|error| panic!("{error}"))
+}
+
+pub fn prepare_job(text: &str, options: &RunOptions) -> Result<Job, JobError> {
+    prepare(&RunSpec {
+        options: options.clone(),
+        ..RunSpec::new("model.m", text)
+    })
+}
+
+/// Runs the whole product, which includes the replay of any counterexample.
+pub fn run_product(text: &str, options: &RunOptions) -> Result<RunResult, JobError> {
+    let job = prepare_job(text, options)?;
+    job.finish(search_problem(
+        job.get_problem(),
+        options.thread_count.unwrap_or(1),
+    ))
+}
+
+/// Panics unless `result` is the one that `graph` implies for `options`.
+pub fn expect_reference_result(
+    graph: &StateGraph,
+    options: &RunOptions,
+    result: Result<RunResult, JobError>,
+) -> RunResult {
+    let result = result.unwrap_or_else(|error| panic!("{error}\nwith {options:?}"));
+    if let Err(difference) = find_difference(graph, options, &result) {
+        panic!("{difference}\nwith {options:?}");
+    }
+    result
+}
+
+macro_rules! require_equal {
+    ($actual:expr, $expected:expr) => {
+        let (actual, expected) = (&$actual, &$expected);
+        if actual != expected {
+            return Err(format!(
+                "{} is {actual:?}, expected {expected:?}",
+                stringify!($actual)
+            ));
+        }
+    };
+}
+
+pub fn find_difference(
+    graph: &StateGraph,
+    options: &RunOptions,
+    result: &RunResult,
+) -> Result<(), String> {
+    let expected = graph.compute_expectation(&translate_options(graph, options, result));
+    let is_stubborn = options.por == PartialOrderReduction::Stubborn;
+    let counterexample = result
+        .violation
+        .as_ref()
+        .filter(|violation| violation.length.is_some());
+    match (&expected.violation, counterexample) {
+        // The documented limit of symmetry: no single order of values shows the failure.
+        (Some(_), None) if result.verdict == Verdict::Incomplete && result.reductions.symmetry => {
+            Ok(())
+        }
+        (Some(expected), Some(actual)) if is_stubborn => {
+            require_equal!(actual.length >= Some(expected.length), true);
+            Ok(())
+        }
+        (Some(expected), Some(actual)) => compare_violation(graph, expected, actual),
+        (None, None) => {
+            compare_covers(graph, &expected, result)?;
+            if is_stubborn {
+                Ok(())
+            } else {
+                compare_counts(&expected, options, result)
+            }
+        }
+        (expected, actual) => Err(format!(
+            "the violation is {:?}, expected {expected:?}",
+            actual.map(|actual| (&actual.property, actual.length))
+        )),
+    }
+}
+
+fn translate_options(graph: &StateGraph, options: &RunOptions, result: &RunResult) -> Options {
+    let check_liveness = !options.skip_liveness && options.max_depth.is_none();
+    let analyze_scalarsets = || analyze_symmetry(graph.interpreter.model, check_liveness).symmetric;
+    Options {
+        deadlock: match options.deadlock.expect("the tests select a deadlock mode") {
+            DeadlockMode::Off => Deadlock::Off,
+            DeadlockMode::Stuck => Deadlock::Stuck,
+            DeadlockMode::Stuttering => Deadlock::Stuttering,
+        },
+        check_liveness,
+        max_depth: options.max_depth.map(|depth| depth as usize),
+        permuted_scalarsets: result
+            .reductions
+            .symmetry
+            .then(analyze_scalarsets)
+            .unwrap_or_default(),
+    }
+}
+
+fn compare_violation(
+    graph: &StateGraph,
+    expected: &ExpectedViolation,
+    actual: &Violation,
+) -> Result<(), String> {
+    require_equal!(actual.length, Some(expected.length));
+    // Causes are ordered, so the first one of a kind is the earliest declaration.
+    let name = expected
+        .causes
+        .iter()
+        .find_map(|cause| match (*cause, actual.kind) {
+            (Cause::Invariant(index), PropertyKind::Invariant) => {
+                Some(&graph.interpreter.invariants[index].declaration.header.name)
+            }
+            (Cause::Liveness(index), PropertyKind::Liveness) => {
+                Some(&graph.interpreter.liveness[index].declaration.header.name)
+            }
+            (Cause::Failure, PropertyKind::Assertion)
+            | (Cause::Deadlock, PropertyKind::Deadlock) => Some(&actual.property),
+            _ => None,
+        });
+    if name == Some(&actual.property) {
+        return Ok(());
+    }
+    Err(format!(
+        "the violation is {:?} {:?}, expected {expected:?}",
+        actual.kind, actual.property
+    ))
+}
+
+fn compare_covers(
+    graph: &StateGraph,
+    expected: &Expectation,
+    result: &RunResult,
+) -> Result<(), String> {
+    let covers = &graph.interpreter.model.covers;
+    let names: Vec<_> = expected
+        .covers_hit
+        .iter()
+        .map(|&cover| covers[cover].name.clone())
+        .collect();
+    require_equal!(result.covers_hit, names);
+    let misses_cover = names.len() < covers.len() && result.bounds.max_depth.is_none();
+    require_equal!(
+        result.verdict,
+        if misses_cover {
+            Verdict::Violation
+        } else {
+            Verdict::Verified
+        }
+    );
+    Ok(())
+}
+
+fn compare_counts(
+    expected: &Expectation,
+    options: &RunOptions,
+    result: &RunResult,
+) -> Result<(), String> {
+    require_equal!(result.level_counts, expected.level_counts);
+    require_equal!(result.states, expected.level_counts.iter().sum::<u64>());
+    require_equal!(
+        result.concrete_states,
+        u128::from(expected.concrete_state_count)
+    );
+    require_equal!(
+        result.bounds.reached_max_depth,
+        expected.reached_depth_bound
+    );
+    require_equal!(result.transitions <= expected.transition_count, true);
+    if options.por == PartialOrderReduction::None {
+        require_equal!(result.transitions, expected.transition_count);
+    }
+    Ok(())
+}

@@ -60,6 +60,11 @@ fn get_protocol_name(service: Service) -> Vec<u8> {
     format!("fleetcheck/{}/{service:?}", fleetcheck_job::CHECKER_VERSION).into_bytes()
 }
 
+/// rcgen's default is P-384, for which ring has no assembly code. A handshake then costs milliseconds.
+fn generate_key() -> Result<KeyPair, rcgen::Error> {
+    KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256)
+}
+
 /// Writes the authority's certificate, the node credential and the client credential.
 pub fn generate_credentials(directory: &Path) -> Result<()> {
     let mut parameters = CertificateParams::default();
@@ -67,7 +72,7 @@ pub fn generate_credentials(directory: &Path) -> Result<()> {
     parameters
         .distinguished_name
         .push(DnType::CommonName, "fleetcheck cluster authority");
-    let key = KeyPair::generate()?;
+    let key = generate_key()?;
     let certificate = parameters.self_signed(&key)?.pem();
     write_file_atomically(&directory.join(AUTHORITY_FILE_NAME), certificate.as_bytes())?;
 
@@ -79,7 +84,7 @@ pub fn generate_credentials(directory: &Path) -> Result<()> {
             let usages = &mut parameters.extended_key_usages;
             usages.push(ExtendedKeyUsagePurpose::ServerAuth);
         }
-        let key = KeyPair::generate()?;
+        let key = generate_key()?;
         let content = parameters.signed_by(&key, &issuer)?.pem() + &key.serialize_pem();
         let path = directory.join(principal.get_file_name());
         write_file_atomically(&path, content.as_bytes())?;

@@ -17,8 +17,8 @@ use tokio::time::{Instant, sleep_until, timeout};
 
 use super::Member;
 use super::messages::{Position, Reply, Request};
+use super::quorum::Membership;
 use super::survey::{Decision, Survey};
-use super::types::Membership;
 use crate::NodeId;
 use crate::config::{NodeConfig, Role};
 use crate::log::Leader;
@@ -116,7 +116,9 @@ impl Member {
         }
         let voters = (founders.iter()).filter(|(_, node)| self.config.voters.includes(node.role));
         let voters: BTreeSet<NodeId> = voters.map(|(&id, _)| id).collect();
-        Membership::new(vec![voters], founders).ok()
+        openraft::Membership::new(vec![voters], founders)
+            .ok()
+            .map(Membership)
     }
 
     /// Surveys the voters and acts on the result. Returns a leader that one of them hears.

@@ -99,7 +99,7 @@ impl Member {
             if let Err(error) = metrics.running_state {
                 return anyhow::Error::new(error).context("the log has stopped");
             }
-            let node_count = metrics.membership_config.nodes().count();
+            let node_count = metrics.membership_config.membership().nodes().count();
             let router = &self.transport.router;
             router.set_node_count(node_count.max(self.config.nodes.len()));
 
@@ -108,7 +108,14 @@ impl Member {
                 elected.take_if(|(elected_vote, _)| *elected_vote != vote);
                 let tenure = elected.get_or_insert((vote, Instant::now())).1.elapsed();
                 let silence = match metrics.last_quorum_acked {
-                    _ if metrics.membership_config.voter_ids().eq([self.node_id]) => Duration::ZERO,
+                    _ if metrics
+                        .membership_config
+                        .membership()
+                        .voter_ids()
+                        .eq([self.node_id]) =>
+                    {
+                        Duration::ZERO
+                    }
                     Some(time) => openraft::Instant::elapsed(&*time).min(tenure),
                     None => tenure,
                 };

@@ -7,6 +7,7 @@ use std::sync::Arc;
 use openraft::type_config::alias;
 use serde::{Deserialize, Serialize};
 
+use super::quorum::Membership;
 use super::state_machine::StateMachine;
 use crate::config::NodeConfig;
 use crate::log::{Command, LogState, Rejection};
@@ -17,13 +18,13 @@ openraft::declare_raft_types!(
         D = Payload,
         R = Option<Result<RunId, Rejection>>,
         Node = NodeConfig,
+        Membership = Membership,
 );
 
 pub type Raft = openraft::Raft<Types, StateMachine>;
 pub type Entry = alias::EntryOf<Types>;
 pub type LogId = alias::LogIdOf<Types>;
 pub type Vote = alias::VoteOf<Types>;
-pub type Membership = openraft::Membership<NodeId, NodeConfig>;
 pub type StoredMembership = alias::StoredMembershipOf<Types>;
 pub type SnapshotMeta = alias::SnapshotMetaOf<Types>;
 pub type Snapshot = alias::SnapshotOf<Types, Applied>;

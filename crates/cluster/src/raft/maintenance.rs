@@ -80,7 +80,7 @@ impl Member {
                 silence,
             }
         };
-        let nodes = metrics.membership_config.nodes();
+        let nodes = metrics.membership_config.membership().nodes();
         nodes.map(describe_member).collect()
     }
 
@@ -118,7 +118,7 @@ impl Member {
         let (retired, kept): (Vec<_>, Vec<_>) =
             (members.iter()).partition(|member| retired_nodes.contains(&member.node_id));
         let voters = select_voters(&kept, self.config.voters, tenure);
-        if *self.get_membership().get_joint_config() != [voters.clone()] {
+        if *self.get_membership().membership().get_joint_config() != [voters.clone()] {
             return Some(ChangeMembers::ReplaceAllVoters(voters));
         }
         let retired: BTreeSet<_> = retired.iter().map(|member| member.node_id).collect();

@@ -1,0 +1,132 @@
+//! openraft's membership, with a faster quorum test.
+//!
+//! The library's test compares every voter with every id, and a leader runs it up to once per voter
+//! for each reply. One round of replies then costs the fourth power of the number of voters.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::convert::Infallible;
+use std::fmt;
+use std::ops::Deref;
+
+use openraft::ChangeMembers;
+use openraft::errors::MembershipError;
+use openraft::membership::{
+    NodeRef, QuorumIntersection, QuorumSet, RaftMembership, RaftMembershipEdit,
+};
+use serde::{Deserialize, Serialize};
+
+use crate::NodeId;
+use crate::config::NodeConfig;
+
+type LibraryMembership = openraft::Membership<NodeId, NodeConfig>;
+
+/// A quorum is a majority of each set.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Majorities(Vec<BTreeSet<NodeId>>);
+
+impl QuorumSet for Majorities {
+    type Id = NodeId;
+    type Iter = std::collections::btree_set::IntoIter<NodeId>;
+
+    fn is_quorum<'a, I: Iterator<Item = &'a NodeId> + Clone>(&self, ids: I) -> bool {
+        let max_id_count = ids.size_hint().1.unwrap_or(usize::MAX);
+        self.0.iter().all(|voters| {
+            let half = voters.len() / 2;
+            let members = ids.clone().filter(|id| voters.contains(id));
+            max_id_count > half && members.collect::<BTreeSet<_>>().len() > half
+        })
+    }
+
+    fn ids(&self) -> Self::Iter {
+        self.0.ids()
+    }
+}
+
+impl QuorumIntersection<Self> for Majorities {
+    fn intersects_with(&self, other: &Self) -> Option<bool> {
+        self.0.intersects_with(&other.0)
+    }
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Membership(pub LibraryMembership);
+
+impl Deref for Membership {
+    type Target = LibraryMembership;
+
+    fn deref(&self) -> &LibraryMembership {
+        &self.0
+    }
+}
+
+impl From<BTreeMap<NodeId, NodeConfig>> for Membership {
+    fn from(voters: BTreeMap<NodeId, NodeConfig>) -> Self {
+        Self(voters.into())
+    }
+}
+
+impl fmt::Display for Membership {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        self.0.fmt(formatter)
+    }
+}
+
+impl RaftMembership for Membership {
+    type NodeId = NodeId;
+    type Node = NodeConfig;
+    type QuorumSet = Majorities;
+    type Iter = std::vec::IntoIter<NodeId>;
+
+    fn read_quorum_set(&self) -> Majorities {
+        Majorities(self.0.read_quorum_set())
+    }
+
+    fn write_quorum_set(&self) -> Majorities {
+        Majorities(self.0.write_quorum_set())
+    }
+
+    fn supports_direct_transition_to(&self, other: &Self) -> bool {
+        self.0.supports_direct_transition_to(other)
+    }
+
+    fn get_node(&self, node_id: &NodeId) -> Option<NodeRef<'_, NodeConfig>> {
+        RaftMembership::get_node(&self.0, node_id)
+    }
+
+    fn node_ids(&self) -> Self::Iter {
+        self.0.node_ids()
+    }
+
+    fn joint_with(&self, goal: &Self) -> Self {
+        Self(self.0.joint_with(goal))
+    }
+}
+
+impl RaftMembershipEdit<Membership> for ChangeMembers<NodeId, NodeConfig> {
+    type Error = Infallible;
+
+    fn apply(
+        self,
+        membership: &Membership,
+        retain: bool,
+    ) -> Result<Membership, MembershipError<NodeId, Infallible>> {
+        self.apply(&membership.0, retain).map(Membership)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn agrees_with_the_library_on_every_subset() {
+        let voter_sets = vec![BTreeSet::from([0, 1, 2, 3]), BTreeSet::from([2, 3, 4])];
+        for subset in 0..1 << 6 {
+            let ids: Vec<NodeId> = (0..6).filter(|id| subset >> id & 1 == 1).collect();
+            for ids in [ids.clone(), ids.repeat(2)] {
+                let actual = Majorities(voter_sets.clone()).is_quorum(ids.iter());
+                assert_eq!(actual, voter_sets.is_quorum(ids.iter()), "{ids:?}");
+            }
+        }
+    }
+}

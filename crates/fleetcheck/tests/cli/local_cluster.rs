@@ -1,0 +1,172 @@
+//! A cluster of real processes in a sandbox, and faults for its nodes.
+
+use std::path::PathBuf;
+use std::process::Stdio;
+use std::time::Duration;
+
+use fleetcheck_cluster::api::ClusterStatus;
+use fleetcheck_cluster::config::Role;
+use fleetcheck_cluster::launcher::LaunchedNode;
+use fleetcheck_protocol::status::{EventKind, EvictionCause, RunStatus};
+use rustix::process::{Pid, Signal, kill_process};
+use serde_json::Value;
+
+use crate::support::{ChildGuard, Sandbox, wait_until};
+
+const CLUSTER: &str = "--cluster cluster/cluster.toml";
+
+pub struct TestCluster<'a> {
+    sandbox: &'a Sandbox,
+    /// By node id.
+    nodes: Vec<LaunchedNode>,
+    /// The node ids of the workers.
+    pub workers: Vec<usize>,
+    /// The launcher, whose nodes end with it, and the restarted workers.
+    processes: Vec<ChildGuard>,
+}
+
+impl<'a> TestCluster<'a> {
+    /// Starts 3 coordinators and `worker_count` workers with one thread each.
+    pub fn start(sandbox: &'a Sandbox, worker_count: usize) -> Self {
+        let arguments =
+            format!("cluster up --data-dir cluster --threads 1 --workers {worker_count}");
+        let mut launcher = ChildGuard(
+            sandbox
+                .create_command(&arguments)
+                .stdout(Stdio::null())
+                .spawn()
+                .unwrap(),
+        );
+        wait_until(|| {
+            assert_eq!(launcher.0.try_wait().unwrap(), None, "the launcher exited");
+            sandbox.get_path("cluster/nodes.json").exists()
+        });
+        let nodes: Vec<LaunchedNode> =
+            serde_json::from_str(&sandbox.read_file("cluster/nodes.json")).unwrap();
+        let workers = (0..nodes.len())
+            .filter(|&node| nodes[node].role == Role::Worker)
+            .collect();
+        Self {
+            sandbox,
+            nodes,
+            workers,
+            processes: vec![launcher],
+        }
+    }
+
+    /// Runs a command on this cluster with `--json`, asserts its exit code and returns its output.
+    #[track_caller]
+    pub fn run_command(&self, arguments: &str, expected_exit_code: i32) -> Value {
+        self.sandbox
+            .run_command(&format!("{arguments} {CLUSTER} --json"), expected_exit_code)
+            .parse_json()
+    }
+
+    /// Submits `model.m` with `--full-width`, and returns the id of the run.
+    pub fn submit_run(&self, options: &str) -> u64 {
+        let output = self.sandbox.run_command(
+            &format!("submit model.m --full-width {options} {CLUSTER}"),
+            0,
+        );
+        output.stdout.trim().parse().unwrap()
+    }
+
+    #[track_caller]
+    pub fn wait_for_result(&self, run: u64, expected_exit_code: i32) -> Value {
+        self.run_command(&format!("wait {run} --timeout 10m"), expected_exit_code)
+    }
+
+    pub fn cancel_run(&self, run: u64) {
+        self.sandbox
+            .run_command(&format!("cancel {run} {CLUSTER}"), 0);
+    }
+
+    pub fn get_status(&self) -> ClusterStatus {
+        serde_json::from_value(self.run_command("cluster status", 0)).unwrap()
+    }
+
+    pub fn list_evictions(&self) -> Vec<(usize, EvictionCause)> {
+        let evictions = self
+            .get_status()
+            .live
+            .events
+            .into_iter()
+            .filter_map(|event| match event.kind {
+                EventKind::WorkerEvicted { node, cause } => Some((node as usize, cause)),
+                _ => None,
+            });
+        evictions.collect()
+    }
+
+    pub fn get_segment_directory(&self, node: usize) -> PathBuf {
+        self.nodes[node].data_dir.join("segments")
+    }
+
+    pub fn signal_node(&self, node: usize, signal: Signal) {
+        kill_process(Pid::from_raw(self.nodes[node].pid as i32).unwrap(), signal).unwrap();
+    }
+
+    /// Starts a new process for a worker that was killed.
+    pub fn restart_worker(&mut self, node: usize) {
+        let mut command = self
+            .sandbox
+            .create_command(&format!("worker {CLUSTER} --node {node} --threads 1"));
+        command
+            .arg("--data-dir")
+            .arg(&self.nodes[node].data_dir)
+            .stderr(Stdio::null());
+        let process = ChildGuard(command.spawn().unwrap());
+        self.nodes[node].pid = process.0.id();
+        self.processes.push(process);
+    }
+
+    /// Lets the active run advance in short steps until `condition` holds, and returns with
+    /// `worker` stopped. Every round waits for `worker`, so even a fast machine cannot finish first.
+    pub fn step_run_until(
+        &self,
+        worker: usize,
+        condition: impl Fn(&RunStatus) -> bool,
+    ) -> ClusterStatus {
+        let mut status = None;
+        wait_until(|| {
+            self.signal_node(worker, Signal::CONT);
+            std::thread::sleep(Duration::from_millis(25));
+            self.signal_node(worker, Signal::STOP);
+            std::thread::sleep(Duration::from_millis(75));
+            let status = status.insert(self.get_status());
+            assert!(
+                !status.queue.is_empty(),
+                "the run ended before the condition held"
+            );
+            status
+                .live
+                .run
+                .as_ref()
+                .is_some_and(|run| run.is_active && condition(run))
+        });
+        status.unwrap()
+    }
+}
+
+/// Asserts that `result` is saved, agrees with `expected`, and that every worker owned states.
+#[track_caller]
+pub fn assert_same_result(result: &Value, expected: &Value) {
+    assert_eq!(result["saved"], true);
+    for field in [
+        "verdict",
+        "states",
+        "transitions",
+        "level_counts",
+        "state_digest",
+        "violation",
+    ] {
+        assert_eq!(result[field], expected[field], "{field}");
+    }
+    let worker_states = list_worker_states(result);
+    assert!(!worker_states.contains(&0), "{worker_states:?}");
+    assert_eq!(worker_states.iter().sum::<u64>(), result["states"]);
+}
+
+pub fn list_worker_states(result: &Value) -> Vec<u64> {
+    serde_json::from_value(result["worker_states"].clone()).unwrap()
+}

@@ -1,0 +1,210 @@
+//! Runs on real worker processes, with and without faults.
+
+use fleetcheck_protocol::status::{EvictionCause, WorkerState};
+use rustix::process::Signal;
+
+use crate::local_cluster::{TestCluster, assert_same_result, list_worker_states};
+use crate::support::{COUNTER, OUTBOX, Sandbox, TINY, assert_contains, wait_until};
+
+const SMALL: &str = "--const UPDATE_COUNT=1 --symmetry off";
+
+/// From level 3 on, each level has 170^3 = 4,913,000 states.
+const WIDE: &str = r#"
+const STEP_LIMIT: 9;
+type Digit: 0 .. 169;
+var step: 0 .. STEP_LIMIT;
+    digits: array [0 .. 2] of Digit;
+startstate begin step := 0; clear digits; end;
+ruleset digit: Digit do
+  rule "choose" step < 3 ==> begin digits[step] := digit; step := step + 1; end;
+end;
+rule "permute" step >= 3 & step < STEP_LIMIT ==> begin
+  digits[step % 3] := (digits[0] + digits[1] + digits[2] + step) % 170;
+  step := step + 1;
+end;
+"#;
+
+#[test]
+fn every_worker_count_and_grid_gives_the_result_of_one_thread() {
+    let sandbox = Sandbox::new(OUTBOX);
+    let cases = [
+        ("", 0),
+        ("--const RETAIN_DEDUP_RECORD=false", 1),
+        ("--const SCAN_OUTBOX=false", 1),
+    ]
+    .map(|(defect, exit_code)| {
+        let options = format!("{TINY} {defect}");
+        (
+            sandbox.check_model(&format!("{options} --threads 1"), exit_code),
+            options,
+            exit_code,
+        )
+    });
+    for (worker_count, dimensions) in [(1, 1), (4, 1), (16, 1), (11, 2), (13, 3)] {
+        for (expected, options, exit_code) in &cases {
+            let cluster = format!("--local-cluster {worker_count} --grid-dimensions {dimensions}");
+            let result =
+                sandbox.check_model(&format!("{options} {cluster} --full-width"), *exit_code);
+            assert_same_result(&result, expected);
+            assert_eq!(list_worker_states(&result).len(), worker_count);
+        }
+    }
+}
+
+#[test]
+fn killing_the_leader_and_two_workers_changes_nothing() {
+    let sandbox = Sandbox::new(OUTBOX);
+    let expected = sandbox.check_model(SMALL, 0);
+    let cluster = TestCluster::start(&sandbox, 6);
+    let run = cluster.submit_run(SMALL);
+    let status = cluster.step_run_until(cluster.workers[5], |run| run.progress.depth >= 15);
+    for node in [
+        cluster.workers[5],
+        cluster.workers[0],
+        status.leader.node_id as usize,
+    ] {
+        cluster.signal_node(node, Signal::KILL);
+    }
+    let result = cluster.wait_for_result(run, 0);
+    assert_same_result(&result, &expected);
+    assert!(list_worker_states(&result).len() <= 4);
+}
+
+#[test]
+fn a_stopped_worker_is_evicted_and_serves_the_next_run() {
+    let sandbox = Sandbox::new(OUTBOX);
+    let expected = sandbox.check_model(SMALL, 0);
+    let cluster = TestCluster::start(&sandbox, 4);
+    let (run, victim) = (cluster.submit_run(SMALL), cluster.workers[2]);
+    cluster.step_run_until(victim, |run| run.progress.depth >= 15);
+    assert_same_result(&cluster.wait_for_result(run, 0), &expected);
+    assert!(
+        cluster
+            .list_evictions()
+            .contains(&(victim, EvictionCause::HeartbeatTimeout))
+    );
+
+    cluster.signal_node(victim, Signal::CONT);
+    wait_until(|| {
+        cluster
+            .get_status()
+            .live
+            .workers
+            .iter()
+            .all(|worker| worker.state == WorkerState::Idle)
+    });
+    let result = cluster.wait_for_result(cluster.submit_run(TINY), 0);
+    assert_eq!(list_worker_states(&result).len(), 4);
+}
+
+#[test]
+fn a_restarted_worker_rejoins_and_a_second_loss_changes_nothing() {
+    let sandbox = Sandbox::new(OUTBOX);
+    let expected = sandbox.check_model(SMALL, 0);
+    let mut cluster = TestCluster::start(&sandbox, 6);
+    let (run, first, second) = (
+        cluster.submit_run(SMALL),
+        cluster.workers[1],
+        cluster.workers[4],
+    );
+    cluster.step_run_until(second, |run| run.progress.depth >= 10);
+    cluster.signal_node(first, Signal::KILL);
+    wait_until(|| {
+        cluster
+            .list_evictions()
+            .iter()
+            .any(|&(node, _)| node == first)
+    });
+    _ = std::fs::remove_dir_all(cluster.get_segment_directory(first));
+    cluster.restart_worker(first);
+    // The recovery from the first loss waits for the stopped worker.
+    wait_until(|| {
+        let mut workers = cluster.get_status().live.workers.into_iter();
+        workers
+            .any(|worker| worker.node == first as u64 && worker.state != WorkerState::Disconnected)
+    });
+    cluster.signal_node(second, Signal::KILL);
+    let result = cluster.wait_for_result(run, 0);
+    assert_same_result(&result, &expected);
+    assert_eq!(list_worker_states(&result).len(), 5);
+}
+
+#[test]
+fn killing_a_worker_that_holds_two_million_unexpanded_states_changes_nothing() {
+    let sandbox = Sandbox::new(WIDE);
+    let expected = sandbox.check_model("--deadlock off", 0);
+    assert_eq!(expected["level_counts"][3], 4_913_000);
+    let cluster = TestCluster::start(&sandbox, 2);
+    let (run, victim) = (cluster.submit_run("--deadlock off"), cluster.workers[1]);
+    let status = cluster.step_run_until(victim, |run| run.progress.depth >= 4);
+    let progress = status.live.run.unwrap().progress;
+    let survivor_share = progress.owned_state_count as f64 / progress.state_count as f64;
+    assert!(
+        progress.queued_count as f64 * (1.0 - survivor_share) >= 2e6,
+        "{progress:?}"
+    );
+    cluster.signal_node(victim, Signal::KILL);
+    let result = cluster.wait_for_result(run, 0);
+    assert_same_result(&result, &expected);
+    assert_eq!(list_worker_states(&result).len(), 1);
+}
+
+#[test]
+fn the_cluster_stays_usable_after_runs_that_do_not_finish() {
+    let sandbox = Sandbox::new(OUTBOX);
+    let cluster = TestCluster::start(&sandbox, 3);
+    let run = cluster.submit_run("");
+    wait_until(|| {
+        cluster
+            .get_status()
+            .live
+            .run
+            .is_some_and(|run| run.progress.depth >= 3)
+    });
+    cluster.cancel_run(run);
+    assert_eq!(cluster.wait_for_result(run, 3)["verdict"], "incomplete");
+
+    let result = cluster.wait_for_result(cluster.submit_run("--memory-limit 16MiB"), 3);
+    assert_contains(result["incomplete_reason"].as_str().unwrap(), "memory");
+
+    // The type checker accepts this model, and the compiler on the workers refuses it.
+    sandbox.write_file("model.m", "var x: boolean; startstate x := true; end; ruleset a: 0 .. 99999; b: 0 .. 99999 do rule a = b ==> x := !x; end; end;");
+    let output = sandbox.run_command("check model.m --cluster cluster/cluster.toml", 2);
+    assert_contains(&output.stderr, "instances");
+
+    sandbox.write_file("model.m", COUNTER);
+    assert_eq!(
+        cluster.wait_for_result(cluster.submit_run(""), 0)["states"],
+        4
+    );
+    for &worker in &cluster.workers {
+        wait_until(|| {
+            std::fs::read_dir(cluster.get_segment_directory(worker))
+                .unwrap()
+                .next()
+                .is_none()
+        });
+    }
+}
+
+#[test]
+fn the_model_of_the_protocol_is_verified_and_each_defect_is_found() {
+    let sandbox = Sandbox::new(include_str!("../../../../models/protocol.m"));
+    // The state counts are Rumur's.
+    assert_eq!(sandbox.check_model("", 0)["states"], 62_955);
+    assert_eq!(
+        sandbox.check_model("--const WORKER_COUNT=3 --const EPOCH_COUNT=1", 0)["states"],
+        227_824
+    );
+    for (constant, property, length) in [
+        ("FENCE_EPOCHS", "no batch is stored twice", 5),
+        ("AWAIT_STEAL_REPLY", "a closed level lacks no batch", 9),
+        ("ROLL_BACK_LEVELS", "no batch is stored twice", 5),
+    ] {
+        let violation = &sandbox.check_model(&format!("--const {constant}=false"), 1)["violation"];
+        assert_eq!(
+            (&violation["property"], &violation["length"]),
+            (&property.into(), &length.into())
+        );
+    }
+}

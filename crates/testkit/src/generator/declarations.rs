@@ -43,10 +43,7 @@ impl Generator {
         self.routines.clear();
         let mirror = self.draw_flag(0.15).then(|| self.add_wide_mirror());
         self.run_in_scope(mirror, |generator| {
-            if generator.draw_flag(0.1) {
-                generator.add_recursive_function();
-            }
-            for _ in 0..generator.choose(&[0, 0, 1, 2, 3]) {
+            for _ in 0..generator.choose(&[0, 1, 2, 2, 3, 4]) {
                 generator.add_routine();
             }
             for _ in 0..rule_count {

@@ -81,6 +81,7 @@ struct Generator {
     hazard_rate: f64,
     /// Whether `assume` and `cover` statements and calls with side effects may occur.
     has_rare_statements: bool,
+    allows_long_loop: bool,
     name_count: usize,
     sections: Sections,
     /// Small scalar types, which can index arrays and quantifiers.
@@ -112,6 +113,7 @@ impl Generator {
         Self {
             hazard_rate: if random.f64() < 0.2 { 0.06 } else { 0.0 },
             has_rare_statements: random.f64() < 0.35,
+            allows_long_loop: random.f64() < 0.15,
             random,
             profile,
             name_count: 0,

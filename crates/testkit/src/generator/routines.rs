@@ -26,9 +26,16 @@ impl Generator {
             _ => Some(self.choose_literal_type()),
         };
         let is_pure = result.is_some() && !(self.has_rare_statements && self.random.bool());
-        let parameters: Vec<_> = (0..self.random.usize(..3))
+        let mut parameters: Vec<_> = (0..self.random.usize(..3))
             .map(|_| self.generate_parameter(is_pure))
             .collect();
+        let is_recursive = self.draw_flag(0.2);
+        if is_recursive {
+            parameters.insert(
+                0,
+                Variable::create_read_only(self.create_name("depth"), Type::create_range(0, 2)),
+            );
+        }
         let routine = Routine {
             name: self.create_name("routine"),
             parameters,
@@ -38,7 +45,10 @@ impl Generator {
 
         (self.is_pure, self.return_type) = (is_pure, routine.result.clone());
         let body = self.run_in_scope(routine.parameters.clone(), |generator| {
-            generator.generate_body(Self::generate_routine_statements)
+            generator.generate_body(|generator| {
+                let recursion = is_recursive.then(|| generator.generate_recursive_call(&routine));
+                recursion.unwrap_or_default() + &generator.generate_routine_statements()
+            })
         });
         (self.is_pure, self.return_type) = (false, None);
 
@@ -100,24 +110,26 @@ impl Generator {
         }
     }
 
-    /// Adds a recursive function of one small integer.
-    pub(super) fn add_recursive_function(&mut self) {
-        let name = self.create_name("recurse");
-        let range = Type::create_range(0, 3);
-        self.is_pure = true;
-        let (base, step) = (self.generate_condition(1), self.generate_condition(1));
-        self.is_pure = false;
-        self.sections.routines.push(format!(
-            "function {name}(n: 0 .. 3): boolean; begin\n\
-             if n = 0 then return {base}; end;\nreturn {name}(n - 1) != {step};\nend;"
-        ));
-        let parameters = vec![Variable::create_read_only("n".to_owned(), range)];
-        self.routines.push(Rc::new(Routine {
-            name,
-            parameters,
-            result: Some(Type::create_boolean()),
-            is_pure: true,
-        }));
+    /// Returns a conditional call of `routine` from its own body. Its first parameter bounds the
+    /// depth, and the others are passed on.
+    fn generate_recursive_call(&mut self, routine: &Routine) -> String {
+        let depth = &routine.parameters[0].text;
+        let arguments: String = routine.parameters[1..]
+            .iter()
+            .map(|parameter| format!(", {}", parameter.text))
+            .collect();
+        let call = format!("{}({depth} - 1{arguments})", routine.name);
+        let statement = match &routine.result {
+            None => format!("{call};"),
+            Some(result) if result.name == "boolean" => {
+                format!("return {call} != {};", self.generate_comparison(0))
+            }
+            Some(_) => format!("return {call};"),
+        };
+        format!(
+            "if {depth} > 0 then\n{}\n{statement}\nend;\n",
+            self.generate_block(0)
+        )
     }
 
     /// Returns a call to a function whose result satisfies `accepts`, and the result's type.

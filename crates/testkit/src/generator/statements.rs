@@ -38,7 +38,7 @@ impl Generator {
                     self.choose_closer("alias")
                 ))
             }
-            (10..13, _) => self.generate_procedure_call(),
+            (10..13 | 20..23, _) => self.generate_procedure_call(),
             (13 | 14, _) => self.generate_reset(),
             (15 | 16, _) => self.generate_aggregate_assignment(),
             (17 | 18, _) => self.generate_check(),
@@ -146,7 +146,12 @@ impl Generator {
             let quantifier = self.create_quantifier(index_type);
             return (quantifier.format_declaration(), quantifier);
         }
-        let (low, high) = (self.random.i64(-2..2), self.random.i64(2..5));
+        // One long loop per model is enough to exceed the budget for unrolling and inlining.
+        let is_long = self.draw_flag(0.5) && std::mem::take(&mut self.allows_long_loop);
+        let (low, high) = (
+            self.random.i64(-2..2),
+            self.random.i64(if is_long { 70..140 } else { 2..5 }),
+        );
         let quantifier = self.create_quantifier(Type::create_range(low, high));
         let dynamic_end = self.generate_value(&Type::create_range(low, high), 1);
         let bounds = match (self.random.u8(..4), dynamic_end) {

@@ -63,7 +63,7 @@ impl StateGraph<'_> {
         let checked = &self.nodes[..self.nodes.partition_point(|node| node.level <= max_depth)];
         let expanded = &self.nodes[..self.nodes.partition_point(|node| node.level < max_depth)];
         let mut violation =
-            select_shortest(self.list_safety_violations(checked, expanded, options.deadlock));
+            select_shortest(self.list_safety_violations(checked, expanded, options));
         let mut representatives = Vec::new();
         if violation.is_none() {
             representatives =
@@ -102,7 +102,7 @@ impl StateGraph<'_> {
         &self,
         checked: &[Node],
         expanded: &[Node],
-        deadlock: Deadlock,
+        options: &Options,
     ) -> Vec<(usize, Cause)> {
         let mut violations = Vec::from_iter(self.origin.has_failure.then_some((0, Cause::Failure)));
         for node in checked {
@@ -110,8 +110,10 @@ impl StateGraph<'_> {
                 node.violated_invariant
                     .map(|index| (node.level, Cause::Invariant(index))),
             );
+            let has_failing_liveness =
+                options.check_liveness && node.liveness.iter().any(Result::is_err);
             violations.extend(
-                node.has_failing_cover
+                (node.has_failing_cover || has_failing_liveness)
                     .then_some((node.level, Cause::Failure)),
             );
         }
@@ -122,7 +124,7 @@ impl StateGraph<'_> {
             },
         ) in expanded.iter().enumerate()
         {
-            let has_no_exit = match deadlock {
+            let has_no_exit = match options.deadlock {
                 Deadlock::Off => false,
                 Deadlock::Stuck => expansion.successors.is_empty(),
                 Deadlock::Stuttering => expansion
@@ -140,17 +142,6 @@ impl StateGraph<'_> {
     }
 
     fn find_liveness_violation(&self) -> Option<ExpectedViolation> {
-        let failing_nodes = self
-            .nodes
-            .iter()
-            .filter(|node| node.liveness.iter().any(Result::is_err));
-        if let Some(failure) = select_shortest(
-            failing_nodes
-                .map(|node| (node.level, Cause::Failure))
-                .collect(),
-        ) {
-            return Some(failure);
-        }
         let mut predecessors = vec![Vec::new(); self.nodes.len()];
         for (index, node) in self.nodes.iter().enumerate() {
             node.expansion

@@ -9,11 +9,14 @@ use fleetcheck_murphi::{LowerOptions, lower_model};
 use fleetcheck_testkit::generator::{Profile, generate_model};
 use fleetcheck_testkit::reference::StateGraph;
 use fleetcheck_testkit::seeds::{Statistics, check_seeds};
+use itertools::iproduct;
 
 use crate::{STATE_LIMIT, parse_text};
 
 /// States per model; larger graphs are sampled.
 const SAMPLE_SIZE: usize = 400;
+
+type Words = Vec<u64>;
 
 struct Comparison<'a> {
     interpreter: &'a Interpreter<'a>,
@@ -22,9 +25,9 @@ struct Comparison<'a> {
     filters: Box<dyn Filters>,
     leaf_mask: Vec<u64>,
     /// The first state and successor that were seen, by rule and by the value of its read set.
-    firings: HashMap<(usize, Vec<u64>), (Vec<u64>, Outcome, Vec<u64>)>,
+    firings: HashMap<(usize, Words), (Words, Outcome, Words)>,
     /// The same for the results of `check_state(Part::Mixed, ..)`.
-    mixed_checks: HashMap<Vec<u64>, (Result<bool, u32>, Vec<u8>)>,
+    mixed_checks: HashMap<Words, (Result<bool, u32>, Vec<u8>)>,
     statistics: &'a Statistics,
 }
 
@@ -294,13 +297,15 @@ impl Comparison<'_> {
     }
 }
 
-pub fn compare_with_interpreter(text: &str, seed: u64, statistics: &Statistics) {
-    let model = parse_text(text);
-    let Some(graph) = StateGraph::explore_model(&model, STATE_LIMIT) else {
-        return statistics.count_case("too large");
-    };
-    let compiled =
-        compile_program(lower_model(&model, &LowerOptions::default()).unwrap(), 1).unwrap();
+/// Compares up to `sample_size` states of `graph`. `seed` selects them and the leaf mask.
+fn compare_with_interpreter(
+    graph: &StateGraph,
+    sample_size: usize,
+    seed: u64,
+    statistics: &Statistics,
+) {
+    let program = lower_model(graph.interpreter.model, &LowerOptions::default()).unwrap();
+    let compiled = compile_program(program, 1).unwrap();
     let description = compiled.get_description();
     let mut random = fastrand::Rng::with_seed(seed);
     let mut leaf_mask = vec![0; description.word_count];
@@ -324,7 +329,7 @@ pub fn compare_with_interpreter(text: &str, seed: u64, statistics: &Statistics) 
     };
     comparison.compare_description();
     comparison.compare_start_states();
-    for state in random.choose_multiple(&graph.states, SAMPLE_SIZE) {
+    for state in random.choose_multiple(&graph.states, sample_size.min(graph.states.len())) {
         comparison.compare_rules(state);
         comparison.compare_properties(state);
         comparison.compare_state_checks(state);
@@ -334,7 +339,74 @@ pub fn compare_with_interpreter(text: &str, seed: u64, statistics: &Statistics) 
 #[test]
 fn compiled_code_agrees_with_the_interpreter() {
     let statistics = check_seeds(400, |seed, statistics| {
-        compare_with_interpreter(&generate_model(seed, Profile::Full).text, seed, statistics);
+        let model = parse_text(&generate_model(seed, Profile::Full).text);
+        match StateGraph::explore_model(&model, STATE_LIMIT) {
+            Some(graph) => compare_with_interpreter(&graph, SAMPLE_SIZE, seed, statistics),
+            None => statistics.count_case("too large"),
+        }
     });
     statistics.assert_cases_occur(&["disabled", "fired", "pruned", "failed"]);
+}
+
+#[test]
+fn operators_agree_on_extreme_operands() {
+    let operand_types: [&[i64]; 4] = [
+        &[i64::MIN, i64::MIN + 1, -(1 << 32), -65, -2],
+        &[-65, -64, -63, -1, 0, 1, 2, 63, 64, 65],
+        &[0, 1, 3],
+        &[1, 2, 1 << 31, 3_037_000_500, i64::MAX - 1, i64::MAX],
+    ];
+    let format_value = |value: i64| {
+        if value < 0 {
+            format!("({} - 1)", value + 1)
+        } else {
+            value.to_string()
+        }
+    };
+    let statistics = Statistics::default();
+    for (left, right) in iproduct!(operand_types, operand_types) {
+        let mut text = "var high: -0x80000000 .. 0x7fffffff; low: 0 .. 0xffffffff;\n".to_owned();
+        for (name, values) in [("a", left), ("b", right)] {
+            text += &format!(
+                "var {name}: {} .. {};\n",
+                format_value(values[0]),
+                format_value(values[values.len() - 1])
+            );
+        }
+        for (&a, &b) in iproduct!(left, right) {
+            text += &format!(
+                "startstate begin a := {}; b := {}; end;\n",
+                format_value(a),
+                format_value(b)
+            );
+        }
+        let operands = ["b".to_owned()]
+            .into_iter()
+            .chain(right.iter().filter(|&&b| b != 0).map(|&b| format_value(b)));
+        let operations = iproduct!(
+            ["+", "-", "*", "/", "%", "<<", ">>", "&", "|", "^"],
+            operands
+        );
+        let operations = operations.map(|(operator, operand)| format!("(a {operator} {operand})"));
+        let others = [
+            "(-a)",
+            "(~a)",
+            "(a + 1 < b ? 1 : 0)",
+            "(a - 1 >= 0 ? 1 : 0)",
+            "((a + 2) - 2)",
+        ];
+        for value in operations.chain(others.map(str::to_owned)) {
+            text += &format!(
+                "rule isundefined(low) ==> begin high := {value} >> 32; low := {value} & 0xffffffff; end;\n"
+            );
+        }
+        let model = parse_text(&text);
+        compare_with_interpreter(
+            &StateGraph::explore_model(&model, usize::MAX).unwrap(),
+            usize::MAX,
+            0,
+            &statistics,
+        );
+    }
+    assert!(statistics.get_count("fired") > 0 && statistics.get_count("failed") > 0);
 }

@@ -4,9 +4,12 @@
 
 mod combinations;
 mod compiled;
+mod corpus;
 mod generator;
 mod job_cache;
+mod known_reports;
 mod product;
+mod proviso;
 mod rumur;
 
 use fleetcheck_murphi::{TypedModel, parse_model};

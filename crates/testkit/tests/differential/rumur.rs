@@ -1,32 +1,39 @@
-//! Runs Debian's `rumur` on generated models. This checks the reference itself.
+//! Debian's `rumur`, the reference checker and the product give the same result on random models.
 
+use fleetcheck_engine::DeadlockMode;
+use fleetcheck_job::RunOptions;
 use fleetcheck_testkit::generator::{Profile, generate_model};
 use fleetcheck_testkit::reference::{Cause, Deadlock, Options, StateGraph};
 use fleetcheck_testkit::rumur::run_rumur;
 use fleetcheck_testkit::seeds::check_seeds;
 
+use crate::product::{create_plain_options, expect_reference_result, run_product};
 use crate::{STATE_LIMIT, parse_text};
 
 #[test]
 #[ignore = "needs rumur and a C compiler"]
 fn rumur_agrees_on_generated_models() {
-    let statistics = check_seeds(100, |seed, statistics| {
+    let statistics = check_seeds(60, |seed, statistics| {
         let text = generate_model(seed, Profile::Rumur).text;
         let model = parse_text(&text);
         let Some(graph) = StateGraph::explore_model(&model, STATE_LIMIT) else {
             return statistics.count_case("too large");
         };
-        let deadlock = [
-            Deadlock::Off,
-            Deadlock::Off,
-            Deadlock::Stuck,
-            Deadlock::Stuttering,
-        ][seed as usize % 4];
+        let (deadlock, mode) = match seed % 4 {
+            0 | 1 => (Deadlock::Off, DeadlockMode::Off),
+            2 => (Deadlock::Stuck, DeadlockMode::Stuck),
+            _ => (Deadlock::Stuttering, DeadlockMode::Stuttering),
+        };
         let expected = graph.compute_expectation(&Options {
             deadlock,
             check_liveness: true,
             ..Options::default()
         });
+        let options = RunOptions {
+            deadlock: Some(mode),
+            ..create_plain_options()
+        };
+        expect_reference_result(&graph, &options, run_product(&text, &options));
         let actual = run_rumur(&text, deadlock);
         let context = format!("seed {seed}: {actual:?}, expected {expected:?}");
         let is_liveness = |cause: &Cause| matches!(cause, Cause::Liveness(_));

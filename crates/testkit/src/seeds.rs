@@ -4,8 +4,6 @@ use std::collections::BTreeMap;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Mutex;
 
-use rayon::prelude::*;
-
 /// Counts the kinds of cases that a test met, so that it can assert that it was not vacuous.
 #[derive(Debug, Default)]
 pub struct Statistics(Mutex<BTreeMap<String, u64>>);
@@ -53,15 +51,31 @@ fn read_variable(name: &str) -> Option<u64> {
 
 /// Runs `check` in parallel on `FLEETCHECK_SEED_COUNT` seeds (by default `default_count`) from
 /// `FLEETCHECK_FIRST_SEED` (by default 0), and panics with the seeds on which it panicked.
+/// `RAYON_NUM_THREADS` limits the threads.
 pub fn check_seeds(default_count: u64, check: impl Fn(u64, &Statistics) + Sync) -> Statistics {
     let first_seed = read_variable("FLEETCHECK_FIRST_SEED").unwrap_or(0);
     let seed_count = read_variable("FLEETCHECK_SEED_COUNT").unwrap_or(default_count);
     let statistics = Statistics::default();
-    let failed_seeds: Vec<_> = (first_seed..first_seed + seed_count)
-        .into_par_iter()
-        .filter(|&seed| catch_unwind(AssertUnwindSafe(|| check(seed, &statistics))).is_err())
-        .inspect(|seed| eprintln!("seed {seed} failed"))
-        .collect();
+    let (seeds, failed_seeds) = (
+        Mutex::new(first_seed..first_seed + seed_count),
+        Mutex::new(Vec::new()),
+    );
+    let take_seed = || seeds.lock().expect("no holder panics").next();
+    let run_worker = || {
+        while let Some(seed) = take_seed() {
+            if catch_unwind(AssertUnwindSafe(|| check(seed, &statistics))).is_err() {
+                eprintln!("seed {seed} failed");
+                failed_seeds.lock().expect("no holder panics").push(seed);
+            }
+        }
+    };
+    // Not on the rayon pool: a replay that waits there would steal further seeds, without bound.
+    std::thread::scope(|scope| {
+        for _ in 0..rayon::current_num_threads() {
+            scope.spawn(run_worker);
+        }
+    });
+    let failed_seeds = failed_seeds.into_inner().expect("no holder panics");
     println!(
         "{seed_count} seeds from {first_seed}: {:#?}",
         statistics.0.lock().expect("no holder panics")

@@ -16,7 +16,7 @@ use crate::product::{ALL_REDUCTIONS, create_plain_options, expect_reference_resu
 use crate::{STATE_LIMIT, parse_text};
 
 /// Lists every permitted combination that can make a difference to `model`.
-pub fn list_combinations(model: &TypedModel, max_depth: u32) -> Vec<RunOptions> {
+fn list_combinations(model: &TypedModel, max_depth: u32) -> Vec<RunOptions> {
     let has_symmetry = !analyze_symmetry(model, false).symmetric.is_empty();
     let deadlock_modes = [
         DeadlockMode::Off,
@@ -28,9 +28,9 @@ pub fn list_combinations(model: &TypedModel, max_depth: u32) -> Vec<RunOptions> 
         .filter(|&(por, symmetry, _, (skip_liveness, max_depth))| {
             let is_refused =
                 por == PartialOrderReduction::Stubborn && (symmetry || max_depth.is_some());
-            !is_refused
-                && (has_symmetry || !symmetry)
-                && !(skip_liveness && model.liveness.is_empty())
+            let is_redundant =
+                (symmetry && !has_symmetry) || (skip_liveness && model.liveness.is_empty());
+            !is_refused && !is_redundant
         })
         .map(
             |(por, symmetry, deadlock, (skip_liveness, max_depth))| RunOptions {

@@ -43,13 +43,7 @@ pub enum CommandError {
 /// Prints `error` with its causes and returns its exit status.
 pub fn report_error(error: &anyhow::Error) -> ExitStatus {
     let message = format!("{error:#}");
-    // A model diagnostic has its own prefix.
-    let prefix = if message.contains("error:") {
-        ""
-    } else {
-        "error: "
-    };
-    crate::output::print_stderr(&format!("{prefix}{}", message.trim_end()));
+    crate::output::print_stderr(&format!("error: {}", message.trim_end()));
     classify_error(error)
 }
 

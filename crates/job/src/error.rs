@@ -14,7 +14,8 @@ pub enum JobError {
 
 impl From<fleetcheck_murphi::ModelError> for JobError {
     fn from(error: fleetcheck_murphi::ModelError) -> Self {
-        Self::Invalid(error.report)
+        // The caller puts its own prefix in place of the report's severity mark.
+        Self::Invalid(error.report.trim_start_matches([' ', '×']).to_owned())
     }
 }
 

@@ -47,6 +47,14 @@ pub fn validate_spec(spec: &RunSpec) -> Result<usize, JobError> {
 fn parse_spec(spec: &RunSpec) -> Result<(TypedModel, Settings), JobError> {
     check_format_version("run specification", spec.format_version)?;
     let model = parse_model(&spec.file_name, &spec.model_text, &spec.constants)?;
+    // A truncated file must not pass a gate as a verified model of no states.
+    if model.start_states.is_empty() && model.rules.is_empty() {
+        let message = format!(
+            "{}: the model has no start state and no rule",
+            spec.file_name
+        );
+        return Err(JobError::Invalid(message));
+    }
     let settings = Settings::resolve(&model, &spec.options)?;
     Ok((model, settings))
 }

@@ -24,7 +24,10 @@ pub fn format_headline(result: &RunResult) -> String {
     if let Some(violation) = &result.violation {
         return format_violation(violation);
     }
-    let extent = format!("{} states", HumanCount(result.states));
+    let extent = match result.states {
+        1 => "1 state".to_owned(),
+        count => format!("{} states", HumanCount(count)),
+    };
     if result.verdict != Verdict::Verified {
         let reason = result.incomplete_reason.as_deref().unwrap_or_default();
         return if result.level_counts.is_empty() {
@@ -42,6 +45,9 @@ pub fn format_headline(result: &RunResult) -> String {
     }
     if result.bounds.safety_only {
         qualifiers += ", safety only";
+    }
+    if result.states == 0 {
+        return format!("Verified{qualifiers}, but vacuously: the model has no start state");
     }
     format!("Verified{qualifiers}: {extent}, depth {}", result.depth)
 }

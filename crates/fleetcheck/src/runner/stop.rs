@@ -23,16 +23,12 @@ pub enum StopReason {
 }
 
 impl StopCondition {
-    /// Handles SIGINT and SIGTERM from now on. A second signal ends the process at once.
+    /// Handles SIGINT and SIGTERM from now on. SIGINT after either ends the process at once.
     pub fn new(timeout: Option<Duration>) -> Result<Self> {
         let is_interrupted = Arc::new(AtomicBool::new(false));
+        let status = ExitStatus::Incomplete as i32;
+        signal_hook::flag::register_conditional_shutdown(SIGINT, status, is_interrupted.clone())?;
         for signal in [SIGINT, SIGTERM] {
-            let status = ExitStatus::Incomplete as i32;
-            signal_hook::flag::register_conditional_shutdown(
-                signal,
-                status,
-                is_interrupted.clone(),
-            )?;
             signal_hook::flag::register(signal, is_interrupted.clone())?;
         }
         Ok(Self {

@@ -48,13 +48,20 @@ impl Browser {
         browser
     }
 
-    fn send_command(&self, path: &str, body: Value) -> Value {
+    fn try_command(&self, path: &str, body: Value) -> Result<Value, Value> {
         let response = create_http_agent()
             .post(format!("{}{path}", self.session_url))
             .send_json(body);
-        let mut reply: Value = response.unwrap().body_mut().read_json().unwrap();
-        assert!(reply["value"]["error"].is_null(), "{path}: {reply}");
-        reply["value"].take()
+        let value = response.unwrap().body_mut().read_json::<Value>().unwrap()["value"].take();
+        if value["error"].is_null() {
+            Ok(value)
+        } else {
+            Err(value)
+        }
+    }
+
+    fn send_command(&self, path: &str, body: Value) -> Value {
+        self.try_command(path, body).unwrap()
     }
 
     fn open_url(&self, url: &str) {
@@ -77,13 +84,25 @@ impl Browser {
     }
 
     /// Returns the text of the elements that match `selector`, separated by newlines.
-    fn get_text(&self, selector: &str) -> String {
+    fn try_get_text(&self, selector: &str) -> Result<String, Value> {
         let script = "return [...document.querySelectorAll(arguments[0])].map(e => e.textContent).join('\\n')";
-        let text = self.send_command(
+        let text = self.try_command(
             "/execute/sync",
             json!({"script": script, "args": [selector]}),
-        );
-        text.as_str().unwrap().to_owned()
+        )?;
+        Ok(text.as_str().unwrap_or_default().to_owned())
+    }
+
+    fn get_text(&self, selector: &str) -> String {
+        self.try_get_text(selector).unwrap()
+    }
+
+    /// Waits for `expected` in a page that reloads itself; a script fails during a reload.
+    fn wait_for_text(&self, selector: &str, expected: &str) {
+        wait_until(|| {
+            self.try_get_text(selector)
+                .is_ok_and(|text| text.contains(expected))
+        });
     }
 
     fn save_screenshot(&self, name: &str) {
@@ -187,13 +206,13 @@ fn live_page_shows_progress_and_a_lost_worker() {
     );
     let browser = Browser::start();
     browser.open_url(&url);
-    wait_until(|| browser.get_text("#levels tbody tr").lines().count() >= 10);
-    assert_eq!(browser.get_text("h1"), "Run 1 is running: <b>outbox.m");
+    browser.wait_for_text("#levels", "exploring");
+    browser.wait_for_text("h1", "Run 1 is running: <b>outbox.m");
 
     let nodes: Value = serde_json::from_str(&sandbox.read_file("cluster/nodes.json")).unwrap();
     let process_id = Pid::from_raw(nodes[8]["pid"].as_i64().unwrap() as i32).unwrap();
     kill_process(process_id, Signal::KILL).unwrap();
-    wait_until(|| browser.get_text("#events").contains("worker 8 evicted"));
+    browser.wait_for_text("#events", "worker 8 evicted");
+    browser.wait_for_text(".node .failure", "disconnected");
     browser.save_screenshot("live-page.png");
-    wait_until(|| browser.get_text(".node .failure") == "disconnected");
 }

@@ -109,6 +109,19 @@ fn witness_is_a_shortest_schedule_that_hits_the_cover() {
 }
 
 #[test]
+fn witness_search_reports_an_earlier_violation_and_refuses_a_discarded_step() {
+    let sandbox = Sandbox::new(format!(
+        "{COUNTER}
+        cover \"reaches seven\" count = 7;
+        rule \"observer reads\" count = 1 ==> begin cover \"is read\" true; assume false; end;"
+    ));
+    let result = sandbox.check_model("--const LIMIT=9 --witness 'reaches seven'", 1);
+    assert_eq!(result["violation"]["property"], "count stays small");
+    let output = sandbox.run_command("check model.m --witness 'is read'", 2);
+    assert_contains(&output.stderr, "assume");
+}
+
+#[test]
 fn control_characters_of_a_model_are_escaped_in_the_terminal() {
     let sandbox = Sandbox::new(
         COUNTER

@@ -9,6 +9,7 @@ fn invalid_usage_exits_with_2_and_names_the_cause() {
     sandbox.write_file("future.json", "{\"format_version\": 99}");
     for (arguments, cause) in [
         ("check missing.m", "missing.m"),
+        ("check empty.json", "no start state and no rule"),
         ("check .", "cannot read ."),
         ("check model.m --const LIMIT", "NAME=VALUE"),
         ("check model.m --const LIMITS=4", "LIMITS"),

@@ -2,11 +2,10 @@
 
 use std::path::Path;
 use std::process::Stdio;
-use std::time::Duration;
 
 use serde_json::json;
 
-use crate::support::{COUNTER, OUTBOX, Output, Sandbox, assert_contains};
+use crate::support::{COUNTER, OUTBOX, Output, Sandbox, assert_contains, wait_until};
 
 fn count_entries(directory: &Path) -> usize {
     std::fs::read_dir(directory).map_or(0, Iterator::count)
@@ -75,7 +74,7 @@ fn diff_lists_changed_rules_and_lost_witnesses() {
 #[test]
 fn interrupted_run_is_incomplete_and_resumes() {
     let sandbox = Sandbox::new(OUTBOX);
-    let options = "--const UPDATE_COUNT=1 --symmetry off --threads 1";
+    let options = "--const PROCESS_COUNT=2 --const DOCUMENT_COUNT=2 --symmetry off --skip-liveness --threads 2";
     let mut command = sandbox.create_command(&format!("check model.m --json {options}"));
     let mut child = command
         .stdout(Stdio::piped())
@@ -83,14 +82,7 @@ fn interrupted_run_is_incomplete_and_resumes() {
         .spawn()
         .unwrap();
     let segments = sandbox.get_path("data/segments");
-    while count_entries(&segments) == 0 {
-        assert_eq!(
-            child.try_wait().unwrap(),
-            None,
-            "the run ended before the signal"
-        );
-        std::thread::sleep(Duration::from_millis(1));
-    }
+    wait_until(|| count_entries(&segments) > 0 || child.try_wait().unwrap().is_some());
     let process_id = rustix::process::Pid::from_child(&child);
     rustix::process::kill_process(process_id, rustix::process::Signal::INT).unwrap();
     let output = Output::from(child.wait_with_output().unwrap());
@@ -99,6 +91,6 @@ fn interrupted_run_is_incomplete_and_resumes() {
     assert_contains(&output.stderr, "resume");
     assert_eq!(count_entries(&segments), 1);
 
-    assert_eq!(sandbox.check_model(options, 0)["states"], 4_661_656);
+    assert_eq!(sandbox.check_model(options, 0)["states"], 39_531_570);
     assert_eq!(count_entries(&segments), 0);
 }

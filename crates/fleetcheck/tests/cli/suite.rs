@@ -1,5 +1,6 @@
 //! `suite` and `init`.
 
+use crate::dashboard::{CLUSTER, start_cluster};
 use crate::support::{COUNTER, OUTBOX, Sandbox, assert_contains, encode_for_windows};
 
 const SUITE: &str = r#"
@@ -93,21 +94,54 @@ fn invalid_suite_is_refused_before_any_run() {
 }
 
 #[test]
-fn deadline_makes_a_run_incomplete() {
+fn suite_runs_on_a_local_cluster_and_its_results_outlive_it() {
+    let sandbox = Sandbox::new(COUNTER);
+    sandbox.write_file("suite.toml", SUITE);
+    let report = sandbox
+        .run_command("suite suite.toml --local-cluster 2 --json", 0)
+        .parse_json();
+    let result = &report["runs"][1]["result"];
+    assert_eq!(result["worker_states"].as_array().unwrap().len(), 2);
+    assert_eq!(
+        &sandbox.run_command("report 2 --json", 0).parse_json(),
+        result
+    );
+}
+
+#[test]
+fn deadline_makes_runs_incomplete_and_cancels_them_on_a_cluster() {
     let sandbox = Sandbox::new(OUTBOX);
+    let create_entry = |name: &str| {
+        format!(
+            r#"[[run]]
+            name = "{name}"
+            model = "model.m"
+            constants = {{ CRASH_LIMIT = 2, TIMEOUT_LIMIT = 2 }} # About 10^11 states.
+            verdict = "verified"
+            "#
+        )
+    };
     sandbox.write_file(
         "suite.toml",
-        r#"version = 1
-        [[run]]
-        name = "10^11 states"
-        model = "model.m"
-        constants = { CRASH_LIMIT = 2, TIMEOUT_LIMIT = 2 }
-        verdict = "verified""#,
+        format!("version = 1\n{}{}", create_entry("a"), create_entry("b")),
     );
-    let output = sandbox.run_command(
-        "suite suite.toml --deadline 1s --threads 1 --junit junit.xml",
-        3,
+    let (_launcher, _) = start_cluster(&sandbox, "--workers 1");
+    for target in ["", CLUSTER] {
+        let arguments =
+            format!("suite suite.toml --deadline 2s --threads 1 --junit junit.xml {target}");
+        let output = sandbox.run_command(&arguments, 3);
+        assert_contains(&output.stdout, "Incomplete: the deadline passed;");
+        assert_contains(&output.stdout, "2 incomplete");
+        assert_contains(&sandbox.read_file("junit.xml"), "errors=\"2\"");
+    }
+    let runs = sandbox
+        .run_command(&format!("runs --json {CLUSTER}"), 0)
+        .parse_json();
+    assert!(
+        runs.as_array()
+            .unwrap()
+            .iter()
+            .all(|run| run["phase"] == "cancelled"),
+        "{runs}"
     );
-    assert_contains(&output.stdout, "Incomplete: the deadline passed;");
-    assert_contains(&sandbox.read_file("junit.xml"), "<error ");
 }

@@ -45,6 +45,33 @@ fn verified_result_has_the_contract_fields() {
 }
 
 #[test]
+fn result_states_default_constants_and_assumptions() {
+    let sandbox = Sandbox::new(format!("{COUNTER} assume \"below three\" count < 3;"));
+    let bounds = &sandbox.check_model("", 0)["bounds"];
+    assert_eq!(
+        bounds["constants"],
+        json!([{"name": "LIMIT", "value": "3"}])
+    );
+    assert_eq!(bounds["assumptions"], json!(["below three"]));
+}
+
+#[test]
+fn liveness_is_not_checked_after_a_safety_violation() {
+    let sandbox = Sandbox::new(format!("{COUNTER} liveness \"resets\" count = 0;"));
+    assert_eq!(
+        list_unchecked_kinds(&sandbox.check_model("--const LIMIT=9", 1)),
+        ["liveness", "deadlock"]
+    );
+}
+
+#[test]
+fn exhausted_memory_is_incomplete_and_names_the_resource() {
+    let result = Sandbox::new(crate::support::OUTBOX).check_model("--memory-limit 1MiB", 3);
+    assert_eq!(result["saved"], false);
+    assert_contains(result["incomplete_reason"].as_str().unwrap(), "memory");
+}
+
+#[test]
 fn depth_bound_is_exact_and_stated() {
     let sandbox = Sandbox::new(COUNTER);
     let output = sandbox.run_command("check model.m --const LIMIT=9 --max-depth 5", 0);

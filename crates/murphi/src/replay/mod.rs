@@ -115,7 +115,7 @@ impl Replayer<'_> {
         let instance = rule.describe_instance(model);
         let firing = self.interpreter.fire_rule(rule, &self.state);
         if let Goal::Cover(cover) = goal
-            && firing.covers_hit.contains(cover)
+            && firing.get_counted_covers().contains(cover)
         {
             self.record_step(&instance, firing.effect);
             let (name, line) = (

@@ -135,7 +135,8 @@ impl Member {
             Decision::Elect => self.start_election(&survey, membership, false).await,
             Decision::Recover => self.start_election(&survey, membership, true).await,
             Decision::Defer(node_id) => {
-                let address = &membership.get_node(&node_id)?.address;
+                let node = membership.get_node(&node_id).or(self.config.get_node(node_id))?;
+let address = &node.address;
                 self.call_directly(node_id, address, Request::Campaign)
                     .await;
             }
@@ -157,9 +158,19 @@ impl Member {
             node_count: membership.nodes().count(),
             positions: BTreeMap::from([(self.node_id, self.get_position())]),
         };
+        let mut nodes: BTreeMap<NodeId, &NodeConfig> = (membership.nodes())
+            .filter(|(id, _)| survey.voter_sets.iter().any(|set| set.contains(id)))
+            .map(|(&id, node)| (id, node))
+            .collect();
+        if survey.positions[&self.node_id].last_log_id.is_none() {
+            // The founders may all be wiped while learners or later nodes hold the log.
+            nodes = self.config.iter_nodes().collect();
+            survey.voter_sets.push(nodes.keys().copied().collect());
+            survey.node_count = nodes.len();
+        }
+        nodes.remove(&self.node_id);
         let request = &Arc::new(Request::Survey { is_candidate: true });
-        let ask_voter = async |node_id| {
-            let address = &membership.get_node(&node_id)?.address;
+        let ask_voter = async |(node_id, NodeConfig { address, .. }): (NodeId, &NodeConfig)| {
             let target = self.transport.create_target(node_id, address);
             let router = &self.transport.router;
             match (router.call(target, request.clone(), self.timing.lease)).await {
@@ -167,8 +178,7 @@ impl Member {
                 _ => None,
             }
         };
-        let others = membership.voter_ids().filter(|&node| node != self.node_id);
-        let answers: FuturesUnordered<_> = others.map(ask_voter).collect();
+        let answers: FuturesUnordered<_> = nodes.into_iter().map(ask_voter).collect();
         let mut answers = answers.ready_chunks(survey.node_count);
         while let Some(chunk) = answers.next().await {
             survey.positions.extend(chunk.into_iter().flatten());

@@ -16,8 +16,8 @@ use crate::config::{NodeConfig, Role, VoterPolicy};
 
 /// A voter that is silent for this long becomes a learner, if enough voters remain.
 const DEMOTION_TIMEOUT: Duration = Duration::from_secs(60);
-/// A worker leads for at least this long before it hands over to a coordinator.
-const HANDOVER_DELAY: Duration = Duration::from_secs(10);
+/// A worker leads for at least this long before it hands over to a coordinator, between runs.
+const HANDOVER_DELAY: Duration = Duration::from_secs(5);
 /// A member that lacks more entries than this is not caught up.
 const MAX_LAG: u64 = 2;
 
@@ -70,13 +70,15 @@ impl Member {
                 _ => None,
             };
             let matched = matched.get(&node_id).copied().flatten();
+            let admission = self.transport.issuer.get_admission(node_id);
+let is_confirmed = matched >= admission.and_then(|admission| admission.catch_up_log_id);
             MemberStatus {
                 node_id,
                 role: node.role,
                 address: node.address.clone(),
                 is_voter: voters.contains(&node_id),
                 is_up: silence.is_some_and(|silence| silence < self.timing.lease),
-                is_caught_up: matched.is_some_and(|id| id.index + MAX_LAG >= committed_index),
+                is_caught_up: is_confirmed && matched.is_some_and(|id| id.index + MAX_LAG >= committed_index),
                 silence,
             }
         };
@@ -96,8 +98,8 @@ impl Member {
                 if let Some(change) = self.plan_change(&members, elected_at.elapsed()) {
                     let result = self.raft.change_membership(change, true).await;
                     tracing::info!(error = ?result.err(), "changed the membership");
-                } else if handover_at < Instant::now() {
-                    handover_at += HANDOVER_DELAY;
+                } else if handover_at < Instant::now() && self.runs.borrow().queue.is_empty() {
+                    handover_at = Instant::now() + HANDOVER_DELAY;
                     self.hand_over(&members).await;
                 }
                 sleep(self.timing.heartbeat).await;

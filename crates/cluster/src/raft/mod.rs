@@ -65,6 +65,7 @@ impl Timing {
         let lease_ms = self.lease.as_millis() as u64;
         let config = openraft::Config {
             heartbeat_interval: self.heartbeat.as_millis() as u64,
+            heartbeat_min_interval: Some(self.heartbeat.as_millis() as u64 / 2),
             election_timeout_min: lease_ms - 1,
             election_timeout_max: lease_ms,
             // The `election` module starts every election.

@@ -169,6 +169,7 @@ fn are_equivalent(first: &Arc<Request>, second: &Arc<Request>) -> bool {
                 == (b.vote, b.prev_log_id, b.last_log_id(), b.leader_commit)
         }
         (Request::Vote(a), Request::Vote(b)) => a == b,
+        (Request::TransferLeader(a), Request::TransferLeader(b)) => a == b,
         _ => Arc::ptr_eq(first, second),
     }
 }

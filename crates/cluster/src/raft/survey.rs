@@ -27,7 +27,7 @@ pub enum Decision {
 
 pub struct Survey {
     pub candidate: NodeId,
-    /// One set of voters, or two during a change of membership.
+    /// One set of voters, or two during a change of membership. Each must agree.
     pub voter_sets: Vec<BTreeSet<NodeId>>,
     /// Voters and learners. A third of them may have an old disk.
     pub node_count: usize,

@@ -65,7 +65,7 @@ impl Peer {
         let target = self.transport.create_target(self.node_id, &self.address);
         let router = &self.transport.router;
         match request {
-            Request::Append { .. } | Request::Vote(_) => {
+            Request::Append { .. } | Request::Vote(_) | Request::TransferLeader(_) => {
                 router.call(target, Arc::new(request), timeout).await
             }
             _ => {

@@ -59,22 +59,28 @@ impl Member {
         let draw = rand::random();
         loop {
             let contact = self.leadership.get_contact();
+            let failure_timeout = self.timing.get_failure_timeout();
             // A voter refuses to vote for one lease after it heard from a leader or restarted.
             let is_leased = contact.term.is_some() || self.get_last_log_id().is_some();
             let lease = if is_leased {
-                self.timing.lease
+                failure_timeout
             } else {
                 Duration::ZERO
             };
             let last_attempt = contact.postponed_at.max(attempted_at);
-            let retry_at = last_attempt.map(|time| time + self.timing.lease / 2);
+            let retry_at = last_attempt.map(|time| time + failure_timeout / 2);
             let start = contact.heard_at + lease;
             let deadline =
                 retry_at.map_or(start, |time| time.max(start)) + self.compute_delay(draw);
             if deadline <= Instant::now() {
                 return;
             }
-            sleep_until(deadline.min(Instant::now() + self.timing.lease)).await;
+            let wake_at = deadline.min(Instant::now() + self.timing.lease);
+            sleep_until(wake_at).await;
+            // After a pause, every resumed node's delay would have passed at once.
+            if wake_at.elapsed() > self.timing.lease {
+                self.leadership.postpone_candidacy();
+            }
         }
     }
 
@@ -135,8 +141,10 @@ impl Member {
             Decision::Elect => self.start_election(&survey, membership, false).await,
             Decision::Recover => self.start_election(&survey, membership, true).await,
             Decision::Defer(node_id) => {
-                let node = membership.get_node(&node_id).or(self.config.get_node(node_id))?;
-let address = &node.address;
+                let node = membership
+                    .get_node(&node_id)
+                    .or(self.config.get_node(node_id))?;
+                let address = &node.address;
                 self.call_directly(node_id, address, Request::Campaign)
                     .await;
             }
@@ -173,7 +181,7 @@ let address = &node.address;
         let ask_voter = async |(node_id, NodeConfig { address, .. }): (NodeId, &NodeConfig)| {
             let target = self.transport.create_target(node_id, address);
             let router = &self.transport.router;
-            match (router.call(target, request.clone(), self.timing.lease)).await {
+            match (router.call(target, request.clone(), self.timing.get_failure_timeout())).await {
                 Some(Reply::Position(position)) => Some((node_id, position)),
                 _ => None,
             }
@@ -231,10 +239,7 @@ let address = &node.address;
                 .is_some_and(|leader| leader.term > last_term)
         };
         let mut leader = self.leadership.leader.subscribe();
-        // Without a bound that grows, slow disks would make every election time out.
-        let attempt_timeout = self.timing.lease + self.get_position().leaderless_time / 2;
-        let attempt_timeout = attempt_timeout.min(4 * self.timing.lease);
-        _ = timeout(attempt_timeout, leader.wait_for(is_new)).await;
+        _ = timeout(self.timing.get_failure_timeout(), leader.wait_for(is_new)).await;
     }
 
     /// Asks a few nodes for the leader.

@@ -103,6 +103,7 @@ impl Member {
             let router = &self.transport.router;
             router.set_node_count(node_count.max(self.config.nodes.len()));
 
+            self.timing.record_term(metrics.current_term);
             let vote = metrics.vote;
             if metrics.state == ServerState::Leader && vote.leader_id.node_id == self.node_id {
                 elected.take_if(|(elected_vote, _)| *elected_vote != vote);
@@ -139,7 +140,7 @@ impl Member {
 
     async fn update_own_leadership(&self, vote: Vote, quorum_silence: Duration, is_ready: bool) {
         let term = vote.leader_id.term;
-        if quorum_silence > 2 * self.timing.lease {
+        if quorum_silence > 2 * self.timing.get_failure_timeout() {
             tracing::warn!(?quorum_silence, "stepping down without a quorum");
             self.abandon_term(term).await;
             return;

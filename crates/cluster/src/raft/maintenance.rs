@@ -71,14 +71,15 @@ impl Member {
             };
             let matched = matched.get(&node_id).copied().flatten();
             let admission = self.transport.issuer.get_admission(node_id);
-let is_confirmed = matched >= admission.and_then(|admission| admission.catch_up_log_id);
+            let is_confirmed = matched >= admission.and_then(|admission| admission.catch_up_log_id);
             MemberStatus {
                 node_id,
                 role: node.role,
                 address: node.address.clone(),
                 is_voter: voters.contains(&node_id),
                 is_up: silence.is_some_and(|silence| silence < self.timing.lease),
-                is_caught_up: is_confirmed && matched.is_some_and(|id| id.index + MAX_LAG >= committed_index),
+                is_caught_up: is_confirmed
+                    && matched.is_some_and(|id| id.index + MAX_LAG >= committed_index),
                 silence,
             }
         };

@@ -13,12 +13,12 @@ mod router;
 mod service;
 mod state_machine;
 mod survey;
+mod timing;
 mod transport;
 mod types;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Mutex};
-use std::time::Duration;
 
 use anyhow::Result;
 use futures::future::BoxFuture;
@@ -34,6 +34,7 @@ use self::log_store::LogStore;
 use self::messages::{Position, Reply, Request};
 use self::router::Router;
 use self::state_machine::StateMachine;
+use self::timing::Timing;
 use self::transport::Transport;
 use self::types::{LogId, Payload, Raft, StoredMembership};
 use crate::config::{ClusterConfig, NodeConfig};
@@ -45,48 +46,31 @@ use crate::{NodeId, RunId};
 /// A snapshot is taken after this many entries, and as many entries before it are kept.
 const SNAPSHOT_INTERVAL: u64 = 64;
 
-#[derive(Clone, Copy)]
-struct Timing {
-    heartbeat: Duration,
-    /// A follower that has not heard from its leader for this long may vote for another.
-    lease: Duration,
-}
-
-impl Timing {
-    fn new(node_count: usize) -> Self {
-        let heartbeat = Duration::from_millis(200 + node_count as u64 / 2);
-        Self {
-            heartbeat,
-            lease: 6 * heartbeat,
-        }
-    }
-
-    fn create_raft_config(self) -> Result<openraft::Config> {
-        let lease_ms = self.lease.as_millis() as u64;
-        let config = openraft::Config {
-            heartbeat_interval: self.heartbeat.as_millis() as u64,
-            heartbeat_min_interval: Some(self.heartbeat.as_millis() as u64 / 2),
-            election_timeout_min: lease_ms - 1,
-            election_timeout_max: lease_ms,
-            // The `election` module starts every election.
-            enable_elect: false,
-            enable_leader_restore: Some(false),
-            // The `admission` module makes a reverted log safe.
-            allow_log_reversion: Some(true),
-            backoff: Some("50ms 100ms ...2s".to_owned()),
-            snapshot_policy: SnapshotPolicy::LogsSinceLast(SNAPSHOT_INTERVAL),
-            max_in_snapshot_log_to_keep: SNAPSHOT_INTERVAL,
-            max_payload_entries: 16,
-            ..Default::default()
-        };
-        Ok(config.validate()?)
-    }
+fn create_raft_config(timing: &Timing) -> Result<openraft::Config> {
+    let lease_ms = timing.lease.as_millis() as u64;
+    let config = openraft::Config {
+        heartbeat_interval: timing.heartbeat.as_millis() as u64,
+        heartbeat_min_interval: Some(timing.heartbeat.as_millis() as u64 / 2),
+        election_timeout_min: lease_ms - 1,
+        election_timeout_max: lease_ms,
+        // The `election` module starts every election.
+        enable_elect: false,
+        enable_leader_restore: Some(false),
+        // The `admission` module makes a reverted log safe.
+        allow_log_reversion: Some(true),
+        backoff: Some("50ms 100ms ...2s".to_owned()),
+        snapshot_policy: SnapshotPolicy::LogsSinceLast(SNAPSHOT_INTERVAL),
+        max_in_snapshot_log_to_keep: SNAPSHOT_INTERVAL,
+        max_payload_entries: 16,
+        ..Default::default()
+    };
+    Ok(config.validate()?)
 }
 
 pub struct Member {
     node_id: NodeId,
     config: ClusterConfig,
-    timing: Timing,
+    timing: Arc<Timing>,
     raft: Raft,
     disk: Disk,
     transport: Arc<Transport>,
@@ -107,14 +91,14 @@ impl Member {
         store: Store,
         network: Arc<dyn Network>,
     ) -> Result<Arc<Self>> {
-        let timing = Timing::new(config.nodes.len());
+        let timing = Arc::new(Timing::new(config.nodes.len()));
         let disk = Disk::start(store)?;
         let transport = Arc::new(Transport {
             own_address: config.nodes[node_id as usize].address.clone(),
             router: Router::start(Links::new(network)),
             issuer: Issuer::default(),
             store: disk.store.clone(),
-            call_timeout: timing.lease,
+            timing: timing.clone(),
         });
         transport.router.set_node_count(config.nodes.len());
         let state_machine = StateMachine::load(disk.clone())?;
@@ -122,7 +106,7 @@ impl Member {
         let retired_nodes = state_machine.retired_nodes.subscribe();
         let raft = Raft::new(
             node_id,
-            Arc::new(timing.create_raft_config()?),
+            Arc::new(create_raft_config(&timing)?),
             transport.clone(),
             LogStore::new(disk.clone()),
             state_machine,
@@ -133,12 +117,12 @@ impl Member {
         Ok(Arc::new(Self {
             node_id,
             config,
-            timing,
             raft,
             disk,
             transport,
             gate: Gate::new(),
             leadership: Leadership::new(timing.lease),
+            timing,
             campaign_requested: Notify::new(),
             announced_nodes: Mutex::default(),
             runs,

@@ -14,6 +14,7 @@ use openraft::{AnyError, RaftNetworkFactory, RaftNetworkV2};
 use super::admission::Issuer;
 use super::messages::{Reply, Request, Target};
 use super::router::Router;
+use super::timing::Timing;
 use super::types::{Applied, Snapshot, Types, Vote};
 use crate::NodeId;
 use crate::config::NodeConfig;
@@ -21,7 +22,7 @@ use crate::store::Store;
 
 const SNAPSHOT_CHUNK_BYTES: usize = 1 << 20;
 const SNAPSHOT_CHUNK_TIMEOUT: Duration = Duration::from_secs(20);
-/// The timeout of a request with entries, which may be large and need an fsync, in call timeouts.
+/// The timeout of a request with entries, which may be large and need an fsync, in failure timeouts.
 const APPEND_TIMEOUT_FACTOR: u32 = 8;
 
 pub struct Transport {
@@ -29,7 +30,7 @@ pub struct Transport {
     pub router: Router,
     pub issuer: Issuer,
     pub store: Arc<Store>,
-    pub call_timeout: Duration,
+    pub timing: Arc<Timing>,
 }
 
 impl Transport {
@@ -118,7 +119,7 @@ impl RaftNetworkV2<Types> for Peer {
         request: AppendEntriesRequest<Types>,
         _: RPCOption,
     ) -> Result<AppendResult<Types>, RPCError<Types>> {
-        let mut timeout = self.transport.call_timeout;
+        let mut timeout = self.transport.timing.get_failure_timeout();
         if !request.entries.is_empty() {
             timeout *= APPEND_TIMEOUT_FACTOR;
         }
@@ -139,7 +140,7 @@ impl RaftNetworkV2<Types> for Peer {
         request: VoteRequest<Types>,
         _: RPCOption,
     ) -> Result<VoteResponse<Types>, RPCError<Types>> {
-        let timeout = self.transport.call_timeout * APPEND_TIMEOUT_FACTOR;
+        let timeout = self.transport.timing.get_failure_timeout() * APPEND_TIMEOUT_FACTOR;
         match self.call(Request::Vote(request), timeout).await {
             Some(Reply::Vote(response)) => Ok(response),
             reply => Err(self.create_error(reply).into()),
@@ -165,7 +166,10 @@ impl RaftNetworkV2<Types> for Peer {
         _: RPCOption,
     ) -> Result<TransferLeaderResponse<Types>, RPCError<Types>> {
         let request = Request::TransferLeader(request);
-        match self.call(request, self.transport.call_timeout).await {
+        match self
+            .call(request, self.transport.timing.get_failure_timeout())
+            .await
+        {
             Some(Reply::Done) => Ok(Ok(())),
             reply => Err(self.create_error(reply).into()),
         }

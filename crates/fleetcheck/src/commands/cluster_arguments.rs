@@ -10,6 +10,7 @@ use fleetcheck_cluster::client::Client;
 use fleetcheck_cluster::config::ClusterConfig;
 
 use crate::exit::CommandError;
+use crate::runner::connect_client;
 
 #[derive(Args, Debug)]
 pub struct ClusterFileArgument {
@@ -43,7 +44,7 @@ impl ClusterFileArgument {
 
 impl TimeoutArgument {
     pub fn create_client(&self, cluster_file: &Path) -> Result<Client> {
-        let mut client = Client::new(&load_config(cluster_file)?).map_err(mark_invalid)?;
+        let mut client = connect_client(cluster_file)?;
         client.set_timeout(self.timeout);
         Ok(client)
     }

@@ -3,7 +3,7 @@
 use std::path::Path;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use fleetcheck_cluster::RunId;
 use fleetcheck_cluster::api::RunStatus;
 use fleetcheck_cluster::client::{Client, ClientError, DEFAULT_TIMEOUT};
@@ -27,12 +27,7 @@ const FIRST_TIMEOUT: Duration = Duration::from_secs(2);
 pub fn connect_client(cluster_file: &Path) -> Result<Client> {
     ClusterConfig::load(cluster_file)
         .and_then(|config| Client::new(&config))
-        .with_context(|| {
-            CommandError::Invalid(format!(
-                "cannot use the cluster file {}",
-                cluster_file.display()
-            ))
-        })
+        .map_err(|error| CommandError::Invalid(format!("{error:#}")).into())
 }
 
 pub enum RunFollower<'a> {

@@ -1,11 +1,13 @@
 //! A cluster of real processes in a sandbox, and faults for its nodes.
 
+use std::net::TcpStream;
 use std::path::PathBuf;
 use std::process::Stdio;
 use std::time::Duration;
 
 use fleetcheck_cluster::api::ClusterStatus;
-use fleetcheck_cluster::config::Role;
+use fleetcheck_cluster::client::Client;
+use fleetcheck_cluster::config::{ClusterConfig, Role};
 use fleetcheck_cluster::launcher::LaunchedNode;
 use fleetcheck_protocol::status::{EventKind, EvictionCause, RunStatus};
 use rustix::process::{Pid, Signal, kill_process};
@@ -13,15 +15,15 @@ use serde_json::Value;
 
 use crate::support::{ChildGuard, Sandbox, wait_until};
 
-const CLUSTER: &str = "--cluster cluster/cluster.toml";
+pub const CLUSTER: &str = "--cluster cluster/cluster.toml";
 
 pub struct TestCluster<'a> {
     sandbox: &'a Sandbox,
     /// By node id.
-    nodes: Vec<LaunchedNode>,
+    pub nodes: Vec<LaunchedNode>,
     /// The node ids of the workers.
     pub workers: Vec<usize>,
-    /// The launcher, whose nodes end with it, and the restarted workers.
+    /// The launcher, whose nodes end with it, and the restarted nodes.
     processes: Vec<ChildGuard>,
 }
 
@@ -98,6 +100,17 @@ impl<'a> TestCluster<'a> {
         evictions.collect()
     }
 
+    pub fn create_client(&self) -> Client {
+        let config = ClusterConfig::load(&self.sandbox.get_path("cluster")).unwrap();
+        let mut client = Client::new(&config).unwrap();
+        client.set_timeout(Duration::from_secs(300));
+        client
+    }
+
+    pub fn get_log_path(&self, node: usize) -> PathBuf {
+        self.nodes[node].data_dir.join("log.redb")
+    }
+
     pub fn get_segment_directory(&self, node: usize) -> PathBuf {
         self.nodes[node].data_dir.join("segments")
     }
@@ -106,11 +119,18 @@ impl<'a> TestCluster<'a> {
         kill_process(Pid::from_raw(self.nodes[node].pid as i32).unwrap(), signal).unwrap();
     }
 
-    /// Starts a new process for a worker that was killed.
-    pub fn restart_worker(&mut self, node: usize) {
+    /// Kills `node`, and returns once its port is free.
+    pub fn kill_node(&self, node: usize) {
+        self.signal_node(node, Signal::KILL);
+        wait_until(|| TcpStream::connect(&self.nodes[node].address).is_err());
+    }
+
+    /// Starts a new process for a node that was killed.
+    pub fn restart_node(&mut self, node: usize) {
+        let role = self.nodes[node].role;
         let mut command = self
             .sandbox
-            .create_command(&format!("worker {CLUSTER} --node {node} --threads 1"));
+            .create_command(&format!("{role} {CLUSTER} --node {node} --threads 1"));
         command
             .arg("--data-dir")
             .arg(&self.nodes[node].data_dir)

@@ -1,12 +1,15 @@
 //! End-to-end tests of the binary on one machine.
 
+mod access;
 mod browser;
+mod cluster_commands;
 mod counterexamples;
 mod dashboard;
 mod input;
 mod local_cluster;
 mod model_library;
 mod outbox;
+mod replicated_log;
 mod saved_runs;
 mod suite;
 mod support;

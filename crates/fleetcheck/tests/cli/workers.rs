@@ -116,7 +116,7 @@ fn a_restarted_worker_rejoins_and_a_second_loss_changes_nothing() {
             .any(|&(node, _)| node == first)
     });
     _ = std::fs::remove_dir_all(cluster.get_segment_directory(first));
-    cluster.restart_worker(first);
+    cluster.restart_node(first);
     // The recovery from the first loss waits for the stopped worker.
     wait_until(|| {
         let mut workers = cluster.get_status().live.workers.into_iter();

@@ -1,0 +1,80 @@
+//! Authentication, and input that must close only its own connection.
+
+use fleetcheck_cluster::net::{Network, Principal, Service, Stream, TlsNetwork};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+
+use crate::local_cluster::TestCluster;
+use crate::support::{COUNTER, Sandbox, assert_contains, wait_until};
+
+/// A valid frame of the log service: a survey of node 0 with a timeout of one second.
+const SURVEY_FRAME: [u8; 13] = [0, 0, 0, 9, 5, 0, 1, 0, 0, 0, 0, 1, 0];
+
+/// Sends `bytes`, and asserts that the node closes the connection without an answer.
+async fn assert_closed(mut stream: Stream, bytes: &[u8]) {
+    _ = stream.write_all(bytes).await;
+    _ = stream.flush().await;
+    let mut answer = Vec::new();
+    _ = stream.read_to_end(&mut answer).await;
+    assert_eq!(answer, b"");
+}
+
+#[test]
+fn the_credential_of_another_cluster_is_refused() {
+    let sandbox = Sandbox::new(COUNTER);
+    let cluster = TestCluster::start(&sandbox, 1);
+    sandbox.run_command("cluster init other", 0);
+    sandbox.write_file(
+        "other/cluster.toml",
+        sandbox.read_file("cluster/cluster.toml"),
+    );
+    let submit = "submit model.m --cluster other/cluster.toml --timeout 2s";
+    assert_contains(&sandbox.run_command(submit, 3).stderr, "no leader");
+    // Now the client trusts the nodes, but they do not trust it.
+    sandbox.write_file("other/ca.pem", sandbox.read_file("cluster/ca.pem"));
+    assert_contains(&sandbox.run_command(submit, 3).stderr, "no leader");
+    assert_eq!(cluster.run_command("runs", 0), serde_json::json!([]));
+
+    sandbox.write_file("other/client.pem", sandbox.read_file("cluster/client.pem"));
+    sandbox.run_command("submit model.m --cluster other/cluster.toml", 0);
+}
+
+#[tokio::test]
+async fn invalid_frames_close_only_their_connection() {
+    let sandbox = Sandbox::new(COUNTER);
+    let cluster = TestCluster::start(&sandbox, 1);
+    let load = |principal| TlsNetwork::load(&sandbox.get_path("cluster"), principal).unwrap();
+    let (node_network, client_network) = (load(Principal::Node), load(Principal::Client));
+    let oversized: &[u8] = &[0xff; 4];
+    let malformed: &[u8] = &[0, 0, 0, 3, 0xff, 0xff, 0xff];
+    let leader = cluster.get_status().leader.address;
+    let [coordinator, worker] = [0, 3].map(|node| &cluster.nodes[node].address);
+    for (address, service) in [
+        (&leader, Service::Client),
+        (&leader, Service::Log),
+        (&leader, Service::Scheduler),
+        (worker, Service::Exchange),
+    ] {
+        for bytes in [oversized, malformed] {
+            assert_closed(node_network.connect(address, service).await.unwrap(), bytes).await;
+        }
+    }
+
+    // The log answers a valid frame only for the node credential.
+    let connect =
+        async |network: &TlsNetwork| network.connect(coordinator, Service::Log).await.unwrap();
+    assert_closed(connect(&client_network).await, &SURVEY_FRAME).await;
+    let mut stream = connect(&node_network).await;
+    stream.write_all(&SURVEY_FRAME).await.unwrap();
+    stream.flush().await.unwrap();
+    assert!(stream.read_u32().await.unwrap() > 0);
+
+    let run = cluster.submit_run("");
+    assert_eq!(cluster.wait_for_result(run, 0)["states"], 4);
+    wait_until(|| {
+        cluster
+            .get_status()
+            .members
+            .iter()
+            .all(|member| member.is_up)
+    });
+}

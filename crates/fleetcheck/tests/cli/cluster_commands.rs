@@ -1,0 +1,119 @@
+//! `cluster`, the node commands and the commands that manage runs.
+
+use std::net::TcpStream;
+
+use fleetcheck_cluster::config::{ClusterConfig, Role};
+use rustix::process::Signal;
+
+use crate::local_cluster::{CLUSTER, TestCluster};
+use crate::support::{COUNTER, Sandbox, assert_contains, encode_for_windows, wait_until};
+
+#[test]
+fn init_reads_a_hosts_file_and_never_overwrites_a_cluster() {
+    let sandbox = Sandbox::new("");
+    let hosts = "# coordinators\na.example\n\nb.example:9000 # rack 2\n[::1]\n";
+    for (index, content) in encode_for_windows(hosts).iter().enumerate() {
+        sandbox.write_file("hosts.txt", content);
+        let init = format!("cluster init fleet-{index} --hosts hosts.txt --coordinators 1");
+        sandbox.run_command(&init, 0);
+        let config = ClusterConfig::load(&sandbox.get_path(&format!("fleet-{index}"))).unwrap();
+        let nodes = config
+            .nodes
+            .iter()
+            .map(|node| (node.role, node.address.as_str()));
+        let expected = [
+            (Role::Coordinator, "a.example:7400"),
+            (Role::Worker, "b.example:9000"),
+            (Role::Worker, "[::1]:7400"),
+        ];
+        assert!(nodes.eq(expected), "{config:?}");
+
+        let credential = sandbox.read_file(&format!("fleet-{index}/node.pem"));
+        assert_contains(&sandbox.run_command(&init, 2).stderr, "already exists");
+        assert_eq!(
+            sandbox.read_file(&format!("fleet-{index}/node.pem")),
+            credential
+        );
+    }
+}
+
+#[test]
+fn invalid_clusters_and_nodes_are_refused_with_their_cause() {
+    let sandbox = Sandbox::new("");
+    sandbox.run_command("cluster init cluster --workers 2", 0);
+    sandbox.write_file("twice.txt", "a b c a");
+    sandbox.write_file("future.toml", "version = 2");
+    for (command, cause) in [
+        ("cluster init new --hosts twice.txt", "listed twice"),
+        (
+            "cluster init new --hosts twice.txt --coordinators 4",
+            "lists 4 hosts",
+        ),
+        (
+            "cluster up --data-dir cluster --workers 3",
+            "a different cluster",
+        ),
+        ("cluster add host:port --cluster cluster", "not HOST:PORT"),
+        ("cluster status --cluster future.toml", "version 2"),
+        ("worker --cluster cluster --node 0", "no worker \"0\""),
+        (
+            "worker --cluster cluster --node 127.0.0.1",
+            "several workers",
+        ),
+        ("status 7", "no run 7"),
+    ] {
+        assert_contains(&sandbox.run_command(command, 2).stderr, cause);
+    }
+}
+
+#[test]
+fn runs_queue_in_order_and_a_key_creates_one_run() {
+    let sandbox = Sandbox::new(COUNTER);
+    let cluster = TestCluster::start(&sandbox, 1);
+    cluster.signal_node(3, Signal::STOP);
+    let ids = ["--key a", "--key b", "--key a", "--const LIMIT=6"]
+        .map(|options| cluster.submit_run(options));
+    assert_eq!(ids, [1, 2, 1, 3]);
+    let conflict = format!("submit model.m --key a --const LIMIT=2 {CLUSTER}");
+    assert_contains(
+        &sandbox.run_command(&conflict, 2).stderr,
+        "another model or other options",
+    );
+    let status = cluster.run_command("status", 3);
+    assert_eq!(status["phase"], "queued");
+    assert_eq!(status["verdict"], "incomplete");
+    assert_eq!(status["saved"], false);
+    cluster.cancel_run(2);
+    sandbox.run_command(&format!("cancel 4 {CLUSTER}"), 2);
+
+    cluster.signal_node(3, Signal::CONT);
+    cluster.wait_for_result(3, 1);
+    assert_eq!(cluster.run_command("cancel 1", 0)["phase"], "verified");
+    let runs = cluster.run_command("runs", 0);
+    let phases = runs.as_array().unwrap().iter().map(|run| &run["phase"]);
+    assert!(phases.eq(&["violation", "cancelled", "verified"]), "{runs}");
+}
+
+#[test]
+fn nodes_end_with_a_killed_launcher_and_the_cluster_restarts_with_its_results() {
+    let sandbox = Sandbox::new(COUNTER);
+    let cluster = TestCluster::start(&sandbox, 2);
+    let result = cluster.wait_for_result(cluster.submit_run(""), 0);
+    cluster.signal_node(4, Signal::STOP);
+    let nodes = cluster.nodes.clone();
+    drop(cluster);
+    wait_until(|| {
+        nodes
+            .iter()
+            .all(|node| TcpStream::connect(&node.address).is_err())
+    });
+
+    let foreign = format!("worker {CLUSTER} --node 3 --data-dir cluster/node-4");
+    assert_contains(
+        &sandbox.run_command(&foreign, 2).stderr,
+        "belongs to node 4",
+    );
+    std::fs::remove_file(sandbox.get_path("cluster/nodes.json")).unwrap();
+    let cluster = TestCluster::start(&sandbox, 2);
+    assert_eq!(cluster.wait_for_result(1, 0), result);
+}

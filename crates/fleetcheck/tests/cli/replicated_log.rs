@@ -1,0 +1,254 @@
+//! The replicated log on real processes that are killed, stopped, wiped and rolled back.
+
+use std::time::Duration;
+
+use fleetcheck_cluster::client::Client;
+use fleetcheck_cluster::log::{Run, RunPhase, Submission};
+use fleetcheck_job::RunSpec;
+use rand::rngs::StdRng;
+use rand::seq::IteratorRandom;
+use rand::{Rng, SeedableRng};
+use rustix::process::Signal;
+
+use crate::local_cluster::{CLUSTER, TestCluster, assert_same_result};
+use crate::support::{COUNTER, ChildGuard, OUTBOX, Sandbox, assert_contains, wait_until};
+
+fn create_submission() -> Submission {
+    Submission::new(RunSpec::new("model.m", COUNTER))
+}
+
+fn wait_for_end(client: &mut Client, id: u64) -> Run {
+    let mut run = None;
+    wait_until(|| {
+        let status = client.wait_for_run(id, Duration::from_secs(1)).unwrap();
+        run.insert(status.run).outcome.is_some()
+    });
+    run.unwrap()
+}
+
+/// Saves a verified run, and returns it.
+fn save_run(client: &mut Client) -> Run {
+    let id = client.submit_run(&create_submission()).unwrap();
+    let run = wait_for_end(client, id);
+    assert_eq!(run.get_phase(), RunPhase::Verified);
+    run
+}
+
+/// Asserts that the log holds exactly `expected`, and that no key creates a second run.
+#[track_caller]
+fn assert_history(client: &mut Client, expected: &[Run]) {
+    for run in expected {
+        assert_eq!(
+            &client.wait_for_run(run.id, Duration::ZERO).unwrap().run,
+            run
+        );
+        assert_eq!(client.submit_run(&run.submission).unwrap(), run.id);
+    }
+    assert_eq!(client.list_runs(usize::MAX).unwrap().len(), expected.len());
+}
+
+fn wait_for_voters(client: &mut Client, expected_count: usize) {
+    wait_until(|| {
+        let members = client.get_status().unwrap().members;
+        members.len() == expected_count
+            && members
+                .iter()
+                .all(|member| member.is_voter && member.is_current())
+    });
+}
+
+/// Copies the log of `node` while its process is stopped.
+fn copy_log(cluster: &TestCluster, node: usize) -> Vec<u8> {
+    cluster.signal_node(node, Signal::STOP);
+    let content = std::fs::read(cluster.get_log_path(node)).unwrap();
+    cluster.signal_node(node, Signal::CONT);
+    content
+}
+
+#[test]
+fn a_run_survives_the_loss_of_every_coordinator() {
+    let sandbox = Sandbox::new(OUTBOX);
+    let options = "--const UPDATE_COUNT=1 --symmetry off";
+    let expected = sandbox.check_model(options, 0);
+    let mut cluster = TestCluster::start(&sandbox, 6);
+    let run = cluster.submit_run(options);
+    cluster.step_run_until(8, |run| run.progress.depth >= 10);
+    (0..3).for_each(|node| cluster.kill_node(node));
+    cluster.signal_node(8, Signal::CONT);
+    let result = cluster.wait_for_result(run, 0);
+    assert_same_result(&result, &expected);
+    assert!(cluster.get_status().leader.node_id >= 3);
+
+    std::fs::remove_file(cluster.get_log_path(1)).unwrap();
+    cluster.restart_node(1);
+    wait_until(|| cluster.get_status().leader.node_id == 1);
+    assert_eq!(cluster.wait_for_result(run, 0), result);
+}
+
+#[test]
+fn results_survive_a_crash_of_every_node_with_a_third_of_the_disks_lost() {
+    let sandbox = Sandbox::new(COUNTER);
+    let mut cluster = TestCluster::start(&sandbox, 3);
+    let mut client = cluster.create_client();
+    let mut history = vec![save_run(&mut client)];
+    let old_log = copy_log(&cluster, 0);
+    history.push(save_run(&mut client));
+
+    (0..6).for_each(|node| cluster.kill_node(node));
+    std::fs::write(cluster.get_log_path(0), old_log).unwrap();
+    std::fs::remove_file(cluster.get_log_path(1)).unwrap();
+    (0..6).for_each(|node| cluster.restart_node(node));
+    assert_history(&mut client, &history);
+    wait_for_voters(&mut client, 6);
+    assert_eq!(save_run(&mut client).id, 3);
+}
+
+#[test]
+fn a_rolled_back_member_does_not_complete_a_majority_that_lacks_a_result() {
+    let sandbox = Sandbox::new(COUNTER);
+    let mut cluster = TestCluster::start(&sandbox, 2);
+    let mut client = cluster.create_client();
+    let old_log = copy_log(&cluster, 0);
+    [1, 4].into_iter().for_each(|node| cluster.kill_node(node));
+    let run = save_run(&mut client);
+
+    [2, 3]
+        .into_iter()
+        .for_each(|node| cluster.signal_node(node, Signal::STOP));
+    cluster.kill_node(0);
+    std::fs::write(cluster.get_log_path(0), old_log).unwrap();
+    [0, 1, 4]
+        .into_iter()
+        .for_each(|node| cluster.restart_node(node));
+    let output = sandbox.run_command(&format!("status 1 {CLUSTER} --timeout 6s"), 3);
+    assert_contains(&output.stderr, "no leader with a quorum");
+
+    [2, 3]
+        .into_iter()
+        .for_each(|node| cluster.signal_node(node, Signal::CONT));
+    assert_history(&mut client, &[run]);
+}
+
+#[test]
+fn an_isolated_leader_answers_nothing_that_the_log_lacks() {
+    let sandbox = Sandbox::new(COUNTER);
+    let cluster = TestCluster::start(&sandbox, 1);
+    let leader = cluster.get_status().leader.node_id as usize;
+    let followers = || (0..4).filter(|&node| node != leader);
+    followers().for_each(|node| cluster.signal_node(node, Signal::STOP));
+    let submit = format!("submit model.m --key nightly {CLUSTER}");
+    for command in [
+        &submit,
+        &format!("runs {CLUSTER}"),
+        &format!("status 1 {CLUSTER}"),
+    ] {
+        let output = sandbox.run_command(&format!("{command} --timeout 1s"), 3);
+        assert_eq!(output.stdout, "");
+    }
+
+    followers().for_each(|node| cluster.signal_node(node, Signal::CONT));
+    assert_eq!(sandbox.run_command(&submit, 0).stdout.trim(), "1");
+    assert_eq!(cluster.wait_for_result(1, 0)["saved"], true);
+    assert_eq!(cluster.run_command("runs", 0).as_array().unwrap().len(), 1);
+}
+
+/// After this many runs the log is compacted, so each wiped node is restored from a snapshot.
+#[test]
+fn results_outlive_the_log_and_every_original_disk() {
+    let sandbox = Sandbox::new(COUNTER);
+    let mut cluster = TestCluster::start(&sandbox, 1);
+    let mut client = cluster.create_client();
+    let history: Vec<Run> = (0..70).map(|_| save_run(&mut client)).collect();
+    for node in (0..4).rev() {
+        cluster.kill_node(node);
+        wait_until(|| !client.get_status().unwrap().members[node].is_up);
+        std::fs::remove_dir_all(&cluster.nodes[node].data_dir).unwrap();
+        cluster.restart_node(node);
+        wait_for_voters(&mut client, 4);
+    }
+    assert_history(&mut client, &history);
+}
+
+#[test]
+fn a_new_node_replaces_the_leader() {
+    let sandbox = Sandbox::new(COUNTER);
+    let cluster = TestCluster::start(&sandbox, 1);
+    let mut client = cluster.create_client();
+    let run = save_run(&mut client);
+    // The port of node 0 is in use on 127.0.0.1 only.
+    let address = cluster.nodes[0].address.replace("127.0.0.1", "127.0.0.2");
+    sandbox.run_command(&format!("cluster add --coordinator {address} {CLUSTER}"), 0);
+    let mut command = sandbox.create_command(&format!("coordinator --node 127.0.0.2 {CLUSTER}"));
+    let _new_node = ChildGuard(command.stderr(std::process::Stdio::null()).spawn().unwrap());
+    wait_for_voters(&mut client, 5);
+
+    sandbox.run_command(&format!("cluster remove 0 {CLUSTER}"), 0);
+    wait_for_voters(&mut client, 4);
+    wait_until(|| {
+        sandbox
+            .read_file("cluster/node-0/node.log")
+            .contains("node 0 was removed")
+    });
+    cluster.kill_node(1);
+    assert_history(&mut client, &[run]);
+}
+
+/// From 48 nodes on, the leader reaches its followers through relays.
+#[test]
+fn a_relayed_cluster_survives_a_stopped_third() {
+    let sandbox = Sandbox::new(COUNTER);
+    let cluster = TestCluster::start(&sandbox, 48);
+    let mut client = cluster.create_client();
+    let mut history = vec![save_run(&mut client)];
+    let victims = || (0..8).chain(24..32).chain([48]);
+    victims().for_each(|node| cluster.signal_node(node, Signal::STOP));
+    history.push(save_run(&mut client));
+    victims().for_each(|node| cluster.signal_node(node, Signal::CONT));
+    wait_for_voters(&mut client, 51);
+    assert_history(&mut client, &history);
+}
+
+/// Set `FLEETCHECK_SEED` for another sequence of faults.
+#[test]
+fn random_faults_within_a_third_lose_no_saved_run() {
+    let seed = std::env::var("FLEETCHECK_SEED").map_or(0, |seed| seed.parse().unwrap());
+    let mut random = StdRng::seed_from_u64(seed);
+    let sandbox = Sandbox::new(COUNTER);
+    let mut cluster = TestCluster::start(&sandbox, 4);
+    let mut client = cluster.create_client();
+    let old_logs: Vec<_> = (0..7).map(|node| copy_log(&cluster, node)).collect();
+    let mut history = Vec::new();
+    for _ in 0..4 {
+        let leader = client.get_status().unwrap().leader.node_id as usize;
+        let follower = (0..7).filter(|&node| node != leader).choose(&mut random);
+        let id = client.submit_run(&create_submission()).unwrap();
+        let mut stopped = Vec::new();
+        for node in [leader, follower.unwrap()] {
+            let fault = random.random_range(0..4);
+            if fault == 0 {
+                cluster.signal_node(node, Signal::STOP);
+                stopped.push(node);
+                continue;
+            }
+            cluster.kill_node(node);
+            match fault {
+                1 => std::fs::remove_file(cluster.get_log_path(node)).unwrap(),
+                2 => std::fs::write(cluster.get_log_path(node), &old_logs[node]).unwrap(),
+                _ => {}
+            }
+            cluster.restart_node(node);
+        }
+        history.push(wait_for_end(&mut client, id));
+        history.push(save_run(&mut client));
+        stopped
+            .iter()
+            .for_each(|&node| cluster.signal_node(node, Signal::CONT));
+        wait_for_voters(&mut client, 7);
+        assert_history(&mut client, &history);
+    }
+    assert!(
+        history
+            .iter()
+            .all(|run| run.get_phase() == RunPhase::Verified)
+    );
+}

@@ -25,4 +25,38 @@ pub struct Coordinate {
 impl ScalarsetLayout {
     /// Bound on the sum of `sizes`.
     pub const MAX_VALUE_COUNT: usize = 255;
+
+    /// Returns the layout of the scalarsets whose index satisfies `is_kept`, in the same order.
+    pub fn select_scalarsets(&self, is_kept: impl Fn(usize) -> bool) -> Self {
+        let kept: Vec<usize> = (0..self.sizes.len())
+            .filter(|&index| is_kept(index))
+            .collect();
+        let renumber = |scalarset| kept.binary_search(&scalarset).ok();
+        let select_coordinates = |coordinates: &Vec<Coordinate>| {
+            let selected = coordinates.iter().filter_map(|&coordinate| {
+                let scalarset = renumber(coordinate.scalarset)?;
+                Some(Coordinate {
+                    scalarset,
+                    ..coordinate
+                })
+            });
+            selected.collect()
+        };
+        Self {
+            sizes: kept.iter().map(|&index| self.sizes[index]).collect(),
+            field_coordinates: self
+                .field_coordinates
+                .iter()
+                .map(select_coordinates)
+                .collect(),
+            field_scalarsets: (self.field_scalarsets.iter())
+                .map(|scalarset| scalarset.and_then(renumber))
+                .collect(),
+            rule_coordinates: self
+                .rule_coordinates
+                .iter()
+                .map(select_coordinates)
+                .collect(),
+        }
+    }
 }

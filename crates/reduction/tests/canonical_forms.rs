@@ -6,7 +6,7 @@ use std::collections::{BTreeSet, HashMap};
 
 use fleetcheck_model::{Canonicalizer, Layout, Model, Symmetry};
 use fleetcheck_murphi::symmetry::{analyze_symmetry, describe_scalarsets};
-use fleetcheck_reduction::{Permutation, ScalarsetGroup};
+use fleetcheck_reduction::ScalarsetGroup;
 use itertools::Itertools;
 
 struct Fixture {
@@ -28,14 +28,6 @@ impl Fixture {
             layout: model.get_program().layout.clone(),
             rule_count: model.get_description().rules.len(),
         }
-    }
-
-    fn list_permutations(&self) -> Vec<Permutation> {
-        (self.group.get_sizes().iter())
-            .map(|&size| (0..size).permutations(size).collect_vec())
-            .multi_cartesian_product()
-            .map(|images| self.group.create_permutation(&images))
-            .collect()
     }
 
     /// Sparse states are frequent, because they have ties and automorphisms.
@@ -84,7 +76,10 @@ fn find_representative(canonicalizer: &dyn Canonicalizer, state: &[u64]) -> Vec<
 
 /// Checks every promise of [`Canonicalizer`] on random states.
 fn check_canonicalizer(fixture: &Fixture, canonicalizer: &dyn Canonicalizer, leaf_mask: &[u64]) {
-    let (group, permutations) = (&fixture.group, fixture.list_permutations());
+    let (group, permutations) = (
+        &fixture.group,
+        fixture.group.list_permutations().collect_vec(),
+    );
     let mut random = fastrand::Rng::with_seed(leaf_mask[0]);
     let mut class_cores = HashMap::new();
     for _ in 0..60 {
@@ -164,6 +159,16 @@ fn canonicalizes_functions() {
 }
 
 #[test]
+fn canonicalizes_relations_with_small_scalarsets() {
+    for (p_size, q_size) in [(2, 2), (3, 2), (4, 2), (4, 3)] {
+        let variables = "cache: array [P] of record state: 0..2; data: Q; end; owner: P; data: Q;
+                         seen: array [P] of array [Q] of 0..0; wide: array [Q] of 0..9000000000000;";
+        check_layout(p_size, q_size, variables);
+    }
+    check_layout(4, 4, "data: array [P] of Q; owner: array [Q] of P;");
+}
+
+#[test]
 fn canonicalizes_nested_indexes() {
     check_layout(
         5,
@@ -231,7 +236,7 @@ fn counts_orbits_of_bits() {
 #[test]
 fn finds_least_rule_of_each_orbit() {
     let fixture = Fixture::new(3, 2, "data: array [P] of Q;");
-    let permutations = fixture.list_permutations();
+    let permutations = fixture.group.list_permutations().collect_vec();
     for rule in 0..fixture.rule_count {
         let images = (permutations.iter()).map(|entry| fixture.group.permute_rule(entry, rule));
         assert_eq!(Some(fixture.group.get_rule_orbit(rule)), images.min());

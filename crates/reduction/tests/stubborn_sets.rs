@@ -166,23 +166,32 @@ fn selects_among_more_than_64_rules() {
     check_trap(items, Finding::Invariant(0));
 }
 
+/// The second invariant reads every `step`, but distinguishes only the critical one.
 #[test]
 fn reduces_loosely_coupled_processes_tenfold() {
-    let (_, model) = support::compile_model(
-        "type P: 0..4; var step: array [P] of 0..9; is_locked: boolean;
-         startstate begin clear step; is_locked := false; end;
-         ruleset p: P do
-           rule step[p] < 8 ==> begin step[p] := step[p] + 1; end;
-           rule !is_locked & step[p] = 8 ==> begin is_locked := true; step[p] := 9; end;
-           rule step[p] = 9 ==> begin is_locked := false; step[p] := 0; end;
-         end;
-         invariant forall p: P do forall q: P do step[p] = 9 & step[q] = 9 -> p = q end end;",
-    );
-    let sets = GuardedStubbornSets::new(model.clone(), true).unwrap();
-    let (full_findings, full_count) = explore_model(&model, None);
-    let (findings, count) = explore_model(&model, Some(&sets));
-    assert_eq!(findings, full_findings);
-    assert!(10 * count <= full_count, "{count} of {full_count} states");
+    for invariant in [
+        "forall p: P do forall q: P do step[p] = 9 & step[q] = 9 -> p = q end end",
+        "count_holders() <= 1",
+    ] {
+        let (_, model) = support::compile_model(&format!(
+            "type P: 0..4; var step: array [P] of 0..9; is_locked: boolean;
+             function count_holders(): 0..5; var total: 0..5; begin
+               total := 0; for p: P do if step[p] = 9 then total := total + 1; end; end;
+               return total; end;
+             startstate begin clear step; is_locked := false; end;
+             ruleset p: P do
+               rule step[p] < 8 ==> begin step[p] := step[p] + 1; end;
+               rule !is_locked & step[p] = 8 ==> begin is_locked := true; step[p] := 9; end;
+               rule step[p] = 9 ==> begin is_locked := false; step[p] := 0; end;
+             end;
+             invariant {invariant};"
+        ));
+        let sets = GuardedStubbornSets::new(model.clone(), true).unwrap();
+        let (full_findings, full_count) = explore_model(&model, None);
+        let (findings, count) = explore_model(&model, Some(&sets));
+        assert_eq!(findings, full_findings);
+        assert!(10 * count <= full_count, "{count} of {full_count} states");
+    }
 }
 
 #[test]

@@ -34,6 +34,8 @@ pub(super) struct Context<'a> {
     pub valuation: &'a Valuation,
     /// The rules that are not blocked.
     pub active_rules: &'a FixedBitSet,
+    /// Per active rule, the nodes that can distinguish its successor from the state.
+    pub affected_nodes: &'a [FixedBitSet],
 }
 
 /// A stubborn set under construction. Its buffers are reused.
@@ -53,8 +55,15 @@ pub(super) struct Closure {
 
 impl Closure {
     /// Builds a stubborn set that contains the active rule `seed`. Returns false, early, if it has
-    /// `active_limit` or more active rules.
-    pub fn close_seed(&mut self, context: &Context, seed: usize, active_limit: usize) -> bool {
+    /// `active_limit` or more active rules, or one of `earlier_seeds`: it then seldom improves on
+    /// the set of that seed.
+    pub fn close_seed(
+        &mut self,
+        context: &Context,
+        seed: usize,
+        earlier_seeds: &[usize],
+        active_limit: usize,
+    ) -> bool {
         reset_set(&mut self.members, context.graph.nodes.len());
         self.pending.iter_mut().for_each(Vec::clear);
         self.members.insert(seed);
@@ -64,13 +73,19 @@ impl Closure {
             let Some(index) = self.pending.iter_mut().find_map(Vec::pop) else {
                 return true;
             };
+            if context.active_rules.contains(index) && earlier_seeds.contains(&index) {
+                return false;
+            }
             let node = &context.graph.nodes[index];
             if self.choose_enabling_set(context, node) {
                 let enabling_set = std::mem::take(&mut self.enabling_set);
                 self.add_members(context, &enabling_set);
                 self.enabling_set = enabling_set;
             } else {
-                self.add_members(context, &node.conflicts);
+                self.add_members(context, &node.writers);
+                if let Some(affected_nodes) = context.affected_nodes.get(index) {
+                    self.add_members(context, affected_nodes);
+                }
             }
         }
         false

@@ -1,11 +1,13 @@
 //! The static dependencies from which stubborn sets are built.
 
 use fixedbitset::FixedBitSet;
+use fleetcheck_model::Description;
 use fleetcheck_model::analysis::{Analysis, Footprint};
-use fleetcheck_model::ir::{Effects, Expr, Program};
-use fleetcheck_model::{Description, Field};
+use fleetcheck_model::ir::{Condition, Effects, Expr, Program};
 use indexmap::IndexSet;
+use itertools::Itertools;
 
+use super::sensitivity::{Routine, Sensitivity, SensitivityBuilder};
 use super::{MAX_NODE_COUNT, StubbornError};
 
 /// Nodes `0..rule_count` are the rule instances. The others are *observers*: rules without a body
@@ -17,14 +19,17 @@ pub(super) struct Graph {
     /// Per predicate, the rules that write a field that it reads.
     pub predicate_writers: Vec<FixedBitSet>,
     /// Per rule, the fields that it may write, by descending significance in the state order.
-    pub written_fields: Vec<Vec<Field>>,
+    pub written_fields: Vec<Vec<usize>>,
+    /// Per field, the nodes that read it.
+    pub readers: Vec<FixedBitSet>,
+    pub sensitivities: Vec<Sensitivity>,
 }
 
 pub(super) struct Node {
     /// The leading conjuncts of the guard that have no side effect, in evaluation order.
     pub conjuncts: Vec<Conjunct>,
-    /// The nodes that write what this one reads or writes, or that read what it writes.
-    pub conflicts: FixedBitSet,
+    /// The rules that write what this node reads or writes.
+    pub writers: FixedBitSet,
 }
 
 pub(super) struct Conjunct {
@@ -33,7 +38,7 @@ pub(super) struct Conjunct {
     pub can_fail: bool,
 }
 
-/// A node before its conflicts are known.
+/// A node before it is linked to the others.
 struct Draft {
     conjuncts: Vec<Expr>,
     read_fields: Vec<usize>,
@@ -47,11 +52,12 @@ impl Graph {
         check_liveness: bool,
     ) -> Result<Self, StubbornError> {
         let builder = Builder {
+            program,
             analysis: Analysis::new(program),
-            fields: &description.fields,
         };
-        let observers = builder.list_observers(program, check_liveness);
-        let node_count = program.rules.len() + observers.len();
+        let properties = builder.list_properties(check_liveness);
+        let observers = properties.iter().flat_map(|(_, guards)| guards);
+        let node_count = program.rules.len() + observers.clone().count();
         if node_count > MAX_NODE_COUNT {
             return Err(StubbornError::TooLarge(node_count));
         }
@@ -61,46 +67,48 @@ impl Graph {
             read_fields: builder.list_fields(&rule.read_mask),
             written_fields: builder.list_fields(&rule.write_mask),
         });
-        let observer_drafts = (observers.iter()).map(|guard| builder.create_observer(guard));
+        let observer_drafts = observers.map(|guard| builder.create_observer(guard));
         let drafts: Vec<Draft> = rule_drafts.chain(observer_drafts).collect();
-        Ok(builder.link_nodes(&drafts, program.rules.len()))
+        let sensitivities = builder.compute_sensitivities(&drafts, &properties);
+        Ok(builder.link_nodes(&drafts, sensitivities))
     }
 }
 
+/// A checked property and the guards of its observers.
+type Property<'a> = (&'a Condition, Vec<Expr>);
+
 struct Builder<'a> {
+    program: &'a Program,
     analysis: Analysis<'a>,
-    fields: &'a [Field],
 }
 
-impl Builder<'_> {
+impl<'a> Builder<'a> {
     fn list_fields(&self, mask: &[u64]) -> Vec<usize> {
-        let is_masked = |&index: &usize| {
-            let field: &Field = &self.fields[index];
-            mask[field.word] & field.get_mask() != 0
-        };
-        (0..self.fields.len()).filter(is_masked).collect()
+        let fields = self.program.layout.get_fields().iter();
+        (fields.positions(|field| mask[field.word] & field.get_mask() != 0)).collect()
     }
 
     fn list_read_fields(&self, expr: &Expr) -> Vec<usize> {
         self.list_fields(&self.analysis.get_footprint(expr).read_mask)
     }
 
-    /// Returns the distinct guards of the observers.
-    fn list_observers(&self, program: &Program, check_liveness: bool) -> IndexSet<Expr> {
-        let mut observers = IndexSet::new();
-        for invariant in &program.invariants {
+    fn list_properties(&self, check_liveness: bool) -> Vec<Property<'a>> {
+        let invariants = self.program.invariants.iter().map(|invariant| {
             let conjuncts = match self.analysis.get_footprint(&invariant.value).is_pure() {
                 true => invariant.value.get_conjuncts(),
                 false => std::slice::from_ref(&invariant.value),
             };
-            for conjunct in conjuncts {
-                observers.insert(!conjunct.clone());
-            }
-        }
-        let covers = program.cover_conditions.iter().map(|entry| &entry.1);
-        let liveness = program.liveness.iter().filter(|_| check_liveness);
-        observers.extend(covers.chain(liveness).map(|goal| goal.value.clone()));
-        observers
+            (
+                invariant,
+                conjuncts.iter().map(|conjunct| !conjunct.clone()).collect(),
+            )
+        });
+        let covers = self.program.cover_conditions.iter().map(|entry| &entry.1);
+        let liveness = self.program.liveness.iter().filter(|_| check_liveness);
+        let goals = covers
+            .chain(liveness)
+            .map(|goal| (goal, vec![goal.value.clone()]));
+        invariants.chain(goals).collect()
     }
 
     fn create_observer(&self, guard: &Expr) -> Draft {
@@ -116,24 +124,48 @@ impl Builder<'_> {
         }
     }
 
-    fn link_nodes(&self, drafts: &[Draft], rule_count: usize) -> Graph {
+    /// Properties go first, because one can couple all processes and the work is bounded.
+    fn compute_sensitivities(&self, drafts: &[Draft], properties: &[Property]) -> Vec<Sensitivity> {
+        let program = self.program;
+        let mut builder = SensitivityBuilder::new(program, &self.analysis, drafts.len());
+        let mut end = program.rules.len();
+        for (condition, guards) in properties {
+            end += guards.len();
+            for field in self.list_read_fields(&condition.value) {
+                let routine = Some(Routine::Property(condition));
+                builder.add_reader(field, routine, end - guards.len()..end);
+            }
+        }
+        let assumed_fields: IndexSet<usize> = (program.assumptions.iter())
+            .flat_map(|assumption| self.list_read_fields(&assumption.value))
+            .collect();
+        for (node, (rule, draft)) in program.rules.iter().zip(drafts).enumerate() {
+            for field in &draft.read_fields {
+                // A writer of the field conflicts with the other writers anyway.
+                let is_analyzed = !assumed_fields.contains(field)
+                    && draft.written_fields.binary_search(field).is_err();
+                let routine = is_analyzed.then_some(Routine::Rule(rule));
+                builder.add_reader(*field, routine, node..node + 1);
+            }
+        }
+        builder.sensitivities
+    }
+
+    fn link_nodes(&self, drafts: &[Draft], sensitivities: Vec<Sensitivity>) -> Graph {
         let empty = FixedBitSet::with_capacity(drafts.len());
-        let mut readers = vec![empty.clone(); self.fields.len()];
+        let mut readers = vec![empty.clone(); sensitivities.len()];
         let mut writers = readers.clone();
         for (node, draft) in drafts.iter().enumerate() {
             (draft.read_fields.iter()).for_each(|&field| readers[field].insert(node));
             (draft.written_fields.iter()).for_each(|&field| writers[field].insert(node));
         }
-        let collect_nodes = |sets: &[FixedBitSet], fields: &[usize]| {
+        let collect_writers = |fields: &[usize]| {
             let mut nodes = empty.clone();
-            (fields.iter()).for_each(|&field| nodes.union_with(&sets[field]));
+            (fields.iter()).for_each(|&field| nodes.union_with(&writers[field]));
             nodes
         };
         let mut predicates = IndexSet::new();
         let nodes = drafts.iter().map(|draft| {
-            let mut conflicts = collect_nodes(&writers, &draft.read_fields);
-            conflicts.union_with(&collect_nodes(&writers, &draft.written_fields));
-            conflicts.union_with(&collect_nodes(&readers, &draft.written_fields));
             let conjuncts = draft.conjuncts.iter().map_while(|conjunct| {
                 let footprint = Some(self.analysis.get_footprint(conjunct));
                 let effects = footprint.filter(Footprint::is_pure)?.effects;
@@ -144,23 +176,25 @@ impl Builder<'_> {
             });
             Node {
                 conjuncts: conjuncts.collect(),
-                conflicts,
+                writers: collect_writers(&[&draft.read_fields[..], &draft.written_fields].concat()),
             }
         });
         Graph {
             nodes: nodes.collect(),
             predicate_writers: (predicates.iter())
-                .map(|predicate| collect_nodes(&writers, &self.list_read_fields(predicate)))
+                .map(|predicate| collect_writers(&self.list_read_fields(predicate)))
                 .collect(),
             predicates: predicates.into_iter().collect(),
-            written_fields: self.order_written_fields(&drafts[..rule_count]),
+            written_fields: self.order_written_fields(&drafts[..self.program.rules.len()]),
+            readers,
+            sensitivities,
         }
     }
 
     /// States are ordered lexicographically by field. The most significant fields are those that
     /// the most rules both test and write: program counters, which mostly increase.
-    fn order_written_fields(&self, rules: &[Draft]) -> Vec<Vec<Field>> {
-        let mut scores = vec![0; self.fields.len()];
+    fn order_written_fields(&self, rules: &[Draft]) -> Vec<Vec<usize>> {
+        let mut scores = vec![0; self.program.layout.get_fields().len()];
         for rule in rules {
             let tested: IndexSet<usize> = (rule.conjuncts.iter())
                 .flat_map(|conjunct| self.list_read_fields(conjunct))
@@ -172,7 +206,7 @@ impl Builder<'_> {
         let order_fields = |rule: &Draft| {
             let mut fields = rule.written_fields.clone();
             fields.sort_by_key(|&field| (std::cmp::Reverse(scores[field]), field));
-            (fields.iter().map(|&field| self.fields[field].clone())).collect()
+            fields
         };
         rules.iter().map(order_fields).collect()
     }

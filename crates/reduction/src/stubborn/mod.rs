@@ -2,6 +2,7 @@
 
 mod closure;
 mod graph;
+mod sensitivity;
 
 use std::cell::RefCell;
 use std::sync::Arc;
@@ -15,6 +16,9 @@ use graph::Graph;
 
 /// Bound on rule instances plus property conjuncts. The conflict matrix is quadratic in it.
 pub const MAX_NODE_COUNT: usize = 1 << 14;
+
+/// Stack size for recursion over the deepest IR. Pages are committed only when they are used.
+const STACK_BYTES: usize = 256 << 20;
 
 #[derive(Clone, Debug, thiserror::Error)]
 pub enum StubbornError {
@@ -41,6 +45,9 @@ pub struct GuardedStubbornSets {
 struct Workspace {
     valuation: Valuation,
     active_rules: FixedBitSet,
+    affected_nodes: Vec<FixedBitSet>,
+    /// The readers of the fields that one rule changes.
+    readers: FixedBitSet,
     /// The rules that satisfy the proviso.
     seeds: Vec<usize>,
     closure: Closure,
@@ -55,7 +62,10 @@ thread_local! {
 impl GuardedStubbornSets {
     /// The sets preserve the liveness properties of `model` only if `check_liveness` is set.
     pub fn new(model: Arc<CompiledModel>, check_liveness: bool) -> Result<Self, StubbornError> {
-        let graph = Graph::new(model.get_program(), model.get_description(), check_liveness)?;
+        let (program, description) = (model.get_program(), model.get_description());
+        let graph = stacker::grow(STACK_BYTES, || {
+            Graph::new(program, description, check_liveness)
+        })?;
         Ok(Self {
             predicates: model.compile_predicates(&graph.predicates)?,
             model,
@@ -74,51 +84,67 @@ impl GuardedStubbornSets {
         }
     }
 
-    /// Fills `valuation`, `active_rules` and `seeds`. Leaves no seed if a rule fails.
+    /// Fills `valuation`, `active_rules`, `affected_nodes` and `seeds`. Leaves no seed if a rule
+    /// fails.
     fn classify_rules(&self, state: &[u64], workspace: &mut Workspace) {
         let description = self.model.get_description();
-        let Workspace {
-            valuation,
-            active_rules,
-            seeds,
-            successor,
-            covers,
-            ..
-        } = workspace;
-        let word_count = self.graph.predicates.len().div_ceil(64);
-        valuation.false_set.resize(word_count, 0);
-        valuation.failing_set.resize(word_count, 0);
-        (self.predicates).evaluate(state, &mut valuation.false_set, &mut valuation.failing_set);
-        successor.resize(state.len(), 0);
-        covers.resize(description.covers.len(), 0);
-        reset_set(active_rules, self.graph.nodes.len());
-        seeds.clear();
+        let Valuation {
+            false_set,
+            failing_set,
+        } = &mut workspace.valuation;
+        false_set.resize(self.graph.predicates.len().div_ceil(64), 0);
+        failing_set.resize(false_set.len(), 0);
+        self.predicates.evaluate(state, false_set, failing_set);
+        workspace.successor.resize(state.len(), 0);
+        workspace.covers.resize(description.covers.len(), 0);
+        (workspace.affected_nodes).resize_with(description.rules.len(), FixedBitSet::new);
+        reset_set(&mut workspace.active_rules, self.graph.nodes.len());
+        workspace.seeds.clear();
         let mut has_failure = false;
         for rule in 0..description.rules.len() {
-            if valuation.is_blocked(&self.graph.nodes[rule]) {
+            if workspace.valuation.is_blocked(&self.graph.nodes[rule]) {
                 continue;
             }
-            active_rules.insert(rule);
-            match self.model.fire_rule(rule, state, successor, covers) {
-                Outcome::Fired if self.satisfies_proviso(rule, state, successor) => {
-                    seeds.push(rule);
-                }
+            workspace.active_rules.insert(rule);
+            reset_set(&mut workspace.affected_nodes[rule], self.graph.nodes.len());
+            match (self.model).fire_rule(
+                rule,
+                state,
+                &mut workspace.successor,
+                &mut workspace.covers,
+            ) {
+                Outcome::Fired => self.record_changes(rule, state, workspace),
                 Outcome::Failed(_) => has_failure = true,
-                _ => {}
+                Outcome::Disabled | Outcome::Pruned => {}
             }
         }
         if has_failure {
-            seeds.clear();
+            workspace.seeds.clear();
         }
     }
 
-    /// Whether `successor`, which `rule` produced, is greater than `state`.
-    fn satisfies_proviso(&self, rule: usize, state: &[u64], successor: &[u64]) -> bool {
-        let fields = self.graph.written_fields[rule].iter();
-        let mut codes = fields
-            .map(|field| [state, successor].map(|words| words[field.word] & field.get_mask()));
-        (codes.find(|[old, new]| old != new))
-            .is_some_and(|[old, new]| old < new || !self.has_proviso)
+    /// Compares `state` with `workspace.successor`, which `rule` produced. Sets the affected nodes
+    /// of `rule`, and makes it a seed if the successor is greater.
+    fn record_changes(&self, rule: usize, state: &[u64], workspace: &mut Workspace) {
+        let fields = &self.model.get_description().fields;
+        let affected_nodes = &mut workspace.affected_nodes[rule];
+        reset_set(&mut workspace.readers, self.graph.nodes.len());
+        let mut is_greater = None;
+        for &index in &self.graph.written_fields[rule] {
+            let field = &fields[index];
+            let [old, new] = [state, &workspace.successor]
+                .map(|words| (words[field.word] & field.get_mask()) >> field.shift);
+            if old != new {
+                is_greater.get_or_insert(old < new);
+                workspace.readers.union_with(&self.graph.readers[index]);
+                self.graph.sensitivities[index].add_affected_nodes(old, new, affected_nodes);
+            }
+        }
+        // Sensitivity is that of a whole property, so any change counts for its observers.
+        affected_nodes.intersect_with(&workspace.readers);
+        if is_greater.is_some_and(|is_greater| is_greater || !self.has_proviso) {
+            workspace.seeds.push(rule);
+        }
     }
 }
 
@@ -130,12 +156,13 @@ impl StubbornSets for GuardedStubbornSets {
                 graph: &self.graph,
                 valuation: &workspace.valuation,
                 active_rules: &workspace.active_rules,
+                affected_nodes: &workspace.affected_nodes,
             };
             write_rule_set(context.active_rules.ones(), selected);
             let mut best_count = context.active_rules.count_ones(..);
             let closure = &mut workspace.closure;
-            for &seed in &workspace.seeds {
-                if closure.close_seed(&context, seed, best_count) {
+            for (index, &seed) in workspace.seeds.iter().enumerate() {
+                if closure.close_seed(&context, seed, &workspace.seeds[..index], best_count) {
                     best_count = closure.active_count;
                     write_rule_set(
                         context.active_rules.intersection(&closure.members),

@@ -3,11 +3,13 @@
 //! The values of all permuted scalarsets are numbered consecutively and called *elements*. A
 //! *labeling* maps each element to an element of the same scalarset, bijectively.
 
+mod enumeration;
 mod family;
 mod partition;
 mod rows;
 mod search;
 
+use std::cmp::Ordering;
 use std::collections::HashSet;
 use std::ops::Range;
 use std::sync::Arc;
@@ -15,7 +17,9 @@ use std::sync::Arc;
 use fleetcheck_model::{
     Canonicalizer, CompileError, Coordinate, Description, Field, ScalarsetLayout, Symmetry,
 };
+use itertools::Itertools;
 
+use enumeration::EnumeratingCanonicalizer;
 use family::FamilySet;
 use rows::RowCanonicalizer;
 use search::SearchCanonicalizer;
@@ -68,6 +72,10 @@ impl ScalarsetGroup {
     pub fn new(layout: ScalarsetLayout, description: &Description) -> Self {
         assert_eq!(layout.field_coordinates.len(), description.fields.len());
         assert_eq!(layout.rule_coordinates.len(), description.rules.len());
+        Self::from_fields(layout, description.fields.clone(), description.word_count)
+    }
+
+    fn from_fields(layout: ScalarsetLayout, fields: Vec<Field>, word_count: usize) -> Self {
         let mut element_count = 0;
         let element_ranges = (layout.sizes.iter())
             .map(|size| {
@@ -78,8 +86,8 @@ impl ScalarsetGroup {
         assert!(element_count <= ScalarsetLayout::MAX_VALUE_COUNT);
         let action = Action {
             layout,
-            fields: description.fields.clone(),
-            word_count: description.word_count,
+            fields,
+            word_count,
             element_ranges,
         };
         let families = FamilySet::new(&action, |_| true);
@@ -90,16 +98,21 @@ impl ScalarsetGroup {
         }
     }
 
-    /// Returns the permutation that maps value `v` of scalarset `s` to `images[s][v]`.
-    pub fn create_permutation(&self, images: &[Vec<usize>]) -> Permutation {
-        let scalarsets = self.action.element_ranges.iter().zip(images);
-        let labels = scalarsets.flat_map(|(range, images)| {
-            assert_eq!(images.len(), range.len());
-            images.iter().map(|image| (range.start + image) as u8)
-        });
-        Permutation {
-            labeling: labels.collect(),
-        }
+    /// Returns the group that permutes only the scalarsets that satisfy `is_kept`.
+    fn create_subgroup(&self, is_kept: impl Fn(usize) -> bool) -> Self {
+        let action = &self.action;
+        let layout = action.layout.select_scalarsets(is_kept);
+        Self::from_fields(layout, action.fields.clone(), action.word_count)
+    }
+
+    /// Lists all permutations, beginning with the identity.
+    pub fn list_permutations(&self) -> impl Iterator<Item = Permutation> {
+        (self.action.element_ranges.iter())
+            .map(|range| (range.start as u8..range.end as u8).permutations(range.len()))
+            .multi_cartesian_product()
+            .map(|labels| Permutation {
+                labeling: labels.concat(),
+            })
     }
 
     /// Returns the distinct permutations among `draw_count` draws from a fixed random sequence.
@@ -114,11 +127,6 @@ impl ScalarsetGroup {
             let labeling = labeling.clone();
             (seen.insert(labeling.clone())).then_some(Permutation { labeling })
         })
-    }
-
-    /// Returns the number of values of each scalarset.
-    pub fn get_sizes(&self) -> &[usize] {
-        &self.action.layout.sizes
     }
 
     pub fn permute_state(&self, permutation: &Permutation, state: &[u64]) -> Vec<u64> {
@@ -182,11 +190,21 @@ impl Symmetry for ScalarsetGroup {
         &self,
         leaf_mask: &[u64],
     ) -> Result<Box<dyn Canonicalizer>, CompileError> {
-        match RowCanonicalizer::new(&self.action, &self.split_families(leaf_mask))? {
-            Some(canonicalizer) => Ok(Box::new(canonicalizer)),
-            None => Ok(self.create_general_canonicalizer(leaf_mask)),
+        if let Some(canonicalizer) = RowCanonicalizer::new(self, leaf_mask)? {
+            return Ok(Box::new(canonicalizer));
         }
+        if let Some(canonicalizer) = EnumeratingCanonicalizer::new(self, leaf_mask)? {
+            return Ok(Box::new(canonicalizer));
+        }
+        Ok(self.create_general_canonicalizer(leaf_mask))
     }
+}
+
+/// Orders states by the bits of `core_mask` first.
+fn compare_states(core_mask: &[u64], left: &[u64], right: &[u64]) -> Ordering {
+    let [left_core, right_core] =
+        [left, right].map(|state| state.iter().zip(core_mask).map(|(word, mask)| word & mask));
+    left_core.cmp(right_core).then_with(|| left.cmp(right))
 }
 
 /// Returns the least image of `index`: it numbers the values of each scalarset in order of first

@@ -5,11 +5,11 @@
 
 use std::sync::Arc;
 
-use fleetcheck_codegen::{Column, RowSorter, RowTable};
+use fleetcheck_codegen::{Column, Ranks, RowSorter, RowTable};
 use fleetcheck_model::{Canonicalizer, CompileError};
 
 use super::family::{Family, FamilySet};
-use super::{Action, count_assignments};
+use super::{Action, ScalarsetGroup, count_assignments};
 
 pub(super) struct RowCanonicalizer {
     action: Arc<Action>,
@@ -19,8 +19,9 @@ pub(super) struct RowCanonicalizer {
 }
 
 impl RowCanonicalizer {
-    /// Returns `None` if `parts` has a relation or exceeds the limits of [`RowSorter`].
-    pub fn new(action: &Arc<Action>, parts: &[FamilySet; 2]) -> Result<Option<Self>, CompileError> {
+    /// Returns `None` if `group` has a relation or exceeds the limits of [`RowSorter`].
+    pub fn new(group: &ScalarsetGroup, leaf_mask: &[u64]) -> Result<Option<Self>, CompileError> {
+        let (action, parts) = (&group.action, group.split_families(leaf_mask));
         if (parts.iter().flat_map(|part| &part.families)).any(Family::is_relation) {
             return Ok(None);
         }
@@ -42,6 +43,16 @@ impl RowCanonicalizer {
             orbit_sizes: (0..1 << action.count_elements()).map(count_orbit).collect(),
         }))
     }
+
+    #[inline]
+    pub fn sort_rows(&self, state: &mut [u64]) -> Ranks {
+        self.sorter.sort_rows(state)
+    }
+
+    #[inline]
+    pub fn permute_rule(&self, rule: usize, ranks: Ranks) -> usize {
+        (self.action).permute_rule(rule, |element| ranks.get_rank(element))
+    }
 }
 
 fn list_columns(part: &FamilySet, scalarset: usize) -> Vec<Column> {
@@ -62,8 +73,8 @@ fn list_columns(part: &FamilySet, scalarset: usize) -> Vec<Column> {
 
 impl Canonicalizer for RowCanonicalizer {
     fn canonicalize_state(&self, state: &mut [u64], rule: Option<usize>) -> Option<usize> {
-        let ranks = self.sorter.sort_rows(state);
-        Some((self.action).permute_rule(rule?, |element| ranks.get_rank(element)))
+        let ranks = self.sort_rows(state);
+        Some(self.permute_rule(rule?, ranks))
     }
 
     fn count_orbit(&self, state: &[u64]) -> u128 {

@@ -18,7 +18,7 @@ use fleetcheck_model::Canonicalizer;
 
 use super::family::{Family, FamilySet};
 use super::partition::Partition;
-use super::{Action, count_assignments};
+use super::{Action, compare_states, count_assignments};
 
 const CORE: usize = 0;
 const LEAF: usize = 1;
@@ -246,7 +246,11 @@ impl Search<'_> {
     fn record_terminal(&mut self, mut node: Node, weight: u128) {
         let ordering = match self.workspace.best_count {
             0 => Ordering::Less,
-            _ => self.compare_images(&node.image, &self.workspace.best.image),
+            _ => compare_states(
+                &self.parts[CORE].mask,
+                &node.image,
+                &self.workspace.best.image,
+            ),
         };
         let workspace = &mut *self.workspace;
         match ordering {
@@ -258,13 +262,5 @@ impl Search<'_> {
             Ordering::Greater => {}
         }
         workspace.free_nodes.push(node);
-    }
-
-    /// Compares the cores first.
-    fn compare_images(&self, left: &[u64], right: &[u64]) -> Ordering {
-        let masks = &self.parts[CORE].mask;
-        let [left_core, right_core] =
-            [left, right].map(|image| image.iter().zip(masks).map(|(word, mask)| word & mask));
-        left_core.cmp(right_core).then_with(|| left.cmp(right))
     }
 }

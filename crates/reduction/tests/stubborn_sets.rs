@@ -202,3 +202,68 @@ fn refuses_too_many_rules() {
     let result = GuardedStubbornSets::new(model, true);
     assert!(matches!(result, Err(StubbornError::TooLarge(20001))));
 }
+
+/// Generates a model in which each rule mostly touches the variable of one process.
+fn generate_model(random: &mut fastrand::Rng) -> String {
+    let generate_atom = |random: &mut fastrand::Rng| {
+        let [i, j, value] = [(); 3].map(|()| random.usize(..4));
+        match random.usize(..12) {
+            0 => format!("v[v[{i}]] != {value}"),
+            1 => format!("v[{i}] != v[{j}]"),
+            2 => format!("count_values({value}) < 2"),
+            3 => format!("(v[{i}] < {value} | u = 0)"),
+            4 => format!("(v[{i}] = {value} ? v[{j}] : 0) != 1"),
+            5..8 => format!("v[{i}] <= {value}"),
+            _ => format!("v[{i}] != {value}"),
+        }
+    };
+    let mut text = "var v: array [0..3] of 0..3; u: 0..1;
+        function count_values(value: 0..3): 0..4; var total: 0..4; begin total := 0;
+          for i: 0..3 do if v[i] = value then total := total + 1; end; end; return total; end;
+        startstate begin for i: 0..3 do v[i] := i % 2; end; u := 0; end;"
+        .to_owned();
+    for rule in 0..random.usize(8..16) {
+        let (own, other, next) = (rule % 4, random.usize(..4), random.usize(..4));
+        let (current, atom) = ((rule / 4 + own % 2) % 4, generate_atom(random));
+        let step = format!("v[{own}] := (v[{own}] + 1) % 4;");
+        let (guard, body) = match random.usize(..24) {
+            0 => ("true", format!("{step} undefine u;")),
+            1 => ("true", format!("{step} v[{other}] := {next};")),
+            2 => ("true", format!("assume {atom}; {step}")),
+            3 => ("true", format!("assert {atom}; {step}")),
+            4 => ("true", format!("v[{own}] := v[{other}];")),
+            5 | 6 => ("true", format!("if {atom} then {step} end;")),
+            7..12 => (&atom[..], step),
+            12..16 => ("true", format!("v[{own}] := {next};")),
+            _ => ("true", step),
+        };
+        text += &format!("rule v[{own}] = {current} & {guard} ==> begin {body} end;\n");
+    }
+    let [a, b, c, d, e] = [(); 5].map(|()| generate_atom(random));
+    text + &match random.usize(..4) {
+        0 => format!("invariant ({a} | {b}) & ({c} | {d} | {e});"),
+        1 => format!("invariant {a} | {b} | {c}; assume {d} | {e};"),
+        2 => format!("liveness !({a}) & !({b}) & {c};"),
+        _ => format!("invariant {a} | {b}; invariant {c} | {d};"),
+    }
+}
+
+#[test]
+fn preserves_all_findings_of_random_models() {
+    let seed_count =
+        std::env::var("FLEETCHECK_SEED_COUNT").map_or(300, |text| text.parse().unwrap());
+    let mut reduced_count = 0;
+    for seed in 0..seed_count {
+        let text = generate_model(&mut fastrand::Rng::with_seed(seed));
+        let (_, model) = support::compile_model(&text);
+        let sets = GuardedStubbornSets::new(model.clone(), true).unwrap();
+        let (expected, full_count) = explore_model(&model, None);
+        let (findings, count) = explore_model(&model, Some(&sets));
+        assert_eq!(findings, expected, "seed {seed}: {text}");
+        reduced_count += u64::from(count < full_count);
+    }
+    assert!(
+        2 * reduced_count > seed_count,
+        "{reduced_count} models were reduced"
+    );
+}

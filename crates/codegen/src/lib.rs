@@ -4,6 +4,7 @@
 //! within its buffers, never traps and terminates. That allows speculative evaluation, and makes
 //! the safe wrappers sound.
 
+mod backend;
 mod definedness;
 mod emit;
 mod filter;

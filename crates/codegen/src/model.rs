@@ -42,14 +42,10 @@ pub struct CompiledModel {
 /// A rule or a start state.
 struct Transition {
     command: NativeCommand,
-    /// `None` if the status of the command is the outcome.
-    epilogue: Option<Box<Epilogue>>,
-}
-
-/// What remains to be done after a command.
-struct Epilogue {
-    /// Indexes of the global assumptions to evaluate.
-    assumptions: Vec<usize>,
+    /// Indexes of the global assumptions that the command can falsify.
+    assumptions: Box<[usize]>,
+    /// Whether the command has neither assumptions nor covers, so that its status is the outcome.
+    is_plain: bool,
 }
 
 impl CompiledModel {
@@ -68,9 +64,11 @@ impl CompiledModel {
                 .get_command_footprint(source)
                 .effects
                 .contains(Effects::COVER);
-            let epilogue =
-                (has_covers || !assumptions.is_empty()).then(|| Box::new(Epilogue { assumptions }));
-            Transition { command, epilogue }
+            Transition {
+                command,
+                is_plain: !has_covers && assumptions.is_empty(),
+                assumptions: assumptions.into(),
+            }
         };
         let start_states = (start_states.into_iter().zip(&program.start_states))
             .map(|(command, source)| {
@@ -122,30 +120,27 @@ impl CompiledModel {
         successor: &mut [u64],
         covers: &mut [u8],
     ) -> Outcome {
-        match &transition.epilogue {
-            None => convert_status(transition.command.run(state, successor, covers)),
-            Some(epilogue) => {
-                self.run_with_epilogue(&transition.command, epilogue, state, successor, covers)
-            }
+        if transition.is_plain {
+            return convert_status(transition.command.run(state, successor, covers));
         }
+        self.run_with_assumptions(transition, state, successor, covers)
     }
 
     /// Cover hits count only if the command fires and no assumption discards its successor.
     #[inline(never)]
-    fn run_with_epilogue(
+    fn run_with_assumptions(
         &self,
-        command: &NativeCommand,
-        epilogue: &Epilogue,
+        transition: &Transition,
         state: &[u64],
         successor: &mut [u64],
         covers: &mut [u8],
     ) -> Outcome {
         let mut hits = SmallVec::<[u8; 64]>::from_slice(covers);
-        let outcome = convert_status(command.run(state, successor, &mut hits));
+        let outcome = convert_status(transition.command.run(state, successor, &mut hits));
         if outcome != Outcome::Fired {
             return outcome;
         }
-        for index in &epilogue.assumptions {
+        for index in &transition.assumptions {
             match self.assumptions[*index].evaluate(successor).into_truth() {
                 Ok(true) => {}
                 Ok(false) => return Outcome::Pruned,
@@ -166,6 +161,14 @@ impl CompiledModel {
             })
             .expect("an invariant that compiles in a filter compiles alone")
         })
+    }
+}
+
+impl Drop for CompiledModel {
+    /// Dropping an expression recurses as deep as it nests.
+    fn drop(&mut self) {
+        let program = std::mem::take(&mut self.program);
+        run_on_deep_stack(|| drop(program));
     }
 }
 

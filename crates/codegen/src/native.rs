@@ -1,40 +1,28 @@
-//! Runs Cranelift, owns executable memory, and calls generated code.
+//! Owns executable memory, and calls generated code.
 //!
 //! Invariant: a wrapper holds everything whose address is in its code, and checks the length of
 //! every buffer that it passes. Generated code is total (see the crate's documentation), so no
 //! buffer content can make a call unsound.
 #![allow(unsafe_code)]
 
-use std::cell::RefCell;
-use std::fmt::Display;
 use std::sync::atomic::Ordering;
 use std::sync::{Arc, Mutex};
 
 use cranelift_codegen::isa::OwnedTargetIsa;
-use cranelift_codegen::settings::{self, Configurable};
-use cranelift_codegen::{Context, control::ControlPlane};
-use cranelift_frontend::{FunctionBuilder, FunctionBuilderContext};
 use cranelift_jit::{JITBuilder, JITModule};
-use cranelift_module::Module;
 use fleetcheck_model::CompileError;
 use fleetcheck_model::analysis::Analysis;
 use fleetcheck_model::ir::{Command, Condition, Program};
 
+use crate::backend::{compile_routine, create_host_isa, load_codes};
 use crate::emit::{Emitter, Status};
 use crate::filter::{Check, Plan};
 use crate::parallel::map_in_parallel;
 use crate::row_sort::{Column, RowTable};
 use crate::runtime::Runtime;
 
-/// Two frames of this size and the 6 MiB that recursion may take fit a 16 MiB stack with room to spare.
-const MAX_FRAME_BYTES: u32 = 3 << 20;
-
 /// The native signature of every routine but the model's own functions.
 type Entry = unsafe extern "C" fn(state: *const u64, output: *mut u64, extra: *mut u8) -> u64;
-
-fn convert_error(error: impl Display) -> CompileError {
-    CompileError(error.to_string())
-}
 
 /// Executable memory, which is released on drop.
 struct CodeMemory(Mutex<Option<JITModule>>);
@@ -167,7 +155,7 @@ impl Compiler {
         emit: impl Fn(&mut Emitter, &T) + Sync,
     ) -> Result<(Arc<CodeMemory>, Vec<*const u8>), CompileError> {
         let codes = map_in_parallel(sources, self.thread_count, |source| {
-            self.compile_one(|emitter| emit(emitter, source))
+            compile_routine(&*self.isa, &self.runtime, |emitter| emit(emitter, source))
         });
         let mut module = JITModule::new(JITBuilder::with_isa(
             self.isa.clone(),
@@ -176,73 +164,6 @@ impl Compiler {
         let addresses = load_codes(&mut module, codes);
         Ok((Arc::new(CodeMemory(Mutex::new(Some(module)))), addresses?))
     }
-
-    /// Returns machine code without relocations: the emitter calls only through addresses.
-    fn compile_one(&self, emit: impl FnOnce(&mut Emitter)) -> Result<Vec<u8>, CompileError> {
-        thread_local! {
-            static CONTEXTS: RefCell<(Context, FunctionBuilderContext)> = RefCell::new((Context::new(), FunctionBuilderContext::new()));
-        }
-        CONTEXTS.with_borrow_mut(|(context, builder_context)| {
-            context.clear();
-            context.func.signature.call_conv = self.isa.default_call_conv();
-            let mut emitter = Emitter::new(FunctionBuilder::new(&mut context.func, builder_context), &self.runtime);
-            emit(&mut emitter);
-            emitter.finish(self.isa.frontend_config());
-            let frame_bytes = context.func.fixed_stack_size();
-            if frame_bytes > MAX_FRAME_BYTES {
-                return Err(CompileError(format!(
-                    "the local variables of one rule or function take {frame_bytes} bytes; the limit is {MAX_FRAME_BYTES}"
-                )));
-            }
-            let code = context.compile(&*self.isa, &mut ControlPlane::default()).map_err(|error| convert_error(format!("{error:?}")))?;
-            assert!(code.buffer.relocs().is_empty(), "generated code has relocations");
-            Ok(code.code_buffer().to_vec())
-        })
-    }
-}
-
-fn create_host_isa() -> Result<OwnedTargetIsa, CompileError> {
-    let mut flags = settings::builder();
-    let verifier = if cfg!(debug_assertions) {
-        "true"
-    } else {
-        "false"
-    };
-    for (name, value) in [
-        ("opt_level", "speed"),
-        ("enable_verifier", verifier),
-        ("unwind_info", "false"),
-        ("enable_probestack", "true"),
-        ("probestack_strategy", "inline"),
-    ] {
-        flags.set(name, value).map_err(convert_error)?;
-    }
-    cranelift_native::builder()
-        .map_err(convert_error)?
-        .finish(settings::Flags::new(flags))
-        .map_err(convert_error)
-}
-
-fn load_codes(
-    module: &mut JITModule,
-    codes: Vec<Result<Vec<u8>, CompileError>>,
-) -> Result<Vec<*const u8>, CompileError> {
-    let signature = module.make_signature();
-    let mut ids = Vec::new();
-    for code in codes {
-        let id = module
-            .declare_anonymous_function(&signature)
-            .map_err(convert_error)?;
-        module
-            .define_function_bytes(id, 32, &code?, &[])
-            .map_err(convert_error)?;
-        ids.push(id);
-    }
-    module.finalize_definitions().map_err(convert_error)?;
-    Ok(ids
-        .into_iter()
-        .map(|id| module.get_finalized_function(id))
-        .collect())
 }
 
 #[derive(Clone)]

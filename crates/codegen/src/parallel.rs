@@ -2,9 +2,13 @@
 
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::thread;
+use std::time::{Duration, Instant};
 
 /// Only the pages that are touched take memory.
 const STACK_BYTES: usize = 256 << 20;
+
+/// Less work than this does not repay starting a thread.
+const MIN_THREAD_WORK: Duration = Duration::from_millis(1);
 
 /// Runs `task` on a thread with a deep stack.
 pub fn run_on_deep_stack<R: Send>(task: impl FnOnce() -> R + Send) -> R {
@@ -23,14 +27,22 @@ pub fn map_in_parallel<'a, T: Sync, R: Send>(
         let index = next_index.fetch_add(1, Ordering::Relaxed);
         Some((index, transform(items.get(index)?)))
     };
+    // The first items tell how many threads the others are worth.
+    let start = Instant::now();
+    let mut results: Vec<_> =
+        std::iter::from_fn(|| (start.elapsed() < MIN_THREAD_WORK).then(claim_item)?).collect();
+    let remaining_count = items.len() - results.len();
+    let remaining_work = start
+        .elapsed()
+        .mul_f64(remaining_count as f64 / results.len().max(1) as f64);
+    let worthwhile_count = remaining_work.div_duration_f64(MIN_THREAD_WORK) as usize;
     let process_items = || std::iter::from_fn(claim_item).collect::<Vec<_>>();
-    let mut results = thread::scope(|scope| {
-        let threads: Vec<_> = (1..thread_count.min(items.len()))
+    thread::scope(|scope| {
+        let threads: Vec<_> = (1..thread_count.min(remaining_count).min(worthwhile_count))
             .map(|_| spawn_thread(scope, process_items))
             .collect();
-        let mut results = process_items();
+        results.extend(process_items());
         results.extend(threads.into_iter().flat_map(join_thread));
-        results
     });
     results.sort_unstable_by_key(|(index, _)| *index);
     results.into_iter().map(|(_, result)| result).collect()

@@ -12,7 +12,6 @@ const ERROR: FailureId = 1;
 fn create_command(body: Expr) -> Command {
     Command {
         instance: Instance::default(),
-        local_count: 0,
         guard: Expr::boolean(true),
         body,
     }
@@ -59,7 +58,6 @@ fn run_recursion(depth: u64, call_count: usize, frame_length: usize) -> Outcome 
     let mut program = create_program(1, Domain::BOOLEAN, call(Expr::constant(depth as i64)));
     program.functions.push(Function {
         parameter_count: 1,
-        local_count: 1 + frame_length,
         body,
     });
     fire_rule(&compile_program(program, 1).unwrap(), 1)

@@ -51,7 +51,6 @@ pub struct Program {
 #[derive(Clone, Debug)]
 pub struct Command {
     pub instance: Instance,
-    pub local_count: usize,
     /// No element of `guard.get_conjuncts()` reads a local that another one wrote, but `body` may.
     /// Writes to the state reach the successor, and are discarded if the rule is disabled.
     pub guard: Expr,
@@ -62,7 +61,6 @@ pub struct Command {
 #[derive(Clone, Debug)]
 pub struct Condition {
     pub instance: Instance,
-    pub local_count: usize,
     /// As for a guard, conjuncts share no locals. Writes to the state are visible only until the
     /// condition ends, [`Kind::Abandon`] makes it true, and [`Kind::Cover`] has no effect.
     pub value: Expr,
@@ -72,7 +70,6 @@ pub struct Condition {
 #[derive(Clone, Debug)]
 pub struct Function {
     pub parameter_count: usize,
-    pub local_count: usize,
     /// The value of `body` is the result.
     pub body: Expr,
 }

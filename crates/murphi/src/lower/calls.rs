@@ -266,13 +266,11 @@ impl Lowerer<'_> {
         let mut functions = Vec::new();
         while let Some(&id) = self.called_functions.get(functions.len()) {
             let span = self.model.functions[id].span;
-            let ((parameter_count, body), local_count) =
-                self.lower_routine(span, ROUTINE_BUDGET, |lowerer| {
-                    lowerer.lower_called_function(id)
-                })?;
+            let (parameter_count, body) = self.lower_routine(span, ROUTINE_BUDGET, |lowerer| {
+                lowerer.lower_called_function(id)
+            })?;
             functions.push(ir::Function {
                 parameter_count,
-                local_count,
                 body,
             });
         }

@@ -169,13 +169,13 @@ impl<'m> Lowerer<'m> {
         })
     }
 
-    /// Runs `lower` for a new routine at `span`, and returns its result and its number of locals.
+    /// Runs `lower` for a new routine at `span`, and returns its result.
     fn lower_routine<T>(
         &mut self,
         span: Span,
         budget: usize,
         lower: impl FnOnce(&mut Self) -> T,
-    ) -> Result<(T, usize)> {
+    ) -> Result<T> {
         let budget = budget.min(self.routine_budget);
         self.routine = Routine {
             inline_budget: budget,
@@ -189,7 +189,7 @@ impl<'m> Lowerer<'m> {
             );
             return Err(Diagnostic::new(span, message));
         }
-        Ok((result, self.routine.local_count))
+        Ok(result)
     }
 
     fn create_label(&mut self) -> Label {
@@ -201,16 +201,14 @@ impl<'m> Lowerer<'m> {
         let mut commands = Vec::new();
         for (declaration, rule) in rules.iter().enumerate() {
             for arguments in rule.header.list_arguments() {
-                let ((guard, body), local_count) =
-                    self.lower_routine(rule.header.span, budget, |lowerer| {
-                        lowerer.lower_rule(rule, &arguments)
-                    })?;
+                let (guard, body) = self.lower_routine(rule.header.span, budget, |lowerer| {
+                    lowerer.lower_rule(rule, &arguments)
+                })?;
                 let instance = self
                     .model
                     .describe_instance(declaration, &rule.header, &arguments);
                 commands.push(Command {
                     instance,
-                    local_count,
                     guard,
                     body,
                 });
@@ -240,18 +238,13 @@ impl<'m> Lowerer<'m> {
         let mut conditions = Vec::new();
         for (declaration, Property { header, condition }) in properties {
             for arguments in header.list_arguments() {
-                let ((value, _), local_count) =
-                    self.lower_routine(header.span, ROUTINE_BUDGET, |lowerer| {
-                        lowerer.lower_entry(header, &arguments, Some(condition))
-                    })?;
+                let (value, _) = self.lower_routine(header.span, ROUTINE_BUDGET, |lowerer| {
+                    lowerer.lower_entry(header, &arguments, Some(condition))
+                })?;
                 let instance = self
                     .model
                     .describe_instance(declaration, header, &arguments);
-                conditions.push(Condition {
-                    instance,
-                    local_count,
-                    value,
-                });
+                conditions.push(Condition { instance, value });
             }
         }
         Ok(conditions)

@@ -1,5 +1,6 @@
 //! Operations on word slices: states, state masks and rule sets.
 
+#[inline(always)]
 pub fn has_bit(words: &[u64], index: usize) -> bool {
     words[index / 64] >> (index % 64) & 1 != 0
 }
@@ -55,7 +56,32 @@ pub fn compute_union(left: &[u64], right: &[u64]) -> Vec<u64> {
 }
 
 /// Compares states of equal length. For a few words this beats the `memcmp` call of `==`.
-#[inline]
+#[inline(always)]
 pub fn are_equal(left: &[u64], right: &[u64]) -> bool {
-    left.iter().zip(right).all(|(a, b)| a == b)
+    let pairs = left.iter().zip(&right[..left.len()]);
+    pairs.fold(0, |difference, (a, b)| difference | a ^ b) == 0
 }
+
+/// Returns `words` with a length that the compiler knows, so that loops over it are unrolled.
+/// `N` is that length, or 0 if it is known only at run time.
+#[inline(always)]
+pub fn fix_length<const N: usize, T>(words: &[T]) -> &[T] {
+    if N == 0 { words } else { &words[..N] }
+}
+
+/// Evaluates an expression with the constant `$name` as the `N` of [`fix_length`] for `$length`.
+macro_rules! specialize_length {
+    ($length:expr, $name:ident in $($fixed:literal)|+ => $body:expr) => {
+        match $length {
+            $($fixed => {
+                const $name: usize = $fixed;
+                $body
+            })+
+            _ => {
+                const $name: usize = 0;
+                $body
+            }
+        }
+    };
+}
+pub(crate) use specialize_length;

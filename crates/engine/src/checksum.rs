@@ -12,7 +12,7 @@ pub const HASH_LIMIT: u64 = 1 << 48;
 
 impl Tally {
     /// Adds the state with the given prehash.
-    #[inline]
+    #[inline(always)]
     pub(crate) fn add_state(&mut self, prehash: u128) {
         *self += Tally {
             count: 1,
@@ -22,7 +22,7 @@ impl Tally {
 }
 
 impl AddAssign for Tally {
-    #[inline]
+    #[inline(always)]
     fn add_assign(&mut self, other: Self) {
         self.count = self.count.wrapping_add(other.count);
         self.checksum = self.checksum.wrapping_add(other.checksum);
@@ -63,20 +63,23 @@ impl StateHasher {
         }
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn compute_prehash(&self, words: &[u64]) -> u128 {
-        words.iter().zip(&self.keys).fold(0, |sum, (&word, key)| {
-            sum.wrapping_add(key.wrapping_mul(word.into()))
-        })
+        words
+            .iter()
+            .zip(&self.keys[..words.len()])
+            .fold(0, |sum, (&word, key)| {
+                sum.wrapping_add(key.wrapping_mul(word.into()))
+            })
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn hash_core(&self, core: &[u64]) -> CoreHash {
         CoreHash(mix_prehash(self.compute_prehash(core)))
     }
 
     /// Returns the position of a core in the shard map.
-    #[inline]
+    #[inline(always)]
     pub fn get_placement(&self, hash: CoreHash) -> u64 {
         let folded = hash.fold();
         if self.is_skewed && !folded.is_multiple_of(16) {
@@ -92,13 +95,13 @@ impl StateHasher {
 pub struct CoreHash(pub u128);
 
 impl CoreHash {
-    #[inline]
+    #[inline(always)]
     fn fold(self) -> u64 {
         self.0 as u64 ^ (self.0 >> 64) as u64
     }
 
     /// Returns hash bits for a shard's table, independent of the leading placement bits.
-    #[inline]
+    #[inline(always)]
     pub fn get_table_bits(self) -> u32 {
         self.fold() as u32
     }
@@ -106,7 +109,7 @@ impl CoreHash {
 
 /// Turns a prehash into a checksum term. Two rounds of multiplication keep sums over structured
 /// sets of states from cancelling.
-#[inline]
+#[inline(always)]
 pub fn mix_prehash(prehash: u128) -> u128 {
     let low = prehash as u64 ^ 0x243f_6a88_85a3_08d3;
     let high = (prehash >> 64) as u64 ^ 0x1319_8a2e_0370_7344;

@@ -11,11 +11,11 @@
 
 mod bits;
 mod checksum;
+mod cpu;
 mod error;
 mod interface;
 mod node;
 mod plan;
-mod prefetch;
 mod search;
 mod space;
 mod store;
@@ -23,3 +23,6 @@ mod work;
 
 pub use interface::*;
 pub use node::{Node, run_alone};
+
+/// The stack size of a thread that runs a model. Generated code bounds its recursion to fit.
+pub const STACK_SIZE: usize = 16 << 20;

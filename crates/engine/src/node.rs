@@ -49,7 +49,7 @@ impl Node {
     /// Plans the search and compiles its filters. A checkpoint in `resources.directory` with the
     /// same identity is loaded in the first round.
     pub fn new(problem: Problem, resources: Resources) -> Result<Self, EngineError> {
-        let plan = Plan::derive(&problem)?;
+        let plan = Plan::derive(&problem, resources.thread_count.max(1))?;
         let written_bytes = Arc::<AtomicU64>::default();
         let directory = resources.directory.map(|path| {
             if let Err(error) = std::fs::create_dir_all(&path) {

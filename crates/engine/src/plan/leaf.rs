@@ -6,7 +6,7 @@
 
 use std::collections::BTreeMap;
 
-use fleetcheck_model::Field;
+use fleetcheck_model::{Field, Model};
 
 use super::sample::Sample;
 use crate::Problem;
@@ -18,19 +18,24 @@ const MAX_FOOTPRINT_COUNT: usize = 256;
 const MIN_CORE_COUNT: usize = 512;
 /// Each leaf value must occur this often in the sample, on average.
 const MIN_LEAF_REPETITION: usize = 3;
-const MAX_REJECTED_COUNT: usize = 24;
+const MAX_REJECTED_COUNT: usize = 12;
+/// A leaf with more values than this would push each thread's memo out of its cache.
+const MAX_EXPLORED_LEAF_COUNT: usize = 20_000;
+/// The leaf values times the squared leaf bits at which the memo is taken to double the cost of a
+/// state. The bits count because the wider a leaf is, the more of its values the estimate misses.
+const DOUBLING_LEAF_SIZE: u128 = 25_000_000;
 
-/// Returns ever narrower leaf masks. The last is empty.
-pub fn choose_leaf_masks(problem: &Problem) -> Vec<Vec<u64>> {
+/// Returns ever narrower leaf masks. The last is empty. They do not depend on `thread_count`.
+pub fn choose_leaf_masks(problem: &Problem, thread_count: usize) -> Vec<Vec<u64>> {
     let empty = vec![0; problem.model.get_description().word_count];
     let units = collect_units(problem);
     let mut steps = match problem.tuning.random_leaf_seed {
         Some(seed) => choose_random_steps(&units, &empty, seed),
-        None => Chooser::new(problem, units).choose_steps(&empty),
+        None => Chooser::new(problem, units).choose_steps(&empty, thread_count),
     };
     let mut masks = Vec::new();
     while let Some(mask) = steps.pop() {
-        let is_much_narrower = |last: &Vec<u64>| 3 * count_bits(&mask) <= 2 * count_bits(last);
+        let is_much_narrower = |last: &Vec<u64>| 4 * count_bits(&mask) <= 3 * count_bits(last);
         if masks.last().is_none_or(is_much_narrower) {
             masks.push(mask);
         }
@@ -77,6 +82,7 @@ fn choose_random_steps(units: &[Unit], empty: &[u64], seed: u64) -> Vec<Vec<u64>
 }
 
 struct Chooser<'a> {
+    model: &'a dyn Model,
     sample: Sample,
     /// Each unit with an estimate of its entropy, in 1/16 bits.
     units: Vec<(Unit<'a>, u64)>,
@@ -86,7 +92,7 @@ struct Chooser<'a> {
 }
 
 impl<'a> Chooser<'a> {
-    fn new(problem: &Problem, units: Vec<Unit<'a>>) -> Self {
+    fn new(problem: &'a Problem, units: Vec<Unit<'a>>) -> Self {
         let sample = Sample::collect(&*problem.model);
         let mut weights = BTreeMap::<Vec<u64>, u64>::new();
         let rules = &problem.model.get_description().rules;
@@ -112,6 +118,7 @@ impl<'a> Chooser<'a> {
         });
         Self {
             units: units.collect(),
+            model: &*problem.model,
             sample,
             footprints,
             rejected_count: 0,
@@ -119,32 +126,70 @@ impl<'a> Chooser<'a> {
     }
 
     /// Returns the leaf mask after each greedy step.
-    fn choose_steps(mut self, empty: &[u64]) -> Vec<Vec<u64>> {
-        let mut steps = Vec::new();
-        let mut mask = empty.to_vec();
+    fn choose_steps(mut self, empty: &[u64], thread_count: usize) -> Vec<Vec<u64>> {
+        let mut steps = vec![empty.to_vec()];
         let mut candidates = Vec::from_iter(self.footprints.iter().map(|(mask, _)| mask.clone()));
-        while let Some(extended) = self.take_best_extension(&mask, &mut candidates) {
+        while let Some(extended) =
+            self.take_best_extension(&steps[steps.len() - 1], &mut candidates)
+        {
             if self.is_acceptable(&extended) {
-                mask = extended;
-                steps.push(mask.clone());
+                steps.push(extended);
             }
         }
-        // Without locality to protect, any varying field makes groups larger and storage denser.
         let total_weight: u64 = self.sample.rule_weights.iter().map(|&w| u64::from(w)).sum();
-        if 4 * self.get_local_weight(&mask) < total_weight {
-            self.rejected_count = 0;
-            let mut units = self.units.clone();
-            units.sort_by_key(|(_, entropy)| std::cmp::Reverse(*entropy));
-            for (unit, _) in units.iter().filter(|(_, entropy)| *entropy > 0) {
-                let mut extended = mask.clone();
+        let value_counts = self.explore_steps(&steps, thread_count);
+        let cheapest = (0..value_counts.len()).min_by_key(|&index| {
+            let remote_weight = u128::from(total_weight - self.get_local_weight(&steps[index]));
+            let size = value_counts[index] as u128 * u128::from(count_bits(&steps[index]).pow(2));
+            // Cubed, because under edge-lean reduction local firings also suppress remote ones.
+            remote_weight.pow(3) * (DOUBLING_LEAF_SIZE + size)
+        });
+        steps.truncate(cheapest.unwrap_or(0) + 1);
+        if 4 * self.get_local_weight(&steps[steps.len() - 1]) < total_weight {
+            self.add_varying_units(&mut steps);
+            steps.truncate(self.explore_steps(&steps, thread_count).len());
+        }
+        steps.split_off(1)
+    }
+
+    /// Without locality to protect, any varying field makes groups larger and storage denser.
+    fn add_varying_units(&mut self, steps: &mut Vec<Vec<u64>>) {
+        self.rejected_count = 0;
+        let mut units = self.units.clone();
+        units.sort_by_key(|(_, entropy)| std::cmp::Reverse(*entropy));
+        for (unit, _) in units.iter().filter(|(_, entropy)| *entropy > 0) {
+            let mut extended = steps[steps.len() - 1].clone();
+            if !touches_unit(&extended, unit) {
                 add_unit(&mut extended, unit);
-                if extended != mask && self.is_acceptable(&extended) {
-                    mask = extended;
-                    steps.push(mask.clone());
+                if self.is_acceptable(&extended) {
+                    steps.push(extended);
                 }
             }
         }
-        steps
+    }
+
+    /// Estimates the number of leaf values of each step, up to the first that has too many.
+    fn explore_steps(&self, steps: &[Vec<u64>], thread_count: usize) -> Vec<usize> {
+        let explore = |mask: &Vec<u64>| {
+            (self.sample).explore_values(self.model, mask, MAX_EXPLORED_LEAF_COUNT)
+        };
+        let value_counts = steps.chunks(thread_count).flat_map(|masks| {
+            std::thread::scope(|scope| {
+                let threads = Vec::from_iter(masks[1..].iter().map(|mask| {
+                    let builder = std::thread::Builder::new().stack_size(crate::STACK_SIZE);
+                    (builder.spawn_scoped(scope, || explore(mask)), mask)
+                }));
+                let mut value_counts = vec![explore(&masks[0])];
+                value_counts.extend(threads.into_iter().map(|(thread, mask)| {
+                    let joined = thread.ok().and_then(|thread| thread.join().ok());
+                    joined.unwrap_or_else(|| explore(mask))
+                }));
+                value_counts
+            })
+        });
+        value_counts
+            .take_while(|&count| count <= MAX_EXPLORED_LEAF_COUNT)
+            .collect()
     }
 
     /// Removes the candidate that adds the most local firings per bit, and adds it to `mask`.

@@ -25,8 +25,8 @@ pub struct Plan {
 }
 
 impl Plan {
-    pub fn derive(problem: &Problem) -> Result<Arc<Self>, EngineError> {
-        let leaf_masks = leaf::choose_leaf_masks(problem);
+    pub fn derive(problem: &Problem, thread_count: usize) -> Result<Arc<Self>, EngineError> {
+        let leaf_masks = leaf::choose_leaf_masks(problem, thread_count);
         let fields = problem.model.get_description().fields.iter();
         let leaf = fields.filter(|field| leaf_masks[0][field.word] & field.get_mask() != 0);
         tracing::debug!(leaf = ?Vec::from_iter(leaf.map(|field| &field.name)), "chose the leaf");

@@ -12,6 +12,8 @@ use crate::{Problem, Reduction};
 const MIN_TAG_BITS: u32 = 8;
 /// Only the greatest rules get a tag if there are more; that loses reduction, never states.
 const MAX_TAG: usize = (1 << 12) - 1;
+/// Bounds tags times rules times state width, which is the cost of the dependence matrix.
+const MAX_MATRIX_COST: usize = 1 << 25;
 
 pub struct RuleOrder {
     pub tag_bits: u32,
@@ -36,7 +38,8 @@ impl RuleOrder {
             Reduction::None | Reduction::Stubborn(_) => Vec::new(),
         };
         tagged.sort_by_key(|&index| ranks[index]);
-        let tagged = &tagged[tagged.len().saturating_sub(MAX_TAG)..];
+        let max_tag = MAX_TAG.min(MAX_MATRIX_COST / (rules.len() * leaf_mask.len()).max(1));
+        let tagged = &tagged[tagged.len().saturating_sub(max_tag)..];
 
         let mut tags = vec![0; rules.len()];
         let mut allowed = create_set(rules.len(), |_| true);
@@ -57,6 +60,11 @@ impl RuleOrder {
     #[inline]
     pub fn get_tag(&self, rule: usize) -> u32 {
         self.tags[rule]
+    }
+
+    #[inline]
+    pub fn get_all_rules(&self) -> &[u64] {
+        self.get_allowed_rules(0)
     }
 
     #[inline]

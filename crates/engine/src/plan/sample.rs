@@ -6,21 +6,25 @@
 use fleetcheck_model::{Model, Outcome};
 use foldhash::HashSet;
 
+use crate::bits::intersects;
 use crate::checksum::StateHasher;
 
 const MAX_STATE_COUNT: usize = 1 << 13;
-/// Bounds the work on models with many rules or wide states.
+/// Bounds firings times state width, for models with many rules or wide states.
 const MAX_FIRING_WORDS: usize = 1 << 23;
 const MAX_WALK_LENGTH: usize = 128;
-/// Consecutive walks that find no new state before sampling stops.
-const MAX_EMPTY_WALKS: usize = 256;
-/// Expensive rules are rare enough that a fixed bound on limit failures keeps sampling quick.
+/// Sampling stops once it has taken this many steps per state found: few states are left.
+const MAX_STEPS_PER_STATE: usize = 6;
+/// A failure can be an evaluation limit, which takes long to reach.
 const MAX_FAILURE_COUNT: usize = 16;
+/// Every rule is tried in one of this many states, to weigh the rules.
+const WEIGHING_PERIOD: usize = 8;
+const BATCH_SIZE: usize = 64;
 
 pub struct Sample {
     word_count: usize,
     states: Vec<u64>,
-    /// For each rule, the number of sampled states in which it fires.
+    /// For each rule, the number of weighed states in which it fires.
     pub rule_weights: Vec<u32>,
 }
 
@@ -28,14 +32,15 @@ impl Sample {
     pub fn collect(model: &dyn Model) -> Self {
         let description = model.get_description();
         let word_count = description.word_count;
-        let firing_words = description.rules.len().max(1) * word_count;
-        let state_limit = (MAX_FIRING_WORDS / firing_words).clamp(16, MAX_STATE_COUNT);
         let mut walker = Walker {
             model,
             hasher: StateHasher::new(word_count, false),
             random: fastrand::Rng::with_seed(0),
             seen: HashSet::default(),
             covers: vec![0; description.covers.len()],
+            rules: Vec::from_iter(0..description.rules.len()),
+            step_count: 0,
+            firing_count: 0,
             failure_count: 0,
             sample: Self {
                 word_count,
@@ -43,7 +48,12 @@ impl Sample {
                 rule_weights: vec![0; description.rules.len()],
             },
         };
-        walker.walk_repeatedly(state_limit);
+        while walker.has_budget() {
+            walker.step_count += 1;
+            if let Some(origin) = walker.choose_origin() {
+                walker.walk_from(origin);
+            }
+        }
         walker.sample
     }
 
@@ -57,17 +67,75 @@ impl Sample {
 
     /// Counts the distinct values of the masked bits.
     pub fn count_values(&self, mask: &[u64]) -> usize {
-        let hasher = StateHasher::new(self.word_count, false);
-        let mut masked = mask.to_vec();
-        let mut values = HashSet::default();
-        values.reserve(self.get_state_count());
-        for state in self.iterate_states() {
-            for ((masked, word), mask) in masked.iter_mut().zip(state).zip(mask) {
-                *masked = word & mask;
+        let mut values = MaskedValues::new(mask);
+        self.iterate_states()
+            .filter(|state| values.insert_value(state))
+            .count()
+    }
+
+    /// Counts the values of the masked bits in a search that starts from the sample and expands one
+    /// state per value. That finds most of the values that the sample misses. The search stops
+    /// soon after `limit` values.
+    pub fn explore_values(&self, model: &dyn Model, mask: &[u64], limit: usize) -> usize {
+        let description = model.get_description();
+        let rules = description.rules.iter().enumerate();
+        let writers = rules.filter(|(_, rule)| intersects(&rule.write_mask, mask));
+        let writers = Vec::from_iter(writers.map(|(index, _)| index));
+        let mut values = MaskedValues::new(mask);
+        let seeds = self
+            .iterate_states()
+            .filter(|state| values.insert_value(state));
+        let mut pending = Vec::from_iter(seeds.flatten().copied());
+        let (mut successor, mut covers) = (mask.to_vec(), vec![0; description.covers.len()]);
+        let mut budget = MAX_FIRING_WORDS;
+        while !pending.is_empty() && values.prehashes.len() <= limit {
+            let batch =
+                pending.split_off(pending.len().saturating_sub(BATCH_SIZE * self.word_count));
+            // Rule by rule, so that the indirect calls are predicted.
+            for &rule in &writers {
+                for state in batch.chunks_exact(self.word_count) {
+                    budget = budget.saturating_sub(self.word_count);
+                    match model.fire_rule(rule, state, &mut successor, &mut covers) {
+                        Outcome::Failed(_) => budget = 0,
+                        Outcome::Fired if values.insert_value(&successor) => {
+                            pending.extend(&successor)
+                        }
+                        _ => {}
+                    }
+                    if budget == 0 {
+                        return values.prehashes.len();
+                    }
+                }
             }
-            values.insert(hasher.compute_prehash(&masked));
         }
-        values.len()
+        values.prehashes.len()
+    }
+}
+
+/// A set of the values of some bits of states. A hash collision only lowers an estimate.
+struct MaskedValues<'a> {
+    mask: &'a [u64],
+    masked: Vec<u64>,
+    hasher: StateHasher,
+    prehashes: HashSet<u64>,
+}
+
+impl<'a> MaskedValues<'a> {
+    fn new(mask: &'a [u64]) -> Self {
+        Self {
+            mask,
+            masked: mask.to_vec(),
+            hasher: StateHasher::new(mask.len(), false),
+            prehashes: HashSet::default(),
+        }
+    }
+
+    fn insert_value(&mut self, state: &[u64]) -> bool {
+        for ((masked, word), mask) in self.masked.iter_mut().zip(state).zip(self.mask) {
+            *masked = word & mask;
+        }
+        self.prehashes
+            .insert((self.hasher.compute_prehash(&self.masked) >> 64) as u64)
     }
 }
 
@@ -77,24 +145,20 @@ struct Walker<'a> {
     random: fastrand::Rng,
     seen: HashSet<u128>,
     covers: Vec<u8>,
+    /// The rules in the order in which they were last tried.
+    rules: Vec<usize>,
+    step_count: usize,
+    firing_count: usize,
     failure_count: usize,
     sample: Sample,
 }
 
 impl Walker<'_> {
-    fn walk_repeatedly(&mut self, state_limit: usize) {
-        let mut empty_walk_count = 0;
-        while self.seen.len() < state_limit
-            && empty_walk_count < MAX_EMPTY_WALKS
+    fn has_budget(&self) -> bool {
+        self.seen.len() < MAX_STATE_COUNT
+            && self.step_count < MAX_STEPS_PER_STATE * (self.seen.len() + 4)
+            && self.firing_count * self.sample.word_count < MAX_FIRING_WORDS
             && self.failure_count < MAX_FAILURE_COUNT
-        {
-            let previous_count = self.seen.len();
-            if let Some(origin) = self.choose_origin() {
-                self.walk_from(origin);
-            }
-            let is_empty = self.seen.len() == previous_count;
-            empty_walk_count = if is_empty { empty_walk_count + 1 } else { 0 };
-        }
     }
 
     /// Returns a start state or, less often, a sampled state.
@@ -117,33 +181,55 @@ impl Walker<'_> {
 
     /// Walks through sampled states at first, and ends once it has left them and finds no new one.
     fn walk_from(&mut self, mut state: Vec<u64>) {
-        let mut successor = state.clone();
-        let mut chosen = state.clone();
+        let mut next = state.clone();
         for _ in 0..MAX_WALK_LENGTH {
+            self.step_count += 1;
             let is_new = self.seen.insert(self.hasher.compute_prehash(&state));
             if is_new {
                 self.sample.states.extend(&state);
             }
-            // The successor with the greatest priority is uniform among the new ones, if any.
-            let mut best_priority = None;
-            for rule in 0..self.sample.rule_weights.len() {
-                match (self.model).fire_rule(rule, &state, &mut successor, &mut self.covers) {
-                    Outcome::Fired => {}
-                    Outcome::Failed(_) => return self.failure_count += 1,
-                    Outcome::Disabled | Outcome::Pruned => continue,
-                }
-                self.sample.rule_weights[rule] += u32::from(is_new);
-                let is_unseen = !self.seen.contains(&self.hasher.compute_prehash(&successor));
-                let priority = Some((is_unseen, self.random.u32(..)));
-                if priority > best_priority {
-                    best_priority = priority;
-                    chosen.copy_from_slice(&successor);
-                }
-            }
-            match best_priority {
-                Some((is_unseen, _)) if is_unseen || !is_new => state.copy_from_slice(&chosen),
+            let is_weighed = is_new && self.seen.len() % WEIGHING_PERIOD == 1;
+            match self.choose_successor(&state, &mut next, is_weighed) {
+                Some(is_unseen) if (is_unseen || !is_new) && self.has_budget() => {}
                 _ => return,
             }
+            std::mem::swap(&mut state, &mut next);
         }
+    }
+
+    /// Writes a random successor to `chosen`, an unseen one if possible. Returns whether it is
+    /// unseen, or `None` if there is no successor.
+    fn choose_successor(
+        &mut self,
+        state: &[u64],
+        chosen: &mut [u64],
+        is_weighed: bool,
+    ) -> Option<bool> {
+        let mut successor = state.to_vec();
+        let mut best = None;
+        for index in 0..self.rules.len() {
+            if best == Some(true) && !is_weighed {
+                break;
+            }
+            let other = self.random.u32(index as u32..self.rules.len() as u32);
+            self.rules.swap(index, other as usize);
+            self.firing_count += 1;
+            match (self.model).fire_rule(self.rules[index], state, &mut successor, &mut self.covers)
+            {
+                Outcome::Fired => {}
+                Outcome::Disabled | Outcome::Pruned => continue,
+                Outcome::Failed(_) => {
+                    self.failure_count += 1;
+                    return None;
+                }
+            }
+            self.sample.rule_weights[self.rules[index]] += u32::from(is_weighed);
+            let is_unseen = Some(!self.seen.contains(&self.hasher.compute_prehash(&successor)));
+            if is_unseen > best {
+                best = is_unseen;
+                chosen.copy_from_slice(&successor);
+            }
+        }
+        best
     }
 }

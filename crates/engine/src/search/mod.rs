@@ -21,7 +21,8 @@ pub use counterexample::find_violated_invariant;
 pub use ledger::Ledger;
 pub use liveness::SweepStep;
 pub use placement::{Capacity, Piece};
-pub use report::{Candidate, Inventory, Priority, Report, Statistics, keep_least};
+use report::Candidate;
+pub use report::{Inventory, Priority, Report, Statistics, keep_least};
 pub use shard_map::{Assignment, ShardMap};
 
 use crate::checksum::HASH_LIMIT;

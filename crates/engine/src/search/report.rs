@@ -36,6 +36,20 @@ pub struct Report {
 }
 
 impl Report {
+    #[cold]
+    pub fn record_violation(&mut self, priority: Priority, kind: ViolationKind, state: &[u64]) {
+        let is_least = |least: &Candidate| {
+            (priority, state, kind) < (least.priority, &least.state, least.kind)
+        };
+        if self.violation.as_ref().is_none_or(is_least) {
+            self.violation = Some(Candidate {
+                priority,
+                state: state.to_vec(),
+                kind,
+            });
+        }
+    }
+
     pub fn merge(&mut self, other: Self) {
         self.interruption = self.interruption.max(other.interruption);
         self.sent += other.sent;

@@ -49,7 +49,7 @@ impl ShardMap {
         }
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn find_shard(&self, placement: u64) -> usize {
         let slice = (placement >> self.slice_shift) as usize;
         let [first, last] = [slice, slice + 1].map(|slice| self.first_shards[slice] as usize);

@@ -9,8 +9,9 @@ use foldhash::HashMap;
 use super::Space;
 use crate::error::Interruption;
 
-/// Leaf ids have 20 bits, less one block that a leaf set reserves for empty slots.
-pub const MAX_LEAF_COUNT: usize = (1 << 20) - 16;
+/// Entries and leaf sets have room for ids of nearly 20 bits. This lower limit bounds the size of a
+/// group and of each thread's memo, and makes a search abandon a bad split early.
+pub const MAX_LEAF_COUNT: usize = 1 << 18;
 
 #[derive(Clone, Copy)]
 pub struct Leaf {
@@ -36,7 +37,7 @@ impl LeafTable {
         }
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn intern_leaf(&mut self, value: u64) -> Result<u32, Interruption> {
         match self.ids.get(&value) {
             Some(&id) => Ok(id),
@@ -44,7 +45,7 @@ impl LeafTable {
         }
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn get_leaf(&mut self, id: u32) -> &mut Leaf {
         if id as usize >= self.leaves.len() {
             self.synchronize();

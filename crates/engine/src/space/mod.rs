@@ -13,7 +13,7 @@ use fleetcheck_model::{Description, Filters, Outcome, Part};
 use parking_lot::RwLock;
 
 pub use leaves::LeafTable;
-pub use rows::{Class, RowCache};
+pub use rows::{Class, GroupRows, RowCache};
 
 use crate::bits::{compute_union, create_set, intersects, is_subset};
 use crate::checksum::StateHasher;
@@ -105,7 +105,7 @@ impl Space {
         }
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn fire_rule(
         &self,
         rule: usize,
@@ -117,7 +117,7 @@ impl Space {
     }
 
     /// Replaces `state` by its representative, and returns its tag given that `rule` led to it.
-    #[inline]
+    #[inline(always)]
     pub fn canonicalize_state(&self, state: &mut [u64], mut rule: Option<usize>) -> u32 {
         if let Some(canonicalizer) = &self.plan.canonicalizer {
             rule = canonicalizer.canonicalize_state(state, rule);
@@ -133,17 +133,17 @@ pub struct EntryFormat {
 }
 
 impl EntryFormat {
-    #[inline]
+    #[inline(always)]
     pub fn create_entry(self, leaf: u32, tag: u32) -> u32 {
         leaf << self.tag_bits | tag
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn get_leaf(self, entry: u32) -> u32 {
         entry >> self.tag_bits
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn get_tag(self, entry: u32) -> u32 {
         entry & ((1 << self.tag_bits) - 1)
     }

@@ -1,61 +1,49 @@
 //! Packing the leaf bits of a state into one word, and back.
 
-/// Adjacent leaf bits of one state word.
-struct BitRange {
-    word: usize,
-    mask: u64,
-    /// Rotating the masked word right by this much gives its position in the packed leaf.
-    rotation: u32,
-}
+use crate::cpu::BitShuffler;
 
 pub struct Split {
     pub leaf_mask: Vec<u64>,
     /// Width of a packed leaf; at most 64.
     pub leaf_bits: u32,
-    ranges: Vec<BitRange>,
+    /// For each word of a state: its leaf bits, and their position in the packed leaf.
+    words: Vec<(u64, u32)>,
+    shuffler: BitShuffler,
 }
 
 impl Split {
     pub fn new(leaf_mask: &[u64]) -> Self {
-        let mut ranges = Vec::new();
         let mut leaf_bits = 0;
-        for (word, mut remaining) in leaf_mask.iter().copied().enumerate() {
-            while remaining != 0 {
-                let shift = remaining.trailing_zeros();
-                let mask = remaining & !remaining.wrapping_add(1 << shift);
-                ranges.push(BitRange {
-                    word,
-                    mask,
-                    rotation: shift.wrapping_sub(leaf_bits) % 64,
-                });
-                leaf_bits += mask.count_ones();
-                remaining &= !mask;
-            }
-        }
+        let words = Vec::from_iter(leaf_mask.iter().map(|&mask| {
+            leaf_bits += mask.count_ones();
+            (mask, leaf_bits - mask.count_ones())
+        }));
         assert!(leaf_bits <= 64, "the leaf mask has {leaf_bits} bits");
         Self {
             leaf_mask: leaf_mask.to_vec(),
             leaf_bits,
-            ranges,
+            words,
+            shuffler: BitShuffler::detect(),
         }
     }
 
     /// Returns the packed leaf of `state`, and leaves its core in `state`.
-    #[inline]
+    #[inline(always)]
     pub fn take_leaf(&self, state: &mut [u64]) -> u64 {
-        self.ranges.iter().fold(0, |leaf, range| {
-            let bits = state[range.word] & range.mask;
-            state[range.word] ^= bits;
-            leaf | bits.rotate_right(range.rotation)
-        })
+        let (words, mut leaf) = (&self.words[..state.len()], 0);
+        for (word, &(mask, shift)) in state.iter_mut().zip(words) {
+            leaf |= self.shuffler.gather_bits(*word, mask).wrapping_shl(shift);
+            *word &= !mask;
+        }
+        leaf
     }
 
     /// Overwrites `state` with the state that has `core` and the packed `leaf`.
-    #[inline]
+    #[inline(always)]
     pub fn join_state(&self, core: &[u64], leaf: u64, state: &mut [u64]) {
-        state.copy_from_slice(core);
-        for range in &self.ranges {
-            state[range.word] |= leaf.rotate_left(range.rotation) & range.mask;
+        let (words, state) = (&self.words[..core.len()], &mut state[..core.len()]);
+        for ((word, core), &(mask, shift)) in state.iter_mut().zip(core).zip(words) {
+            *word = core | self.shuffler.scatter_bits(leaf.wrapping_shr(shift), mask);
         }
     }
 }

@@ -3,7 +3,7 @@
 use super::leaf_set::{LeafSets, SetHandle};
 use crate::bits::are_equal;
 use crate::checksum::{CoreHash, StateHasher};
-use crate::prefetch::prefetch_element;
+use crate::cpu::prefetch_element;
 
 const MIN_INDEX_LENGTH: usize = 16;
 
@@ -37,28 +37,28 @@ impl GroupTable {
         8 * (self.index.capacity() + self.records.capacity()) + 4 * self.sets.arena.capacity()
     }
 
-    #[inline]
+    #[inline(always)]
     fn get_record_offset(&self, group: u32) -> usize {
         group as usize * (self.word_count + 1)
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn get_core(&self, group: u32) -> &[u64] {
         &self.records[self.get_record_offset(group)..][..self.word_count]
     }
 
-    #[inline]
+    #[inline(always)]
     fn get_handle(&self, group: u32) -> SetHandle {
         self.records[self.get_record_offset(group) + self.word_count].into()
     }
 
-    #[inline]
+    #[inline(always)]
     fn get_home_slot(&self, hash_bits: u32) -> usize {
         hash_bits as usize & (self.index.len() - 1)
     }
 
     /// Returns the first group that has `hash_bits` and satisfies `accept`, or else an empty slot.
-    #[inline]
+    #[inline(always)]
     fn probe_index(&self, hash_bits: u32, accept: impl Fn(u32) -> bool) -> Result<u32, usize> {
         let mut position = self.get_home_slot(hash_bits);
         loop {
@@ -73,10 +73,10 @@ impl GroupTable {
         }
     }
 
-    #[inline]
+    #[inline(always)]
     fn probe_core(&self, core: &[u64], hash: CoreHash) -> Result<u32, usize> {
         self.probe_index(hash.get_table_bits(), |group| {
-            are_equal(self.get_core(group), core)
+            are_equal(core, self.get_core(group))
         })
     }
 
@@ -84,11 +84,12 @@ impl GroupTable {
         self.probe_core(core, hash).ok()
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn intern_core(&mut self, core: &[u64], hash: CoreHash) -> u32 {
         self.probe_core(core, hash).unwrap_or_else(|position| {
             super::reserve_gradually(&mut self.records, core.len() + 1);
-            self.records.extend(core.iter().chain(&[0]));
+            self.records.extend_from_slice(core);
+            self.records.push(SetHandle::default().into());
             self.group_count += 1;
             self.index[position] =
                 u64::from(hash.get_table_bits()) << 32 | u64::from(self.group_count);
@@ -113,20 +114,20 @@ impl GroupTable {
     }
 
     /// The first stage of a pipelined lookup.
-    #[inline]
+    #[inline(always)]
     pub fn prefetch_slot(&self, hash: CoreHash) {
         prefetch_element(&self.index, self.get_home_slot(hash.get_table_bits()));
     }
 
     /// The second stage of a pipelined lookup.
-    #[inline]
+    #[inline(always)]
     pub fn prefetch_match(&self, hash: CoreHash) {
         if let Ok(group) = self.probe_index(hash.get_table_bits(), |_| true) {
             self.prefetch_record(group);
         }
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn prefetch_record(&self, group: u32) {
         prefetch_element(&self.records, self.get_record_offset(group));
         prefetch_element(
@@ -135,13 +136,13 @@ impl GroupTable {
         );
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn prefetch_leaves(&self, group: u32) {
         self.sets.prefetch_set(self.get_handle(group));
     }
 
     /// Lets `update` change the leaf set of `group`.
-    #[inline]
+    #[inline(always)]
     pub fn update_leaves(
         &mut self,
         group: u32,
@@ -153,7 +154,7 @@ impl GroupTable {
         self.records[offset] = handle.into();
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn for_each_leaf(&self, group: u32, visit: impl FnMut(u32)) {
         self.sets.for_each_leaf(self.get_handle(group), visit);
     }

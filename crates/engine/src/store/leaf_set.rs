@@ -5,7 +5,7 @@
 //! larger set is a linear-probing table of a power-of-two number of slots.
 
 use crate::bits::iterate_word;
-use crate::prefetch::prefetch_element;
+use crate::cpu::prefetch_element;
 
 const BITMAP_MASK: u32 = 0xffff;
 const SLOTS_PER_CACHE_LINE: usize = 16;
@@ -30,7 +30,7 @@ impl SetHandle {
 }
 
 impl From<u64> for SetHandle {
-    #[inline]
+    #[inline(always)]
     fn from(word: u64) -> Self {
         Self {
             position: word as u32,
@@ -41,7 +41,7 @@ impl From<u64> for SetHandle {
 }
 
 impl From<SetHandle> for u64 {
-    #[inline]
+    #[inline(always)]
     fn from(handle: SetHandle) -> Self {
         u64::from(handle.position)
             | u64::from(handle.used_count) << 32
@@ -50,13 +50,13 @@ impl From<SetHandle> for u64 {
 }
 
 /// Returns the slot that holds only `leaf`.
-#[inline]
+#[inline(always)]
 fn create_slot(leaf: u32) -> u32 {
     (leaf / 16 + 1) << 16 | 1 << (leaf % 16)
 }
 
 /// Returns the index of the slot that covers the block of `slot`, or of the empty slot for it.
-#[inline]
+#[inline(always)]
 fn find_slot(table: &[u32], slot: u32) -> usize {
     let hash = (slot >> 16).wrapping_mul(0x9e37_79b9);
     let mut index = ((u64::from(hash) * table.len() as u64) >> 32) as usize;
@@ -75,7 +75,7 @@ pub struct LeafSets {
 
 impl LeafSets {
     /// Adds `leaf`, and returns whether it is new.
-    #[inline]
+    #[inline(always)]
     pub fn insert_leaf(&mut self, handle: &mut SetHandle, leaf: u32) -> bool {
         let slot = create_slot(leaf);
         loop {
@@ -113,7 +113,7 @@ impl LeafSets {
         table[index] &= !(slot & BITMAP_MASK);
     }
 
-    #[inline]
+    #[inline(always)]
     fn get_slots<'a>(&'a self, handle: &'a SetHandle) -> &'a [u32] {
         match handle.order {
             0 => std::slice::from_ref(&handle.position),
@@ -121,7 +121,7 @@ impl LeafSets {
         }
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn for_each_leaf(&self, handle: SetHandle, mut visit: impl FnMut(u32)) {
         for &slot in self.get_slots(&handle) {
             for bit in iterate_word((slot & BITMAP_MASK).into()) {
@@ -137,7 +137,7 @@ impl LeafSets {
             .sum()
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn prefetch_set(&self, handle: SetHandle) {
         if handle.order != 0 {
             let slot_count = MAX_PREFETCHED_SLOTS.min(1 << handle.order);

@@ -16,6 +16,8 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 const FORMAT_VERSION: u32 = 1;
 const HEADER_SIZE: u64 = 16;
+/// This much of the disk is left to the replicated log, whose data cannot be recomputed.
+const RESERVED_BYTES: u64 = 64 << 20;
 
 /// The directory of one member's files for one run.
 #[derive(Clone)]
@@ -56,6 +58,10 @@ impl RecordFile {
         let header = [payload.len() as u64, checksum].map(u64::to_le_bytes);
         let file =
             (OpenOptions::new().write(true).create(true).truncate(false)).open(&self.path)?;
+        let disk = rustix::fs::fstatvfs(&file)?;
+        if disk.f_bavail.saturating_mul(disk.f_frsize) < RESERVED_BYTES + payload.len() as u64 {
+            return Err(io::ErrorKind::StorageFull.into());
+        }
         file.write_all_at(header.as_flattened(), offset)?;
         file.write_all_at(payload, offset + HEADER_SIZE)?;
         self.length += HEADER_SIZE + payload.len() as u64;

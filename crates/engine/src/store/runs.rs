@@ -17,41 +17,43 @@ pub struct Run<'a> {
 }
 
 impl Run<'_> {
-    #[inline]
+    #[inline(always)]
     pub fn append_to(self, buffer: &mut Vec<u64>) {
         let (first, rest) = self.entries.split_first().expect("a run is not empty");
-        let header = [
+        buffer.extend_from_slice(self.core);
+        buffer.extend_from_slice(&[
             self.key,
             bytemuck::cast([self.entries.len() as u32, *first]),
-        ];
-        buffer.reserve(self.core.len() + 2 + rest.len().div_ceil(2));
-        buffer.extend(self.core.iter().chain(&header));
-        let (pairs, odd) = rest.as_chunks::<2>();
-        buffer.extend(pairs.iter().map(|&pair| bytemuck::cast::<_, u64>(pair)));
-        buffer.extend(
-            odd.iter()
-                .map(|&entry| bytemuck::cast::<_, u64>([entry, 0])),
-        );
+        ]);
+        if !rest.is_empty() {
+            let start = buffer.len();
+            buffer.resize(start + rest.len().div_ceil(2), 0);
+            bytemuck::cast_slice_mut(&mut buffer[start..])[..rest.len()].copy_from_slice(rest);
+        }
     }
 
     /// Returns the run's share of the tallies of sent and received entries on one member.
-    #[inline]
+    #[inline(always)]
     pub fn compute_tally(self, hash: CoreHash) -> Tally {
-        let terms = self
-            .entries
-            .iter()
-            .map(|&entry| u64::from(entry) * u64::from(entry | 1) + 1);
+        let get_term = |&entry: &u32| u64::from(entry) * u64::from(entry | 1) + 1;
+        let sum = match self.entries {
+            [entry] => get_term(entry),
+            entries => entries.iter().map(get_term).fold(0, u64::wrapping_add),
+        };
         let factor = hash.0 ^ u128::from(self.key);
         Tally {
             count: self.entries.len() as u64,
-            checksum: factor.wrapping_mul(terms.fold(0, u64::wrapping_add).into()),
+            checksum: factor.wrapping_mul(sum.into()),
         }
     }
 }
 
 /// Iterates over the runs of a buffer.
-#[inline]
-pub fn iterate_runs(mut buffer: &[u64], word_count: usize) -> impl Iterator<Item = Run<'_>> {
+#[inline(always)]
+pub fn iterate_runs(
+    mut buffer: &[u64],
+    word_count: usize,
+) -> impl Iterator<Item = Run<'_>> + Clone {
     std::iter::from_fn(move || {
         let (core, rest) = buffer.split_at_checked(word_count)?;
         let values: &[u32] = bytemuck::cast_slice(rest);

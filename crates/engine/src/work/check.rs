@@ -7,7 +7,7 @@ use fleetcheck_model::{Part, PropertyKind};
 
 use super::Worker;
 use crate::bits::{are_equal, compute_union, count_bits};
-use crate::search::{Candidate, Priority, find_violated_invariant, keep_least};
+use crate::search::{Priority, find_violated_invariant};
 use crate::space::Space;
 use crate::store::{Frontier, GroupTable};
 use crate::{Tally, ViolationKind};
@@ -51,7 +51,7 @@ impl Checker {
     }
 
     /// Returns the bit of the core's context, or 0 if it has none.
-    #[inline]
+    #[inline(always)]
     fn find_context(&mut self, core: &[u64], group_size: usize) -> u64 {
         if !self.has_mixed_conditions {
             return LEAF_PASSED;
@@ -75,7 +75,7 @@ impl Checker {
     }
 
     /// Returns `Ok(true)` if the conditions on `part` hold in `state`.
-    #[inline]
+    #[inline(always)]
     fn check_part(
         &self,
         space: &Space,
@@ -167,20 +167,6 @@ impl Worker {
                 )
             }))
             .expect("the fused checks and the invariants disagree");
-        self.record_violation(priority, kind);
-    }
-
-    /// Records a violation in `self.state`.
-    #[cold]
-    pub(super) fn record_violation(&mut self, priority: Priority, kind: ViolationKind) {
-        let state = self.state.clone();
-        keep_least(
-            &mut self.report.violation,
-            Some(Candidate {
-                priority,
-                state,
-                kind,
-            }),
-        );
+        self.report.record_violation(priority, kind, &self.state);
     }
 }

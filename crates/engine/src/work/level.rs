@@ -57,7 +57,7 @@ impl Worker {
                         entries,
                     };
                     self.router
-                        .send_states(run, &mut self.leaves, destinations)?;
+                        .send_states::<0>(run, &mut self.leaves, destinations)?;
                 }
             }
         }
@@ -90,7 +90,7 @@ impl Worker {
         &mut self,
         states: &mut Shard,
         level: u32,
-        runs: impl Iterator<Item = Run<'a>>,
+        runs: impl Iterator<Item = Run<'a>> + Clone,
         is_replay: bool,
         frontier: &mut Frontier,
     ) -> RoundResult {
@@ -142,9 +142,11 @@ impl Worker {
             if step.is_stealing {
                 chunks.push_frontier(table, &frontier);
             } else {
-                for (group, entries) in frontier.iterate_groups() {
-                    self.expand_group(table.get_core(group), entries, &expansion)?;
-                }
+                let groups = frontier.iterate_groups();
+                self.expand_groups(
+                    groups.map(|(group, entries)| (table.get_core(group), entries)),
+                    &expansion,
+                )?;
             }
         }
         self.frontier = frontier;
@@ -159,8 +161,8 @@ impl Worker {
     ) -> RoundResult {
         let space = Arc::clone(&self.space);
         let expansion = create_expansion(&space, step, destinations);
-        iterate_runs(chunk, space.word_count)
-            .try_for_each(|run| self.expand_group(run.core, run.entries, &expansion))
+        let runs = iterate_runs(chunk, space.word_count);
+        self.expand_groups(runs.map(|run| (run.core, run.entries)), &expansion)
     }
 
     /// Translates a stolen chunk to this member's leaf ids.

@@ -190,6 +190,10 @@ impl Member {
                     worker.report.inserted += states.scan_table(&mut worker.leaves)?;
                     Ok(states.relieve_pressure()?)
                 })?;
+                tracing::debug!(
+                    leaf_count = self.space.dictionary.read().len(),
+                    "audited the shards"
+                );
                 self.report
                     .member_states
                     .push((index, self.report.inserted.count));

@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use super::wire;
+use crate::bits::fix_length;
 use crate::checksum::CoreHash;
 use crate::error::RoundResult;
 use crate::search::ShardMap;
@@ -33,7 +34,7 @@ pub struct Destinations<'a> {
 }
 
 impl Destinations<'_> {
-    #[inline]
+    #[inline(always)]
     pub fn check_abort(&self) -> Result<(), EngineError> {
         match self.is_aborted.load(Relaxed) {
             true => Err(EngineError::Aborted),
@@ -60,7 +61,7 @@ impl<T> Buffers<T> {
         self.flush_length = bytes.clamp(MIN_FLUSH_BYTES, MAX_FLUSH_BYTES) / size_of::<T>();
     }
 
-    #[inline]
+    #[inline(always)]
     fn get_buffer(&mut self, index: usize) -> &mut Vec<T> {
         if self.buffers[index].is_empty() {
             self.used.push(index);
@@ -95,7 +96,7 @@ impl Router {
     }
 
     /// Returns the shard of a core.
-    #[inline]
+    #[inline(always)]
     pub fn locate_core(&self, core: &[u64], destinations: &Destinations) -> (usize, CoreHash) {
         let hash = self.space.hasher.hash_core(core);
         (
@@ -106,14 +107,16 @@ impl Router {
         )
     }
 
-    /// Sends states of level `run.key` to their shard, unless it holds that level already.
-    #[inline]
-    pub fn send_states(
+    /// Sends states of level `run.key` to their shard, unless it holds that level already. `W` is
+    /// the length of the core, as in [`fix_length`].
+    #[inline(never)]
+    pub fn send_states<const W: usize>(
         &mut self,
-        run: Run,
+        mut run: Run,
         leaves: &mut LeafTable,
         destinations: &Destinations,
     ) -> RoundResult {
+        run.core = fix_length::<W, _>(run.core);
         let (shard, hash) = self.locate_core(run.core, destinations);
         if u64::from(destinations.map.shards[shard].level_count) > run.key {
             return Ok(());
@@ -121,7 +124,7 @@ impl Router {
         self.send_run((shard, hash), run, leaves, destinations)
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn send_run(
         &mut self,
         (shard, hash): (usize, CoreHash),
@@ -132,6 +135,16 @@ impl Router {
         if destinations.shards[shard].is_some() {
             return self.send_local_run((shard, hash), run, destinations);
         }
+        self.send_remote_run(shard, run, leaves, destinations)
+    }
+
+    fn send_remote_run(
+        &mut self,
+        shard: usize,
+        run: Run,
+        leaves: &mut LeafTable,
+        destinations: &Destinations,
+    ) -> RoundResult {
         let member = destinations.map.shards[shard].owner as usize;
         for entries in run.entries.chunks(MAX_REMOTE_RUN_LENGTH) {
             let buffer = self.remote.get_buffer(member);
@@ -144,7 +157,7 @@ impl Router {
         Ok(())
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn send_local_run(
         &mut self,
         (shard, hash): (usize, CoreHash),

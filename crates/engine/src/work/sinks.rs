@@ -41,7 +41,7 @@ impl Worker {
         });
         let is_known = |&leaf: &u32| roles.get(leaf as usize) == Some(&Role::Sink);
         if !sinks.iter().all(is_known) {
-            self.assign_roles(core, class, sinks, &mut roles)?;
+            self.assign_roles(core, sinks, &mut roles)?;
             sinks.retain(|&leaf| roles[leaf as usize] == Role::Sink);
         }
         self.sinks.0.insert(class, roles);
@@ -51,13 +51,7 @@ impl Worker {
     /// `leaves` holds every leaf of unknown role of a group, and a group is closed under the
     /// local rules.
     #[cold]
-    fn assign_roles(
-        &mut self,
-        core: &[u64],
-        class: Class,
-        leaves: &[u32],
-        roles: &mut Vec<Role>,
-    ) -> RoundResult {
+    fn assign_roles(&mut self, core: &[u64], leaves: &[u32], roles: &mut Vec<Role>) -> RoundResult {
         let length = leaves
             .iter()
             .fold(roles.len(), |length, &leaf| length.max(leaf as usize + 1));
@@ -71,14 +65,14 @@ impl Worker {
         let nodes = HashMap::<u32, NodeIndex>::from_iter(
             unknown.map(|&leaf| (leaf, graph.add_node(Some(leaf)))),
         );
-        for (&leaf, &node) in &nodes {
-            let row = self.rows.get_row(
-                class,
-                core,
-                leaf,
-                &mut self.leaves,
-                &mut self.statistics.covers,
-            )?;
+        let (rules, covers) = (
+            self.space.plan.order.get_all_rules(),
+            &mut self.statistics.covers,
+        );
+        let rows =
+            self.rows
+                .load_rows(core, nodes.keys().copied(), rules, &mut self.leaves, covers)?;
+        for ((&leaf, &node), row) in nodes.iter().zip(rows.iterate_rows()) {
             for &[successor, _] in row.transitions {
                 let target = nodes.get(&self.space.format.get_leaf(successor));
                 graph.add_edge(node, target.copied().unwrap_or(known), ());

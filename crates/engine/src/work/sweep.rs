@@ -227,14 +227,17 @@ impl Sweep<'_> {
 
     fn visit_state(&mut self, group: u32, leaf: u32) -> RoundResult {
         let missing = self.full_mark & !self.update_state(group, leaf)?;
-        self.worker.report.resolved_count += u64::from(missing == 0);
+        let worker = &mut *self.worker;
+        worker.report.resolved_count += u64::from(missing == 0);
         for index in iterate_word(missing.into()).map(|bit| self.step.properties.start + bit) {
             let declaration = self.space.get_description().liveness[index]
                 .instance
                 .declaration;
-            (self.worker).record_violation(
+            let kind = ViolationKind::Liveness(index as u32);
+            (worker.report).record_violation(
                 Priority::Property { declaration },
-                ViolationKind::Liveness(index as u32),
+                kind,
+                &worker.state,
             );
         }
         Ok(())
@@ -242,6 +245,9 @@ impl Sweep<'_> {
 
     /// Marks a state from its own value and its local successors, and returns its mark. If that
     /// is not full, the state is left in `worker.state` and its other successors are queried.
+    ///
+    /// Edge-lean reduction plays no part here. Stubborn sets do, because only their successors
+    /// are stored.
     fn update_state(&mut self, group: u32, leaf: u32) -> RoundResult<u8> {
         let mut mark = self.get_mark(group, leaf);
         if mark == self.full_mark {
@@ -260,53 +266,35 @@ impl Sweep<'_> {
                     .evaluate_property(PropertyKind::Liveness, index, &worker.state);
             mark |= u8::from(is_goal == Ok(true)) << bit;
         }
-        let class = worker.rows.classify_core(core);
-        let row = worker.rows.get_row(
-            class,
-            core,
-            leaf,
-            &mut worker.leaves,
+        let (rules, covers) = (
+            space.plan.order.get_all_rules(),
             &mut worker.statistics.covers,
-        )?;
+        );
+        let rows =
+            worker
+                .rows
+                .load_rows(core, [leaf].into_iter(), rules, &mut worker.leaves, covers)?;
+        let row = rows.iterate_rows().next().expect("one row was loaded");
         for &[successor, _] in row.transitions {
             mark |= self
                 .marks
                 .get_state_mark(group, space.format.get_leaf(successor));
         }
-        self.add_mark(group, leaf, mark);
-        if mark != self.full_mark {
-            self.send_queries(Address {
-                shard: self.shard,
-                group,
-                leaf,
-            })?;
-        }
-        Ok(mark)
-    }
-
-    /// Queries the successors of `worker.state` by the rules that are not memoized. Edge-lean
-    /// reduction plays no part here. Stubborn sets do, because only their successors are stored.
-    fn send_queries(&mut self, source: Address) -> RoundResult {
-        let (space, core, worker) = (
-            self.space,
-            self.table.get_core(source.group),
-            &mut *self.worker,
-        );
-        let class = worker.rows.classify_core(core);
-        worker
-            .rows
-            .filter_core(core, &mut worker.expander.core_masks);
-        let covers = &mut worker.statistics.covers;
-        let row = worker
-            .rows
-            .get_row(class, core, source.leaf, &mut worker.leaves, covers)?;
         let selected = &mut worker.expander.selected_rules;
-        selected.fill(u64::MAX);
-        if let Reduction::Stubborn(sets) = &space.problem.reduction {
+        selected.fill(if mark == self.full_mark { 0 } else { u64::MAX });
+        if let (Reduction::Stubborn(sets), false) =
+            (&space.problem.reduction, mark == self.full_mark)
+        {
             sets.select_rules(&worker.state, selected);
         }
+        let key = Address {
+            shard: self.shard,
+            group,
+            leaf,
+        }
+        .to_key();
         for rule in row
-            .iterate_rules(&worker.expander.core_masks)
+            .iterate_rules(rows.core_masks)
             .filter(|&rule| has_bit(selected, rule))
         {
             if space.fire_rule(rule, &worker.state, &mut worker.successor, covers) == Outcome::Fired
@@ -315,11 +303,10 @@ impl Sweep<'_> {
                 let leaf = worker
                     .leaves
                     .intern_leaf(space.split.take_leaf(&mut worker.successor))?;
-                let entries = &[space.format.create_entry(leaf, 0)];
                 let query = Run {
                     core: &worker.successor,
-                    key: source.to_key(),
-                    entries,
+                    key,
+                    entries: &[space.format.create_entry(leaf, 0)],
                 };
                 let location = worker.router.locate_core(query.core, self.destinations);
                 worker
@@ -327,6 +314,7 @@ impl Sweep<'_> {
                     .send_run(location, query, &mut worker.leaves, self.destinations)?;
             }
         }
-        Ok(())
+        self.add_mark(group, leaf, mark);
+        Ok(mark)
     }
 }

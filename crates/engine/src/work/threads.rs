@@ -14,9 +14,6 @@ use crate::error::{RoundError, RoundResult};
 use crate::search::Report;
 use crate::space::Space;
 
-/// Generated code bounds its recursion for a stack of this size.
-const STACK_SIZE: usize = 16 << 20;
-
 /// Keeps each worker's frequently written fields on cache lines of their own.
 #[derive(Default)]
 #[repr(align(128))]
@@ -74,7 +71,7 @@ impl Threads {
         let thread_count = max_threads.min(self.workers.len());
         if thread_count > 1 && self.pool.is_none() {
             let builder = ThreadPoolBuilder::new().num_threads(self.workers.len() - 1);
-            let pool = builder.stack_size(STACK_SIZE).build();
+            let pool = builder.stack_size(crate::STACK_SIZE).build();
             self.pool = Some(pool.map_err(|error| {
                 EngineError::Exhausted(format!("cannot start threads: {error}"))
             })?);

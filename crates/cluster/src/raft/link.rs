@@ -136,7 +136,12 @@ async fn send_calls(
                     calls.push((call_id, target));
                 }
             }
-            state.deadline.get_or_insert(Instant::now() + batch.timeout);
+            let deadline = Instant::now() + batch.timeout;
+            state.deadline = Some(
+                state
+                    .deadline
+                    .map_or(deadline, |earlier| earlier.min(deadline)),
+            );
         }
         let frame = CallFrame {
             request: batch.request,

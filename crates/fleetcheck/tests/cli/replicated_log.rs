@@ -104,6 +104,36 @@ fn results_survive_a_crash_of_every_node_with_a_third_of_the_disks_lost() {
 }
 
 #[test]
+fn results_survive_a_crash_of_every_node_after_which_no_coordinator_returns() {
+    let sandbox = Sandbox::new(COUNTER);
+    let mut cluster = TestCluster::start(&sandbox, 6);
+    let mut client = cluster.create_client();
+    let run = save_run(&mut client);
+    (0..9).for_each(|node| cluster.kill_node(node));
+    (3..9).for_each(|node| cluster.restart_node(node));
+    assert_history(&mut client, &[run]);
+    assert_eq!(save_run(&mut client).id, 2);
+}
+
+#[test]
+fn a_copy_of_one_log_restores_the_results() {
+    let sandbox = Sandbox::new(COUNTER);
+    let mut cluster = TestCluster::start(&sandbox, 1);
+    let mut client = cluster.create_client();
+    let run = save_run(&mut client);
+    // A member that counts as caught up may lack the last entries, but not those of an earlier run.
+    let later_run = save_run(&mut client);
+    wait_for_voters(&mut client, 4);
+    (0..4).for_each(|node| cluster.kill_node(node));
+    (0..3).for_each(|node| std::fs::remove_file(cluster.get_log_path(node)).unwrap());
+    cluster.restart_node(3);
+    wait_until(|| std::net::TcpStream::connect(&cluster.nodes[3].address).is_ok());
+    (0..3).for_each(|node| cluster.restart_node(node));
+    assert_eq!(wait_for_end(&mut client, run.id), run);
+    assert!(save_run(&mut client).id >= later_run.id);
+}
+
+#[test]
 fn a_rolled_back_member_does_not_complete_a_majority_that_lacks_a_result() {
     let sandbox = Sandbox::new(COUNTER);
     let mut cluster = TestCluster::start(&sandbox, 2);

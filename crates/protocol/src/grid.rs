@@ -31,9 +31,10 @@ pub struct Neighbor {
 impl Grid {
     /// Returns a grid of at most `dimensions` dimensions; `None` selects by `member_count`.
     pub fn new(member_count: u32, dimensions: Option<u8>) -> Self {
+        // More dimensions mean fewer messages and more forwarded bytes; see `journal/exchange.md`.
         let default_dimensions = match member_count {
-            ..=16 => 1,
-            17..=200 => 2,
+            ..=32 => 1,
+            33..=250 => 2,
             _ => 3,
         };
         let dimensions = u32::from(dimensions.unwrap_or(default_dimensions).max(1));

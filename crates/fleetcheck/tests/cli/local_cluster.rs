@@ -9,7 +9,7 @@ use fleetcheck_cluster::api::ClusterStatus;
 use fleetcheck_cluster::client::Client;
 use fleetcheck_cluster::config::{ClusterConfig, Role};
 use fleetcheck_cluster::launcher::LaunchedNode;
-use fleetcheck_protocol::status::{EventKind, EvictionCause, RunStatus};
+use fleetcheck_protocol::status::{EventKind, EvictionCause, RunStatus, WorkerState};
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
 
@@ -111,6 +111,17 @@ impl<'a> TestCluster<'a> {
         self.nodes[node].data_dir.join("log.redb")
     }
 
+    pub fn get_address(&self, node: usize) -> &str {
+        &self.nodes[node].address
+    }
+
+    pub fn wait_for_worker_state(&self, node: usize, is_expected: impl Fn(WorkerState) -> bool) {
+        wait_until(|| {
+            let mut workers = self.get_status().live.workers.into_iter();
+            workers.any(|worker| worker.node == node as u64 && is_expected(worker.state))
+        });
+    }
+
     pub fn get_segment_directory(&self, node: usize) -> PathBuf {
         self.nodes[node].data_dir.join("segments")
     }
@@ -127,10 +138,14 @@ impl<'a> TestCluster<'a> {
 
     /// Starts a new process for a node that was killed.
     pub fn restart_node(&mut self, node: usize) {
+        self.restart_node_with_options(node, "");
+    }
+
+    pub fn restart_node_with_options(&mut self, node: usize, options: &str) {
         let role = self.nodes[node].role;
-        let mut command = self
-            .sandbox
-            .create_command(&format!("{role} {CLUSTER} --node {node} --threads 1"));
+        let mut command = self.sandbox.create_command(&format!(
+            "{role} {CLUSTER} --node {node} --threads 1 {options}"
+        ));
         command
             .arg("--data-dir")
             .arg(&self.nodes[node].data_dir)

@@ -15,4 +15,5 @@ mod suite;
 mod support;
 mod tutorial;
 mod verdicts;
+mod worker_links;
 mod workers;

@@ -10,6 +10,7 @@ use tempfile::TempDir;
 
 pub const OUTBOX: &str = include_str!("../../../../models/outbox.m");
 pub const TINY: &str = "--const PROCESS_COUNT=2 --const DOCUMENT_COUNT=2 --const UPDATE_COUNT=1";
+pub const SMALL: &str = "--const UPDATE_COUNT=1 --symmetry off";
 
 /// Counts to `LIMIT` and wraps. The invariant fails once `LIMIT` exceeds 5.
 pub const COUNTER: &str = r#"

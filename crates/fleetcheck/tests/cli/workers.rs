@@ -4,9 +4,7 @@ use fleetcheck_protocol::status::{EvictionCause, WorkerState};
 use rustix::process::Signal;
 
 use crate::local_cluster::{TestCluster, assert_same_result, list_worker_states};
-use crate::support::{COUNTER, OUTBOX, Sandbox, TINY, assert_contains, wait_until};
-
-const SMALL: &str = "--const UPDATE_COUNT=1 --symmetry off";
+use crate::support::{COUNTER, OUTBOX, SMALL, Sandbox, TINY, assert_contains, wait_until};
 
 /// From level 3 on, each level has 170^3 = 4,913,000 states.
 const WIDE: &str = r#"
@@ -85,14 +83,7 @@ fn a_stopped_worker_is_evicted_and_serves_the_next_run() {
     );
 
     cluster.signal_node(victim, Signal::CONT);
-    wait_until(|| {
-        cluster
-            .get_status()
-            .live
-            .workers
-            .iter()
-            .all(|worker| worker.state == WorkerState::Idle)
-    });
+    cluster.wait_for_worker_state(victim, |state| state == WorkerState::Idle);
     let result = cluster.wait_for_result(cluster.submit_run(TINY), 0);
     assert_eq!(list_worker_states(&result).len(), 4);
 }
@@ -118,11 +109,7 @@ fn a_restarted_worker_rejoins_and_a_second_loss_changes_nothing() {
     _ = std::fs::remove_dir_all(cluster.get_segment_directory(first));
     cluster.restart_node(first);
     // The recovery from the first loss waits for the stopped worker.
-    wait_until(|| {
-        let mut workers = cluster.get_status().live.workers.into_iter();
-        workers
-            .any(|worker| worker.node == first as u64 && worker.state != WorkerState::Disconnected)
-    });
+    cluster.wait_for_worker_state(first, |state| state != WorkerState::Disconnected);
     cluster.signal_node(second, Signal::KILL);
     let result = cluster.wait_for_result(run, 0);
     assert_same_result(&result, &expected);

@@ -113,7 +113,7 @@ impl Worker {
             .member
             .as_ref()
             .is_some_and(|member| member.has_steal_requests() && member.outcome.is_none());
-        Duration::from_millis(if is_polling { 1 } else { 250 })
+        Duration::from_millis(if is_polling { 2 } else { 250 })
     }
 
     /// `cpu_time` is the CPU time of the process.

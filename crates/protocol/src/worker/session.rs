@@ -11,7 +11,8 @@ use crate::message::{Heartbeat, Hello, LeaderMessage, WorkerMessage};
 pub struct Session {
     timeouts: Timeouts,
     last_sent_at: Duration,
-    last_received_at: Duration,
+    /// When the oldest heartbeat without an answer was sent.
+    unanswered_since: Option<Duration>,
 }
 
 impl Worker {
@@ -26,7 +27,7 @@ impl Worker {
         self.session = Some(Session {
             timeouts,
             last_sent_at: now,
-            last_received_at: now,
+            unanswered_since: None,
         });
         let run_epoch = self.member.as_ref().map(|member| member.run_epoch);
         self.effects.send_to_leader(WorkerMessage::Hello(Hello {
@@ -47,7 +48,7 @@ impl Worker {
         let Some(session) = &mut self.session else {
             return;
         };
-        session.last_received_at = now;
+        session.unanswered_since = None;
         match message {
             LeaderMessage::Acknowledgment {
                 sent_at,
@@ -82,12 +83,12 @@ impl Worker {
         let Some(Session {
             timeouts,
             last_sent_at,
-            last_received_at,
+            unanswered_since,
         }) = self.session
         else {
             return;
         };
-        if self.effects.now >= last_received_at + timeouts.session {
+        if unanswered_since.is_some_and(|since| self.effects.now >= since + timeouts.session) {
             self.close_session();
         } else if self.effects.now >= last_sent_at + timeouts.heartbeat_interval {
             self.send_heartbeat();
@@ -112,6 +113,7 @@ impl Worker {
             return;
         };
         session.last_sent_at = self.effects.now;
+        session.unanswered_since.get_or_insert(self.effects.now);
         let progress = self.sample_progress();
         let run_update = self
             .member

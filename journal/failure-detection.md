@@ -1,0 +1,63 @@
+# Failure detection: any fault ends the epoch
+
+## Problem
+
+A run must survive crashes, pauses, one-way partitions and partitions that the leader cannot see, without
+evicting a node that is merely busy. The leader may have one core and 1,000 workers.
+
+## Options
+
+- **Retransmit and reconnect within an epoch.** It would save a rollback after a reset connection, but needs
+  send buffers, acknowledgments and duplicate detection on every link. Not built: a new epoch with the same
+  members loses one level. Links carry sequence numbers only to detect a loss.
+- **Gossip.** The leader's load would be constant, but it has to talk to every worker anyway for assignments
+  and status. Not built: scaling the heartbeat interval caps the leader at 500 heartbeats per second.
+- **Round timeouts.** Unusable: member 0 may search narrow levels alone for minutes in one round.
+- **Heartbeats to the leader, and keepalives between neighbors** (chosen). The link timeout is longer than the
+  session timeout, so a paused node is evicted by the leader before its neighbors report it.
+
+For failed links the leader evicts a greedy vertex cover. A node of the minority has more links across a
+partition than one of the majority, so the cover is the minority; the simulator confirms it for a third of 6
+and of 36 workers, in one and both directions.
+
+## Slow nodes
+
+"Busy while the others wait" also describes a hot shard and the narrow levels. The rule therefore adds a cause:
+less than 8% of a core, or a round trip 20 times the median.
+
+The first version required the others to wait 85% of the time for both causes. In the simulator, a node with 2 s
+of extra latency made a run about four times as slow, yet stayed: the others still computed for about a quarter
+of the time. My first guess was the simulator's network, which let frames overtake their latency; that was a
+real defect, but not the cause. The threshold for latency is now 50%. The one for CPU starvation stays at 85%,
+because on an oversubscribed machine every node is starved.
+
+## False evictions
+
+600 worker processes checked `medium` on 16 cores, at low priority, on a shared machine with a load average of
+190 to 350. The times show only that the runs finish.
+
+| Fault at level 28 | Epochs | Seconds | Count and digest |
+|---|---|---|---|
+| None | 1 | 17.8 | Right |
+| 200 workers killed | 2 | 20.6 | Right |
+| 200 workers stopped | 4 | 53.6 | Right |
+
+In the last run, one healthy worker closed its own session, was evicted and rejoined. The likely cause: it
+counted its timeout from the last acknowledgment, even if it had been too starved to send a heartbeat since. The
+timeout now starts with the oldest unanswered heartbeat.
+
+A paused process that resumes sees all its timers expired before it has read its sockets. Timeouts therefore
+use a clock that advances by at most 1 s per reading.
+
+## Simulation
+
+The state machines take time and messages as arguments, and the simulator drives them with the real engine.
+Stealing needed a hook: on one thread, `run_round` empties its queue before any thief can ask. Coroutines or a
+thread per worker would interleave them, at the price of `unsafe` code or of slow hand-offs; the hook leaves the
+chunks in the queue, and the simulator expands them one per unit of simulated time.
+
+The simulator models the log as one linearizable register, so it says nothing about Raft itself. For the same
+reason, the planted "report before the commit" bug tests the checker of the simulation, not the client.
+
+`models/protocol.m` has 62,955 states with 2 workers and 2 epochs, and 227,824 with 3 workers and 1 epoch; Rumur
+agrees on both.

@@ -20,6 +20,9 @@ use crate::error::ensure;
 const BATCH_SIZE: usize = 8;
 /// Coarse sweeps end after this many in a row that each resolve under a tenth of what is left.
 const MAX_SLOW_SWEEPS: u32 = 4;
+/// When less than an average level is unresolved, barriers cost more than the order of the levels
+/// gains. This many coarse sweeps may then visit all levels in one round.
+const MAX_MERGED_SWEEPS: u32 = 16;
 
 /// One round of a sweep.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -38,6 +41,8 @@ pub struct Liveness {
     is_exact: bool,
     is_ascending: bool,
     slow_sweep_count: u32,
+    merged_sweep_count: u32,
+    is_merged: bool,
     /// The levels that this sweep has not visited yet.
     remaining: Range<u32>,
     /// States with every mark. Exact sweeps recount them; coarse sweeps accumulate.
@@ -100,7 +105,8 @@ impl Liveness {
             self.is_ascending = !self.is_ascending;
         } else {
             let gain = self.resolved_count - self.resolved_before_sweep;
-            let is_slow = 10 * gain < ledger.total.count - self.resolved_before_sweep;
+            let is_slow =
+                !self.is_merged && 10 * gain < ledger.total.count - self.resolved_before_sweep;
             self.slow_sweep_count = if is_slow {
                 self.slow_sweep_count + 1
             } else {
@@ -124,19 +130,26 @@ impl Liveness {
         self.changed_count = 0;
         self.unmarked = None;
         self.remaining = 0..ledger.get_level_count();
+        let mean_level_size = ledger.total.count / u64::from(ledger.get_level_count());
+        self.is_merged = !self.is_exact
+            && self.merged_sweep_count < MAX_MERGED_SWEEPS
+            && ledger.total.count - self.resolved_count < mean_level_size;
+        self.merged_sweep_count += u32::from(self.is_merged);
         self.take_levels()
     }
 
     fn take_levels(&mut self) -> SweepStep {
-        let level = match self.is_ascending {
-            true => self.remaining.next(),
-            false => self.remaining.next_back(),
+        let take_level = |level: Option<u32>| level.map_or(0..0, |level| level..level + 1);
+        let levels = match (self.is_merged, self.is_ascending) {
+            (true, _) => std::mem::take(&mut self.remaining),
+            (false, true) => take_level(self.remaining.next()),
+            (false, false) => take_level(self.remaining.next_back()),
         };
         SweepStep {
             properties: self.properties.clone(),
             clears_marks: false,
             is_exact: self.is_exact,
-            levels: level.map_or(0..0, |level| level..level + 1),
+            levels,
         }
     }
 }

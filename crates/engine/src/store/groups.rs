@@ -1,11 +1,14 @@
 //! A shard's exact visited set: interned cores, each with a set of leaves.
 
+use super::Frontier;
 use super::leaf_set::{LeafSets, SetHandle};
 use crate::bits::are_equal;
 use crate::checksum::{CoreHash, StateHasher};
 use crate::cpu::prefetch_element;
 
 const MIN_INDEX_LENGTH: usize = 16;
+const WORDS_PER_CACHE_LINE: usize = 8;
+const PREFETCH_DISTANCE: usize = 8;
 
 /// Groups are numbered in order of insertion.
 pub struct GroupTable {
@@ -129,11 +132,28 @@ impl GroupTable {
 
     #[inline(always)]
     pub fn prefetch_record(&self, group: u32) {
-        prefetch_element(&self.records, self.get_record_offset(group));
-        prefetch_element(
-            &self.records,
-            self.get_record_offset(group) + self.word_count,
-        );
+        let offset = self.get_record_offset(group);
+        for index in (0..self.word_count).step_by(WORDS_PER_CACHE_LINE) {
+            prefetch_element(&self.records, offset + index);
+        }
+        prefetch_element(&self.records, offset + self.word_count);
+    }
+
+    /// Iterates over the groups of `frontier` with their cores, which it prefetches, and entries.
+    #[inline(always)]
+    pub fn iterate_frontier<'a>(
+        &'a self,
+        frontier: &'a Frontier,
+    ) -> impl Iterator<Item = (u32, &'a [u64], &'a [u32])> {
+        frontier
+            .iterate_groups()
+            .enumerate()
+            .map(|(index, (group, entries))| {
+                if let Some(&later) = frontier.groups.get(index + PREFETCH_DISTANCE) {
+                    self.prefetch_record(later);
+                }
+                (group, self.get_core(group), entries)
+            })
     }
 
     #[inline(always)]

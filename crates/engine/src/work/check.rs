@@ -103,8 +103,7 @@ impl Worker {
     ) -> Tally {
         let space = std::sync::Arc::clone(&self.space);
         let mut tally = Tally::default();
-        for (group, entries) in frontier.iterate_groups() {
-            let core = table.get_core(group);
+        for (group, core, entries) in table.iterate_frontier(frontier) {
             let core_prehash = space.hasher.compute_prehash(core);
             let covers = &mut self.statistics.covers;
             let is_core_valid = is_replay

@@ -142,11 +142,8 @@ impl Worker {
             if step.is_stealing {
                 chunks.push_frontier(table, &frontier);
             } else {
-                let groups = frontier.iterate_groups();
-                self.expand_groups(
-                    groups.map(|(group, entries)| (table.get_core(group), entries)),
-                    &expansion,
-                )?;
+                let groups = table.iterate_frontier(&frontier);
+                self.expand_groups(groups.map(|(_, core, entries)| (core, entries)), &expansion)?;
             }
         }
         self.frontier = frontier;

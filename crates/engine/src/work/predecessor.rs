@@ -64,8 +64,7 @@ impl Worker {
         }
         let (table, _) = states.load_table()?;
         let covers = &mut space.create_covers();
-        for (group, entries) in self.frontier.iterate_groups() {
-            let core = table.get_core(group);
+        for (_, core, entries) in table.iterate_frontier(&self.frontier) {
             for rule in filter.iterate_rules(core) {
                 for &entry in entries {
                     let leaf = self.leaves.get_leaf(space.format.get_leaf(entry)).value;

@@ -122,6 +122,7 @@ fn gives_no_verdict_on_a_failure_that_every_order_hides() {
     );
     let result = run_model(&text, None, PartialOrderReduction::EdgeLean).unwrap();
     assert_eq!(result.verdict, Verdict::Incomplete);
+    assert!(result.needs_run_without_symmetry());
     assert!(result.incomplete_reason.unwrap().contains("--symmetry off"));
 }
 
@@ -135,4 +136,29 @@ fn combines_stubborn_sets_only_with_no_symmetry() {
     assert!(
         matches!(refusal, Err(JobError::Invalid(message)) if message.contains("--symmetry on"))
     );
+}
+
+const OUTBOX: &str = include_str!("../../../models/outbox.m");
+
+#[test]
+fn counts_the_orbits_of_the_outbox_model() {
+    let text = OUTBOX.replace("UPDATE_COUNT: 2;", "UPDATE_COUNT: 1;");
+    let result = run_model(&text, None, PartialOrderReduction::EdgeLean).unwrap();
+    let counts = (result.verdict, result.states, result.concrete_states);
+    assert_eq!(counts, (Verdict::Verified, 801_635, 4_661_656));
+}
+
+#[test]
+fn permutes_processes_under_every_defect_of_the_outbox_model() {
+    let switches: Vec<_> = OUTBOX.match_indices(": true;").collect();
+    assert!(switches.len() >= 10, "{switches:?}");
+    for (offset, switch) in switches {
+        let mut text = OUTBOX.to_owned();
+        text.replace_range(offset..offset + switch.len(), ": false;");
+        let job = prepare(&RunSpec::new("outbox.m", text)).unwrap();
+        assert!(
+            job.get_problem().symmetry.is_some(),
+            "switch at byte {offset}"
+        );
+    }
 }

@@ -172,3 +172,19 @@ fn endless_loop_is_an_invalid_model() {
     ));
     assert_contains(&sandbox.run_command("check model.m", 2).stderr, "model.m:8");
 }
+
+/// The pair `p = q` comes first in every order and decides, so `unset` is never read.
+#[test]
+fn a_failure_that_symmetry_cannot_decide_repeats_the_run_without_it() {
+    let sandbox = Sandbox::new(
+        "type P: scalarset(3); var bits: array [P] of boolean; unset: boolean;
+         startstate begin clear bits; end;
+         ruleset p: P do rule begin bits[p] := !bits[p]; end; end;
+         invariant exists p: P do exists q: P do p = q | unset end end;",
+    );
+    for options in ["", "--local-cluster 2"] {
+        let result = sandbox.check_model(options, 0);
+        assert_eq!(result["states"], 8);
+        assert_eq!(result["reductions"]["symmetry"], false);
+    }
+}

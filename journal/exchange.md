@@ -33,16 +33,16 @@ plus steal requests and keepalives.
 ## How many dimensions
 
 Each dimension saves messages and forwards most bytes once more. Estimated network seconds per node for
-120 rounds and 7 GB of batches in total, which is `typical` at the 1.9 bytes per state that `medium` sent.
+120 rounds and 7 GB of batches in total, which is `typical` at an assumed 2 bytes per state.
 These come from the two unit costs above; they are not measurements.
 
 | Workers | Direct | 2 dimensions | 3 dimensions |
 |---|---|---|---|
-| 32 | 6.6 | 9.4 | 11.3 |
+| 32 | 6.6 | 9.4 | 11.2 |
 | 64 | 5.3 | 5.4 | 6.5 |
-| 128 | 6.7 | 3.4 | 3.9 |
-| 300 | 13.1 | 2.5 | 2.3 |
-| 600 | 25.4 | 2.6 | 1.7 |
+| 128 | 6.7 | 3.4 | 3.8 |
+| 300 | 13.1 | 2.5 | 2.2 |
+| 600 | 25.4 | 2.5 | 1.7 |
 
 The first thresholds, 16 and 200 workers, were a guess that ignored the forwarded bytes. They are now 32
 and 250: below the crossover for large runs, because small runs favour more dimensions. `--grid-dimensions`

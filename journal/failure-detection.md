@@ -26,8 +26,8 @@ and of 36 workers, in one and both directions.
 less than 8% of a core, or a round trip 20 times the median.
 
 The first version required the others to wait 85% of the time for both causes. In the simulator, a node with 2 s
-of extra latency made a run about four times as slow, yet stayed: the others still computed for about a quarter
-of the time. My first guess was the simulator's network, which let frames overtake their latency; that was a
+of extra latency was not evicted: with 0.3 s of computation per round, the others waited less than that. My
+first guess was the simulator's network, which let frames arrive before their latency; that was a
 real defect, but not the cause. The threshold for latency is now 50%. The one for CPU starvation stays at 85%,
 because on an oversubscribed machine every node is starved.
 

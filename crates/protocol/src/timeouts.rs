@@ -14,6 +14,8 @@ pub struct Timeouts {
     pub link: Duration,
     /// Time without a further failure before the next epoch starts.
     pub debounce: Duration,
+    /// Interval of ledger commits, each of which is a message to every voter.
+    pub ledger_interval: Duration,
 }
 
 impl Timeouts {
@@ -26,6 +28,7 @@ impl Timeouts {
             heartbeat_interval,
             session,
             link: session + 3 * heartbeat_interval,
+            ledger_interval: 4 * heartbeat_interval,
             debounce: Duration::from_millis(40) + Duration::from_micros(250) * worker_count,
         }
     }

@@ -27,10 +27,11 @@ impl Scheduler {
                 Phase::Failed { .. } => {}
             }
         }
+        let ledger_interval = self.get_timeouts().ledger_interval;
         if let Some(proposal) = self
             .run
             .as_mut()
-            .and_then(|run| run.take_proposal(self.now))
+            .and_then(|run| run.take_proposal(self.now, ledger_interval))
         {
             self.outputs.push(SchedulerOutput::Propose(proposal));
         }
@@ -94,8 +95,8 @@ impl Scheduler {
             self.count_epoch(EventKind::EpochAdopted { member_count }, member_count);
             return;
         }
-        // With more than a third missing, the others are more likely starting up than lost.
-        let timeout = if 3 * members.len() >= 2 * member_count {
+        // With most members missing, they are more likely starting up than lost.
+        let timeout = if 2 * members.len() >= member_count {
             timeouts.session / 2
         } else {
             3 * timeouts.session

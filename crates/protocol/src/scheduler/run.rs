@@ -14,7 +14,7 @@ use crate::{Epoch, NodeId, RunId, RunOptions};
 
 /// A proposal that the log does not reflect is repeated after this long.
 const RETRY_INTERVAL: Duration = Duration::from_secs(2);
-const LEDGER_INTERVAL: Duration = Duration::from_secs(2);
+
 /// A stream of failures delays the next epoch by at most this long.
 const MAX_DEBOUNCE: Duration = Duration::from_secs(3);
 
@@ -84,7 +84,7 @@ pub struct ActiveRun {
     pub link_failures: LinkFailures,
     pub stragglers: StragglerDetector,
     next_epoch_proposal_at: Duration,
-    next_ledger_proposal_at: Duration,
+    ledger_proposed_at: Duration,
     next_outcome_proposal_at: Duration,
 }
 
@@ -104,7 +104,7 @@ impl ActiveRun {
             link_failures: LinkFailures::default(),
             stragglers: StragglerDetector::new(now),
             next_epoch_proposal_at: now,
-            next_ledger_proposal_at: now + LEDGER_INTERVAL,
+            ledger_proposed_at: now,
             next_outcome_proposal_at: now,
             record,
         }
@@ -163,45 +163,47 @@ impl ActiveRun {
     }
 
     /// Returns the next command that the log lacks. Rounds never wait for any of them.
-    pub fn take_proposal(&mut self, now: Duration) -> Option<Proposal> {
+    pub fn take_proposal(&mut self, now: Duration, ledger_interval: Duration) -> Option<Proposal> {
         let run_epoch = self.get_run_epoch();
         if self.record.epoch < self.epoch {
             let members = || self.members.iter().map(|worker| worker.node).collect();
-            return restart_timer(&mut self.next_epoch_proposal_at, now, RETRY_INTERVAL).then(
-                || Proposal::StartEpoch {
+            return restart_timer(&mut self.next_epoch_proposal_at, now).then(|| {
+                Proposal::StartEpoch {
                     run_epoch,
                     members: members(),
-                },
-            );
+                }
+            });
         }
         // The ledger of a run without a result is what tells its user how far it got.
         let is_ledger_ahead = self.ledger.len() > self.record.ledger.len();
         let needs_ledger = is_ledger_ahead && !matches!(self.outcome, Some(Outcome::Result(_)));
         if needs_ledger {
-            let update = || copy_ledger_suffix(&self.ledger, self.record.ledger.len());
-            return restart_timer(&mut self.next_ledger_proposal_at, now, LEDGER_INTERVAL).then(
-                || Proposal::AppendLedger {
-                    run_epoch,
-                    update: update(),
-                },
-            );
+            let interval = if self.outcome.is_some() {
+                RETRY_INTERVAL
+            } else {
+                ledger_interval
+            };
+            if now < self.ledger_proposed_at + interval {
+                return None;
+            }
+            self.ledger_proposed_at = now;
+            let update = copy_ledger_suffix(&self.ledger, self.record.ledger.len());
+            return Some(Proposal::AppendLedger { run_epoch, update });
         }
         let outcome = self.outcome.as_ref()?;
-        restart_timer(&mut self.next_outcome_proposal_at, now, RETRY_INTERVAL).then(|| {
-            Proposal::EndRun {
-                run_epoch,
-                outcome: outcome.clone(),
-                elapsed: now - self.activated_at,
-            }
+        restart_timer(&mut self.next_outcome_proposal_at, now).then(|| Proposal::EndRun {
+            run_epoch,
+            outcome: outcome.clone(),
+            elapsed: now - self.activated_at,
         })
     }
 }
 
-/// Returns whether `deadline` has passed, and then moves it `interval` ahead of `now`.
-fn restart_timer(deadline: &mut Duration, now: Duration, interval: Duration) -> bool {
+/// Returns whether `deadline` has passed, and then moves it `RETRY_INTERVAL` ahead of `now`.
+fn restart_timer(deadline: &mut Duration, now: Duration) -> bool {
     let is_due = now >= *deadline;
     if is_due {
-        *deadline = now + interval;
+        *deadline = now + RETRY_INTERVAL;
     }
     is_due
 }

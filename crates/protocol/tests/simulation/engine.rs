@@ -1,14 +1,14 @@
 //! The real engine on one thread per worker, with real files.
 
 use std::fs;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use fleetcheck_engine::{
     DeadlockMode, Node, Outbox, Participant, Problem, Resources, StealReply, Summary, Tuning,
     run_alone,
 };
-use fleetcheck_job::{PartialOrderReduction, RunSpec, prepare};
+use fleetcheck_job::{JobError, PartialOrderReduction, RunSpec, prepare};
 use fleetcheck_protocol::Search;
 use fleetcheck_protocol::message::{Outcome, encode_message};
 use fleetcheck_testkit::generator::{Profile, generate_model};
@@ -54,10 +54,10 @@ fn generate_spec(random: &mut ChaCha8Rng) -> RunSpec {
     };
     let options = &mut spec.options;
     options.thread_count = Some(1);
-    options.por = if random.random_ratio(1, 4) {
-        PartialOrderReduction::None
-    } else {
-        PartialOrderReduction::EdgeLean
+    options.por = match random.random_range(0..6) {
+        0 => PartialOrderReduction::None,
+        1 => PartialOrderReduction::Stubborn,
+        _ => PartialOrderReduction::EdgeLean,
     };
     options.symmetry = random.random::<bool>().then_some(false);
     options.deadlock = random.random_ratio(3, 4).then_some(DeadlockMode::Off);
@@ -74,6 +74,9 @@ fn generate_spec(random: &mut ChaCha8Rng) -> RunSpec {
         rebalance_threshold: random
             .random::<bool>()
             .then(|| random.random_range(20..500)),
+        leaf_limit: random
+            .random_ratio(1, 8)
+            .then(|| random.random_range(2..20)),
         widening_threshold: Some(random.random_range(1..300)),
         ..Tuning::default()
     };
@@ -82,7 +85,14 @@ fn generate_spec(random: &mut ChaCha8Rng) -> RunSpec {
 
 impl EngineWorkload {
     pub fn generate(random: &mut ChaCha8Rng) -> Self {
-        let problem = prepare(&generate_spec(random)).unwrap().get_problem();
+        let problem = loop {
+            match prepare(&generate_spec(random)) {
+                Ok(job) => break job.get_problem(),
+                // Stubborn sets refuse some combinations of options.
+                Err(JobError::Invalid(_)) => {}
+                Err(error) => panic!("{error}"),
+            }
+        };
         Self {
             problem,
             disks: random.random_ratio(1, 3).then(|| TempDir::new().unwrap()),
@@ -135,32 +145,47 @@ impl Workload for EngineWorkload {
     }
 
     fn damage_disk(&self, host: Host, fault: DiskFault, random: &mut ChaCha8Rng) {
-        let entries = self
-            .find_directory(host)
-            .and_then(|directory| fs::read_dir(directory).ok());
-        let mut paths: Vec<_> = entries
-            .into_iter()
-            .flatten()
-            .map(|entry| entry.unwrap().path())
-            .collect();
-        paths.sort();
+        let Some(directory) = self.find_directory(host) else {
+            return;
+        };
+        let paths = list_files(&directory);
         let Some(path) = paths.choose(random) else {
             return;
         };
         let mut bytes = fs::read(path).unwrap();
         let index = (random.random::<f64>() * bytes.len() as f64) as usize;
         match fault {
-            DiskFault::Wipe => return paths.iter().for_each(|path| fs::remove_file(path).unwrap()),
-            DiskFault::RemoveFile => return fs::remove_file(path).unwrap(),
-            DiskFault::TruncateFile => bytes.truncate(index),
-            DiskFault::FlipBit => bytes
-                .iter_mut()
-                .skip(index)
-                .take(1)
-                .for_each(|byte| *byte ^= 1),
+            DiskFault::Wipe => paths.iter().try_for_each(fs::remove_file),
+            DiskFault::RemoveFile => fs::remove_file(path),
+            DiskFault::TruncateFile => fs::write(path, &bytes[..index]),
+            DiskFault::FlipBit => {
+                bytes
+                    .iter_mut()
+                    .skip(index)
+                    .take(1)
+                    .for_each(|byte| *byte ^= 1);
+                fs::write(path, bytes)
+            }
+            DiskFault::CopyOtherDisk => {
+                list_files(&directory.with_file_name((host ^ 1).to_string()))
+                    .iter()
+                    .try_for_each(|source| {
+                        fs::copy(source, directory.join(source.file_name().unwrap())).map(drop)
+                    })
+            }
+            DiskFault::FailWrites => {
+                fs::remove_dir_all(&directory).and_then(|()| fs::write(&directory, ""))
+            }
         }
-        fs::write(path, bytes).unwrap();
+        .unwrap();
     }
+}
+
+fn list_files(directory: &Path) -> Vec<PathBuf> {
+    let entries = fs::read_dir(directory).into_iter().flatten();
+    let mut paths: Vec<_> = entries.map(|entry| entry.unwrap().path()).collect();
+    paths.sort();
+    paths
 }
 
 struct EngineSearch {

@@ -25,6 +25,10 @@ pub enum DiskFault {
     TruncateFile,
     FlipBit,
     RemoveFile,
+    /// The files of another host replace this one's, so two hosts claim the same states.
+    CopyOtherDisk,
+    /// Every later write fails, as on a full disk.
+    FailWrites,
 }
 
 #[derive(Clone, Debug)]
@@ -34,7 +38,7 @@ pub enum Fault {
         host: Host,
         is_power_loss: bool,
     },
-    /// Starts a process unless one is running.
+    /// Damages the disk, even under a running process, and starts a process unless one is running.
     Start {
         host: Host,
         disk_fault: Option<DiskFault>,
@@ -88,15 +92,16 @@ impl World {
                     }
                 }
             }
-            Fault::Start { host, disk_fault } if self.processes[host].is_none() => {
+            Fault::Start { host, disk_fault } => {
                 if let Some(fault) = disk_fault {
                     self.scenario
                         .workload
                         .damage_disk(host, fault, &mut self.random);
                 }
-                self.start_process(host);
+                if self.processes[host].is_none() {
+                    self.start_process(host);
+                }
             }
-            Fault::Start { .. } => {}
             Fault::Pause { host, duration } => self.hosts[host].paused_until = self.now + duration,
             Fault::Slow {
                 host,
@@ -203,14 +208,16 @@ fn generate_fault(
             DiskFault::TruncateFile,
             DiskFault::FlipBit,
             DiskFault::RemoveFile,
+            DiskFault::CopyOtherDisk,
+            DiskFault::FailWrites,
         ];
         Fault::Start {
             host,
-            disk_fault: disk_faults.get(random.random_range(0..6)).copied(),
+            disk_fault: disk_faults.get(random.random_range(0..8)).copied(),
         }
     };
     let duration = generate_duration(random);
-    let (onset, recovery) = match random.random_range(0..14) {
+    let (onset, recovery) = match random.random_range(0..15) {
         0..=2 => (
             vec![Fault::Crash {
                 host,
@@ -287,6 +294,7 @@ fn generate_fault(
         ),
         11 => (vec![Fault::PauseLeader { duration }], vec![]),
         12 => (vec![Fault::ElectLeader], vec![]),
+        13 => (vec![generate_start(random, host)], vec![]),
         _ => {
             let crashes = (0..worker_count).map(|host| Fault::Crash {
                 host,

@@ -85,8 +85,6 @@ their own.
   modified model, so it became a lowering option.
 - The loop limit first counted `while` iterations per firing. It now counts the run-time iterations
   and calls within one outermost loop or call, which also ends a `for` loop with huge bounds.
-
-## Known limitation
-
-A witness for a `cover` statement fails at the statement. If an `assume` would discard the step
-later, the search still stops there, although an ordinary run does not count that hit.
+- A witness for a `cover` statement first failed at the statement, even if an `assume` would have
+  discarded the step. It now sets a flag that is tested after the body. In a recursive function, or
+  one that is too large to inline, it still fails at once.

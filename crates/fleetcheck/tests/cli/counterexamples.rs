@@ -109,16 +109,29 @@ fn witness_is_a_shortest_schedule_that_hits_the_cover() {
 }
 
 #[test]
-fn witness_search_reports_an_earlier_violation_and_refuses_a_discarded_step() {
+fn witness_search_reports_an_earlier_violation_and_refuses_a_discarded_recursive_hit() {
     let sandbox = Sandbox::new(format!(
         "{COUNTER}
         cover \"reaches seven\" count = 7;
-        rule \"observer reads\" count = 1 ==> begin cover \"is read\" true; assume false; end;"
+        procedure read(n: 0..1); begin cover \"is read\" true; if n > 0 then read(0); end; end;
+        rule \"observer reads\" count = 1 ==> begin read(1); assume false; end;"
     ));
     let result = sandbox.check_model("--const LIMIT=9 --witness 'reaches seven'", 1);
     assert_eq!(result["violation"]["property"], "count stays small");
     let output = sandbox.run_command("check model.m --witness 'is read'", 2);
     assert_contains(&output.stderr, "assume");
+}
+
+#[test]
+fn witness_skips_hits_in_steps_that_an_assumption_discards() {
+    let sandbox = Sandbox::new(
+        "var x: 0..9; startstate x := 0 end; assume x != 2;
+        ruleset n: 1..3 do rule x < 6 ==>
+          cover \"hit\" x > 0 | n < 3; x := x + n; assume x != 1;
+        end end;",
+    );
+    let result = sandbox.check_model("--witness hit --deadlock off", 0);
+    assert_eq!(result["violation"]["length"], 2);
 }
 
 #[test]

@@ -8,7 +8,7 @@ use fleetcheck_model::ir::{self, Base, Expr, Interval, Label, Location, Operator
 use super::expressions::{attach_prelude, compare_constant};
 use super::failures::Cause;
 use super::storage::{Binding, Capture, undefine_slots};
-use super::{Lowerer, ROUTINE_BUDGET};
+use super::{Lowerer, RoutineKind};
 use crate::error::Result;
 use crate::typed::{
     Call, Expression, Function, FunctionId, Span, Statement, StatementKind, TypeId, VariableId,
@@ -266,9 +266,10 @@ impl Lowerer<'_> {
         let mut functions = Vec::new();
         while let Some(&id) = self.called_functions.get(functions.len()) {
             let span = self.model.functions[id].span;
-            let (parameter_count, body) = self.lower_routine(span, ROUTINE_BUDGET, |lowerer| {
-                lowerer.lower_called_function(id)
-            })?;
+            let (parameter_count, body) =
+                self.lower_routine(span, RoutineKind::Function, |lowerer| {
+                    lowerer.lower_called_function(id)
+                })?;
             functions.push(ir::Function {
                 parameter_count,
                 body,

@@ -10,6 +10,7 @@ mod loops;
 mod statements;
 mod storage;
 mod summary;
+mod witness;
 
 use std::collections::HashMap;
 
@@ -52,9 +53,21 @@ struct Lowerer<'m> {
     routine: Routine,
 }
 
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+enum RoutineKind {
+    StartState,
+    #[default]
+    Rule,
+    Property,
+    Function,
+}
+
 /// The command, condition or function that is being lowered.
 #[derive(Default)]
 struct Routine {
+    kind: RoutineKind,
+    /// The local that records a hit of the witness cover.
+    witness_flag: Option<Location>,
     local_count: usize,
     label_count: Label,
     inline_budget: usize,
@@ -93,8 +106,8 @@ pub fn lower_program(model: &TypedModel, options: &LowerOptions) -> Result<Progr
     }
     Ok(Program {
         layout: model.create_layout(),
-        start_states: lowerer.lower_rules(&model.start_states, START_STATE_BUDGET)?,
-        rules: lowerer.lower_rules(&model.rules, ROUTINE_BUDGET)?,
+        start_states: lowerer.lower_rules(&model.start_states, RoutineKind::StartState)?,
+        rules: lowerer.lower_rules(&model.rules, RoutineKind::Rule)?,
         invariants,
         liveness: lowerer.lower_properties(model.liveness.iter().enumerate())?,
         assumptions: lowerer.lower_properties(model.assumptions.iter().enumerate())?,
@@ -173,11 +186,17 @@ impl<'m> Lowerer<'m> {
     fn lower_routine<T>(
         &mut self,
         span: Span,
-        budget: usize,
+        kind: RoutineKind,
         lower: impl FnOnce(&mut Self) -> T,
     ) -> Result<T> {
-        let budget = budget.min(self.routine_budget);
+        let limit = if kind == RoutineKind::StartState {
+            START_STATE_BUDGET
+        } else {
+            ROUTINE_BUDGET
+        };
+        let budget = limit.min(self.routine_budget);
         self.routine = Routine {
+            kind,
             inline_budget: budget,
             unroll_budget: budget,
             ..Routine::default()
@@ -197,11 +216,11 @@ impl<'m> Lowerer<'m> {
         self.routine.label_count
     }
 
-    fn lower_rules(&mut self, rules: &[Rule], budget: usize) -> Result<Vec<Command>> {
+    fn lower_rules(&mut self, rules: &[Rule], kind: RoutineKind) -> Result<Vec<Command>> {
         let mut commands = Vec::new();
         for (declaration, rule) in rules.iter().enumerate() {
             for arguments in rule.header.list_arguments() {
-                let (guard, body) = self.lower_routine(rule.header.span, budget, |lowerer| {
+                let (guard, body) = self.lower_routine(rule.header.span, kind, |lowerer| {
                     lowerer.lower_rule(rule, &arguments)
                 })?;
                 let instance = self
@@ -228,6 +247,7 @@ impl<'m> Lowerer<'m> {
             self.bind_aliases(&rule.header.aliases, Capture::Store, &mut statements);
         }
         statements.push(self.lower_body(&rule.locals, &rule.body, None, Expr::skip()));
+        statements.push(self.lower_witness_check());
         (guard, Expr::sequence(statements))
     }
 
@@ -238,9 +258,10 @@ impl<'m> Lowerer<'m> {
         let mut conditions = Vec::new();
         for (declaration, Property { header, condition }) in properties {
             for arguments in header.list_arguments() {
-                let (value, _) = self.lower_routine(header.span, ROUTINE_BUDGET, |lowerer| {
-                    lowerer.lower_entry(header, &arguments, Some(condition))
-                })?;
+                let (value, _) =
+                    self.lower_routine(header.span, RoutineKind::Property, |lowerer| {
+                        lowerer.lower_entry(header, &arguments, Some(condition))
+                    })?;
                 let instance = self
                     .model
                     .describe_instance(declaration, header, &arguments);

@@ -78,11 +78,7 @@ impl Lowerer<'_> {
                 Expr::branch(self.lower_scalar(condition), Expr::skip(), Expr::abandon())
             }
             StatementKind::Cover { cover, condition } => {
-                let hit = if self.witness == Some(*cover) {
-                    Expr::fail(self.failures.intern_failure(Cause::Witness(*cover), span))
-                } else {
-                    Expr::cover(*cover)
-                };
+                let hit = self.lower_hit(*cover);
                 Expr::branch(self.lower_scalar(condition), hit, Expr::skip())
             }
             StatementKind::Error(message) => {

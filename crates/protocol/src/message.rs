@@ -120,6 +120,8 @@ pub struct Heartbeat {
 pub struct RunUpdate {
     pub run_epoch: RunEpoch,
     pub ledger: LedgerUpdate,
+    /// Whether the epoch has closed a level that no earlier epoch had closed.
+    pub has_new_level: bool,
     pub progress: Progress,
     pub levels: Vec<LevelTiming>,
 }

@@ -237,14 +237,11 @@ impl Scheduler {
         for timing in update.levels {
             append_level_timing(&mut status.levels, timing);
         }
-        let level_count = run.ledger.len();
+
         if let Err(error) = extend_ledger(&mut run.ledger, &update.ledger) {
             run.outcome = Some(error.into());
         }
-        if let Some(since) = run
-            .recovering_since
-            .take_if(|_| run.ledger.len() > level_count)
-        {
+        if let Some(since) = run.recovering_since.take_if(|_| update.has_new_level) {
             self.record_event(EventKind::Recovered {
                 duration: self.now - since,
             });

@@ -13,6 +13,8 @@ pub struct Reporter {
     ledger: Vec<Tally>,
     /// Levels of `ledger` that the leader of the current session has.
     sent_level_count: usize,
+    /// The length of `ledger` after round 0, in which the members pool what they have.
+    inherited_level_count: Option<usize>,
     levels: Vec<LevelTiming>,
     round_started_at: Duration,
 }
@@ -23,13 +25,16 @@ impl Reporter {
             member_count,
             ledger: ledger.to_vec(),
             sent_level_count: ledger.len(),
+            inherited_level_count: None,
             levels: Vec::new(),
             round_started_at: now,
         }
     }
 
     pub fn record_levels(&mut self, update: &LedgerUpdate) -> Result<(), EngineError> {
-        extend_ledger(&mut self.ledger, update)
+        extend_ledger(&mut self.ledger, update)?;
+        self.inherited_level_count.get_or_insert(self.ledger.len());
+        Ok(())
     }
 
     pub fn record_round(&mut self, cost: RoundCost, progress: Progress, now: Duration) {
@@ -55,6 +60,9 @@ impl Reporter {
         RunUpdate {
             run_epoch,
             ledger: copy_ledger_suffix(&self.ledger, first_level),
+            has_new_level: self
+                .inherited_level_count
+                .is_some_and(|count| self.ledger.len() > count),
             progress,
             levels: std::mem::take(&mut self.levels),
         }

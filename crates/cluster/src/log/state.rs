@@ -190,3 +190,100 @@ fn extend_ledger(
     ledger.extend(update.levels.iter().skip(overlap_length));
     Ok(None)
 }
+
+#[cfg(test)]
+mod tests {
+    use fleetcheck_job::RunSpec;
+
+    use super::*;
+
+    fn submit_run(state: &mut LogState) -> Result<Effect, Rejection> {
+        let submission = Submission::new(RunSpec::new("model.m", ""));
+        state.apply_command(Command::Submit(Arc::new(submission)))
+    }
+
+    fn start_epoch(run: RunId, epoch: u64) -> Command {
+        Command::StartEpoch {
+            run,
+            epoch,
+            members: vec![3],
+        }
+    }
+
+    fn append_levels(epoch: u64, first_level: u32, counts: &[u64]) -> Command {
+        let levels = counts
+            .iter()
+            .map(|&count| Tally { count, checksum: 0 })
+            .collect();
+        let update = LedgerUpdate {
+            first_level,
+            levels,
+        };
+        Command::AppendLedger {
+            run: 1,
+            epoch,
+            update,
+        }
+    }
+
+    /// Run 1 is in epoch 5 with two levels, and run 2 is queued.
+    fn create_state() -> LogState {
+        let mut state = LogState::default();
+        submit_run(&mut state).unwrap();
+        submit_run(&mut state).unwrap();
+        state.apply_command(start_epoch(1, 5)).unwrap();
+        state.apply_command(append_levels(5, 0, &[1, 2])).unwrap();
+        state
+    }
+
+    #[test]
+    fn stale_and_premature_commands_change_nothing() {
+        let outcome = Outcome::Cancelled;
+        for command in [
+            start_epoch(1, 5),
+            start_epoch(2, 6),
+            append_levels(4, 2, &[3]),
+            append_levels(5, 3, &[4]),
+            Command::FinishRun {
+                run: 1,
+                epoch: 4,
+                outcome,
+            },
+            Command::Cancel { run: 3 },
+        ] {
+            let mut state = create_state();
+            let expected = state.clone();
+            assert!(state.apply_command(command.clone()).is_err(), "{command:?}");
+            assert_eq!(state, expected);
+        }
+    }
+
+    #[test]
+    fn an_overlap_must_equal_the_ledger() {
+        let mut state = create_state();
+        state.apply_command(append_levels(5, 1, &[2, 3])).unwrap();
+        assert!(
+            state.queue[0]
+                .ledger
+                .iter()
+                .map(|level| level.count)
+                .eq([1, 2, 3])
+        );
+        let effect = state.apply_command(append_levels(5, 2, &[9])).unwrap();
+        let outcome = effect.ended_run.unwrap().outcome;
+        assert!(matches!(
+            outcome,
+            Some(Outcome::Failed(JobError::Internal(_)))
+        ));
+        assert_eq!(state.get_active_run().unwrap().id, 2);
+    }
+
+    #[test]
+    fn a_full_queue_refuses_a_run() {
+        let mut state = LogState::default();
+        for _ in 0..MAX_QUEUE_LENGTH {
+            submit_run(&mut state).unwrap();
+        }
+        assert_eq!(submit_run(&mut state), Err(Rejection::QueueFull));
+    }
+}

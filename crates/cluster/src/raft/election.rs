@@ -201,8 +201,10 @@ impl Member {
         let own = &survey.positions[&self.node_id];
         let max_term = survey.positions.values().map(|voter| voter.term).max();
         let max_term = max_term.unwrap_or_default();
-        let is_unchanged = self.get_last_log_id() == own.last_log_id;
-        if !is_unchanged || self.get_position().leader.is_some() {
+        let current = self.get_position();
+        if (current.term, current.last_log_id) != (own.term, own.last_log_id)
+            || current.leader.is_some()
+        {
             return;
         }
         if own.last_log_id.is_some() && own.term < max_term {
@@ -215,6 +217,7 @@ impl Member {
                 return;
             }
         }
+        self.leadership.record_vote();
         let issuer = &self.transport.issuer;
         issuer.revoke_all();
         if admits_voters {

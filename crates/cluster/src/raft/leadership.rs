@@ -24,6 +24,8 @@ pub struct Contact {
     pub term: Option<u64>,
     /// The time of the last survey or vote of another candidate.
     pub postponed_at: Option<Instant>,
+    /// The time of this node's last vote, until a leader is heard.
+    pub voted_at: Option<Instant>,
 }
 
 pub struct Leadership {
@@ -41,6 +43,7 @@ impl Leadership {
                 heard_at: Instant::now(),
                 term: None,
                 postponed_at: None,
+                voted_at: None,
             }),
             lease,
         }
@@ -58,6 +61,7 @@ impl Leadership {
         }
         contact.heard_at = Instant::now();
         contact.term = Some(leader.term);
+        contact.voted_at = None;
         if is_ready {
             self.publish_leader(Some(leader));
         }
@@ -65,6 +69,11 @@ impl Leadership {
 
     pub fn postpone_candidacy(&self) {
         lock(&self.contact).postponed_at = Some(Instant::now());
+    }
+
+    pub fn record_vote(&self) {
+        self.postpone_candidacy();
+        lock(&self.contact).voted_at = Some(Instant::now());
     }
 
     fn publish_leader(&self, leader: Option<Leader>) {

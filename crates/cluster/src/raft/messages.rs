@@ -70,6 +70,8 @@ pub struct Position {
     pub term: u64,
     pub last_log_id: Option<LogId>,
     pub leader: Option<Leader>,
+    /// The node has just voted, so another election would only depose the winner.
+    pub is_electing: bool,
     /// Time since the node started or last heard from a leader.
     pub leaderless_time: Duration,
 }

@@ -187,7 +187,8 @@ impl Member {
 
     fn get_position(&self) -> Position {
         let last_log_id = self.get_last_log_id();
-        let leaderless_time = self.leadership.get_contact().heard_at.elapsed();
+        let contact = self.leadership.get_contact();
+        let leaderless_time = contact.heard_at.elapsed();
         let leader = self.leadership.leader.borrow().clone();
         Position {
             incarnation: self.gate.incarnation,
@@ -195,6 +196,7 @@ impl Member {
             term: self.raft.metrics().borrow_watched().current_term,
             last_log_id,
             leader: leader.filter(|_| leaderless_time < self.timing.lease),
+            is_electing: (contact.voted_at).is_some_and(|time| time.elapsed() < self.timing.lease),
             leaderless_time,
         }
     }

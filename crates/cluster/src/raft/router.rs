@@ -21,12 +21,14 @@ use crate::NodeId;
 const GROUP_SIZE: u64 = 24;
 /// Smaller clusters use no relays.
 const MIN_RELAYED_NODE_COUNT: usize = 2 * GROUP_SIZE as usize;
-/// A relay that stays silent for this long is replaced.
+/// A relay that stays silent for this long is replaced. The time doubles with each attempt.
 const RELAY_TIMEOUT: Duration = Duration::from_millis(300);
-const MAX_RELAY_ATTEMPTS: usize = 3;
+const MAX_RELAY_ATTEMPTS: u32 = 4;
 /// The time for which a failure affects the choice of routes and relays.
 const PENALTY_TIME: Duration = Duration::from_secs(10);
+/// Calls are collected until none has arrived for this long, at most `MAX_LINGER_COUNT` times.
 const BATCH_LINGER: Duration = Duration::from_millis(1);
+const MAX_LINGER_COUNT: usize = 10;
 
 struct Call {
     target: Target,
@@ -110,7 +112,7 @@ impl Router {
         request: Arc<Request>,
         call_timeout: Duration,
     ) -> Option<Reply> {
-        for _ in 0..MAX_RELAY_ATTEMPTS {
+        for attempt in 0..MAX_RELAY_ATTEMPTS {
             let (reply_sender, mut reply) = oneshot::channel();
             let (relay_sender, relay) = oneshot::channel();
             _ = self.calls.send(Call {
@@ -122,7 +124,7 @@ impl Router {
             });
             let Ok(relay) = relay.await else { break };
             let sent_at = Instant::now();
-            let result = match timeout(RELAY_TIMEOUT, &mut reply).await {
+            let result = match timeout(RELAY_TIMEOUT * (1 << attempt), &mut reply).await {
                 Ok(result) => result.ok(),
                 Err(_) if self.links.has_heard_from(&relay.address, sent_at) => reply.await.ok(),
                 Err(_) => None,
@@ -181,8 +183,13 @@ async fn send_batches(
 ) {
     let mut calls = Vec::new();
     while receiver.recv_many(&mut calls, usize::MAX).await > 0 {
-        sleep(BATCH_LINGER).await;
-        calls.extend(std::iter::from_fn(|| receiver.try_recv().ok()));
+        for _ in 0..MAX_LINGER_COUNT {
+            sleep(BATCH_LINGER).await;
+            if receiver.is_empty() {
+                break;
+            }
+            receiver.recv_many(&mut calls, usize::MAX).await;
+        }
         for calls in partition_calls(calls.drain(..)) {
             // Without a relay the calls are dropped, and their callers send them directly.
             let Some(relay) = lock(&routes).select_relay(&calls) else {

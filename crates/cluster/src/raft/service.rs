@@ -208,8 +208,11 @@ impl Member {
         let response = self.raft.vote(request.clone()).await.ok()?;
         if response.vote_granted {
             self.gate.admit(admission);
-            self.leadership.postpone_candidacy();
+            self.leadership.record_vote();
         }
         Some(Reply::Vote(response))
     }
 }
+
+#[cfg(test)]
+mod tests;

@@ -37,6 +37,9 @@ pub struct Survey {
 
 impl Survey {
     pub fn decide(&self) -> Decision {
+        if self.positions.values().any(|position| position.is_electing) {
+            return Decision::Wait;
+        }
         if self.can_elect() {
             return Decision::Elect;
         }
@@ -56,7 +59,7 @@ impl Survey {
         }
     }
 
-    /// Further answers cannot make this false.
+    /// Whether the survey needs no further answers.
     pub fn can_elect(&self) -> bool {
         let own = &self.positions[&self.candidate];
         own.is_confirmed

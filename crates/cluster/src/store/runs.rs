@@ -112,3 +112,39 @@ impl Store {
         Ok(Ok(effect.run_id))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use fleetcheck_job::RunSpec;
+
+    use super::*;
+    use crate::log::Submission;
+
+    #[test]
+    fn a_replay_ignores_the_rows_that_it_has_not_reached() {
+        let directory = tempfile::tempdir().unwrap();
+        let store = Store::open(&directory.path().join("log.redb"), "test").unwrap();
+        let submit = Command::Submit(Arc::new(Submission::new(RunSpec::new("model.m", ""))));
+        let commands = [
+            submit.clone(),
+            submit.clone(),
+            Command::Cancel { run: 1 },
+            submit,
+        ];
+        let replay_log = || {
+            let mut state = LogState::default();
+            commands.clone().map(|command| {
+                assert_eq!(store.apply_command(&mut state, command).unwrap(), Ok(1));
+                state.clone()
+            })
+        };
+        let expected = replay_log();
+        assert_eq!(
+            expected.each_ref().map(|state| state.queue.len()),
+            [1, 1, 0, 0]
+        );
+        assert_eq!(replay_log(), expected);
+    }
+}

@@ -1,0 +1,111 @@
+//! One follower, with the test as its peers.
+
+use openraft::EntryPayload;
+use tempfile::TempDir;
+
+use super::*;
+use crate::config::{ClusterConfig, NodeConfig, Role, VoterPolicy};
+use crate::net::{Principal, TlsNetwork};
+use crate::raft::types::{Entry, SnapshotMeta};
+
+async fn load_follower() -> (TempDir, Arc<Member>) {
+    let directory = tempfile::tempdir().unwrap();
+    let node = NodeConfig {
+        role: Role::Coordinator,
+        address: "127.0.0.1:1".to_owned(),
+    };
+    let config = ClusterConfig::create(directory.path(), vec![node], VoterPolicy::All).unwrap();
+    let store = Store::open(&directory.path().join("log.redb"), "test").unwrap();
+    let network = TlsNetwork::load(directory.path(), Principal::Node).unwrap();
+    let member = Member::load(0, config, store, Arc::new(network)).await;
+    (directory, member.unwrap())
+}
+
+/// Node 1 leads every term.
+fn create_log_id(term: u64, index: u64) -> LogId {
+    LogId::new(Vote::new(term, 1).leader_id, index)
+}
+
+/// Replicates a whole log whose entries have `terms`.
+fn create_append(terms: &[u64]) -> Request {
+    let entries = (0..).zip(terms).map(|(index, &term)| Entry {
+        log_id: create_log_id(term, index),
+        payload: EntryPayload::Blank,
+    });
+    let request = AppendEntriesRequest {
+        vote: Vote::new_committed(*terms.last().unwrap(), 1),
+        prev_log_id: None,
+        entries: entries.collect(),
+        leader_commit: None,
+    };
+    let leader_address = String::new();
+    Request::Append {
+        request,
+        leader_address,
+    }
+}
+
+fn create_admission(incarnation: u64, catch_up_index: u64) -> Option<Admission> {
+    let catch_up_log_id = Some(create_log_id(1, catch_up_index));
+    Some(Admission {
+        incarnation,
+        catch_up_log_id,
+    })
+}
+
+#[tokio::test]
+async fn a_node_stores_once_admitted_and_votes_once_caught_up() {
+    let (_directory, member) = load_follower().await;
+    let incarnation = member.gate.incarnation;
+    let vote = Request::Vote(VoteRequest::new(Vote::new(2, 1), Some(create_log_id(1, 9))));
+    let ask = async |request: &Request, admission| {
+        let reply = member.answer_request(request, admission).await.unwrap();
+        // The metrics are current once openraft has handled one more request.
+        member.raft.with_raft_state(|_| ()).await.unwrap();
+        reply
+    };
+    for admission in [None, create_admission(incarnation ^ 1, 0)] {
+        for request in [&create_append(&[1]), &vote] {
+            assert!(matches!(
+                ask(request, admission).await,
+                Reply::NotAdmitted(_)
+            ));
+        }
+    }
+    let admission = create_admission(incarnation, 1);
+    assert!(matches!(
+        ask(&create_append(&[1]), admission).await,
+        Reply::Appended(_)
+    ));
+    assert!(matches!(ask(&vote, None).await, Reply::NotAdmitted(_)));
+    assert!(matches!(
+        ask(&create_append(&[1, 1]), None).await,
+        Reply::Appended(_)
+    ));
+    assert!(matches!(ask(&vote, None).await, Reply::Vote(reply) if reply.vote_granted));
+}
+
+#[tokio::test]
+async fn a_snapshot_replaces_a_shorter_log_of_a_later_term() {
+    let (_directory, member) = load_follower().await;
+    let admission = create_admission(member.gate.incarnation, 0);
+    member
+        .answer_request(&create_append(&[1, 5, 5]), admission)
+        .await
+        .unwrap();
+    let meta = SnapshotMeta {
+        last_log_id: Some(create_log_id(3, 10)),
+        ..SnapshotMeta::default()
+    };
+    let request =
+        Request::InstallSnapshot(Vote::new_committed(6, 1), meta.clone(), Default::default());
+    let reply = member.answer_request(&request, None).await;
+    assert!(
+        matches!(reply, Some(Reply::SnapshotInstalled(_))),
+        "{reply:?}"
+    );
+    let last_log_id = member
+        .raft
+        .with_raft_state(|state| state.log_ids.last().copied());
+    assert_eq!(last_log_id.await.unwrap(), meta.last_log_id);
+}

@@ -148,7 +148,7 @@ impl Term {
                     if current.as_ref().is_some_and(|current| current != leader) {
                         return;
                     }
-                    self.handle_input(|state, _| state.machine.set_quorum(current.is_some()));
+                    self.handle_input(|state, now| state.machine.set_quorum(now, current.is_some()));
                 }
             }
         }

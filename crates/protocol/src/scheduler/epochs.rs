@@ -23,8 +23,10 @@ impl Scheduler {
                 Phase::Waiting if run.record.epoch == 0 => self.start_run(),
                 Phase::Waiting => self.resume_run(),
                 Phase::Running => self.admit_workers(),
-                Phase::Failed { restart_at, .. } if self.now >= restart_at => self.start_epoch(),
-                Phase::Failed { .. } => {}
+                Phase::Failed {
+                    failed_at,
+                    restart_at,
+                } => self.restart_run(failed_at, restart_at),
             }
         }
         let ledger_interval = self.get_timeouts().ledger_interval;
@@ -108,6 +110,26 @@ impl Scheduler {
             run.survivors = members.iter().copied().collect();
             run.members = members;
             run.fail_epoch(self.now, Duration::ZERO);
+            self.start_epoch();
+        }
+    }
+
+    /// Starts the epoch after a failure. If most members are gone, it first waits for them to
+    /// return, because the rest may lack the memory for their states.
+    fn restart_run(&mut self, failed_at: Duration, restart_at: Duration) {
+        let Some(run) = &self.run else { return };
+        let timeouts = self.get_timeouts();
+        let connected_count = self
+            .roster
+            .entries
+            .values()
+            .filter(|entry| entry.is_connected)
+            .count();
+        let has_most_members = 2 * connected_count >= run.members.len();
+        let deadline = failed_at.max(self.quorum_changed_at) + 3 * timeouts.session;
+        let is_quiet = self.now >= restart_at.max(self.roster.changed_at + timeouts.debounce);
+        let has_stable_quorum = self.now >= self.quorum_changed_at + timeouts.heartbeat_interval;
+        if (has_most_members && is_quiet && has_stable_quorum) || self.now >= deadline {
             self.start_epoch();
         }
     }

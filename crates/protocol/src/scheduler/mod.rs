@@ -41,6 +41,7 @@ pub struct Scheduler {
     elected_at: Duration,
     last_epoch: Epoch,
     has_quorum: bool,
+    quorum_changed_at: Duration,
     roster: Roster,
     run: Option<ActiveRun>,
     /// The status of `run`, or of the last run.
@@ -65,6 +66,7 @@ impl Scheduler {
             elected_at: now,
             last_epoch: term << 32,
             has_quorum: true,
+            quorum_changed_at: now,
             roster: Roster::default(),
             run: None,
             run_status: None,
@@ -83,8 +85,8 @@ impl Scheduler {
     }
 
     /// Without a quorum, a leader starts no epoch: it may be the one that is partitioned.
-    pub fn set_quorum(&mut self, has_quorum: bool) {
-        self.has_quorum = has_quorum;
+    pub fn set_quorum(&mut self, now: Duration, has_quorum: bool) {
+        (self.has_quorum, self.quorum_changed_at) = (has_quorum, now);
     }
 
     /// `record` is the oldest run in the log that has not ended.

@@ -87,6 +87,25 @@ fn a_pause_of_every_host_evicts_nobody() {
 }
 
 #[test]
+fn the_next_epoch_waits_briefly_when_most_members_are_gone() {
+    let world = run_with_faults(
+        6,
+        (0..4).map(|host| {
+            (
+                10,
+                Fault::Pause {
+                    host,
+                    duration: 8 * SECOND,
+                },
+            )
+        }),
+    );
+    assert_eq!(world.list_evictions().len(), 4);
+    assert!(find_second_epoch_time(&world) >= 18 * SECOND);
+    assert_eq!(world.record.members.len(), 6);
+}
+
+#[test]
 fn a_partition_between_workers_evicts_the_minority() {
     for worker_count in [6, 36] {
         for direction_count in 1..=2 {

@@ -36,7 +36,13 @@ impl Generator {
             }
             self.run_in_scope(variables, |generator| generator.add_behavior(rule_count));
         }
-        self.run_in_scope(all_variables, Self::add_properties);
+        self.run_in_scope(all_variables, |generator| {
+            generator.add_properties();
+            if generator.draw_flag(0.2) {
+                generator.sections.second_start_state =
+                    Some(generator.generate_body(|generator| generator.generate_block(1)));
+            }
+        });
     }
 
     fn add_behavior(&mut self, rule_count: usize) {

@@ -143,6 +143,12 @@ impl Generator {
                 };
                 (join(self.choose(operators)), -bound, bound)
             }
+            11 if right.low >= 0 && right.high < 64 => (join(">>"), -magnitude, magnitude),
+            12 if right.low >= 0 && right.high < 8 => (
+                join("<<"),
+                -magnitude << right.high,
+                magnitude << right.high,
+            ),
             11 => (
                 format!("({} >> {shift})", left.text),
                 left.low >> shift,

@@ -70,6 +70,8 @@ struct Sections {
     initializers: Vec<String>,
     /// Ruleset parameters around the start state.
     start_parameters: Vec<String>,
+    /// The body of a further start state; the initializers go after its `begin`.
+    second_start_state: Option<String>,
     /// Rules and properties.
     rules: Vec<String>,
 }
@@ -176,6 +178,17 @@ impl Generator {
         sections
             .rules
             .push(wrap_in_ruleset(&sections.start_parameters, start_state));
+        if let Some(body) = &sections.second_start_state {
+            let body = body.replacen(
+                "begin",
+                &format!("begin\n{}", sections.initializers.join("\n")),
+                1,
+            );
+            let start_state = format!("startstate \"variant\"\n{body}end;");
+            sections
+                .rules
+                .push(wrap_in_ruleset(&sections.start_parameters, start_state));
+        }
         self.random.shuffle(&mut sections.variables);
         self.random.shuffle(&mut sections.rules);
         let parts = [

@@ -151,7 +151,7 @@ impl Generator {
 
     pub(super) fn generate_procedure_call(&mut self) -> Option<String> {
         let is_pure = self.is_pure;
-        let routine = self.choose_routine(|routine| routine.result.is_none() && !is_pure)?;
+        let routine = self.choose_routine(|routine| !routine.is_pure && !is_pure)?;
         Some(self.generate_call(&routine, 1)? + ";")
     }
 

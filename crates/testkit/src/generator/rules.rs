@@ -2,13 +2,12 @@
 
 use super::lvalues::Variable;
 use super::types::{Kind, Type};
-use super::{Generator, wrap_in_ruleset};
+use super::{Generator, Profile, wrap_in_ruleset};
 
 impl Generator {
     pub(super) fn add_rule(&mut self) {
         let text = self.generate_in_ruleset(0.3, |generator| {
-            // Side effects of an alias around a rule would depend on how often it is evaluated.
-            generator.is_pure = true;
+            generator.is_pure = generator.profile == Profile::Rumur;
             let alias = generator
                 .draw_flag(0.12)
                 .then(|| generator.generate_alias())
@@ -77,7 +76,7 @@ impl Generator {
             .collect();
         let headers: Vec<_> = parameters
             .iter()
-            .map(Variable::format_declaration)
+            .map(|parameter| self.format_ruleset_parameter(parameter))
             .collect();
         let body = self.run_in_scope(parameters, generate);
         if self.draw_flag(0.8) {
@@ -86,6 +85,18 @@ impl Generator {
         headers
             .chunks(1)
             .rfold(body, |inner, header| wrap_in_ruleset(header, inner))
+    }
+
+    fn format_ruleset_parameter(&mut self, parameter: &Variable) -> String {
+        match (&parameter.value_type.kind, self.random.u8(..12)) {
+            // Rumur 2022 crashes on an interval in a ruleset.
+            _ if self.profile == Profile::Rumur => parameter.format_declaration(),
+            (Kind::Range { low, high }, 0) => format!("{} := {low} to {high} by 2", parameter.text),
+            (Kind::Range { low, high }, 1) if low < high => {
+                format!("{} := {high} to {low} by -1", parameter.text)
+            }
+            _ => parameter.format_declaration(),
+        }
     }
 
     /// Returns a conjunction that few states satisfy, often none.
@@ -100,7 +111,7 @@ impl Generator {
     }
 
     pub(super) fn add_properties(&mut self) {
-        self.is_pure = true;
+        self.is_pure = self.profile == Profile::Rumur || self.draw_flag(0.7);
         let assume_probability = if self.has_rare_statements { 0.4 } else { 0.0 };
         let kinds = [
             ("invariant", 0.5),

@@ -1,8 +1,8 @@
 //! Random statements.
 
-use super::Generator;
 use super::lvalues::{Access, Variable};
 use super::types::{Kind, Type};
+use super::{Generator, Profile};
 
 impl Generator {
     pub(super) fn generate_block(&mut self, depth: u32) -> String {
@@ -87,6 +87,12 @@ impl Generator {
         {
             return Some(call);
         }
+        if depth > 0 && self.profile == Profile::Full && self.draw_flag(0.25) {
+            let condition = self.generate_condition(0);
+            let first = self.generate_aggregate(aggregate, may_be_undefined, depth - 1)?;
+            let second = self.generate_aggregate(aggregate, may_be_undefined, depth - 1)?;
+            return Some(format!("({condition} ? {first} : {second})"));
+        }
         let source = self.choose_source(depth, &is_same)?;
         (may_be_undefined || !source.is_optional).then_some(source.text)
     }
@@ -154,7 +160,15 @@ impl Generator {
         );
         let quantifier = self.create_quantifier(Type::create_range(low, high));
         let dynamic_end = self.generate_value(&Type::create_range(low, high), 1);
-        let bounds = match (self.random.u8(..4), dynamic_end) {
+        let bounds = match (self.random.u8(..6), dynamic_end) {
+            // A loop with constant bounds may not count down by default.
+            (4, Some(end)) if let Some(atom) = self.generate_atom("=", 0) => {
+                format!("({atom} ? {high} : {low}) to {end}")
+            }
+            (5, _) => {
+                let step = self.generate_value(&Type::create_range(1, 3), 1);
+                format!("{low} to {high} by {}", step.unwrap_or("1".to_owned()))
+            }
             (0, Some(end)) => format!("{low} to {end}"),
             (1, _) => format!("{high} to {low} by -{}", self.random.u8(1..3)),
             (2, _) => format!("{low} to {high} by 2"),
@@ -179,11 +193,16 @@ impl Generator {
     pub(super) fn generate_alias(&mut self) -> Option<(String, Variable)> {
         let name = self.create_name("a");
         if self.draw_flag(0.2) {
-            let binding = format!("{name}: {}", self.generate_condition(1));
-            return Some((
-                binding,
-                Variable::create_read_only(name, Type::create_boolean()),
-            ));
+            let value_type = self.choose_index_type();
+            let (first, second) = (
+                self.generate_value(&value_type, 1)?,
+                self.generate_value(&value_type, 0)?,
+            );
+            let binding = format!(
+                "{name}: ({} ? {first} : {second})",
+                self.generate_condition(1)
+            );
+            return Some((binding, Variable::create_read_only(name, value_type)));
         }
         let source = self.choose_stored_source(1, &|_| true)?;
         Some((
@@ -209,7 +228,7 @@ impl Generator {
             _ if !self.has_rare_statements || self.is_pure => None,
             0..3 => Some(format!("assume !{};", self.generate_rare_condition())),
             3 | 4 => Some(format!("cover \"{name}\" {};", self.generate_condition(1))),
-            _ if self.profile == super::Profile::Rumur => None,
+            _ if self.profile == Profile::Rumur => None,
             _ => Some(format!(
                 "put {};",
                 self.choose_stored_source(0, &Type::is_scalar)?.text

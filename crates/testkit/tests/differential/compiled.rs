@@ -3,6 +3,7 @@
 use std::collections::{BTreeSet, HashMap};
 
 use fleetcheck_codegen::compile_program;
+use fleetcheck_model::ir::{Kind, Program};
 use fleetcheck_model::{Description, Filters, Model, Outcome, Part, PropertyKind};
 use fleetcheck_murphi::interpreter::{Effect, Firing, Interpreter, Slot};
 use fleetcheck_murphi::{LowerOptions, lower_model};
@@ -297,6 +298,17 @@ impl Comparison<'_> {
     }
 }
 
+/// Counts the loops and calls that lowering kept, since those take other code paths.
+fn count_control_flow(program: &Program, statistics: &Statistics) {
+    for rule in &program.rules {
+        rule.body.visit_nodes(&mut |node| match node.get_kind() {
+            Kind::Loop(..) => statistics.count_case("loops not unrolled"),
+            Kind::Call(..) => statistics.count_case("calls not inlined"),
+            _ => {}
+        });
+    }
+}
+
 /// Compares up to `sample_size` states of `graph`. `seed` selects them and the leaf mask.
 fn compare_with_interpreter(
     graph: &StateGraph,
@@ -305,6 +317,7 @@ fn compare_with_interpreter(
     statistics: &Statistics,
 ) {
     let program = lower_model(graph.interpreter.model, &LowerOptions::default()).unwrap();
+    count_control_flow(&program, statistics);
     let compiled = compile_program(program, 1).unwrap();
     let description = compiled.get_description();
     let mut random = fastrand::Rng::with_seed(seed);
@@ -346,6 +359,7 @@ fn compiled_code_agrees_with_the_interpreter() {
         }
     });
     statistics.assert_cases_occur(&["disabled", "fired", "pruned", "failed"]);
+    statistics.assert_cases_occur(&["loops not unrolled", "calls not inlined"]);
 }
 
 #[test]

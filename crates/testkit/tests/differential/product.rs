@@ -5,7 +5,7 @@ use fleetcheck_job::{
     Job, JobError, PartialOrderReduction, PropertyKind, RunOptions, RunResult, RunSpec, Verdict,
     Violation, prepare,
 };
-use fleetcheck_murphi::symmetry::analyze_symmetry;
+use fleetcheck_murphi::symmetry::{analyze_symmetry, format_scalarset};
 use fleetcheck_testkit::reference::{
     Cause, Deadlock, Expectation, ExpectedViolation, Options, StateGraph,
 };
@@ -117,7 +117,18 @@ pub fn find_difference(
 
 fn translate_options(graph: &StateGraph, options: &RunOptions, result: &RunResult) -> Options {
     let check_liveness = !options.skip_liveness && options.max_depth.is_none();
-    let analyze_scalarsets = || analyze_symmetry(graph.interpreter.model, check_liveness).symmetric;
+    let model = graph.interpreter.model;
+    let mut permuted_scalarsets = analyze_symmetry(model, check_liveness).symmetric;
+    // The product also drops a scalarset for its start states, and then names it in the reason.
+    let reason = result
+        .reductions
+        .symmetry_off_reason
+        .as_deref()
+        .unwrap_or_default();
+    permuted_scalarsets.retain(|&scalarset| {
+        result.reductions.symmetry
+            && !reason.contains(&format!("{}: ", format_scalarset(model, scalarset)))
+    });
     Options {
         deadlock: match options.deadlock.expect("the tests select a deadlock mode") {
             DeadlockMode::Off => Deadlock::Off,
@@ -126,11 +137,7 @@ fn translate_options(graph: &StateGraph, options: &RunOptions, result: &RunResul
         },
         check_liveness,
         max_depth: options.max_depth.map(|depth| depth as usize),
-        permuted_scalarsets: result
-            .reductions
-            .symmetry
-            .then(analyze_scalarsets)
-            .unwrap_or_default(),
+        permuted_scalarsets,
     }
 }
 

@@ -13,7 +13,7 @@ use crate::{STATE_LIMIT, parse_text};
 #[test]
 #[ignore = "needs rumur and a C compiler"]
 fn rumur_agrees_on_generated_models() {
-    let statistics = check_seeds(60, |seed, statistics| {
+    let statistics = check_seeds(120, |seed, statistics| {
         let text = generate_model(seed, Profile::Rumur).text;
         let model = parse_text(&text);
         let Some(graph) = StateGraph::explore_model(&model, STATE_LIMIT) else {

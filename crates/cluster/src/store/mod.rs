@@ -28,29 +28,37 @@ pub struct Store {
 impl Store {
     /// Opens or creates the database at `path`. Refuses one whose owner is not `owner`.
     pub fn open(path: &Path, owner: &str) -> Result<Self> {
-        Self::open_database(path, owner)
-            .with_context(|| format!("cannot use the log {}", path.display()))
+        let store = if path.exists() {
+            Self::open_database(path, owner)
+        } else {
+            Self::create_database(path, owner)
+        };
+        store.with_context(|| format!("cannot use the log {}", path.display()))
+    }
+
+    /// redb cannot open a file whose creation was interrupted, so `path` appears only afterwards.
+    fn create_database(path: &Path, owner: &str) -> Result<Self> {
+        std::fs::create_dir_all(path.with_file_name(""))?;
+        let directory = path.with_file_name(".");
+        let file = tempfile::NamedTempFile::new_in(&directory)?;
+        let database = create_builder().create(file.path())?;
+        let store = Self { database };
+        store.write(Durability::Immediate, |transaction| {
+            transaction.open_table(ENTRIES)?;
+            runs::create_tables(transaction)?;
+            write_record(transaction, "version", &FORMAT_VERSION)?;
+            write_record(transaction, "owner", &owner)
+        })?;
+        file.persist_noclobber(path)?;
+        File::open(directory)?.sync_all()?;
+        Ok(store)
     }
 
     fn open_database(path: &Path, owner: &str) -> Result<Self> {
-        let directory = path.with_file_name(".");
-        std::fs::create_dir_all(path.with_file_name(""))?;
-        let database = Database::builder()
-            .set_cache_size(CACHE_BYTES)
-            .create(path)?;
+        let database = create_builder().open(path)?;
         let store = Self { database };
-        if store.begin_read()?.list_tables()?.next().is_none() {
-            store.write(Durability::Immediate, |transaction| {
-                transaction.open_table(ENTRIES)?;
-                runs::create_tables(transaction)?;
-                write_record(transaction, "version", &FORMAT_VERSION)?;
-                write_record(transaction, "owner", &owner)
-            })?;
-            File::open(directory)?.sync_all()?;
-        } else {
-            // After a process crash, the page cache can hold a commit that the disk lacks.
-            File::open(path)?.sync_data()?;
-        }
+        // After a process crash, the page cache can hold a commit that the disk lacks.
+        File::open(path)?.sync_data()?;
         let version: u32 = store.read_record("version")?.unwrap_or_default();
         ensure!(
             version == FORMAT_VERSION,
@@ -87,6 +95,12 @@ impl Store {
             .map(|row| postcard::from_bytes(row.value()))
             .transpose()?)
     }
+}
+
+fn create_builder() -> redb::Builder {
+    let mut builder = Database::builder();
+    builder.set_cache_size(CACHE_BYTES);
+    builder
 }
 
 pub fn write_record(

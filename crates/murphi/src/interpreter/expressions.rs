@@ -47,11 +47,7 @@ impl Evaluation<'_> {
                 if_true,
                 if_false,
             } => {
-                let branch = if self.evaluate_condition(condition)? {
-                    if_true
-                } else {
-                    if_false
-                };
+                let branch = self.select_branch(condition, [if_true, if_false])?;
                 self.evaluate_scalar(branch)
             }
             ExpressionKind::Forall(quantifier, body) => {
@@ -88,11 +84,7 @@ impl Evaluation<'_> {
                 if_true,
                 if_false,
             } => {
-                let branch = if self.evaluate_condition(condition)? {
-                    if_true
-                } else {
-                    if_false
-                };
+                let branch = self.select_branch(condition, [if_true, if_false])?;
                 self.evaluate_slots(branch)
             }
             ExpressionKind::Call(call) => self.call_function(call, expression.span),
@@ -172,6 +164,18 @@ impl Evaluation<'_> {
                 format!("integer overflow in {}", self.quote_source(expression.span)),
             ),
         }
+    }
+
+    fn select_branch<'e>(
+        &mut self,
+        condition: &Expression,
+        [if_true, if_false]: [&'e Expression; 2],
+    ) -> Evaluated<&'e Expression> {
+        Ok(if self.evaluate_condition(condition)? {
+            if_true
+        } else {
+            if_false
+        })
     }
 
     /// Evaluates `operands` until one equals `expected`, and returns whether one does.

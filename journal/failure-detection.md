@@ -49,6 +49,20 @@ timeout now starts with the oldest unanswered heartbeat.
 A paused process that resumes sees all its timers expired before it has read its sockets. Timeouts therefore
 use a clock that advances by at most 1 s per reading.
 
+## Cost of a loss
+
+`large`, safety only, on 24 worker processes of a loaded machine, with workers killed at half of the states. Wall
+times were noise there, so the table gives the mean CPU seconds of a survivor. One run each.
+
+| Workers killed | CPU seconds | Ratio |
+|---|---|---|
+| 0 | 2.66 | 1 |
+| 1 | 3.69 | 1.39 |
+| 8 | 4.76 | 1.79 |
+
+A kill is detected at once, so the cost is the rebuild. Filtered re-expansion visits all earlier levels, however
+little was lost.
+
 ## Simulation
 
 The state machines take time and messages as arguments, and the simulator drives them with the real engine.
@@ -59,5 +73,10 @@ chunks in the queue, and the simulator expands them one per unit of simulated ti
 The simulator models the log as one linearizable register, so it says nothing about Raft itself. For the same
 reason, the planted "report before the commit" bug tests the checker of the simulation, not the client.
 
+20,000 seeds with the real engine all gave the result of one thread: 11,770 verified and 8,230 violations, over
+52,329 epochs, with 11,688 joins, 5,984 adopted epochs and 383,996 stolen chunks, in 2.4 CPU hours. So did 5,000
+further seeds, after stubborn sets, leaf overflow, swapped disks, failing writes and damage under a running
+process were added. Each of the four planted bugs fails a seed.
+
 `models/protocol.m` has 62,955 states with 2 workers and 2 epochs, and 227,824 with 3 workers and 1 epoch; Rumur
-agrees on both.
+agrees on both. With 3 workers and 2 epochs, a search was stopped at 113 million states without a verdict.

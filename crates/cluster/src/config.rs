@@ -139,6 +139,10 @@ impl ClusterConfig {
         self.nodes.get(usize::try_from(id).ok()?)
     }
 
+    pub fn count_nodes(&self, role: Role) -> usize {
+        self.nodes.iter().filter(|node| node.role == role).count()
+    }
+
     pub fn iter_nodes(&self) -> impl Iterator<Item = (NodeId, &NodeConfig)> {
         (0..).zip(&self.nodes)
     }

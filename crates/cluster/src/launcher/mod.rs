@@ -148,6 +148,10 @@ impl LocalCluster {
         )
     }
 
+    pub fn count_workers(&self) -> usize {
+        self.config.count_nodes(Role::Worker)
+    }
+
     fn list_exited_nodes(&self) -> Vec<&LaunchedNode> {
         let indexes = self.processes.list_exited().into_iter();
         indexes
@@ -158,9 +162,12 @@ impl LocalCluster {
     /// Describes a loss of nodes after which no run can finish, unless the nodes are restarted.
     pub fn find_fatal_loss(&self) -> Option<String> {
         let exited = self.list_exited_nodes();
-        let is_worker = |node: &&LaunchedNode| node.role == Role::Worker;
-        let worker_count = self.nodes.iter().filter(is_worker).count();
-        if exited.iter().copied().filter(is_worker).count() == worker_count {
+        if exited
+            .iter()
+            .filter(|node| node.role == Role::Worker)
+            .count()
+            == self.count_workers()
+        {
             return Some("every worker has exited".to_owned());
         }
         let (exited_count, node_count) = (exited.len(), self.nodes.len());
@@ -226,8 +233,7 @@ impl Launch {
         nodes_directory: &Path,
         options: &LaunchOptions,
     ) -> Result<Self> {
-        let workers = config.nodes.iter().filter(|node| node.role == Role::Worker);
-        let worker_count = workers.count().max(1);
+        let worker_count = config.count_nodes(Role::Worker).max(1);
         Ok(Self {
             config: config.clone(),
             nodes_directory: std::path::absolute(nodes_directory)?,

@@ -43,7 +43,7 @@ struct Call {
 struct Routes {
     /// By group.
     relays: HashMap<u64, Target>,
-    failed_at: HashMap<NodeId, Instant>,
+    failed_as_relay_at: HashMap<NodeId, Instant>,
     missed_by_relay_at: HashMap<NodeId, Instant>,
     missed_directly_at: HashMap<NodeId, Instant>,
 }
@@ -86,22 +86,16 @@ impl Router {
         call_timeout: Duration,
     ) -> Option<Reply> {
         let node = target.node_id;
-        let is_relayed =
-            self.uses_relays.load(Ordering::Relaxed) && !lock(&self.routes).prefers_direct(node);
-        let reply = if is_relayed {
+        if self.uses_relays.load(Ordering::Relaxed) && !lock(&self.routes).prefers_direct(node) {
+            // A timeout here may come from this node's own load, so it changes no route.
             let call = self.call_through_relay(target, request, call_timeout);
-            timeout(call_timeout, call).await.ok().flatten()
-        } else {
-            (self.links.call_directly(target, request, call_timeout)).await
-        };
+            return timeout(call_timeout, call).await.ok().flatten();
+        }
+        let reply = (self.links.call_directly(target, request, call_timeout)).await;
         if reply.is_none() {
-            let mut routes = lock(&self.routes);
-            routes.failed_at.insert(node, Instant::now());
-            if is_relayed {
-                routes.missed_by_relay_at.insert(node, Instant::now());
-            } else {
-                routes.missed_directly_at.insert(node, Instant::now());
-            }
+            lock(&self.routes)
+                .missed_directly_at
+                .insert(node, Instant::now());
         }
         reply
     }
@@ -118,7 +112,8 @@ impl Router {
             _ = self.calls.send(Call {
                 target: target.clone(),
                 request: request.clone(),
-                timeout: call_timeout,
+                // The relay reports a silent target before this call times out.
+                timeout: call_timeout * 3 / 4,
                 reply: reply_sender,
                 relay: relay_sender,
             });
@@ -129,11 +124,15 @@ impl Router {
                 Err(_) if self.links.has_heard_from(&relay.address, sent_at) => reply.await.ok(),
                 Err(_) => None,
             };
-            if let Some(reply) = result {
-                return reply;
+            let (mut routes, now) = (lock(&self.routes), Instant::now());
+            match result {
+                Some(Some(reply)) => return Some(reply),
+                Some(None) => {
+                    routes.missed_by_relay_at.insert(target.node_id, now);
+                    return None;
+                }
+                None => _ = routes.failed_as_relay_at.insert(relay.node_id, now),
             }
-            let mut routes = lock(&self.routes);
-            routes.failed_at.insert(relay.node_id, Instant::now());
         }
         (self.links.call_directly(target, request, call_timeout)).await
     }
@@ -156,7 +155,12 @@ impl Routes {
             .into_iter()
             .chain(targets)
             .chain(self.relays.values());
-        let relay = candidates.find(|node| !is_penalized(&self.failed_at, node.node_id))?;
+        let failures = [&self.failed_as_relay_at, &self.missed_by_relay_at];
+        let relay = candidates.find(|node| {
+            !failures
+                .iter()
+                .any(|times| is_penalized(times, node.node_id))
+        })?;
         let relay = relay.clone();
         self.relays.insert(group, relay.clone());
         Some(relay)

@@ -14,7 +14,7 @@ use signal_hook::consts::{SIGINT, SIGTERM};
 use signal_hook::iterator::Signals;
 
 use super::cluster_arguments::{
-    ClusterFileArgument, TimeoutArgument, WorkerResourceArguments, load_config, mark_invalid,
+    ClientArguments, ClusterFileArgument, WorkerResourceArguments, load_config, mark_invalid,
 };
 use crate::arguments::LogArguments;
 use crate::dashboard::{DashboardArguments, start_dashboard};
@@ -98,9 +98,7 @@ pub struct UpArguments {
 #[derive(Args, Debug)]
 pub struct StatusArguments {
     #[command(flatten)]
-    file: ClusterFileArgument,
-    #[command(flatten)]
-    timeout: TimeoutArgument,
+    client: ClientArguments,
     /// Print one JSON object
     #[arg(long)]
     json: bool,
@@ -123,9 +121,7 @@ pub struct RemoveArguments {
     /// The index of the node
     node: NodeId,
     #[command(flatten)]
-    file: ClusterFileArgument,
-    #[command(flatten)]
-    timeout: TimeoutArgument,
+    client: ClientArguments,
 }
 
 pub fn run_cluster(command: &ClusterCommand) -> Result<ExitStatus> {
@@ -142,10 +138,7 @@ pub fn run_cluster(command: &ClusterCommand) -> Result<ExitStatus> {
         }
         ClusterCommand::Up(arguments) => run_all_nodes(arguments)?,
         ClusterCommand::Status(arguments) => {
-            let status = arguments
-                .timeout
-                .create_client(&arguments.file.cluster)?
-                .get_status()?;
+            let status = arguments.client.create_client()?.get_status()?;
             if arguments.json {
                 print_json(&status)?;
             } else {
@@ -154,7 +147,7 @@ pub fn run_cluster(command: &ClusterCommand) -> Result<ExitStatus> {
         }
         ClusterCommand::Add(arguments) => add_nodes(arguments)?,
         ClusterCommand::Remove(arguments) => {
-            let mut client = arguments.timeout.create_client(&arguments.file.cluster)?;
+            let mut client = arguments.client.create_client()?;
             client.remove_node(arguments.node)?;
             print_stdout(&format!("removed node {}", arguments.node))?;
         }
@@ -260,8 +253,7 @@ fn load_or_create_cluster(directory: &Path, shape: &ShapeArguments) -> Result<Cl
     }
     let config = load_config(&path)?;
     let has_count = |role, expected: Option<u16>| {
-        let nodes = config.nodes.iter().filter(|node| node.role == role);
-        expected.is_none_or(|expected| nodes.count() == usize::from(expected))
+        expected.is_none_or(|expected| config.count_nodes(role) == usize::from(expected))
     };
     let is_wide = config.voters == VoterPolicy::All;
     if has_count(Role::Coordinator, shape.coordinators)

@@ -16,7 +16,7 @@ use crate::runner::connect_client;
 pub struct ClusterFileArgument {
     /// The cluster file
     #[arg(long, value_name = "FILE")]
-    pub cluster: PathBuf,
+    cluster: PathBuf,
 }
 
 #[derive(Args, Debug)]
@@ -24,6 +24,14 @@ pub struct TimeoutArgument {
     /// Give up when no leader has answered for this long
     #[arg(long, value_name = "DURATION", default_value = "30s", value_parser = humantime::parse_duration)]
     timeout: Duration,
+}
+
+#[derive(Args, Debug)]
+pub struct ClientArguments {
+    #[command(flatten)]
+    file: ClusterFileArgument,
+    #[command(flatten)]
+    timeout: TimeoutArgument,
 }
 
 #[derive(Args, Debug)]
@@ -47,6 +55,12 @@ impl TimeoutArgument {
         let mut client = connect_client(cluster_file)?;
         client.set_timeout(self.timeout);
         Ok(client)
+    }
+}
+
+impl ClientArguments {
+    pub fn create_client(&self) -> Result<Client> {
+        self.timeout.create_client(&self.file.cluster)
     }
 }
 

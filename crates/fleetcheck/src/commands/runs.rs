@@ -10,7 +10,7 @@ use fleetcheck_cluster::local::LocalLog;
 use fleetcheck_cluster::log::RunSummary;
 use serde_json::json;
 
-use super::cluster_arguments::{ClusterFileArgument, TimeoutArgument};
+use super::cluster_arguments::{ClientArguments, TimeoutArgument};
 use crate::arguments::{LogArguments, OutputArguments, RunArguments};
 use crate::exit::{CommandError, ExitStatus};
 use crate::output::status::{format_live_run, format_run_table};
@@ -25,12 +25,10 @@ pub struct SubmitArguments {
     #[command(flatten)]
     run: RunArguments,
     #[command(flatten)]
-    file: ClusterFileArgument,
+    client: ClientArguments,
     /// Submissions with the same key create one run, so a script can retry [default: random]
     #[arg(long)]
     key: Option<String>,
-    #[command(flatten)]
-    timeout: TimeoutArgument,
     /// Print one JSON object
     #[arg(long)]
     json: bool,
@@ -49,9 +47,7 @@ pub struct CancelArguments {
     /// The id of the run
     run: RunId,
     #[command(flatten)]
-    file: ClusterFileArgument,
-    #[command(flatten)]
-    timeout: TimeoutArgument,
+    client: ClientArguments,
     /// Print one JSON object
     #[arg(long)]
     json: bool,
@@ -109,7 +105,7 @@ pub fn run_submit(arguments: &SubmitArguments) -> Result<ExitStatus> {
     if let Some(key) = &arguments.key {
         submission.key.clone_from(key);
     }
-    let mut client = arguments.timeout.create_client(&arguments.file.cluster)?;
+    let mut client = arguments.client.create_client()?;
     let id = client
         .submit_run(&submission)
         .with_context(|| format!("cannot submit the run with --key {}", submission.key))?;
@@ -153,7 +149,7 @@ pub fn run_status(arguments: &StatusArguments) -> Result<ExitStatus> {
 }
 
 pub fn run_cancel(arguments: &CancelArguments) -> Result<ExitStatus> {
-    let mut client = arguments.timeout.create_client(&arguments.file.cluster)?;
+    let mut client = arguments.client.create_client()?;
     let run = client.cancel_run(arguments.run)?.run;
     if arguments.json {
         print_json(&run.create_summary())?;

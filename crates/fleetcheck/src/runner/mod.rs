@@ -85,7 +85,7 @@ impl Runner {
             return Ok(RunResult::create_incomplete(spec, &[], reason.to_string()));
         }
         let start_time = Instant::now();
-        let submission = self.resources.create_submission(spec.clone());
+        let mut submission = self.resources.create_submission(spec.clone());
         let add_elapsed_time = |result| RunResult {
             elapsed_seconds: start_time.elapsed().as_secs_f64(),
             ..result
@@ -109,6 +109,7 @@ impl Runner {
                 cluster,
                 data_directory,
             } => {
+                submission.options.min_workers = cluster.count_workers();
                 let result = RunFollower::Local(cluster).execute_run(&submission, stop)?;
                 save_result(
                     data_directory,

@@ -21,7 +21,7 @@ pub struct LiveStatus {
 pub struct RunStatus {
     pub run: RunId,
     pub is_active: bool,
-    /// Time that the run was active under this leader.
+    /// Time that the run was active. After a restart of all nodes it counts from 0 again.
     pub elapsed: Duration,
     /// Epochs under this leader; 0 while the run waits for workers.
     pub epoch_count: u32,

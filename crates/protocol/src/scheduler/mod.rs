@@ -105,7 +105,7 @@ impl Scheduler {
             self.record_event(EventKind::RunEnded);
         }
         if let Some((run, status)) = self.run.take().zip(self.run_status.as_mut()) {
-            (status.is_active, status.elapsed) = (false, self.now - run.activated_at);
+            (status.is_active, status.elapsed) = (false, run.get_elapsed_time(self.now));
         }
         if let Some(record) = record {
             self.run_status = Some(RunStatus {
@@ -223,6 +223,14 @@ impl Scheduler {
         {
             run.stragglers.record_heartbeat(worker, &heartbeat.metrics);
         }
+        let resumed_run = entry.hello.run_epoch.map(|run_epoch| run_epoch.run);
+        if let Some(run) = self
+            .run
+            .as_mut()
+            .filter(|run| Some(run.record.run) == resumed_run)
+        {
+            run.inherit_elapsed_time(&heartbeat.metrics, self.now);
+        }
         (entry.last_received_at, entry.metrics) = (self.now, heartbeat.metrics);
         if let Some(update) = heartbeat.run_update {
             self.receive_run_update(update);
@@ -297,7 +305,7 @@ impl Scheduler {
         });
         let mut run_status = self.run_status.clone();
         if let Some((run, status)) = self.run.as_ref().zip(run_status.as_mut()) {
-            status.elapsed = now - run.activated_at;
+            status.elapsed = run.get_elapsed_time(now);
         }
         LiveStatus {
             run: run_status,

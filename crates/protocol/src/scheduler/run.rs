@@ -10,6 +10,7 @@ use super::link_failures::LinkFailures;
 use super::stragglers::StragglerDetector;
 use crate::ledger::copy_ledger_suffix;
 use crate::message::{Outcome, RunEpoch, WorkerId};
+use crate::status::WorkerMetrics;
 use crate::{Epoch, NodeId, RunId, RunOptions};
 
 /// A proposal that the log does not reflect is repeated after this long.
@@ -46,7 +47,7 @@ pub enum Proposal {
     EndRun {
         run_epoch: RunEpoch,
         outcome: Outcome,
-        /// Time that the run was active under this leader.
+        /// Time that the run was active.
         elapsed: Duration,
     },
 }
@@ -66,6 +67,8 @@ pub enum Phase {
 pub struct ActiveRun {
     pub record: RunRecord,
     pub activated_at: Duration,
+    /// Time that the run was active under earlier leaders, as far as its workers know.
+    inherited_time: Duration,
     pub phase: Phase,
     /// The epoch that the workers are in. It may be ahead of the log.
     pub epoch: Epoch,
@@ -92,6 +95,7 @@ impl ActiveRun {
     pub fn new(record: RunRecord, now: Duration) -> Self {
         Self {
             activated_at: now,
+            inherited_time: Duration::ZERO,
             phase: Phase::Waiting,
             epoch: record.epoch,
             epoch_started_at: now,
@@ -115,6 +119,18 @@ impl ActiveRun {
             run: self.record.run,
             epoch: self.epoch,
         }
+    }
+
+    pub fn get_elapsed_time(&self, now: Duration) -> Duration {
+        self.inherited_time.saturating_add(now - self.activated_at)
+    }
+
+    /// `metrics` are those of a worker that was in this run before its session began.
+    pub fn inherit_elapsed_time(&mut self, metrics: &WorkerMetrics, now: Duration) {
+        let member_time = metrics.compute_time.saturating_add(metrics.wait_time);
+        self.inherited_time = self
+            .inherited_time
+            .max(member_time.saturating_sub(now - self.activated_at));
     }
 
     pub fn enter_epoch(&mut self, epoch: Epoch, members: Vec<WorkerId>, now: Duration) {
@@ -194,7 +210,7 @@ impl ActiveRun {
         restart_timer(&mut self.next_outcome_proposal_at, now).then(|| Proposal::EndRun {
             run_epoch,
             outcome: outcome.clone(),
-            elapsed: now - self.activated_at,
+            elapsed: self.get_elapsed_time(now),
         })
     }
 }

@@ -209,10 +209,13 @@ fn a_new_leader_continues_the_epoch() {
             },
         ),
     ];
-    let world = run_with_faults(6, faults);
+    let mut world = run_with_faults(6, faults);
     let adoptions = world
         .scheduler_events
         .iter()
         .filter(|(_, event)| matches!(event, EventKind::EpochAdopted { .. }));
     assert_eq!((adoptions.count(), world.record.epoch >> 32), (2, 1));
+    let now = world.read_clock(world.find_leader_host(world.term));
+    let status = world.leaders[&world.term].scheduler.get_status(now);
+    assert!(status.run.unwrap().elapsed.abs_diff(world.now) < SECOND);
 }

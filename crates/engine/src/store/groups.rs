@@ -5,6 +5,7 @@ use super::leaf_set::{LeafSets, SetHandle};
 use crate::bits::are_equal;
 use crate::checksum::{CoreHash, StateHasher};
 use crate::cpu::prefetch_element;
+use crate::space::EntryFormat;
 
 const MIN_INDEX_LENGTH: usize = 16;
 const WORDS_PER_CACHE_LINE: usize = 8;
@@ -89,18 +90,23 @@ impl GroupTable {
 
     #[inline(always)]
     pub fn intern_core(&mut self, core: &[u64], hash: CoreHash) -> u32 {
-        self.probe_core(core, hash).unwrap_or_else(|position| {
-            super::reserve_gradually(&mut self.records, core.len() + 1);
-            self.records.extend_from_slice(core);
-            self.records.push(SetHandle::default().into());
-            self.group_count += 1;
-            self.index[position] =
-                u64::from(hash.get_table_bits()) << 32 | u64::from(self.group_count);
-            if self.group_count as usize > self.index.len() / 4 * 3 {
-                self.rebuild_index(2 * self.index.len());
-            }
-            self.group_count - 1
-        })
+        match self.probe_core(core, hash) {
+            Ok(group) => group,
+            Err(position) => self.add_group(core, hash, position),
+        }
+    }
+
+    #[inline(always)]
+    fn add_group(&mut self, core: &[u64], hash: CoreHash, position: usize) -> u32 {
+        super::reserve_gradually(&mut self.records, core.len() + 1);
+        self.records.extend_from_slice(core);
+        self.records.push(SetHandle::default().into());
+        self.group_count += 1;
+        self.index[position] = u64::from(hash.get_table_bits()) << 32 | u64::from(self.group_count);
+        if self.group_count as usize > self.index.len() / 8 * 5 {
+            self.rebuild_index(2 * self.index.len());
+        }
+        self.group_count - 1
     }
 
     /// Reinserts the slots of the existing groups into an index of `length` slots.
@@ -125,16 +131,29 @@ impl GroupTable {
     /// The second stage of a pipelined lookup.
     #[inline(always)]
     pub fn prefetch_match(&self, hash: CoreHash) {
-        if let Ok(group) = self.probe_index(hash.get_table_bits(), |_| true) {
-            self.prefetch_record(group);
-        }
+        // Most matches are in the first two slots. Looking no further needs no branch.
+        let home = self.get_home_slot(hash.get_table_bits());
+        let [first, second] =
+            [home, (home + 1) & (self.index.len() - 1)].map(|position| self.index[position]);
+        let slot = if (first >> 32) as u32 == hash.get_table_bits() {
+            first
+        } else {
+            second
+        };
+        let is_match = (slot >> 32) as u32 == hash.get_table_bits();
+        self.prefetch_record(if is_match {
+            (slot as u32).saturating_sub(1)
+        } else {
+            0
+        });
     }
 
     #[inline(always)]
     pub fn prefetch_record(&self, group: u32) {
         let offset = self.get_record_offset(group);
-        for index in (0..self.word_count).step_by(WORDS_PER_CACHE_LINE) {
-            prefetch_element(&self.records, offset + index);
+        prefetch_element(&self.records, offset);
+        for line in 0..self.word_count / WORDS_PER_CACHE_LINE {
+            prefetch_element(&self.records, offset + (line + 1) * WORDS_PER_CACHE_LINE);
         }
         prefetch_element(&self.records, offset + self.word_count);
     }
@@ -161,16 +180,28 @@ impl GroupTable {
         self.sets.prefetch_set(self.get_handle(group));
     }
 
-    /// Lets `update` change the leaf set of `group`.
+    /// Adds states to `group`. Moves the new ones to the front of `entries`, and returns their
+    /// number.
     #[inline(always)]
-    pub fn update_leaves(
+    pub fn insert_entries(
         &mut self,
         group: u32,
-        update: impl FnOnce(&mut LeafSets, &mut SetHandle),
-    ) {
-        let mut handle = self.get_handle(group);
-        update(&mut self.sets, &mut handle);
+        entries: &mut [u32],
+        format: EntryFormat,
+    ) -> usize {
         let offset = self.get_record_offset(group) + self.word_count;
+        let mut handle = self.records[offset].into();
+        let new_count = self.sets.insert_entries(&mut handle, entries, format);
+        self.records[offset] = handle.into();
+        new_count
+    }
+
+    pub fn remove_entries(&mut self, group: u32, entries: &[u32], format: EntryFormat) {
+        let offset = self.get_record_offset(group) + self.word_count;
+        let mut handle = self.records[offset].into();
+        for &entry in entries {
+            self.sets.remove_leaf(&mut handle, format.get_leaf(entry));
+        }
         self.records[offset] = handle.into();
     }
 

@@ -6,6 +6,7 @@
 
 use crate::bits::iterate_word;
 use crate::cpu::prefetch_element;
+use crate::space::EntryFormat;
 
 const BITMAP_MASK: u32 = 0xffff;
 const SLOTS_PER_CACHE_LINE: usize = 16;
@@ -56,11 +57,12 @@ fn create_slot(leaf: u32) -> u32 {
 }
 
 /// Returns the index of the slot that covers the block of `slot`, or of the empty slot for it.
+/// A table of one slot can be full; then that slot is returned.
 #[inline(always)]
 fn find_slot(table: &[u32], slot: u32) -> usize {
     let hash = (slot >> 16).wrapping_mul(0x9e37_79b9);
     let mut index = ((u64::from(hash) * table.len() as u64) >> 32) as usize;
-    while table[index] != 0 && (table[index] ^ slot) > BITMAP_MASK {
+    while table[index] != 0 && (table[index] ^ slot) > BITMAP_MASK && table.len() > 1 {
         index = (index + 1) & (table.len() - 1);
     }
     index
@@ -74,28 +76,42 @@ pub struct LeafSets {
 }
 
 impl LeafSets {
-    /// Adds `leaf`, and returns whether it is new.
+    /// Adds the leaf of each entry. Moves the entries whose leaf is new to the front, and returns
+    /// their number.
     #[inline(always)]
-    pub fn insert_leaf(&mut self, handle: &mut SetHandle, leaf: u32) -> bool {
-        let slot = create_slot(leaf);
+    pub fn insert_entries(
+        &mut self,
+        handle: &mut SetHandle,
+        entries: &mut [u32],
+        format: EntryFormat,
+    ) -> usize {
+        let (mut index, mut new_count) = (0, 0);
         loop {
-            let (target, capacity) = if handle.order == 0 {
-                (&mut handle.position, 1)
-            } else {
-                let table = &mut self.arena[handle.position as usize..][..1 << handle.order];
-                let capacity = table.len() - table.len() / 4;
-                (&mut table[find_slot(table, slot)], capacity)
+            let table = match handle.order {
+                0 => std::slice::from_mut(&mut handle.position),
+                order => &mut self.arena[handle.position as usize..][..1 << order],
             };
-            let previous = *target;
-            if (previous ^ slot) > BITMAP_MASK {
-                if usize::from(handle.used_count) == capacity {
-                    self.grow_set(handle);
-                    continue;
-                }
-                handle.used_count += 1;
+            let mut free_count = table.len() - table.len() / 4 - usize::from(handle.used_count);
+            let initial_free_count = free_count;
+            while let Some(&entry) = entries.get(index) {
+                let slot = create_slot(format.get_leaf(entry));
+                let target = &mut table[find_slot(table, slot)];
+                let needs_slot = (*target ^ slot) > BITMAP_MASK;
+                let Some(remaining_count) = free_count.checked_sub(needs_slot.into()) else {
+                    break;
+                };
+                free_count = remaining_count;
+                // An unconditional store avoids a branch that is mispredicted every other time.
+                entries[new_count] = entry;
+                new_count += usize::from(*target & slot & BITMAP_MASK == 0);
+                *target |= slot;
+                index += 1;
             }
-            *target = previous | slot;
-            return previous & slot & BITMAP_MASK == 0;
+            handle.used_count += (initial_free_count - free_count) as u16;
+            if index == entries.len() {
+                return new_count;
+            }
+            self.grow_set(handle);
         }
     }
 
@@ -105,11 +121,7 @@ impl LeafSets {
             0 => std::slice::from_mut(&mut handle.position),
             order => &mut self.arena[handle.position as usize..][..1 << order],
         };
-        let index = if table.len() == 1 {
-            0
-        } else {
-            find_slot(table, slot)
-        };
+        let index = find_slot(table, slot);
         table[index] &= !(slot & BITMAP_MASK);
     }
 
@@ -140,9 +152,14 @@ impl LeafSets {
     #[inline(always)]
     pub fn prefetch_set(&self, handle: SetHandle) {
         if handle.order != 0 {
-            let slot_count = MAX_PREFETCHED_SLOTS.min(1 << handle.order);
-            for offset in (0..slot_count).step_by(SLOTS_PER_CACHE_LINE) {
-                prefetch_element(&self.arena, handle.position as usize + offset);
+            for line in 0..(1_usize << handle.order)
+                .min(MAX_PREFETCHED_SLOTS)
+                .div_ceil(SLOTS_PER_CACHE_LINE)
+            {
+                prefetch_element(
+                    &self.arena,
+                    handle.position as usize + line * SLOTS_PER_CACHE_LINE,
+                );
             }
         }
     }
@@ -201,7 +218,9 @@ mod tests {
             let mut expected = BTreeSet::new();
             for _ in 0..2 * leaf_count {
                 let leaf = random.u32(0..leaf_count);
-                assert_eq!(sets.insert_leaf(&mut handle, leaf), expected.insert(leaf));
+                let new_count =
+                    sets.insert_entries(&mut handle, &mut [leaf], EntryFormat { tag_bits: 0 });
+                assert_eq!(new_count == 1, expected.insert(leaf));
                 if random.u32(0..4) == 0 {
                     sets.remove_leaf(&mut handle, leaf);
                     expected.remove(&leaf);

@@ -50,10 +50,7 @@ impl Run<'_> {
 
 /// Iterates over the runs of a buffer.
 #[inline(always)]
-pub fn iterate_runs(
-    mut buffer: &[u64],
-    word_count: usize,
-) -> impl Iterator<Item = Run<'_>> + Clone {
+pub fn iterate_runs(mut buffer: &[u64], word_count: usize) -> impl Iterator<Item = Run<'_>> {
     std::iter::from_fn(move || {
         let (core, rest) = buffer.split_at_checked(word_count)?;
         let values: &[u32] = bytemuck::cast_slice(rest);

@@ -94,11 +94,7 @@ impl Shard {
             let group_count = get_last(&self.history).map_or(0, |header| header.group_count);
             let table = self.load_table_mut()?;
             for (group, entries) in frontier.iterate_groups() {
-                table.update_leaves(group, |sets, handle| {
-                    for &entry in entries {
-                        sets.remove_leaf(handle, format.get_leaf(entry));
-                    }
-                });
+                table.remove_entries(group, entries, format);
             }
             table.truncate_groups(group_count);
         }
@@ -155,11 +151,7 @@ impl Shard {
                 ));
             }
             for (group, entries) in frontier.iterate_groups() {
-                table.update_leaves(group, |sets, handle| {
-                    for &entry in entries {
-                        sets.insert_leaf(handle, space.format.get_leaf(entry));
-                    }
-                });
+                table.insert_entries(group, &mut entries.to_vec(), space.format);
             }
             restored_count = header.level + 1;
         }

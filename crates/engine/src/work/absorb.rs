@@ -5,8 +5,10 @@
 
 use crate::Tally;
 use crate::bits::{fix_length, specialize_length};
-use crate::space::Space;
-use crate::store::{Frontier, GroupTable, Run};
+use crate::checksum::CoreHash;
+use crate::cpu::prefetch_element;
+use crate::space::{EntryFormat, Space};
+use crate::store::{Frontier, GroupTable, Run, iterate_runs};
 
 /// Lookups that are in flight together.
 const BATCH_LENGTH: usize = 32;
@@ -22,25 +24,27 @@ pub struct Absorber {
     /// For each group: its entry count, then its end in `sorted_entries`; all 0 between calls.
     positions: Vec<u32>,
     sorted_entries: Vec<u32>,
-    /// For each leaf, 1 plus its greatest tag in the current group; all 0 between groups.
-    best_tags: Vec<u16>,
+    /// For each leaf, 1 plus its greatest entry in the current group; all 0 between groups.
+    best_entries: Vec<u32>,
 }
 
 impl Absorber {
     /// Overwrites `frontier` with the new states, each with the greatest tag that arrived for it.
     /// Returns the tally of the runs.
-    pub fn absorb_runs<'a>(
+    pub fn absorb_runs(
         &mut self,
         space: &Space,
         table: &mut GroupTable,
-        runs: impl Iterator<Item = Run<'a>> + Clone,
+        buffers: &[Vec<u64>],
+        level: u32,
         frontier: &mut Frontier,
     ) -> Tally {
         let received = specialize_length!(space.word_count, W in 1 | 2 | 3 | 4 => {
-            self.intern_cores::<W>(space, table, runs.clone())
+            let received = self.intern_cores::<W>(space, table, buffers, level);
+            self.sort_entries::<W>(space, buffers, received.count);
+            received
         });
-        self.sort_entries(runs, received.count);
-        self.best_tags.resize(space.dictionary.read().len(), 0);
+        self.best_entries.resize(space.dictionary.read().len(), 0);
         frontier.clear();
         let mut start = 0;
         for (index, &group) in self.active_groups.iter().enumerate() {
@@ -52,7 +56,8 @@ impl Absorber {
             }
             let end = std::mem::take(&mut self.positions[group as usize]) as usize;
             let entries = &mut self.sorted_entries[start..end];
-            let new_count = insert_entries(space, table, group, entries, &mut self.best_tags);
+            let entries = merge_duplicates(entries, &mut self.best_entries, space.format);
+            let new_count = table.insert_entries(group, entries, space.format);
             if new_count > 0 {
                 frontier.groups.push(group);
                 frontier.counts.push(new_count as u32);
@@ -67,97 +72,127 @@ impl Absorber {
     }
 
     /// Finds the group of each run, and counts the entries of each group.
-    fn intern_cores<'a, const W: usize>(
+    #[inline(never)]
+    fn intern_cores<const W: usize>(
         &mut self,
         space: &Space,
         table: &mut GroupTable,
-        runs: impl Iterator<Item = Run<'a>>,
+        buffers: &[Vec<u64>],
+        level: u32,
     ) -> Tally {
         self.run_groups.clear();
         self.active_groups.clear();
         let mut received = Tally::default();
-        let mut batch = Vec::with_capacity(BATCH_LENGTH);
-        let mut intern_batch = |table: &mut GroupTable, batch: &mut Vec<(&[u64], _, u32)>| {
-            batch
-                .iter()
-                .for_each(|&(_, hash, _)| table.prefetch_match(hash));
-            let group_limit = table.get_group_count() as usize + BATCH_LENGTH;
-            self.positions
-                .resize(group_limit.max(self.positions.len()), 0);
-            for (core, hash, entry_count) in batch.drain(..) {
-                let group = table.intern_core(fix_length::<W, _>(core), hash);
-                let total = &mut self.positions[group as usize];
-                if *total == 0 {
-                    self.active_groups.push(group);
+        let mut batch = [(&[][..], CoreHash(0), 0); BATCH_LENGTH];
+        let mut length = 0;
+        for buffer in buffers {
+            for run in iterate_runs(buffer, get_core_length::<W>(space)) {
+                let hash = space.hasher.hash_core(run.core);
+                table.prefetch_slot(hash);
+                // A run that was sent for another level unbalances the ledger.
+                received += Run {
+                    key: level.into(),
+                    ..run
                 }
-                *total += entry_count;
-                self.run_groups.push(group);
+                .compute_tally(hash);
+                batch[length] = (run.core, hash, run.entries.len() as u32);
+                length += 1;
+                if length == BATCH_LENGTH {
+                    self.intern_batch::<W>(table, &batch[..std::mem::take(&mut length)]);
+                }
             }
-        };
-        runs.for_each(|run| {
-            let hash = space.hasher.hash_core(fix_length::<W, _>(run.core));
-            table.prefetch_slot(hash);
-            received += run.compute_tally(hash);
-            batch.push((run.core, hash, run.entries.len() as u32));
-            if batch.len() == BATCH_LENGTH {
-                intern_batch(table, &mut batch);
-            }
-        });
-        intern_batch(table, &mut batch);
+        }
+        self.intern_batch::<W>(table, &batch[..length]);
         received
     }
 
+    #[inline(never)]
+    fn intern_batch<const W: usize>(
+        &mut self,
+        table: &mut GroupTable,
+        batch: &[(&[u64], CoreHash, u32)],
+    ) {
+        batch
+            .iter()
+            .for_each(|&(_, hash, _)| table.prefetch_match(hash));
+        let group_limit = table.get_group_count() as usize + BATCH_LENGTH;
+        self.positions
+            .resize(group_limit.max(self.positions.len()), 0);
+        let first_run = self.run_groups.len();
+        for &(core, hash, _) in batch {
+            let group = table.intern_core(fix_length::<W, _>(core), hash);
+            prefetch_element(&self.positions, group as usize);
+            self.run_groups.push(group);
+        }
+        for (&group, &(_, _, entry_count)) in self.run_groups[first_run..].iter().zip(batch) {
+            let total = &mut self.positions[group as usize];
+            if *total == 0 {
+                self.active_groups.push(group);
+            }
+            *total += entry_count;
+        }
+    }
+
     /// A counting sort, in the order of `active_groups`.
-    fn sort_entries<'a>(&mut self, runs: impl Iterator<Item = Run<'a>>, entry_count: u64) {
+    #[inline(never)]
+    fn sort_entries<const W: usize>(
+        &mut self,
+        space: &Space,
+        buffers: &[Vec<u64>],
+        entry_count: u64,
+    ) {
         let entry_count =
             u32::try_from(entry_count).expect("a shard receives 2^32 entries in a level");
         self.sorted_entries
             .resize(self.sorted_entries.len().max(entry_count as usize), 0);
+        let (positions, sorted_entries) = (&mut self.positions[..], &mut self.sorted_entries[..]);
         let mut start = 0;
         for &group in &self.active_groups {
-            start += std::mem::replace(&mut self.positions[group as usize], start);
+            start += std::mem::replace(&mut positions[group as usize], start);
         }
-        runs.enumerate().for_each(|(index, run)| {
-            let position = &mut self.positions[self.run_groups[index] as usize];
-            let target = &mut self.sorted_entries[*position as usize..][..run.entries.len()];
-            match run.entries {
-                [entry] => target[0] = *entry,
-                entries => target.copy_from_slice(entries),
+        let mut groups = self.run_groups.iter();
+        for buffer in buffers {
+            for (run, &group) in iterate_runs(buffer, get_core_length::<W>(space)).zip(&mut groups)
+            {
+                let position = &mut positions[group as usize];
+                let start =
+                    std::mem::replace(position, *position + run.entries.len() as u32) as usize;
+                match run.entries {
+                    [entry] => sorted_entries[start] = *entry,
+                    entries => sorted_entries[start..][..entries.len()].copy_from_slice(entries),
+                }
             }
-            *position += run.entries.len() as u32;
-        });
+        }
     }
 }
 
-/// Moves the new states to the front of `entries`, and returns their number.
-///
-/// Both loops store unconditionally and advance conditionally, to avoid a branch that would be
-/// mispredicted for every other entry.
 #[inline(always)]
-fn insert_entries(
-    space: &Space,
-    table: &mut GroupTable,
-    group: u32,
-    entries: &mut [u32],
-    best_tags: &mut [u16],
-) -> usize {
-    let format = space.format;
+fn get_core_length<const W: usize>(space: &Space) -> usize {
+    if W == 0 { space.word_count } else { W }
+}
+
+/// Keeps one entry per leaf, with the greatest tag, and returns those entries.
+#[inline(always)]
+fn merge_duplicates<'a>(
+    entries: &'a mut [u32],
+    best_entries: &mut [u32],
+    format: EntryFormat,
+) -> &'a mut [u32] {
+    if entries.len() == 1 {
+        return entries;
+    }
     let mut distinct_count = 0;
     for index in 0..entries.len() {
-        let entry = entries[index];
-        let best_tag = &mut best_tags[format.get_leaf(entry) as usize];
-        entries[distinct_count] = format.get_leaf(entry);
-        distinct_count += usize::from(*best_tag == 0);
-        *best_tag = (*best_tag).max(format.get_tag(entry) as u16 + 1);
+        let (entry, leaf) = (entries[index], format.get_leaf(entries[index]));
+        let best = &mut best_entries[leaf as usize];
+        // An unconditional store avoids a branch that is mispredicted every other time.
+        entries[distinct_count] = leaf;
+        distinct_count += usize::from(*best == 0);
+        *best = (*best).max(entry + 1);
     }
-    let mut new_count = 0;
-    table.update_leaves(group, |sets, handle| {
-        for index in 0..distinct_count {
-            let leaf = entries[index];
-            let tag = std::mem::take(&mut best_tags[leaf as usize]) - 1;
-            entries[new_count] = format.create_entry(leaf, tag.into());
-            new_count += usize::from(sets.insert_leaf(handle, leaf));
-        }
-    });
-    new_count
+    let entries = &mut entries[..distinct_count];
+    for leaf in entries.iter_mut() {
+        *leaf = std::mem::take(&mut best_entries[*leaf as usize]) - 1;
+    }
+    entries
 }

@@ -86,19 +86,19 @@ impl Worker {
     }
 
     /// Inserts the runs of `level` into a shard, and leaves its new states in `frontier`.
-    pub(super) fn insert_level<'a>(
+    pub(super) fn insert_level(
         &mut self,
         states: &mut Shard,
         level: u32,
-        runs: impl Iterator<Item = Run<'a>> + Clone,
+        buffers: &[Vec<u64>],
         is_replay: bool,
         frontier: &mut Frontier,
     ) -> RoundResult {
         Ok(states.add_level(level, frontier, |table, frontier| {
             let first_new_group = table.get_group_count();
-            self.report.received += self
-                .absorber
-                .absorb_runs(&self.space, table, runs, frontier);
+            self.report.received +=
+                self.absorber
+                    .absorb_runs(&self.space, table, buffers, level, frontier);
             let inserted = self.check_frontier(table, frontier, first_new_group, is_replay);
             self.report.inserted += inserted;
             inserted
@@ -123,12 +123,13 @@ impl Worker {
             let buffers = shard.inboxes[1 - destinations.inbox]
                 .lock()
                 .take_buffers()?;
-            let runs = buffers
-                .iter()
-                .flat_map(|buffer| iterate_runs(buffer, space.word_count));
-            // A run of another level is dropped here, which unbalances the ledger.
-            let runs = runs.filter(|run| run.key == u64::from(step.level));
-            self.insert_level(&mut states, step.level, runs, step.is_replay, &mut frontier)?;
+            self.insert_level(
+                &mut states,
+                step.level,
+                &buffers,
+                step.is_replay,
+                &mut frontier,
+            )?;
             shard
                 .state_count
                 .store(states.history.get_total().count, Relaxed);

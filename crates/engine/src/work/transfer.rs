@@ -1,5 +1,6 @@
 //! A thread's tasks when shards split or move. The ledger checks a transfer like any traffic.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
@@ -87,22 +88,16 @@ impl Worker {
         let buffers = shard.inboxes[1 - destinations.inbox]
             .lock()
             .take_buffers()?;
-        let mut runs = Vec::from_iter(
-            buffers
-                .iter()
-                .flat_map(|buffer| iterate_runs(buffer, space.word_count)),
-        );
-        runs.sort_by_key(|run| run.key);
+        let mut levels = BTreeMap::<u64, Vec<u64>>::new();
+        for buffer in buffers {
+            for run in iterate_runs(&buffer, space.word_count) {
+                run.append_to(levels.entry(run.key).or_default());
+            }
+        }
         let mut states = shard.states.lock();
         let mut frontier = Frontier::default();
-        for runs in runs.chunk_by(|left, right| left.key == right.key) {
-            self.insert_level(
-                &mut states,
-                runs[0].key as u32,
-                runs.iter().copied(),
-                true,
-                &mut frontier,
-            )?;
+        for (level, buffer) in levels {
+            self.insert_level(&mut states, level as u32, &[buffer], true, &mut frontier)?;
         }
         shard
             .state_count

@@ -3,6 +3,7 @@
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
+use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use rayon::{ThreadPool, ThreadPoolBuilder};
@@ -13,6 +14,11 @@ use crate::EngineError;
 use crate::error::{RoundError, RoundResult};
 use crate::search::Report;
 use crate::space::Space;
+
+/// A search starts on at most this many threads, and takes more as its rounds grow.
+const INITIAL_THREAD_LIMIT: usize = 4;
+/// With less work than this in a round, waking a thread and warming its caches does not pay.
+const MIN_WORK_PER_THREAD: Duration = Duration::from_micros(250);
 
 /// Keeps each worker's frequently written fields on cache lines of their own.
 #[derive(Default)]
@@ -25,6 +31,7 @@ pub struct Threads {
     /// are first needed, so a small search starts none.
     workers: Vec<WorkerCell>,
     pool: Option<ThreadPool>,
+    thread_limit: usize,
 }
 
 impl Threads {
@@ -33,6 +40,7 @@ impl Threads {
             space: Arc::clone(space),
             workers: (0..thread_count).map(|_| WorkerCell::default()).collect(),
             pool: None,
+            thread_limit: INITIAL_THREAD_LIMIT,
         }
     }
 
@@ -68,7 +76,7 @@ impl Threads {
         report: &mut Report,
         run_next: impl Fn(&mut Worker) -> Option<RoundResult> + Sync,
     ) -> RoundResult {
-        let thread_count = max_threads.min(self.workers.len());
+        let thread_count = max_threads.min(self.workers.len()).min(self.thread_limit);
         if thread_count > 1 && self.pool.is_none() {
             let builder = ThreadPoolBuilder::new().num_threads(self.workers.len() - 1);
             let pool = builder.stack_size(crate::STACK_SIZE).build();
@@ -76,6 +84,7 @@ impl Threads {
                 EngineError::Exhausted(format!("cannot start threads: {error}"))
             })?);
         }
+        let start = Instant::now();
         let has_failed = AtomicBool::new(false);
         let errors = Mutex::new(Vec::new());
         let work = |cell: &WorkerCell| {
@@ -105,6 +114,9 @@ impl Threads {
             }),
             (cells, _) => cells.iter().for_each(work),
         }
+        let useful_count =
+            thread_count as f64 * start.elapsed().div_duration_f64(MIN_WORK_PER_THREAD);
+        self.thread_limit = self.thread_limit.max(useful_count as usize);
         for cell in &mut self.workers[..thread_count] {
             cell.0
                 .get_mut()

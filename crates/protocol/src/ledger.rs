@@ -1,28 +1,29 @@
 //! Operations on a copy of the ledger.
 
-use fleetcheck_engine::{EngineError, LedgerUpdate, Tally};
+use fleetcheck_engine::{LedgerUpdate, Tally};
 
 /// Appends the new levels of `update`. Levels that `ledger` already holds must be equal.
-pub fn extend_ledger(ledger: &mut Vec<Tally>, update: &LedgerUpdate) -> Result<(), EngineError> {
+/// An error describes a broken invariant.
+pub fn extend_ledger(ledger: &mut Vec<Tally>, update: &LedgerUpdate) -> Result<(), String> {
     if update.levels.is_empty() {
         return Ok(());
     }
     let first_level = update.first_level as usize;
     let Some(overlap) = ledger.get(first_level..) else {
-        return Err(EngineError::Internal(format!(
+        return Err(format!(
             "a ledger update starts at level {first_level}, but the ledger has {} levels",
             ledger.len()
-        )));
+        ));
     };
     if let Some(offset) = overlap
         .iter()
         .zip(&update.levels)
         .position(|(old, new)| old != new)
     {
-        return Err(EngineError::Internal(format!(
+        return Err(format!(
             "level {} differs from its ledger entry of an earlier epoch",
             first_level + offset
-        )));
+        ));
     }
     let overlap_length = overlap.len();
     ledger.extend(update.levels.iter().skip(overlap_length));

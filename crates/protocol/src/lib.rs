@@ -15,6 +15,7 @@ mod timeouts;
 mod worker;
 
 pub use grid::Grid;
+pub use ledger::extend_ledger;
 pub use options::RunOptions;
 pub use scheduler::{Proposal, RunRecord, Scheduler, SchedulerOutput};
 pub use timeouts::{StallFreeClock, Timeouts};

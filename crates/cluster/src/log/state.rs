@@ -100,7 +100,7 @@ impl LogState {
             }
             Command::AppendLedger { run, epoch, update } => {
                 let ledger = &mut self.get_fenced_run(run, epoch, u64::eq)?.ledger;
-                (run, extend_ledger(ledger, &update)?)
+                (run, apply_ledger_update(ledger, &update)?)
             }
             Command::FinishRun {
                 run,
@@ -168,27 +168,20 @@ impl LogState {
 }
 
 /// Appends the new levels of `update`. Returns an outcome if `update` contradicts `ledger`.
-fn extend_ledger(
+fn apply_ledger_update(
     ledger: &mut Vec<Tally>,
     update: &LedgerUpdate,
 ) -> Result<Option<Outcome>, Rejection> {
-    let first_level = update.first_level as usize;
-    let overlap = ledger.get(first_level..).ok_or(Rejection::LedgerGap {
-        first_level: update.first_level,
-        level_count: ledger.len(),
-    })?;
-    let mut pairs = overlap.iter().zip(&update.levels);
-    if let Some(offset) = pairs.position(|(committed, recomputed)| committed != recomputed) {
-        return Ok(Some(Outcome::Failed(JobError::Internal(format!(
-            "level {} was committed as {:?} and recomputed as {:?}",
-            first_level + offset,
-            overlap[offset],
-            update.levels[offset]
-        )))));
+    if update.first_level as usize > ledger.len() {
+        return Err(Rejection::LedgerGap {
+            first_level: update.first_level,
+            level_count: ledger.len(),
+        });
     }
-    let overlap_length = overlap.len();
-    ledger.extend(update.levels.iter().skip(overlap_length));
-    Ok(None)
+    Ok(match fleetcheck_protocol::extend_ledger(ledger, update) {
+        Ok(()) => None,
+        Err(message) => Some(Outcome::Failed(JobError::Internal(message))),
+    })
 }
 
 #[cfg(test)]

@@ -14,7 +14,8 @@ use self::run::{ActiveRun, Phase};
 pub use self::run::{Proposal, RunRecord};
 use crate::ledger::extend_ledger;
 use crate::message::{
-    Heartbeat, Hello, LeaderMessage, LinkFailure, RunEpoch, RunUpdate, WorkerId, WorkerMessage,
+    Heartbeat, Hello, LeaderMessage, LinkFailure, Outcome, RunEpoch, RunUpdate, WorkerId,
+    WorkerMessage,
 };
 use crate::status::{
     Event, EventKind, EvictionCause, LiveStatus, RunStatus, WorkerState, WorkerStatus,
@@ -249,7 +250,7 @@ impl Scheduler {
         }
 
         if let Err(error) = extend_ledger(&mut run.ledger, &update.ledger) {
-            run.outcome = Some(error.into());
+            run.outcome = Some(Outcome::Internal(error));
         }
         if let Some(since) = run.recovering_since.take_if(|_| update.has_new_level) {
             self.record_event(EventKind::Recovered {

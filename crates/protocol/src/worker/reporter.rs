@@ -32,7 +32,7 @@ impl Reporter {
     }
 
     pub fn record_levels(&mut self, update: &LedgerUpdate) -> Result<(), EngineError> {
-        extend_ledger(&mut self.ledger, update)?;
+        extend_ledger(&mut self.ledger, update).map_err(EngineError::Internal)?;
         self.inherited_level_count.get_or_insert(self.ledger.len());
         Ok(())
     }

@@ -62,6 +62,10 @@ pub struct Tuning {
     /// multiplies the traffic, so it suits only a network faster than LZ4. See
     /// `journal/locality.md`.
     pub uncompressed_batches: bool,
+    /// Do not log sent batches on disk. That saves one write of each batch, but every recovery
+    /// then re-expands all surviving states, so it suits only very slow disks. See
+    /// `journal/recovery.md`.
+    pub no_sender_log: bool,
     /// Milliseconds between checkpoints; 10,000 by default. With 0, every level is saved before
     /// the next begins.
     pub checkpoint_interval_ms: Option<u64>,
@@ -69,6 +73,9 @@ pub struct Tuning {
     pub rebalance_threshold: Option<u64>,
     /// The level size from which a search leaves its first, single shard.
     pub widening_threshold: Option<u64>,
+    /// The bytes that shards and inboxes may use, instead of what the memory limit leaves. Tests
+    /// use it to spill regardless of the resident size.
+    pub spill_threshold: Option<u64>,
     /// A lower capacity for the leaf dictionary, to test its overflow.
     pub leaf_limit: Option<usize>,
     /// Choose the leaf at random, to test splits that the planner would not choose. Unlike the

@@ -11,7 +11,7 @@ use crate::plan::Plan;
 use crate::search::{Capacity, Context, Report, Search, Step};
 use crate::space::Space;
 use crate::store::{
-    Checkpointer, Manifest, MemoryBudget, RunDirectory, Storage, get_resident_bytes,
+    Checkpointer, Inbox, Manifest, MemoryBudget, RunDirectory, Storage, get_resident_bytes,
 };
 use crate::work::{ChunkQueue, Link, Member};
 use crate::{
@@ -24,7 +24,8 @@ pub struct Node {
     /// Held by the computing thread. Everything else is for other threads too.
     state: Mutex<NodeState>,
     /// Batches by the round in which they were sent.
-    batches: Mutex<BTreeMap<u64, Vec<Vec<u8>>>>,
+    batches: Mutex<BTreeMap<u64, Inbox<u8>>>,
+    storage: Storage,
     chunks: ChunkQueue,
     progress: Mutex<Progress>,
     written_bytes: Arc<AtomicU64>,
@@ -80,13 +81,15 @@ impl Node {
         let space = Space::new(&problem, &plan, search.generation)?;
         let budget = Arc::new(MemoryBudget::new(
             resources.memory_limit,
+            problem.tuning.spill_threshold,
             directory.is_some(),
         ));
         let capacity = Capacity {
             thread_count: resources.thread_count.max(1) as u32,
             memory_limit: resources.memory_limit,
         };
-        let mut member = Member::new(space, Storage { budget, directory }, capacity);
+        let storage = Storage { budget, directory };
+        let mut member = Member::new(space, storage.clone(), capacity);
         member.manifest = manifest;
         Ok(Self {
             state: Mutex::new(NodeState {
@@ -99,7 +102,8 @@ impl Node {
                 solo_report: None,
             }),
             batches: Mutex::default(),
-            chunks: ChunkQueue::default(),
+            storage,
+            chunks: ChunkQueue::new(resources.memory_limit),
             progress: Mutex::default(),
             written_bytes,
             is_aborted: AtomicBool::new(false),
@@ -248,13 +252,11 @@ impl Participant for Node {
         let link = self.create_link(outbox);
         let batches = self.batches.lock().remove(&state.round.wrapping_sub(1));
         let Some(solo_member) = state.search.get_solo_member() else {
-            return state
-                .member
-                .run_step(&state.search, &batches.unwrap_or_default(), link);
+            return state.member.run_step(&state.search, batches, link);
         };
         let mut solo_report = Report::default();
         while state.search.get_solo_member() == Some(state.member.index) {
-            state.member.run_step(&state.search, &[], link)?;
+            state.member.run_step(&state.search, None, link)?;
             let report = state.member.take_report();
             self.advance_search(state, report)?;
         }
@@ -266,8 +268,12 @@ impl Participant for Node {
     }
 
     fn deliver_batch(&self, round: u64, batch: Vec<u8>) -> Result<(), EngineError> {
-        self.batches.lock().entry(round).or_default().push(batch);
-        Ok(())
+        let mut batches = self.batches.lock();
+        let create_inbox = || self.storage.create_batch_inbox(round);
+        batches
+            .entry(round)
+            .or_insert_with(create_inbox)
+            .push_buffer(batch)
     }
 
     fn is_stealing_enabled(&self) -> bool {

@@ -56,6 +56,12 @@ impl ShardMap {
         first + self.shards[first..last].partition_point(|shard| shard.range.end <= placement)
     }
 
+    /// Iterates over the owners of the shards that overlap the non-empty `range`.
+    pub fn iterate_owners(&self, range: &Range<u64>) -> impl Iterator<Item = u32> {
+        let shards = &self.shards[self.find_shard(range.start)..=self.find_shard(range.end - 1)];
+        shards.iter().map(|shard| shard.owner)
+    }
+
     /// Returns the owner of the only shard, while the search is narrow.
     pub fn get_sole_owner(&self) -> Option<u32> {
         (self.shards.len() == 1).then(|| self.shards[0].owner)

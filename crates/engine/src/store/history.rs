@@ -99,16 +99,21 @@ impl History {
             .map_or(0, |block| block.header.group_count)
     }
 
+    fn find_block(&self, level: u32) -> Option<&Block> {
+        let index = (self.blocks).binary_search_by_key(&level, |block| block.header.level);
+        Some(&self.blocks[index.ok()?])
+    }
+
+    pub fn get_level_tally(&self, level: u32) -> Tally {
+        (self.find_block(level)).map_or(Tally::default(), |block| block.header.tally)
+    }
+
     /// Overwrites `frontier` with the states of `level`, and returns their recorded tally.
     pub fn read_level(&self, level: u32, frontier: &mut Frontier) -> io::Result<Tally> {
-        let Ok(index) = self
-            .blocks
-            .binary_search_by_key(&level, |block| block.header.level)
-        else {
+        let Some(block) = self.find_block(level) else {
             frontier.clear();
             return Ok(Tally::default());
         };
-        let block = &self.blocks[index];
         if let Some(packed) = &block.packed {
             frontier.unpack(packed);
         } else {

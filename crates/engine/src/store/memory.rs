@@ -33,10 +33,11 @@ pub fn get_resident_bytes() -> u64 {
 }
 
 impl MemoryBudget {
-    pub fn new(limit: u64, can_spill: bool) -> Self {
+    pub fn new(limit: u64, available: Option<u64>, can_spill: bool) -> Self {
+        let get_free_bytes = || limit.saturating_sub(get_resident_bytes()).max(limit / 8);
         Self {
             limit,
-            available: limit.saturating_sub(get_resident_bytes()).max(limit / 8),
+            available: available.unwrap_or_else(get_free_bytes),
             can_spill,
             used: AtomicU64::new(0),
             allocated_since_measurement: AtomicU64::new(0),
@@ -54,7 +55,7 @@ impl MemoryBudget {
     }
 
     pub fn get_used_percentage(&self) -> u64 {
-        self.used.load(Relaxed) / (self.available / 100).max(1)
+        100 * self.used.load(Relaxed) / self.available.max(1)
     }
 
     pub fn get_pressure(&self) -> Result<Pressure, EngineError> {

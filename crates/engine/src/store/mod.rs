@@ -10,6 +10,7 @@ mod marks;
 mod memory;
 mod record_file;
 mod runs;
+mod sender_log;
 mod shard;
 
 use std::ops::Range;
@@ -22,14 +23,15 @@ pub use checkpoint::{Checkpointer, Manifest};
 pub use frontier::Frontier;
 pub use groups::GroupTable;
 pub use history::History;
+pub use inbox::Inbox;
 pub use marks::Marks;
 pub use memory::{MemoryBudget, get_resident_bytes};
 pub use record_file::RunDirectory;
 pub use runs::{Run, iterate_runs};
+pub use sender_log::{Replay, SenderLog};
 pub use shard::Shard;
 
 use crate::space::Space;
-use inbox::Inbox;
 
 /// A shard with everything that belongs to it on its owner.
 pub struct OwnedShard {
@@ -53,17 +55,33 @@ impl OwnedShard {
     }
 }
 
-/// Creates shards.
+/// Creates everything that has a file or counts towards the memory budget.
+#[derive(Clone)]
 pub struct Storage {
     pub budget: Arc<MemoryBudget>,
     pub directory: Option<RunDirectory>,
 }
 
 impl Storage {
+    fn get_file(&self, name: &str, generation: u32) -> Option<record_file::RecordFile> {
+        Some(self.directory.as_ref()?.get_file(name, generation))
+    }
+
+    pub fn create_sender_log(&self, space: &Space) -> SenderLog {
+        let file = self.get_file("sent", space.generation);
+        SenderLog::new(file.filter(|_| !space.problem.tuning.no_sender_log))
+    }
+
+    /// Creates the inbox for the batches that other members send in `round`.
+    pub fn create_batch_inbox(&self, round: u64) -> Inbox<u8> {
+        let file = self.get_file(&format!("{round}.batches"), 0);
+        Inbox::new(file, Arc::clone(&self.budget))
+    }
+
     pub fn create_shard(&self, space: &Arc<Space>, range: Range<u64>) -> Arc<OwnedShard> {
         let get_file = |extension: &str| {
             let name = format!("{:012x}-{:012x}.{extension}", range.start, range.end);
-            Some(self.directory.as_ref()?.get_file(&name, space.generation))
+            self.get_file(&name, space.generation)
         };
         let (segment, spill_file) = (get_file("segment"), get_file("table"));
         let states = Shard::new(

@@ -52,14 +52,19 @@ pub struct RecordFile {
 impl RecordFile {
     /// Appends a record and returns its offset.
     pub fn append_record<T: Pod>(&mut self, payload: &[T]) -> io::Result<u64> {
-        let payload: &[u8] = bytemuck::cast_slice(payload);
+        self.append_with_reserve(bytemuck::cast_slice(payload), 0)
+    }
+
+    /// Like [`Self::append_record`], but fails unless a further `reserve` bytes stay free.
+    pub fn append_with_reserve(&mut self, payload: &[u8], reserve: u64) -> io::Result<u64> {
         let offset = self.length;
         let checksum = xxh3_64_with_seed(payload, self.seed ^ offset);
         let header = [payload.len() as u64, checksum].map(u64::to_le_bytes);
         let file =
             (OpenOptions::new().write(true).create(true).truncate(false)).open(&self.path)?;
         let disk = rustix::fs::fstatvfs(&file)?;
-        if disk.f_bavail.saturating_mul(disk.f_frsize) < RESERVED_BYTES + payload.len() as u64 {
+        let free_bytes = disk.f_bavail.saturating_mul(disk.f_frsize);
+        if free_bytes < RESERVED_BYTES + reserve + payload.len() as u64 {
             return Err(io::ErrorKind::StorageFull.into());
         }
         file.write_all_at(header.as_flattened(), offset)?;

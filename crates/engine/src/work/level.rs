@@ -12,7 +12,7 @@ use super::{Worker, wire};
 use crate::error::{RoundResult, ensure};
 use crate::search::{LevelStep, keep_least};
 use crate::space::Space;
-use crate::store::{Frontier, OwnedShard, Run, Shard, iterate_runs};
+use crate::store::{Frontier, OwnedShard, Replay, Run, Shard, iterate_runs};
 use crate::{DeadlockMode, ViolationKind};
 
 fn create_expansion<'a>(
@@ -85,6 +85,23 @@ impl Worker {
         Ok(())
     }
 
+    /// Sends the logged runs of the record at `offset` to the shards that lack them.
+    pub fn replay_record(
+        &mut self,
+        replay: &Replay,
+        offset: u64,
+        destinations: &Destinations,
+    ) -> RoundResult {
+        let mut runs = Vec::new();
+        for batch in replay.read_batches(offset)? {
+            self.decode_runs(&batch, &mut runs)?;
+            for run in iterate_runs(&runs, self.space.word_count) {
+                (self.router).send_states::<0>(run, &mut self.leaves, destinations)?;
+            }
+        }
+        Ok(())
+    }
+
     /// Inserts the runs of `level` into a shard, and leaves its new states in `frontier`.
     pub(super) fn insert_level(
         &mut self,
@@ -140,7 +157,7 @@ impl Worker {
                 is_crossing_only: level_count > step.level + 1,
                 ..create_expansion(&space, step, destinations)
             };
-            if step.is_stealing {
+            if step.is_stealing && chunks.has_room() {
                 chunks.push_frontier(table, &frontier);
             } else {
                 let groups = table.iterate_frontier(&frontier);
@@ -163,14 +180,13 @@ impl Worker {
         self.expand_groups(runs.map(|run| (run.core, run.entries)), &expansion)
     }
 
-    /// Translates a stolen chunk to this member's leaf ids.
-    pub fn decode_chunk(&mut self, bytes: &[u8]) -> RoundResult<Vec<u64>> {
-        let mut chunk = Vec::new();
-        wire::decode_batch(&self.space, &mut self.leaves, bytes, |_, run| {
-            run.append_to(&mut chunk);
+    /// Overwrites `runs` with those of `batch`, translated to this member's leaf ids.
+    pub fn decode_runs(&mut self, batch: &[u8], runs: &mut Vec<u64>) -> RoundResult {
+        runs.clear();
+        wire::decode_batch(&self.space, &mut self.leaves, batch, |_, run| {
+            run.append_to(runs);
             Ok(())
         })?;
-        self.report.stolen_chunk_count += 1;
-        Ok(chunk)
+        Ok(())
     }
 }

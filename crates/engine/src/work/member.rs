@@ -1,19 +1,19 @@
 //! Executes the search's steps on one member's shards.
 
-use std::cmp::Reverse;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Instant;
 
+use super::ChunkQueue;
 use super::holdings::Holdings;
 use super::predecessor::PredecessorFilter;
+use super::round::Round;
 use super::router::Destinations;
 use super::threads::Threads;
-use super::{ChunkQueue, Worker};
 use crate::error::{RoundError, RoundResult};
-use crate::search::{Capacity, Inventory, LevelStep, Report, Search, Step};
+use crate::search::{Capacity, Inventory, Report, Search, Step};
 use crate::space::Space;
-use crate::store::{Manifest, OwnedShard, Storage};
+use crate::store::{Inbox, Manifest, OwnedShard, SenderLog, Storage};
 use crate::{EngineError, Outbox};
 
 /// A member's connection to the others in a round.
@@ -33,20 +33,12 @@ pub struct Member {
     pub manifest: Option<Manifest>,
     capacity: Capacity,
     threads: Threads,
+    log: SenderLog,
     /// The index of the inboxes that the current round fills.
     inbox: usize,
     report: Report,
     /// A planted fault for tests: the states of an aborted level stay in the store.
     pub skips_rollback: bool,
-}
-
-/// The parts of a member that run tasks.
-struct Round<'a> {
-    threads: &'a mut Threads,
-    report: &'a mut Report,
-    holdings: &'a Holdings,
-    destinations: Destinations<'a>,
-    chunks: &'a ChunkQueue,
 }
 
 impl Member {
@@ -55,6 +47,7 @@ impl Member {
         Self {
             index: 0,
             threads: Threads::new(&space, capacity.thread_count as usize),
+            log: storage.create_sender_log(&space),
             space,
             storage,
             holdings: Holdings::default(),
@@ -70,7 +63,7 @@ impl Member {
     pub fn run_step(
         &mut self,
         search: &Search,
-        batches: &[Vec<u8>],
+        batches: Option<Inbox<u8>>,
         link: Link,
     ) -> Result<(), EngineError> {
         self.report = Report::default();
@@ -109,7 +102,9 @@ impl Member {
         let mut round = self.create_round(search, link);
         let destinations = round.destinations;
         let result = round.run_tasks(&[bytes], |worker, bytes| {
-            let chunk = worker.decode_chunk(bytes)?;
+            let mut chunk = Vec::new();
+            worker.decode_runs(bytes, &mut chunk)?;
+            worker.report.stolen_chunk_count += 1;
             worker.expand_chunk(&chunk, step, &destinations)
         });
         self.record_interruption(result)
@@ -143,12 +138,18 @@ impl Member {
                 member_count: search.balancer.capacities.len(),
                 inbox: self.inbox,
                 outbox: link.outbox,
+                log: &self.log,
                 is_aborted: link.is_aborted,
             },
         }
     }
 
-    fn dispatch_step(&mut self, search: &Search, batches: &[Vec<u8>], link: Link) -> RoundResult {
+    fn dispatch_step(
+        &mut self,
+        search: &Search,
+        batches: Option<Inbox<u8>>,
+        link: Link,
+    ) -> RoundResult {
         if !search.step.consumes_traffic() {
             self.holdings.discard_traffic();
         }
@@ -162,20 +163,21 @@ impl Member {
         let index = self.index;
         let mut round = self.create_round(search, link);
         let destinations = &round.destinations.clone();
-        if search.step.consumes_traffic() {
+        if let Some(batches) = batches.filter(|_| search.step.consumes_traffic()) {
+            let indexes = Vec::from_iter(0..batches.count_buffers());
             let arrivals = Destinations {
                 inbox: 1 - destinations.inbox,
                 ..*destinations
             };
-            (round.threads).run_tasks(batches, &arrivals, round.report, |worker, batch| {
-                worker.receive_batch(batch, &arrivals)
+            (round.threads).run_tasks(&indexes, &arrivals, round.report, |worker, &index| {
+                worker.receive_batch(&batches.read_buffer(index)?, &arrivals)
             })?;
         }
         match &search.step {
             Step::Seed if destinations.shards[0].is_some() => {
                 round.run_tasks(&[()], |worker, ()| worker.send_start_states(destinations))
             }
-            Step::Level(step) => round.explore_level(*step),
+            Step::Level(step) => round.explore_level(*step, index),
             Step::Survey { piece_size } => round
                 .visit_shards(|worker, _, shard| worker.survey_shard(shard, index, *piece_size)),
             Step::Transfer => round.run_tasks(&retired, |worker, shard| {
@@ -225,6 +227,7 @@ impl Member {
             generation,
         )?);
         self.threads = Threads::new(&self.space, self.threads.get_thread_count());
+        self.log = self.storage.create_sender_log(&self.space);
         Ok(())
     }
 
@@ -273,59 +276,5 @@ impl Member {
                 Ok(states.relieve_pressure()?)
             })?;
         Ok(retired)
-    }
-}
-
-impl Round<'_> {
-    fn run_tasks<T: Sync>(
-        &mut self,
-        tasks: &[T],
-        run: impl Fn(&mut Worker, &T) -> RoundResult + Sync,
-    ) -> RoundResult {
-        self.threads
-            .run_tasks(tasks, &self.destinations, self.report, run)
-    }
-
-    fn visit_shards(
-        &mut self,
-        visit: impl Fn(&mut Worker, usize, &OwnedShard) -> RoundResult + Sync,
-    ) -> RoundResult {
-        self.visit_listed_shards(&self.holdings.owned, visit)
-    }
-
-    /// Visits shards in parallel. One whose spilled data is lost is emptied, to be rebuilt.
-    fn visit_listed_shards(
-        &mut self,
-        shards: &[(usize, Arc<OwnedShard>)],
-        visit: impl Fn(&mut Worker, usize, &OwnedShard) -> RoundResult + Sync,
-    ) -> RoundResult {
-        self.run_tasks(shards, |worker, (index, shard)| {
-            visit(worker, *index, shard).inspect_err(|error| {
-                if error.is_data_loss() {
-                    shard.clear();
-                }
-            })
-        })
-    }
-
-    fn explore_level(&mut self, step: LevelStep) -> RoundResult {
-        let (destinations, chunks) = (self.destinations, self.chunks);
-        let count_words =
-            |shard: &OwnedShard| shard.inboxes[1 - destinations.inbox].lock().word_count;
-        let mut active = self.holdings.owned.clone();
-        active.retain(|(_, shard)| step.is_replay || count_words(shard) > 0);
-        // The largest go first, so that the threads finish together.
-        active.sort_by_cached_key(|(_, shard)| Reverse(count_words(shard)));
-        self.visit_listed_shards(&active, |worker, _, shard| {
-            worker.explore_shard(shard, step, chunks, &destinations)
-        })?;
-        if !step.is_stealing {
-            return Ok(());
-        }
-        chunks.mark_complete();
-        self.threads
-            .run_until_idle(usize::MAX, &destinations, self.report, |worker| {
-                Some(worker.expand_chunk(&chunks.pop_chunk()?, step, &destinations))
-            })
     }
 }

@@ -9,7 +9,7 @@ use crate::checksum::CoreHash;
 use crate::error::RoundResult;
 use crate::search::ShardMap;
 use crate::space::{LeafTable, Space};
-use crate::store::{OwnedShard, Run};
+use crate::store::{OwnedShard, Run, SenderLog};
 use crate::{EngineError, Outbox, Tally};
 
 /// The memory of one thread's buffers for local shards, and likewise for other members.
@@ -30,6 +30,7 @@ pub struct Destinations<'a> {
     /// The index of the inboxes to fill.
     pub inbox: usize,
     pub outbox: &'a dyn Outbox,
+    pub log: &'a SenderLog,
     pub is_aborted: &'a AtomicBool,
 }
 
@@ -214,6 +215,7 @@ impl Router {
         }
         let batch = wire::seal_batch(&self.space, buffer);
         buffer.clear();
+        destinations.log.append_batch(member, &batch);
         destinations.outbox.send_batch(member, batch)
     }
 }

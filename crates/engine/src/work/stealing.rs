@@ -17,10 +17,13 @@ const MAX_CHUNK_WORDS: usize = 1 << 15;
 const CHUNKS_PER_SHARD: usize = 8;
 /// A thief takes up to this share of the queue at once, to save round trips.
 const STOLEN_DIVISOR: usize = 8;
+/// The queue takes no more frontiers once it holds this share of the memory limit.
+const MEMORY_DIVISOR: u64 = 16;
 
 #[derive(Default)]
 struct Queue {
     chunks: Vec<Vec<u64>>,
+    byte_limit: u64,
     round: u64,
     /// Every chunk of the round has been pushed.
     is_complete: bool,
@@ -29,10 +32,23 @@ struct Queue {
     is_deferred: bool,
 }
 
-#[derive(Default)]
 pub struct ChunkQueue(Mutex<Queue>);
 
 impl ChunkQueue {
+    pub fn new(memory_limit: u64) -> Self {
+        Self(Mutex::new(Queue {
+            byte_limit: memory_limit / MEMORY_DIVISOR,
+            ..Queue::default()
+        }))
+    }
+
+    /// Whether another frontier may be pushed. Otherwise its owner expands it at once.
+    pub fn has_room(&self) -> bool {
+        let queue = self.0.lock();
+        let word_count: usize = queue.chunks.iter().map(Vec::capacity).sum();
+        8 * (word_count as u64) < queue.byte_limit
+    }
+
     /// Empties the queue. Thieves are told to wait until it is complete.
     pub fn open_round(&self, round: u64) {
         let mut queue = self.0.lock();

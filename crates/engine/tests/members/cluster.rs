@@ -1,0 +1,182 @@
+//! Members that run their rounds in lockstep on the calling thread.
+
+use std::fs;
+use std::path::PathBuf;
+
+use fleetcheck_engine::{
+    Advance, EngineError, Node, Outbox, Participant, Problem, Resources, Summary, Tally, run_alone,
+};
+use tempfile::TempDir;
+
+pub struct Member {
+    pub node: Node,
+    pub resources: Resources,
+}
+
+pub struct Cluster {
+    problem: Problem,
+    pub members: Vec<Member>,
+    pub committed: Vec<Tally>,
+    /// The phase of each round since the epoch began.
+    pub phases: Vec<String>,
+    directories: Vec<TempDir>,
+}
+
+impl Outbox for Cluster {
+    fn send_batch(&self, member: usize, batch: Vec<u8>) -> Result<(), EngineError> {
+        (self.members[member].node).deliver_batch(self.phases.len() as u64, batch)
+    }
+}
+
+fn create_resources() -> Resources {
+    Resources {
+        thread_count: 1,
+        memory_limit: 1 << 40,
+        directory: None,
+        identity: [1; 32],
+    }
+}
+
+/// Returns the result of one member with one thread, no files and no tuning.
+pub fn search_alone(problem: &Problem) -> Summary {
+    let problem = Problem {
+        full_width: false,
+        tuning: Default::default(),
+        ..problem.clone()
+    };
+    run_alone(&Node::new(problem, create_resources()).unwrap(), &[], drop).unwrap()
+}
+
+#[track_caller]
+pub fn assert_same_result(actual: &Summary, expected: &Summary) {
+    let expected = Summary {
+        member_states: actual.member_states.clone(),
+        stolen_chunk_count: actual.stolen_chunk_count,
+        ..expected.clone()
+    };
+    assert_eq!(*actual, expected);
+}
+
+impl Cluster {
+    pub fn new(problem: &Problem, member_count: usize) -> Self {
+        let mut cluster = Self {
+            problem: problem.clone(),
+            members: Vec::new(),
+            committed: Vec::new(),
+            phases: Vec::new(),
+            directories: Vec::new(),
+        };
+        (0..member_count).for_each(|_| cluster.add_member(|_| {}));
+        cluster
+    }
+
+    /// Adds a member with an empty directory, and begins an epoch.
+    pub fn add_member(&mut self, configure: impl FnOnce(&mut Resources)) {
+        let directory = TempDir::new().unwrap();
+        let mut resources = Resources {
+            directory: Some(directory.path().join("engine")),
+            ..create_resources()
+        };
+        configure(&mut resources);
+        self.directories.push(directory);
+        let node = Node::new(self.problem.clone(), resources.clone()).unwrap();
+        self.members.push(Member { node, resources });
+        self.begin_epoch();
+    }
+
+    /// Removes a member, and begins an epoch.
+    pub fn remove_member(&mut self, index: usize) -> Member {
+        let member = self.members.remove(index);
+        self.begin_epoch();
+        member
+    }
+
+    /// Replaces every node by a new one with the same resources, and begins an epoch.
+    pub fn restart_members(&mut self) {
+        for member in &mut self.members {
+            member.node = Node::new(self.problem.clone(), member.resources.clone()).unwrap();
+        }
+        self.begin_epoch();
+    }
+
+    pub fn begin_epoch(&mut self) {
+        self.phases.clear();
+        for (index, member) in self.members.iter().enumerate() {
+            (member
+                .node
+                .begin_epoch(index, self.members.len(), &self.committed))
+            .unwrap();
+        }
+    }
+
+    pub fn get_phase(&self) -> String {
+        self.members[0].node.get_progress().phase
+    }
+
+    pub fn count_rounds(&self, phase: &str) -> usize {
+        self.phases.iter().filter(|other| *other == phase).count()
+    }
+
+    pub fn get_directory(&self, member: usize) -> PathBuf {
+        self.members[member].resources.directory.clone().unwrap()
+    }
+
+    /// Returns the files of `member` whose names contain `pattern`.
+    pub fn list_files(&self, member: usize, pattern: &str) -> Vec<PathBuf> {
+        let entries = fs::read_dir(self.get_directory(member)).unwrap();
+        let entries = entries.map(Result::unwrap);
+        let matches = entries.filter(|entry| entry.file_name().to_string_lossy().contains(pattern));
+        matches.map(|entry| entry.path()).collect()
+    }
+
+    /// Computes a round without closing it, and returns the merged report.
+    pub fn compute_round(&self) -> Result<Vec<u8>, EngineError> {
+        let mut reports = Vec::new();
+        for member in &self.members {
+            member.node.run_round(self)?;
+            reports.push(member.node.take_report());
+        }
+        self.members[0].node.merge_reports(&reports)
+    }
+
+    /// Returns the summary after the last round.
+    pub fn run_round(&mut self) -> Result<Option<Summary>, EngineError> {
+        let report = self.compute_round()?;
+        self.phases.push(self.get_phase());
+        let advance = self.members[0].node.advance_round(&report)?;
+        for member in &self.members[1..] {
+            assert_eq!(member.node.advance_round(&report)?, advance);
+        }
+        match advance {
+            Advance::Finished(summary) => return Ok(Some(*summary)),
+            Advance::Continue(update) => self.committed.extend(update.levels),
+        }
+        Ok(None)
+    }
+
+    pub fn run_until(&mut self, is_done: impl Fn(&Self) -> bool) {
+        while !is_done(self) {
+            assert_eq!(self.run_round().unwrap(), None);
+        }
+    }
+
+    pub fn run_levels(&mut self, level_count: usize) {
+        self.run_until(|cluster| cluster.committed.len() >= level_count);
+    }
+
+    pub fn finish_search(&mut self) -> Result<Summary, EngineError> {
+        loop {
+            if let Some(summary) = self.run_round()? {
+                return Ok(summary);
+            }
+        }
+    }
+
+    /// Finishes the search, and returns its summary, which must match `expected`.
+    #[track_caller]
+    pub fn expect_result(&mut self, expected: &Summary) -> Summary {
+        let summary = self.finish_search().unwrap();
+        assert_same_result(&summary, expected);
+        summary
+    }
+}

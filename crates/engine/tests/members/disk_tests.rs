@@ -1,0 +1,252 @@
+//! Checkpoints, sender logs and spill files, intact and damaged.
+
+use std::fs;
+use std::path::Path;
+
+use fleetcheck_engine::{EngineError, Problem, Tuning};
+
+use crate::cluster::{Cluster, search_alone};
+use crate::models::{FAILING_LIVENESS, HOLDING_LIVENESS, create_counters};
+
+const SAVED_LEVEL_COUNT: usize = 10;
+
+const DAMAGES: [fn(&Path); 4] = [
+    |path| fs::remove_file(path).unwrap(),
+    |path| edit_file(path, |bytes| bytes.truncate(bytes.len() / 2)),
+    |path| edit_file(path, |bytes| bytes.fill(0)),
+    |path| {
+        edit_file(path, |bytes| {
+            let index = bytes.len() / 2;
+            bytes[index] ^= 1;
+        })
+    },
+];
+
+fn edit_file(path: &Path, edit: impl FnOnce(&mut Vec<u8>)) {
+    let mut bytes = fs::read(path).unwrap();
+    edit(&mut bytes);
+    fs::write(path, bytes).unwrap();
+}
+
+fn damage_files(cluster: &Cluster, pattern: &str, damage: fn(&Path)) {
+    let members = 0..cluster.members.len();
+    let paths = Vec::from_iter(members.flat_map(|member| cluster.list_files(member, pattern)));
+    assert!(!paths.is_empty(), "no file name contains {pattern}");
+    paths.iter().for_each(|path| damage(path));
+}
+
+fn copy_files(source: &Cluster, target: &Cluster, pattern: &str, member_shift: usize) {
+    for member in 0..source.members.len() {
+        let directory = target.get_directory((member + member_shift) % target.members.len());
+        for path in source.list_files(member, pattern) {
+            fs::copy(&path, directory.join(path.file_name().unwrap())).unwrap();
+        }
+    }
+}
+
+fn create_plain_problem() -> Problem {
+    let tuning = Tuning {
+        stealing: Some(false),
+        checkpoint_interval_ms: Some(u64::MAX),
+        ..Tuning::default()
+    };
+    create_counters(HOLDING_LIVENESS, tuning)
+}
+
+fn save_levels(problem: &Problem, level_count: usize) -> Cluster {
+    let mut cluster = Cluster::new(problem, 3);
+    cluster.run_levels(level_count);
+    (cluster.members.iter()).for_each(|member| member.node.save_checkpoint());
+    cluster
+}
+
+/// Restarts every member and finishes the search. Returns the number of repeated levels.
+fn resume_search(cluster: &mut Cluster, problem: &Problem) -> usize {
+    cluster.restart_members();
+    cluster.expect_result(&search_alone(problem));
+    cluster.count_rounds("rebuilding")
+}
+
+#[test]
+fn a_restart_repeats_only_the_last_saved_level() {
+    let problem = create_plain_problem();
+    let mut cluster = save_levels(&problem, SAVED_LEVEL_COUNT);
+    cluster.run_levels(SAVED_LEVEL_COUNT + 2);
+    assert_eq!(resume_search(&mut cluster, &problem), 1);
+}
+
+#[test]
+fn damaged_segments_and_manifests_are_recomputed() {
+    let problem = create_plain_problem();
+    for damage in DAMAGES {
+        let mut cluster = save_levels(&problem, SAVED_LEVEL_COUNT);
+        damage_files(&cluster, "segment", damage);
+        assert!(resume_search(&mut cluster, &problem) > 1);
+
+        let mut cluster = save_levels(&problem, SAVED_LEVEL_COUNT);
+        damage(&cluster.list_files(1, "manifest")[0]);
+        assert_eq!(resume_search(&mut cluster, &problem), SAVED_LEVEL_COUNT);
+    }
+}
+
+#[test]
+fn files_of_another_time_or_member_never_change_the_result() {
+    let problem = create_plain_problem();
+    for other_level_count in [4, SAVED_LEVEL_COUNT, 14] {
+        let other = save_levels(&problem, other_level_count);
+        for (pattern, member_shift) in [("segment", 0), ("manifest", 0), ("manifest", 1), ("", 1)] {
+            let mut cluster = save_levels(&problem, SAVED_LEVEL_COUNT);
+            copy_files(&other, &cluster, pattern, member_shift);
+            resume_search(&mut cluster, &problem);
+        }
+    }
+}
+
+#[test]
+fn files_of_another_run_are_ignored() {
+    let problem = create_plain_problem();
+    let mut cluster = save_levels(&problem, SAVED_LEVEL_COUNT);
+    (cluster.members.iter_mut()).for_each(|member| member.resources.identity = [2; 32]);
+    let other_problem = create_counters(
+        "rule counters[0] = 0 ==> counters[0] := 2; end;",
+        problem.tuning,
+    );
+    let mut other = Cluster::new(&other_problem, 0);
+    other.members = std::mem::take(&mut cluster.members);
+    assert_eq!(resume_search(&mut other, &other_problem), 0);
+}
+
+#[test]
+fn a_rebuilt_level_that_differs_from_the_log_is_an_internal_error() {
+    let mut cluster = Cluster::new(&create_plain_problem(), 3);
+    cluster.run_levels(SAVED_LEVEL_COUNT);
+    cluster.committed[3].checksum ^= 1;
+    cluster.remove_member(0);
+    let result = cluster.finish_search();
+    assert!(
+        matches!(result, Err(EngineError::Internal(_))),
+        "{result:?}"
+    );
+}
+
+#[test]
+fn a_damaged_sender_log_falls_back_to_expansion() {
+    let problem = create_plain_problem();
+    for damage in DAMAGES {
+        let mut cluster = Cluster::new(&problem, 4);
+        cluster.run_levels(SAVED_LEVEL_COUNT);
+        damage_files(&cluster, "sent", damage);
+        cluster.remove_member(2);
+        cluster.expect_result(&search_alone(&problem));
+    }
+}
+
+/// With unreadable histories, only the log can tell what the survivors sent.
+#[test]
+fn the_sender_log_replaces_the_expansion_of_surviving_levels() {
+    for no_sender_log in [false, true] {
+        let mut problem = create_spilling_problem();
+        problem.tuning.no_sender_log = no_sender_log;
+        let mut cluster = Cluster::new(&problem, 3);
+        cluster.run_levels(SAVED_LEVEL_COUNT);
+        cluster.remove_member(2);
+        cluster.run_until(|cluster| cluster.get_phase() == "rebuilding");
+        damage_files(&cluster, "segment", DAMAGES[0]);
+        cluster.run_until(|cluster| cluster.phases.len() == SAVED_LEVEL_COUNT);
+        // The inventory and the seed round come first. A failed read causes another inventory.
+        let uninterrupted_count = SAVED_LEVEL_COUNT - 2;
+        assert_eq!(
+            cluster.count_rounds("rebuilding") == uninterrupted_count,
+            !no_sender_log
+        );
+        cluster.expect_result(&search_alone(&problem));
+    }
+}
+
+fn create_spilling_problem() -> Problem {
+    let tuning = Tuning {
+        spill_threshold: Some(0),
+        ..create_plain_problem().tuning
+    };
+    create_counters(FAILING_LIVENESS, tuning)
+}
+
+#[test]
+fn a_search_that_spills_everything_has_the_same_result() {
+    let mut problem = create_spilling_problem();
+    problem.tuning.skewed_hash = true;
+    problem.tuning.rebalance_threshold = Some(50);
+    let mut cluster = Cluster::new(&problem, 2);
+    cluster.add_member(|resources| resources.thread_count = 3);
+    cluster.run_levels(SAVED_LEVEL_COUNT);
+    cluster.remove_member(0);
+    cluster.expect_result(&search_alone(&problem));
+}
+
+#[test]
+fn damaged_spill_files_are_recomputed() {
+    let problem = create_spilling_problem();
+    let expected = search_alone(&problem);
+    for (index, pattern) in ["table", "inbox", "batches"].into_iter().enumerate() {
+        for damage in [DAMAGES[0], DAMAGES[1 + index]] {
+            let mut cluster = Cluster::new(&problem, 2);
+            cluster.run_levels(SAVED_LEVEL_COUNT);
+            damage_files(&cluster, pattern, damage);
+            cluster.expect_result(&expected);
+            assert!(cluster.count_rounds("rebuilding") > 0, "{pattern}");
+        }
+    }
+}
+
+#[test]
+fn a_wiped_directory_in_any_phase_is_recomputed() {
+    let problem = create_spilling_problem();
+    for phase in ["auditing", "liveness", "counterexample"] {
+        let mut cluster = Cluster::new(&problem, 2);
+        cluster.run_until(|cluster| cluster.get_phase() == phase);
+        damage_files(&cluster, "", DAMAGES[0]);
+        cluster.expect_result(&search_alone(&problem));
+        assert!(cluster.count_rounds("rebuilding") > 0, "{phase}");
+    }
+}
+
+/// Makes every further read and write of member 0 fail.
+fn break_disk(cluster: &Cluster) {
+    fs::remove_dir_all(cluster.get_directory(0)).unwrap();
+    fs::write(cluster.get_directory(0), "").unwrap();
+}
+
+#[test]
+fn failed_writes_do_not_stop_a_search_that_fits_in_memory() {
+    let mut problem = create_plain_problem();
+    problem.tuning.checkpoint_interval_ms = Some(0);
+    let mut cluster = Cluster::new(&problem, 3);
+    cluster.run_levels(4);
+    break_disk(&cluster);
+    cluster.run_levels(SAVED_LEVEL_COUNT);
+    cluster.remove_member(1);
+    cluster.expect_result(&search_alone(&problem));
+}
+
+#[test]
+fn a_failed_spill_names_the_disk() {
+    let mut cluster = Cluster::new(&create_spilling_problem(), 2);
+    cluster.run_levels(4);
+    break_disk(&cluster);
+    let result = cluster.finish_search();
+    assert!(
+        matches!(&result, Err(EngineError::Exhausted(text)) if text.contains("disk")),
+        "{result:?}"
+    );
+}
+
+#[test]
+fn a_memory_limit_below_the_resident_size_names_the_memory() {
+    let mut cluster = Cluster::new(&create_plain_problem(), 0);
+    cluster.add_member(|resources| resources.memory_limit = 1);
+    let result = cluster.finish_search();
+    assert!(
+        matches!(&result, Err(EngineError::Exhausted(text)) if text.contains("memory limit")),
+        "{result:?}"
+    );
+}

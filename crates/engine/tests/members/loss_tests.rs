@@ -1,0 +1,107 @@
+//! Members that are lost, return or join.
+
+use std::collections::BTreeSet;
+
+use fleetcheck_engine::{Participant, Problem, Tuning};
+
+use crate::cluster::{Cluster, search_alone};
+use crate::models::{FAILING_INVARIANT, FAILING_LIVENESS, HOLDING_LIVENESS, create_counters};
+
+fn create_tuning() -> Tuning {
+    Tuning {
+        rebalance_threshold: Some(50),
+        stealing: Some(false),
+        ..Tuning::default()
+    }
+}
+
+/// Loses a member at the end of each round in turn, and another during the recovery. Returns the
+/// phases of those rounds.
+fn lose_members_in_every_round(problem: &Problem) -> BTreeSet<String> {
+    let expected = search_alone(problem);
+    let mut fault_free = Cluster::new(problem, 4);
+    fault_free.expect_result(&expected);
+    for round in 0..fault_free.phases.len() {
+        let mut cluster = Cluster::new(problem, 4);
+        cluster.run_until(|cluster| cluster.phases.len() == round);
+        let report = cluster.compute_round().unwrap();
+        // One member closes the round, and the others never learn of it.
+        let advanced = &cluster.members[round / 2 % 4].node;
+        advanced.advance_round(&report).unwrap();
+        cluster.remove_member(round % 4);
+        if round % 3 == 0 && (0..round % 7).all(|_| cluster.run_round().unwrap().is_none()) {
+            cluster.compute_round().unwrap();
+        }
+        if round % 3 == 0 {
+            cluster.remove_member(round / 3 % 3);
+        }
+        cluster.expect_result(&expected);
+    }
+    fault_free.phases.into_iter().collect()
+}
+
+#[test]
+fn a_loss_in_any_round_of_a_skewed_search_keeps_the_counterexample() {
+    let tuning = Tuning {
+        skewed_hash: true,
+        whole_state_placement: true,
+        ..create_tuning()
+    };
+    let phases = lose_members_in_every_round(&create_counters(FAILING_INVARIANT, tuning));
+    let expected = ["rebalancing", "auditing", "counterexample"];
+    assert!(expected.iter().all(|&phase| phases.contains(phase)));
+}
+
+#[test]
+fn a_loss_in_any_round_keeps_the_liveness_verdict() {
+    for (property, holds) in [(HOLDING_LIVENESS, true), (FAILING_LIVENESS, false)] {
+        let problem = create_counters(property, create_tuning());
+        assert_eq!(search_alone(&problem).counterexample.is_none(), holds);
+        assert!(lose_members_in_every_round(&problem).contains("liveness"));
+    }
+}
+
+#[test]
+fn a_loss_in_any_round_of_a_widening_search_with_leaf_overflow_keeps_the_result() {
+    let tuning = Tuning {
+        leaf_limit: Some(3),
+        widening_threshold: Some(40),
+        ..create_tuning()
+    };
+    let problem = Problem {
+        full_width: false,
+        ..create_counters("", tuning)
+    };
+    lose_members_in_every_round(&problem);
+}
+
+#[test]
+fn leaf_overflow_rebuilds_the_search() {
+    let tuning = Tuning {
+        leaf_limit: Some(3),
+        ..Tuning::default()
+    };
+    let problem = create_counters(HOLDING_LIVENESS, tuning);
+    let mut cluster = Cluster::new(&problem, 3);
+    cluster.expect_result(&search_alone(&problem));
+    assert!(cluster.count_rounds("rebuilding") > 0);
+}
+
+#[test]
+fn added_and_returning_members_take_load() {
+    let tuning = Tuning {
+        whole_state_placement: true,
+        ..create_tuning()
+    };
+    let problem = create_counters("", tuning);
+    let mut cluster = Cluster::new(&problem, 3);
+    cluster.run_levels(5);
+    let returning = cluster.remove_member(1);
+    cluster.run_levels(7);
+    cluster.members.push(returning);
+    cluster.add_member(|_| {});
+    let summary = cluster.expect_result(&search_alone(&problem));
+    let mean = summary.states.count / 4;
+    let is_loaded = |&state_count: &u64| state_count > mean / 2;
+    assert!(summary.member_states.iter().all(is_loaded), "{summary:?}");
+}

@@ -1,0 +1,10 @@
+//! Searches on several in-process members, with faults at chosen rounds and in chosen files.
+//!
+//! The simulator of `fleetcheck-protocol` draws faults at random. These tests visit every round
+//! and every kind of file, and check how much work a recovery repeats.
+
+mod cluster;
+mod disk_tests;
+mod loss_tests;
+mod models;
+mod placement_tests;

@@ -18,7 +18,7 @@ use crate::log::Leader;
 use crate::net::{Stream, split_into_frames};
 use crate::store::Store;
 
-/// A relay returns the replies that it has after this time, and then at doubling intervals.
+/// A relay returns the replies that it has at this interval, and as soon as it has all.
 const REPLY_LINGER: Duration = Duration::from_millis(25);
 /// Callers close idle connections earlier; this removes those of dead machines.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
@@ -65,9 +65,8 @@ impl Member {
             (call_id, reply)
         };
         let mut answers: FuturesUnordered<_> = frame.calls.into_iter().map(answer_call).collect();
-        let mut linger = REPLY_LINGER;
         while !answers.is_empty() {
-            let deadline = Instant::now() + linger;
+            let deadline = Instant::now() + REPLY_LINGER;
             let mut batch = Vec::new();
             while let Ok(Some(answer)) = timeout_at(deadline, answers.next()).await {
                 batch.push(answer);
@@ -75,7 +74,6 @@ impl Member {
             if std::mem::take(&mut must_acknowledge) || !batch.is_empty() {
                 _ = replies.send(batch);
             }
-            linger *= 2;
         }
     }
 

@@ -162,6 +162,7 @@ impl Node {
             committed: &state.committed,
         };
         state.search.advance(report, context)?;
+        tracing::trace!(next = ?state.search.step, "closed a round");
         if let Some(level_count) = level_count {
             (state.member.holdings)
                 .complete_levels(level_count.min(state.search.ledger.get_level_count()));

@@ -249,8 +249,13 @@ impl Lowerer<'_> {
             .return_type
             .and_then(|type_id| types.get_bounds(type_id))
             .unwrap_or((0, 0));
-        let index = *self.function_indexes.entry(id).or_insert_with(|| {
-            self.called_functions.push(id);
+        // A property needs its own copy, in which the witness cover has no effect.
+        let kind = match (self.routine.kind, self.witness) {
+            (RoutineKind::Property, Some(_)) => RoutineKind::Property,
+            _ => RoutineKind::Function,
+        };
+        let index = *self.function_indexes.entry((id, kind)).or_insert_with(|| {
+            self.called_functions.push((id, kind));
             self.called_functions.len() - 1
         });
         Expr::call(
@@ -264,12 +269,10 @@ impl Lowerer<'_> {
     /// Lowers the functions that are called at run time, and those that they call.
     pub(super) fn lower_called_functions(&mut self) -> Result<Vec<ir::Function>> {
         let mut functions = Vec::new();
-        while let Some(&id) = self.called_functions.get(functions.len()) {
+        while let Some(&(id, kind)) = self.called_functions.get(functions.len()) {
             let span = self.model.functions[id].span;
             let (parameter_count, body) =
-                self.lower_routine(span, RoutineKind::Function, |lowerer| {
-                    lowerer.lower_called_function(id)
-                })?;
+                self.lower_routine(span, kind, |lowerer| lowerer.lower_called_function(id))?;
             functions.push(ir::Function {
                 parameter_count,
                 body,

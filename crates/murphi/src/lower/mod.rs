@@ -47,13 +47,13 @@ struct Lowerer<'m> {
     /// Indexed by variable. An entry is meaningful while its variable is in scope.
     bindings: Vec<Binding>,
     /// The functions that are called at run time, in the order of `Program::functions`.
-    called_functions: Vec<FunctionId>,
-    function_indexes: HashMap<FunctionId, usize>,
+    called_functions: Vec<(FunctionId, RoutineKind)>,
+    function_indexes: HashMap<(FunctionId, RoutineKind), usize>,
     routine_budget: usize,
     routine: Routine,
 }
 
-#[derive(Clone, Copy, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Default, PartialEq, Eq, Hash)]
 enum RoutineKind {
     StartState,
     #[default]

@@ -23,6 +23,7 @@ mod work;
 
 pub use interface::*;
 pub use node::{Node, run_alone};
+pub use store::allow_huge_pages;
 
 /// The stack size of a thread that runs a model. Generated code bounds its recursion to fit.
 pub const STACK_SIZE: usize = 16 << 20;

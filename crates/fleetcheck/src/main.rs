@@ -17,6 +17,7 @@ use clap::Parser;
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 fn main() -> ExitCode {
+    fleetcheck_engine::allow_huge_pages(false);
     let command = commands::CommandLine::parse().command;
     let thread = std::thread::Builder::new()
         .stack_size(fleetcheck_job::MODEL_STACK_BYTES)

@@ -1,12 +1,18 @@
 //! The memory budget of a member.
 
 use std::io;
+use std::sync::Once;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 
 use crate::EngineError;
 
 /// The resident size is read again after this share of the limit has been allocated.
 const MEASUREMENT_DIVISOR: u64 = 128;
+const GRANULE_DIVISOR: u64 = 1 << 16;
+const MAX_GRANULE_BYTES: u64 = 16 << 10;
+/// Huge pages speed up a large search, but they slow down a small one and blur a small limit.
+const MIN_HUGE_PAGE_USAGE: u64 = 1 << 20;
+const MIN_HUGE_PAGE_LIMIT: u64 = 2 << 30;
 
 /// What must move to disk. Each level includes those before it.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -26,10 +32,19 @@ pub struct MemoryBudget {
     used: AtomicU64,
     allocated_since_measurement: AtomicU64,
     is_nearly_full: AtomicBool,
+    huge_pages: Once,
 }
 
 pub fn get_resident_bytes() -> u64 {
     memory_stats::memory_stats().map_or(0, |statistics| statistics.physical_mem as u64)
+}
+
+/// Sets whether this process may get transparent huge pages. A search allows them once it is
+/// large, so a program that disallows them at its start stays small until then.
+pub fn allow_huge_pages(is_allowed: bool) {
+    if let Err(error) = rustix::thread::disable_transparent_huge_pages(!is_allowed) {
+        tracing::debug!("cannot configure huge pages: {error}");
+    }
 }
 
 impl MemoryBudget {
@@ -42,16 +57,24 @@ impl MemoryBudget {
             used: AtomicU64::new(0),
             allocated_since_measurement: AtomicU64::new(0),
             is_nearly_full: AtomicBool::new(false),
+            huge_pages: Once::new(),
         }
     }
 
     /// Records that an allocation changed from `*accounted` to `bytes`.
     pub fn update_usage(&self, accounted: &mut usize, bytes: usize) {
-        let previous = std::mem::replace(accounted, bytes) as u64;
-        self.used
-            .fetch_add((bytes as u64).wrapping_sub(previous), Relaxed);
-        (self.allocated_since_measurement)
-            .fetch_add((bytes as u64).saturating_sub(previous), Relaxed);
+        // Rounding keeps most updates away from the counters that all threads share.
+        let granule = (self.available / GRANULE_DIVISOR).clamp(1, MAX_GRANULE_BYTES);
+        let round = |bytes: usize| (bytes as u64 + granule / 2) / granule * granule;
+        let (previous, bytes) = (round(std::mem::replace(accounted, bytes)), round(bytes));
+        if bytes == previous {
+            return;
+        }
+        let used = self.used.fetch_add(bytes.wrapping_sub(previous), Relaxed);
+        (self.allocated_since_measurement).fetch_add(bytes.saturating_sub(previous), Relaxed);
+        if used > MIN_HUGE_PAGE_USAGE && self.limit >= MIN_HUGE_PAGE_LIMIT {
+            self.huge_pages.call_once(|| allow_huge_pages(true));
+        }
     }
 
     pub fn get_used_percentage(&self) -> u64 {

@@ -25,7 +25,7 @@ pub use groups::GroupTable;
 pub use history::History;
 pub use inbox::Inbox;
 pub use marks::Marks;
-pub use memory::{MemoryBudget, get_resident_bytes};
+pub use memory::{MemoryBudget, allow_huge_pages, get_resident_bytes};
 pub use record_file::RunDirectory;
 pub use runs::{Run, iterate_runs};
 pub use sender_log::{Replay, SenderLog};

@@ -251,7 +251,7 @@ impl Lowerer<'_> {
             .unwrap_or((0, 0));
         // A property needs its own copy, in which the witness cover has no effect.
         let kind = match (self.routine.kind, self.witness) {
-            (RoutineKind::Property, Some(_)) => RoutineKind::Property,
+            (kind @ (RoutineKind::Property | RoutineKind::WitnessProperty), Some(_)) => kind,
             _ => RoutineKind::Function,
         };
         let index = *self.function_indexes.entry((id, kind)).or_insert_with(|| {

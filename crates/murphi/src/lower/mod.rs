@@ -59,6 +59,8 @@ enum RoutineKind {
     #[default]
     Rule,
     Property,
+    /// The `cover` declaration that `LowerOptions::witness` names.
+    WitnessProperty,
     Function,
 }
 
@@ -92,9 +94,9 @@ pub fn lower_program(model: &TypedModel, options: &LowerOptions) -> Result<Progr
         .cover_properties
         .iter()
         .map(|(cover, property)| (*cover, property));
-    let mut invariants = lowerer.lower_properties(model.invariants.iter().enumerate())?;
+    let mut invariants = lowerer.lower_properties(model.invariants.iter().enumerate(), None)?;
     let mut cover_conditions = Vec::new();
-    for mut condition in lowerer.lower_properties(cover_properties)? {
+    for mut condition in lowerer.lower_properties(cover_properties, options.witness)? {
         let cover = condition.instance.declaration as CoverId;
         if options.witness == Some(cover) {
             condition.instance.declaration = model.invariants.len() as u32;
@@ -109,8 +111,8 @@ pub fn lower_program(model: &TypedModel, options: &LowerOptions) -> Result<Progr
         start_states: lowerer.lower_rules(&model.start_states, RoutineKind::StartState)?,
         rules: lowerer.lower_rules(&model.rules, RoutineKind::Rule)?,
         invariants,
-        liveness: lowerer.lower_properties(model.liveness.iter().enumerate())?,
-        assumptions: lowerer.lower_properties(model.assumptions.iter().enumerate())?,
+        liveness: lowerer.lower_properties(model.liveness.iter().enumerate(), None)?,
+        assumptions: lowerer.lower_properties(model.assumptions.iter().enumerate(), None)?,
         cover_conditions,
         covers: covers.collect(),
         functions: lowerer.lower_called_functions()?,
@@ -254,14 +256,19 @@ impl<'m> Lowerer<'m> {
     fn lower_properties<'p>(
         &mut self,
         properties: impl Iterator<Item = (usize, &'p Property)>,
+        witness: Option<CoverId>,
     ) -> Result<Vec<Condition>> {
         let mut conditions = Vec::new();
         for (declaration, Property { header, condition }) in properties {
+            let kind = if witness == Some(declaration) {
+                RoutineKind::WitnessProperty
+            } else {
+                RoutineKind::Property
+            };
             for arguments in header.list_arguments() {
-                let (value, _) =
-                    self.lower_routine(header.span, RoutineKind::Property, |lowerer| {
-                        lowerer.lower_entry(header, &arguments, Some(condition))
-                    })?;
+                let (value, _) = self.lower_routine(header.span, kind, |lowerer| {
+                    lowerer.lower_entry(header, &arguments, Some(condition))
+                })?;
                 let instance = self
                     .model
                     .describe_instance(declaration, header, &arguments);

@@ -74,9 +74,11 @@ impl Lowerer<'_> {
                     Expr::fail(failure),
                 )
             }
-            StatementKind::Assume(condition) => {
-                Expr::branch(self.lower_scalar(condition), Expr::skip(), Expr::abandon())
-            }
+            StatementKind::Assume(condition) => Expr::branch(
+                self.lower_scalar(condition),
+                Expr::skip(),
+                self.lower_abandonment(),
+            ),
             StatementKind::Cover { cover, condition } => {
                 let hit = self.lower_hit(*cover);
                 Expr::branch(self.lower_scalar(condition), hit, Expr::skip())

@@ -16,7 +16,7 @@ impl Lowerer<'_> {
             return Expr::cover(cover);
         }
         match self.routine.kind {
-            RoutineKind::Property => Expr::skip(),
+            RoutineKind::Property | RoutineKind::WitnessProperty => Expr::skip(),
             // A function that is called at run time cannot reach the flag.
             RoutineKind::Function => self.fail_with_witness(cover),
             RoutineKind::StartState | RoutineKind::Rule => {
@@ -28,6 +28,15 @@ impl Lowerer<'_> {
                 self.routine.witness_flag = Some(flag.clone());
                 Expr::store(flag, Expr::boolean(true))
             }
+        }
+    }
+
+    /// Returns what a false `assume` statement does. It makes a property true, which for the
+    /// negated witness declaration must be a violation.
+    pub(super) fn lower_abandonment(&mut self) -> Expr {
+        match (self.routine.kind, self.witness) {
+            (RoutineKind::WitnessProperty, Some(cover)) => self.fail_with_witness(cover),
+            _ => Expr::abandon(),
         }
     }
 

@@ -165,15 +165,21 @@ fn every_combination_gives_the_reference_result() {
 }
 
 #[test]
-fn a_cover_statement_that_a_property_reaches_is_no_witness() {
-    let model = parse_text(
-        "var x: 0 .. 2; startstate begin x := 0; end;
-         function recurse(depth: 0 .. 1): boolean;
-         begin cover \"reached\" true; return depth = 0 | recurse(0); end;
-         rule x = 0 | recurse(1) ==> begin x := 1; end;
-         invariant recurse(1);",
-    );
-    let statistics = Statistics::default();
-    check_witnesses(&StateGraph::explore_model(&model, 3).unwrap(), &statistics);
-    assert_eq!(statistics.get_count("Witness"), 1);
+fn witnesses_agree_with_covers_in_functions_that_properties_call() {
+    let cases = [
+        ("cover \"reached\" true;", "invariant recurse(1);"),
+        ("assume x = 0;", "cover \"reached\" !recurse(1);"),
+    ];
+    for (statement, property) in cases {
+        let model = parse_text(&format!(
+            "var x: 0 .. 2; startstate begin x := 0; end;
+             function recurse(depth: 0 .. 1): boolean;
+             begin {statement} return depth = 0 | recurse(0); end;
+             rule x = 0 | recurse(1) ==> begin x := 1; end;
+             {property}"
+        ));
+        let statistics = Statistics::default();
+        check_witnesses(&StateGraph::explore_model(&model, 3).unwrap(), &statistics);
+        assert_eq!(statistics.get_count("Witness"), 1);
+    }
 }

@@ -12,7 +12,7 @@ use crate::checksum::StateHasher;
 const MAX_STATE_COUNT: usize = 1 << 13;
 /// Bounds firings times state width, for models with many rules or wide states.
 const MAX_FIRING_WORDS: usize = 1 << 23;
-const MAX_WALK_LENGTH: usize = 128;
+const MAX_WALK_LENGTH: usize = 512;
 /// Sampling stops once it has taken this many steps per state found: few states are left.
 const MAX_STEPS_PER_STATE: usize = 6;
 /// A failure can be an evaluation limit, which takes long to reach.

@@ -2,8 +2,9 @@
 
 use serde::{Deserialize, Serialize};
 
+use super::Ledger;
 use super::placement::{Capacity, compute_weights};
-use super::report::Load;
+use super::report::{Effort, Load};
 use crate::Tuning;
 
 /// Below this, a level is cheaper on one thread than with a barrier.
@@ -11,6 +12,12 @@ const MIN_WIDE_LEVEL: u64 = 4096;
 const WIDE_LEVEL_PER_MEMBER: u64 = 256;
 const DEFAULT_REBALANCE_THRESHOLD: u64 = 500_000;
 const MAX_EXCESS_PERCENTAGE: u64 = 12;
+/// Speed raises a member's share by at most this. Together with `MAX_EXCESS_PERCENTAGE`, the
+/// fullest member then stays within 1.25 times its share by capacity.
+const MAX_SPEED_BONUS: f64 = 1.1;
+/// Shards are resized once the others have waited this long for the slowest member, and for a
+/// quarter of their own time.
+const MIN_STRAGGLER_DELAY_MICROS: u64 = 500_000;
 /// A stolen state crosses the network twice. That pays only if expanding it costs more.
 const MIN_STEALING_NANOS_PER_STATE: u64 = 1000;
 const MIN_STEALING_GAIN_MICROS: u64 = 20_000;
@@ -22,6 +29,16 @@ pub struct Balancer {
     total_weight: u64,
     /// The search must grow by a quarter between two attempts to rebalance.
     states_at_last_attempt: u64,
+    sizing: Sizing,
+}
+
+/// What the weights are based on. Speeds are applied at most once in an epoch.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+enum Sizing {
+    #[default]
+    Capacity,
+    AwaitingSpeeds,
+    Speed,
 }
 
 impl Balancer {
@@ -31,7 +48,7 @@ impl Balancer {
             total_weight: weights.iter().sum(),
             weights,
             capacities,
-            states_at_last_attempt: 0,
+            ..Self::default()
         }
     }
 
@@ -70,7 +87,15 @@ impl Balancer {
     }
 
     /// Returns the size of the pieces into which shards should be cut, if they should move now.
-    pub fn request_pieces(&mut self, load: Load, total: u64, tuning: &Tuning) -> Option<u64> {
+    pub fn request_pieces(&mut self, load: Load, ledger: &Ledger, tuning: &Tuning) -> Option<u64> {
+        let total = ledger.total.count;
+        if self.sizing == Sizing::Capacity
+            && !tuning.ignore_speeds
+            && self.has_straggler(load)
+            && is_mostly_unexplored(ledger)
+        {
+            self.sizing = Sizing::AwaitingSpeeds;
+        }
         let threshold = tuning
             .rebalance_threshold
             .unwrap_or(DEFAULT_REBALANCE_THRESHOLD);
@@ -78,7 +103,7 @@ impl Balancer {
             || load.shortfall > threshold / 8
             || load.oversized_shard > 4 * threshold;
         let may_retry = total > self.states_at_last_attempt + self.states_at_last_attempt / 4;
-        (is_uneven && may_retry).then(|| {
+        (is_uneven && may_retry || self.sizing == Sizing::AwaitingSpeeds).then(|| {
             self.states_at_last_attempt = total;
             let thread_count: u64 = self
                 .capacities
@@ -89,6 +114,42 @@ impl Balancer {
         })
     }
 
+    fn has_straggler(&self, load: Load) -> bool {
+        let mean_micros = load.total_effort_micros / self.get_member_count();
+        load.max_effort_micros > mean_micros + (mean_micros / 4).max(MIN_STRAGGLER_DELAY_MICROS)
+    }
+
+    /// Scales the weights by the members' speeds, if a straggler caused the survey.
+    pub fn apply_speeds(&mut self, efforts: &[(u32, Effort)]) {
+        if self.sizing != Sizing::AwaitingSpeeds {
+            return;
+        }
+        self.sizing = Sizing::Speed;
+        // A member that explored too little to be timed counts as fast.
+        let mut speeds = vec![f64::INFINITY; self.weights.len()];
+        for &(member, effort) in efforts {
+            if effort.state_count > 0 {
+                speeds[member as usize] = effort.state_count as f64 / effort.micros as f64;
+            }
+        }
+        // The fastest come first, so that what exceeds their bonus goes to the slower ones.
+        let mut members = Vec::from_iter(self.weights.iter_mut().zip(&speeds));
+        members.sort_by(|left, right| {
+            (right.1 / *right.0 as f64).total_cmp(&(left.1 / *left.0 as f64))
+        });
+        let mut remaining_weight = self.total_weight as f64;
+        for index in 0..members.len() {
+            let remaining_speed: f64 = members[index..].iter().map(|member| member.1).sum();
+            let (weight, speed) = &mut members[index];
+            // `min` ignores the NaN of an infinite speed.
+            let scaled = (remaining_weight * **speed / remaining_speed)
+                .min(MAX_SPEED_BONUS * **weight as f64);
+            remaining_weight -= scaled;
+            **weight = (scaled as u64).max(1);
+        }
+        self.total_weight = self.weights.iter().sum();
+    }
+
     /// Decides from the previous level, which had `state_count` states, whether to steal.
     pub fn should_steal(&self, load: Load, state_count: u64, tuning: &Tuning) -> bool {
         let mean_micros = load.total_busy_micros / self.get_member_count();
@@ -96,5 +157,82 @@ impl Balancer {
             > MIN_STEALING_NANOS_PER_STATE * state_count
             && load.max_busy_micros > mean_micros + (mean_micros / 2).max(MIN_STEALING_GAIN_MICROS);
         self.get_member_count() > 1 && tuning.stealing.unwrap_or(is_profitable)
+    }
+}
+
+/// Estimates whether over twice as many states remain as are stored. Only then does a move pay,
+/// since it costs about two expansions per state. Level sizes tend to follow a bell curve, whose
+/// growth rate at its first third is 0.4 times the last level's share of the states.
+fn is_mostly_unexplored(ledger: &Ledger) -> bool {
+    let [.., previous, last] = ledger.levels[..] else {
+        return false;
+    };
+    let growth_rate = 1.0 - previous.count as f64 / last.count as f64;
+    growth_rate > 0.4 * last.count as f64 / ledger.total.count as f64
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Tally;
+
+    /// Returns the shares, relative to the mean, after levels of `level_counts` states in which
+    /// the members took `seconds` for equal work.
+    fn compute_shares(seconds: &[f64], level_counts: &[u64]) -> Vec<f64> {
+        let capacity = Capacity {
+            thread_count: 1,
+            memory_limit: 1 << 30,
+        };
+        let mut balancer = Balancer::new(vec![capacity; seconds.len()]);
+        let levels = level_counts
+            .iter()
+            .map(|&count| Tally { count, checksum: 0 });
+        let ledger = Ledger {
+            total: levels.clone().sum(),
+            levels: levels.collect(),
+            ..Ledger::default()
+        };
+        let micros = seconds.iter().map(|seconds| (1e6 * seconds) as u64);
+        let load = Load {
+            max_effort_micros: micros.clone().max().unwrap(),
+            total_effort_micros: micros.clone().sum(),
+            ..Load::default()
+        };
+        if balancer
+            .request_pieces(load, &ledger, &Tuning::default())
+            .is_some()
+        {
+            let efforts = micros.map(|micros| Effort {
+                state_count: 1000,
+                micros,
+            });
+            balancer.apply_speeds(&Vec::from_iter((0..).zip(efforts)));
+        }
+        let mean = balancer.total_weight as f64 / seconds.len() as f64;
+        let shares = balancer
+            .weights
+            .iter()
+            .map(|&weight| (100.0 * weight as f64 / mean).round() / 100.0);
+        shares.collect()
+    }
+
+    #[test]
+    fn a_straggler_gets_a_share_in_proportion_to_its_speed() {
+        let mut seconds = [2.0; 8];
+        seconds[3] = 4.0;
+        let shares = compute_shares(&seconds, &[10, 20, 40]);
+        assert_eq!([shares[0], shares[3]], [1.07, 0.53]);
+    }
+
+    #[test]
+    fn fast_members_get_at_most_the_bonus() {
+        let shares = compute_shares(&[1.0, 4.0, 1.0, 4.0], &[10, 20, 40]);
+        assert_eq!(shares, [1.1, 0.9, 1.1, 0.9]);
+    }
+
+    #[test]
+    fn shares_stay_in_a_short_or_nearly_finished_search() {
+        assert_eq!(compute_shares(&[0.1, 0.4], &[10, 20, 40]), [1.0, 1.0]);
+        assert_eq!(compute_shares(&[1.0, 4.0], &[10, 40, 41]), [1.0, 1.0]);
     }
 }

@@ -22,7 +22,7 @@ pub use ledger::Ledger;
 pub use liveness::SweepStep;
 pub use placement::{Capacity, Piece};
 use report::Candidate;
-pub use report::{Inventory, Priority, Report, Statistics, keep_least};
+pub use report::{Effort, Inventory, Load, Priority, Report, Statistics, keep_least};
 pub use shard_map::{Assignment, ShardMap};
 
 use crate::checksum::HASH_LIMIT;
@@ -138,6 +138,7 @@ impl Search {
             },
             Step::Level(level) => self.close_level(level, report, context)?,
             Step::Survey { .. } => {
+                self.balancer.apply_speeds(&report.efforts);
                 if report.pieces.len() <= shard_map::MAX_SHARD_COUNT {
                     self.map =
                         placement::balance_pieces(report.pieces, &self.balancer.weights).into();
@@ -257,9 +258,7 @@ impl Search {
                 return Ok(Step::Transfer);
             }
         } else if !step.is_replay
-            && let Some(piece_size) =
-                self.balancer
-                    .request_pieces(load, self.ledger.total.count, tuning)
+            && let Some(piece_size) = self.balancer.request_pieces(load, &self.ledger, tuning)
         {
             tracing::info!(?load, step.level, "rebalancing shards");
             return Ok(Step::Survey { piece_size });

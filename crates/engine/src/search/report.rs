@@ -30,6 +30,8 @@ pub struct Report {
     pub inventories: Vec<Inventory>,
     pub ledger: Option<Box<Ledger>>,
     pub pieces: Vec<Piece>,
+    /// In a survey, each member with its effort.
+    pub efforts: Vec<(u32, Effort)>,
     pub member_states: Vec<(u32, u64)>,
     /// The search after the rounds that one member ran alone.
     pub search: Option<Box<Search>>,
@@ -68,6 +70,7 @@ impl Report {
         let ledgers = self.ledger.take().into_iter().chain(other.ledger);
         self.ledger = ledgers.max_by_key(|ledger| ledger.get_level_count());
         self.pieces.extend(other.pieces);
+        self.efforts.extend(other.efforts);
         self.member_states.extend(other.member_states);
         self.search = self.search.take().or(other.search);
     }
@@ -137,6 +140,16 @@ pub struct Load {
     pub oversized_shard: u64,
     pub max_busy_micros: u64,
     pub total_busy_micros: u64,
+    /// The same over all new levels under the current map. Noise in single levels cancels here.
+    pub max_effort_micros: u64,
+    pub total_effort_micros: u64,
+}
+
+/// The new states that a member explored under the current map, and the time that they took.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Effort {
+    pub state_count: u64,
+    pub micros: u64,
 }
 
 impl Load {
@@ -147,6 +160,8 @@ impl Load {
         self.oversized_shard = self.oversized_shard.max(other.oversized_shard);
         self.max_busy_micros = self.max_busy_micros.max(other.max_busy_micros);
         self.total_busy_micros += other.total_busy_micros;
+        self.max_effort_micros = self.max_effort_micros.max(other.max_effort_micros);
+        self.total_effort_micros += other.total_effort_micros;
     }
 }
 

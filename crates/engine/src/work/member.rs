@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use super::ChunkQueue;
 use super::holdings::Holdings;
@@ -11,7 +11,7 @@ use super::round::Round;
 use super::router::Destinations;
 use super::threads::Threads;
 use crate::error::{RoundError, RoundResult};
-use crate::search::{Capacity, Inventory, Report, Search, Step};
+use crate::search::{Capacity, Effort, Inventory, LevelStep, Load, Report, Search, Step};
 use crate::space::Space;
 use crate::store::{Inbox, Manifest, OwnedShard, SenderLog, Storage};
 use crate::{EngineError, Outbox};
@@ -37,6 +37,7 @@ pub struct Member {
     /// The index of the inboxes that the current round fills.
     inbox: usize,
     report: Report,
+    effort: Effort,
     /// A planted fault for tests: the states of an aborted level stay in the store.
     pub skips_rollback: bool,
 }
@@ -55,6 +56,7 @@ impl Member {
             capacity,
             inbox: 0,
             report: Report::default(),
+            effort: Effort::default(),
             skips_rollback: false,
         }
     }
@@ -71,21 +73,30 @@ impl Member {
         let start = Instant::now();
         let result = self.dispatch_step(search, batches, link);
         link.chunks.mark_complete();
-        if matches!(search.step, Step::Level(_)) {
-            let sizes = self.holdings.get_shard_sizes();
-            let load = search.balancer.measure_load(
-                self.index as usize,
-                &sizes,
-                self.report.inserted.count,
-                search.ledger.total.count,
-            );
-            self.report.load = load;
-            self.report.load.max_busy_micros = start.elapsed().as_micros() as u64;
-            self.report.load.total_busy_micros = self.report.load.max_busy_micros;
-        } else {
-            self.report.statistics.rule_counts.clear();
+        match search.step {
+            Step::Level(step) => self.measure_load(search, step, start.elapsed()),
+            _ => self.report.statistics.rule_counts.clear(),
+        }
+        if matches!(search.step, Step::Survey { .. }) {
+            self.report.efforts.push((self.index, self.effort));
         }
         self.record_interruption(result)
+    }
+
+    fn measure_load(&mut self, search: &Search, step: LevelStep, busy_time: Duration) {
+        let (state_count, micros) = (self.report.inserted.count, busy_time.as_micros() as u64);
+        if !step.is_replay && !step.is_stealing {
+            self.effort.state_count += state_count;
+            self.effort.micros += micros;
+        }
+        let (sizes, total) = (self.holdings.get_shard_sizes(), search.ledger.total.count);
+        self.report.load = Load {
+            max_busy_micros: micros,
+            total_busy_micros: micros,
+            max_effort_micros: self.effort.micros,
+            total_effort_micros: self.effort.micros,
+            ..(search.balancer).measure_load(self.index as usize, &sizes, state_count, total)
+        };
     }
 
     pub fn run_chunk(
@@ -257,6 +268,7 @@ impl Member {
             return Ok(Vec::new());
         }
         link.chunks.set_space(&self.space);
+        self.effort = Effort::default();
         let mut retired =
             self.holdings
                 .apply_map(&search.map, self.index, &self.storage, &self.space);

@@ -69,6 +69,7 @@ fn generate_spec(random: &mut ChaCha8Rng) -> RunSpec {
     options.tuning = Tuning {
         stealing: Some(random.random()),
         checkpoint_interval_ms: Some(0),
+        ignore_speeds: true,
         whole_state_placement: random.random_ratio(1, 4),
         skewed_hash: random.random_ratio(1, 4),
         rebalance_threshold: random

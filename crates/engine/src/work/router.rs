@@ -27,10 +27,12 @@ pub struct Destinations<'a> {
     pub shards: &'a [Option<Arc<OwnedShard>>],
     pub owned_count: usize,
     pub member_count: usize,
+    pub is_level: bool,
     /// The index of the inboxes to fill.
     pub inbox: usize,
     pub outbox: &'a dyn Outbox,
     pub log: &'a SenderLog,
+    pub replicas: &'a super::replicas::Replicas,
     pub is_aborted: &'a AtomicBool,
 }
 

@@ -69,12 +69,6 @@ pub struct Tuning {
     /// Never resize shards by the measured speed of their members. A simulation needs this to be
     /// deterministic. See `journal/balancing.md`.
     pub ignore_speeds: bool,
-    /// Send each shard's levels to a second member too. Off, because the sender log is cheaper.
-    /// See `journal/recovery.md`.
-    pub replicated_segments: bool,
-    /// Slots of each thread's cache of states that it sent, to drop repeats. Off, because it saves
-    /// little traffic. See `journal/balancing.md`.
-    pub duplicate_filter_slots: usize,
     /// Milliseconds between checkpoints; 10,000 by default. With 0, every level is saved before
     /// the next begins.
     pub checkpoint_interval_ms: Option<u64>,

@@ -40,8 +40,6 @@ pub struct OwnedShard {
     /// round that has not closed.
     pub level_count: AtomicU32,
     pub state_count: AtomicU64,
-    /// The levels below this were sent to the buddy.
-    pub replicated_count: AtomicU32,
     pub states: Mutex<Shard>,
     /// One inbox is read in a round while the other is filled for the next.
     pub inboxes: [Mutex<Inbox>; 2],
@@ -74,11 +72,6 @@ impl Storage {
         SenderLog::new(file.filter(|_| !space.problem.tuning.no_sender_log))
     }
 
-    pub fn create_replica_inbox(&self, range: &Range<u64>) -> Inbox {
-        let file = self.get_file(&format!("{:012x}.replica", range.start), 0);
-        Inbox::new(file, Arc::clone(&self.budget))
-    }
-
     /// Creates the inbox for the batches that other members send in `round`.
     pub fn create_batch_inbox(&self, round: u64) -> Inbox<u8> {
         let file = self.get_file(&format!("{round}.batches"), 0);
@@ -100,7 +93,6 @@ impl Storage {
         Arc::new(OwnedShard {
             level_count: AtomicU32::new(0),
             state_count: AtomicU64::new(0),
-            replicated_count: AtomicU32::new(0),
             states: Mutex::new(states),
             inboxes: ["inbox0", "inbox1"]
                 .map(|name| Mutex::new(Inbox::new(get_file(name), Arc::clone(&self.budget)))),

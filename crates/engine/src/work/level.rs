@@ -6,7 +6,6 @@ use std::sync::atomic::Ordering::Relaxed;
 use fleetcheck_model::Outcome;
 
 use super::expand::Expansion;
-use super::replicas::REPLICA_KEY;
 use super::router::Destinations;
 use super::stealing::ChunkQueue;
 use super::{Worker, wire};
@@ -68,16 +67,8 @@ impl Worker {
     /// Moves the runs of another member's batch into the inboxes of their shards.
     pub fn receive_batch(&mut self, batch: &[u8], destinations: &Destinations) -> RoundResult {
         let previously_sent = std::mem::take(&mut self.router.sent);
-        let mut replicated = foldhash::HashMap::<usize, Vec<u64>>::default();
-        let is_replica = |run: Run| destinations.is_level && run.key & REPLICA_KEY != 0;
         self.report.received +=
             wire::decode_batch(&self.space, &mut self.leaves, batch, |shard, run| {
-                if is_replica(run) {
-                    let (source, _) = self.router.locate_core(run.core, destinations);
-                    let key = run.key - REPLICA_KEY;
-                    Run { key, ..run }.append_to(replicated.entry(source).or_default());
-                    return Ok(());
-                }
                 let is_owned = destinations.shards.get(shard).is_some_and(Option::is_some);
                 ensure!(
                     is_owned,
@@ -89,9 +80,6 @@ impl Worker {
                     destinations,
                 )
             })?;
-        for (source, runs) in replicated {
-            (destinations.replicas).store_runs(&destinations.map.shards[source].range, runs)?;
-        }
         // The shards will count these runs again when they consume them.
         self.report.received -= std::mem::replace(&mut self.router.sent, previously_sent);
         Ok(())
@@ -107,9 +95,7 @@ impl Worker {
         let mut runs = Vec::new();
         for batch in replay.read_batches(offset)? {
             self.decode_runs(&batch, &mut runs)?;
-            for run in
-                iterate_runs(&runs, self.space.word_count).filter(|run| run.key < REPLICA_KEY)
-            {
+            for run in iterate_runs(&runs, self.space.word_count) {
                 (self.router).send_states::<0>(run, &mut self.leaves, destinations)?;
             }
         }
@@ -164,9 +150,6 @@ impl Worker {
             shard
                 .state_count
                 .store(states.history.get_total().count, Relaxed);
-        }
-        if space.problem.tuning.replicated_segments && !step.is_replay && step.is_expanded {
-            self.replicate_shard(shard, &mut states, step.level, destinations)?;
         }
         if step.is_expanded && !frontier.entries.is_empty() {
             let (table, _) = states.load_table()?;

@@ -7,7 +7,6 @@ use std::time::{Duration, Instant};
 use super::ChunkQueue;
 use super::holdings::Holdings;
 use super::predecessor::PredecessorFilter;
-use super::replicas::Replicas;
 use super::round::Round;
 use super::router::Destinations;
 use super::threads::Threads;
@@ -35,7 +34,6 @@ pub struct Member {
     capacity: Capacity,
     threads: Threads,
     log: SenderLog,
-    replicas: Replicas,
     /// The index of the inboxes that the current round fills.
     inbox: usize,
     report: Report,
@@ -50,7 +48,6 @@ impl Member {
         Self {
             index: 0,
             threads: Threads::new(&space, capacity.thread_count as usize),
-            replicas: Replicas::new(&storage),
             log: storage.create_sender_log(&space),
             space,
             storage,
@@ -153,8 +150,6 @@ impl Member {
                 inbox: self.inbox,
                 outbox: link.outbox,
                 log: &self.log,
-                replicas: &self.replicas,
-                is_level: matches!(search.step, Step::Level(_)),
                 is_aborted: link.is_aborted,
             },
         }
@@ -193,11 +188,7 @@ impl Member {
             Step::Seed if destinations.shards[0].is_some() => {
                 round.run_tasks(&[()], |worker, ()| worker.send_start_states(destinations))
             }
-            Step::Level(step) => {
-                let result = round.explore_level(*step, index);
-                self.replicas.level_count = step.level;
-                result
-            }
+            Step::Level(step) => round.explore_level(*step, index),
             Step::Survey { piece_size } => round
                 .visit_shards(|worker, _, shard| worker.survey_shard(shard, index, *piece_size)),
             Step::Transfer => round.run_tasks(&retired, |worker, shard| {
@@ -241,7 +232,6 @@ impl Member {
             .for_each(|shard| shard.clear());
         self.holdings = Holdings::default();
         self.manifest = None;
-        self.replicas = Replicas::new(&self.storage);
         self.space = Arc::new(Space::new(
             &self.space.problem,
             &self.space.plan,
@@ -267,11 +257,7 @@ impl Member {
             member: self.index,
             capacity: self.capacity,
             generation: self.space.generation,
-            shards: [
-                self.holdings.list_shards(self.index),
-                self.replicas.list_shards(self.index),
-            ]
-            .concat(),
+            shards: self.holdings.list_shards(self.index),
         });
         Ok(())
     }
@@ -290,21 +276,17 @@ impl Member {
             retired.drain(..).for_each(|shard| shard.clear());
         }
         let skips_rollback = self.skips_rollback;
-        let mut round = self.create_round(search, link);
-        let destinations = round.destinations;
-        round.visit_shards(|worker, index, shard| {
-            worker.adopt_replica(shard, search.map.shards[index].level_count, &destinations)?;
-            shard.replicated_count.store(0, Relaxed);
-            let mut states = shard.states.lock();
-            if !skips_rollback {
-                states.roll_back(shard.level_count.load(Relaxed))?;
-            }
-            shard
-                .state_count
-                .store(states.history.get_total().count, Relaxed);
-            Ok(states.relieve_pressure()?)
-        })?;
-        self.replicas = Replicas::new(&self.storage);
+        self.create_round(search, link)
+            .visit_shards(|_, _, shard| {
+                let mut states = shard.states.lock();
+                if !skips_rollback {
+                    states.roll_back(shard.level_count.load(Relaxed))?;
+                }
+                shard
+                    .state_count
+                    .store(states.history.get_total().count, Relaxed);
+                Ok(states.relieve_pressure()?)
+            })?;
         Ok(retired)
     }
 }

@@ -7,7 +7,6 @@ mod holdings;
 mod level;
 mod member;
 mod predecessor;
-mod replicas;
 mod round;
 mod router;
 mod sinks;

@@ -27,12 +27,10 @@ pub struct Destinations<'a> {
     pub shards: &'a [Option<Arc<OwnedShard>>],
     pub owned_count: usize,
     pub member_count: usize,
-    pub is_level: bool,
     /// The index of the inboxes to fill.
     pub inbox: usize,
     pub outbox: &'a dyn Outbox,
     pub log: &'a SenderLog,
-    pub replicas: &'a super::replicas::Replicas,
     pub is_aborted: &'a AtomicBool,
 }
 
@@ -77,17 +75,12 @@ pub struct Router {
     space: Arc<Space>,
     local: Buffers<u64>,
     remote: Buffers<u8>,
-    /// A direct-mapped cache. A slot is the core of a sent state, and then its entry plus 1.
-    filter: Vec<u64>,
-    unsent_entries: Vec<u32>,
     pub sent: Tally,
 }
 
 impl Router {
     pub fn new(space: Arc<Space>) -> Self {
         Self {
-            filter: vec![0; space.problem.tuning.duplicate_filter_slots * (space.word_count + 1)],
-            unsent_entries: Vec::new(),
             space,
             local: Buffers::default(),
             remote: Buffers::default(),
@@ -97,7 +90,6 @@ impl Router {
 
     /// Discards what an interrupted round left behind.
     pub fn reset(&mut self, destinations: &Destinations) {
-        self.filter.fill(0);
         self.local
             .reset(destinations.shards.len(), destinations.owned_count);
         self.remote
@@ -130,48 +122,7 @@ impl Router {
         if u64::from(destinations.map.shards[shard].level_count) > run.key {
             return Ok(());
         }
-        if self.filter.is_empty() || destinations.shards[shard].is_some() {
-            return self.send_run((shard, hash), run, leaves, destinations);
-        }
-        let mut entries = std::mem::take(&mut self.unsent_entries);
-        entries.clear();
-        entries.extend(
-            run.entries
-                .iter()
-                .filter(|&&entry| self.admit_entry(run.core, hash, entry)),
-        );
-        let result = self.send_remote_run(
-            shard,
-            Run {
-                entries: &entries,
-                ..run
-            },
-            leaves,
-            destinations,
-        );
-        self.unsent_entries = entries;
-        result
-    }
-
-    /// Returns false if the state was sent in this round with at least the same tag.
-    #[inline(always)]
-    fn admit_entry(&mut self, core: &[u64], hash: CoreHash, entry: u32) -> bool {
-        let (format, slot_count) = (
-            self.space.format,
-            self.space.problem.tuning.duplicate_filter_slots,
-        );
-        let bits = hash.get_table_bits() ^ format.get_leaf(entry).wrapping_mul(0x9e37_79b9);
-        let index = (bits as usize * slot_count) >> 32;
-        let (stored_core, stored) =
-            self.filter[index * (core.len() + 1)..].split_at_mut(core.len());
-        let is_repeated = stored[0] > entry.into()
-            && format.get_leaf(stored[0] as u32 - 1) == format.get_leaf(entry)
-            && crate::bits::are_equal(stored_core, core);
-        if !is_repeated {
-            stored_core.copy_from_slice(core);
-            stored[0] = u64::from(entry) + 1;
-        }
-        !is_repeated
+        self.send_run((shard, hash), run, leaves, destinations)
     }
 
     #[inline(always)]

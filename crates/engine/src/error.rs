@@ -7,7 +7,7 @@ use crate::EngineError;
 /// A condition that voids the round, and from which the search recovers by itself.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Interruption {
-    /// Spilled data could not be read back. Its shard is rebuilt.
+    /// Spilled data could not be read back. Its member's shards are rebuilt.
     DataLoss,
     /// The leaf dictionary is full. The search is rebuilt with a narrower leaf.
     LeafOverflow,

@@ -100,7 +100,8 @@ impl MemoryBudget {
         let resident = get_resident_bytes();
         self.is_nearly_full
             .store(resident > self.limit / 8 * 7, Relaxed);
-        if resident > self.limit {
+        // The margin covers what is allocated before the next measurement.
+        if resident > self.limit - self.limit / 32 {
             let remedy = match self.can_spill {
                 true => "even with states spilled to disk",
                 false => "and there is no directory to spill to",

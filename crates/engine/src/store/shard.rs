@@ -224,3 +224,9 @@ impl Shard {
         self.account_memory();
     }
 }
+
+impl Drop for Shard {
+    fn drop(&mut self) {
+        self.budget.update_usage(&mut self.accounted_bytes, 0);
+    }
+}

@@ -74,6 +74,10 @@ impl Holdings {
         retired
     }
 
+    pub fn clear_shards(&self) {
+        self.iterate_shards().for_each(|shard| shard.clear());
+    }
+
     pub fn discard_traffic(&self) {
         let inboxes = self.iterate_shards().flat_map(|shard| &shard.inboxes);
         inboxes.for_each(|inbox| inbox.lock().clear());

@@ -10,11 +10,14 @@ use super::predecessor::PredecessorFilter;
 use super::round::Round;
 use super::router::Destinations;
 use super::threads::Threads;
-use crate::error::{RoundError, RoundResult};
+use crate::error::{Interruption, RoundError, RoundResult};
 use crate::search::{Capacity, Effort, Inventory, LevelStep, Load, Report, Search, Step};
 use crate::space::Space;
 use crate::store::{Inbox, Manifest, OwnedShard, SenderLog, Storage};
 use crate::{EngineError, Outbox};
+
+/// After this many recoveries from unreadable files, a member ends the run.
+const MAX_DATA_LOSS_COUNT: u32 = 8;
 
 /// A member's connection to the others in a round.
 #[derive(Clone, Copy)]
@@ -38,6 +41,7 @@ pub struct Member {
     inbox: usize,
     report: Report,
     effort: Effort,
+    data_loss_count: u32,
     /// A planted fault for tests: the states of an aborted level stay in the store.
     pub skips_rollback: bool,
 }
@@ -57,6 +61,7 @@ impl Member {
             inbox: 0,
             report: Report::default(),
             effort: Effort::default(),
+            data_loss_count: 0,
             skips_rollback: false,
         }
     }
@@ -130,8 +135,25 @@ impl Member {
             Ok(()) => {}
             Err(RoundError::Fatal(error)) => return Err(*error),
             Err(RoundError::Interrupted(interruption)) => {
+                if interruption == Interruption::DataLoss {
+                    self.discard_shards()?;
+                }
                 self.report.interruption = self.report.interruption.max(Some(interruption));
             }
+        }
+        Ok(())
+    }
+
+    /// Empties every shard after a failed read. Other files are then likely to be lost too, and
+    /// finding them one by one would cost a recovery each.
+    fn discard_shards(&mut self) -> Result<(), EngineError> {
+        self.holdings.clear_shards();
+        self.data_loss_count += 1;
+        if self.data_loss_count > MAX_DATA_LOSS_COUNT {
+            return Err(EngineError::Exhausted(format!(
+                "the disk is unreliable: spilled states were unreadable {} times",
+                self.data_loss_count
+            )));
         }
         Ok(())
     }
@@ -227,9 +249,7 @@ impl Member {
 
     /// Drops all shards, whose leaf ids mean nothing under another split.
     fn start_generation(&mut self, generation: u32) -> Result<(), EngineError> {
-        self.holdings
-            .iterate_shards()
-            .for_each(|shard| shard.clear());
+        self.holdings.clear_shards();
         self.holdings = Holdings::default();
         self.manifest = None;
         self.space = Arc::new(Space::new(

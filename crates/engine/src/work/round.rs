@@ -1,7 +1,6 @@
 //! Spreads a round's tasks over a member's threads.
 
 use std::cmp::Reverse;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use super::holdings::Holdings;
@@ -35,21 +34,8 @@ impl Round<'_> {
         &mut self,
         visit: impl Fn(&mut Worker, usize, &OwnedShard) -> RoundResult + Sync,
     ) -> RoundResult {
-        self.visit_listed_shards(&self.holdings.owned, visit)
-    }
-
-    /// Visits shards in parallel. One whose spilled data is lost is emptied, to be rebuilt.
-    fn visit_listed_shards(
-        &mut self,
-        shards: &[(usize, Arc<OwnedShard>)],
-        visit: impl Fn(&mut Worker, usize, &OwnedShard) -> RoundResult + Sync,
-    ) -> RoundResult {
-        self.run_tasks(shards, |worker, (index, shard)| {
-            visit(worker, *index, shard).inspect_err(|error| {
-                if error.is_data_loss() {
-                    shard.clear();
-                }
-            })
+        self.run_tasks(&self.holdings.owned, |worker, (index, shard)| {
+            visit(worker, *index, shard)
         })
     }
 
@@ -98,7 +84,7 @@ impl Round<'_> {
         if sends_every_successor && map.get_sole_owner().is_none() {
             destinations.log.open_level(map, member);
         }
-        let result = self.visit_listed_shards(&active, |worker, _, shard| {
+        let result = self.run_tasks(&active, |worker, (_, shard)| {
             worker.explore_shard(shard, step, chunks, &destinations)
         });
         destinations.log.close_level(step.level, result.is_ok());

@@ -206,8 +206,24 @@ fn a_wiped_directory_in_any_phase_is_recomputed() {
         cluster.run_until(|cluster| cluster.get_phase() == phase);
         damage_files(&cluster, "", DAMAGES[0]);
         cluster.expect_result(&search_alone(&problem));
-        assert!(cluster.count_rounds("rebuilding") > 0, "{phase}");
+        assert_eq!(cluster.count_rounds("rebuilding"), cluster.committed.len());
     }
+}
+
+#[test]
+fn a_disk_that_keeps_losing_files_ends_the_search() {
+    let mut cluster = Cluster::new(&create_spilling_problem(), 2);
+    let error = (0..1000).find_map(|_| {
+        (cluster.list_files(0, "").iter()).for_each(|path| DAMAGES[0](path));
+        cluster.run_round().err()
+    });
+    assert_exhausted(error, "unreliable");
+}
+
+#[track_caller]
+fn assert_exhausted(error: Option<EngineError>, cause: &str) {
+    let names_cause = matches!(&error, Some(EngineError::Exhausted(text)) if text.contains(cause));
+    assert!(names_cause, "{error:?}");
 }
 
 /// Makes every further read and write of member 0 fail.
@@ -233,20 +249,12 @@ fn a_failed_spill_names_the_disk() {
     let mut cluster = Cluster::new(&create_spilling_problem(), 2);
     cluster.run_levels(4);
     break_disk(&cluster);
-    let result = cluster.finish_search();
-    assert!(
-        matches!(&result, Err(EngineError::Exhausted(text)) if text.contains("disk")),
-        "{result:?}"
-    );
+    assert_exhausted(cluster.finish_search().err(), "disk");
 }
 
 #[test]
 fn a_memory_limit_below_the_resident_size_names_the_memory() {
     let mut cluster = Cluster::new(&create_plain_problem(), 0);
     cluster.add_member(|resources| resources.memory_limit = 1);
-    let result = cluster.finish_search();
-    assert!(
-        matches!(&result, Err(EngineError::Exhausted(text)) if text.contains("memory limit")),
-        "{result:?}"
-    );
+    assert_exhausted(cluster.finish_search().err(), "memory limit");
 }

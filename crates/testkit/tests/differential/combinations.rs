@@ -3,9 +3,9 @@
 use std::collections::HashMap;
 
 use fleetcheck_engine::{DeadlockMode, Tuning};
-use fleetcheck_job::{PartialOrderReduction, RunOptions, RunResult, Verdict};
-use fleetcheck_murphi::TypedModel;
+use fleetcheck_job::{JobError, PartialOrderReduction, RunOptions, RunResult, Verdict};
 use fleetcheck_murphi::symmetry::analyze_symmetry;
+use fleetcheck_murphi::{LowerOptions, TypedModel, lower_model};
 use fleetcheck_testkit::generator::{Profile, generate_model};
 use fleetcheck_testkit::reference::{Options, StateGraph};
 use fleetcheck_testkit::seeds::{Statistics, check_seeds};
@@ -118,6 +118,13 @@ fn count_result(graph: &StateGraph, result: &RunResult, statistics: &Statistics)
     }
 }
 
+fn has_run_time_calls(model: &TypedModel) -> bool {
+    !lower_model(model, &LowerOptions::default())
+        .unwrap()
+        .functions
+        .is_empty()
+}
+
 /// In a model with no violation, each cover that the reference hits has a witness.
 fn check_witnesses(graph: &StateGraph, statistics: &Statistics) {
     let (model, expected) = (
@@ -135,7 +142,17 @@ fn check_witnesses(graph: &StateGraph, statistics: &Statistics) {
             symmetry: None,
             ..create_plain_options()
         };
-        let result = run_product(&model.source, &options).unwrap_or_else(|error| panic!("{error}"));
+        let result = match run_product(&model.source, &options) {
+            Ok(result) => result,
+            // The documented refusal, for a cover statement in a function that is not inlined.
+            Err(JobError::Invalid(message))
+                if message.contains("an `assume` discards") && has_run_time_calls(model) =>
+            {
+                statistics.count_case("witness refused");
+                continue;
+            }
+            Err(error) => panic!("{error}"),
+        };
         assert_eq!(result.verdict, Verdict::Witness, "{options:?}");
         statistics.count_case("Witness");
     }

@@ -100,7 +100,11 @@ impl Member {
             (Role::Worker, true) => {
                 // The expected number of workers whose delay has passed doubles with each slot.
                 let position = 1.0 + draw * self.config.nodes.len() as f64;
-                slot.mul_f64(f64::from(MAX_COORDINATOR_RANK + 2) + position.log2())
+                // Slots widen while no leader emerges, so that slow surveys cause no further ones.
+                let leaderless_time = self.leadership.get_contact().heard_at.elapsed();
+                let stretch =
+                    (leaderless_time.div_duration_f64(self.timing.lease) - 0.5).clamp(1.0, 8.0);
+                slot.mul_f64(f64::from(MAX_COORDINATOR_RANK + 2) + stretch * position.log2())
             }
         }
     }

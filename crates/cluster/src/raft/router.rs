@@ -23,7 +23,7 @@ const GROUP_SIZE: u64 = 24;
 const MIN_RELAYED_NODE_COUNT: usize = 2 * GROUP_SIZE as usize;
 /// A relay that stays silent for this long is replaced. The time doubles with each attempt.
 const RELAY_TIMEOUT: Duration = Duration::from_millis(300);
-const MAX_RELAY_ATTEMPTS: u32 = 4;
+const MAX_RELAY_ATTEMPTS: u32 = 5;
 /// The time for which a failure affects the choice of routes and relays.
 const PENALTY_TIME: Duration = Duration::from_secs(10);
 /// Calls are collected until none has arrived for this long, at most `MAX_LINGER_COUNT` times.
@@ -117,7 +117,7 @@ impl Router {
                 reply: reply_sender,
                 relay: relay_sender,
             });
-            let Ok(relay) = relay.await else { break };
+            let relay = relay.await.ok()?;
             let sent_at = Instant::now();
             let result = match timeout(RELAY_TIMEOUT * (1 << attempt), &mut reply).await {
                 Ok(result) => result.ok(),
@@ -134,7 +134,7 @@ impl Router {
                 None => _ = routes.failed_as_relay_at.insert(relay.node_id, now),
             }
         }
-        (self.links.call_directly(target, request, call_timeout)).await
+        None
     }
 }
 
@@ -145,25 +145,27 @@ impl Routes {
             && !is_penalized(&self.missed_directly_at, node)
     }
 
-    /// Keeps the group's relay until it fails. Returns `None` if no node qualifies.
-    fn select_relay(&mut self, calls: &[Call]) -> Option<Target> {
-        let group = calls.first()?.target.node_id / GROUP_SIZE;
+    /// Keeps the group's relay until it fails, and then prefers the group's other members. If every
+    /// candidate has failed recently, takes the one that failed first. `calls` is not empty.
+    fn select_relay(&mut self, calls: &[Call]) -> Target {
+        let group = calls[0].target.node_id / GROUP_SIZE;
         let targets = calls.iter().map(|call| &call.target);
-        let mut candidates = self
-            .relays
-            .get(&group)
-            .into_iter()
+        let candidates = (self.relays.get(&group).into_iter())
             .chain(targets)
             .chain(self.relays.values());
-        let failures = [&self.failed_as_relay_at, &self.missed_by_relay_at];
-        let relay = candidates.find(|node| {
-            !failures
-                .iter()
-                .any(|times| is_penalized(times, node.node_id))
-        })?;
-        let relay = relay.clone();
+        let get_last_failure = |node: &&Target| {
+            let failures = [&self.failed_as_relay_at, &self.missed_by_relay_at];
+            let times = failures
+                .into_iter()
+                .filter_map(|times| times.get(&node.node_id));
+            times.max().filter(|time| time.elapsed() < PENALTY_TIME)
+        };
+        let relay = candidates
+            .min_by_key(get_last_failure)
+            .expect("there is a target")
+            .clone();
         self.relays.insert(group, relay.clone());
-        Some(relay)
+        relay
     }
 }
 
@@ -195,10 +197,7 @@ async fn send_batches(
             receiver.recv_many(&mut calls, usize::MAX).await;
         }
         for calls in partition_calls(calls.drain(..)) {
-            // Without a relay the calls are dropped, and their callers send them directly.
-            let Some(relay) = lock(&routes).select_relay(&calls) else {
-                continue;
-            };
+            let relay = lock(&routes).select_relay(&calls);
             let mut batch = Batch {
                 request: calls[0].request.clone(),
                 calls: Vec::new(),

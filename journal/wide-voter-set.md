@@ -20,7 +20,7 @@ guessed that 605 fsyncs on one disk were the cause. A profile showed two other c
 | Over 45% | rcgen's default key is P-384, for which ring has no assembly code | P-256 |
 | 18%, on the leaders' one Raft task | openraft's quorum test compares every voter with every id, up to once per voter for each reply | A membership type that rejects a short list by its length |
 
-Together they cut the start to 3.9 s. They were not timed apart. Three more faults appeared only on an
+Together they cut the start to 3.9 s. They were not timed apart. More faults appeared only on an
 overloaded machine:
 
 - Fixed timeouts deposed each leader before its first commit. They now grow, up to five times, while
@@ -30,6 +30,11 @@ overloaded machine:
 - A timeout on an overloaded leader counted against the relays, so it called its followers directly:
   975 and 1,323 messages a second in two runs, instead of about 105. Only a relay's own report now changes
   a route.
+- A survey whose relays timed out called every voter directly. Hundreds of candidates then starved each
+  other for over 30 s. Relayed calls no longer fall back, and workers' delays widen while no leader
+  emerges.
+- With 38 nodes per core, the leader's one thread got too little time, and one start took over 40 s.
+  The heartbeat interval and the lease now grow with the number of nodes that share a core.
 
 ## Design
 
@@ -60,7 +65,8 @@ The run without relays that found no leader printed no other figure. We did not 
 10.9 s. Of a failover at 605 nodes, 3 s are the lease, and a worker waits at least 1.5 s more. With 201
 nodes stopped instead of killed, one run took 6.8 s.
 
-In these runs a relay doubled its 25 ms reply interval after each frame; the interval is now constant.
+These runs precede the last two fixes above, so they had the 0.5 s heartbeat and 3 s lease that separate
+machines get. A relay also doubled its 25 ms reply interval after each frame; it is now constant.
 
 Relays make a commit no faster on loopback, where a message is cheap. At 0.35 ms a message, the counts
 above mean 4% of the leader's core for heartbeats instead of 82%, and 0.06 s a commit instead of 1 s.

@@ -58,6 +58,12 @@ pub struct NodeConfig {
     pub address: String,
 }
 
+impl NodeConfig {
+    pub fn get_host(&self) -> Option<&str> {
+        self.address.rsplit_once(':').map(|(host, _)| host)
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct ClusterConfig {

@@ -149,7 +149,7 @@ impl Member {
 
     async fn update_own_leadership(&self, vote: Vote, quorum_silence: Duration, is_ready: bool) {
         let term = vote.leader_id.term;
-        if quorum_silence > 2 * self.timing.get_failure_timeout() {
+        if quorum_silence > 3 * self.timing.get_failure_timeout() {
             tracing::warn!(?quorum_silence, "stepping down without a quorum");
             self.abandon_term(term).await;
             return;

@@ -91,7 +91,10 @@ impl Member {
         store: Store,
         network: Arc<dyn Network>,
     ) -> Result<Arc<Self>> {
-        let timing = Arc::new(Timing::new(config.nodes.len()));
+        let host = config.nodes[node_id as usize].get_host();
+        let local_nodes = config.nodes.iter().filter(|node| node.get_host() == host);
+        let nodes_per_core = local_nodes.count() / fleetcheck_job::get_default_thread_count();
+        let timing = Arc::new(Timing::new(config.nodes.len(), nodes_per_core));
         let disk = Disk::start(store)?;
         let transport = Arc::new(Transport {
             own_address: config.nodes[node_id as usize].address.clone(),

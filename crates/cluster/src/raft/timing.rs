@@ -21,8 +21,10 @@ pub struct Timing {
 }
 
 impl Timing {
-    pub fn new(node_count: usize) -> Self {
-        let heartbeat = Duration::from_millis(200 + node_count as u64 / 2);
+    /// `nodes_per_core` counts the nodes that share this machine. They delay each other.
+    pub fn new(node_count: usize, nodes_per_core: usize) -> Self {
+        let contention_ms = (15 * nodes_per_core).min(1000);
+        let heartbeat = Duration::from_millis((200 + node_count / 2 + contention_ms) as u64);
         Self {
             heartbeat,
             lease: 6 * heartbeat,
@@ -57,7 +59,7 @@ mod tests {
 
     #[test]
     fn the_timeout_grows_with_new_terms_up_to_a_limit() {
-        let timing = Timing::new(0);
+        let timing = Timing::new(0, 0);
         let factors = [0, 1, 1, 2, 3, 4, 5, 6, 7, 8].map(|term| {
             timing.record_term(term);
             timing.get_failure_timeout().as_millis() / timing.lease.as_millis()

@@ -94,8 +94,7 @@ fn create_options(
 /// Returns the one node with `role` whose index, address or host is `name`.
 fn find_node(config: &ClusterConfig, role: Role, name: &str) -> Result<NodeId> {
     let matches = config.iter_nodes().filter(|(id, node)| {
-        let host = node.address.rsplit_once(':').map(|(host, _)| host);
-        name.parse() == Ok(*id) || node.address == name || host == Some(name)
+        name.parse() == Ok(*id) || node.address == name || node.get_host() == Some(name)
     });
     let mut ids = matches
         .filter(|(_, node)| node.role == role)

@@ -28,6 +28,9 @@ pub struct ProgressDisplay {
     line: Option<ProgressBar>,
     start_time: Instant,
     last_update_time: Instant,
+    /// The first state count above zero, and its time. The rate excludes these states, which a
+    /// resumed run or one that `wait` joins found earlier.
+    baseline: Option<(u64, Instant)>,
 }
 
 impl ProgressDisplay {
@@ -41,12 +44,17 @@ impl ProgressDisplay {
             line,
             start_time,
             last_update_time: start_time,
+            baseline: None,
         }
     }
 
     /// Shows `progress`, unless the previous update is recent. `progress.memory_bytes` is the
     /// total of all nodes.
     pub fn update(&mut self, progress: &Progress, cluster: Option<&ClusterProgress>) {
+        if progress.state_count > 0 {
+            self.baseline
+                .get_or_insert((progress.state_count, Instant::now()));
+        }
         let interval = if self.line.is_some() {
             TERMINAL_INTERVAL
         } else {
@@ -56,7 +64,11 @@ impl ProgressDisplay {
             return;
         }
         self.last_update_time = Instant::now();
-        let text = format_progress(progress, cluster, self.start_time.elapsed());
+        let rate = self.baseline.map_or(0, |(state_count, time)| {
+            let new_count = progress.state_count.saturating_sub(state_count);
+            (new_count as f64 / time.elapsed().as_secs_f64()) as u64
+        });
+        let text = format_progress(progress, cluster, self.start_time.elapsed(), rate);
         match &self.line {
             Some(line) => line.set_message(escape_controls(&text)),
             None => print_stderr(&text),
@@ -106,6 +118,7 @@ fn format_progress(
     progress: &Progress,
     cluster: Option<&ClusterProgress>,
     elapsed: Duration,
+    states_per_second: u64,
 ) -> String {
     let mut text = format!(
         "[{} s] {}: depth {}, {} distinct, {} queued, {} states/s, {}",
@@ -114,7 +127,7 @@ fn format_progress(
         progress.depth,
         HumanCount(progress.state_count),
         HumanCount(progress.queued_count),
-        HumanCount((progress.state_count as f64 / elapsed.as_secs_f64()) as u64),
+        HumanCount(states_per_second),
         HumanBytes(progress.memory_bytes),
     );
     if let Some(cluster) = cluster {
@@ -145,7 +158,7 @@ mod tests {
             lost_node_count: 2,
         };
         assert_eq!(
-            format_progress(&progress, Some(&cluster), Duration::from_secs(4)),
+            format_progress(&progress, Some(&cluster), Duration::from_secs(4), 500_000),
             "[4 s] exploring: depth 7, 2,000,000 distinct, 1,500 queued, 500,000 states/s, \
              3.00 MiB, fullest node 3 (2.00 MiB), 2 node losses"
         );

@@ -169,10 +169,32 @@ pub enum EvictionCause {
     Straggler,
 }
 
+impl LevelTiming {
+    /// Returns how long the average member waited for the slowest one.
+    pub fn get_imbalance_time(&self) -> Duration {
+        self.max_compute_time.saturating_sub(self.mean_compute_time)
+    }
+
+    /// Returns the wall time during which not even the slowest member computed.
+    pub fn get_communication_time(&self) -> Duration {
+        self.wall_time.saturating_sub(self.max_compute_time)
+    }
+}
+
+impl std::fmt::Display for Event {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        match self.run {
+            Some(run) => write!(f, "run {run}: {}", self.kind),
+            None => self.kind.fmt(f),
+        }
+    }
+}
+
 impl std::fmt::Display for EventKind {
     fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
         match self {
             Self::LeaderElected { term } => write!(f, "leader elected in term {term}"),
+            Self::EpochStarted { member_count: 1 } => f.write_str("epoch started on 1 worker"),
             Self::EpochStarted { member_count } => {
                 write!(f, "epoch started on {member_count} workers")
             }

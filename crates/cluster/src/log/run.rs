@@ -1,5 +1,6 @@
 //! A run as the log records it.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::{SystemTime, UNIX_EPOCH};
 
@@ -81,6 +82,8 @@ pub struct RunSummary {
     pub id: RunId,
     pub phase: RunPhase,
     pub model_file: String,
+    /// The overrides of `const` declarations.
+    pub constants: BTreeMap<String, String>,
     pub submitted_at_ms: u64,
     /// Distinct states of the result, or else of the complete levels.
     pub states: u64,
@@ -127,6 +130,7 @@ impl Run {
             id: self.id,
             phase: self.get_phase(),
             model_file: self.submission.spec.file_name.clone(),
+            constants: self.submission.spec.constants.clone(),
             submitted_at_ms: self.submission.submitted_at_ms,
             states: match &self.outcome {
                 Some(Outcome::Result(result)) => result.states,

@@ -39,7 +39,7 @@ pub fn run_init(arguments: &InitArguments) -> Result<ExitStatus> {
     let (model, suite) = (model_path.to_string_lossy(), suite_path.to_string_lossy());
     print_stdout(&format!(
         "Wrote {model} and {suite}. Next:\n  {}\n  {}",
-        format_command(["check", &model, "--const", "UPDATE_COUNT=1"]),
+        format_command(["check", &model]) + " --const UPDATE_COUNT=1",
         format_command(["suite", &suite]),
     ))?;
     Ok(ExitStatus::Success)

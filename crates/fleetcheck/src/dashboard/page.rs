@@ -164,8 +164,8 @@ fn render_levels(levels: &[LevelTiming]) -> Markup {
                         td.number { (level.depth) }
                         (render_time(level.wall_time))
                         (render_time(level.mean_compute_time))
-                        (render_time(level.max_compute_time.saturating_sub(level.mean_compute_time)))
-                        (render_time(level.wall_time.saturating_sub(level.max_compute_time)))
+                        (render_time(level.get_imbalance_time()))
+                        (render_time(level.get_communication_time()))
                         td.number { (HumanBytes(level.batch_bytes)) }
                     }
                 }
@@ -182,7 +182,7 @@ fn render_events(events: &[Event]) -> Markup {
                 @for event in events.iter().rev() {
                     tr.failure[matches!(event.kind, EventKind::WorkerEvicted { .. })] {
                         td.number { (event.age.as_secs()) " s ago" }
-                        td { @if let Some(run) = event.run { "run " (run) ": " } (event.kind) }
+                        td { (event) }
                     }
                 }
             } }

@@ -8,6 +8,7 @@ use fleetcheck_cluster::api::{ClusterStatus, MemberStatus, RunStatus};
 use fleetcheck_cluster::log::RunSummary;
 use fleetcheck_protocol::status::{LevelTiming, LiveStatus, WorkerStatus};
 use indicatif::{HumanBytes, HumanCount};
+use itertools::Itertools;
 
 /// The number of recent levels and of recent events that are shown.
 const RECENT_COUNT: usize = 10;
@@ -34,9 +35,15 @@ pub fn format_run_table(runs: &[RunSummary]) -> String {
             HumanCount(run.states).to_string(),
             humantime::format_rfc3339_seconds(submitted_at).to_string(),
             run.model_file.clone(),
+            (run.constants.iter())
+                .map(|(name, value)| format!("{name}={value}"))
+                .join(" "),
         ]
     });
-    format_table(&["RUN", "PHASE", "STATES", "SUBMITTED", "MODEL"], rows)
+    format_table(
+        &["RUN", "PHASE", "STATES", "SUBMITTED", "MODEL", "CONSTANTS"],
+        rows,
+    )
 }
 
 /// Describes a run that has not ended.
@@ -50,7 +57,7 @@ pub fn format_live_run(RunStatus { run, live }: &RunStatus) -> String {
     if let Some(status) = live.run.as_ref().filter(|status| status.run == run.id) {
         let progress = &status.progress;
         sections.push(format!(
-            "{}: depth {}, {} distinct, {} queued, {} workers, {} evictions",
+            "{}: depth {}, {} distinct, {} queued, workers: {} in the run, {} lost",
             progress.phase,
             progress.depth,
             HumanCount(progress.state_count),
@@ -126,16 +133,12 @@ fn format_worker(worker: &WorkerStatus) -> Vec<String> {
 fn format_levels(levels: &[LevelTiming]) -> String {
     let recent = &levels[levels.len().saturating_sub(RECENT_COUNT)..];
     let rows = recent.iter().map(|level| {
-        let imbalance = level
-            .max_compute_time
-            .saturating_sub(level.mean_compute_time);
-        let communication = level.wall_time.saturating_sub(level.max_compute_time);
         vec![
             level.depth.to_string(),
             level.phase.clone(),
             format!("{:.1?}", level.mean_compute_time),
-            format!("{imbalance:.1?}"),
-            format!("{communication:.1?}"),
+            format!("{:.1?}", level.get_imbalance_time()),
+            format!("{:.1?}", level.get_communication_time()),
             HumanBytes(level.batch_bytes).to_string(),
         ]
     });
@@ -154,7 +157,7 @@ fn format_events(live: &LiveStatus) -> Option<String> {
     let recent = &live.events[live.events.len().saturating_sub(RECENT_COUNT)..];
     let rows = recent.iter().map(|event| {
         let age = humantime::format_duration(Duration::from_secs(event.age.as_secs()));
-        vec![age.to_string(), event.kind.to_string()]
+        vec![age.to_string(), event.to_string()]
     });
     (!recent.is_empty()).then(|| format_table(&["AGE", "EVENT"], rows))
 }

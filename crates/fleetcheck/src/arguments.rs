@@ -91,7 +91,7 @@ pub struct ResourceArguments {
 /// Where a run executes and where its result is saved.
 #[derive(Args, Clone, Debug, Default)]
 pub struct TargetArguments {
-    /// Start 3 coordinator and N worker processes on loopback, for this command
+    /// Start 3 coordinator and N worker processes on loopback, for each run
     #[arg(long, value_name = "N", conflicts_with = "cluster", value_parser = clap::value_parser!(u16).range(1..))]
     pub local_cluster: Option<u16>,
     #[command(flatten)]

@@ -6,14 +6,13 @@ use std::fs::File;
 use std::net::TcpListener;
 use std::os::fd::OwnedFd;
 use std::os::unix::process::CommandExt;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::process::{Command, Stdio};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail};
 use fleetcheck_protocol::status::WorkerState;
 use serde::{Deserialize, Serialize};
-use tempfile::TempDir;
 
 use self::processes::ProcessGroup;
 pub use self::processes::bind_to_parent;
@@ -24,13 +23,14 @@ use crate::node::{bind_listener, raise_file_limit};
 
 pub const DEFAULT_COORDINATOR_COUNT: usize = 3;
 const START_TIMEOUT: Duration = Duration::from_secs(180);
-const TEMPORARY_PREFIX: &str = "local-cluster-";
 const LOG_FILE_NAME: &str = "node.log";
 
 #[derive(Clone, Debug, Default)]
 pub struct LaunchOptions {
-    /// Receives `nodes.json` and the directories of the nodes.
+    /// Receives `nodes.json`.
     pub data_directory: PathBuf,
+    /// Receives the directories of the nodes.
+    pub nodes_directory: PathBuf,
     /// Per worker. The default divides the cores among the workers.
     pub thread_count: Option<usize>,
     /// Per worker, in bytes. The default divides the memory among the workers.
@@ -52,17 +52,14 @@ pub struct LocalCluster {
     pub client: Client,
     /// By node id.
     pub nodes: Vec<LaunchedNode>,
-    // Fields are dropped in order: the processes end before their directory is removed.
     processes: ProcessGroup,
-    temporary_directory: Option<(TempDir, File)>,
 }
 
 impl LocalCluster {
     /// Starts a new cluster of `worker_count` workers on free loopback ports, and waits for all of
-    /// them. Its log and its segments are removed with it.
-    pub fn start_temporary(worker_count: usize, options: &LaunchOptions) -> Result<Self> {
+    /// them. The cluster file is written to `options.nodes_directory`.
+    pub fn create(worker_count: usize, options: &LaunchOptions) -> Result<Self> {
         raise_file_limit();
-        let directory = create_temporary_directory(&options.data_directory)?;
         let mut listeners = Vec::new();
         let mut nodes = Vec::new();
         for role in list_roles(DEFAULT_COORDINATOR_COUNT, worker_count) {
@@ -71,11 +68,8 @@ impl LocalCluster {
             nodes.push(NodeConfig { role, address });
             listeners.push(listener);
         }
-        let path = directory.0.path();
-        let config = ClusterConfig::create(path, nodes, VoterPolicy::All)?;
-        let mut cluster = Self::start_nodes(config, listeners, path, options)?;
-        cluster.temporary_directory = Some(directory);
-        Ok(cluster)
+        let config = ClusterConfig::create(&options.nodes_directory, nodes, VoterPolicy::All)?;
+        Self::start_nodes(config, listeners, options)
     }
 
     /// Starts the nodes of `config` on their stored logs, if any, and waits for all of them.
@@ -83,18 +77,17 @@ impl LocalCluster {
         raise_file_limit();
         let listeners = config.nodes.iter().map(|node| bind_listener(&node.address));
         let listeners = listeners.collect::<Result<_>>()?;
-        Self::start_nodes(config, listeners, &options.data_directory, options)
+        Self::start_nodes(config, listeners, options)
     }
 
     fn start_nodes(
         config: ClusterConfig,
         listeners: Vec<TcpListener>,
-        nodes_directory: &Path,
         options: &LaunchOptions,
     ) -> Result<Self> {
         let nodes_file = options.data_directory.join("nodes.json");
         _ = std::fs::remove_file(&nodes_file);
-        let launch = Launch::new(&config, nodes_directory, options)?;
+        let launch = Launch::new(&config, options)?;
         let directories: Vec<_> = (0..listeners.len())
             .map(|id| launch.get_directory(id))
             .collect();
@@ -116,7 +109,6 @@ impl LocalCluster {
             config,
             nodes,
             processes,
-            temporary_directory: None,
         };
         cluster.wait_for_nodes()?;
         write_file_atomically(&nodes_file, &serde_json::to_vec_pretty(&cluster.nodes)?)?;
@@ -194,31 +186,6 @@ fn count_ready_nodes(status: &ClusterStatus) -> usize {
         .count()
 }
 
-/// Creates a directory in `parent` and locks it. Removes those that killed processes left.
-fn create_temporary_directory(parent: &Path) -> Result<(TempDir, File)> {
-    let create = || -> Result<_> {
-        std::fs::create_dir_all(parent)?;
-        let parent_lock = File::open(parent)?;
-        parent_lock.lock()?;
-        for entry in std::fs::read_dir(parent)? {
-            let entry = entry?;
-            if entry
-                .file_name()
-                .to_string_lossy()
-                .starts_with(TEMPORARY_PREFIX)
-                && File::open(entry.path()).is_ok_and(|lock| lock.try_lock().is_ok())
-            {
-                _ = std::fs::remove_dir_all(entry.path());
-            }
-        }
-        let directory = TempDir::with_prefix_in(TEMPORARY_PREFIX, parent)?;
-        let lock = File::open(directory.path())?;
-        lock.lock()?;
-        Ok((directory, lock))
-    };
-    create().with_context(|| format!("cannot create a directory in {}", parent.display()))
-}
-
 /// What the command lines of a cluster's nodes have in common.
 struct Launch {
     config: ClusterConfig,
@@ -228,15 +195,11 @@ struct Launch {
 }
 
 impl Launch {
-    fn new(
-        config: &ClusterConfig,
-        nodes_directory: &Path,
-        options: &LaunchOptions,
-    ) -> Result<Self> {
+    fn new(config: &ClusterConfig, options: &LaunchOptions) -> Result<Self> {
         let worker_count = config.count_nodes(Role::Worker).max(1);
         Ok(Self {
             config: config.clone(),
-            nodes_directory: std::path::absolute(nodes_directory)?,
+            nodes_directory: std::path::absolute(&options.nodes_directory)?,
             thread_count: (options.thread_count)
                 .unwrap_or_else(|| fleetcheck_job::get_default_thread_count() / worker_count)
                 .max(1),

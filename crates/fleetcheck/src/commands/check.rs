@@ -27,19 +27,13 @@ pub struct CheckArguments {
 }
 
 pub fn run_check(arguments: &CheckArguments) -> Result<ExitStatus> {
-    let mut spec = arguments.run.create_spec()?;
+    let spec = arguments.run.create_spec()?;
     refuse_overwriting_model(arguments)?;
     // An invalid model is reported before any node starts.
     fleetcheck_job::validate_spec(&spec)?;
     let stop = StopCondition::new(None)?;
-    let mut runner = Runner::start(&arguments.target, &arguments.run.resources)?;
-    let mut result = runner.execute_run(&spec, &stop)?;
-    if result.needs_run_without_symmetry() {
-        let reason = "a quantifier or loop over a scalarset fails for a value that it may skip";
-        spec.options.symmetry = Some(false);
-        result = runner.execute_run(&spec, &stop)?;
-        result.reductions.symmetry_off_reason = Some(reason.to_owned());
-    }
+    let mut runner = Runner::new(&arguments.target, &arguments.run.resources)?;
+    let result = runner.execute_run(&spec, &stop)?;
     emit_result(&result, &arguments.output.with_log(&arguments.target.log))
 }
 

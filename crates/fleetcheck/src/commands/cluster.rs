@@ -230,6 +230,7 @@ fn run_all_nodes(arguments: &UpArguments) -> Result<()> {
         }
     };
     let options = LaunchOptions {
+        nodes_directory: data_directory.clone(),
         data_directory,
         thread_count: arguments.resources.get_thread_count(),
         memory_limit: arguments.resources.get_memory_limit(),

@@ -23,7 +23,7 @@ pub struct ClusterFileArgument {
 pub struct TimeoutArgument {
     /// Give up when no leader has answered for this long
     #[arg(long, value_name = "DURATION", default_value = "30s", value_parser = humantime::parse_duration)]
-    timeout: Duration,
+    pub timeout: Duration,
 }
 
 #[derive(Args, Debug)]

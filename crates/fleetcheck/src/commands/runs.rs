@@ -1,11 +1,8 @@
 //! `fleetcheck submit`, `status`, `cancel` and `runs`.
 
-use std::time::Duration;
-
 use anyhow::{Context, Result};
 use clap::Args;
 use fleetcheck_cluster::RunId;
-use fleetcheck_cluster::api::RunStatus;
 use fleetcheck_cluster::local::LocalLog;
 use fleetcheck_cluster::log::RunSummary;
 use serde_json::json;
@@ -15,6 +12,7 @@ use crate::arguments::{LogArguments, OutputArguments, RunArguments};
 use crate::exit::{CommandError, ExitStatus};
 use crate::output::status::{format_live_run, format_run_table};
 use crate::output::{print_json, print_stdout, text};
+use crate::runner::load_run;
 
 #[derive(Args, Debug)]
 #[command(after_help = "\
@@ -35,6 +33,11 @@ pub struct SubmitArguments {
 }
 
 #[derive(Args, Debug)]
+#[command(after_help = "\
+The exit code is that of `check`, so it is 3 until the run has ended.
+
+Example:
+  fleetcheck status 12 --cluster cluster.toml")]
 pub struct StatusArguments {
     /// The id of the run [default: the last run]
     run: Option<RunId>,
@@ -43,6 +46,7 @@ pub struct StatusArguments {
 }
 
 #[derive(Args, Debug)]
+#[command(after_help = "Example:\n  fleetcheck cancel 12 --cluster cluster.toml")]
 pub struct CancelArguments {
     /// The id of the run
     run: RunId,
@@ -54,6 +58,7 @@ pub struct CancelArguments {
 }
 
 #[derive(Args, Debug)]
+#[command(after_help = "Example:\n  fleetcheck runs --cluster cluster.toml --limit 10")]
 pub struct RunsArguments {
     /// List at most this many runs
     #[arg(long, value_name = "N", default_value_t = 50)]
@@ -79,22 +84,6 @@ impl QueryArguments {
             Some(path) => Ok(self.timeout.create_client(path)?.list_runs(max_count)?),
             None => LocalLog::new(&self.log.get_data_directory()?).list_runs(max_count),
         }
-    }
-
-    fn get_run(&self, id: RunId) -> Result<RunStatus> {
-        if let Some(path) = &self.log.cluster {
-            return Ok(self
-                .timeout
-                .create_client(path)?
-                .wait_for_run(id, Duration::ZERO)?);
-        }
-        let run = LocalLog::new(&self.log.get_data_directory()?).get_run(id)?;
-        Ok(RunStatus {
-            run: run.context(CommandError::Invalid(format!(
-                "the local log has no run {id}"
-            )))?,
-            live: Default::default(),
-        })
     }
 }
 
@@ -125,7 +114,7 @@ pub fn run_status(arguments: &StatusArguments) -> Result<ExitStatus> {
         None => (query.list_runs(1)?.first().map(|run| run.id))
             .context(CommandError::Invalid("the log has no runs".to_owned()))?,
     };
-    let status = query.get_run(id)?;
+    let status = load_run(id, &query.log, query.timeout.timeout)?;
     let result = status.run.get_result()?;
     if query.json {
         #[derive(serde::Serialize)]
@@ -141,7 +130,8 @@ pub fn run_status(arguments: &StatusArguments) -> Result<ExitStatus> {
             live: &status.live,
         })?;
     } else if status.run.outcome.is_some() {
-        print_stdout(&text::format_result(&result, &OutputArguments::default()))?;
+        let output = OutputArguments::default().with_log(&query.log);
+        print_stdout(&text::format_result(&result, &output))?;
     } else {
         print_stdout(&format_live_run(&status))?;
     }

@@ -49,7 +49,7 @@ pub fn run_suite(arguments: &SuiteArguments) -> Result<ExitStatus> {
     let stop = StopCondition::new(arguments.deadline)?;
     let filter = arguments.filter.as_deref().unwrap_or_default();
     let cases = file::load_cases(&arguments.suite, filter, &arguments.resources)?;
-    let mut runner = Runner::start(&arguments.target, &arguments.resources)?;
+    let mut runner = Runner::new(&arguments.target, &arguments.resources)?;
     let mut reports = Vec::new();
     for (index, case) in cases.iter().enumerate() {
         let report = run_case(&mut runner, case, &stop);

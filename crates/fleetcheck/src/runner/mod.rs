@@ -1,7 +1,10 @@
 //! Executes runs in this process or on a cluster, and reads saved results.
 
+mod directory;
 mod local;
+mod local_cluster;
 mod remote;
+mod saved;
 mod stop;
 
 use std::path::{Path, PathBuf};
@@ -10,18 +13,21 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use fleetcheck_cluster::client::Client;
-use fleetcheck_cluster::launcher::{LaunchOptions, LocalCluster};
+use fleetcheck_cluster::launcher::LaunchOptions;
 use fleetcheck_cluster::local::LocalLog;
 use fleetcheck_cluster::log::{Outcome, Submission};
-use fleetcheck_job::{RunResult, RunSpec, Verdict, check_format_version};
+use fleetcheck_job::{RunResult, RunSpec, Verdict};
 
-use self::local::{SegmentDirectory, search_locally};
+use self::directory::RunDirectory;
+use self::local::search_locally;
+use self::local_cluster::search_on_local_cluster;
 pub use self::remote::{RunFollower, connect_client};
+pub use self::saved::{load_result, load_run};
 pub use self::stop::StopCondition;
 use self::stop::StopReason;
 use crate::arguments::{LogArguments, ResourceArguments, TargetArguments};
 use crate::exit::CommandError;
-use crate::output::read_text_file;
+use crate::output::print_stderr;
 
 /// How often a waiting command updates its progress and tests its [`StopCondition`].
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
@@ -32,13 +38,10 @@ pub struct Runner {
 }
 
 enum Target {
-    Process {
+    /// This process, or a local cluster of `worker_count` workers for each run.
+    Machine {
         data_directory: PathBuf,
-    },
-    /// Its log ends with it, so results are copied to the log in `data_directory`.
-    LocalCluster {
-        cluster: Box<LocalCluster>,
-        data_directory: PathBuf,
+        worker_count: Option<usize>,
     },
     Cluster {
         client: Box<Client>,
@@ -46,31 +49,23 @@ enum Target {
     },
 }
 
+/// How a search on this machine stopped.
+enum Attempt {
+    Ended(RunResult),
+    /// The same command can continue from the run's directory.
+    Resumable(RunResult),
+}
+
 impl Runner {
-    /// Connects to the cluster that `arguments` names, or starts it.
-    pub fn start(arguments: &TargetArguments, resources: &ResourceArguments) -> Result<Self> {
-        let target = match (&arguments.log.cluster, arguments.local_cluster) {
-            (Some(file), _) => Target::Cluster {
+    pub fn new(arguments: &TargetArguments, resources: &ResourceArguments) -> Result<Self> {
+        let target = match &arguments.log.cluster {
+            Some(file) => Target::Cluster {
                 client: Box::new(connect_client(file)?),
                 file: file.clone(),
             },
-            (None, Some(worker_count)) => {
-                let options = LaunchOptions {
-                    data_directory: create_data_directory(&arguments.log)?,
-                    thread_count: resources.threads.map(usize::from),
-                    memory_limit: resources.memory_limit.map(|size| size.as_u64()),
-                };
-                let cluster = LocalCluster::start_temporary(worker_count.into(), &options)
-                    .context(CommandError::Incomplete(
-                        "cannot start the local cluster".to_owned(),
-                    ))?;
-                Target::LocalCluster {
-                    cluster: Box::new(cluster),
-                    data_directory: options.data_directory,
-                }
-            }
-            (None, None) => Target::Process {
+            None => Target::Machine {
                 data_directory: create_data_directory(&arguments.log)?,
+                worker_count: arguments.local_cluster.map(usize::from),
             },
         };
         Ok(Self {
@@ -79,57 +74,96 @@ impl Runner {
         })
     }
 
-    /// Executes a run. The result is saved unless it is incomplete.
+    /// Executes a run, and repeats it without symmetry if only that can decide it. The result is
+    /// saved unless it is incomplete.
     pub fn execute_run(&mut self, spec: &RunSpec, stop: &StopCondition) -> Result<RunResult> {
+        let result = self.execute_attempt(spec, stop)?;
+        if !result.needs_run_without_symmetry() {
+            return Ok(result);
+        }
+        let mut spec = spec.clone();
+        spec.options.symmetry = Some(false);
+        let mut result = self.execute_attempt(&spec, stop)?;
+        let reason = "a quantifier or loop over a scalarset fails for a value that it may skip";
+        result.reductions.symmetry_off_reason = Some(reason.to_owned());
+        Ok(result)
+    }
+
+    fn execute_attempt(&mut self, spec: &RunSpec, stop: &StopCondition) -> Result<RunResult> {
         if let Some(reason) = stop.get_reason() {
             return Ok(RunResult::create_incomplete(spec, &[], reason.to_string()));
         }
-        let start_time = Instant::now();
-        let mut submission = self.resources.create_submission(spec.clone());
-        let add_elapsed_time = |result| RunResult {
-            elapsed_seconds: start_time.elapsed().as_secs_f64(),
-            ..result
-        };
+        let submission = self.resources.create_submission(spec.clone());
         match &mut self.target {
-            Target::Process { data_directory } => {
-                let segments = SegmentDirectory::acquire(data_directory, spec)?;
-                let outcome = search_locally(spec, &segments, stop).map(add_elapsed_time);
-                let is_resumable =
-                    (outcome.as_ref()).is_ok_and(|result| result.verdict == Verdict::Incomplete);
-                let outcome = match outcome {
-                    Ok(result) => Ok(save_result(data_directory, submission, result)?),
-                    error => error,
-                };
-                if !is_resumable {
-                    segments.remove();
-                }
-                outcome
-            }
-            Target::LocalCluster {
-                cluster,
+            Target::Machine {
                 data_directory,
-            } => {
-                submission.options.min_workers = cluster.count_workers();
-                let result = RunFollower::Local(cluster).execute_run(&submission, stop)?;
-                save_result(
-                    data_directory,
-                    submission,
-                    add_elapsed_time(RunResult {
-                        run_id: None,
-                        ..result
-                    }),
-                )
-            }
+                worker_count,
+            } => execute_on_machine(submission, data_directory, *worker_count, stop),
             Target::Cluster { client, file } => {
-                let result = RunFollower::Remote(client, file).execute_run(&submission, stop)?;
-                Ok(if result.saved {
-                    result
-                } else {
-                    add_elapsed_time(result)
-                })
+                let start_time = Instant::now();
+                let mut result =
+                    RunFollower::Remote(client, file).execute_run(&submission, stop)?;
+                if !result.saved {
+                    result.elapsed_seconds = start_time.elapsed().as_secs_f64();
+                }
+                Ok(result)
             }
         }
     }
+}
+
+/// Searches in a run directory, which remains only if the run can resume or cannot be saved.
+fn execute_on_machine(
+    submission: Submission,
+    data_directory: &Path,
+    worker_count: Option<usize>,
+    stop: &StopCondition,
+) -> Result<RunResult> {
+    let start_time = Instant::now();
+    let spec = &submission.spec;
+    let (thread_count, memory_limit) = (spec.options.thread_count, spec.options.memory_limit);
+    // The log of a cluster holds the whole submission, so all of it must match for a resumption.
+    let target = worker_count.map_or("process".to_owned(), |count| {
+        let (file_name, options) = (&spec.file_name, &submission.options);
+        format!(
+            "{:?}",
+            (count, file_name, thread_count, memory_limit, options)
+        )
+    });
+    let directory = RunDirectory::acquire(data_directory, spec, &target)?;
+    let attempt = match worker_count {
+        None => search_locally(spec, &directory, stop),
+        Some(worker_count) => {
+            let options = LaunchOptions {
+                data_directory: data_directory.to_owned(),
+                nodes_directory: directory.path.join("cluster"),
+                thread_count,
+                memory_limit,
+            };
+            search_on_local_cluster(&submission, worker_count, &options, stop)
+        }
+    };
+    let add_elapsed_time = |result| RunResult {
+        elapsed_seconds: start_time.elapsed().as_secs_f64(),
+        ..result
+    };
+    let outcome = match attempt {
+        Ok(Attempt::Resumable(result)) => {
+            print_stderr(&format!(
+                "To resume, run the same command again. To discard the run, delete {}",
+                directory.path.display()
+            ));
+            return Ok(add_elapsed_time(result));
+        }
+        Ok(Attempt::Ended(result)) => Ok(save_result(
+            data_directory,
+            submission,
+            add_elapsed_time(result),
+        )?),
+        Err(error) => Err(error),
+    };
+    directory.remove();
+    outcome
 }
 
 fn create_data_directory(log: &LogArguments) -> Result<PathBuf> {
@@ -158,44 +192,4 @@ fn save_result(
             "the search finished, but its result cannot be saved".to_owned(),
         ))?;
     Ok(run.get_result()?)
-}
-
-/// Returns the result that `reference` names: a run id in `log`, or else a file with the output
-/// of `--json`.
-pub fn load_result(reference: &str, log: &LogArguments) -> Result<RunResult> {
-    let Ok(run_id) = reference.parse() else {
-        return parse_result(&read_text_file(Path::new(reference))?).with_context(|| {
-            CommandError::Invalid(format!("{reference} does not hold the result of a run"))
-        });
-    };
-    let run = match &log.cluster {
-        Some(file) => {
-            let status = connect_client(file)?.wait_for_run(run_id, Duration::ZERO);
-            status?.run
-        }
-        None => {
-            let directory = log.get_data_directory()?;
-            LocalLog::new(&directory)
-                .get_run(run_id)?
-                .with_context(|| {
-                    CommandError::Invalid(format!(
-                        "the log in {} has no run {run_id}",
-                        directory.display()
-                    ))
-                })?
-        }
-    };
-    Ok(run.get_result()?)
-}
-
-fn parse_result(text: &str) -> Result<RunResult> {
-    #[derive(serde::Deserialize)]
-    struct Header {
-        format_version: u32,
-    }
-    check_format_version(
-        "result",
-        serde_json::from_str::<Header>(text)?.format_version,
-    )?;
-    Ok(serde_json::from_str(text)?)
 }

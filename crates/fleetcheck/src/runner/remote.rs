@@ -38,7 +38,8 @@ pub enum RunFollower<'a> {
 }
 
 impl RunFollower<'_> {
-    /// Submits a run and waits for its result. A deadline cancels the run; a signal does not.
+    /// Submits a run and waits for its result. On a running cluster, a deadline cancels the run
+    /// and a signal does not.
     pub(super) fn execute_run(
         &mut self,
         submission: &Submission,
@@ -54,12 +55,14 @@ impl RunFollower<'_> {
                 Err(reason) => return Ok(create_incomplete(reason)),
             };
         let (run, reason) = self.follow_run(run_id, stop)?;
-        if reason.is_some() && stop.get_reason() == Some(StopReason::Deadline) {
-            if let Err(error) = self.get_client().cancel_run(run_id) {
+        if let Self::Remote(client, file) = self
+            && reason.is_some()
+        {
+            if stop.get_reason() != Some(StopReason::Deadline) {
+                print_continuation(run_id, file);
+            } else if let Err(error) = client.cancel_run(run_id) {
                 print_stderr(&format!("Run {run_id} may still be active: {error}"));
             }
-        } else if reason.is_some() {
-            self.print_continuation(run_id);
         }
         match run {
             Some(run) => create_result(&run, reason),
@@ -150,25 +153,20 @@ impl RunFollower<'_> {
                 Self::Remote(..) => None,
             })
     }
+}
 
-    fn print_continuation(&self, run_id: RunId) {
-        let Self::Remote(_, file) = self else {
-            return print_stderr(
-                "The run ends with its local cluster. A run on a cluster from `fleetcheck cluster up` can be resumed.",
-            );
-        };
-        let [wait, cancel] = ["wait", "cancel"].map(|command| {
-            format_command([
-                command,
-                &run_id.to_string(),
-                "--cluster",
-                &file.to_string_lossy(),
-            ])
-        });
-        print_stderr(&format!(
-            "The run continues on the cluster. Use one of:\n  {wait}\n  {cancel}"
-        ));
-    }
+fn print_continuation(run_id: RunId, file: &Path) {
+    let [wait, cancel] = ["wait", "cancel"].map(|command| {
+        format_command([
+            command,
+            &run_id.to_string(),
+            "--cluster",
+            &file.to_string_lossy(),
+        ])
+    });
+    print_stderr(&format!(
+        "The run continues on the cluster. Use one of:\n  {wait}\n  {cancel}"
+    ));
 }
 
 fn create_result(run: &Run, stop_reason: Option<String>) -> Result<RunResult> {

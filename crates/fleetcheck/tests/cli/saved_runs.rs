@@ -3,6 +3,7 @@
 use std::path::Path;
 use std::process::Stdio;
 
+use fleetcheck_cluster::launcher::LaunchedNode;
 use serde_json::json;
 
 use crate::support::{COUNTER, OUTBOX, Output, Sandbox, assert_contains, wait_until};
@@ -73,8 +74,29 @@ fn diff_lists_changed_rules_and_lost_witnesses() {
 
 #[test]
 fn interrupted_run_is_incomplete_and_resumes() {
+    interrupt_and_resume("--threads 2");
+}
+
+#[test]
+fn interrupted_local_cluster_resumes_on_the_same_nodes() {
+    let [interrupted, resumed] =
+        interrupt_and_resume("--local-cluster 2 --threads 1").map(|nodes| {
+            let nodes: Vec<LaunchedNode> = serde_json::from_str(&nodes.unwrap()).unwrap();
+            nodes
+                .into_iter()
+                .map(|node| node.address)
+                .collect::<Vec<_>>()
+        });
+    assert_eq!(interrupted, resumed);
+}
+
+/// Returns the content of `nodes.json`, if any, after each of the two commands.
+fn interrupt_and_resume(target: &str) -> [Option<String>; 2] {
     let sandbox = Sandbox::new(OUTBOX);
-    let options = "--const PROCESS_COUNT=2 --const DOCUMENT_COUNT=2 --symmetry off --skip-liveness --threads 2";
+    let read_nodes = || std::fs::read_to_string(sandbox.get_path("data/nodes.json")).ok();
+    let options = &format!(
+        "--const PROCESS_COUNT=2 --const DOCUMENT_COUNT=2 --symmetry off --skip-liveness {target}"
+    );
     let mut command = sandbox.create_command(&format!("check model.m --json {options}"));
     let mut child = command
         .stdout(Stdio::piped())
@@ -90,7 +112,9 @@ fn interrupted_run_is_incomplete_and_resumes() {
     assert_eq!(output.parse_json()["verdict"], "incomplete");
     assert_contains(&output.stderr, "resume");
     assert_eq!(count_entries(&segments), 1);
+    let interrupted_nodes = read_nodes();
 
     assert_eq!(sandbox.check_model(options, 0)["states"], 39_531_570);
     assert_eq!(count_entries(&segments), 0);
+    [interrupted_nodes, read_nodes()]
 }

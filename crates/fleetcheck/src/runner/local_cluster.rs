@@ -1,0 +1,65 @@
+//! A search on node processes that this command starts and ends.
+
+use std::fs;
+
+use anyhow::{Context, Result};
+use fleetcheck_cluster::config::ClusterConfig;
+use fleetcheck_cluster::launcher::{LaunchOptions, LocalCluster};
+use fleetcheck_cluster::log::Submission;
+use fleetcheck_job::{RunResult, Verdict};
+
+use super::{Attempt, RunFollower, StopCondition};
+use crate::exit::CommandError;
+use crate::output::print_stderr;
+
+/// Exists in the directory of the nodes once all of them have joined the cluster.
+const FORMED_MARKER: &str = "formed";
+
+/// Executes `submission` on a cluster that serves only this run.
+pub fn search_on_local_cluster(
+    submission: &Submission,
+    worker_count: usize,
+    options: &LaunchOptions,
+    stop: &StopCondition,
+) -> Result<Attempt> {
+    let mut cluster = start_cluster(worker_count, options).context(CommandError::Incomplete(
+        "cannot start the local cluster".to_owned(),
+    ))?;
+    // A restarted cluster resumes its run, and the constant key selects that run.
+    let mut submission = submission.clone();
+    submission.key = "local-cluster".to_owned();
+    submission.options.min_workers = worker_count;
+    let result = RunResult {
+        // The id belongs to a log that ends with this command.
+        run_id: None,
+        ..RunFollower::Local(&mut cluster).execute_run(&submission, stop)?
+    };
+    let is_stopped = stop.get_reason().is_some() || cluster.find_fatal_loss().is_some();
+    Ok(if is_stopped && result.verdict == Verdict::Incomplete {
+        Attempt::Resumable(result)
+    } else {
+        Attempt::Ended(result)
+    })
+}
+
+/// Restarts the cluster that an earlier command left in `options.nodes_directory`, or creates one.
+fn start_cluster(worker_count: usize, options: &LaunchOptions) -> Result<LocalCluster> {
+    let directory = &options.nodes_directory;
+    let marker = directory.join(FORMED_MARKER);
+    if marker.exists() {
+        // This fails if another process has taken one of the ports.
+        match ClusterConfig::load(directory).and_then(|config| LocalCluster::start(config, options))
+        {
+            Ok(cluster) => return Ok(cluster),
+            Err(error) => print_stderr(&format!(
+                "warning: cannot resume, so the run starts again: {error:#}"
+            )),
+        }
+    }
+    if directory.exists() {
+        fs::remove_dir_all(directory)?;
+    }
+    let cluster = LocalCluster::create(worker_count, options)?;
+    fs::write(marker, "")?;
+    Ok(cluster)
+}

@@ -1,0 +1,178 @@
+//! Checks that the responses are those of one durable, linearizable log of runs.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use super::{Operation, Promise, Report, Submission, Submissions};
+use crate::history::{Entry, Request, RunId, get_run_id, is_final_phase};
+
+/// Groups the attempts by key, and checks that keys and runs correspond one to one.
+pub(super) fn collect_submissions<'a>(
+    operations: &'a [Operation<'a>],
+    report: &mut Report,
+) -> Submissions<'a> {
+    let mut submissions = Submissions::new();
+    let mut keys = BTreeMap::new();
+    for operation in operations {
+        let Request::Submit { key, workload } = operation.request else {
+            continue;
+        };
+        let submission = submissions.entry(key).or_insert(Submission {
+            workload,
+            first_attempt: operation,
+            acknowledgement: None,
+        });
+        let Some(run) = get_run_id(&operation.response.output) else {
+            continue;
+        };
+        let (first_run, _) = *submission.acknowledgement.get_or_insert((run, operation));
+        let first_key = *keys.entry(run).or_insert(key);
+        if (first_run, first_key) != (run, key) {
+            let message = format!(
+                "key {key} has runs {first_run} and {run}, and run {run} has key {first_key}"
+            );
+            report.add_violation(Promise::OneRunPerKey, operation.line, message);
+        }
+    }
+    submissions
+}
+
+pub(super) fn check_log(operations: &[Operation], submissions: &Submissions, report: &mut Report) {
+    let final_phases = check_final_phases(operations, report);
+    for (key, submission) in submissions {
+        if !submission
+            .acknowledgement
+            .is_some_and(|(run, _)| final_phases.contains_key(&run))
+        {
+            let message = format!("the run with key {key} never ended");
+            report.add_violation(Promise::Termination, submission.first_attempt.line, message);
+        }
+    }
+    check_submission_order(submissions, report);
+    check_listings(operations, submissions, report);
+}
+
+/// Checks that a run ends once, and that every read that starts afterwards shows that end.
+/// Returns the final phase of each run, with the first operation that showed it.
+fn check_final_phases<'a>(
+    operations: &'a [Operation<'a>],
+    report: &mut Report,
+) -> BTreeMap<RunId, (&'a str, &'a Operation<'a>)> {
+    let mut final_phases: BTreeMap<RunId, (&str, &Operation)> = BTreeMap::new();
+    let mut earlier_runs = None;
+    for operation in operations {
+        let phases = operation.get_phases();
+        if operation.response.output.is_array() {
+            earlier_runs.get_or_insert_with(|| phases.clone());
+        }
+        for (run, phase) in phases {
+            if let Some(&(final_phase, first)) = final_phases.get(&run) {
+                if phase != final_phase && (is_final_phase(phase) || first.end < operation.start) {
+                    let message = format!(
+                        "run {run} is {phase}, but was {final_phase} in line {}",
+                        first.line
+                    );
+                    report.add_violation(Promise::Durability, operation.line, message);
+                }
+            } else if is_final_phase(phase) {
+                final_phases.insert(run, (phase, operation));
+                if !earlier_runs
+                    .as_ref()
+                    .is_some_and(|runs| runs.contains_key(&run))
+                {
+                    check_end_cause(run, phase, operation, operations, report);
+                }
+            }
+        }
+    }
+    final_phases
+}
+
+/// A fault may only delay a run, so it ends with a verdict unless a client cancelled it.
+fn check_end_cause(
+    run: RunId,
+    phase: &str,
+    operation: &Operation,
+    operations: &[Operation],
+    report: &mut Report,
+) {
+    let is_expected = match phase {
+        "verified" | "violation" | "witness" => true,
+        "cancelled" => operations.iter().any(|cancel| {
+            *cancel.request == Request::Cancel { run } && cancel.start < operation.end
+        }),
+        _ => false,
+    };
+    if !is_expected {
+        let message = format!("run {run} ended as {phase} without a client's request");
+        report.add_violation(Promise::SameResult, operation.line, message);
+    }
+}
+
+fn check_submission_order(submissions: &Submissions, report: &mut Report) {
+    for later in submissions.values() {
+        let Some((later_run, later_reply)) = later.acknowledgement else {
+            continue;
+        };
+        for (run, reply) in submissions
+            .values()
+            .filter_map(|earlier| earlier.acknowledgement)
+        {
+            if reply.end < later.first_attempt.start && run > later_run {
+                let message =
+                    format!("run {later_run} was submitted after run {run} was acknowledged");
+                report.add_violation(Promise::SubmissionOrder, later_reply.line, message);
+            }
+        }
+    }
+}
+
+/// Checks that `runs` lists every acknowledged run and no other, and that they execute in order.
+fn check_listings(operations: &[Operation], submissions: &Submissions, report: &mut Report) {
+    let acknowledgements: BTreeMap<_, _> = submissions
+        .values()
+        .filter_map(|submission| submission.acknowledgement)
+        .collect();
+    let mut known_runs: BTreeSet<_> = acknowledgements.keys().copied().collect();
+    let listings = operations
+        .iter()
+        .filter(|operation| operation.response.output.is_array());
+    for (index, listing) in listings.enumerate() {
+        let phases = listing.get_phases();
+        for (run, reply) in &acknowledgements {
+            if reply.end < listing.start && !phases.contains_key(run) {
+                let message = format!("run {run} of line {} is not listed", reply.line);
+                report.add_violation(Promise::Durability, listing.line, message);
+            }
+        }
+        for &run in phases.keys() {
+            // The first listing precedes all submissions, and holds the runs of earlier sessions.
+            if known_runs.insert(run) && index > 0 {
+                let message = format!("run {run} is listed, but no submission returned it");
+                report.add_violation(Promise::OneRunPerKey, listing.line, message);
+            }
+        }
+        let mut later_phases = phases
+            .iter()
+            .skip_while(|(_, phase)| is_final_phase(phase))
+            .skip(1);
+        if let Some((run, phase)) =
+            later_phases.find(|(_, phase)| !matches!(**phase, "queued" | "cancelled"))
+        {
+            let message = format!("run {run} is {phase} although an earlier run has not ended");
+            report.add_violation(Promise::SubmissionOrder, listing.line, message);
+        }
+    }
+}
+
+/// Checks that no submission began and was acknowledged within an interval without a quorum.
+pub(super) fn check_quorum(interval: &Entry, submissions: &Submissions, report: &mut Report) {
+    for submission in submissions.values() {
+        if let Some((run, reply)) = submission.acknowledgement
+            && interval.start < submission.first_attempt.start
+            && reply.end < interval.end
+        {
+            let message = format!("run {run} was acknowledged without a quorum");
+            report.add_violation(Promise::SavedBeforeReported, reply.line, message);
+        }
+    }
+}

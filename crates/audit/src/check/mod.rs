@@ -1,0 +1,224 @@
+//! Checks a history against the promises. It runs no command.
+
+mod log;
+mod results;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fmt;
+use std::time::Duration;
+
+use serde_json::Value;
+
+use crate::history::{
+    Entry, Event, Exit, Request, Response, RunId, get_phase, get_run_id, is_final_phase,
+};
+use crate::workload::References;
+
+/// The promises of `docs/audit.md`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Promise {
+    SameResult,
+    ScheduleReplays,
+    SavedBeforeReported,
+    Durability,
+    OneRunPerKey,
+    SubmissionOrder,
+    Termination,
+    ExitCodes,
+}
+
+#[derive(Debug)]
+pub struct Violation {
+    pub promise: Promise,
+    /// The 1-based line of the history that shows the violation.
+    pub line: usize,
+    pub message: String,
+}
+
+impl fmt::Display for Violation {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(
+            formatter,
+            "line {}: {:?}: {}",
+            self.line, self.promise, self.message
+        )
+    }
+}
+
+#[derive(Debug, Default)]
+pub struct Report {
+    pub violations: Vec<Violation>,
+    /// What the history covers: commands, runs by final phase, and faults by kind.
+    pub counts: BTreeMap<String, usize>,
+}
+
+impl Report {
+    fn add_violation(&mut self, promise: Promise, line: usize, message: String) {
+        self.violations.push(Violation {
+            promise,
+            line,
+            message,
+        });
+    }
+
+    fn increment_count(&mut self, name: &str) {
+        *self.counts.entry(name.into()).or_default() += 1;
+    }
+}
+
+/// A command of the history.
+struct Operation<'a> {
+    line: usize,
+    start: Duration,
+    end: Duration,
+    request: &'a Request,
+    response: &'a Response,
+}
+
+impl<'a> Operation<'a> {
+    /// Returns the run that the request names.
+    fn get_requested_run(&self) -> Option<RunId> {
+        match *self.request {
+            Request::Status { run } | Request::Wait { run } | Request::Cancel { run } => Some(run),
+            _ => None,
+        }
+    }
+
+    /// Returns the phase that the response states for each run.
+    fn get_phases(&self) -> BTreeMap<RunId, &'a str> {
+        let rows = match &self.response.output {
+            Value::Array(rows) => rows.as_slice(),
+            output => std::slice::from_ref(output),
+        };
+        rows.iter()
+            .filter_map(|row| get_run_id(row).zip(get_phase(row)))
+            .collect()
+    }
+}
+
+/// All attempts to submit one key.
+struct Submission<'a> {
+    workload: &'a str,
+    first_attempt: &'a Operation<'a>,
+    /// The run and the operation of the first acknowledgement.
+    acknowledgement: Option<(RunId, &'a Operation<'a>)>,
+}
+
+/// Submissions by key.
+type Submissions<'a> = BTreeMap<&'a str, Submission<'a>>;
+
+pub fn check_history(entries: &[Entry], references: &References) -> Report {
+    let mut report = Report::default();
+    let operations = collect_operations(entries);
+    let submissions = log::collect_submissions(&operations, &mut report);
+    results::check_results(&operations, &submissions, references, &mut report);
+    log::check_log(&operations, &submissions, &mut report);
+    for operation in &operations {
+        check_exit_code(operation, &mut report);
+    }
+    check_events(entries, &submissions, &mut report);
+    count_runs(entries, &operations, &submissions, &mut report);
+    report.violations.sort_by_key(|violation| violation.line);
+    report
+}
+
+fn collect_operations(entries: &[Entry]) -> Vec<Operation<'_>> {
+    let mut operations = Vec::new();
+    for (
+        &Entry {
+            start,
+            end,
+            ref event,
+        },
+        line,
+    ) in entries.iter().zip(1..)
+    {
+        if let Event::Command { request, response } = event {
+            operations.push(Operation {
+                line,
+                start,
+                end,
+                request,
+                response,
+            });
+        }
+    }
+    operations.sort_by_key(|operation| operation.end);
+    operations
+}
+
+fn check_exit_code(operation: &Operation, report: &mut Report) {
+    let Response {
+        exit,
+        output,
+        stderr,
+        ..
+    } = operation.response;
+    let expected_code = match (operation.request, output["verdict"].as_str()) {
+        (Request::Replay { .. }, _) | (_, Some("violation")) => 1,
+        (_, Some("verified" | "witness")) => 0,
+        (_, None) if output.is_object() || output.is_array() => 0,
+        _ => 3,
+    };
+    if ![Exit::Code(expected_code), Exit::Interrupted].contains(exit) {
+        let request = operation.request;
+        let message =
+            format!("{request:?} ended with {exit:?}, expected {expected_code}: {stderr}");
+        report.add_violation(Promise::ExitCodes, operation.line, message);
+    }
+}
+
+fn check_events(entries: &[Entry], submissions: &Submissions, report: &mut Report) {
+    for (entry, line) in entries.iter().zip(1..) {
+        match &entry.event {
+            Event::NodeExited { node, status } => {
+                report.add_violation(
+                    Promise::Termination,
+                    line,
+                    format!("node {node} ended with {status}"),
+                );
+            }
+            Event::RecoveryTimedOut { .. } => {
+                report.add_violation(
+                    Promise::Termination,
+                    line,
+                    "the nodes did not recover".into(),
+                );
+            }
+            Event::NoQuorum => log::check_quorum(entry, submissions, report),
+            Event::Fault { kind, .. } => report.increment_count(&format!("faults: {kind}")),
+            Event::Command { .. } => report.increment_count("commands"),
+            Event::Header { .. } | Event::FaultsRemoved => {}
+        }
+    }
+}
+
+fn count_runs(
+    entries: &[Entry],
+    operations: &[Operation],
+    submissions: &Submissions,
+    report: &mut Report,
+) {
+    let affected_runs: BTreeSet<_> = entries
+        .iter()
+        .filter_map(|entry| match entry.event {
+            Event::Fault { active_run, .. } => active_run,
+            _ => None,
+        })
+        .collect();
+    let phases: BTreeMap<_, _> = operations
+        .iter()
+        .flat_map(Operation::get_phases)
+        .filter(|(_, phase)| is_final_phase(phase))
+        .collect();
+    for (run, _) in submissions
+        .values()
+        .filter_map(|submission| submission.acknowledgement)
+    {
+        let phase = phases.get(&run).unwrap_or(&"unfinished");
+        report.increment_count(&format!("runs: {phase}"));
+        if affected_runs.contains(&run) {
+            report.increment_count(&format!("runs active at a fault: {phase}"));
+        }
+    }
+}

@@ -1,0 +1,252 @@
+//! The checker accepts a correct history, and rejects it after each kind of alteration.
+
+use std::time::Duration;
+
+use fleetcheck_audit::check::{Promise, check_history};
+use fleetcheck_audit::history::{Entry, Event, Exit, Request, Response};
+use fleetcheck_audit::workload::References;
+use serde_json::{Value, json};
+
+// Indices into `build_history`.
+const FIRST_SUBMISSION: usize = 1;
+const RETRIED_SUBMISSION: usize = 2;
+const PROGRESS: usize = 4;
+const WAIT: usize = 5;
+const CANCEL: usize = 6;
+const LISTING: usize = 7;
+const STATUS: usize = 8;
+const REPLAY: usize = 9;
+
+fn build_result() -> Value {
+    json!({
+        "verdict": "violation", "saved": true, "run_id": "1", "states": 6, "level_counts": [1, 2, 3],
+        "state_digest": "0f", "worker_states": [4, 2], "elapsed_seconds": 1.5,
+        "violation": { "property": "never lost", "schedule": "steps" },
+    })
+}
+
+/// Run 1 ends with a violation, and run 2 is cancelled. Command i starts at 10 i s and takes 5 s.
+fn build_history() -> Vec<Entry> {
+    let build_submission = |key: &str| Request::Submit {
+        key: key.into(),
+        workload: "defect".into(),
+    };
+    let progress = json!({ "verdict": "incomplete", "run_id": "1", "phase": "running", "level_counts": [1, 2] });
+    let cancelled = json!({ "id": 2, "phase": "cancelled" });
+    let replay = Request::Replay {
+        workload: "defect".into(),
+        schedule: "steps".into(),
+    };
+    let commands = [
+        (Request::List, 0, json!([])),
+        (build_submission("a"), 0, json!({ "run_id": "1" })),
+        (build_submission("a"), 0, json!({ "run_id": "1" })),
+        (build_submission("b"), 0, json!({ "run_id": "2" })),
+        (Request::Status { run: 1 }, 3, progress),
+        (Request::Wait { run: 1 }, 1, build_result()),
+        (Request::Cancel { run: 2 }, 0, cancelled.clone()),
+        (
+            Request::List,
+            0,
+            json!([cancelled, { "id": 1, "phase": "violation" }]),
+        ),
+        (Request::Status { run: 1 }, 1, build_result()),
+        (
+            replay,
+            1,
+            json!({ "outcome": "reproduced", "violation": { "property": "never lost" } }),
+        ),
+    ];
+    let entries = commands
+        .into_iter()
+        .zip(0..)
+        .map(|((request, code, output), index)| {
+            let schedule_file = matches!(request, Request::Wait { .. }).then(|| "steps".into());
+            let response = Response {
+                arguments: Vec::new(),
+                exit: Exit::Code(code),
+                output,
+                stderr: String::new(),
+                schedule_file,
+            };
+            build_entry(
+                10 * index,
+                10 * index + 5,
+                Event::Command { request, response },
+            )
+        });
+    entries.collect()
+}
+
+fn build_entry(start_seconds: u64, end_seconds: u64, event: Event) -> Entry {
+    Entry {
+        start: Duration::from_secs(start_seconds),
+        end: Duration::from_secs(end_seconds),
+        event,
+    }
+}
+
+fn get_response(history: &mut [Entry], index: usize) -> &mut Response {
+    match &mut history[index].event {
+        Event::Command { response, .. } => response,
+        event => panic!("entry {index} is {event:?}, expected a command"),
+    }
+}
+
+fn list_violated_promises(alter_history: impl FnOnce(&mut Vec<Entry>)) -> Vec<Promise> {
+    let mut history = build_history();
+    alter_history(&mut history);
+    let references = References::from([("defect".into(), build_result())]);
+    check_history(&history, &references)
+        .violations
+        .iter()
+        .map(|violation| violation.promise)
+        .collect()
+}
+
+#[track_caller]
+fn assert_rejected(expected: Promise, alter_history: impl FnOnce(&mut Vec<Entry>)) {
+    let promises = list_violated_promises(alter_history);
+    assert!(
+        promises.contains(&expected),
+        "expected {expected:?} among {promises:?}"
+    );
+}
+
+#[test]
+fn accepts_correct_history() {
+    assert_eq!(list_violated_promises(|_| {}), []);
+}
+
+#[test]
+fn rejects_altered_output() {
+    let alterations = [
+        (WAIT, "/verdict", json!("verified"), Promise::SameResult),
+        (WAIT, "/states", json!(5), Promise::SameResult),
+        (WAIT, "/level_counts", json!([1, 3, 2]), Promise::SameResult),
+        (WAIT, "/state_digest", json!("1f"), Promise::SameResult),
+        (WAIT, "/worker_states", json!([4, 1]), Promise::SameResult),
+        (WAIT, "/run_id", json!("2"), Promise::SameResult),
+        (
+            STATUS,
+            "/violation/schedule",
+            json!("steps "),
+            Promise::SameResult,
+        ),
+        (
+            PROGRESS,
+            "/level_counts",
+            json!([1, 1]),
+            Promise::SameResult,
+        ),
+        (CANCEL, "/phase", json!("failed"), Promise::SameResult),
+        (WAIT, "/saved", json!(false), Promise::SavedBeforeReported),
+        (STATUS, "/elapsed_seconds", json!(2.5), Promise::Durability),
+        (LISTING, "/1/phase", json!("running"), Promise::Durability),
+        (LISTING, "/0/phase", json!("verified"), Promise::Durability),
+        (LISTING, "", json!([]), Promise::Durability),
+        (LISTING, "/0/id", json!(3), Promise::OneRunPerKey),
+        (
+            RETRIED_SUBMISSION,
+            "/run_id",
+            json!("3"),
+            Promise::OneRunPerKey,
+        ),
+        (
+            FIRST_SUBMISSION,
+            "/run_id",
+            json!("3"),
+            Promise::SubmissionOrder,
+        ),
+        (REPLAY, "/outcome", json!("gone"), Promise::ScheduleReplays),
+        (
+            REPLAY,
+            "/violation/property",
+            json!("other"),
+            Promise::ScheduleReplays,
+        ),
+    ];
+    for (index, pointer, value, expected) in alterations {
+        let promises = list_violated_promises(|history| {
+            *get_response(history, index)
+                .output
+                .pointer_mut(pointer)
+                .unwrap() = value;
+        });
+        assert!(
+            promises.contains(&expected),
+            "{pointer} of entry {index}: expected {expected:?} among {promises:?}"
+        );
+    }
+}
+
+#[test]
+fn rejects_stale_read_unless_it_overlaps_the_end_of_the_run() {
+    assert_rejected(Promise::Durability, |history| {
+        history.push(build_entry(56, 60, history[PROGRESS].event.clone()))
+    });
+    let promises = list_violated_promises(|history| {
+        history.push(build_entry(54, 60, history[PROGRESS].event.clone()))
+    });
+    assert_eq!(promises, []);
+}
+
+#[test]
+fn rejects_run_that_overtakes_an_earlier_one() {
+    assert_rejected(Promise::SubmissionOrder, |history| {
+        get_response(history, LISTING).output =
+            json!([{ "id": 2, "phase": "running" }, { "id": 1, "phase": "queued" }]);
+    });
+}
+
+#[test]
+fn rejects_acknowledgement_without_quorum() {
+    assert_rejected(Promise::SavedBeforeReported, |history| {
+        history.push(build_entry(29, 36, Event::NoQuorum))
+    });
+}
+
+#[test]
+fn rejects_cancellation_without_request() {
+    assert_rejected(Promise::SameResult, |history| drop(history.remove(CANCEL)));
+}
+
+#[test]
+fn rejects_different_schedule_file() {
+    assert_rejected(Promise::SameResult, |history| {
+        get_response(history, WAIT).schedule_file = None
+    });
+}
+
+#[test]
+fn rejects_schedule_without_replay() {
+    assert_rejected(Promise::ScheduleReplays, |history| history.truncate(REPLAY));
+}
+
+#[test]
+fn rejects_unfinished_run_and_failed_node() {
+    assert_rejected(Promise::Termination, |history| history.truncate(WAIT));
+    let exit = Event::NodeExited {
+        node: 0,
+        status: "exit status: 4".into(),
+    };
+    for event in [
+        exit,
+        Event::RecoveryTimedOut {
+            last_status: Value::Null,
+        },
+    ] {
+        assert_rejected(Promise::Termination, |history| {
+            history.push(build_entry(0, 0, event))
+        });
+    }
+}
+
+#[test]
+fn rejects_unexpected_exit() {
+    for exit in [Exit::Code(0), Exit::Code(4), Exit::Signal, Exit::TimedOut] {
+        assert_rejected(Promise::ExitCodes, |history| {
+            get_response(history, WAIT).exit = exit
+        });
+    }
+}

@@ -33,6 +33,9 @@ overloaded machine:
 - A survey whose relays timed out called every voter directly. Hundreds of candidates then starved each
   other for over 30 s. Relayed calls no longer fall back, and workers' delays widen while no leader
   emerges.
+- Without that fallback, the test that stops the first 8 nodes of a group hung: relays were tried in
+  order of id, and their failures were forgotten before the ninth was reached. The order is now random,
+  and a node that failed is tried last.
 - With 38 nodes per core, the leader's one thread got too little time, and one start took over 40 s.
   The heartbeat interval and the lease now grow with the number of nodes that share a core.
 

@@ -10,6 +10,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
+use rand::seq::SliceRandom;
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, sleep, timeout};
 
@@ -24,7 +25,7 @@ const MIN_RELAYED_NODE_COUNT: usize = 2 * GROUP_SIZE as usize;
 /// A relay that stays silent for this long is replaced. The time doubles with each attempt.
 const RELAY_TIMEOUT: Duration = Duration::from_millis(300);
 const MAX_RELAY_ATTEMPTS: u32 = 5;
-/// The time for which a failure affects the choice of routes and relays.
+/// The time for which a failure affects the choice between the relayed and the direct route.
 const PENALTY_TIME: Duration = Duration::from_secs(10);
 /// Calls are collected until none has arrived for this long, at most `MAX_LINGER_COUNT` times.
 const BATCH_LINGER: Duration = Duration::from_millis(1);
@@ -131,7 +132,7 @@ impl Router {
                     routes.missed_by_relay_at.insert(target.node_id, now);
                     return None;
                 }
-                None => _ = routes.failed_as_relay_at.insert(relay.node_id, now),
+                None => routes.record_relay_failure(relay.node_id),
             }
         }
         None
@@ -145,25 +146,31 @@ impl Routes {
             && !is_penalized(&self.missed_directly_at, node)
     }
 
-    /// Keeps the group's relay until it fails, and then prefers the group's other members. If every
-    /// candidate has failed recently, takes the one that failed first. `calls` is not empty.
+    fn record_relay_failure(&mut self, relay: NodeId) {
+        self.failed_as_relay_at.insert(relay, Instant::now());
+        self.relays.retain(|_, target| target.node_id != relay);
+    }
+
+    /// Keeps the group's relay until it fails. Its successor is a target or another group's relay:
+    /// one that never failed, or else the one that failed first. `calls` is not empty.
     fn select_relay(&mut self, calls: &[Call]) -> Target {
         let group = calls[0].target.node_id / GROUP_SIZE;
-        let targets = calls.iter().map(|call| &call.target);
-        let candidates = (self.relays.get(&group).into_iter())
-            .chain(targets)
-            .chain(self.relays.values());
+        if let Some(relay) = self.relays.get(&group) {
+            return relay.clone();
+        }
+        // Nodes with adjacent ids often fail together, so the order is random.
+        let mut targets: Vec<&Target> = calls.iter().map(|call| &call.target).collect();
+        targets.shuffle(&mut rand::rng());
         let get_last_failure = |node: &&Target| {
             let failures = [&self.failed_as_relay_at, &self.missed_by_relay_at];
-            let times = failures
+            failures
+                .map(|times| times.get(&node.node_id))
                 .into_iter()
-                .filter_map(|times| times.get(&node.node_id));
-            times.max().filter(|time| time.elapsed() < PENALTY_TIME)
+                .max()
         };
-        let relay = candidates
-            .min_by_key(get_last_failure)
-            .expect("there is a target")
-            .clone();
+        let candidates = targets.into_iter().chain(self.relays.values());
+        let relay = candidates.min_by_key(get_last_failure);
+        let relay = relay.expect("there is a target").clone();
         self.relays.insert(group, relay.clone());
         relay
     }

@@ -9,6 +9,7 @@
 //! | `search` | Checks the ledger and decides the next round; replicated on every member |
 //! | `node` | Joins them into a [`Participant`] |
 
+mod allocator;
 mod bits;
 mod checksum;
 mod cpu;

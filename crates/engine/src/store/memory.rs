@@ -5,6 +5,7 @@ use std::sync::Once;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 
 use crate::EngineError;
+use crate::allocator::set_immediate_release;
 
 /// The resident size is read again after this share of the limit has been allocated.
 const MEASUREMENT_DIVISOR: u64 = 128;
@@ -32,6 +33,7 @@ pub struct MemoryBudget {
     used: AtomicU64,
     allocated_since_measurement: AtomicU64,
     is_nearly_full: AtomicBool,
+    releases_immediately: AtomicBool,
     huge_pages: Once,
 }
 
@@ -57,6 +59,7 @@ impl MemoryBudget {
             used: AtomicU64::new(0),
             allocated_since_measurement: AtomicU64::new(0),
             is_nearly_full: AtomicBool::new(false),
+            releases_immediately: AtomicBool::new(false),
             huge_pages: Once::new(),
         }
     }
@@ -97,9 +100,14 @@ impl MemoryBudget {
     }
 
     fn measure_process(&self) -> Result<(), EngineError> {
-        let resident = get_resident_bytes();
+        let mut resident = get_resident_bytes();
+        if resident > self.limit / 2 {
+            self.releases_immediately.store(true, Relaxed);
+            set_immediate_release(true);
+            resident = get_resident_bytes();
+        }
         self.is_nearly_full
-            .store(resident > self.limit / 8 * 7, Relaxed);
+            .store(resident > self.limit / 4 * 3, Relaxed);
         // The margin covers what is allocated before the next measurement.
         if resident > self.limit - self.limit / 32 {
             let remedy = match self.can_spill {
@@ -112,6 +120,14 @@ impl MemoryBudget {
             )));
         }
         Ok(())
+    }
+}
+
+impl Drop for MemoryBudget {
+    fn drop(&mut self) {
+        if *self.releases_immediately.get_mut() {
+            set_immediate_release(false);
+        }
     }
 }
 

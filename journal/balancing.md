@@ -1,0 +1,48 @@
+# Balancing: stragglers, hot shards and a duplicate filter
+
+All figures come from one heavily loaded 32-core machine. Byte and state counts do not depend on that.
+
+## Shards sized by speed
+
+Every level waits for its slowest member. Stealing does not help on models with locality: a state costs
+less to expand than to send twice. So the slow member must own fewer states.
+
+Moving a state costs about as much as expanding it twice, and a move repeats the current level. The rules
+follow from that:
+
+- The trigger is each member's time over all levels under the current map, not over one level, so that
+  noise cancels. The slowest must exceed the mean by a quarter and by 0.5 s.
+- More than two thirds of the search must seem to remain, judged from the growth of the levels.
+- Speeds are applied once per epoch.
+- A fast member gets at most 1.1 times its share. With the 12% excess that rebalancing tolerates, the
+  fullest member stays within 1.25 times the mean. Lifting the cap until memory matters was not built: the
+  states would have to move back when they are most numerous. The price is that a cluster in which half of
+  the machines are slow gains at most 10%.
+
+`large` on 12 pinned workers, one of which shared its core with a busy loop; two runs each, the two
+settings side by side on different cores:
+
+| | Wall seconds | Fullest member / mean |
+|---|---|---|
+| Shares by thread count (`ignore_speeds`) | 25.0, 24.6 | 1.01 |
+| Shares by speed | 11.2, 9.6 | 1.10 |
+
+## Hot shards
+
+On 16 workers the fullest member ended at 1.07 times the mean for `large` with the skewed test hash, which
+sends 15 of 16 cores to one range, and at 1.09 for `hot_counters.m`. One run each.
+
+## Sender-side duplicate filter
+
+Commit 339e2d0 added an exact, direct-mapped cache of the states that a thread sent in the level, which kept
+the greatest tag. Commit 4405a14 removed it. Bytes sent per state on 8 workers:
+
+| Model | No filter | 4,096 slots | 262,144 slots |
+|---|---|---|---|
+| Outbox, `medium` | 0.21 | 0.20 | 0.19 |
+| German, 5 nodes | 3.06 | 3.06 | 3.02 |
+| `top_spin.m` | 31.55 | 31.53 | 31.28 |
+
+It saved at most 10% of the bytes, where there are few anyway, and every run with it took at least 9% more
+processor time. The likely reason is that edge-lean reduction already removes the duplicates that commuting
+rules produce, and that the rest come from different senders.

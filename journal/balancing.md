@@ -46,3 +46,21 @@ the greatest tag. Commit 4405a14 removed it. Bytes sent per state on 8 workers:
 It saved at most 10% of the bytes, where there are few anyway, and every run with it took at least 9% more
 processor time. The likely reason is that edge-lean reduction already removes the duplicates that commuting
 rules produce, and that the rest come from different senders.
+
+## The memory limit
+
+`large` on 8 threads peaks at about 3.4 GiB without a limit. With `--memory-limit 676MiB`, a fifth of that, it
+peaked at 624 MiB and took 1.3, 1.6 and 1.4 times as long. The spill files fitted in the page cache, so a
+machine without spare memory will be slower.
+
+With mimalloc, smaller models then ended as incomplete although their live data fitted: the allocator keeps
+freed pages for a second, and spilling frees many times the limit in that time.
+
+| Attempt | Result |
+|---|---|
+| Force a collection above three quarters of the limit | Enough for one thread. With 4, `top_spin.m` and `chain_replication.m` still failed at 200 MiB. |
+| Also set the purge delay to 0 above five eighths | `chain_replication.m` still failed, and `top_spin.m` on 8 threads exceeded 250 MiB by 0.4%. |
+| Do so above half, and spill everything above three quarters instead of seven eighths | All three finished, at most at 91% of the limit. |
+
+The figures for `large` are from the first attempt. The bound rests on measuring the resident size after each
+128th of the limit that is allocated, so a single allocation that is large relative to the limit can pass it.

@@ -85,7 +85,10 @@ fn measure_case(
     repeat_count: usize,
 ) -> Result<Vec<Series>> {
     let mut entries = Vec::new();
-    for checker in checkers.iter().filter(|checker| checker.supports(case)) {
+    for checker in checkers
+        .iter()
+        .filter(|checker| checker.supports_case(case))
+    {
         let workload = Workload::create(case, thread_count)?;
         let compile_time = checker.compile_model(&workload)?;
         let series = Series::new(checker.get_name(), &workload, compile_time);

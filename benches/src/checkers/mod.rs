@@ -25,7 +25,7 @@ const VERIFIER_FILE: &str = "verifier";
 pub trait Checker {
     fn get_name(&self) -> String;
 
-    fn supports(&self, _case: &Case) -> bool {
+    fn supports_case(&self, _case: &Case) -> bool {
         true
     }
 

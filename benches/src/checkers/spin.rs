@@ -27,7 +27,7 @@ impl Checker for Spin {
         "spin".into()
     }
 
-    fn supports(&self, case: &Case) -> bool {
+    fn supports_case(&self, case: &Case) -> bool {
         case.promela_twin.is_some()
     }
 

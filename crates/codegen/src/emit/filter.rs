@@ -39,7 +39,7 @@ impl Emitter<'_> {
                     .store(MemFlagsData::trusted(), bits, set, 8 * word as i32);
             }
         }
-        self.return_status(Status::True);
+        self.emit_return(Status::True);
     }
 
     /// Returns a non-zero value if some guard of `plan` holds or fails.
@@ -166,7 +166,7 @@ impl Emitter<'_> {
         self.builder.def_var(has_failed, no);
         if can_speculate(condition) {
             self.failure_flag = Some(has_failed);
-            let flag = self.speculate(|emitter| emitter.emit_flag(condition));
+            let flag = self.emit_speculatively(|emitter| emitter.emit_flag(condition));
             self.failure_flag = None;
             return (flag, self.builder.use_var(has_failed));
         }

@@ -10,6 +10,7 @@ mod call;
 mod condition;
 mod control;
 mod filter;
+mod operand;
 mod patterns;
 mod routine;
 mod row_sort;
@@ -24,8 +25,8 @@ use cranelift_frontend::{FuncInstBuilder, FunctionBuilder, Variable};
 use fleetcheck_model::FailureId;
 use fleetcheck_model::ir::{Expr, Kind, Label};
 
-use self::access::Locals;
 use self::call::Budget;
+use self::operand::Locals;
 use self::speculation::Speculation;
 use self::state::StateStorage;
 use crate::runtime::Runtime;
@@ -133,7 +134,7 @@ impl<'a> Emitter<'a> {
 
     fn emit_value(&mut self, expr: &Expr) -> Value {
         if self.should_begin_speculation(expr) {
-            return self.speculate(|emitter| emitter.emit_value(expr));
+            return self.emit_speculatively(|emitter| emitter.emit_value(expr));
         }
         match expr.get_kind() {
             Kind::Constant(value) => return self.emit_constant(*value),
@@ -184,7 +185,7 @@ impl<'a> Emitter<'a> {
 
     fn emit_flag(&mut self, expr: &Expr) -> Value {
         if self.should_begin_speculation(expr) {
-            return self.speculate(|emitter| emitter.emit_flag(expr));
+            return self.emit_speculatively(|emitter| emitter.emit_flag(expr));
         }
         match expr.get_kind() {
             Kind::Binary(operator, left, right, _)

@@ -90,15 +90,15 @@ impl Emitter<'_> {
         self.builder.block_params(self.stop_block)[0]
     }
 
-    pub(super) fn return_status(&mut self, status: Status) {
+    pub(super) fn emit_return(&mut self, status: Status) {
         let code = self.emit_constant(status.encode());
         self.ins().return_(&[code]);
     }
 
     pub(super) fn end_routine(&mut self, false_block: Block) {
-        self.return_status(Status::True);
+        self.emit_return(Status::True);
         self.enter_block(false_block);
-        self.return_status(Status::False);
+        self.emit_return(Status::False);
         let status = self.enter_stop_block();
         self.ins().return_(&[status]);
     }

@@ -41,7 +41,7 @@ impl Emitter<'_> {
     }
 
     /// Runs `emit`, which emits an expression that satisfies [`can_speculate`], without branches.
-    pub(super) fn speculate(&mut self, emit: impl FnOnce(&mut Self) -> Value) -> Value {
+    pub(super) fn emit_speculatively(&mut self, emit: impl FnOnce(&mut Self) -> Value) -> Value {
         self.speculation = Some(Speculation::default());
         let result = emit(self);
         self.speculation = None;

@@ -1,31 +1,26 @@
 //! `fleetcheck cluster`.
 
-use std::net::TcpListener;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 
-use anyhow::{Context, Result, ensure};
-use clap::{Args, Subcommand, ValueEnum};
+use anyhow::{Context, Result};
+use clap::{Args, Subcommand};
 use fleetcheck_cluster::NodeId;
-use fleetcheck_cluster::config::{CLUSTER_FILE_NAME, ClusterConfig, NodeConfig, Role, VoterPolicy};
-use fleetcheck_cluster::launcher::{
-    DEFAULT_COORDINATOR_COUNT, LaunchOptions, LocalCluster, list_roles,
-};
+use fleetcheck_cluster::config::{NodeConfig, Role};
+use fleetcheck_cluster::launcher::{LaunchOptions, LocalCluster};
 use signal_hook::consts::{SIGINT, SIGTERM};
 use signal_hook::iterator::Signals;
 
 use super::cluster_arguments::{
     ClientArguments, ClusterFileArgument, WorkerResourceArguments, load_config, mark_invalid,
 };
+use super::cluster_shape::{
+    ShapeArguments, add_default_port, create_cluster, load_or_create_cluster,
+};
 use crate::arguments::LogArguments;
 use crate::dashboard::{DashboardArguments, start_dashboard};
 use crate::exit::ExitStatus;
 use crate::output::status::format_cluster_status;
-use crate::output::{print_json, print_stdout, read_text_file};
-
-const DEFAULT_PORT: u16 = 7400;
-const DEFAULT_WORKER_COUNT: u16 = 4;
-/// Below the ports that Linux gives to outgoing connections.
-const LOOPBACK_PORTS: std::ops::Range<u16> = 10_000..32_768;
+use crate::output::{print_json, print_stdout};
 
 #[derive(Debug, Subcommand)]
 #[command(after_help = "\
@@ -44,27 +39,6 @@ pub enum ClusterCommand {
     Add(AddArguments),
     /// Remove a node from a running cluster for good
     Remove(RemoveArguments),
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, ValueEnum)]
-enum Voters {
-    /// Survives the loss of any third of the nodes
-    All,
-    /// Stops when a majority of the coordinators is lost
-    Coordinators,
-}
-
-#[derive(Args, Debug)]
-struct ShapeArguments {
-    /// The number of coordinators [default: 3]
-    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(1..=100))]
-    coordinators: Option<u16>,
-    /// The number of workers on loopback [default: 4]
-    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(1..=10_000))]
-    workers: Option<u16>,
-    /// The nodes that vote in the log [default: all]
-    #[arg(long, value_enum)]
-    voters: Option<Voters>,
 }
 
 #[derive(Args, Debug)]
@@ -155,64 +129,6 @@ pub fn run_cluster(command: &ClusterCommand) -> Result<ExitStatus> {
     Ok(ExitStatus::Success)
 }
 
-fn create_cluster(
-    directory: &Path,
-    hosts_file: Option<&Path>,
-    shape: &ShapeArguments,
-) -> Result<ClusterConfig> {
-    let coordinator_count = shape
-        .coordinators
-        .map_or(DEFAULT_COORDINATOR_COUNT, usize::from);
-    let worker_count = usize::from(shape.workers.unwrap_or(DEFAULT_WORKER_COUNT));
-    let addresses = match hosts_file {
-        Some(path) => read_hosts(path, coordinator_count),
-        None => find_loopback_addresses(coordinator_count + worker_count),
-    };
-    let addresses = addresses.map_err(mark_invalid)?;
-    let roles = list_roles(coordinator_count, addresses.len() - coordinator_count);
-    let nodes = roles
-        .zip(addresses)
-        .map(|(role, address)| NodeConfig { role, address });
-    let voters = match shape.voters {
-        None | Some(Voters::All) => VoterPolicy::All,
-        Some(Voters::Coordinators) => VoterPolicy::Coordinators,
-    };
-    ClusterConfig::create(directory, nodes.collect(), voters).map_err(mark_invalid)
-}
-
-fn read_hosts(path: &Path, coordinator_count: usize) -> Result<Vec<String>> {
-    let text = read_text_file(path)?;
-    let lines = text.lines().filter_map(|line| line.split('#').next());
-    let hosts = lines.flat_map(str::split_whitespace);
-    let addresses: Vec<String> = hosts.map(add_default_port).collect();
-    ensure!(
-        addresses.len() > coordinator_count,
-        "{} lists {} hosts, but {coordinator_count} coordinators and a worker need more",
-        path.display(),
-        addresses.len()
-    );
-    Ok(addresses)
-}
-
-fn add_default_port(host: &str) -> String {
-    if host.contains(':') && !host.ends_with(']') {
-        host.to_owned()
-    } else {
-        format!("{host}:{DEFAULT_PORT}")
-    }
-}
-
-/// Starts at a random port, so that clusters that are not running rarely share one.
-fn find_loopback_addresses(count: usize) -> Result<Vec<String>> {
-    let first_port = rand::random_range(LOOPBACK_PORTS);
-    let ports = (first_port..LOOPBACK_PORTS.end).chain(LOOPBACK_PORTS.start..first_port);
-    let addresses = ports.map(|port| format!("127.0.0.1:{port}"));
-    let free = addresses.filter(|address| TcpListener::bind(address).is_ok());
-    let free: Vec<String> = free.take(count).collect();
-    ensure!(free.len() == count, "fewer than {count} ports are free");
-    Ok(free)
-}
-
 fn run_all_nodes(arguments: &UpArguments) -> Result<()> {
     let (config, data_directory) = match (&arguments.cluster, arguments.data_dir.clone()) {
         (Some(path), data_directory) => {
@@ -245,30 +161,6 @@ fn run_all_nodes(arguments: &UpArguments) -> Result<()> {
     ))?;
     signals.forever().next();
     Ok(())
-}
-
-fn load_or_create_cluster(directory: &Path, shape: &ShapeArguments) -> Result<ClusterConfig> {
-    let path = directory.join(CLUSTER_FILE_NAME);
-    if !path.exists() {
-        return create_cluster(directory, None, shape);
-    }
-    let config = load_config(&path)?;
-    let has_count = |role, expected: Option<u16>| {
-        expected.is_none_or(|expected| config.count_nodes(role) == usize::from(expected))
-    };
-    let is_wide = config.voters == VoterPolicy::All;
-    if has_count(Role::Coordinator, shape.coordinators)
-        && has_count(Role::Worker, shape.workers)
-        && shape
-            .voters
-            .is_none_or(|voters| (voters == Voters::All) == is_wide)
-    {
-        return Ok(config);
-    }
-    Err(mark_invalid(anyhow::anyhow!(
-        "{} describes a different cluster; omit the options or choose another --data-dir",
-        path.display()
-    )))
 }
 
 fn add_nodes(arguments: &AddArguments) -> Result<()> {

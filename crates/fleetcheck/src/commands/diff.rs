@@ -11,7 +11,8 @@ use serde::Serialize;
 
 use crate::arguments::LogArguments;
 use crate::exit::{CommandError, ExitStatus};
-use crate::output::text::{format_facts, format_headline, format_reductions};
+use crate::output::facts::{format_facts, format_reductions};
+use crate::output::text::format_headline;
 use crate::output::{print_json, print_stdout};
 use crate::runner::load_result;
 

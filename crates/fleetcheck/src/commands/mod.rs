@@ -3,6 +3,7 @@
 mod check;
 mod cluster;
 mod cluster_arguments;
+mod cluster_shape;
 mod diff;
 mod init;
 mod node;

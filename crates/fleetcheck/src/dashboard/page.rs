@@ -10,6 +10,7 @@ use fleetcheck_protocol::status::{
 use indicatif::{HumanBytes, HumanCount};
 use maud::{Markup, html};
 
+use crate::output::facts::Fact;
 use crate::output::html::{format_percent, render_bar, render_facts, render_page};
 
 const RELOAD_SECONDS: u32 = 2;
@@ -81,7 +82,7 @@ fn render_summary(status: &ClusterStatus) -> Markup {
     html! { section #progress { h2 { "Progress" } (render_facts(&facts)) } }
 }
 
-fn list_run_facts(run: &RunStatus) -> Vec<(&'static str, Vec<String>)> {
+fn list_run_facts(run: &RunStatus) -> Vec<Fact> {
     let progress = &run.progress;
     let phase = if run.is_active {
         &progress.phase

@@ -3,7 +3,7 @@
 use indicatif::HumanCount;
 use maud::{DOCTYPE, Markup, PreEscaped, html};
 
-use super::text::Fact;
+use super::facts::Fact;
 
 const STYLE: &str = include_str!("../../web/style.css");
 

@@ -5,8 +5,9 @@ use indicatif::HumanCount;
 use itertools::Itertools;
 use maud::{Markup, PreEscaped, html};
 
+use super::facts::list_facts;
 use super::html::{render_bar, render_facts, render_levels, render_page};
-use super::text::{format_bindings, format_headline, list_facts};
+use super::text::{format_bindings, format_headline};
 
 const SCRIPT: &str = include_str!("../../web/report.js");
 

@@ -30,7 +30,7 @@ pub fn create_http_agent() -> ureq::Agent {
 }
 
 /// Returns the status code and the body.
-pub fn fetch_url(url: &str, headers: &[(&str, &str)]) -> (u16, String) {
+fn fetch_url(url: &str, headers: &[(&str, &str)]) -> (u16, String) {
     let request = (headers.iter()).fold(create_http_agent().get(url), |request, &(name, value)| {
         request.header(name, value)
     });

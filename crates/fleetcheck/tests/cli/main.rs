@@ -5,6 +5,7 @@ mod browser;
 mod cluster_commands;
 mod counterexamples;
 mod dashboard;
+mod documentation;
 mod input;
 mod local_cluster;
 mod model_library;

@@ -52,26 +52,26 @@ fn a_one_way_partition_between_workers_evicts_the_isolated_one() {
     let expected = sandbox.check_model(SMALL, 0);
     let mut cluster = TestCluster::start(&sandbox, 4);
     // The worker with the highest id accepts all of its links, so all pass through the proxy.
-    let victim = cluster.workers[3];
-    cluster.kill_node(victim);
-    cluster.wait_for_worker_state(victim, |state| state == WorkerState::Disconnected);
-    let listener = TcpListener::bind(cluster.get_address(victim)).unwrap();
+    let faulty_worker = cluster.workers[3];
+    cluster.kill_node(faulty_worker);
+    cluster.wait_for_worker_state(faulty_worker, |state| state == WorkerState::Disconnected);
+    let listener = TcpListener::bind(cluster.get_address(faulty_worker)).unwrap();
     // Another loopback address, so that no other test can take the port.
-    let mut target: SocketAddr = cluster.get_address(victim).parse().unwrap();
+    let mut target: SocketAddr = cluster.get_address(faulty_worker).parse().unwrap();
     target.set_ip([127, 0, 0, 2].into());
-    cluster.restart_node_with_options(victim, &format!("--listen {target}"));
+    cluster.restart_node_with_options(faulty_worker, &format!("--listen {target}"));
     let is_partitioned = Arc::<AtomicBool>::default();
     spawn_proxy(listener, target, is_partitioned.clone());
-    cluster.wait_for_worker_state(victim, |state| state == WorkerState::Idle);
+    cluster.wait_for_worker_state(faulty_worker, |state| state == WorkerState::Idle);
 
     let run = cluster.submit_run(SMALL);
-    cluster.step_run_until(victim, |run| run.progress.depth >= 15);
+    cluster.step_run_until(faulty_worker, |run| run.progress.depth >= 15);
     is_partitioned.store(true, Relaxed);
-    cluster.signal_node(victim, Signal::CONT);
+    cluster.signal_node(faulty_worker, Signal::CONT);
     assert_same_result(&cluster.wait_for_result(run, 0), &expected);
     assert!(
         cluster
             .list_evictions()
-            .contains(&(victim, EvictionCause::LinkFailure))
+            .contains(&(faulty_worker, EvictionCause::LinkFailure))
     );
 }

@@ -73,17 +73,17 @@ fn a_stopped_worker_is_evicted_and_serves_the_next_run() {
     let sandbox = Sandbox::new(OUTBOX);
     let expected = sandbox.check_model(SMALL, 0);
     let cluster = TestCluster::start(&sandbox, 4);
-    let (run, victim) = (cluster.submit_run(SMALL), cluster.workers[2]);
-    cluster.step_run_until(victim, |run| run.progress.depth >= 15);
+    let (run, faulty_worker) = (cluster.submit_run(SMALL), cluster.workers[2]);
+    cluster.step_run_until(faulty_worker, |run| run.progress.depth >= 15);
     assert_same_result(&cluster.wait_for_result(run, 0), &expected);
     assert!(
         cluster
             .list_evictions()
-            .contains(&(victim, EvictionCause::HeartbeatTimeout))
+            .contains(&(faulty_worker, EvictionCause::HeartbeatTimeout))
     );
 
-    cluster.signal_node(victim, Signal::CONT);
-    cluster.wait_for_worker_state(victim, |state| state == WorkerState::Idle);
+    cluster.signal_node(faulty_worker, Signal::CONT);
+    cluster.wait_for_worker_state(faulty_worker, |state| state == WorkerState::Idle);
     let result = cluster.wait_for_result(cluster.submit_run(TINY), 0);
     assert_eq!(list_worker_states(&result).len(), 4);
 }
@@ -122,15 +122,15 @@ fn killing_a_worker_that_holds_two_million_unexpanded_states_changes_nothing() {
     let expected = sandbox.check_model("--deadlock off", 0);
     assert_eq!(expected["level_counts"][3], 4_913_000);
     let cluster = TestCluster::start(&sandbox, 2);
-    let (run, victim) = (cluster.submit_run("--deadlock off"), cluster.workers[1]);
-    let status = cluster.step_run_until(victim, |run| run.progress.depth >= 4);
+    let (run, faulty_worker) = (cluster.submit_run("--deadlock off"), cluster.workers[1]);
+    let status = cluster.step_run_until(faulty_worker, |run| run.progress.depth >= 4);
     let progress = status.live.run.unwrap().progress;
     let survivor_share = progress.owned_state_count as f64 / progress.state_count as f64;
     assert!(
         progress.queued_count as f64 * (1.0 - survivor_share) >= 2e6,
         "{progress:?}"
     );
-    cluster.signal_node(victim, Signal::KILL);
+    cluster.signal_node(faulty_worker, Signal::KILL);
     let result = cluster.wait_for_result(run, 0);
     assert_same_result(&result, &expected);
     assert_eq!(list_worker_states(&result).len(), 1);

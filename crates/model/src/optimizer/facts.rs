@@ -89,7 +89,7 @@ impl<'a> Facts<'a> {
     }
 
     /// Records a write that may or may not happen.
-    pub fn weaken(&mut self, slot: Slot, fact: Fact) {
+    pub fn weaken_fact(&mut self, slot: Slot, fact: Fact) {
         self.set(slot, self.get(slot).join(fact));
     }
 
@@ -118,7 +118,7 @@ impl<'a> Facts<'a> {
                 }
                 right
                     .into_iter()
-                    .for_each(|(slot, fact)| self.weaken(slot, fact));
+                    .for_each(|(slot, fact)| self.weaken_fact(slot, fact));
             }
             (left, right) => {
                 left.or(right)

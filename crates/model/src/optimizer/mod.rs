@@ -58,7 +58,7 @@ impl<'a> Optimizer<'a> {
         let mut body = Expr::skip();
         let mut undefined_fields = Vec::new();
         if guard.get_range().contains(1) {
-            body = propagation.rewrite(&command.body);
+            body = propagation.rewrite_expr(&command.body);
             undefined_fields = propagation.into_facts().list_undefined_fields();
         }
         let [guard, body] = locals::remove_dead_stores([guard, body]);
@@ -74,7 +74,8 @@ impl<'a> Optimizer<'a> {
     }
 
     pub fn optimize_condition(&self, condition: &Condition, entry_codes: &[Interval]) -> Condition {
-        let value = Propagation::new(self, Facts::for_state(entry_codes)).rewrite(&condition.value);
+        let value =
+            Propagation::new(self, Facts::for_state(entry_codes)).rewrite_expr(&condition.value);
         let [value] = locals::remove_dead_stores([value]);
         Condition {
             value: locals::isolate_conjuncts(value),
@@ -86,7 +87,9 @@ impl<'a> Optimizer<'a> {
     pub fn optimize_function(&self, function: &Function) -> Function {
         let facts = Facts::for_function(function.parameter_count);
         let [body] =
-            locals::remove_dead_stores([Propagation::new(self, facts).rewrite(&function.body)]);
+            locals::remove_dead_stores(
+                [Propagation::new(self, facts).rewrite_expr(&function.body)],
+            );
         Function {
             body,
             ..function.clone()

@@ -36,16 +36,16 @@ impl<'a> Propagation<'a> {
     }
 
     /// Rewrites `expr`, and continues with the facts that hold if it completes.
-    pub fn rewrite(&mut self, expr: &Expr) -> Expr {
+    pub fn rewrite_expr(&mut self, expr: &Expr) -> Expr {
         match expr.get_kind() {
             Kind::If(condition, then, otherwise) => self.rewrite_branch(condition, then, otherwise),
             Kind::All(_) | Kind::Any(_) | Kind::Block(..) => self.rewrite_partial(expr),
             Kind::Loop(body, _) => {
                 self.weaken_written_slots(body);
-                expr.map_operands(|body| self.rewrite(body))
+                expr.map_operands(|body| self.rewrite_expr(body))
             }
             _ => {
-                let result = expr.map_operands(|operand| self.rewrite(operand));
+                let result = expr.map_operands(|operand| self.rewrite_expr(operand));
                 // A node that folded into one of its operands must not be applied twice.
                 if discriminant(result.get_kind()) != discriminant(expr.get_kind()) {
                     return result;
@@ -56,8 +56,8 @@ impl<'a> Propagation<'a> {
     }
 
     fn rewrite_assuming(&mut self, condition: &Expr, truth: bool) -> Expr {
-        let condition = self.rewrite(condition);
-        self.assume(&condition, truth);
+        let condition = self.rewrite_expr(condition);
+        self.assume_condition(&condition, truth);
         condition
     }
 
@@ -67,7 +67,7 @@ impl<'a> Propagation<'a> {
         let result = expr.map_operands(|operand| match expr.get_kind() {
             Kind::All(_) => self.rewrite_assuming(operand, true),
             Kind::Any(_) => self.rewrite_assuming(operand, false),
-            _ => self.rewrite(operand),
+            _ => self.rewrite_expr(operand),
         });
         self.facts.roll_back(checkpoint);
         self.weaken_written_slots(&result);
@@ -75,7 +75,7 @@ impl<'a> Propagation<'a> {
     }
 
     fn rewrite_branch(&mut self, condition: &Expr, then: &Expr, otherwise: &Expr) -> Expr {
-        let condition = self.rewrite(condition);
+        let condition = self.rewrite_expr(condition);
         let (then, then_delta) = self.rewrite_arm(&condition, true, then);
         let (otherwise, otherwise_delta) = self.rewrite_arm(&condition, false, otherwise);
         self.facts.merge_branches(then_delta, otherwise_delta);
@@ -87,8 +87,8 @@ impl<'a> Propagation<'a> {
             return (Expr::skip(), None);
         }
         let checkpoint = self.facts.create_checkpoint();
-        self.assume(condition, truth);
-        let arm = self.rewrite(arm);
+        self.assume_condition(condition, truth);
+        let arm = self.rewrite_expr(arm);
         let delta = Some(self.facts.roll_back(checkpoint)).filter(|_| !arm.is_divergent());
         (arm, delta)
     }
@@ -96,7 +96,8 @@ impl<'a> Propagation<'a> {
     fn weaken_written_slots(&mut self, expr: &Expr) {
         if expr.get_effects().intersects(WRITE_EFFECTS) {
             self.optimizer.visit_writes(expr, &mut |base, slot, range| {
-                self.facts.weaken((base, slot), Fact::from_range(range));
+                self.facts
+                    .weaken_fact((base, slot), Fact::from_range(range));
             });
         }
     }
@@ -106,7 +107,7 @@ impl<'a> Propagation<'a> {
         match expr.get_kind() {
             Kind::Load(location) => return self.build_load(location, expr.get_range()),
             Kind::Store(location, value) => return self.build_store(location, value),
-            Kind::Check(value, allowed, _) => self.narrow(value, *allowed),
+            Kind::Check(value, allowed, _) => self.narrow_range(value, *allowed),
             Kind::Call(..) => self.weaken_written_slots(&expr),
             Kind::Undefine(location, length) if can_split(&[location], *length) => {
                 let undefine_slot =
@@ -207,39 +208,41 @@ impl<'a> Propagation<'a> {
                 .set((location.base, location.offset + offset), fact);
         }
         for slot in location.list_slots() {
-            self.facts.weaken((location.base, slot + offset), fact);
+            self.facts.weaken_fact((location.base, slot + offset), fact);
         }
     }
 
     /// Learns that `condition`, which was just evaluated, had the value `truth`.
-    fn assume(&mut self, condition: &Expr, truth: bool) {
+    fn assume_condition(&mut self, condition: &Expr, truth: bool) {
         match (condition.get_kind(), truth) {
             _ if condition.get_effects().intersects(WRITE_EFFECTS) => {}
-            (Kind::Not(operand), _) => self.assume(operand, !truth),
+            (Kind::Not(operand), _) => self.assume_condition(operand, !truth),
             (Kind::All(items), true) | (Kind::Any(items), false) => {
-                items.iter().for_each(|item| self.assume(item, truth));
+                items
+                    .iter()
+                    .for_each(|item| self.assume_condition(item, truth));
             }
             (Kind::Binary(operator, left, right, _), _)
                 if let Some(negated) = operator.negate_comparison() =>
             {
                 let operator = if truth { *operator } else { negated };
-                self.narrow(
+                self.narrow_range(
                     left,
                     solve_comparison(operator, left.get_range(), right.get_range()),
                 );
             }
-            _ => self.narrow(condition, Interval::from_value(truth.into())),
+            _ => self.narrow_range(condition, Interval::from_value(truth.into())),
         }
     }
 
     /// Learns that `value`, which was just evaluated, lay in `range`.
-    fn narrow(&mut self, value: &Expr, range: Interval) {
+    fn narrow_range(&mut self, value: &Expr, range: Interval) {
         let range = range.intersect(value.get_range());
         match value.get_kind() {
             _ if range.is_empty() => {}
-            Kind::Check(operand, ..) => self.narrow(operand, range),
+            Kind::Check(operand, ..) => self.narrow_range(operand, range),
             _ if let Some((term, addend)) = value.split_sum() => {
-                self.narrow(term, Interval::new(range.low - addend, range.high - addend));
+                self.narrow_range(term, Interval::new(range.low - addend, range.high - addend));
             }
             Kind::Load(location) if location.is_static() => {
                 let fact = self.read_fact(location, 0);

@@ -15,7 +15,7 @@ pub use reference::Reference;
 pub(crate) use reference::{Catalog, Catalogs};
 
 /// The version of the schedule format that this checker reads and writes.
-pub const SCHEDULE_VERSION: u32 = 1;
+const SCHEDULE_VERSION: u32 = 1;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]

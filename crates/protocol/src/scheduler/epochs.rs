@@ -10,7 +10,7 @@ use crate::status::{EventKind, EvictionCause};
 use crate::{Epoch, Grid};
 
 impl Scheduler {
-    /// Brings the workers and the log in line with the roster and the active run.
+    /// Brings the workers and the log in line with the registry and the active run.
     pub(super) fn reconcile_state(&mut self) {
         if !self.has_quorum {
             return;
@@ -48,7 +48,7 @@ impl Scheduler {
         {
             run.fail_epoch(self.now, debounce);
             status.eviction_count += 1;
-            if let Some(entry) = self.roster.entries.get_mut(&worker.node) {
+            if let Some(entry) = self.registry.entries.get_mut(&worker.node) {
                 entry.record_eviction(cause, self.now);
             }
             self.record_event(EventKind::WorkerEvicted {
@@ -62,9 +62,9 @@ impl Scheduler {
     fn start_run(&mut self) {
         let Some(run) = &self.run else { return };
         let (timeouts, min_workers) = (self.get_timeouts(), run.record.options.min_workers);
-        let quiet_time = self.now - self.roster.changed_at.max(self.elected_at);
+        let quiet_time = self.now - self.registry.changed_at.max(self.elected_at);
         let is_ready = if min_workers > 0 {
-            self.roster.entries.len() >= min_workers || quiet_time >= 3 * timeouts.session
+            self.registry.entries.len() >= min_workers || quiet_time >= 3 * timeouts.session
         } else {
             self.now >= self.elected_at + timeouts.session
                 || quiet_time >= timeouts.heartbeat_interval
@@ -82,7 +82,7 @@ impl Scheduler {
             .record
             .members
             .iter()
-            .filter_map(|node| self.roster.entries.get(node));
+            .filter_map(|node| self.registry.entries.get(node));
         let entries: Vec<_> = entries.filter(|entry| entry.is_connected).collect();
         let member_count = run.record.members.len();
         let is_complete = entries.len() == member_count;
@@ -104,7 +104,7 @@ impl Scheduler {
             3 * timeouts.session
         };
         if is_complete
-            || self.now >= self.roster.changed_at.max(run.activated_at) + timeout
+            || self.now >= self.registry.changed_at.max(run.activated_at) + timeout
             || self.now >= run.activated_at + 4 * timeouts.session
         {
             run.survivors = members.iter().copied().collect();
@@ -120,14 +120,14 @@ impl Scheduler {
         let Some(run) = &self.run else { return };
         let timeouts = self.get_timeouts();
         let connected_count = self
-            .roster
+            .registry
             .entries
             .values()
             .filter(|entry| entry.is_connected)
             .count();
         let has_most_members = 2 * connected_count >= run.members.len();
         let deadline = failed_at.max(self.quorum_changed_at) + 3 * timeouts.session;
-        let is_quiet = self.now >= restart_at.max(self.roster.changed_at + timeouts.debounce);
+        let is_quiet = self.now >= restart_at.max(self.registry.changed_at + timeouts.debounce);
         let has_stable_quorum = self.now >= self.quorum_changed_at + timeouts.heartbeat_interval;
         if (has_most_members && is_quiet && has_stable_quorum) || self.now >= deadline {
             self.start_epoch();
@@ -141,8 +141,8 @@ impl Scheduler {
         let Some(run) = &mut self.run else { return };
         let is_stable = run.recovering_since.is_none()
             && self.now >= run.epoch_started_at + run.join_interval
-            && self.now >= self.roster.changed_at + debounce;
-        let mut entries = self.roster.entries.values();
+            && self.now >= self.registry.changed_at + debounce;
+        let mut entries = self.registry.entries.values();
         if is_stable
             && entries.any(|entry| {
                 entry.is_eligible(self.now) && !run.survivors.contains(&entry.hello.peer.id)
@@ -163,9 +163,9 @@ impl Scheduler {
         let epoch = self.allocate_epoch();
         let Some(run) = &mut self.run else { return };
         let candidates = if run.survivors.is_empty() {
-            self.roster.list_candidates(self.now)
+            self.registry.list_candidates(self.now)
         } else {
-            self.roster
+            self.registry
                 .list_workers(|entry| entry.is_eligible(self.now))
         };
         let members = run.arrange_members(candidates);
@@ -225,7 +225,7 @@ impl Scheduler {
                 grid,
                 member,
                 packet_bytes: record.options.packet_bytes,
-                worker_count: self.roster.get_worker_count(),
+                worker_count: self.registry.get_worker_count(),
             };
             let peers = self.list_peers(grid, member, members);
             let directive = Directive {
@@ -239,7 +239,7 @@ impl Scheduler {
                 LeaderMessage::Directive(Box::new(directive)),
             ));
         }
-        for entry in self.roster.entries.values_mut() {
+        for entry in self.registry.entries.values_mut() {
             entry.needs_directive = true;
         }
         self.direct_standby_workers();
@@ -251,7 +251,7 @@ impl Scheduler {
         let active_run = Some(run.record.run);
         let mut workers = Vec::new();
         for entry in self
-            .roster
+            .registry
             .entries
             .values_mut()
             .filter(|entry| entry.is_connected)
@@ -281,10 +281,10 @@ impl Scheduler {
     fn connect_idle_workers(&mut self) {
         let is_outdated = self
             .directed_at
-            .is_none_or(|directed_at| directed_at < self.roster.changed_at);
+            .is_none_or(|directed_at| directed_at < self.registry.changed_at);
         // The delay after a run lets the leader answer the run's client first.
-        let is_quiet =
-            self.now >= self.roster.changed_at.max(self.idle_since) + self.get_timeouts().debounce;
+        let is_quiet = self.now
+            >= self.registry.changed_at.max(self.idle_since) + self.get_timeouts().debounce;
         // A cancelled run must stop even while a node keeps restarting.
         let is_overdue =
             self.directed_at.is_none() && self.now >= self.idle_since + self.get_timeouts().session;
@@ -293,7 +293,7 @@ impl Scheduler {
         }
         self.directed_at = Some(self.now);
         let epoch = self.allocate_epoch();
-        let workers = self.roster.list_workers(|entry| entry.is_connected);
+        let workers = self.registry.list_workers(|entry| entry.is_connected);
         let grid = Grid::new(workers.len() as u32, None);
         for (member, &worker) in (0..).zip(&workers) {
             let peers = self.list_peers(grid, member, &workers);
@@ -316,7 +316,7 @@ impl Scheduler {
             .into_iter()
             .map(|neighbor| members[neighbor.member as usize].node);
         nodes
-            .map(|node| self.roster.entries[&node].hello.peer.clone())
+            .map(|node| self.registry.entries[&node].hello.peer.clone())
             .collect()
     }
 

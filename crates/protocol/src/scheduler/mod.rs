@@ -2,14 +2,14 @@
 
 mod epochs;
 mod link_failures;
-mod roster;
+mod registry;
 mod run;
 mod stragglers;
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use self::roster::Roster;
+use self::registry::WorkerRegistry;
 use self::run::{ActiveRun, Phase};
 pub use self::run::{Proposal, RunRecord};
 use crate::ledger::extend_ledger;
@@ -43,7 +43,7 @@ pub struct Scheduler {
     last_epoch: Epoch,
     has_quorum: bool,
     quorum_changed_at: Duration,
-    roster: Roster,
+    registry: WorkerRegistry,
     run: Option<ActiveRun>,
     /// The status of `run`, or of the last run.
     run_status: Option<RunStatus>,
@@ -68,7 +68,7 @@ impl Scheduler {
             last_epoch: term << 32,
             has_quorum: true,
             quorum_changed_at: now,
-            roster: Roster::default(),
+            registry: WorkerRegistry::default(),
             run: None,
             run_status: None,
             idle_since: now,
@@ -123,7 +123,7 @@ impl Scheduler {
         self.now = now;
         let timeout = self.get_timeouts().session;
         for worker in self
-            .roster
+            .registry
             .list_workers(|entry| entry.is_connected && now >= entry.last_received_at + timeout)
         {
             self.outputs.push(SchedulerOutput::CloseSession(worker));
@@ -183,7 +183,7 @@ impl Scheduler {
     fn connect_worker(&mut self, hello: Hello) {
         let worker = hello.peer.id;
         if let Some(previous) = self
-            .roster
+            .registry
             .entries
             .get(&worker.node)
             .map(|entry| entry.hello.peer.id)
@@ -195,20 +195,20 @@ impl Scheduler {
                 self.evict_worker(previous, EvictionCause::ConnectionClosed);
             }
         }
-        self.roster.connect_worker(hello, self.now);
+        self.registry.connect_worker(hello, self.now);
     }
 
     fn disconnect_worker(&mut self, worker: WorkerId, cause: EvictionCause) {
-        if let Some(entry) = self.roster.find_connected(worker) {
+        if let Some(entry) = self.registry.find_connected(worker) {
             entry.is_connected = false;
-            self.roster.changed_at = self.now;
+            self.registry.changed_at = self.now;
             self.evict_worker(worker, cause);
         }
     }
 
     fn receive_heartbeat(&mut self, worker: WorkerId, heartbeat: Heartbeat) {
-        let worker_count = self.roster.get_worker_count();
-        let Some(entry) = self.roster.find_connected(worker) else {
+        let worker_count = self.registry.get_worker_count();
+        let Some(entry) = self.registry.find_connected(worker) else {
             return;
         };
         let acknowledgment = LeaderMessage::Acknowledgment {
@@ -264,7 +264,7 @@ impl Scheduler {
             .run
             .as_ref()
             .map_or(0, |run| run.record.members.len() as u32);
-        Timeouts::for_worker_count(self.roster.get_worker_count().max(logged_count))
+        Timeouts::for_worker_count(self.registry.get_worker_count().max(logged_count))
     }
 
     fn record_event(&mut self, kind: EventKind) {
@@ -283,7 +283,7 @@ impl Scheduler {
     }
 
     pub fn get_status(&self, now: Duration) -> LiveStatus {
-        let workers = self.roster.entries.values().map(|entry| {
+        let workers = self.registry.entries.values().map(|entry| {
             let peer = &entry.hello.peer;
             let state = match &self.run {
                 _ if !entry.is_connected => WorkerState::Disconnected,

@@ -50,13 +50,13 @@ impl Entry {
 }
 
 #[derive(Default)]
-pub struct Roster {
+pub struct WorkerRegistry {
     pub entries: BTreeMap<NodeId, Entry>,
     /// When a worker last connected or disconnected.
     pub changed_at: Duration,
 }
 
-impl Roster {
+impl WorkerRegistry {
     pub fn connect_worker(&mut self, hello: Hello, now: Duration) {
         let node = hello.peer.id.node;
         let previous = self.entries.get(&node);

@@ -1,0 +1,120 @@
+//! Turns node counts or a hosts file into the configuration of a new cluster.
+
+use std::net::TcpListener;
+use std::path::Path;
+
+use anyhow::{Result, ensure};
+use clap::{Args, ValueEnum};
+use fleetcheck_cluster::config::{CLUSTER_FILE_NAME, ClusterConfig, NodeConfig, Role, VoterPolicy};
+use fleetcheck_cluster::launcher::{DEFAULT_COORDINATOR_COUNT, list_roles};
+
+use super::cluster_arguments::{load_config, mark_invalid};
+use crate::output::read_text_file;
+
+const DEFAULT_PORT: u16 = 7400;
+const DEFAULT_WORKER_COUNT: u16 = 4;
+/// Below the ports that Linux gives to outgoing connections.
+const LOOPBACK_PORTS: std::ops::Range<u16> = 10_000..32_768;
+
+#[derive(Clone, Copy, Debug, PartialEq, ValueEnum)]
+enum Voters {
+    /// Survives the loss of any third of the nodes
+    All,
+    /// Stops when a majority of the coordinators is lost
+    Coordinators,
+}
+
+#[derive(Args, Debug)]
+pub struct ShapeArguments {
+    /// The number of coordinators [default: 3]
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(1..=100))]
+    coordinators: Option<u16>,
+    /// The number of workers on loopback [default: 4]
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(1..=10_000))]
+    workers: Option<u16>,
+    /// The nodes that vote in the log [default: all]
+    #[arg(long, value_enum)]
+    voters: Option<Voters>,
+}
+
+pub fn load_or_create_cluster(directory: &Path, shape: &ShapeArguments) -> Result<ClusterConfig> {
+    let path = directory.join(CLUSTER_FILE_NAME);
+    if !path.exists() {
+        return create_cluster(directory, None, shape);
+    }
+    let config = load_config(&path)?;
+    let has_count = |role, expected: Option<u16>| {
+        expected.is_none_or(|expected| config.count_nodes(role) == usize::from(expected))
+    };
+    let is_wide = config.voters == VoterPolicy::All;
+    if has_count(Role::Coordinator, shape.coordinators)
+        && has_count(Role::Worker, shape.workers)
+        && shape
+            .voters
+            .is_none_or(|voters| (voters == Voters::All) == is_wide)
+    {
+        return Ok(config);
+    }
+    Err(mark_invalid(anyhow::anyhow!(
+        "{} describes a different cluster; omit the options or choose another --data-dir",
+        path.display()
+    )))
+}
+
+pub fn create_cluster(
+    directory: &Path,
+    hosts_file: Option<&Path>,
+    shape: &ShapeArguments,
+) -> Result<ClusterConfig> {
+    let coordinator_count = shape
+        .coordinators
+        .map_or(DEFAULT_COORDINATOR_COUNT, usize::from);
+    let worker_count = usize::from(shape.workers.unwrap_or(DEFAULT_WORKER_COUNT));
+    let addresses = match hosts_file {
+        Some(path) => read_hosts(path, coordinator_count),
+        None => find_loopback_addresses(coordinator_count + worker_count),
+    };
+    let addresses = addresses.map_err(mark_invalid)?;
+    let roles = list_roles(coordinator_count, addresses.len() - coordinator_count);
+    let nodes = roles
+        .zip(addresses)
+        .map(|(role, address)| NodeConfig { role, address });
+    let voters = match shape.voters {
+        None | Some(Voters::All) => VoterPolicy::All,
+        Some(Voters::Coordinators) => VoterPolicy::Coordinators,
+    };
+    ClusterConfig::create(directory, nodes.collect(), voters).map_err(mark_invalid)
+}
+
+fn read_hosts(path: &Path, coordinator_count: usize) -> Result<Vec<String>> {
+    let text = read_text_file(path)?;
+    let lines = text.lines().filter_map(|line| line.split('#').next());
+    let hosts = lines.flat_map(str::split_whitespace);
+    let addresses: Vec<String> = hosts.map(add_default_port).collect();
+    ensure!(
+        addresses.len() > coordinator_count,
+        "{} lists {} hosts, but {coordinator_count} coordinators and a worker need more",
+        path.display(),
+        addresses.len()
+    );
+    Ok(addresses)
+}
+
+pub fn add_default_port(host: &str) -> String {
+    if host.contains(':') && !host.ends_with(']') {
+        host.to_owned()
+    } else {
+        format!("{host}:{DEFAULT_PORT}")
+    }
+}
+
+/// Starts at a random port, so that clusters that are not running rarely share one.
+fn find_loopback_addresses(count: usize) -> Result<Vec<String>> {
+    let first_port = rand::random_range(LOOPBACK_PORTS);
+    let ports = (first_port..LOOPBACK_PORTS.end).chain(LOOPBACK_PORTS.start..first_port);
+    let addresses = ports.map(|port| format!("127.0.0.1:{port}"));
+    let free = addresses.filter(|address| TcpListener::bind(address).is_ok());
+    let free: Vec<String> = free.take(count).collect();
+    ensure!(free.len() == count, "fewer than {count} ports are free");
+    Ok(free)
+}

@@ -71,3 +71,17 @@ fn completions_and_help_list_the_options() {
     );
     assert_contains(&sandbox.run_command("check --help", 0).stdout, "Examples:");
 }
+
+#[test]
+fn misspelled_name_gets_a_suggestion() {
+    let sandbox = Sandbox::new(COUNTER);
+    let stderr = sandbox
+        .run_command("check model.m --const LIMTI=2", 2)
+        .stderr;
+    assert_contains(&stderr, "did you mean `LIMIT`?");
+    sandbox.write_file("model.m", COUNTER.replace("count <= 5", "counts <= 5"));
+    assert_contains(
+        &sandbox.run_command("check model.m", 2).stderr,
+        "did you mean `count`?",
+    );
+}

@@ -54,8 +54,9 @@ pub fn check_model(items: &[ast::Item], overrides: &[(String, String)]) -> Resul
         } else {
             names.join(", ")
         };
+        let suggestion = scope::suggest_name(name, names.iter().copied());
         return Err(Diagnostic::without_span(format!(
-            "cannot override `{name}`: the model has no such top-level constant (declared: {declared})"
+            "cannot override `{name}`: the model has no such top-level constant (declared: {declared}){suggestion}"
         )));
     }
     Ok(model)

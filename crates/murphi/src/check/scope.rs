@@ -6,6 +6,10 @@ use crate::error::{Diagnostic, Result};
 use crate::syntax::ast::Name;
 use crate::typed::{FunctionId, TypeId, VariableId};
 
+const MAX_SUGGESTION_DISTANCE: usize = 3;
+/// The edit distance takes quadratic time, so a longer name gets no suggestion.
+const MAX_SUGGESTION_LENGTH: usize = 100;
+
 #[derive(Clone, Copy, Debug)]
 pub enum Symbol {
     Constant(TypeId, i64),
@@ -99,15 +103,35 @@ impl Scopes {
         if name.eq_ignore_ascii_case("undefined") {
             return "; use the `undefine` statement or `isundefined(...)`".to_owned();
         }
-        let candidates = self
-            .declarations
-            .iter()
-            .filter(|(candidate, declarations)| {
-                !declarations.is_empty() && candidate.eq_ignore_ascii_case(name)
-            });
-        match candidates.map(|(candidate, _)| candidate).min() {
-            Some(candidate) => format!("; names are case-sensitive, and `{candidate}` exists"),
-            None => String::new(),
+        let visible = (self.declarations.iter())
+            .filter(|(_, declarations)| !declarations.is_empty())
+            .map(|(candidate, _)| candidate.as_str());
+        suggest_name(name, visible)
+    }
+}
+
+/// Returns a suffix for an error message that offers the candidate most similar to `name`, or an
+/// empty string if none is similar.
+pub fn suggest_name<'a>(name: &str, candidates: impl Iterator<Item = &'a str>) -> String {
+    let lowercase = name.to_ascii_lowercase();
+    let max_distance = (name.len() / 4).min(MAX_SUGGESTION_DISTANCE);
+    let closest = candidates
+        .filter(|candidate| {
+            candidate.len().abs_diff(name.len()) <= max_distance
+                && name.len() <= MAX_SUGGESTION_LENGTH
+        })
+        .map(|candidate| {
+            (
+                strsim::osa_distance(&lowercase, &candidate.to_ascii_lowercase()),
+                candidate,
+            )
+        })
+        .min();
+    match closest {
+        Some((0, candidate)) => format!("; names are case-sensitive, and `{candidate}` exists"),
+        Some((distance, candidate)) if distance <= max_distance => {
+            format!("; did you mean `{candidate}`?")
         }
+        _ => String::new(),
     }
 }

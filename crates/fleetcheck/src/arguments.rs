@@ -104,8 +104,8 @@ pub struct LogArguments {
     /// Use the running cluster that this file describes
     #[arg(long, value_name = "FILE")]
     pub cluster: Option<PathBuf>,
-    /// Directory for logs and segments [default: the user's state directory]
-    #[arg(long, value_name = "DIR", env = "FLEETCHECK_DATA_DIR")]
+    /// Directory for logs and segments [default: $FLEETCHECK_DATA_DIR, or the user's state directory]
+    #[arg(long, value_name = "DIR")]
     pub data_dir: Option<PathBuf>,
 }
 
@@ -188,21 +188,22 @@ impl ResourceArguments {
 }
 
 impl LogArguments {
-    /// Returns `--data-dir`, or `fleetcheck` in the user's state directory.
     pub fn get_data_directory(&self) -> Result<PathBuf> {
         self.data_dir
             .clone()
-            .or_else(|| {
-                Some(
-                    dirs::state_dir()
-                        .or_else(dirs::data_local_dir)?
-                        .join("fleetcheck"),
-                )
-            })
-            .context(CommandError::Invalid(
-                "the user has no state directory; pass --data-dir".to_owned(),
-            ))
+            .map_or_else(get_default_data_directory, Ok)
     }
+}
+
+/// Returns `FLEETCHECK_DATA_DIR`, or `fleetcheck` in the user's state directory.
+pub fn get_default_data_directory() -> Result<PathBuf> {
+    let variable = std::env::var_os("FLEETCHECK_DATA_DIR").filter(|value| !value.is_empty());
+    let state_directory = dirs::state_dir().or_else(dirs::data_local_dir);
+    (variable.map(PathBuf::from))
+        .or(state_directory.map(|directory| directory.join("fleetcheck")))
+        .context(CommandError::Invalid(
+            "the user has no state directory; pass --data-dir".to_owned(),
+        ))
 }
 
 fn parse_assignment(text: &str) -> Result<(String, String), String> {

@@ -16,7 +16,7 @@ use super::cluster_arguments::{
 use super::cluster_shape::{
     ShapeArguments, add_default_port, create_cluster, load_or_create_cluster,
 };
-use crate::arguments::LogArguments;
+use crate::arguments::get_default_data_directory;
 use crate::dashboard::{DashboardArguments, start_dashboard};
 use crate::exit::ExitStatus;
 use crate::output::status::format_cluster_status;
@@ -137,8 +137,7 @@ fn run_all_nodes(arguments: &UpArguments) -> Result<()> {
             (config, data_directory)
         }
         (None, data_directory) => {
-            let default_directory = || LogArguments::default().get_data_directory();
-            let directory = data_directory.map_or_else(default_directory, Ok)?;
+            let directory = data_directory.map_or_else(get_default_data_directory, Ok)?;
             (
                 load_or_create_cluster(&directory, &arguments.shape)?,
                 directory,

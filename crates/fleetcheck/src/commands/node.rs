@@ -13,7 +13,7 @@ use fleetcheck_cluster::node::{self, Node, NodeOptions};
 use tracing_subscriber::EnvFilter;
 
 use super::cluster_arguments::{ClusterFileArgument, WorkerResourceArguments};
-use crate::arguments::LogArguments;
+use crate::arguments::get_default_data_directory;
 use crate::dashboard::{DashboardArguments, start_dashboard};
 use crate::exit::{CommandError, ExitStatus};
 
@@ -74,8 +74,7 @@ fn create_options(
     };
     let data_directory = match &arguments.data_dir {
         Some(directory) => directory.clone(),
-        None => LogArguments::default()
-            .get_data_directory()?
+        None => get_default_data_directory()?
             .join(format!("cluster-{}/node-{node_id}", config.cluster_id)),
     };
     let resources = &arguments.resources;

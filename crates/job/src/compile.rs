@@ -26,13 +26,6 @@ pub fn compile_model(
     settings: &Settings,
     options: &RunOptions,
 ) -> Result<Compiled, JobError> {
-    // An empty or truncated file must not verify. Rumur's tests require that rules alone do.
-    if model.start_states.is_empty() && model.rules.is_empty() {
-        return Err(JobError::Invalid(format!(
-            "{:?} declares no start state and no rule",
-            model.file_name
-        )));
-    }
     let witness = settings.witness;
     let thread_count = (options.thread_count).unwrap_or_else(get_default_thread_count);
     let generate_code = |model: &TypedModel| {

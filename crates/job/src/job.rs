@@ -47,7 +47,7 @@ pub fn validate_spec(spec: &RunSpec) -> Result<usize, JobError> {
 fn parse_spec(spec: &RunSpec) -> Result<(TypedModel, Settings), JobError> {
     check_format_version("run specification", spec.format_version)?;
     let model = parse_model(&spec.file_name, &spec.model_text, &spec.constants)?;
-    // A truncated file must not pass a gate as a verified model of no states.
+    // An empty or truncated file must not verify. Rumur's tests require that rules alone do.
     if model.start_states.is_empty() && model.rules.is_empty() {
         let message = format!(
             "{}: the model has no start state and no rule",

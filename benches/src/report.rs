@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use tabled::builder::Builder;
-use tabled::settings::Style;
+use comfy_table::Table;
+use comfy_table::presets::ASCII_MARKDOWN;
 
 use crate::checkers::Workload;
 use crate::process::Usage;
@@ -89,14 +89,14 @@ impl Series {
 
 /// Formats one row per series. Time ratios are relative to the first series of each group.
 pub fn format_table(groups: &[Vec<Series>]) -> String {
-    let mut builder = Builder::new();
-    builder.push_record(COLUMNS);
+    let mut table = Table::new();
+    table.load_preset(ASCII_MARKDOWN).set_header(COLUMNS);
     for group in groups {
         for series in group {
-            builder.push_record(series.format_row(&group[0]));
+            table.add_row(series.format_row(&group[0]));
         }
     }
-    builder.build().with(Style::markdown()).to_string()
+    table.to_string()
 }
 
 #[cfg(test)]

@@ -4,8 +4,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use std::thread;
 use std::time::{Duration, Instant};
 
-/// Only the pages that are touched take memory.
-const STACK_BYTES: usize = 256 << 20;
+use fleetcheck_model::ir::RECURSION_STACK_BYTES;
 
 /// Less work than this does not repay starting a thread.
 const MIN_THREAD_WORK: Duration = Duration::from_millis(1);
@@ -54,7 +53,7 @@ fn spawn_thread<'scope, R: Send + 'scope>(
 ) -> thread::ScopedJoinHandle<'scope, R> {
     let builder = thread::Builder::new()
         .name("codegen".into())
-        .stack_size(STACK_BYTES);
+        .stack_size(RECURSION_STACK_BYTES);
     builder
         .spawn_scoped(scope, task)
         .expect("cannot start a compiler thread")

@@ -1,5 +1,7 @@
 //! Reasons for which a member's round stops early.
 
+use std::panic::{AssertUnwindSafe, catch_unwind};
+
 use serde::{Deserialize, Serialize};
 
 use crate::EngineError;
@@ -60,4 +62,16 @@ pub(crate) use ensure;
 /// Returns a function that turns an error into an internal error about `subject`.
 pub fn describe_error<E: std::fmt::Display>(subject: &str) -> impl FnOnce(E) -> EngineError {
     move |error| EngineError::Internal(format!("{subject}: {error}"))
+}
+
+/// Turns a panic of `operation` into an internal error, so that it ends the run, not the node.
+pub fn catch_panic<T, E: From<EngineError>>(
+    operation: impl FnOnce() -> Result<T, E>,
+) -> Result<T, E> {
+    catch_unwind(AssertUnwindSafe(operation)).unwrap_or_else(|payload| {
+        let message = (payload.downcast_ref::<String>().map(String::as_str))
+            .or_else(|| payload.downcast_ref::<&str>().copied())
+            .unwrap_or("no message");
+        Err(EngineError::Internal(format!("a thread panicked: {message}")).into())
+    })
 }

@@ -22,6 +22,7 @@ mod space;
 mod store;
 mod work;
 
+pub use error::catch_panic;
 pub use interface::*;
 pub use node::{Node, run_alone};
 pub use store::allow_huge_pages;

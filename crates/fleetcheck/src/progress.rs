@@ -6,10 +6,11 @@ use std::time::{Duration, Instant};
 use fleetcheck_cluster::NodeId;
 use fleetcheck_cluster::log::Run;
 use fleetcheck_engine::Progress;
+use fleetcheck_job::escape_controls;
 use fleetcheck_protocol::status::{LiveStatus, WorkerState};
 use indicatif::{HumanBytes, HumanCount, ProgressBar, ProgressStyle};
 
-use crate::output::{escape_controls, print_stderr};
+use crate::output::print_stderr;
 
 const TERMINAL_INTERVAL: Duration = Duration::from_millis(500);
 const LOG_INTERVAL: Duration = Duration::from_secs(10);

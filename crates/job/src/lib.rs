@@ -17,6 +17,7 @@ mod symmetry;
 mod trace;
 
 pub use error::*;
+pub use fleetcheck_murphi::escape_controls;
 pub use fleetcheck_murphi::schedule::Schedule;
 pub use job::{Job, prepare, validate_spec};
 pub use replay::{ReplayReport, ReplayStatus, replay_schedule};

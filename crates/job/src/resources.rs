@@ -3,7 +3,7 @@
 use sysinfo::System;
 
 /// The stack size of every thread that parses, compiles or runs a model.
-pub const MODEL_STACK_BYTES: usize = 16 << 20;
+pub const MODEL_STACK_BYTES: usize = fleetcheck_engine::STACK_SIZE;
 
 /// Returns the number of cores that this process may use.
 pub fn get_default_thread_count() -> usize {

@@ -49,8 +49,8 @@ impl Diagnostic {
     }
 
     pub fn render(&self, file_name: &str, source: &str) -> ModelError {
-        let message = escape_controls(take_prefix(&self.message, MESSAGE_CHARACTERS));
-        let file_name = escape_controls(file_name);
+        let message = escape_line(take_prefix(&self.message, MESSAGE_CHARACTERS));
+        let file_name = escape_line(file_name);
         let Some(span) = self.span else {
             let report = format!("{file_name}: {message}");
             return ModelError {
@@ -73,12 +73,20 @@ impl Diagnostic {
     }
 }
 
-/// Replaces control and bidirectional formatting characters by escapes, and a tab by a space.
-fn escape_controls(text: &str) -> String {
+/// Escapes `text` for one line of a report, in which a tab takes one column.
+fn escape_line(text: &str) -> String {
+    escape_controls(text)
+        .replace('\t', " ")
+        .replace('\n', "\\n")
+}
+
+/// Escapes control and bidirectional formatting characters except newline and tab, so that text
+/// from a model cannot send commands to a terminal.
+pub fn escape_controls(text: &str) -> String {
     let mut escaped = String::with_capacity(text.len());
     for character in text.chars() {
         match character {
-            '\t' => escaped.push(' '),
+            '\n' | '\t' => escaped.push(character),
             '\0'..='\x1f'
             | '\x7f'..='\u{9f}'
             | '\u{2028}'..='\u{202e}'
@@ -120,8 +128,7 @@ impl Excerpt {
         let after = take_prefix(&rest[marked.len()..], EXCERPT_CHARACTERS);
         let column = before.chars().count();
         let omitted = take_prefix(before, column.saturating_sub(EXCERPT_CHARACTERS));
-        let [before, marked, after] =
-            [&before[omitted.len()..], marked, after].map(escape_controls);
+        let [before, marked, after] = [&before[omitted.len()..], marked, after].map(escape_line);
         Self {
             message,
             file_name,

@@ -12,14 +12,12 @@ pub mod symmetry;
 mod syntax;
 pub mod typed;
 
-pub use error::ModelError;
+use fleetcheck_model::ir::{Program, RECURSION_STACK_BYTES};
+
+pub use error::{ModelError, escape_controls};
 pub use lower::LowerOptions;
 pub use outline::outline_model;
 pub use typed::TypedModel;
-
-/// Stack size for recursion over a tree of depth [`limits::MAX_NESTING_DEPTH`], in any build
-/// profile. Pages are committed only when they are used.
-const STACK_BYTES: usize = 256 << 20;
 
 /// Parses and type-checks a model. `constants` holds `(name, value)` overrides of top-level
 /// `const` declarations. `text` may hold any bytes in comments.
@@ -30,7 +28,7 @@ pub fn parse_model(
 ) -> Result<TypedModel, ModelError> {
     let source = syntax::decode_source(text.as_ref())
         .map_err(|diagnostic| diagnostic.render(file_name, ""))?;
-    let model = stacker::grow(STACK_BYTES, || {
+    let model = stacker::grow(RECURSION_STACK_BYTES, || {
         check::check_model(&syntax::parse_items(&source)?, constants)
     })
     .map_err(|diagnostic| diagnostic.render(file_name, &source))?;
@@ -42,10 +40,14 @@ pub fn parse_model(
 }
 
 /// Lowers a model to the guarded-command IR. It fails only if the model exceeds a size limit.
-pub fn lower_model(
-    model: &TypedModel,
-    options: &LowerOptions,
-) -> Result<fleetcheck_model::ir::Program, ModelError> {
-    stacker::grow(STACK_BYTES, || lower::lower_program(model, options))
-        .map_err(|diagnostic| diagnostic.render(&model.file_name, &model.source))
+pub fn lower_model(model: &TypedModel, options: &LowerOptions) -> Result<Program, ModelError> {
+    stacker::grow(RECURSION_STACK_BYTES, || {
+        lower::lower_program(model, options)
+    })
+    .map_err(|diagnostic| diagnostic.render(&model.file_name, &model.source))
+}
+
+/// Runs `step` with enough machine stack for one more level of a recursive walk.
+fn ensure_stack<T>(step: impl FnOnce() -> T) -> T {
+    stacker::maybe_grow(64 << 10, 1 << 20, step)
 }

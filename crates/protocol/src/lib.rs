@@ -16,7 +16,7 @@ mod worker;
 
 pub use grid::Grid;
 pub use ledger::extend_ledger;
-pub use options::RunOptions;
+pub use options::ClusterOptions;
 pub use scheduler::{Proposal, RunRecord, Scheduler, SchedulerOutput};
 pub use timeouts::{StallFreeClock, Timeouts};
 pub use worker::{Backend, BatchRefusal, Search, Task, TaskResult, Worker, WorkerOutput};

@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 /// Settings of a run that change its cost but never its result.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default)]
-pub struct RunOptions {
+pub struct ClusterOptions {
     /// Dimensions of the exchange grid; 1 is a direct all-to-all. `None` selects by member count.
     pub grid_dimensions: Option<u8>,
     /// The first epoch waits for this many workers, for as long as workers keep connecting.

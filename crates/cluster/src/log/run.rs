@@ -6,7 +6,7 @@ use std::time::{SystemTime, UNIX_EPOCH};
 
 use fleetcheck_engine::Tally;
 use fleetcheck_job::{JobError, RunResult, RunSpec, Verdict};
-use fleetcheck_protocol::RunOptions;
+use fleetcheck_protocol::ClusterOptions;
 use serde::{Deserialize, Serialize};
 
 use crate::{NodeId, RunId};
@@ -16,7 +16,7 @@ pub struct Submission {
     /// Submissions with equal keys create one run.
     pub key: String,
     pub spec: RunSpec,
-    pub options: RunOptions,
+    pub options: ClusterOptions,
     /// Milliseconds since the Unix epoch, on the client's clock.
     pub submitted_at_ms: u64,
 }
@@ -28,7 +28,7 @@ impl Submission {
         Self {
             key: format!("{:032x}", rand::random::<u128>()),
             spec,
-            options: RunOptions::default(),
+            options: ClusterOptions::default(),
             submitted_at_ms: now.unwrap_or_default().as_millis() as u64,
         }
     }

@@ -1,6 +1,5 @@
 //! Runs tasks on a member's threads.
 
-use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::time::{Duration, Instant};
@@ -11,6 +10,7 @@ use rayon::{ThreadPool, ThreadPoolBuilder};
 use super::Worker;
 use super::router::Destinations;
 use crate::EngineError;
+use crate::catch_panic;
 use crate::error::{RoundError, RoundResult};
 use crate::search::Report;
 use crate::space::Space;
@@ -128,13 +128,4 @@ impl Threads {
             .max_by_key(|error| matches!(error, RoundError::Fatal(_)))
             .map_or(Ok(()), Err)
     }
-}
-
-/// A panic is a broken invariant, and ends the run as an internal error.
-fn catch_panic(run: impl FnOnce() -> RoundResult) -> RoundResult {
-    catch_unwind(AssertUnwindSafe(run)).unwrap_or_else(|panic| {
-        let text = panic.downcast_ref::<String>().map(String::as_str);
-        let text = text.or(panic.downcast_ref::<&str>().copied());
-        Err(EngineError::Internal(text.unwrap_or("a thread panicked").into()).into())
-    })
 }

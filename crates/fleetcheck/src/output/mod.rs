@@ -12,7 +12,7 @@ use std::io::{Read, Write};
 use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
-use fleetcheck_job::RunResult;
+use fleetcheck_job::{RunResult, escape_controls};
 use serde::Serialize;
 
 use crate::arguments::OutputArguments;
@@ -102,18 +102,4 @@ fn write_stdout(text: &str) -> Result<()> {
         Err(error) if error.kind() == std::io::ErrorKind::BrokenPipe => Ok(()),
         outcome => outcome.context("cannot write to stdout"),
     }
-}
-
-/// Escapes every control character except newline and tab, so that text from a model cannot
-/// send commands to a terminal.
-pub fn escape_controls(text: &str) -> String {
-    let mut escaped = String::with_capacity(text.len());
-    for character in text.chars() {
-        if character.is_control() && !matches!(character, '\n' | '\t') {
-            escaped.extend(character.escape_default());
-        } else {
-            escaped.push(character);
-        }
-    }
-    escaped
 }

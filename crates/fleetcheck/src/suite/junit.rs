@@ -1,11 +1,11 @@
 //! Suite results as JUnit XML.
 
 use anyhow::Result;
+use fleetcheck_job::escape_controls;
 use quick_junit::{NonSuccessKind, Report, TestCase, TestCaseStatus, TestSuite};
 
 use super::{CaseReport, CaseStatus};
 use crate::arguments::OutputArguments;
-use crate::output::escape_controls;
 use crate::output::text::format_result;
 
 /// Formats one test case per report. An incomplete run is an error, so that it fails the gate.

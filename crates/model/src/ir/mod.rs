@@ -23,6 +23,10 @@ use crate::{Failure, Instance, Layout};
 /// Loop iterations plus calls that one outermost loop or call may take, nested ones included.
 pub const MAX_STEP_COUNT: u64 = 10_000_000;
 
+/// Stack size for recursion over the deepest tree that a front end accepts or produces, in any
+/// build profile. Pages are committed only when they are used.
+pub const RECURSION_STACK_BYTES: usize = 256 << 20;
+
 /// Calls that may be active at once.
 pub const MAX_CALL_DEPTH: u64 = 1_000;
 

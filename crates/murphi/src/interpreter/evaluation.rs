@@ -173,8 +173,3 @@ pub(super) fn exceed_limit<T>(span: Span, message: String) -> Evaluated<T> {
         is_limit: true,
     })))
 }
-
-/// Runs `run` with enough machine stack for one more level of the tree.
-pub(super) fn ensure_stack<T>(run: impl FnOnce() -> T) -> T {
-    stacker::maybe_grow(64 << 10, 1 << 20, run)
-}

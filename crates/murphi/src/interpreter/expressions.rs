@@ -3,7 +3,8 @@
 use std::ops::ControlFlow;
 
 use super::Slot;
-use super::evaluation::{Address, Evaluated, Evaluation, ensure_stack, fail_at};
+use super::evaluation::{Address, Evaluated, Evaluation, fail_at};
+use crate::ensure_stack;
 use crate::typed::{
     BinaryOperator, Expression, ExpressionKind, Quantifier, TypeId, TypeKind, UnaryOperator,
 };

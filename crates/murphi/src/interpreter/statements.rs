@@ -3,9 +3,8 @@
 use std::ops::ControlFlow::{self, Break, Continue};
 
 use super::Slot;
-use super::evaluation::{
-    Address, Evaluated, Evaluation, Interrupt, ensure_stack, exceed_limit, fail_at,
-};
+use super::evaluation::{Address, Evaluated, Evaluation, Interrupt, exceed_limit, fail_at};
+use crate::ensure_stack;
 use crate::limits::MAX_CALL_DEPTH;
 use crate::typed::{
     Call, Domain, Expression, Quantifier, Span, Statement, StatementKind, TypeId, TypeKind, Types,

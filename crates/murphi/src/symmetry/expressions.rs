@@ -2,7 +2,8 @@
 //! ordering on scalarsets.
 
 use super::access::{Access, Location, Operation, Value};
-use super::walker::{Binding, Iteration, Walker, grow_stack};
+use super::walker::{Binding, Iteration, Walker};
+use crate::ensure_stack;
 use crate::typed::{Expression, ExpressionKind};
 
 impl Walker<'_> {
@@ -27,7 +28,7 @@ impl Walker<'_> {
 
     /// Resolves a designator without reading it, and evaluates any other expression.
     pub(super) fn visit_reference(&mut self, expression: &Expression) -> Binding {
-        grow_stack(|| match &expression.kind {
+        ensure_stack(|| match &expression.kind {
             &ExpressionKind::Constant(value) => {
                 let reason = "a constant singles out one of its values";
                 self.reject_scalarset(expression.type_id, expression.span.line, reason);

@@ -2,8 +2,9 @@
 
 use super::access::{Operation, find_conflict};
 use super::expressions::has_side_effect;
-use super::walker::{Walker, grow_stack};
+use super::walker::Walker;
 use crate::TypedModel;
+use crate::ensure_stack;
 use crate::typed::{
     BinaryOperator, Domain, Expression, ExpressionKind, Quantifier, Statement, StatementKind,
 };
@@ -11,7 +12,7 @@ use crate::typed::{
 impl Walker<'_> {
     pub(super) fn visit_statements(&mut self, statements: &[Statement]) {
         for statement in statements {
-            grow_stack(|| self.visit_statement(statement));
+            ensure_stack(|| self.visit_statement(statement));
         }
     }
 
@@ -154,7 +155,7 @@ fn collect_results(
             _ => {}
         }
         for block in list_blocks(statement) {
-            grow_stack(|| collect_results(model, block, is_last, results));
+            ensure_stack(|| collect_results(model, block, is_last, results));
         }
     }
 }
@@ -187,7 +188,7 @@ fn is_non_negative(model: &TypedModel, amount: &Expression) -> bool {
         &ExpressionKind::Constant(value) => value >= 0,
         ExpressionKind::Conditional {
             if_true, if_false, ..
-        } => grow_stack(|| is_non_negative(model, if_true) && is_non_negative(model, if_false)),
+        } => ensure_stack(|| is_non_negative(model, if_true) && is_non_negative(model, if_false)),
         // Only these are checked against the bounds of their type.
         kind if amount.is_designator() || matches!(kind, ExpressionKind::Call(_)) => {
             let bounds = model.types.get_bounds(amount.type_id);

@@ -5,8 +5,8 @@
 //! body for every value first, so it fails in all states of the orbit if it fails in one.
 
 use super::SymmetryAnalysis;
-use super::walker::grow_stack;
 use crate::TypedModel;
+use crate::ensure_stack;
 use crate::typed::{
     Domain, Expression, ExpressionKind, Header, Quantifier, Statement, StatementKind, TypeId,
     Variable,
@@ -72,7 +72,7 @@ impl Rewriter<'_> {
                 if self.is_permuted(quantifier) =>
             {
                 let mut body = (**body).clone();
-                grow_stack(|| self.rewrite_expression(&mut body));
+                ensure_stack(|| self.rewrite_expression(&mut body));
                 let always = create_boolean(ExpressionKind::Constant(1));
                 let tautology = create_boolean(ExpressionKind::Or(vec![body, always]));
                 let check = ExpressionKind::Forall(quantifier.clone(), Box::new(tautology));
@@ -81,7 +81,7 @@ impl Rewriter<'_> {
             }
             _ => {
                 for operand in list_operands(expression) {
-                    grow_stack(|| self.rewrite_expression(operand));
+                    ensure_stack(|| self.rewrite_expression(operand));
                 }
             }
         }
@@ -110,7 +110,7 @@ impl Rewriter<'_> {
             self.rewrite_expression(expression);
         }
         for block in blocks {
-            grow_stack(|| self.rewrite_statements(block));
+            ensure_stack(|| self.rewrite_statements(block));
         }
     }
 }
@@ -121,7 +121,7 @@ fn remove_returns(statement: &mut Statement) -> bool {
     for block in list_parts(statement).1 {
         block.retain_mut(|inner| {
             let is_return = matches!(inner.kind, StatementKind::Return(_));
-            has_return |= is_return || grow_stack(|| remove_returns(inner));
+            has_return |= is_return || ensure_stack(|| remove_returns(inner));
             !is_return
         });
     }

@@ -265,8 +265,3 @@ impl Walker<'_> {
         self.next_serial - 1
     }
 }
-
-/// Runs one step of a recursive walk on a stack that grows as needed.
-pub(super) fn grow_stack<Output>(step: impl FnOnce() -> Output) -> Output {
-    stacker::maybe_grow(64 << 10, 1 << 20, step)
-}

@@ -11,7 +11,7 @@ use super::stragglers::StragglerDetector;
 use crate::ledger::copy_ledger_suffix;
 use crate::message::{Outcome, RunEpoch, WorkerId};
 use crate::status::WorkerMetrics;
-use crate::{Epoch, NodeId, RunId, RunOptions};
+use crate::{ClusterOptions, Epoch, NodeId, RunId};
 
 /// A proposal that the log does not reflect is repeated after this long.
 const RETRY_INTERVAL: Duration = Duration::from_secs(2);
@@ -24,7 +24,7 @@ const MAX_DEBOUNCE: Duration = Duration::from_secs(3);
 pub struct RunRecord {
     pub run: RunId,
     pub spec: Arc<[u8]>,
-    pub options: RunOptions,
+    pub options: ClusterOptions,
     /// 0 before the first epoch.
     pub epoch: Epoch,
     pub members: Vec<NodeId>,

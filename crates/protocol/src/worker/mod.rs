@@ -12,12 +12,12 @@ mod thief;
 use std::sync::Arc;
 use std::time::Duration;
 
-use fleetcheck_engine::{EngineError, Participant};
+use fleetcheck_engine::{EngineError, Participant, catch_panic};
 
 use self::member::Member;
 use self::session::Session;
 pub use self::task::{Backend, Search, Task, TaskResult};
-use self::task::{Work, WorkResult, catch_panic};
+use self::task::{Work, WorkResult};
 use crate::message::{
     Directive, Envelope, Hello, LinkFailure, Outcome, Peer, RunEpoch, WorkerId, WorkerMessage,
 };

@@ -1,9 +1,10 @@
 //! The computations that a worker hands to its compute thread.
 
-use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 
-use fleetcheck_engine::{Advance, EngineError, Outbox, Participant, Progress, Summary, Tally};
+use fleetcheck_engine::{
+    Advance, EngineError, Outbox, Participant, Progress, Summary, Tally, catch_panic,
+};
 
 use crate::RunId;
 use crate::message::{Outcome, RunEpoch};
@@ -151,17 +152,5 @@ fn execute_step(
             Ok(result) => Outcome::Result(result.into()),
             Err(outcome) => outcome,
         }),
-    })
-}
-
-/// Turns a panic of `operation` into an internal error, so that it ends the run, not the node.
-pub(super) fn catch_panic<T, E: From<EngineError>>(
-    operation: impl FnOnce() -> Result<T, E>,
-) -> Result<T, E> {
-    catch_unwind(AssertUnwindSafe(operation)).unwrap_or_else(|payload| {
-        let message = (payload.downcast_ref::<String>().map(String::as_str))
-            .or_else(|| payload.downcast_ref::<&str>().copied())
-            .unwrap_or("no message");
-        Err(EngineError::Internal(format!("a worker panicked: {message}")).into())
     })
 }

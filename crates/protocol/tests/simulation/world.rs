@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use fleetcheck_protocol::message::{Outcome, WorkerId};
 use fleetcheck_protocol::status::EventKind;
-use fleetcheck_protocol::{Proposal, RunOptions, RunRecord, StallFreeClock};
+use fleetcheck_protocol::{ClusterOptions, Proposal, RunRecord, StallFreeClock};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
@@ -23,7 +23,7 @@ const RETRY_INTERVAL: Duration = Duration::from_millis(200);
 pub struct Scenario {
     pub seed: u64,
     pub worker_count: usize,
-    pub options: RunOptions,
+    pub options: ClusterOptions,
     pub workload: Rc<dyn Workload>,
     /// The simulated time of one unit of work.
     pub unit_time: Duration,
@@ -39,9 +39,9 @@ impl Scenario {
         Self {
             seed: 0,
             worker_count,
-            options: RunOptions {
+            options: ClusterOptions {
                 min_workers: worker_count,
-                ..RunOptions::default()
+                ..ClusterOptions::default()
             },
             workload: Rc::new(workload),
             unit_time: Duration::from_millis(1),

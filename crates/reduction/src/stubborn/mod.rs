@@ -9,6 +9,7 @@ use std::sync::Arc;
 
 use fixedbitset::FixedBitSet;
 use fleetcheck_codegen::{CompiledModel, Predicates};
+use fleetcheck_model::ir::RECURSION_STACK_BYTES;
 use fleetcheck_model::{CompileError, Model, Outcome, StubbornSets};
 
 use closure::{Closure, Context, Valuation, reset_set};
@@ -16,9 +17,6 @@ use graph::Graph;
 
 /// Bound on rule instances plus property conjuncts. The conflict matrix is quadratic in it.
 pub const MAX_NODE_COUNT: usize = 1 << 14;
-
-/// Stack size for recursion over the deepest IR. Pages are committed only when they are used.
-const STACK_BYTES: usize = 256 << 20;
 
 #[derive(Clone, Debug, thiserror::Error)]
 pub enum StubbornError {
@@ -63,7 +61,7 @@ impl GuardedStubbornSets {
     /// The sets preserve the liveness properties of `model` only if `check_liveness` is set.
     pub fn new(model: Arc<CompiledModel>, check_liveness: bool) -> Result<Self, StubbornError> {
         let (program, description) = (model.get_program(), model.get_description());
-        let graph = stacker::grow(STACK_BYTES, || {
+        let graph = stacker::grow(RECURSION_STACK_BYTES, || {
             Graph::new(program, description, check_liveness)
         })?;
         Ok(Self {

@@ -2,6 +2,7 @@
 
 use std::fs;
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use anyhow::{Context, Result};
 use fastrand::Rng;
@@ -17,6 +18,7 @@ pub struct Campaign {
     pub binary: Program,
     pub workloads: Workloads,
     pub episode_count: usize,
+    pub max_fault_duration: Duration,
     /// Puts each node in a network namespace and adds network faults. It needs root.
     pub has_partitions: bool,
 }
@@ -47,6 +49,7 @@ impl Campaign {
                 session: &session,
                 recorder: &recorder,
                 rng,
+                max_fault_duration: self.max_fault_duration,
             };
             session.record_history(client_seed, || injector.inject_faults(self.episode_count))?;
             cluster.record_exits()?;

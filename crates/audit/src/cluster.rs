@@ -1,4 +1,4 @@
-//! The node processes and data directories of a cluster on this machine.
+//! The node processes of a cluster on this machine.
 
 use std::fs::{self, File};
 use std::path::{Path, PathBuf};
@@ -13,6 +13,7 @@ use serde_json::Value;
 
 use crate::client::COMPLETION_TIMEOUT;
 use crate::command::{COMMAND_TIMEOUT, Program, format_path};
+use crate::disk::Disk;
 use crate::history::{Event, Recorder};
 use crate::network::Network;
 
@@ -112,12 +113,10 @@ impl<'a> Cluster<'a> {
         ])
     }
 
-    fn get_data_directory(&self, node: usize) -> PathBuf {
-        self.directory.join(format!("node-{node}"))
-    }
-
-    fn get_snapshot_directory(&self, node: usize) -> PathBuf {
-        self.directory.join(format!("node-{node}.snapshot"))
+    pub fn get_disk(&self, node: usize) -> Disk {
+        Disk {
+            data_directory: self.directory.join(format!("node-{node}")),
+        }
     }
 
     fn spawn_node(&self, node: usize) -> Result<Child> {
@@ -143,7 +142,10 @@ impl<'a> Cluster<'a> {
                 "--cluster",
                 format_path(&self.cluster_file)?,
             ])
-            .args(["--data-dir", format_path(&self.get_data_directory(node))?])
+            .args([
+                "--data-dir",
+                format_path(&self.get_disk(node).data_directory)?,
+            ])
             .stdin(Stdio::null())
             .stderr(File::options().create(true).append(true).open(log_path)?)
             .spawn()
@@ -209,22 +211,8 @@ impl<'a> Cluster<'a> {
     /// Copies the disk of a running node, as a crash at this moment would leave it.
     pub fn snapshot_disk(&self, node: usize) -> Result<()> {
         self.pause_node(node)?;
-        replace_directory(
-            &self.get_data_directory(node),
-            &self.get_snapshot_directory(node),
-        )?;
+        self.get_disk(node).save_snapshot()?;
         self.signal_node(node, Signal::CONT)
-    }
-
-    pub fn roll_back_disk(&self, node: usize) -> Result<()> {
-        replace_directory(
-            &self.get_snapshot_directory(node),
-            &self.get_data_directory(node),
-        )
-    }
-
-    pub fn wipe_disk(&self, node: usize) -> Result<()> {
-        Ok(fs::remove_dir_all(self.get_data_directory(node))?)
     }
 
     /// Returns the output of `cluster status`, which is not an object if no leader answered.
@@ -280,11 +268,4 @@ fn is_recovered(member: &Value, max_silence: Duration) -> bool {
         .iter()
         .all(|&field| member[field] == true)
         && silence.is_ok_and(|silence| silence < max_silence)
-}
-
-fn replace_directory(source: &Path, destination: &Path) -> Result<()> {
-    if destination.exists() {
-        fs::remove_dir_all(destination)?;
-    }
-    dircpy::copy_dir(source, destination).with_context(|| format!("cannot copy {source:?}"))
 }

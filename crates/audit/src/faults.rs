@@ -28,6 +28,7 @@ enum Fault {
     Slow,
     Wipe,
     RollBack,
+    DamageSegments,
     Partition,
     DropIncoming,
     DropOutgoing,
@@ -37,13 +38,8 @@ enum Fault {
 }
 
 impl Fault {
-    const PROCESS_FAULTS: [Self; 5] = [
-        Self::Kill,
-        Self::Pause,
-        Self::Slow,
-        Self::Wipe,
-        Self::RollBack,
-    ];
+    const PROCESS_FAULTS: [Self; 2] = [Self::Pause, Self::Slow];
+    const CRASH_FAULTS: [Self; 4] = [Self::Kill, Self::Wipe, Self::RollBack, Self::DamageSegments];
     const NETWORK_FAULTS: [Self; 5] = [
         Self::Partition,
         Self::DropIncoming,
@@ -58,6 +54,7 @@ pub struct FaultInjector<'a, 'b> {
     pub session: &'a Session<'a>,
     pub recorder: &'a Recorder,
     pub rng: Rng,
+    pub max_fault_duration: Duration,
 }
 
 impl FaultInjector<'_, '_> {
@@ -137,7 +134,7 @@ impl FaultInjector<'_, '_> {
 
     /// Injects one fault into each victim, and returns the nodes that are to be slow.
     fn fail_third(&mut self, excluded_faults: &[Fault]) -> Result<Vec<usize>> {
-        let mut faults = Fault::PROCESS_FAULTS.to_vec();
+        let mut faults = [&Fault::PROCESS_FAULTS[..], &Fault::CRASH_FAULTS].concat();
         if self.cluster.network.is_some() {
             faults.extend(Fault::NETWORK_FAULTS);
         }
@@ -166,12 +163,8 @@ impl FaultInjector<'_, '_> {
     /// Keeps the faults for a time that is below or above the failure detector's timeouts.
     fn fail_third_temporarily(&mut self) -> Result<()> {
         let slow_nodes = self.fail_third(&[])?;
-        let milliseconds = if self.rng.u8(..3) == 0 {
-            0..1000
-        } else {
-            1000..9000
-        };
-        let end = Instant::now() + Duration::from_millis(self.rng.u64(milliseconds));
+        let divisor = if self.rng.u8(..4) == 0 { 10 } else { 1 };
+        let end = Instant::now() + self.max_fault_duration.mul_f64(self.rng.f64()) / divisor;
         while Instant::now() < end {
             for (signal, milliseconds) in [(Signal::STOP, 190), (Signal::CONT, 10)] {
                 slow_nodes
@@ -184,14 +177,15 @@ impl FaultInjector<'_, '_> {
     }
 
     fn apply_fault(&mut self, fault: Fault, node: usize) -> Result<()> {
-        if matches!(fault, Fault::Kill | Fault::Wipe | Fault::RollBack) {
+        if Fault::CRASH_FAULTS.contains(&fault) {
             self.cluster.kill_nodes(&[node])?;
         }
         match fault {
             Fault::Kill | Fault::Slow => Ok(()),
             Fault::Pause => self.cluster.pause_node(node),
-            Fault::Wipe => self.cluster.wipe_disk(node),
-            Fault::RollBack => self.cluster.roll_back_disk(node),
+            Fault::Wipe => self.cluster.get_disk(node).remove_data(),
+            Fault::RollBack => self.cluster.get_disk(node).restore_snapshot(),
+            Fault::DamageSegments => self.cluster.get_disk(node).damage_segments(&mut self.rng),
             _ => self.apply_network_fault(fault, node),
         }
     }
@@ -221,7 +215,7 @@ impl FaultInjector<'_, '_> {
         Ok(())
     }
 
-    /// Kills every node at once. Up to a third of them return with a wiped or an old disk.
+    /// Kills every node at once. Up to a third of them return with a wiped, old or damaged disk.
     fn kill_all_nodes(&mut self) -> Result<()> {
         let status = self.cluster.get_status()?;
         let victims = self.select_victims(&status);
@@ -230,7 +224,7 @@ impl FaultInjector<'_, '_> {
         self.cluster.kill_nodes(&nodes)?;
         self.record_fault("KillAll", &nodes, &status)?;
         for node in victims {
-            let fault = [Fault::Kill, Fault::Wipe, Fault::RollBack][self.rng.usize(..3)];
+            let fault = Fault::CRASH_FAULTS[self.rng.usize(..Fault::CRASH_FAULTS.len())];
             self.apply_fault(fault, node)?;
             self.record_fault(&format!("{fault:?}AfterKillAll"), &[node], &status)?;
         }

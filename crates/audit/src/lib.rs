@@ -9,6 +9,7 @@ pub mod check;
 pub mod client;
 mod cluster;
 pub mod command;
+mod disk;
 mod faults;
 pub mod history;
 mod network;

@@ -60,6 +60,9 @@ struct CampaignOptions {
     /// Fault episodes per seed
     #[arg(long, default_value_t = 3)]
     episode_count: usize,
+    /// The longest time for which a third of the nodes fails in one episode
+    #[arg(long, default_value = "10s", value_parser = humantime::parse_duration)]
+    max_fault_duration: Duration,
     /// Seeds that run concurrently
     #[arg(long, default_value_t = 4)]
     job_count: usize,
@@ -135,6 +138,7 @@ fn run_campaign(options: &CampaignOptions) -> Result<Vec<Result<Report>>> {
         binary: Program::new(&options.inputs.binary),
         workloads: read_workloads(&options.inputs.workloads)?,
         episode_count: options.episode_count,
+        max_fault_duration: options.max_fault_duration,
         has_partitions: options.partitions,
     };
     let references = compute_references(&campaign.binary, &campaign.workloads)?;

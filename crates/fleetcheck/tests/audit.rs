@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 use std::path::Path;
+use std::time::Duration;
 
 use fleetcheck_audit::campaign::Campaign;
 use fleetcheck_audit::check::{Promise, check_history};
@@ -16,6 +17,7 @@ fn run_campaign(seeds: Range<u64>, has_partitions: bool) {
         binary: Program::new(env!("CARGO_BIN_EXE_fleetcheck")),
         workloads: read_workloads(&workloads_path).unwrap(),
         episode_count: 2,
+        max_fault_duration: Duration::from_secs(10),
         has_partitions,
     };
     let references = compute_references(&campaign.binary, &campaign.workloads).unwrap();

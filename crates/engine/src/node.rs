@@ -59,6 +59,7 @@ impl Node {
             RunDirectory {
                 path,
                 identity: resources.identity,
+                plan_fingerprint: plan.fingerprint,
                 written_bytes: Arc::clone(&written_bytes),
             }
         });

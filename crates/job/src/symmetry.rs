@@ -44,9 +44,13 @@ pub(crate) fn compile_symmetric_model(
             break (generate_code(model)?, None);
         }
         // The strict model is larger, so it can exceed a limit that `model` does not.
-        let Ok(compiled) = generate_code(&make_iteration_strict(model, &analysis)) else {
-            analysis.reject_scalarsets(|_| true, "the model is too large");
-            continue;
+        // Any other error may be local to this node, and must not give it another group.
+        let compiled = match generate_code(&make_iteration_strict(model, &analysis)) {
+            Err(JobError::Invalid(_)) => {
+                analysis.reject_scalarsets(|_| true, "the model is too large");
+                continue;
+            }
+            result => result?,
         };
         let Some(start_states) = list_start_states(&compiled) else {
             analysis.reject_scalarsets(|_| true, "a start state may fail");

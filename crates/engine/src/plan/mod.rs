@@ -10,6 +10,7 @@ mod sample;
 use std::sync::Arc;
 
 use fleetcheck_model::Canonicalizer;
+use xxhash_rust::xxh3::xxh3_64;
 
 pub use order::RuleOrder;
 
@@ -22,6 +23,9 @@ pub struct Plan {
     pub order: RuleOrder,
     /// Built for generation 0 and used in all, so that representatives never change.
     pub canonicalizer: Option<Box<dyn Canonicalizer>>,
+    /// A hash of the plan. Mixing two plans can lose states without unbalancing the ledger, so
+    /// members and checkpoints must agree on it.
+    pub fingerprint: u64,
 }
 
 impl Plan {
@@ -32,8 +36,12 @@ impl Plan {
         tracing::debug!(leaf = ?Vec::from_iter(leaf.map(|field| &field.name)), "chose the leaf");
         let canonicalizer = problem.symmetry.as_ref();
         let canonicalizer = canonicalizer.map(|group| group.create_canonicalizer(&leaf_masks[0]));
+        let order = RuleOrder::new(problem, &leaf_masks[0]);
+        let fixed_mask = (problem.symmetry.as_ref()).map(|group| group.get_fixed_mask());
+        let encoding = postcard::to_stdvec(&(&leaf_masks, &order, fixed_mask));
         Ok(Arc::new(Self {
-            order: RuleOrder::new(problem, &leaf_masks[0]),
+            fingerprint: xxh3_64(&encoding.expect("a plan is serializable")),
+            order,
             canonicalizer: canonicalizer.transpose()?,
             leaf_masks,
         }))

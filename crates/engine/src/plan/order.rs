@@ -15,6 +15,7 @@ const MAX_TAG: usize = (1 << 12) - 1;
 /// Bounds tags times rules times state width, which is the cost of the dependence matrix.
 const MAX_MATRIX_COST: usize = 1 << 25;
 
+#[derive(serde::Serialize)]
 pub struct RuleOrder {
     pub tag_bits: u32,
     /// Length of a rule set in words.

@@ -124,7 +124,14 @@ impl Search {
             report.received
         );
         self.step = match step {
-            Step::Inventory => self.recover_shards(report, context),
+            Step::Inventory => {
+                let fingerprint = context.plan.fingerprint;
+                ensure!(
+                    (report.inventories.iter()).all(|held| held.plan_fingerprint == fingerprint),
+                    "the members derived different plans; all nodes must run the same build"
+                );
+                self.recover_shards(report, context)
+            }
             Step::Seed => match report.failed_start_state {
                 Some((start_state, kind)) => {
                     let counterexample = Counterexample {
@@ -134,7 +141,11 @@ impl Search {
                     };
                     self.finish(Some(counterexample), context)
                 }
-                None => self.create_level_step(0, false, context),
+                None => {
+                    // No later round need report the covers that the start states hit.
+                    self.ledger.statistics.merge(&report.statistics);
+                    self.create_level_step(0, false, context)
+                }
             },
             Step::Level(level) => self.close_level(level, report, context)?,
             Step::Survey { .. } => {

@@ -170,6 +170,7 @@ impl Load {
 pub struct Inventory {
     pub member: u32,
     pub capacity: Capacity,
+    pub plan_fingerprint: u64,
     pub generation: u32,
     pub shards: Vec<Assignment>,
 }

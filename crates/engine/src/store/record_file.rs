@@ -1,8 +1,8 @@
 //! Append-only files of checksummed records.
 //!
 //! A record is its length (8 bytes), its checksum (8 bytes) and its payload. The checksum covers
-//! the format version, the run's identity, the generation, the file name and the record's offset,
-//! so a record from anywhere else reads as corrupt.
+//! the format version, the run's identity, the plan, the generation, the file name and the record's
+//! offset, so a record from anywhere else reads as corrupt.
 
 use std::fs::{self, File, OpenOptions};
 use std::io;
@@ -12,7 +12,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use bytemuck::Pod;
-use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 const FORMAT_VERSION: u32 = 1;
 const HEADER_SIZE: u64 = 16;
@@ -24,6 +24,7 @@ const RESERVED_BYTES: u64 = 64 << 20;
 pub struct RunDirectory {
     pub path: PathBuf,
     pub identity: [u8; 32],
+    pub plan_fingerprint: u64,
     pub written_bytes: Arc<AtomicU64>,
 }
 
@@ -33,7 +34,10 @@ impl RunDirectory {
         let versions = [FORMAT_VERSION, generation].map(u32::to_le_bytes);
         RecordFile {
             path: self.path.join(name),
-            seed: xxh3_64(&[&self.identity, versions.as_flattened(), name.as_bytes()].concat()),
+            seed: xxh3_64_with_seed(
+                &[&self.identity, versions.as_flattened(), name.as_bytes()].concat(),
+                self.plan_fingerprint,
+            ),
             length: 0,
             written_bytes: Arc::clone(&self.written_bytes),
         }

@@ -276,6 +276,7 @@ impl Member {
         self.report.inventories.push(Inventory {
             member: self.index,
             capacity: self.capacity,
+            plan_fingerprint: self.space.plan.fingerprint,
             generation: self.space.generation,
             shards: self.holdings.list_shards(self.index),
         });

@@ -2,10 +2,12 @@
 
 use std::collections::BTreeSet;
 
-use fleetcheck_engine::{Participant, Problem, Tuning};
+use fleetcheck_engine::{Node, Participant, Problem, Reduction, Tuning};
 
 use crate::cluster::{Cluster, search_alone};
-use crate::models::{FAILING_INVARIANT, FAILING_LIVENESS, HOLDING_LIVENESS, create_counters};
+use crate::models::{
+    FAILING_INVARIANT, FAILING_LIVENESS, HOLDING_LIVENESS, create_counters, create_problem,
+};
 
 fn create_tuning() -> Tuning {
     Tuning {
@@ -104,4 +106,33 @@ fn added_and_returning_members_take_load() {
     let mean = summary.states.count / 4;
     let is_loaded = |&state_count: &u64| state_count > mean / 2;
     assert!(summary.member_states.iter().all(is_loaded), "{summary:?}");
+}
+
+/// The member that runs the start states need not own any state.
+#[test]
+fn a_cover_in_a_start_state_is_hit_on_any_member_count() {
+    let text = "var is_set: boolean; startstate is_set := true; cover \"started\" is_set; end;";
+    let problem = create_problem(text, Tuning::default());
+    for member_count in 1..=8 {
+        let summary = Cluster::new(&problem, member_count)
+            .finish_search()
+            .unwrap();
+        assert_eq!(summary.covers_hit, [true], "{member_count} members");
+    }
+}
+
+/// Edge-lean reduction loses states if the members of one level use different rule orders.
+#[test]
+fn a_member_with_another_plan_stops_the_search() {
+    let problem = create_counters("", Tuning::default());
+    let mut cluster = Cluster::new(&problem, 2);
+    let other_problem = Problem {
+        reduction: Reduction::None,
+        ..problem
+    };
+    cluster.members[1].node =
+        Node::new(other_problem, cluster.members[1].resources.clone()).unwrap();
+    cluster.begin_epoch();
+    let error = cluster.finish_search().unwrap_err().to_string();
+    assert!(error.contains("different plans"), "{error}");
 }

@@ -33,6 +33,7 @@ impl LocalLog {
                 id: last_run.map_or(1, |summary| summary.id + 1),
                 submission: Arc::new(submission),
                 epoch: 1,
+                undecided_epoch: None,
                 members: Vec::new(),
                 ledger: Vec::new(),
                 outcome: Some(outcome),

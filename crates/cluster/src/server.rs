@@ -13,7 +13,9 @@ use tokio::time::timeout;
 use crate::api::{
     ClusterStatus, LOCATE_WAIT, MAX_REQUEST_MIB, MAX_RESPONSE_BYTES, Request, Response, RunStatus,
 };
-use crate::log::{Command, LogState, ProposeError, Rejection, ReplicatedLog, Run};
+use crate::log::{
+    Command, LogState, ProposeError, Rejection, ReplicatedLog, Run, Submission, get_unix_time_ms,
+};
 use crate::net::{Stream, split_into_frames};
 use crate::raft::Member;
 use crate::scheduler::Scheduler;
@@ -72,7 +74,10 @@ impl Server {
         match request {
             Request::LocateLeader => Ok(Response::IsLeader),
             Request::Submit(submission) => {
-                let command = Command::Submit(submission);
+                let command = Command::Submit(Arc::new(Submission {
+                    submitted_at_ms: get_unix_time_ms(),
+                    ..Arc::unwrap_or_clone(submission)
+                }));
                 Ok(Response::Submitted(
                     self.member.propose_command(command).await?,
                 ))

@@ -10,7 +10,7 @@ use fleetcheck_reduction::{GuardedStubbornSets, ScalarsetGroup, StubbornError};
 
 use crate::settings::Settings;
 use crate::symmetry::compile_symmetric_model;
-use crate::{JobError, PartialOrderReduction, RunOptions, get_default_thread_count};
+use crate::{JobError, PartialOrderReduction, RunSpec, get_default_thread_count};
 
 pub struct Compiled {
     /// Under symmetry, this is the model with strict iteration over the permuted scalarsets.
@@ -24,9 +24,9 @@ pub struct Compiled {
 pub fn compile_model(
     model: &TypedModel,
     settings: &Settings,
-    options: &RunOptions,
+    spec: &RunSpec,
 ) -> Result<Compiled, JobError> {
-    let witness = settings.witness;
+    let (options, witness) = (&spec.options, settings.witness);
     let thread_count = (options.thread_count).unwrap_or_else(get_default_thread_count);
     let generate_code = |model: &TypedModel| {
         let program = lower_model(model, &LowerOptions { witness })?;
@@ -40,6 +40,9 @@ pub fn compile_model(
         Ok::<_, JobError>(compiled)
     };
     let mut compiled = match (options.symmetry, options.por) {
+        _ if spec.is_symmetry_undecided => disable_symmetry(
+            "a quantifier or loop over a scalarset fails for a value that it may skip",
+        )?,
         (Some(false), _) => disable_symmetry("--symmetry off was given")?,
         (None, PartialOrderReduction::Stubborn) => disable_symmetry("--por stubborn was given")?,
         (Some(true), PartialOrderReduction::Stubborn) => {

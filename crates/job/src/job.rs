@@ -29,7 +29,7 @@ pub struct Job {
 /// Parses and compiles the model of `spec`, and resolves its options.
 pub fn prepare(spec: &RunSpec) -> Result<Job, JobError> {
     let (typed_model, settings) = parse_spec(spec)?;
-    let compiled = compile_model(&typed_model, &settings, &spec.options)?;
+    let compiled = compile_model(&typed_model, &settings, spec)?;
     Ok(Job {
         spec: spec.clone(),
         typed_model,

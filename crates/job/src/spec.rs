@@ -18,6 +18,8 @@ pub struct RunSpec {
     /// Overrides of `const` declarations; the values are source text.
     pub constants: BTreeMap<String, String>,
     pub options: RunOptions,
+    /// Set by [`Self::disable_undecided_symmetry`], so that the result states the right reason.
+    pub is_symmetry_undecided: bool,
 }
 
 /// The options of a run. `None` selects a default that depends on the model or the node.
@@ -59,7 +61,17 @@ impl RunSpec {
             model_text: model_text.into(),
             constants: BTreeMap::new(),
             options: RunOptions::default(),
+            is_symmetry_undecided: false,
         }
+    }
+
+    /// Returns the specification that decides a run whose result
+    /// [needs a run without symmetry](crate::RunResult::needs_run_without_symmetry).
+    pub fn disable_undecided_symmetry(&self) -> Self {
+        let mut spec = self.clone();
+        spec.options.symmetry = Some(false);
+        spec.is_symmetry_undecided = true;
+        spec
     }
 
     /// Returns the SHA-256 hash of the model text, in hexadecimal.

@@ -17,21 +17,25 @@ pub struct Submission {
     pub key: String,
     pub spec: RunSpec,
     pub options: ClusterOptions,
-    /// Milliseconds since the Unix epoch, on the client's clock.
+    /// Milliseconds since the Unix epoch, on the clock of the node that accepted the run.
     pub submitted_at_ms: u64,
 }
 
 impl Submission {
     /// Creates a submission with a random key and default options.
     pub fn new(spec: RunSpec) -> Self {
-        let now = SystemTime::now().duration_since(UNIX_EPOCH);
         Self {
             key: format!("{:032x}", rand::random::<u128>()),
             spec,
             options: ClusterOptions::default(),
-            submitted_at_ms: now.unwrap_or_default().as_millis() as u64,
+            submitted_at_ms: get_unix_time_ms(),
         }
     }
+}
+
+pub(crate) fn get_unix_time_ms() -> u64 {
+    let now = SystemTime::now().duration_since(UNIX_EPOCH);
+    now.unwrap_or_default().as_millis() as u64
 }
 
 /// How a run ended.
@@ -50,6 +54,8 @@ pub struct Run {
     pub submission: Arc<Submission>,
     /// 0 while the run is queued.
     pub epoch: u64,
+    /// The last epoch of a search that symmetry left undecided. The run then starts again without it.
+    pub undecided_epoch: Option<u64>,
     /// The members of `epoch`.
     pub members: Vec<NodeId>,
     /// The states of each complete level.

@@ -33,6 +33,7 @@ pub enum Command {
         epoch: u64,
         update: LedgerUpdate,
     },
+    /// A result that needs a run without symmetry restarts the run instead.
     FinishRun {
         run: RunId,
         epoch: u64,
@@ -107,8 +108,16 @@ impl LogState {
                 epoch,
                 outcome,
             } => {
-                self.get_fenced_run(run, epoch, u64::eq)?;
-                (run, Some(outcome))
+                let active_run = self.get_fenced_run(run, epoch, u64::eq)?;
+                match outcome {
+                    Outcome::Result(result) if result.needs_run_without_symmetry() => {
+                        active_run.undecided_epoch = Some(std::mem::take(&mut active_run.epoch));
+                        active_run.members.clear();
+                        active_run.ledger.clear();
+                        (run, None)
+                    }
+                    outcome => (run, Some(outcome)),
+                }
             }
         };
         let ended_run = outcome.map(|outcome| self.end_run(run_id, outcome));
@@ -132,6 +141,7 @@ impl LogState {
             id: self.last_run_id,
             submission,
             epoch: 0,
+            undecided_epoch: None,
             members: Vec::new(),
             ledger: Vec::new(),
             outcome: None,
@@ -148,7 +158,7 @@ impl LogState {
     ) -> Result<&mut Run, Rejection> {
         let active_run = self.queue.front_mut().filter(|run| run.id == id);
         let run = active_run.ok_or(Rejection::InactiveRun(id))?;
-        if !accepts(&epoch, &run.epoch) {
+        if !accepts(&epoch, &run.epoch) || Some(epoch) <= run.undecided_epoch {
             return Err(Rejection::StaleEpoch {
                 expected: epoch,
                 actual: run.epoch,
@@ -269,6 +279,15 @@ mod tests {
             Some(Outcome::Failed(JobError::Internal(_)))
         ));
         assert_eq!(state.get_active_run().unwrap().id, 2);
+    }
+
+    #[test]
+    fn a_restarted_run_refuses_the_commands_of_its_first_search() {
+        let mut state = create_state();
+        (state.queue[0].epoch, state.queue[0].undecided_epoch) = (0, Some(5));
+        assert!(state.apply_command(start_epoch(1, 5)).is_err());
+        assert!(state.apply_command(append_levels(5, 0, &[1])).is_err());
+        state.apply_command(start_epoch(1, 6)).unwrap();
     }
 
     #[test]

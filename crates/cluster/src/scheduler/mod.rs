@@ -224,11 +224,9 @@ impl Term {
                 SchedulerOutput::Propose(proposal) => {
                     let log = self.log.clone();
                     tokio::spawn(async move {
-                        let result = timeout(
-                            PROPOSAL_TIMEOUT,
-                            log.propose_command(create_command(proposal)),
-                        )
-                        .await;
+                        let log_state = log.watch_state().borrow().clone();
+                        let command = create_command(proposal, &log_state);
+                        let result = timeout(PROPOSAL_TIMEOUT, log.propose_command(command)).await;
                         tracing::debug!(?result, "proposed a command");
                     });
                 }

@@ -7,7 +7,7 @@ use fleetcheck_job::{JobError, RunResult, RunSpec, check_format_version};
 use fleetcheck_protocol::message::{self, RunEpoch, decode_message, encode_message};
 use fleetcheck_protocol::{Proposal, RunRecord};
 
-use crate::log::{Command, Outcome, Run};
+use crate::log::{Command, LogState, Outcome, Run, get_unix_time_ms};
 
 /// The leader sends the specification to every worker, so it is compressed.
 fn encode_spec(spec: &RunSpec) -> Arc<[u8]> {
@@ -32,15 +32,19 @@ pub(crate) fn convert_job_error(error: JobError) -> message::Outcome {
     }
 }
 
-/// Reuses the encoded specification of `previous` if it is a record of the same run.
+/// Reuses the encoded specification of `previous` if it is a record of the same run and the run
+/// has not restarted.
 pub(super) fn create_record(run: &Run, previous: Option<&RunRecord>) -> RunRecord {
-    let previous = previous.filter(|previous| previous.run == run.id);
+    let previous =
+        previous.filter(|previous| previous.run == run.id && run.undecided_epoch.is_none());
+    let spec = &run.submission.spec;
     RunRecord {
         run: run.id,
-        spec: previous.map_or_else(
-            || encode_spec(&run.submission.spec),
-            |previous| previous.spec.clone(),
-        ),
+        spec: match (previous, run.undecided_epoch) {
+            (Some(previous), _) => previous.spec.clone(),
+            (None, None) => encode_spec(spec),
+            (None, Some(_)) => encode_spec(&spec.disable_undecided_symmetry()),
+        },
         options: run.submission.options,
         epoch: run.epoch,
         members: run.members.clone(),
@@ -48,7 +52,7 @@ pub(super) fn create_record(run: &Run, previous: Option<&RunRecord>) -> RunRecor
     }
 }
 
-pub(super) fn create_command(proposal: Proposal) -> Command {
+pub(super) fn create_command(proposal: Proposal, state: &LogState) -> Command {
     match proposal {
         Proposal::StartEpoch {
             run_epoch: RunEpoch { run, epoch },
@@ -66,11 +70,17 @@ pub(super) fn create_command(proposal: Proposal) -> Command {
             run_epoch: RunEpoch { run, epoch },
             outcome,
             elapsed,
-        } => Command::FinishRun {
-            run,
-            epoch,
-            outcome: convert_outcome(outcome, elapsed),
-        },
+        } => {
+            // The wall clock survives a restart of every node, but it can be set back.
+            let age_ms = state.get_run(run).map_or(0, |run| {
+                get_unix_time_ms().saturating_sub(run.submission.submitted_at_ms)
+            });
+            Command::FinishRun {
+                run,
+                epoch,
+                outcome: convert_outcome(outcome, elapsed.max(Duration::from_millis(age_ms))),
+            }
+        }
     }
 }
 

@@ -10,6 +10,9 @@ use fleetcheck_protocol::{Backend, RunId, Search};
 use crate::context::NodeContext;
 use crate::scheduler::{convert_job_error, decode_spec};
 
+/// A result must fit in one frame, or its worker would resend it forever.
+const MAX_RESULT_BYTES: usize = super::MAX_FRAME_BYTES - (1 << 10);
+
 pub(super) struct EngineBackend {
     context: NodeContext,
 }
@@ -74,8 +77,14 @@ impl Search for EngineSearch {
     }
 
     fn encode_result(&self, summary: Summary) -> Result<Vec<u8>, Outcome> {
-        Ok(encode_message(
-            &self.job.finish(summary).map_err(convert_job_error)?,
-        ))
+        let bytes = encode_message(&self.job.finish(summary).map_err(convert_job_error)?);
+        if bytes.len() > MAX_RESULT_BYTES {
+            return Err(Outcome::Incomplete(format!(
+                "the search found a violation whose result takes {} bytes, but the log accepts at \
+                 most {MAX_RESULT_BYTES}; check the model on one machine",
+                bytes.len()
+            )));
+        }
+        Ok(bytes)
     }
 }

@@ -81,12 +81,8 @@ impl Runner {
         if !result.needs_run_without_symmetry() {
             return Ok(result);
         }
-        let mut spec = spec.clone();
-        spec.options.symmetry = Some(false);
-        let mut result = self.execute_attempt(&spec, stop)?;
-        let reason = "a quantifier or loop over a scalarset fails for a value that it may skip";
-        result.reductions.symmetry_off_reason = Some(reason.to_owned());
-        Ok(result)
+        // Only a search in this process gets here. The log of a cluster restarts the run itself.
+        self.execute_attempt(&spec.disable_undecided_symmetry(), stop)
     }
 
     fn execute_attempt(&mut self, spec: &RunSpec, stop: &StopCondition) -> Result<RunResult> {

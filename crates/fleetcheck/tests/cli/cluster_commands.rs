@@ -1,6 +1,7 @@
 //! `cluster`, the node commands and the commands that manage runs.
 
 use std::net::TcpStream;
+use std::time::{Duration, Instant};
 
 use fleetcheck_cluster::config::{ClusterConfig, Role};
 use rustix::process::Signal;
@@ -116,4 +117,22 @@ fn nodes_end_with_a_killed_launcher_and_the_cluster_restarts_with_its_results() 
     std::fs::remove_file(sandbox.get_path("cluster/nodes.json")).unwrap();
     let cluster = TestCluster::start(&sandbox, 2);
     assert_eq!(cluster.wait_for_result(1, 0), result);
+}
+
+#[test]
+fn elapsed_time_includes_a_restart_of_every_node() {
+    let sandbox = Sandbox::new(COUNTER);
+    let cluster = TestCluster::start(&sandbox, 1);
+    cluster.signal_node(3, Signal::STOP);
+    let run = cluster.submit_run("");
+    let submitted_at = Instant::now();
+    let nodes = cluster.nodes.clone();
+    drop(cluster);
+    wait_until(|| (nodes.iter()).all(|node| TcpStream::connect(&node.address).is_err()));
+    std::thread::sleep(Duration::from_secs(3));
+    std::fs::remove_file(sandbox.get_path("cluster/nodes.json")).unwrap();
+    let lower_bound = submitted_at.elapsed().as_secs_f64();
+    let result = TestCluster::start(&sandbox, 1).wait_for_result(run, 0);
+    let elapsed_seconds = result["elapsed_seconds"].as_f64().unwrap();
+    assert!(elapsed_seconds >= lower_bound, "{elapsed_seconds}");
 }

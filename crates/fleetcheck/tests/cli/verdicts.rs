@@ -2,6 +2,7 @@
 
 use serde_json::{Value, json};
 
+use crate::local_cluster::TestCluster;
 use crate::support::{COUNTER, Sandbox, assert_contains};
 
 /// Stops at `done = true`, which is a deadlock unless a liveness property judges it.
@@ -186,5 +187,11 @@ fn a_failure_that_symmetry_cannot_decide_repeats_the_run_without_it() {
         let result = sandbox.check_model(options, 0);
         assert_eq!(result["states"], 8);
         assert_eq!(result["reductions"]["symmetry"], false);
+        let reason = &result["reductions"]["symmetry_off_reason"];
+        assert_contains(reason.as_str().unwrap(), "may skip");
     }
+    let cluster = TestCluster::start(&sandbox, 2);
+    let run = cluster.submit_run("--key once");
+    assert_eq!(cluster.wait_for_result(run, 0)["states"], 8);
+    assert_eq!(cluster.submit_run("--key once"), run);
 }

@@ -90,11 +90,15 @@ impl Scheduler {
         (self.has_quorum, self.quorum_changed_at) = (has_quorum, now);
     }
 
-    /// `record` is the oldest run in the log that has not ended.
+    /// `record` is the oldest run in the log that has not ended. A new specification restarts it.
     pub fn handle_log_change(&mut self, now: Duration, record: Option<RunRecord>) {
         self.now = now;
         match (&mut self.run, record) {
-            (Some(run), Some(record)) if run.record.run == record.run => run.record = record,
+            (Some(run), Some(record))
+                if (run.record.run, &run.record.spec) == (record.run, &record.spec) =>
+            {
+                run.record = record
+            }
             (None, None) => {}
             (_, record) => self.replace_run(record),
         }

@@ -72,6 +72,8 @@ pub struct Worker {
     /// Whether the search and files of runs other than `active_run` remain to be released.
     needs_release: bool,
     search: Option<(RunId, Arc<dyn Search>)>,
+    /// The specification of the last `Work::Prepare`. A run that restarts has another.
+    prepared_spec: Option<Arc<[u8]>>,
     member: Option<Member>,
     /// Messages from peers that received their directive first. Flow control bounds them.
     early_envelopes: Vec<(WorkerId, Envelope)>,
@@ -93,6 +95,7 @@ impl Worker {
             active_run: None,
             needs_release: false,
             search: None,
+            prepared_spec: None,
             member: None,
             early_envelopes: Vec::new(),
             is_task_running: false,
@@ -193,11 +196,16 @@ impl Worker {
         Some(Task(work))
     }
 
+    fn has_run_restarted(&self) -> bool {
+        (self.member.as_ref().zip(self.prepared_spec.as_ref()))
+            .is_some_and(|(member, spec)| member.assignment.spec != *spec)
+    }
+
     fn take_work(&mut self) -> Option<Work> {
         if std::mem::take(&mut self.needs_release) {
-            let search = self
-                .search
-                .take_if(|(run, _)| Some(*run) != self.active_run);
+            let has_restarted = self.has_run_restarted();
+            let search =
+                (self.search).take_if(|(run, _)| Some(*run) != self.active_run || has_restarted);
             return Some(Work::Release {
                 search: search.map(|(_, search)| search),
                 active_run: self.active_run,
@@ -208,7 +216,7 @@ impl Worker {
         Some(match &self.search {
             None => Work::Prepare {
                 run: run_epoch.run,
-                spec: member.assignment.spec.clone(),
+                spec: (self.prepared_spec.insert(member.assignment.spec.clone())).clone(),
             },
             Some((_, search)) => Work::Step {
                 run_epoch,
@@ -280,6 +288,7 @@ impl Worker {
         self.member = active_run.zip(assignment).map(|(run, assignment)| {
             Member::new(RunEpoch { run, epoch }, assignment, &peers, &self.effects)
         });
+        self.needs_release |= self.has_run_restarted();
         self.effects.outputs.push(WorkerOutput::SetPeers(peers));
         for (peer, envelope) in std::mem::take(&mut self.early_envelopes) {
             self.accept_envelope(peer, envelope);

@@ -41,6 +41,9 @@ A first start is a recovery in which nobody has a log. The first version surveye
 voters. That let wiped founders form a second cluster beside nodes that were added later, so a
 coordinator without a log now surveys every node in the cluster file.
 
+Founders that were rolled back to before later nodes joined did the same with their old membership; see
+`journal/review.md`. Every candidate now asks every node in the cluster file.
+
 ## Evidence
 
 - A unit test enumerates confirmed, restarted, rolled-back and wiped voters for up to 7 voters, and

@@ -170,13 +170,11 @@ impl Member {
             node_count: membership.nodes().count(),
             positions: BTreeMap::from([(self.node_id, self.get_position())]),
         };
-        let mut nodes: BTreeMap<NodeId, &NodeConfig> = (membership.nodes())
-            .filter(|(id, _)| survey.voter_sets.iter().any(|set| set.contains(id)))
-            .map(|(&id, node)| (id, node))
-            .collect();
+        // On an old disk `membership` may lack the current voters, so every known node is asked.
+        let mut nodes: BTreeMap<NodeId, &NodeConfig> = self.config.iter_nodes().collect();
+        nodes.extend(membership.nodes().map(|(&id, node)| (id, node)));
         if survey.positions[&self.node_id].last_log_id.is_none() {
             // The founders may all be wiped while learners or later nodes hold the log.
-            nodes = self.config.iter_nodes().collect();
             survey.voter_sets.push(nodes.keys().copied().collect());
             survey.node_count = nodes.len();
         }
@@ -193,7 +191,9 @@ impl Member {
         let answers: FuturesUnordered<_> = nodes.into_iter().map(ask_voter).collect();
         let mut answers = answers.ready_chunks(survey.node_count);
         while let Some(chunk) = answers.next().await {
-            survey.positions.extend(chunk.into_iter().flatten());
+            for (node_id, position) in chunk.into_iter().flatten() {
+                survey.add_position(node_id, position);
+            }
             if survey.can_elect() {
                 break;
             }

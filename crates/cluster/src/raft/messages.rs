@@ -67,6 +67,8 @@ pub struct Position {
     pub incarnation: Incarnation,
     /// This incarnation was admitted and has caught up, so its log is not an old copy.
     pub is_confirmed: bool,
+    /// The node's own log makes it a voter.
+    pub is_voter: bool,
     pub term: u64,
     pub last_log_id: Option<LogId>,
     pub leader: Option<Leader>,

@@ -196,6 +196,7 @@ impl Member {
         Position {
             incarnation: self.gate.incarnation,
             is_confirmed: self.gate.is_confirmed(last_log_id),
+            is_voter: (self.get_membership().voter_ids()).any(|node| node == self.node_id),
             term: self.raft.metrics().borrow_watched().current_term,
             last_log_id,
             leader: leader.filter(|_| leaderless_time < self.timing.lease),

@@ -36,6 +36,14 @@ pub struct Survey {
 }
 
 impl Survey {
+    /// Records an answer. A node outside the voter sets matters only if its own log makes it a
+    /// voter, because only then can the candidate defer to it.
+    pub fn add_position(&mut self, node: NodeId, position: Position) {
+        if position.is_voter || self.voter_sets.iter().any(|voters| voters.contains(&node)) {
+            self.positions.insert(node, position);
+        }
+    }
+
     pub fn decide(&self) -> Decision {
         if self.positions.values().any(|position| position.is_electing) {
             return Decision::Wait;

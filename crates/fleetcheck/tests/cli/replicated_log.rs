@@ -160,6 +160,35 @@ fn a_rolled_back_member_does_not_complete_a_majority_that_lacks_a_result() {
 }
 
 #[test]
+fn founders_rolled_back_to_before_later_nodes_joined_keep_the_later_results() {
+    let sandbox = Sandbox::new(COUNTER);
+    let mut cluster = TestCluster::start(&sandbox, 1);
+    let mut client = cluster.create_client();
+    let mut history = vec![save_run(&mut client)];
+    let old_logs = [0, 1, 2, 3].map(|node| copy_log(&cluster, node));
+    // The port of node 0 is in use on 127.0.0.1 only.
+    let hosts = Vec::from_iter((2..10).map(|index| format!("127.0.0.{index}")));
+    for host in &hosts {
+        let address = cluster.nodes[0].address.replace("127.0.0.1", host);
+        sandbox.run_command(&format!("cluster add {address} {CLUSTER}"), 0);
+    }
+    let _later_nodes = Vec::from_iter(hosts.iter().map(|host| {
+        let options = format!("--node {host} --threads 1 --data-dir {host} {CLUSTER}");
+        let mut command = sandbox.create_command(&format!("worker {options}"));
+        ChildGuard(command.stderr(std::process::Stdio::null()).spawn().unwrap())
+    }));
+    wait_for_voters(&mut client, 12);
+    history.push(save_run(&mut client));
+
+    (0..4).for_each(|node| cluster.kill_node(node));
+    for (node, old_log) in old_logs.iter().enumerate() {
+        std::fs::write(cluster.get_log_path(node), old_log).unwrap();
+    }
+    (0..4).for_each(|node| cluster.restart_node(node));
+    assert_history(&mut client, &history);
+}
+
+#[test]
 fn an_isolated_leader_answers_nothing_that_the_log_lacks() {
     let sandbox = Sandbox::new(COUNTER);
     let cluster = TestCluster::start(&sandbox, 1);

@@ -15,6 +15,9 @@ pub const MAX_SCALAR_COUNT: usize = 1 << 16;
 /// Instances of all start states, rules and properties together.
 pub const MAX_INSTANCE_COUNT: usize = 1 << 18;
 
+/// Instances times the 64-bit words of a state. Each instance has masks as wide as a state.
+pub const MAX_MASK_WORD_COUNT: usize = 1 << 26;
+
 /// Source bytes of ruleset and alias headers, counted once for each rule or property within them.
 pub const MAX_HEADER_BYTES: usize = MAX_FILE_BYTES;
 

@@ -20,7 +20,7 @@ use fleetcheck_model::ir::{Base, Command, Condition, Expr, Label, Location, Prog
 use self::storage::{Binding, Capture};
 use self::summary::{Summaries, Summary};
 use crate::error::{Diagnostic, Result};
-use crate::limits::{MAX_EXPANDED_SIZE, MAX_LOCAL_COUNT};
+use crate::limits::{MAX_EXPANDED_SIZE, MAX_LOCAL_COUNT, MAX_MASK_WORD_COUNT};
 use crate::typed::{
     CoverId, Expression, FunctionId, Header, Property, Rule, Span, TypedModel, VariableKind,
 };
@@ -148,12 +148,19 @@ fn count_routines(model: &TypedModel, summaries: &Summaries) -> Result<usize> {
         .chain(properties)
         .map(|(header, summary)| (header.span, header.count_instances() as usize, summary));
     let (mut routine_count, mut total_size) = (0, 0);
+    let word_count = model.create_layout().get_word_count();
     for (span, count, Summary { size, .. }) in functions.chain(instances) {
         routine_count += count;
         total_size += count * size;
         if total_size > MAX_EXPANDED_SIZE {
             let message = format!(
                 "with its rulesets instantiated, the model exceeds the limit of {MAX_EXPANDED_SIZE} operations"
+            );
+            return Err(Diagnostic::new(span, message));
+        }
+        if routine_count * word_count > MAX_MASK_WORD_COUNT {
+            let message = format!(
+                "{routine_count} instances times a state of {word_count} words exceed the limit of {MAX_MASK_WORD_COUNT} words"
             );
             return Err(Diagnostic::new(span, message));
         }

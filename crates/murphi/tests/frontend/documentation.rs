@@ -22,6 +22,7 @@ fn states_the_limits() {
         MAX_LOCAL_COUNT,
         MAX_INSTANCE_COUNT,
         MAX_EXPANDED_SIZE,
+        MAX_MASK_WORD_COUNT,
         MAX_STEP_COUNT as usize,
         MAX_CALL_DEPTH,
     ] {

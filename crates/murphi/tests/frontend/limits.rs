@@ -121,6 +121,10 @@ fn bounds_instances_and_their_size() {
         MAX_EXPANDED_SIZE,
     );
     assert_refused(
+        "var a: array [1..60000] of 0..4000000000; ruleset i: 1..60000 do rule a[i] := 0 end end",
+        MAX_MASK_WORD_COUNT,
+    );
+    assert_refused(
         "rule var a, b, c, d, e: array [1..60000] of boolean; begin end",
         MAX_LOCAL_COUNT,
     );

@@ -3,6 +3,8 @@
 mod admission;
 mod disk;
 mod election;
+#[cfg(test)]
+mod fuzz_tests;
 mod leadership;
 mod link;
 mod log_store;

@@ -131,9 +131,13 @@ impl Cluster {
 
     /// Computes a round without closing it, and returns the merged report.
     pub fn compute_round(&self) -> Result<Vec<u8>, EngineError> {
+        self.compute_round_through(self)
+    }
+
+    pub fn compute_round_through(&self, outbox: &dyn Outbox) -> Result<Vec<u8>, EngineError> {
         let mut reports = Vec::new();
         for member in &self.members {
-            member.node.run_round(self)?;
+            member.node.run_round(outbox)?;
             reports.push(member.node.take_report());
         }
         self.members[0].node.merge_reports(&reports)
@@ -141,11 +145,14 @@ impl Cluster {
 
     /// Returns the summary after the last round.
     pub fn run_round(&mut self) -> Result<Option<Summary>, EngineError> {
-        let report = self.compute_round()?;
+        self.close_round(&self.compute_round()?)
+    }
+
+    pub fn close_round(&mut self, report: &[u8]) -> Result<Option<Summary>, EngineError> {
         self.phases.push(self.get_phase());
-        let advance = self.members[0].node.advance_round(&report)?;
+        let advance = self.members[0].node.advance_round(report)?;
         for member in &self.members[1..] {
-            assert_eq!(member.node.advance_round(&report)?, advance);
+            assert_eq!(member.node.advance_round(report)?, advance);
         }
         match advance {
             Advance::Finished(summary) => return Ok(Some(*summary)),

@@ -5,6 +5,7 @@
 
 mod cluster;
 mod disk_tests;
+mod fuzz_tests;
 mod loss_tests;
 mod models;
 mod placement_tests;

@@ -4,6 +4,7 @@ use std::fmt::Debug;
 use std::time::Duration;
 
 use fleetcheck_protocol::message::{decode_message, encode_message};
+use fleetcheck_testkit::mutation::mutate_bytes;
 use fleetcheck_testkit::seeds::check_seeds;
 use rand::Rng;
 use rand_chacha::ChaCha8Rng;
@@ -13,9 +14,6 @@ use serde::de::DeserializeOwned;
 use crate::network::Frame;
 use crate::random_tests::generate_synthetic_scenario;
 use crate::world::{Scenario, World};
-
-/// The encoding of the greatest 64-bit integer, which is also the greatest length.
-const MAX_VARINT: [u8; 10] = [0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0x01];
 
 impl Frame {
     /// Returns the frame that a mutated encoding decodes to. A decoding error closes the connection.
@@ -36,15 +34,7 @@ fn mutate_message<T: Serialize + DeserializeOwned + PartialEq + Debug>(
 ) -> Option<T> {
     let mut bytes = encode_message(message);
     assert_eq!(decode_message::<T>(&bytes).as_ref(), Ok(message));
-    let index = random.random_range(0..bytes.len());
-    match random.random_range(0..6) {
-        0 => bytes.truncate(index),
-        1 => bytes[index] ^= 1 << random.random_range(0..8),
-        2 => bytes[index] = random.random_range(0..4),
-        3 => drop(bytes.splice(index..=index, MAX_VARINT)),
-        4 => drop(bytes.splice(index..=index, [0xff, 0xff, 0xff, 0xff, 0x0f])),
-        _ => random.fill(&mut bytes[index..]),
-    }
+    mutate_bytes(&mut bytes, random.random());
     decode_message(&bytes).ok()
 }
 

@@ -52,14 +52,19 @@ impl Survey {
             return Decision::Elect;
         }
         let own_log_id = self.positions[&self.candidate].last_log_id;
+        let longer_logs =
+            (self.positions.iter()).filter(|(_, position)| position.last_log_id > own_log_id);
+        // A node without a vote cannot campaign, so deferring to it would only postpone the voters.
         // Of equal logs, `max_by_key` takes the last: the lowest id, which is a coordinator's.
-        let (&best_node, best) = (self.positions.iter().rev())
-            .max_by_key(|(_, position)| position.last_log_id)
-            .expect("the candidate has a position");
+        let best = (longer_logs.rev())
+            .max_by_key(|(_, position)| (position.is_voter, position.last_log_id));
         if !self.has_majority(|position| position.leader.is_none()) {
             Decision::Wait
-        } else if best.last_log_id > own_log_id {
-            Decision::Defer(best_node)
+        } else if let Some((&node, position)) = best {
+            match position.is_voter {
+                true => Decision::Defer(node),
+                false => Decision::Wait,
+            }
         } else if (self.voter_sets.iter()).all(|voters| self.covers_every_commit(voters)) {
             Decision::Recover
         } else {
@@ -121,6 +126,7 @@ mod tests {
         let leader_id = Vote::new(1, 0).leader_id;
         Position {
             is_confirmed,
+            is_voter: true,
             last_log_id: last_index.map(|index| LogId::new(leader_id, index)),
             ..Position::default()
         }
@@ -167,6 +173,22 @@ mod tests {
         assert_eq!(decide(9, &positions), Decision::Defer(6));
         positions.swap(0, 6);
         assert_eq!(decide(9, &positions), Decision::Wait);
+    }
+
+    #[test]
+    fn a_wiped_candidate_defers_to_a_voter_although_a_learner_has_the_longest_log() {
+        let learner = Position {
+            is_voter: false,
+            ..create_position(true, Some(6))
+        };
+        let mut positions = vec![
+            create_position(false, None),
+            create_position(true, Some(5)),
+            learner,
+        ];
+        assert_eq!(decide(3, &positions), Decision::Defer(1));
+        positions[1] = create_position(false, None);
+        assert_eq!(decide(3, &positions), Decision::Wait);
     }
 
     /// Enumerates every way to distribute the voters over the classes below. A majority stored entry

@@ -33,7 +33,6 @@ pub struct MemoryBudget {
     used: AtomicU64,
     allocated_since_measurement: AtomicU64,
     is_nearly_full: AtomicBool,
-    releases_immediately: AtomicBool,
     huge_pages: Once,
 }
 
@@ -49,8 +48,15 @@ pub fn allow_huge_pages(is_allowed: bool) {
     }
 }
 
+/// Memory that one search has freed must not count against the limit of the next.
+fn release_free_memory() {
+    set_immediate_release(true);
+    set_immediate_release(false);
+}
+
 impl MemoryBudget {
     pub fn new(limit: u64, available: Option<u64>, can_spill: bool) -> Self {
+        release_free_memory();
         let get_free_bytes = || limit.saturating_sub(get_resident_bytes()).max(limit / 8);
         Self {
             limit,
@@ -59,7 +65,6 @@ impl MemoryBudget {
             used: AtomicU64::new(0),
             allocated_since_measurement: AtomicU64::new(0),
             is_nearly_full: AtomicBool::new(false),
-            releases_immediately: AtomicBool::new(false),
             huge_pages: Once::new(),
         }
     }
@@ -102,7 +107,6 @@ impl MemoryBudget {
     fn measure_process(&self) -> Result<(), EngineError> {
         let mut resident = get_resident_bytes();
         if resident > self.limit / 2 {
-            self.releases_immediately.store(true, Relaxed);
             set_immediate_release(true);
             resident = get_resident_bytes();
         }
@@ -125,8 +129,9 @@ impl MemoryBudget {
 
 impl Drop for MemoryBudget {
     fn drop(&mut self) {
-        if *self.releases_immediately.get_mut() {
-            set_immediate_release(false);
+        release_free_memory();
+        if self.huge_pages.is_completed() {
+            allow_huge_pages(false);
         }
     }
 }

@@ -40,7 +40,7 @@ tail pays a barrier per level.
 ## What the fleet showed
 
 `typical`, safety, on 600 one-core machines, took 8.8 s in the best of three runs. The mean member computed for
-1.0 s. The slowest member of each round added up to 6.8 s, and the rest of the barriers to 1.9 s. So the
+1.0 s. The slowest member of each round added up to 6.8 s, and the rest of the barriers to 1.8 s. So the
 bottleneck is not the network, as the prototype's roofline assumed, but waiting for whichever of 600 virtual
 machines is slow in that round. That is also why 128 workers are as fast as 600.
 
@@ -55,5 +55,6 @@ switched itself on in some levels and showed no gain on this model. A direct all
 Widening costs 0.5 to 1.2 s, because one member encodes every early state.
 
 `stretch` had never been counted. It has 73,895,210,474 states, and took 59.5 s. With 201 of the 605 machines
-destroyed at about 36 s, it took 110.6 s against a target of 105.2 s. About 7 s passed between losing the
-leader and electing the next, and about 22 s in rebuilding, during which no new level is explored.
+destroyed at about 30 s, it took 110.6 s against a target of 105.2 s. The next leader was elected at 43 s, and
+rebuilding, during which no new level is explored, lasted until after 63 s. Spreading the same work over two thirds
+of the machines alone accounts for 89 s.

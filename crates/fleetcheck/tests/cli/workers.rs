@@ -195,3 +195,14 @@ fn the_model_of_the_protocol_is_verified_and_each_defect_is_found() {
         );
     }
 }
+
+#[test]
+fn memory_of_an_earlier_run_does_not_count_against_the_next_limit() {
+    let sandbox = Sandbox::new(OUTBOX);
+    let cluster = TestCluster::start(&sandbox, 2);
+    let medium = "--const PROCESS_COUNT=2 --const DOCUMENT_COUNT=2 --symmetry off";
+    let large_run = cluster.submit_run(medium);
+    let limited_run = cluster.submit_run(&format!("{SMALL} --memory-limit 96MiB"));
+    assert_eq!(cluster.wait_for_result(large_run, 0)["states"], 39_531_570);
+    assert_eq!(cluster.wait_for_result(limited_run, 0)["states"], 4_661_656);
+}

@@ -5,7 +5,7 @@ use std::sync::Once;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 
 use crate::EngineError;
-use crate::allocator::set_immediate_release;
+use crate::allocator::release_free_memory;
 
 /// The resident size is read again after this share of the limit has been allocated.
 const MEASUREMENT_DIVISOR: u64 = 128;
@@ -48,15 +48,10 @@ pub fn allow_huge_pages(is_allowed: bool) {
     }
 }
 
-/// Memory that one search has freed must not count against the limit of the next.
-fn release_free_memory() {
-    set_immediate_release(true);
-    set_immediate_release(false);
-}
-
 impl MemoryBudget {
     pub fn new(limit: u64, available: Option<u64>, can_spill: bool) -> Self {
-        release_free_memory();
+        // What an earlier search freed must not count against this limit.
+        release_free_memory(false);
         let get_free_bytes = || limit.saturating_sub(get_resident_bytes()).max(limit / 8);
         Self {
             limit,
@@ -107,7 +102,7 @@ impl MemoryBudget {
     fn measure_process(&self) -> Result<(), EngineError> {
         let mut resident = get_resident_bytes();
         if resident > self.limit / 2 {
-            set_immediate_release(true);
+            release_free_memory(true);
             resident = get_resident_bytes();
         }
         self.is_nearly_full
@@ -129,7 +124,7 @@ impl MemoryBudget {
 
 impl Drop for MemoryBudget {
     fn drop(&mut self) {
-        release_free_memory();
+        release_free_memory(false);
         if self.huge_pages.is_completed() {
             allow_huge_pages(false);
         }

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use parking_lot::Mutex;
 
@@ -28,7 +28,6 @@ pub struct Node {
     storage: Storage,
     chunks: ChunkQueue,
     progress: Mutex<Progress>,
-    written_bytes: Arc<AtomicU64>,
     is_aborted: AtomicBool,
     is_stealing: AtomicBool,
 }
@@ -51,7 +50,6 @@ impl Node {
     /// same identity is loaded in the first round.
     pub fn new(problem: Problem, resources: Resources) -> Result<Self, EngineError> {
         let plan = Plan::derive(&problem, resources.thread_count.max(1))?;
-        let written_bytes = Arc::<AtomicU64>::default();
         let directory = resources.directory.map(|path| {
             if let Err(error) = std::fs::create_dir_all(&path) {
                 tracing::warn!("cannot create {}: {error}", path.display());
@@ -60,7 +58,7 @@ impl Node {
                 path,
                 identity: resources.identity,
                 plan_fingerprint: plan.fingerprint,
-                written_bytes: Arc::clone(&written_bytes),
+                written_bytes: Arc::default(),
             }
         });
         let last_generation = plan.leaf_masks.len() as u32 - 1;
@@ -106,7 +104,6 @@ impl Node {
             storage,
             chunks: ChunkQueue::new(resources.memory_limit),
             progress: Mutex::default(),
-            written_bytes,
             is_aborted: AtomicBool::new(false),
             is_stealing: AtomicBool::new(false),
         })
@@ -333,7 +330,8 @@ impl Participant for Node {
     fn get_progress(&self) -> Progress {
         Progress {
             memory_bytes: get_resident_bytes(),
-            disk_bytes: self.written_bytes.load(Relaxed),
+            disk_bytes: (self.storage.directory.as_ref())
+                .map_or(0, |directory| directory.written_bytes.load(Relaxed)),
             ..self.progress.lock().clone()
         }
     }

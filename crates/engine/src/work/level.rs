@@ -137,9 +137,7 @@ impl Worker {
         if level_count > step.level {
             self.report.inserted += states.history.read_level(step.level, &mut frontier)?;
         } else {
-            let buffers = shard.inboxes[1 - destinations.inbox]
-                .lock()
-                .take_buffers()?;
+            let buffers = destinations.lock_arrivals(shard).take_buffers()?;
             self.insert_level(
                 &mut states,
                 step.level,

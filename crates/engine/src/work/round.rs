@@ -60,8 +60,7 @@ impl Round<'_> {
     /// Does the part of `member` in a level.
     pub fn explore_level(&mut self, step: LevelStep, member: u32) -> RoundResult {
         let (destinations, chunks) = (self.destinations, self.chunks);
-        let count_words =
-            |shard: &OwnedShard| shard.inboxes[1 - destinations.inbox].lock().word_count;
+        let count_words = |shard: &OwnedShard| destinations.lock_arrivals(shard).word_count;
         let mut active = self.holdings.owned.clone();
         active.retain(|(_, shard)| step.is_replay || count_words(shard) > 0);
         if let Some(replay) = self.replay_level(step)? {

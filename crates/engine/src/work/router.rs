@@ -3,13 +3,15 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
+use parking_lot::MutexGuard;
+
 use super::wire;
 use crate::bits::fix_length;
 use crate::checksum::CoreHash;
 use crate::error::RoundResult;
 use crate::search::ShardMap;
 use crate::space::{LeafTable, Space};
-use crate::store::{OwnedShard, Run, SenderLog};
+use crate::store::{Inbox, OwnedShard, Run, SenderLog};
 use crate::{EngineError, Outbox, Tally};
 
 /// The memory of one thread's buffers for local shards, and likewise for other members.
@@ -35,6 +37,11 @@ pub struct Destinations<'a> {
 }
 
 impl Destinations<'_> {
+    /// Locks the inbox that the previous round filled for `shard`.
+    pub fn lock_arrivals<'a>(&self, shard: &'a OwnedShard) -> MutexGuard<'a, Inbox> {
+        shard.inboxes[1 - self.inbox].lock()
+    }
+
     #[inline(always)]
     pub fn check_abort(&self) -> Result<(), EngineError> {
         match self.is_aborted.load(Relaxed) {

@@ -66,9 +66,7 @@ impl Worker {
         destinations: &Destinations,
     ) -> RoundResult {
         let space = Arc::clone(&self.space);
-        let buffers = shard.inboxes[1 - destinations.inbox]
-            .lock()
-            .take_buffers()?;
+        let buffers = destinations.lock_arrivals(shard).take_buffers()?;
         let mut states = shard.states.lock();
         let mut marks = shard.marks.lock();
         let (table, history) = states.load_table()?;

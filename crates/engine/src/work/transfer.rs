@@ -85,9 +85,7 @@ impl Worker {
         destinations: &Destinations,
     ) -> RoundResult {
         let space = Arc::clone(&self.space);
-        let buffers = shard.inboxes[1 - destinations.inbox]
-            .lock()
-            .take_buffers()?;
+        let buffers = destinations.lock_arrivals(shard).take_buffers()?;
         let mut levels = BTreeMap::<u64, Vec<u64>>::new();
         for buffer in buffers {
             for run in iterate_runs(&buffer, space.word_count) {

@@ -58,3 +58,7 @@ Widening costs 0.5 to 1.2 s, because one member encodes every early state.
 destroyed at about 30 s, it took 110.6 s against a target of 105.2 s. The next leader was elected at 43 s, and
 rebuilding, during which no new level is explored, lasted until after 63 s. Spreading the same work over two thirds
 of the machines alone accounts for 89 s.
+
+A first attempt to time recovery on 24 separate machines gave no figure. `typical` with `--por none` was expected to
+take 60 to 90 s there and took 148 to 154 s, so the measurement's time limit ended the runs with faults. The figures in
+`docs/performance.md` come from pinned workers on one machine instead.

@@ -86,5 +86,9 @@ their own.
 - The loop limit first counted `while` iterations per firing. It now counts the run-time iterations
   and calls within one outermost loop or call, which also ends a `for` loop with huge bounds.
 - A witness for a `cover` statement first failed at the statement, even if an `assume` would have
-  discarded the step. It now sets a flag that is tested after the body. In a recursive function, or
-  one that is too large to inline, it still fails at once.
+  discarded the step. Then it set a local flag that was tested after the body, which a function that
+  is not inlined cannot reach. Now the cover is lowered as usual, and the code that commits cover
+  hits after the assumptions turns that one hit into a failure.
+- A false `assume` statement in a function that a property calls first made the property true, which
+  verified a state in which an invariant has no value. Rumur discards that state for an invariant,
+  keeps it for a cover, and crashes for liveness. No corpus model does it, so it is now a type error.

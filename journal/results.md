@@ -22,15 +22,14 @@ Postcard is not self-describing, so the types use no `flatten`, `untagged` or
 ## Mistakes that trying it showed
 
 - An empty file was "Verified: 0 states". That is true, and would have let a truncated model pass a
-  CI gate. A model with no start state and no rule is now invalid. One with rules but no start state
-  stays verified, because a corpus model expects that, but its headline says "vacuously".
+  CI gate. A model without a state is now invalid. One that has rules, but no start state and no
+  property, stays verified because a corpus model expects that; its headline says "vacuously".
 - The first results listed only the `--const` overrides. The bounds of a verdict are all constants,
   so the result now has each with its value.
 - After a safety violation, liveness was listed as checked although its phase never ran.
 - `--witness` first accepted a step that reached the `cover` statement and was then discarded by
-  `assume`, while a plain run did not count that hit. Lowering turns the cover into a failure, which
-  stops the step before the assumption. Replay now rejects such a step, and the command says why. An
-  exact search would need a hidden state field for the hit; it was not built.
+  `assume`, while a plain run did not count that hit. [The language](language.md#reversed-decisions)
+  has the fix.
 
 ## A fourth verdict for witnesses
 

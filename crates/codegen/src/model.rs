@@ -135,7 +135,7 @@ impl CompiledModel {
         successor: &mut [u64],
         covers: &mut [u8],
     ) -> Outcome {
-        let mut hits = SmallVec::<[u8; 64]>::from_slice(covers);
+        let mut hits = SmallVec::<[u8; 64]>::from_elem(0, covers.len());
         let outcome = convert_status(transition.command.run(state, successor, &mut hits));
         if outcome != Outcome::Fired {
             return outcome;
@@ -147,7 +147,14 @@ impl CompiledModel {
                 Err(failure) => return Outcome::Failed(failure),
             }
         }
-        covers.copy_from_slice(&hits);
+        if let Some((cover, failure)) = self.program.witness
+            && hits[cover] != 0
+        {
+            return Outcome::Failed(failure);
+        }
+        for (cover, hit) in covers.iter_mut().zip(hits) {
+            *cover |= hit;
+        }
         Outcome::Fired
     }
 
@@ -220,7 +227,7 @@ impl Model for CompiledModel {
 fn convert_status(status: Status) -> Outcome {
     match status {
         Status::True => Outcome::Fired,
-        Status::False | Status::Abandoned => Outcome::Disabled,
+        Status::False => Outcome::Disabled,
         Status::Failed(failure) => Outcome::Failed(failure),
     }
 }

@@ -59,14 +59,7 @@ impl Job {
     ) -> Result<Violation, JobError> {
         let witness = self.confirm_target(counterexample, Target::Cover(cover as u32));
         // The condition of the cover, or the rest of the step that hits it, may fail instead.
-        let violation = witness.or_else(|_| self.confirm_target(counterexample, Target::Failure));
-        violation.map_err(|error| match counterexample.kind {
-            ViolationKind::StepFailed(_) => JobError::Invalid(format!(
-                "no witness for cover {:?}: an `assume` discards the first step that reaches it; move the assumption before the cover",
-                self.typed_model.covers[cover].name
-            )),
-            _ => error,
-        })
+        witness.or_else(|_| self.confirm_target(counterexample, Target::Failure))
     }
 
     fn confirm_target(

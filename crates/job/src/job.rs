@@ -47,12 +47,10 @@ pub fn validate_spec(spec: &RunSpec) -> Result<usize, JobError> {
 fn parse_spec(spec: &RunSpec) -> Result<(TypedModel, Settings), JobError> {
     check_format_version("run specification", spec.format_version)?;
     let model = parse_model(&spec.file_name, &spec.model_text, &spec.constants)?;
-    // An empty or truncated file must not verify. Rumur's tests require that rules alone do.
-    if model.start_states.is_empty() && model.rules.is_empty() {
-        let message = format!(
-            "{}: the model has no start state and no rule",
-            spec.file_name
-        );
+    // An empty or truncated file must not verify. Rumur's tests require that rules alone do, which
+    // claims nothing.
+    if model.start_states.is_empty() && (model.rules.is_empty() || model.has_property) {
+        let message = format!("{}: the model has no start state", spec.file_name);
         return Err(JobError::Invalid(message));
     }
     let settings = Settings::resolve(&model, &spec.options)?;
@@ -108,6 +106,7 @@ impl Job {
     pub fn finish(&self, summary: Summary) -> Result<RunResult, JobError> {
         let model = &self.typed_model;
         self.check_summary_shape(&summary)?;
+        self.refuse_empty_search(&summary)?;
         let violation = match &summary.counterexample {
             Some(counterexample) => match self.confirm_in_any_order(counterexample)? {
                 None => return Ok(self.create_incomplete(&[], HIDDEN_FAILURE_REASON)),
@@ -182,6 +181,19 @@ impl Job {
         Err(JobError::Internal(format!(
             "the summary has (rules, covers, states) = {actual:?}, expected {expected:?}"
         )))
+    }
+
+    /// Refuses a model whose start states are all discarded, in which every invariant would hold.
+    fn refuse_empty_search(&self, summary: &Summary) -> Result<(), JobError> {
+        match self.typed_model.start_states.first() {
+            Some(start_state) if summary.states.count == 0 && summary.counterexample.is_none() => {
+                Err(JobError::Invalid(format!(
+                    "{}:{}: `assume` discards every start state, so the model has no state to check",
+                    self.spec.file_name, start_state.header.span.line
+                )))
+            }
+            _ => Ok(()),
+        }
     }
 
     /// Sums the firings of rule instances by declaration.

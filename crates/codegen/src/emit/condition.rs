@@ -1,12 +1,11 @@
 //! Routines that evaluate properties.
 
-use cranelift_codegen::ir::condcodes::IntCC;
 use cranelift_codegen::ir::types::I8;
 use cranelift_codegen::ir::{Block, InstBuilder, MemFlagsData};
 use fleetcheck_model::analysis::Analysis;
 use fleetcheck_model::ir::{Effects, Expr};
 
-use super::{Emitter, Status};
+use super::Emitter;
 use crate::filter::Check;
 
 impl Emitter<'_> {
@@ -64,7 +63,7 @@ impl Emitter<'_> {
         self.enter_block(next);
     }
 
-    /// Continues only if `condition` holds or is abandoned, and otherwise jumps to `otherwise`.
+    /// Continues only if `condition` holds, and otherwise jumps to `otherwise`.
     /// Its writes and cover hits go to scratch buffers.
     fn require_isolated_condition(
         &mut self,
@@ -74,26 +73,16 @@ impl Emitter<'_> {
     ) {
         let effects = analysis.get_footprint(condition).effects;
         let (state, covers) = (self.state.clone(), self.covers);
+        assert!(
+            !effects.contains(Effects::ABANDON),
+            "a condition can be abandoned"
+        );
         self.begin_condition(condition);
         if effects.contains(Effects::WRITE_STATE) {
             let copy = self.allocate_words(self.runtime.word_count);
             self.move_state_to(copy);
         }
-        let next = self.builder.create_block();
-        let outer_stop_block = effects
-            .contains(Effects::ABANDON)
-            .then(|| self.replace_stop_block());
-        self.emit_branch(condition, next, otherwise);
-        if let Some(stop_block) = outer_stop_block {
-            let status = self.enter_stop_block();
-            let is_abandoned =
-                self.ins()
-                    .icmp_imm_s(IntCC::Equal, status, Status::Abandoned.encode());
-            self.ins()
-                .brif(is_abandoned, next, &[], stop_block, &[status.into()]);
-            self.stop_block = stop_block;
-        }
-        self.enter_block(next);
+        self.require_condition(condition, otherwise);
         (self.state, self.covers) = (state, covers);
     }
 

@@ -34,9 +34,9 @@ use crate::runtime::Runtime;
 /// How a routine ended.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Status {
+    /// A guard or a condition is false, or the rule is abandoned.
     False,
     True,
-    Abandoned,
     Failed(FailureId),
 }
 
@@ -45,12 +45,11 @@ impl Status {
         match self {
             Self::False => 0,
             Self::True => 1,
-            Self::Abandoned => 2,
-            Self::Failed(failure) => 3 + i64::from(failure),
+            Self::Failed(failure) => 2 + i64::from(failure),
         }
     }
 
-    /// Returns the result of a condition or a check, which is never abandoned.
+    /// Returns the result of a condition or a check.
     #[inline]
     pub fn into_truth(self) -> Result<bool, FailureId> {
         match self {
@@ -64,8 +63,7 @@ impl Status {
         match code {
             0 => Self::False,
             1 => Self::True,
-            2 => Self::Abandoned,
-            _ => Self::Failed((code - 3) as FailureId),
+            _ => Self::Failed((code - 2) as FailureId),
         }
     }
 }
@@ -170,7 +168,7 @@ impl<'a> Emitter<'a> {
             Kind::Exit(label, value) => self.emit_exit(*label, value),
             Kind::Loop(body, limit) => self.emit_loop(body, *limit),
             Kind::Fail(failure) => self.emit_stop(Status::Failed(*failure)),
-            Kind::Abandon => self.emit_stop(Status::Abandoned),
+            Kind::Abandon => self.emit_stop(Status::False),
             Kind::Cover(index) => self.emit_cover(*index),
             Kind::Store(location, value) => self.emit_store(location, value),
             Kind::Undefine(location, length) => self.emit_undefine(location, *length),

@@ -46,7 +46,9 @@ pub fn format_headline(result: &RunResult) -> String {
         qualifiers += ", safety only";
     }
     if result.states == 0 {
-        return format!("Verified{qualifiers}, but vacuously: the model has no start state");
+        return format!(
+            "Verified{qualifiers}, but vacuously: the model has no start state and no property"
+        );
     }
     format!("Verified{qualifiers}: {extent}, depth {}", result.depth)
 }

@@ -109,7 +109,7 @@ fn witness_is_a_shortest_schedule_that_hits_the_cover() {
 }
 
 #[test]
-fn witness_search_reports_an_earlier_violation_and_refuses_a_discarded_recursive_hit() {
+fn witness_search_reports_an_earlier_violation_and_ignores_a_discarded_recursive_hit() {
     let sandbox = Sandbox::new(format!(
         "{COUNTER}
         cover \"reaches seven\" count = 7;
@@ -118,8 +118,8 @@ fn witness_search_reports_an_earlier_violation_and_refuses_a_discarded_recursive
     ));
     let result = sandbox.check_model("--const LIMIT=9 --witness 'reaches seven'", 1);
     assert_eq!(result["violation"]["property"], "count stays small");
-    let output = sandbox.run_command("check model.m --witness 'is read'", 2);
-    assert_contains(&output.stderr, "assume");
+    let result = sandbox.check_model("--witness 'is read'", 1);
+    assert_eq!(result["violation"]["kind"], "cover");
 }
 
 #[test]

@@ -9,7 +9,7 @@ fn invalid_usage_exits_with_2_and_names_the_cause() {
     sandbox.write_file("future.json", "{\"format_version\": 99}");
     for (arguments, cause) in [
         ("check missing.m", "missing.m"),
-        ("check empty.json", "no start state and no rule"),
+        ("check empty.json", "no start state"),
         ("check .", "cannot read ."),
         ("check model.m --const LIMIT", "NAME=VALUE"),
         ("check model.m --const LIMITS=4", "LIMITS"),
@@ -31,6 +31,25 @@ fn invalid_usage_exits_with_2_and_names_the_cause() {
         assert_eq!(output.stdout, "", "{arguments}");
     }
     assert_eq!(sandbox.read_file("model.m"), COUNTER);
+}
+
+#[test]
+fn model_without_a_state_proves_no_property() {
+    for (items, cause) in [
+        ("rule x := 0 end; invariant false;", "no start state"),
+        ("rule assert false end;", "no start state"),
+        (
+            "startstate x := 0 end; assume x = 1;",
+            "model.m:1: `assume` discards",
+        ),
+        (
+            "startstate assume false end;",
+            "model.m:1: `assume` discards",
+        ),
+    ] {
+        let output = Sandbox::new(format!("var x: 0..1; {items}")).run_command("check model.m", 2);
+        assert_contains(&output.stderr, cause);
+    }
 }
 
 #[test]

@@ -18,7 +18,7 @@ pub use expr::{Effects, Expr, Kind, Label};
 pub use interval::Interval;
 pub use storage::{Access, Base, Domain, Index, Location};
 
-use crate::{Failure, Instance, Layout};
+use crate::{Failure, FailureId, Instance, Layout};
 
 /// Loop iterations plus calls that one outermost loop or call may take, nested ones included.
 pub const MAX_STEP_COUNT: u64 = 10_000_000;
@@ -49,6 +49,9 @@ pub struct Program {
     pub covers: Vec<Instance>,
     /// Becomes [`Description::failures`](crate::Description::failures).
     pub failures: Vec<Failure>,
+    /// A cover, and the failure that replaces [`Outcome::Fired`](crate::Outcome::Fired) in a rule or
+    /// start state that hits it.
+    pub witness: Option<(usize, FailureId)>,
 }
 
 /// A rule or start state instance.
@@ -66,7 +69,7 @@ pub struct Command {
 pub struct Condition {
     pub instance: Instance,
     /// As for a guard, conjuncts share no locals. Writes to the state are visible only until the
-    /// condition ends, [`Kind::Abandon`] makes it true, and [`Kind::Cover`] has no effect.
+    /// condition ends, and [`Kind::Cover`] has no effect. It never reaches [`Kind::Abandon`].
     pub value: Expr,
 }
 

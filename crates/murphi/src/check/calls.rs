@@ -4,7 +4,9 @@ use super::Checker;
 use super::scope::Symbol;
 use crate::error::{Diagnostic, Result};
 use crate::syntax::ast;
-use crate::typed::{Call, Expression, FunctionId, VariableId, VariableKind};
+use crate::typed::{
+    Call, Expression, ExpressionKind, Function, FunctionId, VariableId, VariableKind,
+};
 
 impl Checker<'_> {
     /// A function enters the symbol table after its body, which can nevertheless call it.
@@ -34,6 +36,7 @@ impl Checker<'_> {
         let is_recursive = self.current_function == Some(function);
         self.model.functions[function].is_recursive |= is_recursive;
         self.call_count += 1;
+        self.record_assumption(self.model.functions[function].assumption_line);
         let arguments = parameters
             .into_iter()
             .zip(&syntax.arguments)
@@ -43,6 +46,33 @@ impl Checker<'_> {
             function,
             arguments,
         })
+    }
+
+    /// Records that the current function, if there is one, can reach an `assume` on `line`.
+    pub(super) fn record_assumption(&mut self, line: Option<u32>) {
+        if let Some(function) = self.current_function {
+            let function = &mut self.model.functions[function];
+            function.assumption_line = function.assumption_line.or(line);
+        }
+    }
+
+    /// Refuses a call in `expression`, a part of a property, that can reach an `assume` statement.
+    /// A property has no step to discard, and no value if the assumption is false.
+    pub(super) fn refuse_assumptions(&self, expression: &Expression) -> Result<()> {
+        if let ExpressionKind::Call(call) = &expression.kind
+            && let Function {
+                name,
+                assumption_line: Some(line),
+                ..
+            } = &self.model.functions[call.function]
+        {
+            let message = format!(
+                "a property cannot call `{name}`, which reaches the `assume` statement on line {line}; use `->` in the property, or a top-level `assume`"
+            );
+            return Err(Diagnostic::new(expression.span, message));
+        }
+        let mut operands = expression.kind.list_operands().into_iter();
+        operands.try_for_each(|operand| self.refuse_assumptions(operand))
     }
 
     fn check_argument(

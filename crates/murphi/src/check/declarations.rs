@@ -173,6 +173,7 @@ impl Checker<'_> {
                 locals: Vec::new(),
                 body: Vec::new(),
                 is_recursive: false,
+                assumption_line: None,
                 span,
             });
             checker.current_function = Some(function);

@@ -161,6 +161,11 @@ impl Checker<'_> {
             ast::PropertyKind::Cover => ("cover", self.add_cover(syntax, span)),
         };
         let header = self.create_header(&syntax.name, kind, index, span)?;
+        let aliases = header.aliases.iter().map(|alias| &alias.value);
+        for expression in aliases.chain([&condition]) {
+            self.refuse_assumptions(expression)?;
+        }
+        self.model.has_property = true;
         let property = Property { header, condition };
         match syntax.kind {
             ast::PropertyKind::Assertion => self.model.invariants.push(property),

@@ -63,7 +63,10 @@ impl Checker<'_> {
             ast::StatementKind::Property(property) => {
                 self.check_property_statement(property, syntax.span)?
             }
-            ast::StatementKind::Error(message) => StatementKind::Error(message.clone()),
+            ast::StatementKind::Error(message) => {
+                self.model.has_property = true;
+                StatementKind::Error(message.clone())
+            }
             ast::StatementKind::Put(None) => return Ok(None),
             ast::StatementKind::Put(Some(value)) => return self.check_put(value),
         }))
@@ -131,12 +134,16 @@ impl Checker<'_> {
         span: Span,
     ) -> Result<StatementKind> {
         let condition = self.check_predicate(&syntax.condition)?;
+        self.model.has_property = true;
         match syntax.kind {
             ast::PropertyKind::Assertion => Ok(StatementKind::Assert {
                 condition,
                 message: syntax.name.clone(),
             }),
-            ast::PropertyKind::Assumption => Ok(StatementKind::Assume(condition)),
+            ast::PropertyKind::Assumption => {
+                self.record_assumption(Some(span.line));
+                Ok(StatementKind::Assume(condition))
+            }
             ast::PropertyKind::Cover => Ok(StatementKind::Cover {
                 cover: self.add_cover(syntax, span),
                 condition,

@@ -132,8 +132,7 @@ impl<'m> Interpreter<'m> {
         }
     }
 
-    /// Evaluates a property. Its writes and `cover` statements have no lasting effect, and a false
-    /// `assume` statement makes it true.
+    /// Evaluates a property. Its writes and `cover` statements have no lasting effect.
     pub fn evaluate_property(
         &self,
         property: &Instantiation<Property>,
@@ -144,7 +143,7 @@ impl<'m> Interpreter<'m> {
         let result = evaluation.bind_header(header, &property.arguments);
         match result.and_then(|()| evaluation.evaluate_condition(condition)) {
             Ok(holds) => Ok(holds),
-            Err(Interrupt::Abandoned) => Ok(true),
+            Err(Interrupt::Abandoned) => unreachable!("no property reaches an `assume` statement"),
             Err(Interrupt::Failed(failure)) => Err(*failure),
         }
     }

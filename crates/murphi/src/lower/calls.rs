@@ -8,7 +8,7 @@ use fleetcheck_model::ir::{self, Base, Expr, Interval, Label, Location, Operator
 use super::expressions::{attach_prelude, compare_constant};
 use super::failures::Cause;
 use super::storage::{Binding, Capture, undefine_slots};
-use super::{Lowerer, RoutineKind};
+use super::{Lowerer, ROUTINE_BUDGET};
 use crate::error::Result;
 use crate::typed::{
     Call, Expression, Function, FunctionId, Span, Statement, StatementKind, TypeId, VariableId,
@@ -249,15 +249,7 @@ impl Lowerer<'_> {
             .return_type
             .and_then(|type_id| types.get_bounds(type_id))
             .unwrap_or((0, 0));
-        // A property needs its own copy, in which the witness cover has no effect.
-        let kind = match (self.routine.kind, self.witness) {
-            (kind @ (RoutineKind::Property | RoutineKind::WitnessProperty), Some(_)) => kind,
-            _ => RoutineKind::Function,
-        };
-        let index = *self.function_indexes.entry((id, kind)).or_insert_with(|| {
-            self.called_functions.push((id, kind));
-            self.called_functions.len() - 1
-        });
+        let (index, _) = self.called_functions.insert_full(id);
         Expr::call(
             index,
             arguments.chain(result).collect(),
@@ -269,10 +261,11 @@ impl Lowerer<'_> {
     /// Lowers the functions that are called at run time, and those that they call.
     pub(super) fn lower_called_functions(&mut self) -> Result<Vec<ir::Function>> {
         let mut functions = Vec::new();
-        while let Some(&(id, kind)) = self.called_functions.get(functions.len()) {
+        while let Some(&id) = self.called_functions.get_index(functions.len()) {
             let span = self.model.functions[id].span;
-            let (parameter_count, body) =
-                self.lower_routine(span, kind, |lowerer| lowerer.lower_called_function(id))?;
+            let (parameter_count, body) = self.lower_routine(span, ROUTINE_BUDGET, |lowerer| {
+                lowerer.lower_called_function(id)
+            })?;
             functions.push(ir::Function {
                 parameter_count,
                 body,

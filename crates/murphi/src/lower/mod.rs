@@ -10,13 +10,12 @@ mod loops;
 mod statements;
 mod storage;
 mod summary;
-mod witness;
-
-use std::collections::HashMap;
 
 use fleetcheck_model::Instance;
 use fleetcheck_model::ir::{Base, Command, Condition, Expr, Label, Location, Program};
+use indexmap::IndexSet;
 
+use self::failures::Cause;
 use self::storage::{Binding, Capture};
 use self::summary::{Summaries, Summary};
 use crate::error::{Diagnostic, Result};
@@ -35,41 +34,25 @@ const START_STATE_BUDGET: usize = 1 << 9;
 #[derive(Clone, Copy, Debug, Default)]
 pub struct LowerOptions {
     /// A cover whose hits become violations, so that the search returns a witness schedule. A
-    /// declaration becomes the last invariants, and a statement an assertion, of its negation.
+    /// declaration becomes the last invariants, of its negation. A statement makes its step fail.
     pub witness: Option<CoverId>,
 }
 
 struct Lowerer<'m> {
-    witness: Option<CoverId>,
     model: &'m TypedModel,
     summaries: Summaries,
     failures: failures::FailureTable<'m>,
     /// Indexed by variable. An entry is meaningful while its variable is in scope.
     bindings: Vec<Binding>,
     /// The functions that are called at run time, in the order of `Program::functions`.
-    called_functions: Vec<(FunctionId, RoutineKind)>,
-    function_indexes: HashMap<(FunctionId, RoutineKind), usize>,
+    called_functions: IndexSet<FunctionId>,
     routine_budget: usize,
     routine: Routine,
-}
-
-#[derive(Clone, Copy, Default, PartialEq, Eq, Hash)]
-enum RoutineKind {
-    StartState,
-    #[default]
-    Rule,
-    Property,
-    /// The `cover` declaration that `LowerOptions::witness` names.
-    WitnessProperty,
-    Function,
 }
 
 /// The command, condition or function that is being lowered.
 #[derive(Default)]
 struct Routine {
-    kind: RoutineKind,
-    /// The local that records a hit of the witness cover.
-    witness_flag: Option<Location>,
     local_count: usize,
     label_count: Label,
     inline_budget: usize,
@@ -79,7 +62,7 @@ struct Routine {
 }
 
 pub fn lower_program(model: &TypedModel, options: &LowerOptions) -> Result<Program> {
-    let mut lowerer = Lowerer::new(model, options)?;
+    let mut lowerer = Lowerer::new(model)?;
     let covers = model
         .covers
         .iter()
@@ -94,9 +77,9 @@ pub fn lower_program(model: &TypedModel, options: &LowerOptions) -> Result<Progr
         .cover_properties
         .iter()
         .map(|(cover, property)| (*cover, property));
-    let mut invariants = lowerer.lower_properties(model.invariants.iter().enumerate(), None)?;
+    let mut invariants = lowerer.lower_properties(model.invariants.iter().enumerate())?;
     let mut cover_conditions = Vec::new();
-    for mut condition in lowerer.lower_properties(cover_properties, options.witness)? {
+    for mut condition in lowerer.lower_properties(cover_properties)? {
         let cover = condition.instance.declaration as CoverId;
         if options.witness == Some(cover) {
             condition.instance.declaration = model.invariants.len() as u32;
@@ -108,14 +91,21 @@ pub fn lower_program(model: &TypedModel, options: &LowerOptions) -> Result<Progr
     }
     Ok(Program {
         layout: model.create_layout(),
-        start_states: lowerer.lower_rules(&model.start_states, RoutineKind::StartState)?,
-        rules: lowerer.lower_rules(&model.rules, RoutineKind::Rule)?,
+        start_states: lowerer.lower_rules(&model.start_states, START_STATE_BUDGET)?,
+        rules: lowerer.lower_rules(&model.rules, ROUTINE_BUDGET)?,
         invariants,
-        liveness: lowerer.lower_properties(model.liveness.iter().enumerate(), None)?,
-        assumptions: lowerer.lower_properties(model.assumptions.iter().enumerate(), None)?,
+        liveness: lowerer.lower_properties(model.liveness.iter().enumerate())?,
+        assumptions: lowerer.lower_properties(model.assumptions.iter().enumerate())?,
         cover_conditions,
         covers: covers.collect(),
         functions: lowerer.lower_called_functions()?,
+        witness: options.witness.map(|cover| {
+            let span = model.covers[cover].span;
+            (
+                cover,
+                lowerer.failures.intern_failure(Cause::Witness(cover), span),
+            )
+        }),
         failures: lowerer.failures.into_failures(),
     })
 }
@@ -169,7 +159,7 @@ fn count_routines(model: &TypedModel, summaries: &Summaries) -> Result<usize> {
 }
 
 impl<'m> Lowerer<'m> {
-    fn new(model: &'m TypedModel, options: &LowerOptions) -> Result<Self> {
+    fn new(model: &'m TypedModel) -> Result<Self> {
         let summaries = Summaries::new(model);
         let routine_count = count_routines(model, &summaries)?;
         let bindings = model.variables.iter().map(|variable| match variable.kind {
@@ -179,13 +169,11 @@ impl<'m> Lowerer<'m> {
             _ => Binding::Value(Expr::skip()),
         });
         Ok(Self {
-            witness: options.witness,
             model,
             summaries,
             failures: failures::FailureTable::new(model),
             bindings: bindings.collect(),
-            called_functions: Vec::new(),
-            function_indexes: HashMap::new(),
+            called_functions: IndexSet::new(),
             routine_budget: TOTAL_BUDGET / routine_count.max(1),
             routine: Routine::default(),
         })
@@ -195,17 +183,11 @@ impl<'m> Lowerer<'m> {
     fn lower_routine<T>(
         &mut self,
         span: Span,
-        kind: RoutineKind,
+        max_budget: usize,
         lower: impl FnOnce(&mut Self) -> T,
     ) -> Result<T> {
-        let limit = if kind == RoutineKind::StartState {
-            START_STATE_BUDGET
-        } else {
-            ROUTINE_BUDGET
-        };
-        let budget = limit.min(self.routine_budget);
+        let budget = max_budget.min(self.routine_budget);
         self.routine = Routine {
-            kind,
             inline_budget: budget,
             unroll_budget: budget,
             ..Routine::default()
@@ -225,13 +207,14 @@ impl<'m> Lowerer<'m> {
         self.routine.label_count
     }
 
-    fn lower_rules(&mut self, rules: &[Rule], kind: RoutineKind) -> Result<Vec<Command>> {
+    fn lower_rules(&mut self, rules: &[Rule], max_budget: usize) -> Result<Vec<Command>> {
         let mut commands = Vec::new();
         for (declaration, rule) in rules.iter().enumerate() {
             for arguments in rule.header.list_arguments() {
-                let (guard, body) = self.lower_routine(rule.header.span, kind, |lowerer| {
-                    lowerer.lower_rule(rule, &arguments)
-                })?;
+                let (guard, body) =
+                    self.lower_routine(rule.header.span, max_budget, |lowerer| {
+                        lowerer.lower_rule(rule, &arguments)
+                    })?;
                 let instance = self
                     .model
                     .describe_instance(declaration, &rule.header, &arguments);
@@ -256,24 +239,18 @@ impl<'m> Lowerer<'m> {
             self.bind_aliases(&rule.header.aliases, Capture::Store, &mut statements);
         }
         statements.push(self.lower_body(&rule.locals, &rule.body, None, Expr::skip()));
-        statements.push(self.lower_witness_check());
+
         (guard, Expr::sequence(statements))
     }
 
     fn lower_properties<'p>(
         &mut self,
         properties: impl Iterator<Item = (usize, &'p Property)>,
-        witness: Option<CoverId>,
     ) -> Result<Vec<Condition>> {
         let mut conditions = Vec::new();
         for (declaration, Property { header, condition }) in properties {
-            let kind = if witness == Some(declaration) {
-                RoutineKind::WitnessProperty
-            } else {
-                RoutineKind::Property
-            };
             for arguments in header.list_arguments() {
-                let (value, _) = self.lower_routine(header.span, kind, |lowerer| {
+                let (value, _) = self.lower_routine(header.span, ROUTINE_BUDGET, |lowerer| {
                     lowerer.lower_entry(header, &arguments, Some(condition))
                 })?;
                 let instance = self

@@ -74,15 +74,14 @@ impl Lowerer<'_> {
                     Expr::fail(failure),
                 )
             }
-            StatementKind::Assume(condition) => Expr::branch(
-                self.lower_scalar(condition),
-                Expr::skip(),
-                self.lower_abandonment(),
-            ),
-            StatementKind::Cover { cover, condition } => {
-                let hit = self.lower_hit(*cover);
-                Expr::branch(self.lower_scalar(condition), hit, Expr::skip())
+            StatementKind::Assume(condition) => {
+                Expr::branch(self.lower_scalar(condition), Expr::skip(), Expr::abandon())
             }
+            StatementKind::Cover { cover, condition } => Expr::branch(
+                self.lower_scalar(condition),
+                Expr::cover(*cover),
+                Expr::skip(),
+            ),
             StatementKind::Error(message) => {
                 Expr::fail(self.failures.intern_statement(span, Some(message), span))
             }

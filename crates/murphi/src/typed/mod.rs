@@ -62,6 +62,9 @@ pub struct TypedModel {
     /// The first expression that uses a value of one scalarset as a value of another of the same
     /// size. Rumur allows that, and the two are then not independently symmetric.
     pub scalarset_conversion: Option<Span>,
+    /// Whether the model has a property declaration, or an `assert`, `assume`, `cover` or `error`
+    /// statement.
+    pub has_property: bool,
 }
 
 impl TypedModel {
@@ -113,6 +116,8 @@ pub struct Function {
     pub locals: Vec<VariableId>,
     pub body: Vec<Statement>,
     pub is_recursive: bool,
+    /// The line of an `assume` statement in the function or in one that it calls.
+    pub assumption_line: Option<u32>,
     pub span: Span,
 }
 

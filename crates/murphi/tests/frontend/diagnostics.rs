@@ -88,6 +88,28 @@ fn reports_type_errors() {
 }
 
 #[test]
+fn refuses_a_property_that_reaches_an_assume_statement() {
+    let functions = "procedure require(); assume false end;
+        function test(): boolean; require(); return true end;
+        rule test() ==> end;\n";
+    for property in [
+        "invariant true | test()",
+        "liveness forall b: boolean do test() end",
+        "cover test()",
+        "assume test()",
+        "alias holds: test() do invariant holds end",
+    ] {
+        let error = compile_source(format!("{functions}{property}")).unwrap_err();
+        let column = property.find("test").unwrap() as u32 + 1;
+        assert_eq!(error.position, Some((4, column)), "{error}");
+        assert!(
+            error.message.contains("`assume` statement on line 1"),
+            "{error}"
+        );
+    }
+}
+
+#[test]
 fn counts_columns_in_characters() {
     let error = compile_source("\n\t/* é */ invariant unknown").unwrap_err();
     assert_eq!(error.position, Some((2, 20)));

@@ -98,6 +98,8 @@ struct Generator {
     locals: Vec<String>,
     /// Whether the expression or body under construction must not write a global variable.
     is_pure: bool,
+    /// Whether the function under construction can reach an `assume` statement.
+    has_assumption: bool,
     /// The return type, while a function body is under construction.
     return_type: Option<Rc<Type>>,
 }
@@ -126,6 +128,7 @@ impl Generator {
             routines: Vec::new(),
             locals: Vec::new(),
             is_pure: false,
+            has_assumption: false,
             return_type: None,
         }
     }

@@ -13,6 +13,7 @@ pub(super) struct Routine {
     /// `None` for a procedure.
     result: Option<Rc<Type>>,
     is_pure: bool,
+    pub has_assumption: bool,
 }
 
 impl Generator {
@@ -36,11 +37,12 @@ impl Generator {
                 Variable::create_read_only(self.create_name("depth"), Type::create_range(0, 2)),
             );
         }
-        let routine = Routine {
+        let mut routine = Routine {
             name: self.create_name("routine"),
             parameters,
             result,
             is_pure,
+            has_assumption: false,
         };
 
         (self.is_pure, self.return_type) = (is_pure, routine.result.clone());
@@ -51,6 +53,7 @@ impl Generator {
             })
         });
         (self.is_pure, self.return_type) = (false, None);
+        routine.has_assumption = std::mem::take(&mut self.has_assumption);
 
         let parameters: Vec<_> = (routine.parameters.iter())
             .map(|parameter| match parameter.access {
@@ -166,6 +169,7 @@ impl Generator {
     }
 
     fn generate_call(&mut self, routine: &Routine, depth: u32) -> Option<String> {
+        self.has_assumption |= routine.has_assumption;
         let arguments: Option<Vec<_>> = routine
             .parameters
             .iter()

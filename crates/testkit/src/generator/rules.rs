@@ -111,6 +111,8 @@ impl Generator {
     }
 
     pub(super) fn add_properties(&mut self) {
+        // The type checker refuses a property that can reach an `assume` statement.
+        self.routines.retain(|routine| !routine.has_assumption);
         self.is_pure = self.profile == Profile::Rumur || self.draw_flag(0.7);
         let assume_probability = if self.has_rare_statements { 0.4 } else { 0.0 };
         let kinds = [

@@ -226,7 +226,10 @@ impl Generator {
                 self.generate_rare_condition()
             )),
             _ if !self.has_rare_statements || self.is_pure => None,
-            0..3 => Some(format!("assume !{};", self.generate_rare_condition())),
+            0..3 => {
+                self.has_assumption = true;
+                Some(format!("assume !{};", self.generate_rare_condition()))
+            }
             3 | 4 => Some(format!("cover \"{name}\" {};", self.generate_condition(1))),
             _ if self.profile == Profile::Rumur => None,
             _ => Some(format!(

@@ -83,6 +83,11 @@ impl<'m> StateGraph<'m> {
             origin,
         })
     }
+
+    /// Whether `assume` discards every start state.
+    pub fn is_vacuous(&self) -> bool {
+        self.states.is_empty() && !self.origin.has_failure
+    }
 }
 
 fn evaluate_state(interpreter: &Interpreter, state: &[Slot], level: usize) -> Node {

@@ -4,8 +4,8 @@ use std::collections::HashMap;
 
 use fleetcheck_engine::{DeadlockMode, Tuning};
 use fleetcheck_job::{JobError, PartialOrderReduction, RunOptions, RunResult, Verdict};
+use fleetcheck_murphi::TypedModel;
 use fleetcheck_murphi::symmetry::analyze_symmetry;
-use fleetcheck_murphi::{LowerOptions, TypedModel, lower_model};
 use fleetcheck_testkit::generator::{Profile, generate_model};
 use fleetcheck_testkit::reference::{Options, StateGraph};
 use fleetcheck_testkit::seeds::{Statistics, check_seeds};
@@ -118,13 +118,6 @@ fn count_result(graph: &StateGraph, result: &RunResult, statistics: &Statistics)
     }
 }
 
-fn has_run_time_calls(model: &TypedModel) -> bool {
-    !lower_model(model, &LowerOptions::default())
-        .unwrap()
-        .functions
-        .is_empty()
-}
-
 /// In a model with no violation, each cover that the reference hits has a witness.
 fn check_witnesses(graph: &StateGraph, statistics: &Statistics) {
     let (model, expected) = (
@@ -142,17 +135,7 @@ fn check_witnesses(graph: &StateGraph, statistics: &Statistics) {
             symmetry: None,
             ..create_plain_options()
         };
-        let result = match run_product(&model.source, &options) {
-            Ok(result) => result,
-            // The documented refusal, for a cover statement in a function that is not inlined.
-            Err(JobError::Invalid(message))
-                if message.contains("an `assume` discards") && has_run_time_calls(model) =>
-            {
-                statistics.count_case("witness refused");
-                continue;
-            }
-            Err(error) => panic!("{error}"),
-        };
+        let result = run_product(&model.source, &options).unwrap();
         assert_eq!(result.verdict, Verdict::Witness, "{options:?}");
         statistics.count_case("Witness");
     }
@@ -165,6 +148,10 @@ fn every_combination_gives_the_reference_result() {
         let Some(graph) = StateGraph::explore_model(&model, STATE_LIMIT) else {
             return statistics.count_case("too large");
         };
+        if graph.is_vacuous() {
+            let result = run_product(&model.source, &create_plain_options());
+            return assert!(matches!(result, Err(JobError::Invalid(_))), "{result:?}");
+        }
         check_combinations(&graph, seed, 100, statistics);
         check_witnesses(&graph, statistics);
     });
@@ -182,10 +169,18 @@ fn every_combination_gives_the_reference_result() {
 }
 
 #[test]
-fn witnesses_agree_with_covers_in_functions_that_properties_call() {
+fn witnesses_agree_with_covers_in_functions_that_are_not_inlined() {
     let cases = [
         ("cover \"reached\" true;", "invariant recurse(1);"),
-        ("assume x = 0;", "cover \"reached\" !recurse(1);"),
+        ("cover \"reached\" true;", "assume recurse(1);"),
+        (
+            "cover \"reached\" true;",
+            "rule recurse(1) ==> begin assume false; end;",
+        ),
+        (
+            "cover \"reached\" true;",
+            "rule recurse(1) ==> begin x := 2; end; assume x < 2;",
+        ),
     ];
     for (statement, property) in cases {
         let model = parse_text(&format!(

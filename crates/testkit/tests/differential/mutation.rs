@@ -41,8 +41,13 @@ fn a_mutated_model_is_refused_or_has_a_result() {
 fn a_mutated_schedule_is_refused_or_has_an_outcome() {
     let statistics = check_seeds(20, |seed, statistics| {
         let text = generate_model(seed, Profile::Full).text;
-        let result = run_product(&text, &create_bounded_options(8)).unwrap();
-        let Some(original) = result.violation.and_then(|violation| violation.schedule) else {
+        let violation = match run_product(&text, &create_bounded_options(8)) {
+            Err(JobError::Invalid(message)) if message.contains("discards every start state") => {
+                None
+            }
+            result => result.unwrap().violation,
+        };
+        let Some(original) = violation.and_then(|violation| violation.schedule) else {
             return;
         };
         for index in 0..SCHEDULE_MUTANTS_PER_SEED {

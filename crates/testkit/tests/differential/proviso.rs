@@ -18,7 +18,8 @@ use crate::{STATE_LIMIT, parse_text};
 fn a_removed_proviso_is_caught() {
     let statistics = check_seeds(100, |seed, statistics| {
         let model = parse_text(&generate_model(seed, Profile::Full).text);
-        let Some(graph) = StateGraph::explore_model(&model, STATE_LIMIT) else {
+        let graph = StateGraph::explore_model(&model, STATE_LIMIT);
+        let Some(graph) = graph.filter(|graph| !graph.is_vacuous()) else {
             return;
         };
         let options = RunOptions {

@@ -19,6 +19,9 @@ fn rumur_agrees_on_generated_models() {
         let Some(graph) = StateGraph::explore_model(&model, STATE_LIMIT) else {
             return statistics.count_case("too large");
         };
+        if graph.is_vacuous() {
+            return statistics.count_case("no start state");
+        }
         let (deadlock, mode) = match seed % 4 {
             0 | 1 => (Deadlock::Off, DeadlockMode::Off),
             2 => (Deadlock::Stuck, DeadlockMode::Stuck),

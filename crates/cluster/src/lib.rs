@@ -16,3 +16,5 @@ mod store;
 pub mod worker;
 
 pub use fleetcheck_protocol::{NodeId, RunId};
+#[cfg(feature = "fuzzing")]
+pub use raft::fuzzing;

@@ -15,7 +15,7 @@ const EXTREME_VALUES: &[&str] = &[
 ];
 
 /// Splits the source into runs of word characters, of whitespace and of anything else.
-fn split_chunks(source: &str) -> Vec<&[u8]> {
+fn split_chunks(source: &[u8]) -> Vec<&[u8]> {
     let classify = |byte: &u8| {
         (
             byte.is_ascii_alphanumeric() || *byte == b'_',
@@ -23,13 +23,12 @@ fn split_chunks(source: &str) -> Vec<&[u8]> {
         )
     };
     source
-        .as_bytes()
         .chunk_by(|left, right| classify(left) == classify(right))
         .collect()
 }
 
 /// Deletes, inserts or replaces up to two tokens of `source`, and sometimes damages its bytes.
-pub fn mutate_text(source: &str, seed: u64) -> Vec<u8> {
+pub fn mutate_text(source: &[u8], seed: u64) -> Vec<u8> {
     let (original, mut rng) = (split_chunks(source), Rng::with_seed(seed));
     let mut chunks = original.clone();
     for _ in 0..rng.usize(1..=2) {
@@ -60,7 +59,8 @@ pub fn mutate_text(source: &str, seed: u64) -> Vec<u8> {
 }
 
 /// Damages a non-empty binary encoding at one index.
-pub fn mutate_bytes(bytes: &mut Vec<u8>, seed: u64) {
+pub fn mutate_bytes(original: &[u8], seed: u64) -> Vec<u8> {
+    let mut bytes = original.to_vec();
     let mut rng = Rng::with_seed(seed);
     let index = rng.usize(..bytes.len());
     match rng.u8(..6) {
@@ -71,4 +71,5 @@ pub fn mutate_bytes(bytes: &mut Vec<u8>, seed: u64) {
         4 => drop(bytes.splice(index..=index, [0xff, 0xff, 0xff, 0xff, 0x0f])),
         _ => rng.fill(&mut bytes[index..]),
     }
+    bytes
 }

@@ -3,8 +3,8 @@
 mod admission;
 mod disk;
 mod election;
-#[cfg(test)]
-mod fuzz_tests;
+#[cfg(feature = "fuzzing")]
+pub mod fuzzing;
 mod leadership;
 mod link;
 mod log_store;

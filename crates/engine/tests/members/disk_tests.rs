@@ -5,8 +5,8 @@ use std::path::Path;
 
 use fleetcheck_engine::{EngineError, Problem, Tuning};
 
-use crate::cluster::{Cluster, search_alone};
-use crate::models::{FAILING_LIVENESS, HOLDING_LIVENESS, create_counters};
+use fleetcheck_testkit::members::models::{FAILING_LIVENESS, HOLDING_LIVENESS, create_counters};
+use fleetcheck_testkit::members::{Cluster, search_alone};
 
 const SAVED_LEVEL_COUNT: usize = 10;
 

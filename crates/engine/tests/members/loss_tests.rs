@@ -4,10 +4,10 @@ use std::collections::BTreeSet;
 
 use fleetcheck_engine::{Node, Participant, Problem, Reduction, Tuning};
 
-use crate::cluster::{Cluster, search_alone};
-use crate::models::{
+use fleetcheck_testkit::members::models::{
     FAILING_INVARIANT, FAILING_LIVENESS, HOLDING_LIVENESS, create_counters, create_problem,
 };
+use fleetcheck_testkit::members::{Cluster, search_alone};
 
 fn create_tuning() -> Tuning {
     Tuning {

@@ -3,9 +3,6 @@
 //! The simulator of `fleetcheck-protocol` draws faults at random. These tests visit every round
 //! and every kind of file, and check how much work a recovery repeats.
 
-mod cluster;
 mod disk_tests;
-mod fuzz_tests;
 mod loss_tests;
-mod models;
 mod placement_tests;

@@ -2,8 +2,8 @@
 
 use fleetcheck_engine::{Problem, Summary, Tuning};
 
-use crate::cluster::{Cluster, search_alone};
-use crate::models::{HOT_CORE, create_problem};
+use fleetcheck_testkit::members::models::{HOT_CORE, create_problem};
+use fleetcheck_testkit::members::{Cluster, search_alone};
 
 fn search_on_members(problem: &Problem, member_count: usize) -> Summary {
     Cluster::new(problem, member_count).expect_result(&search_alone(problem))

@@ -5,7 +5,6 @@ mod documentation;
 mod input;
 mod limits;
 mod lowering;
-mod mutation;
 
 use fleetcheck_model::ir::Program;
 use fleetcheck_murphi::{LowerOptions, ModelError, lower_model, parse_model};

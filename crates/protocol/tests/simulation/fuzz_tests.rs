@@ -32,10 +32,9 @@ fn mutate_message<T: Serialize + DeserializeOwned + PartialEq + Debug>(
     message: &T,
     random: &mut ChaCha8Rng,
 ) -> Option<T> {
-    let mut bytes = encode_message(message);
+    let bytes = encode_message(message);
     assert_eq!(decode_message::<T>(&bytes).as_ref(), Ok(message));
-    mutate_bytes(&mut bytes, random.random());
-    decode_message(&bytes).ok()
+    decode_message(&mutate_bytes(&bytes, random.random())).ok()
 }
 
 /// TLS keeps real frames intact, so any outcome is acceptable here, but no node may panic.

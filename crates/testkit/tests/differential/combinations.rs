@@ -12,8 +12,10 @@ use fleetcheck_testkit::seeds::{Statistics, check_seeds};
 use itertools::iproduct;
 
 use crate::job_cache::JobCache;
-use crate::product::{ALL_REDUCTIONS, create_plain_options, expect_reference_result, run_product};
 use crate::{STATE_LIMIT, parse_text};
+use fleetcheck_testkit::product::{
+    ALL_REDUCTIONS, create_plain_options, expect_reference_result, run_product,
+};
 
 /// Lists every permitted combination that can make a difference to `model`.
 fn list_combinations(model: &TypedModel, max_depth: u32) -> Vec<RunOptions> {

@@ -9,7 +9,7 @@ use fleetcheck_job::{
 };
 use rayon::prelude::*;
 
-use crate::product::{create_plain_options, run_product};
+use fleetcheck_testkit::product::{create_plain_options, run_product};
 
 type Row = HashMap<String, String>;
 

@@ -13,7 +13,7 @@ use fleetcheck_model::{
 };
 use fleetcheck_murphi::TypedModel;
 
-use crate::product::{create_plain_options, prepare_job, search_problem};
+use fleetcheck_testkit::product::{create_plain_options, prepare_job, search_problem};
 
 pub struct JobCache<'m> {
     model: &'m TypedModel,

@@ -8,8 +8,6 @@ mod corpus;
 mod generator;
 mod job_cache;
 mod known_reports;
-mod mutation;
-mod product;
 mod proviso;
 mod rumur;
 

@@ -11,8 +11,10 @@ use fleetcheck_testkit::generator::{Profile, generate_model};
 use fleetcheck_testkit::reference::StateGraph;
 use fleetcheck_testkit::seeds::check_seeds;
 
-use crate::product::{create_plain_options, find_difference, prepare_job, search_problem};
 use crate::{STATE_LIMIT, parse_text};
+use fleetcheck_testkit::product::{
+    create_plain_options, find_difference, prepare_job, search_problem,
+};
 
 #[test]
 fn a_removed_proviso_is_caught() {

@@ -7,8 +7,8 @@ use fleetcheck_testkit::reference::{Cause, Deadlock, Options, StateGraph};
 use fleetcheck_testkit::rumur::run_rumur;
 use fleetcheck_testkit::seeds::check_seeds;
 
-use crate::product::{create_plain_options, expect_reference_result, run_product};
 use crate::{STATE_LIMIT, parse_text};
+use fleetcheck_testkit::product::{create_plain_options, expect_reference_result, run_product};
 
 #[test]
 #[ignore = "needs rumur and a C compiler"]

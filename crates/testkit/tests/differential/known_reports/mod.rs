@@ -12,7 +12,7 @@ use fleetcheck_testkit::seeds::Statistics;
 
 use crate::combinations::check_combinations;
 use crate::parse_text;
-use crate::product::{create_plain_options, run_product};
+use fleetcheck_testkit::product::{create_plain_options, run_product};
 
 /// Checks every combination, and returns the result with edge-lean and symmetry.
 fn check_model(text: &str) -> RunResult {

@@ -5,7 +5,7 @@ use fleetcheck_murphi::replay::{ReplayOutcome, replay_schedule};
 
 use super::{check_model, create_counters, expect_violation};
 use crate::parse_text;
-use crate::product::{ALL_REDUCTIONS, create_plain_options, run_product};
+use fleetcheck_testkit::product::{ALL_REDUCTIONS, create_plain_options, run_product};
 
 /// Smattr/rumur#51: symmetry inflated a model of 32 states.
 #[test]

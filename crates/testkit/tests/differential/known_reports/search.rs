@@ -4,7 +4,7 @@ use fleetcheck_engine::{EngineError, Node, Resources, run_alone};
 use fleetcheck_job::{PartialOrderReduction, PropertyKind, RunOptions, Verdict};
 
 use super::{check_model, create_counters, expect_violation};
-use crate::product::{create_plain_options, prepare_job, run_product};
+use fleetcheck_testkit::product::{create_plain_options, prepare_job, run_product};
 
 /// tlaplus/tlaplus#361, #971, #45 and #572, Smattr/rumur#131: threads changed counts, the diameter,
 /// the trace or the liveness verdict, and trace reconstruction inflated the counts.

@@ -1,5 +1,7 @@
 //! Members that run their rounds in lockstep on the calling thread.
 
+pub mod models;
+
 use std::fs;
 use std::path::PathBuf;
 

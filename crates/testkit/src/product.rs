@@ -6,9 +6,8 @@ use fleetcheck_job::{
     Violation, prepare,
 };
 use fleetcheck_murphi::symmetry::{analyze_symmetry, format_scalarset};
-use fleetcheck_testkit::reference::{
-    Cause, Deadlock, Expectation, ExpectedViolation, Options, StateGraph,
-};
+
+use crate::reference::{Cause, Deadlock, Expectation, ExpectedViolation, Options, StateGraph};
 
 pub const ALL_REDUCTIONS: [PartialOrderReduction; 3] = [
     PartialOrderReduction::None,

@@ -2,13 +2,54 @@
 
 use std::collections::{BTreeSet, HashMap};
 
+use fleetcheck_codegen::compile_program;
+use fleetcheck_model::ir::{Kind, Program};
 use fleetcheck_model::{Description, Filters, Model, Outcome, Part, PropertyKind};
 use fleetcheck_murphi::interpreter::{Effect, Firing, Interpreter, Slot, State};
-use fleetcheck_testkit::seeds::Statistics;
+use fleetcheck_murphi::{LowerOptions, lower_model};
+
+use crate::reference::StateGraph;
+use crate::seeds::Statistics;
 
 type Words = Vec<u64>;
 
-pub struct Comparison<'a> {
+/// Counts the loops and calls that lowering kept, since those take other code paths.
+fn count_control_flow(program: &Program, statistics: &Statistics) {
+    for rule in &program.rules {
+        rule.body.visit_nodes(&mut |node| match node.get_kind() {
+            Kind::Loop(..) => statistics.count_case("loops not unrolled"),
+            Kind::Call(..) => statistics.count_case("calls not inlined"),
+            _ => {}
+        });
+    }
+}
+
+/// Compares up to `sample_size` states of `graph`. `seed` selects them and the leaf mask.
+pub fn compare_with_interpreter(
+    graph: &StateGraph,
+    sample_size: usize,
+    seed: u64,
+    statistics: &Statistics,
+) {
+    let program = lower_model(graph.interpreter.model, &LowerOptions::default()).unwrap();
+    count_control_flow(&program, statistics);
+    let compiled = compile_program(program, 1).unwrap();
+    let description = compiled.get_description();
+    let mut random = fastrand::Rng::with_seed(seed);
+    let mut leaf_mask = vec![0; description.word_count];
+    let leaf_share = random.f64();
+    for field in description
+        .fields
+        .iter()
+        .filter(|_| random.f64() < leaf_share)
+    {
+        leaf_mask[field.word] |= field.get_mask();
+    }
+    let states = random.choose_multiple(&graph.states, sample_size.min(graph.states.len()));
+    Comparison::new(&graph.interpreter, &compiled, leaf_mask, statistics).compare_states(states);
+}
+
+struct Comparison<'a> {
     interpreter: &'a Interpreter<'a>,
     compiled: &'a dyn Model,
     description: &'a Description,
@@ -36,7 +77,7 @@ fn list_hits(covers: &[u8]) -> BTreeSet<usize> {
 }
 
 impl<'a> Comparison<'a> {
-    pub fn new(
+    fn new(
         interpreter: &'a Interpreter,
         compiled: &'a dyn Model,
         leaf_mask: Words,
@@ -54,7 +95,7 @@ impl<'a> Comparison<'a> {
         }
     }
 
-    pub fn compare_states<'s>(mut self, states: impl IntoIterator<Item = &'s State>) {
+    fn compare_states<'s>(mut self, states: impl IntoIterator<Item = &'s State>) {
         self.compare_description();
         self.compare_start_states();
         for state in states {

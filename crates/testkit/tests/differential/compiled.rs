@@ -1,57 +1,15 @@
 //! The compiled model against the interpreter, in every reachable state and for every rule.
 
-mod comparison;
-
-use fleetcheck_codegen::compile_program;
-use fleetcheck_model::Model;
-use fleetcheck_model::ir::{Kind, Program};
-use fleetcheck_murphi::{LowerOptions, lower_model};
+use fleetcheck_testkit::comparison::compare_with_interpreter;
 use fleetcheck_testkit::generator::{Profile, generate_model};
 use fleetcheck_testkit::reference::StateGraph;
 use fleetcheck_testkit::seeds::{Statistics, check_seeds};
 use itertools::iproduct;
 
 use crate::{STATE_LIMIT, parse_text};
-use comparison::Comparison;
 
 /// States per model; larger graphs are sampled.
 const SAMPLE_SIZE: usize = 400;
-
-/// Counts the loops and calls that lowering kept, since those take other code paths.
-fn count_control_flow(program: &Program, statistics: &Statistics) {
-    for rule in &program.rules {
-        rule.body.visit_nodes(&mut |node| match node.get_kind() {
-            Kind::Loop(..) => statistics.count_case("loops not unrolled"),
-            Kind::Call(..) => statistics.count_case("calls not inlined"),
-            _ => {}
-        });
-    }
-}
-
-/// Compares up to `sample_size` states of `graph`. `seed` selects them and the leaf mask.
-fn compare_with_interpreter(
-    graph: &StateGraph,
-    sample_size: usize,
-    seed: u64,
-    statistics: &Statistics,
-) {
-    let program = lower_model(graph.interpreter.model, &LowerOptions::default()).unwrap();
-    count_control_flow(&program, statistics);
-    let compiled = compile_program(program, 1).unwrap();
-    let description = compiled.get_description();
-    let mut random = fastrand::Rng::with_seed(seed);
-    let mut leaf_mask = vec![0; description.word_count];
-    let leaf_share = random.f64();
-    for field in description
-        .fields
-        .iter()
-        .filter(|_| random.f64() < leaf_share)
-    {
-        leaf_mask[field.word] |= field.get_mask();
-    }
-    let states = random.choose_multiple(&graph.states, sample_size.min(graph.states.len()));
-    Comparison::new(&graph.interpreter, &compiled, leaf_mask, statistics).compare_states(states);
-}
 
 #[test]
 fn compiled_code_agrees_with_the_interpreter() {

@@ -1,0 +1,57 @@
+//! Runs each target on seeded mutations of its valid inputs, without coverage feedback.
+
+use fleetcheck_fuzz::{BATCH, CHECKPOINT, FRAMES, FRONT_END, REPORT, SCHEDULE, SEARCH, Target};
+use fleetcheck_testkit::mutation::{mutate_bytes, mutate_text};
+use fleetcheck_testkit::seeds::{Statistics, check_seeds};
+
+fn check_mutants(
+    target: &Target,
+    mutate_input: fn(&[u8], u64) -> Vec<u8>,
+    seed_count: u64,
+    mutants_per_seed: u64,
+) -> Statistics {
+    check_seeds(seed_count, |seed, statistics| {
+        let input = (target.generate_input)(seed);
+        for index in 0..mutants_per_seed {
+            let mutant = mutate_input(&input, seed * mutants_per_seed + index);
+            statistics.count_case((target.check_input)(&mutant));
+        }
+    })
+}
+
+#[test]
+fn a_mutated_model_is_lowered_or_has_a_located_error() {
+    check_mutants(&FRONT_END, mutate_text, 100, 100).assert_cases_occur(&["Accepted", "Refused"]);
+}
+
+#[test]
+fn a_mutated_model_is_refused_or_has_the_reference_result() {
+    let statistics = check_mutants(&SEARCH, mutate_text, 40, 8);
+    statistics.assert_cases_occur(&["Invalid", "Verified", "Violation"]);
+}
+
+#[test]
+fn a_mutated_schedule_is_refused_or_has_an_outcome() {
+    let statistics = check_mutants(&SCHEDULE, mutate_text, 20, 200);
+    statistics.assert_cases_occur(&["Malformed", "NotApplicable", "Reproduced"]);
+}
+
+#[test]
+fn a_mutated_frame_is_refused_or_decoded() {
+    check_mutants(&FRAMES, mutate_bytes, 70, 1000).assert_cases_occur(&["Accepted", "Refused"]);
+}
+
+#[test]
+fn a_mutated_batch_stops_the_search_or_changes_nothing() {
+    check_mutants(&BATCH, mutate_bytes, 80, 2).assert_cases_occur(&["Accepted", "Refused"]);
+}
+
+#[test]
+fn a_mutated_report_is_refused_or_decoded() {
+    check_mutants(&REPORT, mutate_bytes, 80, 250).assert_cases_occur(&["Accepted", "Refused"]);
+}
+
+#[test]
+fn a_mutated_checkpoint_changes_nothing() {
+    check_mutants(&CHECKPOINT, mutate_bytes, 20, 2).assert_cases_occur(&["Refused"]);
+}

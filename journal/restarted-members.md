@@ -39,10 +39,42 @@ that over a manual override, and `docs/operations.md` states it.
 
 A first start is a recovery in which nobody has a log. The first version surveyed only the founding
 voters. That let wiped founders form a second cluster beside nodes that were added later, so a
-coordinator without a log now surveys every node in the cluster file.
+coordinator without a log surveys every node in the cluster file.
 
-Founders that were rolled back to before later nodes joined did the same with their old membership; see
-`journal/review.md`. Every candidate now asks every node in the cluster file.
+## Old disks and changes of the nodes
+
+An old disk holds an old list of voters. The rules above count a third of that list, but a third of the
+current nodes may be rolled back. With 4 founders of 12 nodes, the founders are all voters of their old
+list, so rule 1 lets them recover. They answered "the log has no run 2" for a saved result. Within a
+third this needs a recovery quorum of an old list (two thirds of its voters) to consist of rolled-back,
+wiped and removed nodes: the cluster has doubled, or removed nodes run again. A disk from between an
+addition and the promotion of the added nodes has the same effect.
+
+| Option | Why not |
+|---|---|
+| A candidate asks every node in its cluster file | This was the first fix. It fails when the added nodes are unreachable, or the file was not copied. |
+| It also needs answers from a majority of that file | The file keeps removed nodes, so a cluster that has shrunk could never recover. An edited file proves nothing about the log. |
+| `cluster add` refuses to double the cluster | It forbids a normal operation, and does not cover removed nodes. |
+| A random id for each recovery, to tell a forked log from one that only lags | Exact, but it needs a chain of ids in the log. Not built. |
+| Generations | Chosen. |
+
+`cluster add` and `cluster remove` commit their change first, and then write its generation to the
+cluster file. So the file is a lower bound on every current log, and it is kept outside the data
+directory. Each node writes it too, so safety does not depend on the operator's copy. A node whose log
+is below its file's generation never campaigns. For disks from before a promotion, a recovery needs
+answers from a majority of the nodes that may vote, learners included.
+
+Nodes whose log and file are both old, and that reach no other node, receive exactly the inputs of a
+power loss before the change. Any protocol that recovers from that power loss elects a leader here. That
+leader's term may exceed the current one, so Raft alone would let it overwrite the saved results. Every
+request therefore carries the sender's generations, and current nodes ignore it. The forked log cannot
+be repaired by truncation, because its entries are applied and its log ids may equal current ones. Its
+node renames it and starts empty.
+
+A node cannot tell a forked log from one that only missed the change, so both are replaced. The first
+draft fenced by the last committed generation. By reading, that can stop the cluster: followers that
+lag by milliseconds would discard their logs when the leader fails just after the commit. A generation
+now fences only once it is *settled*: every member that is up has stored it.
 
 ## Evidence
 
@@ -50,6 +82,9 @@ Founders that were rolled back to before later nodes joined did the same with th
   every prefix of their answers. No candidate that lacks a committed entry proceeds under rules 1 and 2.
 - The example above runs on real processes. With admission disabled, it fails within 3 s with "the log
   has no run 1". With admission, the client gets no answer until B and C resume.
+- Four tests on real processes grow a cluster from 4 nodes to 12, stop the added nodes, and restart the
+  founders: rolled back to before the addition, to before the promotion, wiped, and with the old cluster
+  file. Each failed before generations.
 - 48 seeds of the random fault test (the leader and one follower of 7 stopped, killed, wiped or rolled
   back, four times each) lost no run.
 - 33 random partitions of a third of 9 or 60 nodes in network namespaces (two-way, one-way and full

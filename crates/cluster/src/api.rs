@@ -1,12 +1,13 @@
 //! The messages between a client and a node.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use fleetcheck_protocol::status::LiveStatus;
 use serde::{Deserialize, Serialize};
 
-use crate::config::{Role, VoterPolicy};
+use crate::config::{NodeConfig, Role, VoterPolicy};
 use crate::log::{Leader, Run, RunSummary, Submission};
 use crate::{NodeId, RunId};
 
@@ -20,7 +21,10 @@ pub(crate) const LOCATE_WAIT: Duration = Duration::from_millis(500);
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum Request {
     /// Any node answers this. Only the leader answers the others.
-    LocateLeader,
+    LocateLeader {
+        /// From the client's cluster file.
+        generation: u64,
+    },
     Submit(Arc<Submission>),
     /// Waits for the end of the run, but for no longer than `wait`.
     GetRun {
@@ -32,19 +36,25 @@ pub(crate) enum Request {
         max_count: usize,
     },
     GetStatus,
+    AddNodes(BTreeMap<NodeId, NodeConfig>),
     RemoveNode(NodeId),
 }
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum Response {
     IsLeader,
-    NotLeader { leader_address: Option<String> },
+    NotLeader {
+        leader_address: Option<String>,
+    },
+    /// The node leads a log of an earlier generation than the client's.
+    OutdatedLeader,
     Refused(String),
     Submitted(RunId),
     Run(Box<RunStatus>),
     Runs(Vec<RunSummary>),
     Status(Box<ClusterStatus>),
-    Done,
+    /// The generation after a change of the nodes.
+    Generation(u64),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -14,7 +14,7 @@ use tokio::time::{Instant, interval, sleep, timeout, timeout_at};
 use crate::api::{
     ClusterStatus, LOCATE_WAIT, MAX_REQUEST_MIB, MAX_RESPONSE_BYTES, Request, Response, RunStatus,
 };
-use crate::config::{ClusterConfig, Role};
+use crate::config::{ClusterConfig, NodeConfig, Role};
 use crate::log::{RunSummary, Submission};
 use crate::net::{
     FrameReader, FrameWriter, Network, Principal, Service, TlsNetwork, split_into_frames,
@@ -61,6 +61,7 @@ struct Session {
     network: TlsNetwork,
     /// Coordinators first, then workers in random order.
     addresses: Vec<String>,
+    generation: u64,
     leader: Option<Connection>,
     /// The most informative cause of the current request's failure.
     detail: Option<String>,
@@ -80,8 +81,9 @@ impl Client {
         Ok(Self {
             runtime: (tokio::runtime::Builder::new_current_thread().enable_all()).build()?,
             session: Session {
-                network: TlsNetwork::load(&config.directory, principal)?,
+                network: TlsNetwork::load(config.get_directory(), principal)?,
                 addresses: nodes.into_iter().map(|node| node.address).collect(),
+                generation: config.generation,
                 leader: None,
                 detail: None,
             },
@@ -132,11 +134,19 @@ impl Client {
         })
     }
 
-    /// Removes `node` from the cluster for good.
-    pub fn remove_node(&mut self, node: NodeId) -> Result<(), ClientError> {
-        self.call(Request::RemoveNode(node), |response| {
-            matches!(response, Response::Done).then_some(())
-        })
+    /// Adds `nodes` with consecutive ids from `first_id`. Returns the new generation.
+    pub fn add_nodes(
+        &mut self,
+        first_id: NodeId,
+        nodes: &[NodeConfig],
+    ) -> Result<u64, ClientError> {
+        let nodes = (first_id..).zip(nodes.iter().cloned());
+        self.call(Request::AddNodes(nodes.collect()), extract_generation)
+    }
+
+    /// Removes `node` from the cluster for good. Returns the new generation.
+    pub fn remove_node(&mut self, node: NodeId) -> Result<u64, ClientError> {
+        self.call(Request::RemoveNode(node), extract_generation)
     }
 
     fn call<T>(
@@ -165,6 +175,13 @@ impl Client {
 fn extract_run(response: Response) -> Option<RunStatus> {
     match response {
         Response::Run(status) => Some(*status),
+        _ => None,
+    }
+}
+
+fn extract_generation(response: Response) -> Option<u64> {
+    match response {
+        Response::Generation(generation) => Some(generation),
         _ => None,
     }
 }
@@ -200,9 +217,12 @@ impl Session {
 
     /// Asks a growing number of nodes at once, so that dead and paused ones cost little time.
     async fn find_leader(&mut self) -> Connection {
-        let network = &self.network;
+        let (network, generation) = (&self.network, self.generation);
         let probe = async |address: String| {
-            let probe = timeout(LOCATE_WAIT + ATTEMPT_TIMEOUT, probe_node(network, &address));
+            let probe = timeout(
+                LOCATE_WAIT + ATTEMPT_TIMEOUT,
+                probe_node(network, &address, generation),
+            );
             let result = probe.await.unwrap_or_else(|elapsed| Err(elapsed.into()));
             (address, result)
         };
@@ -221,7 +241,10 @@ impl Session {
                             self.detail = Some(format!("{address} is up, but does not lead"));
                             leader_address.into_iter().collect()
                         }
-                        Ok(_) => Vec::new(),
+                        Ok(_) => {
+                            self.detail = Some(format!("{address} leads an outdated log"));
+                            Vec::new()
+                        }
                         Err(error) => {
                             self.detail.get_or_insert(format!("{address}: {error}"));
                             Vec::new()
@@ -238,10 +261,16 @@ impl Session {
     }
 }
 
-async fn probe_node(network: &TlsNetwork, address: &str) -> io::Result<(Connection, Response)> {
+async fn probe_node(
+    network: &TlsNetwork,
+    address: &str,
+    generation: u64,
+) -> io::Result<(Connection, Response)> {
     let stream = network.connect(address, Service::Client).await?;
     let (reader, writer) = split_into_frames(stream, MAX_RESPONSE_BYTES);
     let mut connection = Connection { reader, writer };
-    let response = connection.call(&Request::LocateLeader).await?;
+    let response = connection
+        .call(&Request::LocateLeader { generation })
+        .await?;
     Ok((connection, response))
 }

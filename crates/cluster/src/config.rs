@@ -1,7 +1,8 @@
 //! The cluster file, which lists the nodes. The credentials are in the same directory.
 
-use std::collections::HashSet;
+use std::collections::{BTreeSet, HashSet};
 use std::fmt;
+use std::fs::File;
 use std::io::Write;
 use std::path::{Path, PathBuf};
 
@@ -48,6 +49,17 @@ impl VoterPolicy {
     pub fn includes(self, role: Role) -> bool {
         self == Self::All || role == Role::Coordinator
     }
+
+    /// Returns the ids of the `nodes` that may vote.
+    pub(crate) fn select_nodes<'a>(
+        self,
+        nodes: impl IntoIterator<Item = (&'a NodeId, &'a NodeConfig)>,
+    ) -> BTreeSet<NodeId> {
+        let nodes = nodes
+            .into_iter()
+            .filter(|(_, node)| self.includes(node.role));
+        nodes.map(|(&id, _)| id).collect()
+    }
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -71,13 +83,13 @@ pub struct ClusterConfig {
     /// Random. Data directories carry it, so that no other cluster uses them.
     pub cluster_id: String,
     pub voters: VoterPolicy,
-    /// The first `founder_count` nodes are the initial members of the log.
-    pub founder_count: usize,
+    /// The number of additions and removals of nodes. A log that holds fewer is outdated.
+    pub generation: u64,
     /// Indexed by [`NodeId`], so entries are only ever appended.
     pub nodes: Vec<NodeConfig>,
-    /// The directory of the cluster file.
+    /// The absolute path of the cluster file.
     #[serde(skip)]
-    pub directory: PathBuf,
+    pub path: PathBuf,
 }
 
 impl ClusterConfig {
@@ -87,12 +99,12 @@ impl ClusterConfig {
             version: FORMAT_VERSION,
             cluster_id: format!("{:016x}", rand::random::<u64>()),
             voters,
-            founder_count: nodes.len(),
+            generation: 0,
             nodes,
-            directory: directory.to_owned(),
+            path: std::path::absolute(directory.join(CLUSTER_FILE_NAME))?,
         };
         config.validate()?;
-        let path = config.get_path();
+        let path = &config.path;
         ensure!(!path.exists(), "{} already exists", path.display());
         std::fs::create_dir_all(directory)
             .with_context(|| format!("cannot create {}", directory.display()))?;
@@ -110,8 +122,7 @@ impl ClusterConfig {
         };
         let mut config = Self::parse_file(path)
             .with_context(|| format!("cannot use the cluster file {}", path.display()))?;
-        config.directory = std::path::absolute(path)?;
-        config.directory.pop();
+        config.path = std::path::absolute(path)?;
         Ok(config)
     }
 
@@ -131,14 +142,29 @@ impl ClusterConfig {
         Ok(config)
     }
 
-    /// Validates the configuration and replaces the cluster file with it.
-    pub fn save(&self) -> Result<()> {
-        self.validate()?;
-        write_file_atomically(&self.get_path(), toml::to_string(self)?.as_bytes())
+    fn save(&self) -> Result<()> {
+        write_file_atomically(&self.path, toml::to_string(self)?.as_bytes())
     }
 
-    pub fn get_path(&self) -> PathBuf {
-        self.directory.join(CLUSTER_FILE_NAME)
+    /// Records in the cluster file that `generation` is settled, and appends `added_nodes`.
+    pub fn record_change(&self, generation: u64, added_nodes: &[NodeConfig]) -> Result<()> {
+        // The nodes of one machine may share the file.
+        let directory = File::open(self.get_directory())?;
+        directory.lock()?;
+        let current = Self::load(&self.path)?;
+        let mut changed = current.clone();
+        changed.generation = generation.max(current.generation);
+        let new_nodes = (added_nodes.iter()).filter(|node| !current.nodes.contains(node));
+        changed.nodes.extend(new_nodes.cloned());
+        if changed != current {
+            changed.save()?;
+        }
+        Ok(())
+    }
+
+    /// Returns the directory of the cluster file and the credentials.
+    pub fn get_directory(&self) -> &Path {
+        self.path.parent().expect("the path names a file")
     }
 
     pub fn get_node(&self, id: NodeId) -> Option<&NodeConfig> {
@@ -153,16 +179,9 @@ impl ClusterConfig {
         (0..).zip(&self.nodes)
     }
 
-    fn validate(&self) -> Result<()> {
-        let founders = self.nodes.get(..self.founder_count).with_context(|| {
-            format!(
-                "founder_count is {}, but only {} nodes are listed",
-                self.founder_count,
-                self.nodes.len()
-            )
-        })?;
+    pub fn validate(&self) -> Result<()> {
         ensure!(
-            founders.iter().any(|node| node.role == Role::Coordinator),
+            self.count_nodes(Role::Coordinator) > 0,
             "a cluster needs at least one coordinator"
         );
         let mut addresses = HashSet::new();
@@ -183,11 +202,12 @@ impl ClusterConfig {
 /// Replaces `path` with a file that holds `content` and that only its owner can read.
 pub(crate) fn write_file_atomically(path: &Path, content: &[u8]) -> Result<()> {
     let write_file = || -> Result<()> {
-        let mut file = tempfile::NamedTempFile::new_in(path.with_file_name("."))?;
+        let directory = path.with_file_name(".");
+        let mut file = tempfile::NamedTempFile::new_in(&directory)?;
         file.write_all(content)?;
         file.as_file().sync_all()?;
         file.persist(path)?;
-        Ok(())
+        Ok(File::open(directory)?.sync_all()?)
     };
     write_file().with_context(|| format!("cannot write {}", path.display()))
 }

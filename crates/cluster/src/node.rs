@@ -1,7 +1,10 @@
 //! One coordinator or worker process.
 
+use std::convert::Infallible;
 use std::io;
-use std::path::PathBuf;
+use std::os::unix::process::CommandExt;
+use std::path::{Path, PathBuf};
+use std::process::Command;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -14,8 +17,9 @@ use tokio::time::{sleep, timeout};
 use crate::NodeId;
 use crate::config::{ClusterConfig, Role};
 use crate::context::NodeContext;
+use crate::log::get_unix_time_ms;
 use crate::net::{Acceptor, Principal, Service, TlsNetwork};
-use crate::raft::Member;
+use crate::raft::{Member, OutdatedLog};
 use crate::scheduler::Scheduler;
 use crate::server::Server;
 use crate::store::Store;
@@ -45,6 +49,7 @@ struct Services {
 pub struct Node {
     runtime: Runtime,
     member: Arc<Member>,
+    log_path: PathBuf,
 }
 
 impl Node {
@@ -54,27 +59,47 @@ impl Node {
             .worker_threads((options.thread_count / 4).clamp(1, 4))
             .enable_all()
             .build()?;
-        let member = runtime.block_on(start_services(options))?;
-        Ok(Self { runtime, member })
+        let log_path = options.data_directory.join("log.redb");
+        let member = runtime.block_on(start_services(options, &log_path))?;
+        Ok(Self {
+            runtime,
+            member,
+            log_path,
+        })
     }
 
-    /// Runs until the log fails or the leader refuses this node, and returns the cause.
+    /// Runs until the log fails or the leader refuses this node, and returns the cause. If the log is
+    /// outdated, the process executes its command line again.
     pub fn run(self) -> anyhow::Error {
-        let Self { runtime, member } = self;
+        let (runtime, member) = (self.runtime, self.member);
         let result = runtime.block_on(runtime.spawn(async move { member.run().await }));
         runtime.shutdown_background();
-        result.unwrap_or_else(anyhow::Error::new)
+        let error = result.unwrap_or_else(anyhow::Error::new);
+        if !error.is::<OutdatedLog>() {
+            return error;
+        }
+        let Err(restart_error) = restart_without_log(&self.log_path);
+        anyhow::Error::new(restart_error).context(format!("{error}, and cannot be replaced"))
     }
 }
 
-async fn start_services(options: NodeOptions) -> Result<Arc<Member>> {
+/// Renames the log, because it may hold results that no other node has.
+fn restart_without_log(log_path: &Path) -> io::Result<Infallible> {
+    let new_path = log_path.with_extension(format!("outdated-{}.redb", get_unix_time_ms()));
+    std::fs::rename(log_path, &new_path)?;
+    tracing::warn!(path = %new_path.display(), "{OutdatedLog}; renamed it, and restarting");
+    let mut command = Command::new(std::env::current_exe()?);
+    Err(command.args(std::env::args_os().skip(1)).exec())
+}
+
+async fn start_services(options: NodeOptions, log_path: &Path) -> Result<Arc<Member>> {
     let (config, node_id) = (options.config, options.node_id);
     let node = (config.get_node(node_id).cloned())
         .with_context(|| format!("the cluster file has no node {node_id}"))?;
     let owner = format!("node {node_id} of cluster {}", config.cluster_id);
-    let store = Store::open(&options.data_directory.join("log.redb"), &owner)?;
-    let acceptor = Acceptor::load(&config.directory)?;
-    let network = Arc::new(TlsNetwork::load(&config.directory, Principal::Node)?);
+    let store = Store::open(log_path, &owner)?;
+    let acceptor = Acceptor::load(config.get_directory())?;
+    let network = Arc::new(TlsNetwork::load(config.get_directory(), Principal::Node)?);
     let cluster_id = config.cluster_id.clone();
     let member = Member::load(node_id, config, store, network.clone()).await?;
     tracing::info!(node_id, role = %node.role, address = node.address, "started");

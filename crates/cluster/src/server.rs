@@ -10,6 +10,7 @@ use std::time::Duration;
 use fleetcheck_protocol::status::LiveStatus;
 use tokio::time::timeout;
 
+use crate::RunId;
 use crate::api::{
     ClusterStatus, LOCATE_WAIT, MAX_REQUEST_MIB, MAX_RESPONSE_BYTES, Request, Response, RunStatus,
 };
@@ -19,12 +20,11 @@ use crate::log::{
 use crate::net::{Stream, split_into_frames};
 use crate::raft::Member;
 use crate::scheduler::Scheduler;
-use crate::{NodeId, RunId};
 
 const IDLE_TIMEOUT: Duration = Duration::from_secs(120);
 
 #[derive(Debug, thiserror::Error)]
-enum RequestError {
+pub enum RequestError {
     #[error(transparent)]
     Log(#[from] ProposeError),
     #[error("the log has no run {0}")]
@@ -61,7 +61,7 @@ impl Server {
     }
 
     async fn answer_request(&self, request: Request) -> Result<Response, RequestError> {
-        if let Request::LocateLeader = request {
+        if let Request::LocateLeader { .. } = request {
             _ = timeout(
                 LOCATE_WAIT,
                 self.member.watch_leader().wait_for(Option::is_some),
@@ -72,7 +72,12 @@ impl Server {
             return Err(ProposeError::NotLeader.into());
         }
         match request {
-            Request::LocateLeader => Ok(Response::IsLeader),
+            Request::LocateLeader { generation } => {
+                Ok(match self.member.get_generations().stored < generation {
+                    true => Response::OutdatedLeader,
+                    false => Response::IsLeader,
+                })
+            }
             Request::Submit(submission) => {
                 let command = Command::Submit(Arc::new(Submission {
                     submitted_at_ms: get_unix_time_ms(),
@@ -93,7 +98,14 @@ impl Server {
             }
             Request::ListRuns { max_count } => self.list_runs(max_count).await,
             Request::GetStatus => self.get_status().await,
-            Request::RemoveNode(node) => self.remove_node(node).await,
+            Request::AddNodes(nodes) => {
+                self.member.add_nodes(nodes).await.map(Response::Generation)
+            }
+            Request::RemoveNode(node) => self
+                .member
+                .remove_node(node)
+                .await
+                .map(Response::Generation),
         }
     }
 
@@ -155,21 +167,5 @@ impl Server {
                 .collect(),
             live: self.scheduler.get_status(),
         })))
-    }
-
-    async fn remove_node(&self, node: NodeId) -> Result<Response, RequestError> {
-        self.member.confirm_leadership().await?;
-        let members = self.member.list_members();
-        let voters = members.iter().filter(|member| member.is_voter);
-        let remaining: Vec<_> = voters.filter(|member| member.node_id != node).collect();
-        let current_count = remaining.iter().filter(|voter| voter.is_current()).count();
-        if current_count <= remaining.len() / 2 {
-            return Err(RequestError::Invalid(format!(
-                "without node {node}, only {current_count} of {} voters would be up",
-                remaining.len()
-            )));
-        }
-        self.member.retire_node(node).await?;
-        Ok(Response::Done)
     }
 }

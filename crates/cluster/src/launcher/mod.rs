@@ -225,7 +225,7 @@ impl Launch {
             .args(["--node", &id.to_string()])
             .args(["--launcher-pid", &std::process::id().to_string()])
             .arg("--cluster")
-            .arg(self.config.get_path())
+            .arg(&self.config.path)
             .arg("--data-dir")
             .arg(&directory)
             .stdin(OwnedFd::from(listener))

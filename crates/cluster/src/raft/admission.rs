@@ -13,11 +13,11 @@
 //! `journal/restarted-members.md` has the argument.
 
 use std::collections::HashMap;
-use std::sync::{Mutex, OnceLock};
+use std::sync::OnceLock;
 
+use parking_lot::Mutex;
 use tokio::sync::Notify;
 
-use super::link::lock;
 use super::messages::{Admission, Incarnation};
 use super::types::LogId;
 use crate::NodeId;
@@ -67,7 +67,7 @@ pub struct Issuer {
 
 impl Issuer {
     pub fn get_admission(&self, node: NodeId) -> Option<Admission> {
-        lock(&self.issued).get(&node).copied()
+        self.issued.lock().get(&node).copied()
     }
 
     pub fn issue(
@@ -80,16 +80,16 @@ impl Issuer {
             catch_up_log_id,
         };
         let admissions = (nodes.into_iter()).map(|(node, id)| (node, create_admission(id)));
-        lock(&self.issued).extend(admissions);
+        self.issued.lock().extend(admissions);
     }
 
     pub fn revoke_all(&self) {
-        lock(&self.issued).clear();
+        self.issued.lock().clear();
     }
 
     /// Records that `incarnation` of `node` refused a request.
     pub fn add_waiting(&self, node: NodeId, incarnation: Incarnation) {
-        lock(&self.waiting).insert(node, incarnation);
+        self.waiting.lock().insert(node, incarnation);
         self.has_waiting.notify_one();
     }
 
@@ -97,7 +97,7 @@ impl Issuer {
     pub async fn take_waiting(&self) -> HashMap<NodeId, Incarnation> {
         loop {
             self.has_waiting.notified().await;
-            let mut waiting = std::mem::take(&mut *lock(&self.waiting));
+            let mut waiting = std::mem::take(&mut *self.waiting.lock());
             waiting.retain(|&node, &mut incarnation| {
                 (self.get_admission(node)).is_none_or(|issued| issued.incarnation != incarnation)
             });

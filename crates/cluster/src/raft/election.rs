@@ -4,7 +4,7 @@
 //! coordinators go first, in order. Workers follow with exponentially distributed delays, and every
 //! survey postpones the nodes that it reaches.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -16,8 +16,8 @@ use rand::seq::IteratorRandom;
 use tokio::time::{Instant, sleep_until, timeout};
 
 use super::Member;
+use super::membership::Membership;
 use super::messages::{Position, Reply, Request};
-use super::quorum::Membership;
 use super::survey::{Decision, Survey};
 use crate::NodeId;
 use crate::config::{NodeConfig, Role};
@@ -31,14 +31,11 @@ const MAX_COORDINATOR_RANK: u32 = 4;
 impl Member {
     /// Looks for a leader or campaigns whenever none is heard. Returns if this node must stop.
     pub(super) async fn run_elections(&self) -> anyhow::Error {
-        let is_founder = (self.node_id as usize) < self.config.founder_count;
         let mut attempted_at = None;
         loop {
-            if is_founder || attempted_at.is_some() {
-                tokio::select! {
-                    () = self.wait_for_turn(attempted_at) => {}
-                    () = self.campaign_requested.notified() => {}
-                }
+            tokio::select! {
+                () = self.wait_for_turn(attempted_at) => {}
+                () = self.campaign_requested.notified() => {}
             }
             if self.get_position().leader.is_none() {
                 let leader = match self.get_candidate_membership() {
@@ -111,6 +108,11 @@ impl Member {
 
     /// Returns the membership for a campaign, if this node may be a candidate.
     fn get_candidate_membership(&self) -> Option<Membership> {
+        let generations = self.get_generations();
+        if generations.is_outdated_by(generations) {
+            tracing::info!(?generations, "the log is outdated; waiting for a leader");
+            return None;
+        }
         let metrics = self.raft.server_metrics().borrow_watched().clone();
         let stored = &metrics.membership_config;
         let mut voters =
@@ -119,16 +121,10 @@ impl Member {
             let is_voter = voters.any(|node| node == self.node_id);
             return is_voter.then(|| stored.membership().clone());
         }
-        let founders = self.config.iter_nodes().take(self.config.founder_count);
-        let founders: BTreeMap<_, _> = founders.map(|(id, node)| (id, node.clone())).collect();
-        if founders.get(&self.node_id)?.role != Role::Coordinator {
-            return None;
-        }
-        let voters = (founders.iter()).filter(|(_, node)| self.config.voters.includes(node.role));
-        let voters: BTreeSet<NodeId> = voters.map(|(&id, _)| id).collect();
-        openraft::Membership::new(vec![voters], founders)
-            .ok()
-            .map(Membership)
+        let nodes = self.config.iter_nodes();
+        let nodes: BTreeMap<_, _> = nodes.map(|(id, node)| (id, node.clone())).collect();
+        let voters = self.config.voters.select_nodes(&nodes);
+        (self.get_own_node().role == Role::Coordinator).then(|| Membership::new(voters, nodes))
     }
 
     /// Surveys the voters and acts on the result. Returns a leader that one of them hears.
@@ -145,10 +141,7 @@ impl Member {
             Decision::Elect => self.start_election(&survey, membership, false).await,
             Decision::Recover => self.start_election(&survey, membership, true).await,
             Decision::Defer(node_id) => {
-                let node = membership
-                    .get_node(&node_id)
-                    .or(self.config.get_node(node_id))?;
-                let address = &node.address;
+                let address = &membership.get_node(&node_id)?.address;
                 self.call_directly(node_id, address, Request::Campaign)
                     .await;
             }
@@ -168,19 +161,16 @@ impl Member {
             candidate: self.node_id,
             voter_sets: membership.get_joint_config().clone(),
             node_count: membership.nodes().count(),
+            eligible_nodes: self.config.voters.select_nodes(membership.nodes()),
             positions: BTreeMap::from([(self.node_id, self.get_position())]),
         };
-        // On an old disk `membership` may lack the current voters, so every known node is asked.
-        let mut nodes: BTreeMap<NodeId, &NodeConfig> = self.config.iter_nodes().collect();
-        nodes.extend(membership.nodes().map(|(&id, node)| (id, node)));
         if survey.positions[&self.node_id].last_log_id.is_none() {
-            // The founders may all be wiped while learners or later nodes hold the log.
-            survey.voter_sets.push(nodes.keys().copied().collect());
-            survey.node_count = nodes.len();
+            // The voters may all be wiped while learners hold the log.
+            (survey.voter_sets).push(membership.nodes().map(|(&id, _)| id).collect());
         }
-        nodes.remove(&self.node_id);
+        let nodes = membership.nodes().filter(|&(&id, _)| id != self.node_id);
         let request = &Arc::new(Request::Survey { is_candidate: true });
-        let ask_voter = async |(node_id, NodeConfig { address, .. }): (NodeId, &NodeConfig)| {
+        let ask_voter = async |(&node_id, NodeConfig { address, .. }): (&NodeId, &NodeConfig)| {
             let target = self.transport.create_target(node_id, address);
             let router = &self.transport.router;
             match (router.call(target, request.clone(), self.timing.get_failure_timeout())).await {
@@ -188,12 +178,10 @@ impl Member {
                 _ => None,
             }
         };
-        let answers: FuturesUnordered<_> = nodes.into_iter().map(ask_voter).collect();
+        let answers: FuturesUnordered<_> = nodes.map(ask_voter).collect();
         let mut answers = answers.ready_chunks(survey.node_count);
         while let Some(chunk) = answers.next().await {
-            for (node_id, position) in chunk.into_iter().flatten() {
-                survey.add_position(node_id, position);
-            }
+            survey.positions.extend(chunk.into_iter().flatten());
             if survey.can_elect() {
                 break;
             }
@@ -225,7 +213,7 @@ impl Member {
         let issuer = &self.transport.issuer;
         issuer.revoke_all();
         if admits_voters {
-            let voters = survey.positions.iter();
+            let voters = survey.iter_voters();
             let incarnations = voters.map(|(&node, voter)| (node, voter.incarnation));
             issuer.issue(incarnations, own.last_log_id);
         }

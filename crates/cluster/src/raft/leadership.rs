@@ -1,16 +1,15 @@
 //! Tracks who leads, and makes a leader without a quorum step down.
 
-use std::sync::Mutex;
 use std::time::Duration;
 
 use openraft::ServerState;
 use openraft::async_runtime::WatchReceiver;
 use openraft::raft::VoteRequest;
+use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
 
 use super::Member;
-use super::link::lock;
 use super::messages::Admission;
 use super::types::Vote;
 use crate::NodeId;
@@ -50,12 +49,12 @@ impl Leadership {
     }
 
     pub fn get_contact(&self) -> Contact {
-        *lock(&self.contact)
+        *self.contact.lock()
     }
 
     /// Records a sign of life of `leader`, unless a later leader is alive.
     pub fn record_contact(&self, leader: Leader, is_ready: bool) {
-        let mut contact = lock(&self.contact);
+        let mut contact = self.contact.lock();
         if contact.term > Some(leader.term) && contact.heard_at.elapsed() < self.lease {
             return;
         }
@@ -68,12 +67,12 @@ impl Leadership {
     }
 
     pub fn postpone_candidacy(&self) {
-        lock(&self.contact).postponed_at = Some(Instant::now());
+        self.contact.lock().postponed_at = Some(Instant::now());
     }
 
     pub fn record_vote(&self) {
         self.postpone_candidacy();
-        lock(&self.contact).voted_at = Some(Instant::now());
+        self.contact.lock().voted_at = Some(Instant::now());
     }
 
     fn publish_leader(&self, leader: Option<Leader>) {
@@ -89,7 +88,7 @@ impl Leadership {
 
     /// Forgets a leader that is silent, or that is `follower`.
     fn expire_leader(&self, follower: NodeId) {
-        let contact = lock(&self.contact);
+        let contact = self.contact.lock();
         let leader_id = self.leader.borrow().as_ref().map(|leader| leader.node_id);
         if leader_id == Some(follower) || contact.heard_at.elapsed() >= self.lease {
             self.publish_leader(None);

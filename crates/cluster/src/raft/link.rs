@@ -2,9 +2,10 @@
 
 use std::collections::HashMap;
 use std::io;
-use std::sync::{Arc, Mutex, MutexGuard};
+use std::sync::Arc;
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, timeout};
 
@@ -45,10 +46,6 @@ pub struct Links {
     by_address: Mutex<HashMap<String, Link>>,
 }
 
-pub(super) fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
-    mutex.lock().expect("no holder of the lock panics")
-}
-
 impl Links {
     pub fn new(network: Arc<dyn Network>) -> Self {
         Self {
@@ -76,7 +73,7 @@ impl Links {
     }
 
     pub fn send_batch(&self, address: &str, batch: Batch) {
-        let mut links = lock(&self.by_address);
+        let mut links = self.by_address.lock();
         let open_link = links.get(address).filter(|link| !link.batches.is_closed());
         let link = open_link.cloned().unwrap_or_else(|| {
             let link = self.open_link(address.to_owned());
@@ -88,9 +85,9 @@ impl Links {
 
     /// Whether a frame has arrived from `address` since `time`.
     pub fn has_heard_from(&self, address: &str, time: Instant) -> bool {
-        let links = lock(&self.by_address);
+        let links = self.by_address.lock();
         let link = links.get(address);
-        link.is_some_and(|link| lock(&link.state).received_at >= Some(time))
+        link.is_some_and(|link| link.state.lock().received_at >= Some(time))
     }
 
     fn open_link(&self, address: String) -> Link {
@@ -100,7 +97,7 @@ impl Links {
         tokio::spawn(async move {
             let result = run_link(&*network, &address, receiver, &task_state).await;
             tracing::debug!(address, ?result, "log connection closed");
-            lock(&task_state).pending.clear();
+            task_state.lock().pending.clear();
         });
         Link { batches, state }
     }
@@ -129,7 +126,7 @@ async fn send_calls(
     while let Some(batch) = batches.recv().await {
         let mut calls = Vec::new();
         {
-            let mut state = lock(state);
+            let mut state = state.lock();
             for ((target, sender), call_id) in batch.calls.into_iter().zip(&mut call_ids) {
                 if !sender.is_closed() {
                     state.pending.insert(call_id, sender);
@@ -158,7 +155,7 @@ async fn send_calls(
 async fn receive_replies(mut reader: FrameReader, state: &Mutex<LinkState>) -> io::Result<()> {
     loop {
         let frame = timeout(IDLE_TIMEOUT, reader.receive_message::<ReplyFrame>()).await;
-        let mut state = lock(state);
+        let mut state = state.lock();
         let now = Instant::now();
         match frame {
             Ok(frame) => {

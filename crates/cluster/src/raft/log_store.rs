@@ -4,11 +4,12 @@ use std::collections::BTreeMap;
 use std::fmt::Debug;
 use std::io;
 use std::ops::{Bound, RangeBounds};
-use std::sync::{Arc, Mutex, MutexGuard};
+use std::sync::Arc;
 
 use anyhow::Result;
 use openraft::storage::{IOFlushed, RaftLogStorage};
 use openraft::{LogIdOptionExt, LogState, RaftLogReader};
+use parking_lot::Mutex;
 use redb::{Durability, ReadableTable};
 
 use super::disk::Disk;
@@ -35,10 +36,6 @@ impl LogStore {
         }
     }
 
-    fn lock_tail(&self) -> MutexGuard<'_, BTreeMap<u64, Entry>> {
-        self.tail.lock().expect("no holder of the lock panics")
-    }
-
     fn read_entries(&self, range: impl RangeBounds<u64>) -> Result<Vec<Entry>> {
         let start = match range.start_bound() {
             Bound::Included(&index) => index,
@@ -51,7 +48,7 @@ impl LogStore {
             Bound::Unbounded => u64::MAX,
         }
         .max(start);
-        let tail = self.lock_tail();
+        let tail = self.tail.lock();
         let stored_end = tail.keys().next().map_or(end, |&index| index.min(end));
         let mut entries = Vec::new();
         if start < stored_end {
@@ -130,12 +127,13 @@ impl RaftLogStorage<Types> for LogStore {
         let rows = entries
             .iter()
             .map(|entry| (entry.log_id.index, entry.clone()));
-        self.lock_tail().extend(rows);
+        self.tail.lock().extend(rows);
         let tail = self.tail.clone();
         self.disk.spawn_task(move |store| {
             let result = write_entries(store, &entries);
-            if let (Ok(()), Some(last), Ok(mut tail)) = (&result, entries.last(), tail.lock()) {
-                tail.retain(|index, _| index + CACHED_ENTRY_COUNT > last.log_id.index);
+            if let (Ok(()), Some(last)) = (&result, entries.last()) {
+                tail.lock()
+                    .retain(|index, _| index + CACHED_ENTRY_COUNT > last.log_id.index);
             }
             callback.io_completed(result.map_err(io::Error::other));
         })
@@ -150,7 +148,7 @@ impl RaftLogStorage<Types> for LogStore {
             })
         };
         self.disk.run_task(truncate).await?;
-        self.lock_tail().retain(|&index, _| index < start);
+        self.tail.lock().retain(|&index, _| index < start);
         Ok(())
     }
 
@@ -163,7 +161,7 @@ impl RaftLogStorage<Types> for LogStore {
             })
         };
         self.disk.run_task(purge).await?;
-        self.lock_tail().retain(|&index, _| index > log_id.index);
+        self.tail.lock().retain(|&index, _| index > log_id.index);
         Ok(())
     }
 }

@@ -1,6 +1,6 @@
-//! The leader's duties towards the members: admission, joining, retirement and the voter set.
+//! The leader's duties towards the members: admission, the voter set and the handover.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use openraft::ChangeMembers;
@@ -8,8 +8,6 @@ use openraft::async_runtime::WatchReceiver;
 use tokio::time::{Instant, sleep};
 
 use super::Member;
-use super::link::lock;
-use super::messages::Reply;
 use crate::NodeId;
 use crate::api::MemberStatus;
 use crate::config::{NodeConfig, Role, VoterPolicy};
@@ -35,25 +33,6 @@ impl Member {
                 _ = self.raft.trigger().heartbeat().await;
             }
         }
-    }
-
-    pub(super) async fn answer_announcement(&self, node_id: NodeId, node: &NodeConfig) -> Reply {
-        if !self.is_leader() {
-            return Reply::Done;
-        }
-        if self.retired_nodes.borrow().contains(&node_id) {
-            return Reply::Refused(format!("node {node_id} was removed from the cluster"));
-        }
-        let membership = self.get_membership();
-        match membership.get_node(&node_id) {
-            Some(known) if known != node => {
-                let NodeConfig { role, address } = known;
-                return Reply::Refused(format!("node {node_id} is the {role} at {address}"));
-            }
-            Some(_) => _ = self.raft.trigger().reset_backoff([node_id]).await,
-            None => _ = lock(&self.announced_nodes).insert(node_id, node.clone()),
-        }
-        Reply::Done
     }
 
     /// Returns the members as the leader sees them.
@@ -96,7 +75,9 @@ impl Member {
             let mut handover_at = elected_at + HANDOVER_DELAY;
             while self.is_leader() {
                 let members = self.list_members();
-                if let Some(change) = self.plan_change(&members, elected_at.elapsed()) {
+                if self.get_generations().stored > self.get_generations().settled {
+                    self.settle_stored_generation(&members, elected_at.elapsed());
+                } else if let Some(change) = self.plan_change(&members, elected_at.elapsed()) {
                     let result = self.raft.change_membership(change, true).await;
                     tracing::info!(error = ?result.err(), "changed the membership");
                 } else if handover_at < Instant::now() && self.runs.borrow().queue.is_empty() {
@@ -108,15 +89,25 @@ impl Member {
         }
     }
 
+    /// Settles the generation once every member has stored it, except those that are down.
+    fn settle_stored_generation(&self, members: &[MemberStatus], tenure: Duration) {
+        let metrics = self.raft.metrics().borrow_watched().clone();
+        let membership = metrics.membership_config;
+        let matched = metrics.replication.unwrap_or_default();
+        let is_awaited = |member: &MemberStatus| {
+            matched.get(&member.node_id) < Some(membership.log_id())
+                && member.silence.unwrap_or(tenure) < self.timing.lease
+        };
+        if metrics.local_committed >= *membership.log_id() && !members.iter().any(is_awaited) {
+            self.settle_generation(membership.membership().generation);
+        }
+    }
+
     fn plan_change(
         &self,
         members: &[MemberStatus],
         tenure: Duration,
     ) -> Option<ChangeMembers<NodeId, NodeConfig>> {
-        let announced: BTreeMap<_, _> = std::mem::take(&mut lock(&self.announced_nodes));
-        if !announced.is_empty() {
-            return Some(ChangeMembers::AddNodes(announced));
-        }
         let retired_nodes = self.retired_nodes.borrow().clone();
         let (retired, kept): (Vec<_>, Vec<_>) =
             (members.iter()).partition(|member| retired_nodes.contains(&member.node_id));

@@ -6,6 +6,7 @@ use std::time::Duration;
 use openraft::raft::{AppendEntriesRequest, TransferLeaderRequest, VoteRequest, VoteResponse};
 use serde::{Deserialize, Serialize};
 
+use super::generation::Generations;
 use super::types::{Applied, LogId, SnapshotMeta, Types, Vote};
 use crate::NodeId;
 use crate::config::NodeConfig;
@@ -42,7 +43,7 @@ pub enum Request {
     },
     /// Asks the receiver to start an election, because it has the longest log.
     Campaign,
-    /// Asks the leader to replicate to the sender.
+    /// Asks the leader to replicate to the sender at once, or else to refuse it.
     Announce(NodeId, NodeConfig),
 }
 
@@ -69,6 +70,7 @@ pub struct Position {
     pub is_confirmed: bool,
     /// The node's own log makes it a voter.
     pub is_voter: bool,
+    pub generations: Generations,
     pub term: u64,
     pub last_log_id: Option<LogId>,
     pub leader: Option<Leader>,
@@ -83,6 +85,7 @@ pub struct Target {
     pub node_id: NodeId,
     pub address: String,
     pub admission: Option<Admission>,
+    pub sender_generations: Generations,
 }
 
 pub type CallId = u64;

@@ -5,12 +5,14 @@ mod disk;
 mod election;
 #[cfg(feature = "fuzzing")]
 pub mod fuzzing;
+mod generation;
 mod leadership;
 mod link;
 mod log_store;
 mod maintenance;
+mod membership;
 mod messages;
-mod quorum;
+mod node_changes;
 mod router;
 mod service;
 mod state_machine;
@@ -19,8 +21,9 @@ mod timing;
 mod transport;
 mod types;
 
-use std::collections::{BTreeMap, BTreeSet};
-use std::sync::{Arc, Mutex};
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
 
 use anyhow::Result;
 use futures::future::BoxFuture;
@@ -30,6 +33,8 @@ use tokio::sync::{Notify, watch};
 
 use self::admission::{Gate, Issuer};
 use self::disk::Disk;
+use self::generation::Generations;
+pub use self::generation::OutdatedLog;
 use self::leadership::Leadership;
 use self::link::Links;
 use self::log_store::LogStore;
@@ -79,8 +84,9 @@ pub struct Member {
     gate: Gate,
     leadership: Leadership,
     campaign_requested: Notify,
-    /// Nodes that asked this leader to add them.
-    announced_nodes: Mutex<BTreeMap<NodeId, NodeConfig>>,
+    /// The settled generation that this process learned while its log was empty.
+    joined_generation: AtomicU64,
+    log_outdated: Notify,
     runs: watch::Receiver<Arc<LogState>>,
     retired_nodes: watch::Receiver<BTreeSet<NodeId>>,
 }
@@ -102,6 +108,10 @@ impl Member {
             own_address: config.nodes[node_id as usize].address.clone(),
             router: Router::start(Links::new(network)),
             issuer: Issuer::default(),
+            generations: watch::Sender::new(Generations {
+                stored: 0,
+                settled: config.generation,
+            }),
             store: disk.store.clone(),
             timing: timing.clone(),
         });
@@ -129,7 +139,8 @@ impl Member {
             leadership: Leadership::new(timing.lease),
             timing,
             campaign_requested: Notify::new(),
-            announced_nodes: Mutex::default(),
+            joined_generation: AtomicU64::new(0),
+            log_outdated: Notify::new(),
             runs,
             retired_nodes,
         }))
@@ -138,6 +149,8 @@ impl Member {
     /// Takes part in the log until this node must stop, and returns the cause.
     pub async fn run(&self) -> anyhow::Error {
         tokio::select! {
+            biased;
+            error = self.track_generations() => error,
             error = self.track_leadership() => error,
             error = self.run_elections() => error,
             error = self.admit_nodes() => error,
@@ -160,12 +173,6 @@ impl Member {
     /// Returns once the applied state holds every entry that was committed before the call.
     pub async fn confirm_leadership(&self) -> Result<(), ProposeError> {
         let result = self.raft.ensure_linearizable(ReadPolicy::ReadIndex).await;
-        result.map(drop).map_err(|_| ProposeError::NotLeader)
-    }
-
-    /// Bars `node` from the cluster. The leader then removes it from the membership.
-    pub async fn retire_node(&self, node: NodeId) -> Result<(), ProposeError> {
-        let result = self.raft.client_write(Payload::RetireNode(node)).await;
         result.map(drop).map_err(|_| ProposeError::NotLeader)
     }
 
@@ -199,6 +206,7 @@ impl Member {
             incarnation: self.gate.incarnation,
             is_confirmed: self.gate.is_confirmed(last_log_id),
             is_voter: (self.get_membership().voter_ids()).any(|node| node == self.node_id),
+            generations: self.get_generations(),
             term: self.raft.metrics().borrow_watched().current_term,
             last_log_id,
             leader: leader.filter(|_| leaderless_time < self.timing.lease),

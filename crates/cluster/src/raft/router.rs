@@ -6,15 +6,16 @@
 //! See `journal/wide-voter-set.md`.
 
 use std::collections::HashMap;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use rand::seq::SliceRandom;
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, sleep, timeout};
 
-use super::link::{Batch, Links, ReplySender, lock};
+use super::link::{Batch, Links, ReplySender};
 use super::messages::{Reply, Request, Target};
 use crate::NodeId;
 
@@ -87,14 +88,15 @@ impl Router {
         call_timeout: Duration,
     ) -> Option<Reply> {
         let node = target.node_id;
-        if self.uses_relays.load(Ordering::Relaxed) && !lock(&self.routes).prefers_direct(node) {
+        if self.uses_relays.load(Ordering::Relaxed) && !self.routes.lock().prefers_direct(node) {
             // A timeout here may come from this node's own load, so it changes no route.
             let call = self.call_through_relay(target, request, call_timeout);
             return timeout(call_timeout, call).await.ok().flatten();
         }
         let reply = (self.links.call_directly(target, request, call_timeout)).await;
         if reply.is_none() {
-            lock(&self.routes)
+            self.routes
+                .lock()
                 .missed_directly_at
                 .insert(node, Instant::now());
         }
@@ -125,7 +127,7 @@ impl Router {
                 Err(_) if self.links.has_heard_from(&relay.address, sent_at) => reply.await.ok(),
                 Err(_) => None,
             };
-            let (mut routes, now) = (lock(&self.routes), Instant::now());
+            let (mut routes, now) = (self.routes.lock(), Instant::now());
             match result {
                 Some(Some(reply)) => return Some(reply),
                 Some(None) => {
@@ -204,7 +206,7 @@ async fn send_batches(
             receiver.recv_many(&mut calls, usize::MAX).await;
         }
         for calls in partition_calls(calls.drain(..)) {
-            let relay = lock(&routes).select_relay(&calls);
+            let relay = routes.lock().select_relay(&calls);
             let mut batch = Batch {
                 request: calls[0].request.clone(),
                 calls: Vec::new(),

@@ -55,7 +55,7 @@ impl Member {
         let mut must_acknowledge = (frame.calls.iter()).any(|call| call.1.node_id != self.node_id);
         let answer_call = async |(call_id, target): (_, Target)| {
             let reply = if target.node_id == member.node_id {
-                member.answer_request(request, target.admission).await
+                member.answer_call(request, &target).await
             } else if target.address == member.transport.own_address {
                 None
             } else {
@@ -74,6 +74,22 @@ impl Member {
             if std::mem::take(&mut must_acknowledge) || !batch.is_empty() {
                 _ = replies.send(batch);
             }
+        }
+    }
+
+    /// Returns `None` if the log of the sender or of this node is outdated.
+    async fn answer_call(&self, request: &Request, target: &Target) -> Option<Reply> {
+        let (sender, own) = (target.sender_generations, self.get_generations());
+        self.adopt_generation(sender).ok()?;
+        match request {
+            // Only a leader that knows the sender's generation may refuse it.
+            Request::Announce(..) if own.is_outdated_by(sender) => None,
+            Request::Announce(..) => self.answer_request(request, None).await,
+            _ if !sender.is_outdated_by(own) => {
+                self.answer_request(request, target.admission).await
+            }
+            Request::Survey { .. } => Some(Reply::Position(self.get_position())),
+            _ => None,
         }
     }
 

@@ -31,29 +31,32 @@ pub struct Survey {
     pub voter_sets: Vec<BTreeSet<NodeId>>,
     /// Voters and learners. A third of them may have an old disk.
     pub node_count: usize,
+    /// The nodes that the voter policy lets vote, once they have caught up.
+    pub eligible_nodes: BTreeSet<NodeId>,
     /// The answers so far, with the candidate's own.
     pub positions: BTreeMap<NodeId, Position>,
 }
 
 impl Survey {
-    /// Records an answer. A node outside the voter sets matters only if its own log makes it a
-    /// voter, because only then can the candidate defer to it.
-    pub fn add_position(&mut self, node: NodeId, position: Position) {
-        if position.is_voter || self.voter_sets.iter().any(|voters| voters.contains(&node)) {
-            self.positions.insert(node, position);
-        }
+    /// Returns the answers of the voters. A node outside the voter sets is one if its own log says so.
+    pub fn iter_voters(&self) -> impl DoubleEndedIterator<Item = (&NodeId, &Position)> {
+        self.positions.iter().filter(|(node, position)| {
+            position.is_voter || self.voter_sets.iter().any(|voters| voters.contains(node))
+        })
     }
 
     pub fn decide(&self) -> Decision {
-        if self.positions.values().any(|position| position.is_electing) {
+        let own = &self.positions[&self.candidate];
+        if self.positions.values().any(|position| {
+            position.is_electing || own.generations.is_outdated_by(position.generations)
+        }) {
             return Decision::Wait;
         }
         if self.can_elect() {
             return Decision::Elect;
         }
-        let own_log_id = self.positions[&self.candidate].last_log_id;
         let longer_logs =
-            (self.positions.iter()).filter(|(_, position)| position.last_log_id > own_log_id);
+            (self.iter_voters()).filter(|(_, position)| position.last_log_id > own.last_log_id);
         // A node without a vote cannot campaign, so deferring to it would only postpone the voters.
         // Of equal logs, `max_by_key` takes the last: the lowest id, which is a coordinator's.
         let best = (longer_logs.rev())
@@ -65,7 +68,9 @@ impl Survey {
                 true => Decision::Defer(node),
                 false => Decision::Wait,
             }
-        } else if (self.voter_sets.iter()).all(|voters| self.covers_every_commit(voters)) {
+        } else if self.outnumbers_old_disks()
+            && (self.voter_sets.iter()).all(|voters| self.covers_every_commit(voters))
+        {
             Decision::Recover
         } else {
             Decision::Wait
@@ -90,6 +95,12 @@ impl Survey {
     fn count(&self, voters: &BTreeSet<NodeId>, predicate: impl Fn(&Position) -> bool) -> usize {
         let positions = voters.iter().filter_map(|node| self.positions.get(node));
         positions.filter(|position| predicate(position)).count()
+    }
+
+    /// The candidate's disk may be from before the promotion of most voters. A majority of the
+    /// eligible nodes then includes one that knows of it.
+    fn outnumbers_old_disks(&self) -> bool {
+        self.count(&self.eligible_nodes, |_| true) > self.eligible_nodes.len() / 2
     }
 
     /// Whether every majority of `voters` has a member that answered from a current disk.
@@ -138,6 +149,7 @@ mod tests {
             candidate: 0,
             voter_sets: vec![(0..voter_count as NodeId).collect()],
             node_count: voter_count,
+            eligible_nodes: (0..voter_count as NodeId).collect(),
             positions: (0..).zip(positions.iter().cloned()).collect(),
         };
         survey.decide()
@@ -189,6 +201,15 @@ mod tests {
         assert_eq!(decide(3, &positions), Decision::Defer(1));
         positions[1] = create_position(false, None);
         assert_eq!(decide(3, &positions), Decision::Wait);
+    }
+
+    /// For example, removed nodes with an old cluster file beside rolled-back ones with the current file.
+    #[test]
+    fn a_candidate_waits_if_any_voter_knows_of_a_later_generation() {
+        let mut positions = vec![create_position(false, Some(5)); 6];
+        assert_eq!(decide(6, &positions), Decision::Recover);
+        positions[5].generations.settled = 1;
+        assert_eq!(decide(6, &positions), Decision::Wait);
     }
 
     /// Enumerates every way to distribute the voters over the classes below. A majority stored entry

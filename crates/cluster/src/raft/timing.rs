@@ -1,12 +1,10 @@
 //! The intervals and timeouts of the log.
 
 use std::collections::VecDeque;
-use std::sync::Mutex;
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use tokio::time::Instant;
-
-use super::link::lock;
 
 /// Changes of the term count towards the backoff for this long.
 const CHURN_WINDOW: Duration = Duration::from_secs(60);
@@ -33,7 +31,7 @@ impl Timing {
     }
 
     pub fn record_term(&self, term: u64) {
-        let mut terms = lock(&self.recent_terms);
+        let mut terms = self.recent_terms.lock();
         if terms.back().is_none_or(|&(last_term, _)| last_term != term) {
             terms.push_back((term, Instant::now()));
             if terms.len() > MAX_BACKOFF_FACTOR + 2 {
@@ -45,7 +43,7 @@ impl Timing {
     /// Returns the time after which silence counts as a failure. It is one lease, and grows while
     /// terms change often, so that overloaded machines settle on a leader.
     pub fn get_failure_timeout(&self) -> Duration {
-        let terms = lock(&self.recent_terms);
+        let terms = self.recent_terms.lock();
         let recent = terms
             .iter()
             .filter(|(_, time)| time.elapsed() < CHURN_WINDOW);

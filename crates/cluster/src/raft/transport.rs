@@ -10,8 +10,10 @@ use openraft::raft::{
     TransferLeaderResponse, VoteRequest, VoteResponse,
 };
 use openraft::{AnyError, RaftNetworkFactory, RaftNetworkV2};
+use tokio::sync::watch;
 
 use super::admission::Issuer;
+use super::generation::Generations;
 use super::messages::{Reply, Request, Target};
 use super::router::Router;
 use super::timing::Timing;
@@ -29,6 +31,7 @@ pub struct Transport {
     pub own_address: String,
     pub router: Router,
     pub issuer: Issuer,
+    pub generations: watch::Sender<Generations>,
     pub store: Arc<Store>,
     pub timing: Arc<Timing>,
 }
@@ -39,6 +42,7 @@ impl Transport {
             node_id,
             address: address.to_owned(),
             admission: self.issuer.get_admission(node_id),
+            sender_generations: *self.generations.borrow(),
         }
     }
 }

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use openraft::type_config::alias;
 use serde::{Deserialize, Serialize};
 
-use super::quorum::Membership;
+use super::membership::Membership;
 use super::state_machine::StateMachine;
 use crate::config::NodeConfig;
 use crate::log::{Command, LogState, Rejection};

@@ -11,7 +11,7 @@ use signal_hook::consts::{SIGINT, SIGTERM};
 use signal_hook::iterator::Signals;
 
 use super::cluster_arguments::{
-    ClientArguments, ClusterFileArgument, WorkerResourceArguments, load_config, mark_invalid,
+    ClientArguments, WorkerResourceArguments, load_config, mark_invalid,
 };
 use super::cluster_shape::{
     ShapeArguments, add_default_port, create_cluster, load_or_create_cluster,
@@ -35,7 +35,7 @@ pub enum ClusterCommand {
     Up(UpArguments),
     /// Show the leader, the queue and every node
     Status(StatusArguments),
-    /// Append nodes to the cluster file; they join when they start
+    /// Add nodes to a running cluster and to its file; then start them
     Add(AddArguments),
     /// Remove a node from a running cluster for good
     Remove(RemoveArguments),
@@ -87,7 +87,7 @@ pub struct AddArguments {
     #[arg(long)]
     coordinator: bool,
     #[command(flatten)]
-    file: ClusterFileArgument,
+    client: ClientArguments,
 }
 
 #[derive(Args, Debug)]
@@ -103,7 +103,7 @@ pub fn run_cluster(command: &ClusterCommand) -> Result<ExitStatus> {
         ClusterCommand::Init(arguments) => {
             let hosts = arguments.hosts.as_deref();
             let config = create_cluster(&arguments.directory, hosts, &arguments.shape)?;
-            let path = config.get_path();
+            let path = &config.path;
             print_stdout(&format!(
                 "wrote {} with {} nodes",
                 path.display(),
@@ -121,8 +121,9 @@ pub fn run_cluster(command: &ClusterCommand) -> Result<ExitStatus> {
         }
         ClusterCommand::Add(arguments) => add_nodes(arguments)?,
         ClusterCommand::Remove(arguments) => {
-            let mut client = arguments.client.create_client()?;
-            client.remove_node(arguments.node)?;
+            let config = arguments.client.file.load_config()?;
+            let generation = (arguments.client.create_client()?).remove_node(arguments.node)?;
+            config.record_change(generation, &[])?;
             print_stdout(&format!("removed node {}", arguments.node))?;
         }
     }
@@ -133,7 +134,7 @@ fn run_all_nodes(arguments: &UpArguments) -> Result<()> {
     let (config, data_directory) = match (&arguments.cluster, arguments.data_dir.clone()) {
         (Some(path), data_directory) => {
             let config = load_config(path)?;
-            let data_directory = data_directory.unwrap_or_else(|| config.directory.clone());
+            let data_directory = data_directory.unwrap_or_else(|| config.get_directory().into());
             (config, data_directory)
         }
         (None, data_directory) => {
@@ -156,14 +157,14 @@ fn run_all_nodes(arguments: &UpArguments) -> Result<()> {
     print_stdout(&format!(
         "{} nodes are up; use them with --cluster {}, and stop them with Ctrl-C",
         cluster.nodes.len(),
-        cluster.config.get_path().display()
+        cluster.config.path.display()
     ))?;
     signals.forever().next();
     Ok(())
 }
 
 fn add_nodes(arguments: &AddArguments) -> Result<()> {
-    let mut config = arguments.file.load_config()?;
+    let mut config = arguments.client.file.load_config()?;
     let first_index = config.nodes.len();
     let role = if arguments.coordinator {
         Role::Coordinator
@@ -174,7 +175,11 @@ fn add_nodes(arguments: &AddArguments) -> Result<()> {
     config
         .nodes
         .extend(addresses.map(|address| NodeConfig { role, address }));
-    config.save().map_err(mark_invalid)?;
+    config.validate().map_err(mark_invalid)?;
+    let added_nodes = &config.nodes[first_index..];
+    let mut client = arguments.client.create_client()?;
+    let generation = client.add_nodes(first_index as NodeId, added_nodes)?;
+    config.record_change(generation, added_nodes)?;
     for (id, node) in config.iter_nodes().skip(first_index) {
         print_stdout(&format!("node {id} is the {role} at {}", node.address))?;
     }

@@ -29,7 +29,7 @@ pub struct TimeoutArgument {
 #[derive(Args, Debug)]
 pub struct ClientArguments {
     #[command(flatten)]
-    file: ClusterFileArgument,
+    pub file: ClusterFileArgument,
     #[command(flatten)]
     timeout: TimeoutArgument,
 }

@@ -101,7 +101,12 @@ impl<'a> TestCluster<'a> {
     }
 
     pub fn create_client(&self) -> Client {
-        let config = ClusterConfig::load(&self.sandbox.get_path("cluster")).unwrap();
+        self.create_client_in("cluster")
+    }
+
+    /// Uses the cluster file in `directory`.
+    pub fn create_client_in(&self, directory: &str) -> Client {
+        let config = ClusterConfig::load(&self.sandbox.get_path(directory)).unwrap();
         let mut client = Client::new(&config).unwrap();
         client.set_timeout(Duration::from_secs(300));
         client
@@ -136,16 +141,37 @@ impl<'a> TestCluster<'a> {
         wait_until(|| TcpStream::connect(&self.nodes[node].address).is_err());
     }
 
-    /// Starts a new process for a node that was killed.
-    pub fn restart_node(&mut self, node: usize) {
-        self.restart_node_with_options(node, "");
+    /// Runs `cluster add` with the cluster file in `directory`, and returns the id of the new node.
+    pub fn add_node(&mut self, role: Role, directory: &str) -> usize {
+        let node = self.nodes.len();
+        // The port of node 0 is in use on 127.0.0.1 only.
+        let address = (self.nodes[0].address).replace("127.0.0.1", &format!("127.0.1.{node}"));
+        let flag = if role == Role::Coordinator {
+            "--coordinator"
+        } else {
+            ""
+        };
+        let command = format!("cluster add {address} {flag} --cluster {directory}");
+        self.sandbox.run_command(&command, 0);
+        self.nodes.push(LaunchedNode {
+            role,
+            pid: 0,
+            data_dir: self.sandbox.get_path(&format!("cluster/node-{node}")),
+            address,
+        });
+        node
     }
 
+    /// Starts a new process for a node that was killed or added.
+    pub fn restart_node(&mut self, node: usize) {
+        self.restart_node_with_options(node, CLUSTER);
+    }
+
+    /// `options` must include `--cluster`.
     pub fn restart_node_with_options(&mut self, node: usize, options: &str) {
         let role = self.nodes[node].role;
-        let mut command = self.sandbox.create_command(&format!(
-            "{role} {CLUSTER} --node {node} --threads 1 {options}"
-        ));
+        let arguments = format!("{role} --node {node} --threads 1 {options}");
+        let mut command = self.sandbox.create_command(&arguments);
         command
             .arg("--data-dir")
             .arg(&self.nodes[node].data_dir)

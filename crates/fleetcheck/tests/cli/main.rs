@@ -9,6 +9,7 @@ mod documentation;
 mod input;
 mod local_cluster;
 mod model_library;
+mod node_changes;
 mod outbox;
 mod replicated_log;
 mod saved_runs;

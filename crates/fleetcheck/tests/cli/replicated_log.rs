@@ -11,7 +11,7 @@ use rand::{Rng, SeedableRng};
 use rustix::process::Signal;
 
 use crate::local_cluster::{CLUSTER, TestCluster, assert_same_result};
-use crate::support::{COUNTER, ChildGuard, OUTBOX, Sandbox, assert_contains, wait_until};
+use crate::support::{COUNTER, OUTBOX, Sandbox, assert_contains, wait_until};
 
 fn create_submission() -> Submission {
     Submission::new(RunSpec::new("model.m", COUNTER))
@@ -27,7 +27,7 @@ fn wait_for_end(client: &mut Client, id: u64) -> Run {
 }
 
 /// Saves a verified run, and returns it.
-fn save_run(client: &mut Client) -> Run {
+pub fn save_run(client: &mut Client) -> Run {
     let id = client.submit_run(&create_submission()).unwrap();
     let run = wait_for_end(client, id);
     assert_eq!(run.get_phase(), RunPhase::Verified);
@@ -36,7 +36,7 @@ fn save_run(client: &mut Client) -> Run {
 
 /// Asserts that the log holds exactly `expected`, and that no key creates a second run.
 #[track_caller]
-fn assert_history(client: &mut Client, expected: &[Run]) {
+pub fn assert_history(client: &mut Client, expected: &[Run]) {
     for run in expected {
         assert_eq!(
             &client.wait_for_run(run.id, Duration::ZERO).unwrap().run,
@@ -47,7 +47,7 @@ fn assert_history(client: &mut Client, expected: &[Run]) {
     assert_eq!(client.list_runs(usize::MAX).unwrap().len(), expected.len());
 }
 
-fn wait_for_voters(client: &mut Client, expected_count: usize) {
+pub fn wait_for_voters(client: &mut Client, expected_count: usize) {
     wait_until(|| {
         let members = client.get_status().unwrap().members;
         members.len() == expected_count
@@ -58,7 +58,7 @@ fn wait_for_voters(client: &mut Client, expected_count: usize) {
 }
 
 /// Copies the log of `node` while its process is stopped.
-fn copy_log(cluster: &TestCluster, node: usize) -> Vec<u8> {
+pub fn copy_log(cluster: &TestCluster, node: usize) -> Vec<u8> {
     cluster.signal_node(node, Signal::STOP);
     let content = std::fs::read(cluster.get_log_path(node)).unwrap();
     cluster.signal_node(node, Signal::CONT);
@@ -160,35 +160,6 @@ fn a_rolled_back_member_does_not_complete_a_majority_that_lacks_a_result() {
 }
 
 #[test]
-fn founders_rolled_back_to_before_later_nodes_joined_keep_the_later_results() {
-    let sandbox = Sandbox::new(COUNTER);
-    let mut cluster = TestCluster::start(&sandbox, 1);
-    let mut client = cluster.create_client();
-    let mut history = vec![save_run(&mut client)];
-    let old_logs = [0, 1, 2, 3].map(|node| copy_log(&cluster, node));
-    // The port of node 0 is in use on 127.0.0.1 only.
-    let hosts = Vec::from_iter((2..10).map(|index| format!("127.0.0.{index}")));
-    for host in &hosts {
-        let address = cluster.nodes[0].address.replace("127.0.0.1", host);
-        sandbox.run_command(&format!("cluster add {address} {CLUSTER}"), 0);
-    }
-    let _later_nodes = Vec::from_iter(hosts.iter().map(|host| {
-        let options = format!("--node {host} --threads 1 --data-dir {host} {CLUSTER}");
-        let mut command = sandbox.create_command(&format!("worker {options}"));
-        ChildGuard(command.stderr(std::process::Stdio::null()).spawn().unwrap())
-    }));
-    wait_for_voters(&mut client, 12);
-    history.push(save_run(&mut client));
-
-    (0..4).for_each(|node| cluster.kill_node(node));
-    for (node, old_log) in old_logs.iter().enumerate() {
-        std::fs::write(cluster.get_log_path(node), old_log).unwrap();
-    }
-    (0..4).for_each(|node| cluster.restart_node(node));
-    assert_history(&mut client, &history);
-}
-
-#[test]
 fn an_isolated_leader_answers_nothing_that_the_log_lacks() {
     let sandbox = Sandbox::new(COUNTER);
     let cluster = TestCluster::start(&sandbox, 1);
@@ -226,30 +197,6 @@ fn results_outlive_the_log_and_every_original_disk() {
         wait_for_voters(&mut client, 4);
     }
     assert_history(&mut client, &history);
-}
-
-#[test]
-fn a_new_node_replaces_the_leader() {
-    let sandbox = Sandbox::new(COUNTER);
-    let cluster = TestCluster::start(&sandbox, 1);
-    let mut client = cluster.create_client();
-    let run = save_run(&mut client);
-    // The port of node 0 is in use on 127.0.0.1 only.
-    let address = cluster.nodes[0].address.replace("127.0.0.1", "127.0.0.2");
-    sandbox.run_command(&format!("cluster add --coordinator {address} {CLUSTER}"), 0);
-    let mut command = sandbox.create_command(&format!("coordinator --node 127.0.0.2 {CLUSTER}"));
-    let _new_node = ChildGuard(command.stderr(std::process::Stdio::null()).spawn().unwrap());
-    wait_for_voters(&mut client, 5);
-
-    sandbox.run_command(&format!("cluster remove 0 {CLUSTER}"), 0);
-    wait_for_voters(&mut client, 4);
-    wait_until(|| {
-        sandbox
-            .read_file("cluster/node-0/node.log")
-            .contains("node 0 was removed")
-    });
-    cluster.kill_node(1);
-    assert_history(&mut client, &[run]);
 }
 
 /// From 48 nodes on, the leader reaches its followers through relays.

@@ -9,7 +9,7 @@ use std::thread;
 use fleetcheck_protocol::status::{EvictionCause, WorkerState};
 use rustix::process::Signal;
 
-use crate::local_cluster::{TestCluster, assert_same_result};
+use crate::local_cluster::{CLUSTER, TestCluster, assert_same_result};
 use crate::support::{OUTBOX, SMALL, Sandbox};
 
 /// Forwards the connections of `listener` to `target`. While `is_partitioned` is set, it discards
@@ -59,7 +59,7 @@ fn a_one_way_partition_between_workers_evicts_the_isolated_one() {
     // Another loopback address, so that no other test can take the port.
     let mut target: SocketAddr = cluster.get_address(faulty_worker).parse().unwrap();
     target.set_ip([127, 0, 0, 2].into());
-    cluster.restart_node_with_options(faulty_worker, &format!("--listen {target}"));
+    cluster.restart_node_with_options(faulty_worker, &format!("{CLUSTER} --listen {target}"));
     let is_partitioned = Arc::<AtomicBool>::default();
     spawn_proxy(listener, target, is_partitioned.clone());
     cluster.wait_for_worker_state(faulty_worker, |state| state == WorkerState::Idle);

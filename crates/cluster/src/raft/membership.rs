@@ -1,4 +1,4 @@
-//! openraft's membership, with a faster quorum test.
+//! openraft's membership, with a generation and a faster quorum test.
 //!
 //! The library's test compares every voter with every id, and a leader runs it up to once per voter
 //! for each reply. One round of replies then costs the fourth power of the number of voters.
@@ -49,25 +49,47 @@ impl QuorumIntersection<Self> for Majorities {
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Membership(pub LibraryMembership);
+pub struct Membership {
+    members: LibraryMembership,
+    /// The number of changes of the set of nodes since the cluster formed.
+    pub generation: u64,
+}
+
+impl Membership {
+    /// Creates the membership of a new cluster. `nodes` includes `voters`.
+    pub fn new(voters: BTreeSet<NodeId>, nodes: BTreeMap<NodeId, NodeConfig>) -> Self {
+        Self {
+            members: LibraryMembership::new(vec![voters], nodes).expect("every voter is a node"),
+            generation: 0,
+        }
+    }
+
+    fn create_successor(&self, members: LibraryMembership) -> Self {
+        let is_changed = !self.members.nodes().eq(members.nodes());
+        Self {
+            members,
+            generation: self.generation + u64::from(is_changed),
+        }
+    }
+}
 
 impl Deref for Membership {
     type Target = LibraryMembership;
 
     fn deref(&self) -> &LibraryMembership {
-        &self.0
+        &self.members
     }
 }
 
 impl From<BTreeMap<NodeId, NodeConfig>> for Membership {
     fn from(voters: BTreeMap<NodeId, NodeConfig>) -> Self {
-        Self(voters.into())
+        Self::new(voters.keys().copied().collect(), voters)
     }
 }
 
 impl fmt::Display for Membership {
     fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
-        self.0.fmt(formatter)
+        self.members.fmt(formatter)
     }
 }
 
@@ -78,27 +100,27 @@ impl RaftMembership for Membership {
     type Iter = std::vec::IntoIter<NodeId>;
 
     fn read_quorum_set(&self) -> Majorities {
-        Majorities(self.0.read_quorum_set())
+        Majorities(self.members.read_quorum_set())
     }
 
     fn write_quorum_set(&self) -> Majorities {
-        Majorities(self.0.write_quorum_set())
+        Majorities(self.members.write_quorum_set())
     }
 
     fn supports_direct_transition_to(&self, other: &Self) -> bool {
-        self.0.supports_direct_transition_to(other)
+        self.members.supports_direct_transition_to(other)
     }
 
     fn get_node(&self, node_id: &NodeId) -> Option<NodeRef<'_, NodeConfig>> {
-        RaftMembership::get_node(&self.0, node_id)
+        RaftMembership::get_node(&self.members, node_id)
     }
 
     fn node_ids(&self) -> Self::Iter {
-        self.0.node_ids()
+        self.members.node_ids()
     }
 
     fn joint_with(&self, goal: &Self) -> Self {
-        Self(self.0.joint_with(goal))
+        self.create_successor(self.members.joint_with(goal))
     }
 }
 
@@ -110,7 +132,7 @@ impl RaftMembershipEdit<Membership> for ChangeMembers<NodeId, NodeConfig> {
         membership: &Membership,
         retain: bool,
     ) -> Result<Membership, MembershipError<NodeId, Infallible>> {
-        self.apply(&membership.0, retain).map(Membership)
+        Ok(membership.create_successor(self.apply(&membership.members, retain)?))
     }
 }
 

@@ -1,0 +1,114 @@
+//! Additions and removals of nodes. Each is safe to repeat, and returns once it is settled.
+
+use std::collections::BTreeMap;
+
+use openraft::ChangeMembers;
+use tokio::time::sleep;
+
+use super::Member;
+use super::generation::Generations;
+use super::messages::Reply;
+use super::types::Payload;
+use crate::NodeId;
+use crate::config::NodeConfig;
+use crate::log::ProposeError;
+use crate::server::RequestError;
+
+impl Member {
+    /// Adds `nodes` as learners. Returns the generation that includes them.
+    pub async fn add_nodes(
+        &self,
+        nodes: BTreeMap<NodeId, NodeConfig>,
+    ) -> Result<u64, RequestError> {
+        self.confirm_leadership().await?;
+        let conflict = (nodes.iter()).find_map(|(&id, node)| self.describe_conflict(id, node));
+        if let Some(conflict) = conflict {
+            let message = format!("{conflict}; use the current cluster file");
+            return Err(RequestError::Invalid(message));
+        }
+        let change = ChangeMembers::AddNodes(nodes.clone());
+        let result = self.raft.change_membership(change, true).await;
+        let membership = result.ok().and_then(|response| response.membership);
+        // A concurrent request may have taken one of the ids.
+        let membership = membership.filter(|membership| {
+            (nodes.iter()).all(|(id, node)| membership.get_node(id) == Some(node))
+        });
+        membership.ok_or(ProposeError::NotLeader)?;
+        self.wait_for_settled_generation(|| true).await
+    }
+
+    /// Bars `node` from the cluster for good. Returns the generation that lacks it.
+    pub async fn remove_node(&self, node: NodeId) -> Result<u64, RequestError> {
+        self.confirm_leadership().await?;
+        if !self.retired_nodes.borrow().contains(&node) {
+            self.validate_removal(node)?;
+            let result = self.raft.client_write(Payload::RetireNode(node)).await;
+            result.map_err(|_| ProposeError::NotLeader)?;
+        }
+        let is_removed = || self.get_membership().get_node(&node).is_none();
+        self.wait_for_settled_generation(is_removed).await
+    }
+
+    fn validate_removal(&self, node: NodeId) -> Result<(), RequestError> {
+        if self.get_membership().get_node(&node).is_none() {
+            let message = format!("the cluster has no node {node}");
+            return Err(RequestError::Invalid(message));
+        }
+        let mut voters = self.list_members();
+        voters.retain(|member| member.is_voter && member.node_id != node);
+        let current_count = voters.iter().filter(|voter| voter.is_current()).count();
+        if current_count <= voters.len() / 2 {
+            return Err(RequestError::Invalid(format!(
+                "without node {node}, only {current_count} of {} voters would be up",
+                voters.len()
+            )));
+        }
+        Ok(())
+    }
+
+    async fn wait_for_settled_generation(
+        &self,
+        is_changed: impl Fn() -> bool,
+    ) -> Result<u64, RequestError> {
+        while self.is_leader() {
+            let is_changed = is_changed();
+            let Generations { stored, settled } = self.get_generations();
+            if is_changed && settled >= stored {
+                return Ok(stored);
+            }
+            sleep(self.timing.heartbeat / 4).await;
+        }
+        Err(ProposeError::NotLeader.into())
+    }
+
+    /// Describes why the cluster cannot have `node` under `node_id`.
+    fn describe_conflict(&self, node_id: NodeId, node: &NodeConfig) -> Option<String> {
+        if self.retired_nodes.borrow().contains(&node_id) {
+            return Some(format!("node {node_id} was removed from the cluster"));
+        }
+        let membership = self.get_membership();
+        let (id, NodeConfig { role, address }) =
+            membership
+                .membership()
+                .nodes()
+                .find(|&(&id, known)| match id == node_id {
+                    true => known != node,
+                    false => known.address == node.address,
+                })?;
+        Some(format!("node {id} is the {role} at {address}"))
+    }
+
+    pub(super) async fn answer_announcement(&self, node_id: NodeId, node: &NodeConfig) -> Reply {
+        if !self.is_leader() {
+            return Reply::Done;
+        }
+        if let Some(conflict) = self.describe_conflict(node_id, node) {
+            return Reply::Refused(conflict);
+        }
+        if self.get_membership().get_node(&node_id).is_none() {
+            return Reply::Refused(format!("node {node_id} was not added with `cluster add`"));
+        }
+        _ = self.raft.trigger().reset_backoff([node_id]).await;
+        Reply::Done
+    }
+}

@@ -1,0 +1,196 @@
+//! Additions and removals of nodes, and disks that are older than those changes.
+
+use std::ops::Range;
+
+use fleetcheck_cluster::client::Client;
+use fleetcheck_cluster::config::Role;
+use fleetcheck_cluster::log::Run;
+use rustix::process::Signal;
+
+use crate::local_cluster::{CLUSTER, TestCluster};
+use crate::replicated_log::{assert_history, copy_log, save_run, wait_for_voters};
+use crate::support::{COUNTER, Sandbox, assert_contains, wait_until};
+
+const FOUNDERS: Range<usize> = 0..4;
+const ADDED_NODES: Range<usize> = 4..12;
+
+fn copy_cluster_files(sandbox: &Sandbox, directory: &str) {
+    std::fs::create_dir(sandbox.get_path(directory)).unwrap();
+    for name in ["cluster.toml", "ca.pem", "node.pem", "client.pem"] {
+        let content = sandbox.read_file(&format!("cluster/{name}"));
+        sandbox.write_file(&format!("{directory}/{name}"), content);
+    }
+}
+
+/// A cluster that has grown from 4 nodes to 12, with a result from before and one from after.
+///
+/// The operator's cluster file is in `current`, and is never copied to the founders, whose file is
+/// in `cluster`. `old` keeps the first file.
+struct GrownCluster<'a> {
+    sandbox: &'a Sandbox,
+    cluster: TestCluster<'a>,
+    client: Client,
+    history: Vec<Run>,
+    logs_before_addition: Vec<Vec<u8>>,
+    logs_before_promotion: Vec<Vec<u8>>,
+}
+
+impl<'a> GrownCluster<'a> {
+    fn start(sandbox: &'a Sandbox) -> Self {
+        let mut cluster = TestCluster::start(sandbox, 1);
+        copy_cluster_files(sandbox, "old");
+        copy_cluster_files(sandbox, "current");
+        let mut history = vec![save_run(&mut cluster.create_client())];
+        let logs_before_addition = FOUNDERS.map(|node| copy_log(&cluster, node)).collect();
+        ADDED_NODES.for_each(|_| _ = cluster.add_node(Role::Worker, "current"));
+        let logs_before_promotion = FOUNDERS.map(|node| copy_log(&cluster, node)).collect();
+        ADDED_NODES.for_each(|node| cluster.restart_node_with_options(node, "--cluster current"));
+        let mut client = cluster.create_client_in("current");
+        wait_for_voters(&mut client, 12);
+        history.push(save_run(&mut client));
+        Self {
+            sandbox,
+            cluster,
+            client,
+            history,
+            logs_before_addition,
+            logs_before_promotion,
+        }
+    }
+
+    /// Restarts the founders on `logs`, or else wiped, with the cluster file in `directory`.
+    fn restart_founders(&mut self, logs: &[Vec<u8>], directory: &str) {
+        FOUNDERS.for_each(|node| self.cluster.kill_node(node));
+        for node in FOUNDERS {
+            let path = self.cluster.get_log_path(node);
+            match logs.get(node) {
+                Some(log) => std::fs::write(path, log).unwrap(),
+                None => std::fs::remove_file(path).unwrap(),
+            }
+            (self.cluster).restart_node_with_options(node, &format!("--cluster {directory}"));
+        }
+    }
+
+    fn signal_added_nodes(&self, signal: Signal) {
+        ADDED_NODES.for_each(|node| self.cluster.signal_node(node, signal));
+    }
+
+    #[track_caller]
+    fn assert_no_leader(&self, directory: &str) {
+        let command = format!("status 2 --cluster {directory} --timeout 8s");
+        let output = self.sandbox.run_command(&command, 3);
+        assert_contains(&output.stderr, "no leader with a quorum");
+    }
+
+    /// Asserts that every node catches up, and that a founder then serves the whole history.
+    fn assert_recovery(&mut self) {
+        assert_history(&mut self.client, &self.history);
+        wait_for_voters(&mut self.client, 12);
+        wait_until(|| self.client.get_status().unwrap().leader.node_id < 3);
+        assert_history(&mut self.client, &self.history);
+    }
+
+    /// No client finds a leader while the founders cannot reach the added nodes.
+    fn assert_isolated_founders_wait(&mut self, logs: &[Vec<u8>]) {
+        self.signal_added_nodes(Signal::STOP);
+        self.restart_founders(logs, "cluster");
+        self.assert_no_leader("old");
+        self.signal_added_nodes(Signal::CONT);
+        self.assert_recovery();
+    }
+}
+
+#[test]
+fn founders_rolled_back_to_before_later_nodes_joined_keep_the_later_results() {
+    let sandbox = Sandbox::new(COUNTER);
+    let mut grown = GrownCluster::start(&sandbox);
+    grown.restart_founders(&grown.logs_before_addition.clone(), "current");
+    grown.assert_recovery();
+}
+
+#[test]
+fn isolated_founders_rolled_back_to_before_an_addition_elect_no_leader() {
+    let sandbox = Sandbox::new(COUNTER);
+    let mut grown = GrownCluster::start(&sandbox);
+    grown.assert_isolated_founders_wait(&grown.logs_before_addition.clone());
+}
+
+#[test]
+fn isolated_founders_rolled_back_to_before_a_promotion_elect_no_leader() {
+    let sandbox = Sandbox::new(COUNTER);
+    let mut grown = GrownCluster::start(&sandbox);
+    grown.assert_isolated_founders_wait(&grown.logs_before_promotion.clone());
+}
+
+#[test]
+fn isolated_founders_that_are_wiped_form_no_second_cluster() {
+    let sandbox = Sandbox::new(COUNTER);
+    GrownCluster::start(&sandbox).assert_isolated_founders_wait(&[]);
+}
+
+/// With the old cluster file too, the founders cannot tell this from a power loss before the addition.
+#[test]
+fn a_leader_of_restored_machine_images_changes_no_saved_result() {
+    let sandbox = Sandbox::new(COUNTER);
+    let mut grown = GrownCluster::start(&sandbox);
+    grown.signal_added_nodes(Signal::STOP);
+    // Each restart raises the term of the founders further above that of the added nodes.
+    grown.restart_founders(&grown.logs_before_addition.clone(), "old");
+    let mut old_client = grown.cluster.create_client_in("old");
+    assert_eq!(save_run(&mut old_client).id, 2);
+    let logs = Vec::from_iter(FOUNDERS.map(|node| copy_log(&grown.cluster, node)));
+    grown.restart_founders(&logs, "old");
+    assert_eq!(save_run(&mut old_client).id, 3);
+    grown.assert_no_leader("current");
+
+    grown.signal_added_nodes(Signal::CONT);
+    grown.client = grown.cluster.create_client_in("current");
+    grown.assert_recovery();
+    assert_history(&mut old_client, &grown.history);
+}
+
+#[test]
+fn a_new_node_replaces_the_leader() {
+    let sandbox = Sandbox::new(COUNTER);
+    let mut cluster = TestCluster::start(&sandbox, 1);
+    let mut client = cluster.create_client();
+    let run = save_run(&mut client);
+    let node = cluster.add_node(Role::Coordinator, "cluster");
+    cluster.restart_node(node);
+    wait_for_voters(&mut client, 5);
+
+    sandbox.run_command(&format!("cluster remove 0 {CLUSTER}"), 0);
+    wait_for_voters(&mut client, 4);
+    wait_until(|| (sandbox.read_file("cluster/node-0/node.log")).contains("node 0 was removed"));
+    cluster.kill_node(1);
+    assert_history(&mut client, &[run]);
+}
+
+#[test]
+fn a_cluster_that_has_shrunk_recovers_from_a_crash_of_every_node() {
+    let sandbox = Sandbox::new(COUNTER);
+    let mut cluster = TestCluster::start(&sandbox, 6);
+    let mut client = cluster.create_client();
+    let run = save_run(&mut client);
+    for node in 4..9 {
+        sandbox.run_command(&format!("cluster remove {node} {CLUSTER}"), 0);
+    }
+    FOUNDERS.for_each(|node| cluster.kill_node(node));
+    FOUNDERS.for_each(|node| cluster.restart_node(node));
+    assert_history(&mut client, &[run]);
+}
+
+#[test]
+fn changes_that_contradict_the_cluster_are_refused() {
+    let sandbox = Sandbox::new(COUNTER);
+    let mut cluster = TestCluster::start(&sandbox, 1);
+    copy_cluster_files(&sandbox, "old");
+    cluster.add_node(Role::Worker, "cluster");
+    for (command, cause) in [
+        ("add 127.0.2.1", "node 4 is the worker at 127.0.1.4"),
+        ("remove 5", "no node 5"),
+    ] {
+        let output = sandbox.run_command(&format!("cluster {command} --cluster old"), 2);
+        assert_contains(&output.stderr, cause);
+    }
+}

@@ -2,8 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
-use std::path::Path;
-use std::sync::{Mutex, OnceLock};
+use std::sync::{Mutex, MutexGuard, OnceLock};
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -25,7 +24,7 @@ pub(crate) const COMPLETION_TIMEOUT: Duration = Duration::from_secs(300);
 /// The clients of one cluster.
 pub struct Session<'a> {
     binary: &'a Program,
-    cluster_file: &'a str,
+    cluster_option: &'a str,
     workloads: &'a Workloads,
     recorder: &'a Recorder,
     observations: Mutex<Observations>,
@@ -44,18 +43,18 @@ struct Observations {
 impl<'a> Session<'a> {
     pub fn new(
         binary: &'a Program,
-        cluster_file: &'a Path,
+        cluster_option: &'a str,
         workloads: &'a Workloads,
         recorder: &'a Recorder,
-    ) -> Result<Self> {
-        Ok(Self {
+    ) -> Self {
+        Self {
             binary,
-            cluster_file: format_path(cluster_file)?,
+            cluster_option,
             workloads,
             recorder,
             observations: Mutex::default(),
             deadline: OnceLock::new(),
-        })
+        }
     }
 
     /// Runs the clients during `inject_faults` and until their runs end. Then reads every run again
@@ -93,7 +92,7 @@ impl<'a> Session<'a> {
         self.lock_observations().saved_runs.len()
     }
 
-    fn lock_observations(&self) -> std::sync::MutexGuard<'_, Observations> {
+    fn lock_observations(&self) -> MutexGuard<'_, Observations> {
         self.observations.lock().expect("no client panics")
     }
 
@@ -208,7 +207,7 @@ impl<'a> Session<'a> {
     ) -> Result<Value> {
         let directory = tempfile::tempdir()?;
         let schedule_path = directory.path().join("schedule.json");
-        let mut arguments = [arguments, &["--cluster", self.cluster_file, "--json"]].concat();
+        let mut arguments = [arguments, &[self.cluster_option, "--json"]].concat();
         if matches!(request, Request::Wait { .. }) {
             arguments.extend(["--schedule-out", format_path(&schedule_path)?]);
         }

@@ -1,111 +1,109 @@
-//! The node processes of a cluster on this machine.
+//! The nodes of a cluster on this machine, and its membership.
 
-use std::fs::{self, File};
-use std::path::{Path, PathBuf};
-use std::process::{Child, Stdio};
+use std::fs;
+use std::ops::RangeInclusive;
+use std::path::{self, Path};
 use std::thread;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use fastrand::Rng;
-use rustix::process::{Pid, Signal, WaitId, WaitIdOptions, kill_process, waitid};
-use serde_json::Value;
+use rustix::process::Signal;
 
+use crate::campaign::{Campaign, Scenario};
 use crate::client::COMPLETION_TIMEOUT;
-use crate::command::{COMMAND_TIMEOUT, Program, format_path};
+use crate::command::{COMMAND_TIMEOUT, Program, format_cluster_option, format_path};
 use crate::disk::Disk;
 use crate::history::{Event, Recorder};
 use crate::network::Network;
+use crate::node::{Node, Role};
+use crate::status::Status;
 
-#[derive(Clone, Copy, Debug)]
+/// The nodes that found a cluster.
+#[derive(Clone, Copy)]
 pub struct Topology {
-    pub coordinator_count: usize,
-    pub node_count: usize,
-    /// The voters are the first nodes: the coordinators, or all.
-    pub voter_count: usize,
-    pub thread_count: usize,
+    coordinator_count: usize,
+    worker_count: usize,
+    has_voting_workers: bool,
+    thread_count: usize,
 }
 
 impl Topology {
-    pub fn generate(rng: &mut Rng) -> Self {
+    pub fn generate(rng: &mut Rng, worker_counts: RangeInclusive<usize>) -> Self {
         let coordinator_count = if rng.u8(..4) == 0 { 1 } else { 3 };
-        let node_count = coordinator_count + rng.usize(3..=6);
-        let has_voting_workers = coordinator_count == 1 || rng.u8(..4) != 0;
-        let voter_count = if has_voting_workers {
-            node_count
-        } else {
-            coordinator_count
-        };
         Self {
             coordinator_count,
-            node_count,
-            voter_count,
+            worker_count: rng.usize(worker_counts),
+            has_voting_workers: coordinator_count == 1 || rng.u8(..4) != 0,
             thread_count: rng.usize(1..=2),
         }
     }
 }
 
 pub struct Cluster<'a> {
-    pub topology: Topology,
+    /// By index in the cluster file, which keeps the removed nodes.
+    pub nodes: Vec<Node>,
     pub network: Option<Network>,
     /// The binary, in the namespace of the clients.
-    pub binary: Program,
-    pub cluster_file: PathBuf,
+    pub client_binary: Program,
+    /// `--cluster=FILE`
+    pub cluster_option: String,
+    pub recorder: &'a Recorder,
+    pub campaign: &'a Campaign,
+    topology: Topology,
+    /// With its own loopback subnet, a cluster keeps the addresses of its killed nodes.
+    loopback_subnet: String,
     directory: &'a Path,
-    recorder: &'a Recorder,
-    processes: Vec<Option<Child>>,
 }
 
 impl<'a> Cluster<'a> {
     /// Writes the configuration into `directory` and starts every node.
     pub fn start(
-        binary: &Program,
+        campaign: &'a Campaign,
         topology: Topology,
-        has_partitions: bool,
         directory: &'a Path,
         recorder: &'a Recorder,
     ) -> Result<Self> {
-        let network = has_partitions
-            .then(|| Network::create(topology.node_count))
-            .transpose()?;
+        let network = campaign.has_partitions.then(Network::create).transpose()?;
         let mut cluster = Self {
-            topology,
-            binary: binary.with_namespace(network.as_ref().map(Network::get_client_namespace)),
+            nodes: Vec::new(),
+            client_binary: match &network {
+                Some(network) => network.clients.wrap_program(&campaign.binary),
+                None => campaign.binary.clone(),
+            },
             network,
-            cluster_file: directory.join("cluster.toml"),
-            directory,
+            cluster_option: format_cluster_option(&directory.join("cluster.toml"))?,
             recorder,
-            processes: (0..topology.node_count).map(|_| None).collect(),
+            campaign,
+            topology,
+            loopback_subnet: format!("127.{}.{}", fastrand::u8(1..), fastrand::u8(..)),
+            directory,
         };
-        cluster.write_configuration()?;
+        cluster.create_founders()?;
         cluster.resume_nodes()?;
         Ok(cluster)
     }
 
-    fn write_configuration(&self) -> Result<()> {
-        // With its own loopback subnet, a cluster keeps the addresses of its killed nodes.
-        let subnet = format!("127.{}.{}", fastrand::u8(1..), fastrand::u8(..));
-        let hosts: Vec<_> = (0..self.topology.node_count)
-            .map(|node| match self.network {
-                Some(_) => Network::format_address(node),
-                None => format!("{subnet}.{}:{}", node + 1, fastrand::u16(7401..8000)),
-            })
-            .collect();
+    fn create_founders(&mut self) -> Result<()> {
+        let topology = self.topology;
+        let roles = [
+            vec![Role::Coordinator; topology.coordinator_count],
+            vec![Role::Worker; topology.worker_count],
+        ];
+        let addresses = roles
+            .concat()
+            .into_iter()
+            .map(|role| self.create_node(role))
+            .collect::<Result<Vec<_>>>()?;
         let hosts_file = self.directory.join("hosts.txt");
-        fs::write(&hosts_file, hosts.join("\n"))?;
-        let Topology {
-            coordinator_count,
-            node_count,
-            voter_count,
-            ..
-        } = self.topology;
-        self.binary.run_checked(&[
+        fs::write(&hosts_file, addresses.join("\n"))?;
+        self.client_binary.run_checked(&[
             "cluster",
             "init",
             format_path(self.directory)?,
             &format!("--hosts={}", format_path(&hosts_file)?),
-            &format!("--coordinators={coordinator_count}"),
-            if voter_count == node_count {
+            &format!("--coordinators={}", topology.coordinator_count),
+            if topology.has_voting_workers {
                 "--voters=all"
             } else {
                 "--voters=coordinators"
@@ -113,159 +111,154 @@ impl<'a> Cluster<'a> {
         ])
     }
 
-    pub fn get_disk(&self, node: usize) -> Disk {
-        Disk {
-            data_directory: self.directory.join(format!("node-{node}")),
+    /// Appends a node that is not running, and returns its address.
+    fn create_node(&mut self, role: Role) -> Result<String> {
+        let index = self.nodes.len();
+        let directory = path::absolute(self.directory.join(format!("node-{index}")))?;
+        let disk = Disk::create(&directory, self.campaign.scenario == Scenario::FullDisk)?;
+        let mut binary = self.campaign.binary.clone();
+        if let Some(namespace) = &disk.mount_namespace {
+            binary = namespace.wrap_program(&binary);
         }
-    }
-
-    fn spawn_node(&self, node: usize) -> Result<Child> {
-        let namespace = self
-            .network
-            .as_ref()
-            .map(|network| network.get_node_namespace(node));
-        let mut command = self.binary.with_namespace(namespace).build_command();
-        if node < self.topology.coordinator_count {
-            command.arg("coordinator");
+        let address = if let Some(network) = &mut self.network {
+            binary = network.add_node()?.wrap_program(&binary);
+            Network::format_address(index)
         } else {
-            command.args([
-                "worker",
-                "--threads",
-                &self.topology.thread_count.to_string(),
-            ]);
-        }
-        let log_path = self.directory.join(format!("node-{node}.log"));
-        command
-            .args([
-                "--node",
-                &node.to_string(),
-                "--cluster",
-                format_path(&self.cluster_file)?,
-            ])
-            .args([
-                "--data-dir",
-                format_path(&self.get_disk(node).data_directory)?,
-            ])
-            .stdin(Stdio::null())
-            .stderr(File::options().create(true).append(true).open(log_path)?)
-            .spawn()
-            .with_context(|| format!("cannot start node {node}"))
+            let port = fastrand::u16(7401..8000);
+            format!("{}.{}:{port}", self.loopback_subnet, index + 1)
+        };
+        let mut command = binary.build_command();
+        let thread_option = format!("--threads={}", self.topology.thread_count);
+        match role {
+            Role::Coordinator => command.arg("coordinator"),
+            Role::Worker => command.args(["worker", &thread_option]),
+        };
+        command.args([&format!("--node={index}"), &self.cluster_option]);
+        command.arg("--data-dir").arg(directory.join("data"));
+        let node = Node::new(role, disk, command, directory.with_extension("log"))?;
+        self.nodes.push(node);
+        Ok(address)
     }
 
-    /// Records each node that has ended without being killed.
+    /// Appends a node to the cluster file, and starts it.
+    pub fn add_node(&mut self, role: Role) -> Result<usize> {
+        let (index, address) = (self.nodes.len(), self.create_node(role)?);
+        let mut arguments = vec!["cluster", "add", &address, &self.cluster_option];
+        arguments.extend((role == Role::Coordinator).then_some("--coordinator"));
+        self.client_binary.run_checked(&arguments)?;
+        self.nodes[index].resume()?;
+        Ok(index)
+    }
+
+    /// Removes a node from the membership. Its process is left as it is, and is never restarted.
+    pub fn remove_node(&mut self, index: usize) -> Result<()> {
+        self.record_exits()?;
+        self.nodes[index].is_removed = true;
+        let node = index.to_string();
+        let arguments = [
+            "cluster",
+            "remove",
+            &node,
+            "--timeout=240s",
+            &self.cluster_option,
+        ];
+        self.client_binary.run_checked(&arguments)
+    }
+
+    /// Returns the indices of the nodes that have not been removed.
+    pub fn list_members(&self) -> Vec<usize> {
+        (0..self.nodes.len())
+            .filter(|&index| !self.nodes[index].is_removed)
+            .collect()
+    }
+
+    pub fn list_voters(&self) -> Vec<usize> {
+        let mut members = self.list_members();
+        members.retain(|&index| self.is_voting_role(self.nodes[index].role));
+        members
+    }
+
+    pub fn is_voting_role(&self, role: Role) -> bool {
+        role == Role::Coordinator || self.topology.has_voting_workers
+    }
+
+    /// Records each member that has ended without being killed.
     pub fn record_exits(&mut self) -> Result<()> {
-        for (node, process) in self.processes.iter_mut().enumerate() {
-            if let Some(status) = process.as_mut().map(Child::try_wait).transpose()?.flatten() {
-                *process = None;
-                self.recorder.record_event(Event::NodeExited {
-                    node,
-                    status: status.to_string(),
-                })?;
+        for node in self.list_members() {
+            if let Some(status) = self.nodes[node].take_exit_status()? {
+                let status = status.to_string();
+                self.recorder
+                    .record_event(Event::NodeExited { node, status })?;
             }
         }
         Ok(())
     }
 
-    /// Starts the nodes that are down, and continues those that are paused.
+    /// Starts the members that are down, continues those that are paused, and kills removed nodes.
     pub fn resume_nodes(&mut self) -> Result<()> {
         self.record_exits()?;
-        for node in 0..self.topology.node_count {
-            match self.processes[node] {
-                Some(_) => self.signal_node(node, Signal::CONT)?,
-                None => self.processes[node] = Some(self.spawn_node(node)?),
+        self.nodes.iter_mut().try_for_each(|node| {
+            if node.is_removed {
+                node.kill()
+            } else {
+                node.resume()
             }
-        }
-        Ok(())
+        })
     }
 
-    pub fn signal_node(&self, node: usize, signal: Signal) -> Result<()> {
-        if let Some(process) = &self.processes[node] {
-            kill_process(Pid::from_child(process), signal)?;
-        }
-        Ok(())
-    }
-
-    /// Returns once every thread of the node has stopped.
-    pub fn pause_node(&self, node: usize) -> Result<()> {
-        self.signal_node(node, Signal::STOP)?;
-        if let Some(process) = &self.processes[node] {
-            let options = WaitIdOptions::STOPPED | WaitIdOptions::EXITED | WaitIdOptions::NOWAIT;
-            waitid(WaitId::Pid(Pid::from_child(process)), options)?;
-        }
-        Ok(())
-    }
-
-    pub fn kill_nodes(&mut self, nodes: &[usize]) -> Result<()> {
+    /// Sends SIGKILL to all of `indices` before it waits for any of them.
+    pub fn kill_nodes(&mut self, indices: &[usize]) -> Result<()> {
         self.record_exits()?;
-        let mut processes: Vec<_> = nodes
+        self.signal_nodes(indices, Signal::KILL)?;
+        indices
             .iter()
-            .filter_map(|&node| self.processes[node].take())
-            .collect();
-        processes.iter_mut().try_for_each(Child::kill)?;
-        for process in &mut processes {
-            process.wait()?;
-        }
-        Ok(())
+            .try_for_each(|&index| self.nodes[index].kill())
     }
 
-    /// Copies the disk of a running node, as a crash at this moment would leave it.
-    pub fn snapshot_disk(&self, node: usize) -> Result<()> {
-        self.pause_node(node)?;
-        self.get_disk(node).save_snapshot()?;
-        self.signal_node(node, Signal::CONT)
+    pub fn signal_nodes(&self, indices: &[usize], signal: Signal) -> Result<()> {
+        indices
+            .iter()
+            .try_for_each(|&index| self.nodes[index].send_signal(signal))
     }
 
-    /// Returns the output of `cluster status`, which is not an object if no leader answered.
-    pub fn get_status(&self) -> Result<Value> {
-        let cluster_file = format_path(&self.cluster_file)?;
+    pub fn get_status(&self) -> Result<Status> {
         let arguments = [
             "cluster",
             "status",
             "--json",
             "--timeout=2s",
-            "--cluster",
-            cluster_file,
+            &self.cluster_option,
         ];
-        Ok(self.binary.run_command(&arguments, COMMAND_TIMEOUT)?.output)
+        let response = self
+            .client_binary
+            .run_command(&arguments, COMMAND_TIMEOUT)?;
+        Ok(Status(response.output))
     }
 
-    /// Waits until no node counts among the failed third. Records a timeout and returns false.
+    /// Waits until no node counts among the failed third, and no removed node is a member.
+    /// Records a timeout and returns false.
     pub fn wait_until_recovered(&mut self) -> Result<bool> {
-        let start = Instant::now();
+        let (start, voters) = (Instant::now(), self.list_voters());
         loop {
             thread::sleep(Duration::from_millis(200));
             self.record_exits()?;
             let elapsed = start.elapsed();
             let status = self.get_status()?;
-            if (0..self.topology.voter_count)
-                .all(|node| is_recovered(&status["members"][node], elapsed))
+            let has_removed_member = (self.nodes.iter().enumerate())
+                .any(|(index, node)| node.is_removed && status.get_member(index).is_some());
+            if !has_removed_member
+                && voters
+                    .iter()
+                    .all(|&node| status.is_recovered(node, elapsed))
             {
                 return Ok(true);
             }
             if elapsed > COMPLETION_TIMEOUT {
                 self.recorder.record_event(Event::RecoveryTimedOut {
-                    last_status: status,
+                    last_status: status.0,
                 })?;
                 return Ok(false);
             }
         }
     }
-}
-
-impl Drop for Cluster<'_> {
-    fn drop(&mut self) {
-        for process in self.processes.iter_mut().flatten() {
-            // An error means that the process is already gone.
-            let _ = process.kill().and_then(|()| process.wait());
-        }
-    }
-}
-
-/// Returns whether `member` is a caught-up voter that the leader heard within `max_silence`.
-fn is_recovered(member: &Value, max_silence: Duration) -> bool {
-    let silence = serde_json::from_value::<Duration>(member["silence"].clone());
-    ["is_up", "is_caught_up", "is_voter"]
-        .iter()
-        .all(|&field| member[field] == true)
-        && silence.is_ok_and(|silence| silence < max_silence)
 }

@@ -1,7 +1,8 @@
 //! Runs the binary under audit.
 
+use std::ffi::OsString;
 use std::io::{self, Seek};
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::process::{Command, Stdio};
 use std::time::Duration;
 
@@ -14,36 +15,29 @@ use crate::history::{Exit, Response};
 /// Far above every `--timeout` that the audit passes, so that only a hung command reaches it.
 pub(crate) const COMMAND_TIMEOUT: Duration = Duration::from_secs(300);
 
-/// A program, and the process whose network namespace it runs in.
+/// A program, with the wrapper that starts it, if any.
 #[derive(Clone, Debug)]
 pub struct Program {
-    path: PathBuf,
-    namespace_pid: Option<u32>,
+    command_line: Vec<OsString>,
 }
 
 impl Program {
-    pub fn new(path: impl Into<PathBuf>) -> Self {
+    pub fn new(path: impl Into<OsString>) -> Self {
         Self {
-            path: path.into(),
-            namespace_pid: None,
+            command_line: vec![path.into()],
         }
     }
 
-    pub(crate) fn with_namespace(&self, namespace_pid: Option<u32>) -> Self {
+    pub(crate) fn with_prefix(&self, prefix: &[&str]) -> Self {
+        let prefix = prefix.iter().map(OsString::from);
         Self {
-            path: self.path.clone(),
-            namespace_pid,
+            command_line: prefix.chain(self.command_line.clone()).collect(),
         }
     }
 
     pub(crate) fn build_command(&self) -> Command {
-        let Some(pid) = self.namespace_pid else {
-            return Command::new(&self.path);
-        };
-        let mut command = Command::new("nsenter");
-        command
-            .args(["--net", "--target", &pid.to_string()])
-            .arg(&self.path);
+        let mut command = Command::new(&self.command_line[0]);
+        command.args(&self.command_line[1..]);
         command
     }
 
@@ -57,7 +51,7 @@ impl Program {
             .stdout(stdout.try_clone()?)
             .stderr(stderr.try_clone()?)
             .spawn()
-            .with_context(|| format!("cannot start {:?}", self.path))?;
+            .with_context(|| format!("cannot start {:?}", self.command_line))?;
         let exit = match child.wait_timeout(timeout)? {
             Some(status) => status.code().map_or(Exit::Signal, Exit::Code),
             None => {
@@ -84,10 +78,14 @@ impl Program {
         anyhow::ensure!(
             response.exit == Exit::Code(0),
             "{:?} failed: {response:?}",
-            self.path
+            self.command_line
         );
         Ok(())
     }
+}
+
+pub fn format_cluster_option(cluster_file: &Path) -> Result<String> {
+    Ok(format!("--cluster={}", format_path(cluster_file)?))
 }
 
 pub(crate) fn format_path(path: &Path) -> Result<&str> {

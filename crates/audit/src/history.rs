@@ -32,11 +32,19 @@ pub enum Event {
         request: Request,
         response: Response,
     },
-    /// A fault was injected while the leader reported `active_run` as running.
+    /// A fault was injected while the leader reported `active_run` as running in `search_phase`.
     Fault {
         kind: String,
         nodes: Vec<usize>,
         active_run: Option<RunId>,
+        search_phase: Option<String>,
+    },
+    SegmentsDamaged {
+        file_count: usize,
+    },
+    /// The disk of `node` was full, or nearly so, in the interval of the entry.
+    DiskFull {
+        node: usize,
     },
     FaultsRemoved,
     /// Half of the voters or more were stopped for the whole interval of the entry.

@@ -9,10 +9,10 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use clap::{Args, Parser};
-use fleetcheck_audit::campaign::Campaign;
+use fleetcheck_audit::campaign::{Campaign, Scenario};
 use fleetcheck_audit::check::{Report, check_history};
 use fleetcheck_audit::client::Session;
-use fleetcheck_audit::command::Program;
+use fleetcheck_audit::command::{Program, format_cluster_option};
 use fleetcheck_audit::history::{Recorder, read_history};
 use fleetcheck_audit::workload::{References, compute_references, read_workloads};
 use rayon::prelude::*;
@@ -53,6 +53,8 @@ struct CampaignOptions {
     /// Receives references.json, and the history, logs and disks of each seed that fails
     #[arg(long)]
     output_directory: PathBuf,
+    #[arg(long, value_enum, default_value_t = Scenario::Standard)]
+    scenario: Scenario,
     #[arg(long, default_value_t = 0)]
     first_seed: u64,
     #[arg(long, default_value_t = 20)]
@@ -121,7 +123,8 @@ fn record_history(options: &RecordOptions) -> Result<()> {
     let binary = Program::new(&options.inputs.binary);
     let workloads = read_workloads(&options.inputs.workloads)?;
     let recorder = Recorder::create(&options.history)?;
-    Session::new(&binary, &options.cluster, &workloads, &recorder)?.record_history(
+    let cluster_option = format_cluster_option(&options.cluster)?;
+    Session::new(&binary, &cluster_option, &workloads, &recorder).record_history(
         options.seed,
         || {
             thread::sleep(options.duration);
@@ -137,6 +140,7 @@ fn run_campaign(options: &CampaignOptions) -> Result<Vec<Result<Report>>> {
     let campaign = Campaign {
         binary: Program::new(&options.inputs.binary),
         workloads: read_workloads(&options.inputs.workloads)?,
+        scenario: options.scenario,
         episode_count: options.episode_count,
         max_fault_duration: options.max_fault_duration,
         has_partitions: options.partitions,

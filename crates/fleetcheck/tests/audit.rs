@@ -4,18 +4,19 @@ use std::ops::Range;
 use std::path::Path;
 use std::time::Duration;
 
-use fleetcheck_audit::campaign::Campaign;
+use fleetcheck_audit::campaign::{Campaign, Scenario};
 use fleetcheck_audit::check::{Promise, check_history};
 use fleetcheck_audit::command::Program;
 use fleetcheck_audit::history::read_history;
 use fleetcheck_audit::workload::{compute_references, read_workloads};
 
-fn run_campaign(seeds: Range<u64>, has_partitions: bool) {
+fn run_campaign(scenario: Scenario, seeds: Range<u64>, has_partitions: bool) {
     let workloads_path =
         Path::new(env!("CARGO_MANIFEST_DIR")).join("../audit/workloads/quick.toml");
     let campaign = Campaign {
         binary: Program::new(env!("CARGO_BIN_EXE_fleetcheck")),
         workloads: read_workloads(&workloads_path).unwrap(),
+        scenario,
         episode_count: 2,
         max_fault_duration: Duration::from_secs(10),
         has_partitions,
@@ -47,11 +48,11 @@ fn run_campaign(seeds: Range<u64>, has_partitions: bool) {
 
 #[test]
 fn promises_hold_under_process_and_disk_faults() {
-    run_campaign(0..3, false);
+    run_campaign(Scenario::Standard, 0..3, false);
 }
 
 #[test]
 #[ignore = "needs root, iproute2 and nftables"]
 fn promises_hold_under_partitions() {
-    run_campaign(3..6, true);
+    run_campaign(Scenario::Standard, 3..6, true);
 }

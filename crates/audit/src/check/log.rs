@@ -36,8 +36,28 @@ pub(super) fn collect_submissions<'a>(
     submissions
 }
 
-pub(super) fn check_log(operations: &[Operation], submissions: &Submissions, report: &mut Report) {
+pub(super) fn check_log(
+    operations: &[Operation],
+    submissions: &Submissions,
+    out_of_disk_runs: &BTreeSet<RunId>,
+    report: &mut Report,
+) {
     let final_phases = check_final_phases(operations, report);
+    let listings: Vec<_> = operations
+        .iter()
+        .filter(|operation| operation.response.output.is_array())
+        .collect();
+    // The first listing precedes all submissions, and holds the runs of earlier sessions.
+    let earlier_runs = listings
+        .first()
+        .map(|listing| listing.get_phases())
+        .unwrap_or_default();
+    for (&run, &(phase, operation)) in &final_phases {
+        let is_out_of_disk = phase == "incomplete" && out_of_disk_runs.contains(&run);
+        if !earlier_runs.contains_key(&run) && !is_out_of_disk {
+            check_end_cause(run, phase, operation, operations, report);
+        }
+    }
     for (key, submission) in submissions {
         if !submission
             .acknowledgement
@@ -48,7 +68,12 @@ pub(super) fn check_log(operations: &[Operation], submissions: &Submissions, rep
         }
     }
     check_submission_order(submissions, report);
-    check_listings(operations, submissions, report);
+    check_listings(
+        &listings,
+        submissions,
+        earlier_runs.into_keys().collect(),
+        report,
+    );
 }
 
 /// Checks that a run ends once, and that every read that starts afterwards shows that end.
@@ -58,13 +83,8 @@ fn check_final_phases<'a>(
     report: &mut Report,
 ) -> BTreeMap<RunId, (&'a str, &'a Operation<'a>)> {
     let mut final_phases: BTreeMap<RunId, (&str, &Operation)> = BTreeMap::new();
-    let mut earlier_runs = None;
     for operation in operations {
-        let phases = operation.get_phases();
-        if operation.response.output.is_array() {
-            earlier_runs.get_or_insert_with(|| phases.clone());
-        }
-        for (run, phase) in phases {
+        for (run, phase) in operation.get_phases() {
             if let Some(&(final_phase, first)) = final_phases.get(&run) {
                 if phase != final_phase && (is_final_phase(phase) || first.end < operation.start) {
                     let message = format!(
@@ -75,12 +95,6 @@ fn check_final_phases<'a>(
                 }
             } else if is_final_phase(phase) {
                 final_phases.insert(run, (phase, operation));
-                if !earlier_runs
-                    .as_ref()
-                    .is_some_and(|runs| runs.contains_key(&run))
-                {
-                    check_end_cause(run, phase, operation, operations, report);
-                }
             }
         }
     }
@@ -127,16 +141,18 @@ fn check_submission_order(submissions: &Submissions, report: &mut Report) {
 }
 
 /// Checks that `runs` lists every acknowledged run and no other, and that they execute in order.
-fn check_listings(operations: &[Operation], submissions: &Submissions, report: &mut Report) {
+fn check_listings(
+    listings: &[&Operation],
+    submissions: &Submissions,
+    mut known_runs: BTreeSet<RunId>,
+    report: &mut Report,
+) {
     let acknowledgements: BTreeMap<_, _> = submissions
         .values()
         .filter_map(|submission| submission.acknowledgement)
         .collect();
-    let mut known_runs: BTreeSet<_> = acknowledgements.keys().copied().collect();
-    let listings = operations
-        .iter()
-        .filter(|operation| operation.response.output.is_array());
-    for (index, listing) in listings.enumerate() {
+    known_runs.extend(acknowledgements.keys());
+    for listing in listings {
         let phases = listing.get_phases();
         for (run, reply) in &acknowledgements {
             if reply.end < listing.start && !phases.contains_key(run) {
@@ -145,8 +161,7 @@ fn check_listings(operations: &[Operation], submissions: &Submissions, report: &
             }
         }
         for &run in phases.keys() {
-            // The first listing precedes all submissions, and holds the runs of earlier sessions.
-            if known_runs.insert(run) && index > 0 {
+            if known_runs.insert(run) {
                 let message = format!("run {run} is listed, but no submission returned it");
                 report.add_violation(Promise::OneRunPerKey, listing.line, message);
             }

@@ -1,5 +1,6 @@
 //! Checks a history against the promises. It runs no command.
 
+mod full_disks;
 mod log;
 mod results;
 
@@ -9,6 +10,7 @@ use std::time::Duration;
 
 use serde_json::Value;
 
+use self::full_disks::FullDisks;
 use crate::history::{
     Entry, Event, Exit, Request, Response, RunId, get_phase, get_run_id, is_final_phase,
 };
@@ -61,8 +63,8 @@ impl Report {
         });
     }
 
-    fn increment_count(&mut self, name: &str) {
-        *self.counts.entry(name.into()).or_default() += 1;
+    fn add_count(&mut self, name: &str, count: usize) {
+        *self.counts.entry(name.into()).or_default() += count;
     }
 }
 
@@ -112,11 +114,13 @@ pub fn check_history(entries: &[Entry], references: &References) -> Report {
     let operations = collect_operations(entries);
     let submissions = log::collect_submissions(&operations, &mut report);
     results::check_results(&operations, &submissions, references, &mut report);
-    log::check_log(&operations, &submissions, &mut report);
+    let full_disks = FullDisks::collect(entries);
+    let out_of_disk_runs = full_disks.list_out_of_disk_runs(&operations, &submissions);
+    log::check_log(&operations, &submissions, &out_of_disk_runs, &mut report);
     for operation in &operations {
         check_exit_code(operation, &mut report);
     }
-    check_events(entries, &submissions, &mut report);
+    check_events(entries, &submissions, &full_disks, &mut report);
     count_runs(entries, &operations, &submissions, &mut report);
     report.violations.sort_by_key(|violation| violation.line);
     report
@@ -168,9 +172,19 @@ fn check_exit_code(operation: &Operation, report: &mut Report) {
     }
 }
 
-fn check_events(entries: &[Entry], submissions: &Submissions, report: &mut Report) {
+fn check_events(
+    entries: &[Entry],
+    submissions: &Submissions,
+    full_disks: &FullDisks,
+    report: &mut Report,
+) {
     for (entry, line) in entries.iter().zip(1..) {
         match &entry.event {
+            Event::NodeExited { node, status }
+                if full_disks.is_exit_expected(*node, status, entry.end) =>
+            {
+                report.add_count("nodes that stopped on a full disk", 1);
+            }
             Event::NodeExited { node, status } => {
                 report.add_violation(
                     Promise::Termination,
@@ -186,9 +200,19 @@ fn check_events(entries: &[Entry], submissions: &Submissions, report: &mut Repor
                 );
             }
             Event::NoQuorum => log::check_quorum(entry, submissions, report),
-            Event::Fault { kind, .. } => report.increment_count(&format!("faults: {kind}")),
-            Event::Command { .. } => report.increment_count("commands"),
-            Event::Header { .. } | Event::FaultsRemoved => {}
+            Event::Fault {
+                kind, search_phase, ..
+            } => {
+                report.add_count(&format!("faults: {kind}"), 1);
+                if let Some(phase) = search_phase {
+                    report.add_count(&format!("faults by search phase: {phase:?}"), 1);
+                }
+            }
+            Event::SegmentsDamaged { file_count } => {
+                report.add_count("damaged segment files", *file_count)
+            }
+            Event::Command { .. } => report.add_count("commands", 1),
+            Event::Header { .. } | Event::FaultsRemoved | Event::DiskFull { .. } => {}
         }
     }
 }
@@ -216,9 +240,9 @@ fn count_runs(
         .filter_map(|submission| submission.acknowledgement)
     {
         let phase = phases.get(&run).unwrap_or(&"unfinished");
-        report.increment_count(&format!("runs: {phase}"));
+        report.add_count(&format!("runs: {phase}"), 1);
         if affected_runs.contains(&run) {
-            report.increment_count(&format!("runs active at a fault: {phase}"));
+            report.add_count(&format!("runs active at a fault: {phase}"), 1);
         }
     }
 }

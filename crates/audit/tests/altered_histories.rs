@@ -10,6 +10,7 @@ use serde_json::{Value, json};
 // Indices into `build_history`.
 const FIRST_SUBMISSION: usize = 1;
 const RETRIED_SUBMISSION: usize = 2;
+const SECOND_SUBMISSION: usize = 3;
 const PROGRESS: usize = 4;
 const WAIT: usize = 5;
 const CANCEL: usize = 6;
@@ -239,6 +240,49 @@ fn rejects_unfinished_run_and_failed_node() {
         assert_rejected(Promise::Termination, |history| {
             history.push(build_entry(0, 0, event))
         });
+    }
+}
+
+#[test]
+fn accepts_node_exit_only_while_its_disk_is_full() {
+    let cases = [
+        (0, 4, 15, true),
+        (1, 4, 15, false),
+        (0, 101, 15, false),
+        (0, 4, 25, false),
+    ];
+    for (node, code, time, is_accepted) in cases {
+        let promises = list_violated_promises(|history| {
+            let status = format!("exit status: {code}");
+            history.push(build_entry(time, time, Event::NodeExited { node, status }));
+            history.push(build_entry(10, 20, Event::DiskFull { node: 0 }));
+        });
+        assert_eq!(promises.is_empty(), is_accepted, "{node} {code} {time}");
+    }
+}
+
+#[test]
+fn accepts_incomplete_run_only_without_both_memory_and_disk() {
+    let cases = [
+        ("--memory-limit=1MiB", "out of disk space", 40, true),
+        ("--full-width", "out of disk space", 40, false),
+        ("--memory-limit=1MiB", "out of memory", 40, false),
+        ("--memory-limit=1MiB", "out of disk space", 20, false),
+    ];
+    for (argument, reason, fault_time, is_accepted) in cases {
+        let promises = list_violated_promises(|history| {
+            get_response(history, SECOND_SUBMISSION).arguments = vec![argument.into()];
+            get_response(history, CANCEL).output =
+                json!({ "id": 2, "phase": "incomplete", "incomplete_reason": reason });
+            get_response(history, LISTING).output[0]["phase"] = "incomplete".into();
+            let fault = Event::DiskFull { node: 0 };
+            history.push(build_entry(fault_time, fault_time + 5, fault));
+        });
+        assert_eq!(
+            promises.is_empty(),
+            is_accepted,
+            "{argument} {reason} {fault_time}"
+        );
     }
 }
 

@@ -1,0 +1,247 @@
+//! Episodes of faults that stay within the fault model of `docs/faults.md`.
+//!
+//! An episode injects faults, removes them, and waits until every node has caught up. So at most a
+//! third of the nodes have lost data at any time.
+
+use std::thread;
+use std::time::{Duration, Instant};
+
+use anyhow::Result;
+
+use crate::campaign::Scenario;
+use crate::faults::{Fault, FaultInjector};
+use crate::history::Event;
+use crate::node::Role;
+use crate::status::Status;
+
+/// The longest wait for a result that is to trigger a fault.
+const RESULT_TIMEOUT: Duration = Duration::from_secs(8);
+
+/// The longest wait for a run to reach the state that is to trigger a fault.
+const PROGRESS_TIMEOUT: Duration = Duration::from_secs(60);
+
+/// Above the 10 s between checkpoints.
+const CHECKPOINT_AGE: Duration = Duration::from_secs(12);
+
+/// Above the 20 s after which two thirds of the restarted voters may elect a leader.
+const FOUNDER_PARTITION_DURATION: Duration = Duration::from_secs(30);
+
+impl FaultInjector<'_, '_> {
+    /// Runs the campaign's episodes. For a third of the seeds, then fails some nodes permanently.
+    pub fn run_episodes(&mut self) -> Result<()> {
+        let is_membership = self.get_scenario() == Scenario::Membership;
+        for episode_index in 0..self.cluster.campaign.episode_count {
+            for node in self.cluster.list_members() {
+                if self.rng.u8(..4) == 0 || episode_index == 0 {
+                    self.cluster.nodes[node].snapshot_disk()?;
+                }
+            }
+            self.sleep_randomly(200..2500);
+            match self.rng.u8(..10) {
+                0..6 if is_membership && episode_index == 0 => self.outnumber_founders()?,
+                4.. if is_membership => self.replace_node()?,
+                0 | 1 => self.kill_all_nodes()?,
+                3..6 if self.get_scenario() == Scenario::Checkpoints => self.kill_all_nodes()?,
+                2 => self.remove_quorum()?,
+                _ => {
+                    self.fail_third(&[])?;
+                    self.keep_faults()?;
+                }
+            }
+            if !self.remove_faults()? {
+                return Ok(());
+            }
+        }
+        if self.rng.u8(..3) == 0 {
+            self.sleep_randomly(200..2500);
+            self.fail_third(&[Fault::Slow, Fault::Throttle, Fault::FillDisk])?;
+        }
+        Ok(())
+    }
+
+    fn get_scenario(&self) -> Scenario {
+        self.cluster.campaign.scenario
+    }
+
+    /// Returns the cluster's status once the active run is in the state that the scenario targets.
+    fn wait_for_progress(&mut self) -> Result<Status> {
+        let is_reached: fn(&Status) -> bool = match self.get_scenario() {
+            Scenario::Checkpoints => |status| status.get_run_age() > Some(CHECKPOINT_AGE),
+            Scenario::LatePhases if self.rng.bool() => {
+                |status| status.get_search_phase() == Some("liveness")
+            }
+            Scenario::LatePhases => |status| status.get_search_phase() == Some("counterexample"),
+            _ => |_| true,
+        };
+        let start = Instant::now();
+        loop {
+            let status = self.cluster.get_status()?;
+            if is_reached(&status) || start.elapsed() > PROGRESS_TIMEOUT {
+                return Ok(status);
+            }
+            thread::sleep(Duration::from_millis(50));
+        }
+    }
+
+    /// In half of the calls, returns as soon as a client receives a new saved result, unless the
+    /// scenario targets the active run.
+    fn wait_for_result(&mut self) {
+        let scenario = self.get_scenario();
+        if self.rng.bool() && !matches!(scenario, Scenario::LatePhases | Scenario::Checkpoints) {
+            let (start, saved_count) = (Instant::now(), self.session.count_saved_runs());
+            while self.session.count_saved_runs() == saved_count && start.elapsed() < RESULT_TIMEOUT
+            {
+                thread::sleep(Duration::from_millis(1));
+            }
+        }
+    }
+
+    fn fail_third(&mut self, excluded_faults: &[Fault]) -> Result<()> {
+        let status = self.wait_for_progress()?;
+        let victims = self.select_victims(&status);
+        self.fail_nodes(&victims, excluded_faults, &status)
+    }
+
+    /// Injects one random fault into each of `victims`.
+    fn fail_nodes(
+        &mut self,
+        victims: &[usize],
+        excluded_faults: &[Fault],
+        status: &Status,
+    ) -> Result<()> {
+        let mut faults = [&Fault::PROCESS_FAULTS[..], &Fault::CRASH_FAULTS].concat();
+        if self.cluster.network.is_some() {
+            faults.extend(Fault::NETWORK_FAULTS);
+        }
+        if self.get_scenario() == Scenario::FullDisk {
+            faults.resize(faults.len() * 3, Fault::FillDisk);
+        }
+        faults.retain(|fault| !excluded_faults.contains(fault));
+        // A delay lets a fault hit the recovery from the previous one.
+        let max_delay = if self.rng.bool() { 1 } else { 1500 };
+        self.wait_for_result();
+        for &node in victims {
+            let fault = faults[self.rng.usize(..faults.len())];
+            self.inject_fault(fault, node, status)?;
+            self.sleep_randomly(0..max_delay);
+        }
+        Ok(())
+    }
+
+    /// Kills every node at once. Up to a third of them return with a wiped, old or damaged disk.
+    fn kill_all_nodes(&mut self) -> Result<()> {
+        let status = self.wait_for_progress()?;
+        let victims = self.select_victims(&status);
+        let nodes = self.cluster.list_members();
+        self.wait_for_result();
+        self.cluster.kill_nodes(&nodes)?;
+        self.record_fault("KillAll", &nodes, &status)?;
+        for &node in &victims {
+            let fault = Fault::CRASH_FAULTS[self.rng.usize(..Fault::CRASH_FAULTS.len())];
+            self.inject_fault(fault, node, &status)?;
+        }
+        if self.get_scenario() == Scenario::Checkpoints {
+            // Segments are derived data, so their damage is not limited to a third of the nodes.
+            for node in nodes.into_iter().filter(|node| !victims.contains(node)) {
+                if self.rng.bool() {
+                    self.inject_fault(Fault::DamageSegments, node, &status)?;
+                }
+            }
+        }
+        self.sleep_randomly(0..1000);
+        Ok(())
+    }
+
+    /// Pauses half of the voters, coordinators first, so that the leader cannot commit. Then wipes
+    /// the leader, which discards whatever it has reported without a commit.
+    fn remove_quorum(&mut self) -> Result<()> {
+        let status = self.wait_for_progress()?;
+        let voters = self.cluster.list_voters();
+        let (leaders, mut followers): (Vec<_>, Vec<usize>) =
+            voters.iter().partition(|&&node| status.is_leader(node));
+        followers.truncate(voters.len().div_ceil(2));
+        followers
+            .iter()
+            .try_for_each(|&node| self.cluster.nodes[node].pause())?;
+        let start = Instant::now();
+        self.record_fault("RemoveQuorum", &followers, &status)?;
+        self.sleep_randomly(1000..6000);
+        self.cluster
+            .recorder
+            .record_interval(start, Event::NoQuorum)?;
+        leaders
+            .into_iter()
+            .try_for_each(|leader| self.inject_fault(Fault::Wipe, leader, &status))
+    }
+
+    /// Adds a node with each of `roles` while a third of the others fail. Returns whether all nodes
+    /// then recover in time.
+    fn add_nodes(&mut self, roles: &[Role]) -> Result<bool> {
+        let status = self.cluster.get_status()?;
+        let victims = self.select_victims(&status);
+        // The faults start either before the membership changes, or while it does.
+        let (early_victims, late_victims) = victims.split_at(self.rng.usize(..=victims.len()));
+        self.fail_nodes(early_victims, &[], &status)?;
+        for &role in roles {
+            let node = self.cluster.add_node(role)?;
+            self.record_fault("AddNode", &[node], &status)?;
+        }
+        self.sleep_randomly(0..600);
+        self.fail_nodes(late_victims, &[], &status)?;
+        self.keep_faults()?;
+        self.remove_faults()
+    }
+
+    /// Adds a node, and then removes one of a third of the nodes while the rest of that third fails.
+    fn replace_node(&mut self) -> Result<()> {
+        let status = self.cluster.get_status()?;
+        let old_node = self.select_victims(&status)[0];
+        if !self.add_nodes(&[self.cluster.nodes[old_node].role])? {
+            return Ok(());
+        }
+        let status = self.cluster.get_status()?;
+        let mut victims = self.select_victims(&status);
+        victims.retain(|&node| node != old_node);
+        victims.insert(0, old_node);
+        let victims = self.take_third(victims);
+        // The old node is removed either while it works, or after it has failed.
+        let first_index = self.rng.usize(..2);
+        let (early_victims, late_victims) =
+            victims[first_index..].split_at(self.rng.usize(..=victims.len() - first_index));
+        self.fail_nodes(early_victims, &[], &status)?;
+        self.cluster.remove_node(old_node)?;
+        self.record_fault("RemoveNode", &[old_node], &status)?;
+        self.fail_nodes(late_victims, &[], &status)?;
+        self.keep_faults()
+    }
+
+    /// Adds voters until two thirds of the founding voters are a third of all. Those then return
+    /// with disks that list only the founders, and reach only each other.
+    fn outnumber_founders(&mut self) -> Result<()> {
+        let founder_count = self.cluster.list_voters().len();
+        let added_count = (2 * founder_count).div_ceil(3) * 3 - founder_count;
+        let mut roles = vec![Role::Coordinator; added_count];
+        if self.cluster.is_voting_role(Role::Worker) {
+            roles[self.rng.usize(..2)..].fill(Role::Worker);
+        }
+        if !self.add_nodes(&roles)? {
+            return Ok(());
+        }
+        let status = self.cluster.get_status()?;
+        let mut others = self.cluster.list_members();
+        let victims = self.take_third(others.clone());
+        others.retain(|node| !victims.contains(node));
+        self.wait_for_result();
+        for &node in &victims {
+            self.inject_fault(Fault::RollBack, node, &status)?;
+        }
+        if let Some(network) = &mut self.cluster.network {
+            network.drop_packets(&victims, &others)?;
+            network.drop_packets(&others, &victims)?;
+            self.record_fault("PartitionFounders", &victims, &status)?;
+            self.cluster.resume_nodes()?;
+            thread::sleep(FOUNDER_PARTITION_DURATION);
+        }
+        Ok(())
+    }
+}

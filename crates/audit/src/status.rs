@@ -1,0 +1,59 @@
+//! The output of `cluster status --json`, from which faults select their victims and their time.
+
+use std::time::Duration;
+
+use serde_json::Value;
+
+use crate::history::RunId;
+
+/// Every field is absent if no leader answered.
+pub struct Status(pub Value);
+
+impl Status {
+    pub fn is_leader(&self, node: usize) -> bool {
+        self.0["leader"]["node_id"] == node
+    }
+
+    pub fn get_active_run(&self) -> Option<RunId> {
+        self.0["queue"][0]["id"].as_u64()
+    }
+
+    /// Returns the step of the active run's search, such as `exploring` or `liveness`.
+    pub fn get_search_phase(&self) -> Option<&str> {
+        self.get_live_run()?["progress"]["phase"].as_str()
+    }
+
+    pub fn get_run_age(&self) -> Option<Duration> {
+        parse_duration(&self.get_live_run()?["elapsed"])
+    }
+
+    pub fn get_owned_state_count(&self, node: usize) -> Option<u64> {
+        find_row(&self.0["live"]["workers"], "node", node)?["metrics"]["owned_state_count"].as_u64()
+    }
+
+    pub fn get_member(&self, node: usize) -> Option<&Value> {
+        find_row(&self.0["members"], "node_id", node)
+    }
+
+    /// Returns whether `node` is a caught-up voter that the leader heard within `max_silence`.
+    pub fn is_recovered(&self, node: usize, max_silence: Duration) -> bool {
+        self.get_member(node).is_some_and(|member| {
+            ["is_up", "is_caught_up", "is_voter"]
+                .iter()
+                .all(|&field| member[field] == true)
+                && parse_duration(&member["silence"]).is_some_and(|silence| silence < max_silence)
+        })
+    }
+
+    fn get_live_run(&self) -> Option<&Value> {
+        Some(&self.0["live"]["run"]).filter(|run| run["is_active"] == true)
+    }
+}
+
+fn find_row<'a>(rows: &'a Value, field: &str, node: usize) -> Option<&'a Value> {
+    rows.as_array()?.iter().find(|row| row[field] == node)
+}
+
+fn parse_duration(value: &Value) -> Option<Duration> {
+    serde_json::from_value(value.clone()).ok()
+}

@@ -105,7 +105,7 @@ fn check_search(input: &[u8]) -> String {
 fn generate_schedule(seed: u64) -> Vec<u8> {
     let mut inputs = (seed << 8..).filter_map(|seed| {
         let text = generate_text(seed);
-        let result = run_product(&text, &create_options(Some(8))).expect("the model is valid");
+        let result = run_product(&text, &create_options(Some(8))).ok()?;
         Some(format!("{}\0{text}", result.violation?.schedule?))
     });
     inputs.next().expect("the range is unbounded").into()

@@ -135,7 +135,10 @@ impl CompiledModel {
         successor: &mut [u64],
         covers: &mut [u8],
     ) -> Outcome {
-        let mut hits = SmallVec::<[u8; 64]>::from_elem(0, covers.len());
+        let mut hits = SmallVec::<[u8; 64]>::from_slice(covers);
+        if let Some((cover, _)) = self.program.witness {
+            hits[cover] = 0;
+        }
         let outcome = convert_status(transition.command.run(state, successor, &mut hits));
         if outcome != Outcome::Fired {
             return outcome;
@@ -152,9 +155,7 @@ impl CompiledModel {
         {
             return Outcome::Failed(failure);
         }
-        for (cover, hit) in covers.iter_mut().zip(hits) {
-            *cover |= hit;
-        }
+        covers.copy_from_slice(&hits);
         Outcome::Fired
     }
 
@@ -271,7 +272,7 @@ fn find_undefined_fields(program: &Program, start_states: &[NativeCommand]) -> V
             Outcome::Fired | Outcome::Pruned => {}
         }
         for (field, may_be_undefined) in fields.iter().zip(&mut may_be_undefined) {
-            *may_be_undefined |= state[field.word] & field.get_mask() == 0;
+            *may_be_undefined |= field.get_code(&state) == 0;
         }
     }
     may_be_undefined

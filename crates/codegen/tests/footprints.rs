@@ -26,7 +26,7 @@ fn list_footprint(rules: &str) -> [String; 2] {
         let fields = description
             .fields
             .iter()
-            .filter(|field| mask[field.word] & field.get_mask() != 0);
+            .filter(|field| field.get_code(mask) != 0);
         fields
             .map(|field| field.name.as_str())
             .collect::<Vec<_>>()

@@ -37,7 +37,7 @@ impl Job {
         }
     }
 
-    /// Lowering turns a witness cover into the last invariants, or into a failure with its name.
+    /// Lowering turns a witness cover into the last invariants, or into a failure of its own.
     fn is_witness_hit(&self, kind: ViolationKind, cover: CoverId) -> bool {
         let description = self.compiled.model.get_description();
         match kind {
@@ -46,7 +46,7 @@ impl Job {
                 declaration as usize == self.typed_model.invariants.len()
             }
             ViolationKind::StepFailed(id) => {
-                description.failures[id as usize].message == self.typed_model.covers[cover].name
+                self.compiled.model.get_program().witness == Some((cover, id))
             }
             _ => false,
         }
@@ -58,7 +58,7 @@ impl Job {
         cover: CoverId,
     ) -> Result<Violation, JobError> {
         let witness = self.confirm_target(counterexample, Target::Cover(cover as u32));
-        // The condition of the cover, or the rest of the step that hits it, may fail instead.
+        // The condition of the cover declaration may fail instead.
         witness.or_else(|_| self.confirm_target(counterexample, Target::Failure))
     }
 

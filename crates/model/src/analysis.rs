@@ -22,7 +22,7 @@ impl Footprint {
     }
 
     /// Adds everything in `other`.
-    pub fn merge(&mut self, other: &Self) {
+    fn add_footprint(&mut self, other: &Self) {
         merge_masks(&mut self.read_mask, &other.read_mask);
         merge_masks(&mut self.write_mask, &other.write_mask);
         self.effects |= other.effects;
@@ -89,7 +89,7 @@ impl<'a> Analysis<'a> {
         let mut footprint = Footprint::new(self.program.layout.get_word_count());
         footprint.effects = expr.get_effects() & (Effects::FAIL | Effects::REPEAT);
         expr.visit_nodes(&mut |node| match node.get_kind() {
-            Kind::Call(function, ..) => footprint.merge(&self.functions[*function]),
+            Kind::Call(function, ..) => footprint.add_footprint(&self.functions[*function]),
             Kind::Cover(_) | Kind::Abandon => footprint.effects |= node.get_effects(),
             kind => {
                 for access in kind
@@ -114,8 +114,17 @@ impl<'a> Analysis<'a> {
     /// Returns the footprint of the guard and the body, without the global assumptions.
     pub fn get_command_footprint(&self, command: &Command) -> Footprint {
         let mut footprint = self.get_footprint(&command.guard);
-        footprint.merge(&self.get_footprint(&command.body));
+        footprint.add_footprint(&self.get_footprint(&command.body));
         footprint
+    }
+
+    /// Returns conditions that can be checked in any order, and all hold exactly if `invariant` does.
+    pub fn list_clauses<'e>(&self, invariant: &'e Expr) -> &'e [Expr] {
+        if self.get_footprint(invariant).is_pure() {
+            invariant.get_conjuncts()
+        } else {
+            std::slice::from_ref(invariant)
+        }
     }
 
     /// Returns the indexes of the global assumptions that a write to `write_mask` can falsify.

@@ -42,6 +42,11 @@ impl Field {
     pub fn get_mask(&self) -> u64 {
         u64::MAX.checked_shr(64 - self.width).unwrap_or(0) << self.shift
     }
+
+    /// Returns the bits of the field in `state`, which may also be a state mask.
+    pub fn get_code(&self, state: &[u64]) -> u64 {
+        (state[self.word] & self.get_mask()) >> self.shift
+    }
 }
 
 /// A declaration together with the values of its enclosing ruleset parameters.

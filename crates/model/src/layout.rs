@@ -55,8 +55,7 @@ impl Layout {
     /// The inverse of [`Layout::pack_state`].
     pub fn unpack_state(&self, state: &[u64]) -> Vec<Option<i64>> {
         let decode = |(field, domain): (&Field, &Domain)| {
-            let code = (state[field.word] & field.get_mask()) >> field.shift;
-            Some(domain.get_values().low + code.checked_sub(1)? as i64)
+            Some(domain.get_values().low + field.get_code(state).checked_sub(1)? as i64)
         };
         self.fields.iter().zip(&self.domains).map(decode).collect()
     }

@@ -2,6 +2,7 @@
 
 use fleetcheck_model::Layout;
 use fleetcheck_model::ir::{Base, Domain, Effects, Expr, Interval, Kind, Location, Operator};
+use itertools::{chain, iproduct};
 
 fn load_code(field: usize, domain: Domain) -> Expr {
     Expr::load(Location::new(Base::State, field), domain.get_codes())
@@ -28,12 +29,14 @@ fn fields_never_straddle_a_word() {
     assert_eq!(layout.unpack_state(&state), values);
 }
 
-#[test]
-fn ranges_contain_every_result() {
+/// Calls `check` with each operator and each pair of runs of consecutive boundary values.
+fn visit_operand_runs(check: impl Fn(Operator, &[i64], &[i64])) {
     use Operator::*;
+    const MIN: i64 = i64::MIN;
+    const MAX: i64 = i64::MAX;
     let values = [
-        i64::MIN,
-        i64::MIN + 1,
+        MIN,
+        MIN + 1,
         -65,
         -7,
         -2,
@@ -44,50 +47,53 @@ fn ranges_contain_every_result() {
         5,
         63,
         64,
-        i64::MAX - 1,
-        i64::MAX,
+        MAX - 1,
+        MAX,
     ];
-    let runs: Vec<_> = (1..=values.len())
-        .flat_map(|length| values.windows(length))
-        .collect();
-    let get_range = |run: &[i64]| Interval::new(run[0], run[run.len() - 1]);
-    for operator in [
-        Add,
-        Subtract,
-        Multiply,
-        Divide,
-        Remainder,
-        BitAnd,
-        BitOr,
-        BitXor,
-        ShiftLeft,
-        ShiftRight,
-        Equal,
-        NotEqual,
-        Less,
-        LessEqual,
-        Greater,
-        GreaterEqual,
-    ] {
-        for (lefts, rights) in runs
-            .iter()
-            .flat_map(|lefts| runs.iter().map(move |rights| (lefts, rights)))
-        {
-            let (range, can_fail) = operator.evaluate_range(get_range(lefts), get_range(rights));
-            for (left, right) in lefts
-                .iter()
-                .flat_map(|left| rights.iter().map(move |right| (*left, *right)))
-            {
-                let is_covered = operator
-                    .evaluate(left, right)
-                    .map_or(can_fail, |result| range.contains(result));
-                assert!(
-                    is_covered,
-                    "{left} {operator:?} {right} is outside {range:?}"
-                );
-            }
-        }
+    let runs = (1..=values.len()).flat_map(|length| values.windows(length));
+    let arithmetic = [Add, Subtract, Multiply, Divide, Remainder];
+    let bitwise = [BitAnd, BitOr, BitXor, ShiftLeft, ShiftRight];
+    let comparisons = [Equal, NotEqual, Less, LessEqual, Greater, GreaterEqual];
+    let operators = chain!(arithmetic, bitwise, comparisons);
+    for (operator, lefts, rights) in iproduct!(operators, runs.clone(), runs) {
+        check(operator, lefts, rights);
     }
+}
+
+fn evaluate_runs(operator: Operator, lefts: &[i64], rights: &[i64]) -> (Interval, bool) {
+    let [left, right] = [lefts, rights].map(|run| Interval::new(run[0], run[run.len() - 1]));
+    operator.evaluate_range(left, right)
+}
+
+#[test]
+fn ranges_contain_every_result() {
+    visit_operand_runs(|operator, lefts, rights| {
+        let (range, can_fail) = evaluate_runs(operator, lefts, rights);
+        for (&left, &right) in iproduct!(lefts, rights) {
+            let result = operator.evaluate(left, right);
+            let is_covered = result.map_or(can_fail, |result| range.contains(result));
+            assert!(
+                is_covered,
+                "{left} {operator:?} {right} is outside {range:?}"
+            );
+        }
+    });
+}
+
+#[test]
+fn narrower_operands_never_widen_a_range() {
+    visit_operand_runs(|operator, lefts, rights| {
+        let (range, can_fail) = evaluate_runs(operator, lefts, rights);
+        let [left_parts, right_parts] =
+            [lefts, rights].map(|run| run.windows(run.len().max(2) - 1).chain([run]));
+        for (lefts, rights) in iproduct!(left_parts, right_parts) {
+            let (part_range, can_part_fail) = evaluate_runs(operator, lefts, rights);
+            assert!(
+                part_range.is_subset(range) && can_part_fail <= can_fail,
+                "{lefts:?} {operator:?} {rights:?}"
+            );
+        }
+    });
 }
 
 #[test]

@@ -49,22 +49,15 @@ pub fn outline_model(model: &TypedModel) -> BTreeMap<String, String> {
 }
 
 fn list_headers(model: &TypedModel) -> impl Iterator<Item = (&'static str, &Header)> {
-    let rules = [("startstate", &model.start_states), ("rule", &model.rules)];
-    let properties = [
-        ("invariant", &model.invariants),
-        ("assume", &model.assumptions),
-        ("liveness", &model.liveness),
-    ];
-    let rule_headers = (rules.into_iter())
-        .flat_map(|(kind, rules)| rules.iter().map(move |rule| (kind, &rule.header)));
-    let property_headers = (properties.into_iter()).flat_map(|(kind, properties)| {
-        properties
-            .iter()
-            .map(move |property| (kind, &property.header))
-    });
-    let cover_headers =
-        (model.cover_properties.iter()).map(|(_, property)| ("cover", &property.header));
-    rule_headers.chain(property_headers).chain(cover_headers)
+    let start_states = model
+        .start_states
+        .iter()
+        .map(|rule| ("startstate", &rule.header));
+    let rules = model.rules.iter().map(|rule| ("rule", &rule.header));
+    let properties = model
+        .list_properties()
+        .map(|(keyword, property)| (keyword, &property.header));
+    start_states.chain(rules).chain(properties)
 }
 
 fn normalize_text(model: &TypedModel, span: Span) -> String {

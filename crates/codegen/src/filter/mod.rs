@@ -210,7 +210,7 @@ impl Split<'_> {
             .program
             .invariants
             .iter()
-            .flat_map(|invariant| self.list_clauses(&invariant.value));
+            .flat_map(|invariant| self.analysis.list_clauses(&invariant.value));
         let clauses = clauses
             .filter(|clause| reads_part(clause) && seen.insert(*clause))
             .collect();
@@ -232,14 +232,5 @@ impl Split<'_> {
             self.compiler.compile_checks(&self.analysis, checks)?,
             read_mask,
         ))
-    }
-
-    /// Returns conditions that can be checked in any order, and all hold exactly if `invariant` does.
-    fn list_clauses<'e>(&self, invariant: &'e Expr) -> &'e [Expr] {
-        if self.analysis.get_footprint(invariant).is_pure() {
-            invariant.get_conjuncts()
-        } else {
-            std::slice::from_ref(invariant)
-        }
     }
 }

@@ -77,7 +77,8 @@ impl Operator {
     }
 
     /// Returns a superset of the results for operands in the non-empty intervals `left` and
-    /// `right`, and whether the operation may fail.
+    /// `right`, and whether the operation may fail. Narrower operands never give a wider result: the
+    /// optimizer narrows operands after the range checks on the result have been dropped.
     pub fn evaluate_range(self, left: Interval, right: Interval) -> (Interval, bool) {
         if let (Some(left), Some(right)) = (left.get_constant(), right.get_constant()) {
             let result = self.evaluate(left, right);
@@ -123,7 +124,8 @@ impl Operator {
         let can_fail = right.contains(0) || (left.low == i64::MIN && right.contains(-1));
         let up_to_dividend = left.join(Interval::from_value(0));
         let range = match self {
-            Self::Remainder if right.low >= 0 && right.high > 0 => {
+            _ if right.get_constant() == Some(0) => Interval::EMPTY,
+            Self::Remainder if right.low >= 0 => {
                 up_to_dividend.intersect(Interval::new(1 - right.high, right.high - 1))
             }
             Self::Remainder => up_to_dividend,

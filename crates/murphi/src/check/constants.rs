@@ -1,11 +1,10 @@
 //! Constant expressions and overrides.
 
-use fleetcheck_model::ir::Operator;
-
 use super::Checker;
 use crate::error::{Diagnostic, Result};
+use crate::interpreter::apply_operator;
 use crate::syntax::{ast, parse_integer};
-use crate::typed::{BinaryOperator, Expression, ExpressionKind, TypeId, TypeKind, UnaryOperator};
+use crate::typed::{Expression, ExpressionKind, TypeId, TypeKind, UnaryOperator};
 
 /// Whether `expression` consists only of literals, constants and operators.
 pub fn is_constant(expression: &Expression) -> bool {
@@ -49,29 +48,11 @@ pub fn evaluate_constant(expression: &Expression) -> Result<i64> {
             0 => Ok(1),
             _ => evaluate_constant(conclusion),
         },
-        ExpressionKind::Conditional {
-            condition,
-            if_true,
-            if_false,
-        } => match evaluate_constant(condition)? {
-            0 => evaluate_constant(if_false),
-            _ => evaluate_constant(if_true),
+        ExpressionKind::Conditional(operands) => match evaluate_constant(&operands[0])? {
+            0 => evaluate_constant(&operands[2]),
+            _ => evaluate_constant(&operands[1]),
         },
         _ => Err(create_error("expected a constant expression")),
-    }
-}
-
-/// Returns `None` on overflow or division by zero.
-fn apply_operator(operator: BinaryOperator, left: i64, right: i64) -> Option<i64> {
-    let shift_left = |count: i64| match count {
-        0..64 => left << count,
-        -63..0 => left >> -count,
-        _ => 0,
-    };
-    match operator {
-        BinaryOperator::ShiftLeft => Some(shift_left(right)),
-        BinaryOperator::ShiftRight => Some(shift_left(right.saturating_neg())),
-        _ => Operator::from(operator).evaluate(left, right),
     }
 }
 

@@ -102,44 +102,34 @@ impl Checker<'_> {
             }
             ast::ExpressionKind::Conditional(operands) => self.check_conditional(operands)?,
             ast::ExpressionKind::Forall(quantifier, body) => {
-                let (quantifier, body) = self.check_quantified(quantifier, body)?;
-                (
-                    ExpressionKind::Forall(quantifier.into(), body.into()),
-                    TypeId::BOOLEAN,
-                )
+                self.check_quantified(ExpressionKind::Forall, quantifier, body)?
             }
             ast::ExpressionKind::Exists(quantifier, body) => {
-                let (quantifier, body) = self.check_quantified(quantifier, body)?;
-                (
-                    ExpressionKind::Exists(quantifier.into(), body.into()),
-                    TypeId::BOOLEAN,
-                )
+                self.check_quantified(ExpressionKind::Exists, quantifier, body)?
             }
-            ast::ExpressionKind::Call(syntax) => {
-                let call = self.check_call(syntax)?;
-                let type_id = self.model.functions[call.function]
-                    .return_type
-                    .ok_or_else(|| {
-                        Diagnostic::new(
-                            syntax.name.span,
-                            format!("procedure `{}` returns no value", syntax.name.node),
-                        )
-                    })?;
-                (ExpressionKind::Call(call), type_id)
-            }
-            ast::ExpressionKind::IsUndefined(operand) => {
-                let operand = self.check_expression(operand)?;
-                if !operand.is_designator() {
-                    return Err(Diagnostic::new(
-                        operand.span,
-                        "`isundefined` takes a variable, not a constant",
-                    ));
-                }
-                self.require_scalar(&operand)?;
-                (ExpressionKind::IsUndefined(operand.into()), TypeId::BOOLEAN)
-            }
+            ast::ExpressionKind::Call(call) => self.check_function_call(call)?,
+            ast::ExpressionKind::IsUndefined(operand) => self.check_is_undefined(operand)?,
         };
         limit_height(Expression::new(kind, type_id, syntax.span))
+    }
+
+    fn check_function_call(&mut self, syntax: &ast::Call) -> Result<(ExpressionKind, TypeId)> {
+        let call = self.check_call(syntax)?;
+        let Some(type_id) = self.model.functions[call.function].return_type else {
+            let message = format!("procedure `{}` returns no value", syntax.name.node);
+            return Err(Diagnostic::new(syntax.name.span, message));
+        };
+        Ok((ExpressionKind::Call(call), type_id))
+    }
+
+    fn check_is_undefined(&mut self, syntax: &ast::Expression) -> Result<(ExpressionKind, TypeId)> {
+        let operand = self.check_expression(syntax)?;
+        if !operand.is_designator() {
+            let message = "`isundefined` takes a variable, not a constant";
+            return Err(Diagnostic::new(operand.span, message));
+        }
+        self.require_scalar(&operand)?;
+        Ok((ExpressionKind::IsUndefined(operand.into()), TypeId::BOOLEAN))
     }
 
     fn check_name(&self, name: &ast::Name) -> Result<Expression> {
@@ -201,36 +191,29 @@ impl Checker<'_> {
         &mut self,
         [condition, if_true, if_false]: &[ast::Expression; 3],
     ) -> Result<(ExpressionKind, TypeId)> {
-        let condition = self.check_expression_as(TypeId::BOOLEAN, condition)?.into();
-        let if_true = Box::new(self.check_expression(if_true)?);
+        let condition = self.check_expression_as(TypeId::BOOLEAN, condition)?;
+        let if_true = self.check_expression(if_true)?;
         let is_integer = self.model.types.is_integer(if_true.type_id);
         let type_id = if is_integer {
             TypeId::INTEGER
         } else {
             if_true.type_id
         };
-        let if_false = self.check_expression_as(type_id, if_false)?.into();
-        Ok((
-            ExpressionKind::Conditional {
-                condition,
-                if_true,
-                if_false,
-            },
-            type_id,
-        ))
+        let if_false = self.check_expression_as(type_id, if_false)?;
+        let operands = Box::new([condition, if_true, if_false]);
+        Ok((ExpressionKind::Conditional(operands), type_id))
     }
 
     fn check_quantified(
         &mut self,
+        create_kind: fn(Box<Quantifier>, Box<Expression>) -> ExpressionKind,
         quantifier: &ast::Quantifier,
         body: &ast::Expression,
-    ) -> Result<(Quantifier, Expression)> {
+    ) -> Result<(ExpressionKind, TypeId)> {
         self.with_scope(|checker| {
             let quantifier = checker.check_quantifier(quantifier)?;
-            Ok((
-                quantifier,
-                checker.check_expression_as(TypeId::BOOLEAN, body)?,
-            ))
+            let body = checker.check_expression_as(TypeId::BOOLEAN, body)?;
+            Ok((create_kind(quantifier.into(), body.into()), TypeId::BOOLEAN))
         })
     }
 

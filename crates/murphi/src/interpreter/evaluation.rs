@@ -159,17 +159,17 @@ impl<'a> Evaluation<'a> {
 }
 
 pub(super) fn fail_at<T>(span: Span, message: String) -> Evaluated<T> {
-    Err(Interrupt::Failed(Box::new(Failure {
-        message,
-        line: span.line,
-        is_limit: false,
-    })))
+    Err(create_failure(span, message, false))
 }
 
 pub(super) fn exceed_limit<T>(span: Span, message: String) -> Evaluated<T> {
-    Err(Interrupt::Failed(Box::new(Failure {
+    Err(create_failure(span, message, true))
+}
+
+fn create_failure(span: Span, message: String, is_limit: bool) -> Interrupt {
+    Interrupt::Failed(Box::new(Failure {
         message,
         line: span.line,
-        is_limit: true,
-    })))
+        is_limit,
+    }))
 }

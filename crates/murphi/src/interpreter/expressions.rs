@@ -43,12 +43,8 @@ impl Evaluation<'_> {
                 .evaluate_condition(premise)?
                 || self.evaluate_condition(conclusion)?)
             .into()),
-            ExpressionKind::Conditional {
-                condition,
-                if_true,
-                if_false,
-            } => {
-                let branch = self.select_branch(condition, [if_true, if_false])?;
+            ExpressionKind::Conditional(operands) => {
+                let branch = self.select_branch(operands)?;
                 self.evaluate_scalar(branch)
             }
             ExpressionKind::Forall(quantifier, body) => {
@@ -80,12 +76,8 @@ impl Evaluation<'_> {
             _ if self.model.types.is_scalar(expression.type_id) => {
                 Ok(vec![Some(self.evaluate_scalar(expression)?)])
             }
-            ExpressionKind::Conditional {
-                condition,
-                if_true,
-                if_false,
-            } => {
-                let branch = self.select_branch(condition, [if_true, if_false])?;
+            ExpressionKind::Conditional(operands) => {
+                let branch = self.select_branch(operands)?;
                 self.evaluate_slots(branch)
             }
             ExpressionKind::Call(call) => self.call_function(call, expression.span),
@@ -137,40 +129,33 @@ impl Evaluation<'_> {
         if (low..=high).contains(&value) {
             return Ok(value.abs_diff(low));
         }
-        let source = self.quote_source(context.span);
-        fail_at(
-            context.span,
-            format!("{role} {value} is outside the range {low}..{high} in {source}"),
-        )
+        let prefix = format!("{role} {value} is outside the range {low}..{high} in");
+        self.fail_with_source(&prefix, context)
     }
 
     fn require_defined(&self, slot: Slot, expression: &Expression) -> Evaluated<i64> {
-        match slot {
-            Some(value) => Ok(value),
-            None => fail_at(
-                expression.span,
-                format!(
-                    "read of undefined value {}",
-                    self.quote_source(expression.span)
-                ),
-            ),
-        }
+        slot.map_or_else(
+            || self.fail_with_source("read of undefined value", expression),
+            Ok,
+        )
     }
 
     fn require_no_overflow(&self, result: Option<i64>, expression: &Expression) -> Evaluated<i64> {
-        match result {
-            Some(value) => Ok(value),
-            None => fail_at(
-                expression.span,
-                format!("integer overflow in {}", self.quote_source(expression.span)),
-            ),
-        }
+        result.map_or_else(
+            || self.fail_with_source("integer overflow in", expression),
+            Ok,
+        )
+    }
+
+    /// Fails with a message of `prefix` and the source text of `expression`.
+    fn fail_with_source<T>(&self, prefix: &str, expression: &Expression) -> Evaluated<T> {
+        let source = self.quote_source(expression.span);
+        fail_at(expression.span, format!("{prefix} {source}"))
     }
 
     fn select_branch<'e>(
         &mut self,
-        condition: &Expression,
-        [if_true, if_false]: [&'e Expression; 2],
+        [condition, if_true, if_false]: &'e [Expression; 3],
     ) -> Evaluated<&'e Expression> {
         Ok(if self.evaluate_condition(condition)? {
             if_true
@@ -219,31 +204,32 @@ impl Evaluation<'_> {
             return Ok((is_equal == (operator == BinaryOperator::Equal)).into());
         }
         let (left, right) = (self.evaluate_scalar(left)?, self.evaluate_scalar(right)?);
-        let result = match operator {
-            BinaryOperator::Divide | BinaryOperator::Remainder if right == 0 => {
-                return fail_at(
-                    whole.span,
-                    format!("division by zero in {}", self.quote_source(whole.span)),
-                );
-            }
-            BinaryOperator::Add => left.checked_add(right),
-            BinaryOperator::Subtract => left.checked_sub(right),
-            BinaryOperator::Multiply => left.checked_mul(right),
-            BinaryOperator::Divide => left.checked_div(right),
-            BinaryOperator::Remainder => left.checked_rem(right),
-            BinaryOperator::ShiftLeft => Some(shift_left(left, right)),
-            BinaryOperator::ShiftRight => Some(shift_left(left, right.saturating_neg())),
-            BinaryOperator::BitAnd => Some(left & right),
-            BinaryOperator::BitOr => Some(left | right),
-            BinaryOperator::BitXor => Some(left ^ right),
-            BinaryOperator::Equal => Some((left == right).into()),
-            BinaryOperator::NotEqual => Some((left != right).into()),
-            BinaryOperator::Less => Some((left < right).into()),
-            BinaryOperator::LessOrEqual => Some((left <= right).into()),
-            BinaryOperator::Greater => Some((left > right).into()),
-            BinaryOperator::GreaterOrEqual => Some((left >= right).into()),
-        };
-        self.require_no_overflow(result, whole)
+        match apply_operator(operator, left, right) {
+            None if right == 0 => self.fail_with_source("division by zero in", whole),
+            result => self.require_no_overflow(result, whole),
+        }
+    }
+}
+
+/// Returns `None` on overflow or division by zero.
+pub fn apply_operator(operator: BinaryOperator, left: i64, right: i64) -> Option<i64> {
+    match operator {
+        BinaryOperator::Add => left.checked_add(right),
+        BinaryOperator::Subtract => left.checked_sub(right),
+        BinaryOperator::Multiply => left.checked_mul(right),
+        BinaryOperator::Divide => left.checked_div(right),
+        BinaryOperator::Remainder => left.checked_rem(right),
+        BinaryOperator::ShiftLeft => Some(shift_left(left, right)),
+        BinaryOperator::ShiftRight => Some(shift_left(left, right.saturating_neg())),
+        BinaryOperator::BitAnd => Some(left & right),
+        BinaryOperator::BitOr => Some(left | right),
+        BinaryOperator::BitXor => Some(left ^ right),
+        BinaryOperator::Equal => Some((left == right).into()),
+        BinaryOperator::NotEqual => Some((left != right).into()),
+        BinaryOperator::Less => Some((left < right).into()),
+        BinaryOperator::LessOrEqual => Some((left <= right).into()),
+        BinaryOperator::Greater => Some((left > right).into()),
+        BinaryOperator::GreaterOrEqual => Some((left >= right).into()),
     }
 }
 

@@ -12,6 +12,7 @@ use fleetcheck_model::{Failure, Instance, Layout};
 use crate::TypedModel;
 use crate::typed::{CoverId, Header, Property, Rule};
 use evaluation::{Evaluation, Interrupt};
+pub(crate) use expressions::apply_operator;
 
 /// The value of one scalar; `None` is undefined.
 pub type Slot = Option<i64>;

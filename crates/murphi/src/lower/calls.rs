@@ -1,15 +1,11 @@
 //! Calls: inlined within the budget, and otherwise, or if recursive, made at run time.
-//!
-//! A run-time function takes the code of each scalar value parameter, the address of every other
-//! parameter, and last the address for a record or array result.
 
-use fleetcheck_model::ir::{self, Base, Expr, Interval, Label, Location, Operator};
+use fleetcheck_model::ir::{Expr, Label, Location, Operator};
 
 use super::expressions::{attach_prelude, compare_constant};
-use super::failures::Cause;
+
+use super::Lowerer;
 use super::storage::{Binding, Capture, undefine_slots};
-use super::{Lowerer, ROUTINE_BUDGET};
-use crate::error::Result;
 use crate::typed::{
     Call, Expression, Function, FunctionId, Span, Statement, StatementKind, TypeId, VariableId,
     VariableKind,
@@ -113,9 +109,7 @@ impl Lowerer<'_> {
             );
         }
         let domain = self.model.types.get_domain(parameter.type_id);
-        let failure = self
-            .failures
-            .intern_failure(Cause::ValueRange, argument.span);
+        let failure = self.intern_violation(argument.span);
         let binding = if argument.is_designator() {
             self.lower_designator(argument)
         } else {
@@ -142,7 +136,7 @@ impl Lowerer<'_> {
         Binding::Code(self.capture_value(converted, capture, prelude))
     }
 
-    fn lower_function(
+    pub(super) fn lower_function(
         &mut self,
         id: FunctionId,
         arguments: Vec<Binding>,
@@ -156,10 +150,7 @@ impl Lowerer<'_> {
             .map(ResultTarget::Aggregate)
             .or(function.return_type.map(ResultTarget::Scalar));
         let end = match result {
-            Some(_) => Expr::fail(
-                self.failures
-                    .intern_failure(Cause::MissingReturn(id), function.span),
-            ),
+            Some(_) => Expr::fail(self.intern_violation(function.span)),
             None => Expr::skip(),
         };
         self.lower_body(&function.locals, &function.body, result, end)
@@ -202,102 +193,11 @@ impl Lowerer<'_> {
                 self.evaluate_into(&location, value)
             }
             Some((ResultTarget::Scalar(type_id), value)) => {
-                let failure = self.failures.intern_failure(Cause::ValueRange, value.span);
+                let failure = self.intern_violation(value.span);
                 self.lower_scalar(value)
                     .check_range(self.model.types.get_domain(type_id).get_values(), failure)
             }
         };
         Expr::exit(label, value)
-    }
-
-    fn create_call(
-        &mut self,
-        id: FunctionId,
-        arguments: Vec<Binding>,
-        result: Option<Location>,
-        span: Span,
-    ) -> Expr {
-        let (function, types) = (&self.model.functions[id], &self.model.types);
-        let limit = self.failures.intern_failure(Cause::CallLimit, span);
-        let take_address = |location, type_id: TypeId, is_mutable| match types[type_id].scalar_count
-        {
-            0 => Expr::constant(0),
-            length => Expr::address(location, length, is_mutable),
-        };
-        let parameters = function
-            .parameters
-            .iter()
-            .map(|&parameter| &self.model.variables[parameter]);
-        let arguments = parameters
-            .zip(arguments)
-            .map(|(parameter, argument)| match argument {
-                // `lower_argument` has checked the range, so the encoding cannot fail.
-                Binding::Value(value) => types
-                    .get_domain(parameter.type_id)
-                    .encode_value(value, limit),
-                Binding::Code(code) => code,
-                Binding::Location(location) => take_address(
-                    location,
-                    parameter.type_id,
-                    parameter.kind == VariableKind::ReferenceParameter,
-                ),
-            });
-        let result = result
-            .zip(function.return_type)
-            .map(|(location, type_id)| take_address(location, type_id, true));
-        let (low, high) = function
-            .return_type
-            .and_then(|type_id| types.get_bounds(type_id))
-            .unwrap_or((0, 0));
-        let (index, _) = self.called_functions.insert_full(id);
-        Expr::call(
-            index,
-            arguments.chain(result).collect(),
-            Interval::new(low, high),
-            limit,
-        )
-    }
-
-    /// Lowers the functions that are called at run time, and those that they call.
-    pub(super) fn lower_called_functions(&mut self) -> Result<Vec<ir::Function>> {
-        let mut functions = Vec::new();
-        while let Some(&id) = self.called_functions.get_index(functions.len()) {
-            let span = self.model.functions[id].span;
-            let (parameter_count, body) = self.lower_routine(span, ROUTINE_BUDGET, |lowerer| {
-                lowerer.lower_called_function(id)
-            })?;
-            functions.push(ir::Function {
-                parameter_count,
-                body,
-            });
-        }
-        Ok(functions)
-    }
-
-    /// Returns the number of parameters and the body.
-    fn lower_called_function(&mut self, id: FunctionId) -> (usize, Expr) {
-        let (function, types) = (&self.model.functions[id], &self.model.types);
-        let mut arguments = Vec::new();
-        for &parameter in &function.parameters {
-            let (parameter, local) = (&self.model.variables[parameter], self.allocate_locals(1));
-            arguments.push(
-                if parameter.kind == VariableKind::ValueParameter
-                    && types.is_scalar(parameter.type_id)
-                {
-                    Binding::Code(self.load_code(Binding::Location(local), parameter.type_id))
-                } else {
-                    Binding::Location(Location::new(Base::Reference(local.offset), 0))
-                },
-            );
-        }
-        let aggregate = function
-            .return_type
-            .filter(|&type_id| !types.is_scalar(type_id));
-        let result =
-            aggregate.map(|_| Location::new(Base::Reference(self.allocate_locals(1).offset), 0));
-        (
-            self.routine.local_count,
-            self.lower_function(id, arguments, result),
-        )
     }
 }

@@ -3,7 +3,6 @@
 use fleetcheck_model::ir::{Effects, Expr, Kind, Operator};
 
 use super::Lowerer;
-use super::failures::Cause;
 use super::loops::LoopKind;
 use super::storage::{Binding, Capture, evaluate_indexes};
 use crate::typed::{BinaryOperator, Expression, ExpressionKind, Span, UnaryOperator};
@@ -27,6 +26,30 @@ pub fn compare_constant(operator: Operator, value: &Expr, constant: i64) -> Expr
     Expr::binary(operator, value.clone(), Expr::constant(constant))
 }
 
+/// The IR's operator has the same meaning, except for shift counts outside `0..64`.
+impl From<BinaryOperator> for Operator {
+    fn from(operator: BinaryOperator) -> Self {
+        match operator {
+            BinaryOperator::Add => Self::Add,
+            BinaryOperator::Subtract => Self::Subtract,
+            BinaryOperator::Multiply => Self::Multiply,
+            BinaryOperator::Divide => Self::Divide,
+            BinaryOperator::Remainder => Self::Remainder,
+            BinaryOperator::ShiftLeft => Self::ShiftLeft,
+            BinaryOperator::ShiftRight => Self::ShiftRight,
+            BinaryOperator::BitAnd => Self::BitAnd,
+            BinaryOperator::BitOr => Self::BitOr,
+            BinaryOperator::BitXor => Self::BitXor,
+            BinaryOperator::Equal => Self::Equal,
+            BinaryOperator::NotEqual => Self::NotEqual,
+            BinaryOperator::Less => Self::Less,
+            BinaryOperator::LessOrEqual => Self::LessEqual,
+            BinaryOperator::Greater => Self::Greater,
+            BinaryOperator::GreaterOrEqual => Self::GreaterEqual,
+        }
+    }
+}
+
 impl Lowerer<'_> {
     /// Lowers an expression of a scalar type to its value. An undefined one fails.
     pub(super) fn lower_scalar(&mut self, expression: &Expression) -> Expr {
@@ -39,7 +62,7 @@ impl Lowerer<'_> {
                 Binding::Value(value) => value,
                 binding => {
                     let code = self.load_code(binding, expression.type_id);
-                    let failure = self.failures.intern_failure(Cause::Undefined, span);
+                    let failure = self.intern_violation(span);
                     self.model
                         .types
                         .get_domain(expression.type_id)
@@ -83,15 +106,12 @@ impl Lowerer<'_> {
                         .chain(std::iter::once_with(|| self.lower_scalar(conclusion))),
                 )
             }
-            ExpressionKind::Conditional {
-                condition,
-                if_true,
-                if_false,
-            } => Expr::branch(
-                self.lower_scalar(condition),
-                self.lower_scalar(if_true),
-                self.lower_scalar(if_false),
-            ),
+            ExpressionKind::Conditional(operands) => {
+                let [condition, if_true, if_false] = operands
+                    .each_ref()
+                    .map(|operand| self.lower_scalar(operand));
+                Expr::branch(condition, if_true, if_false)
+            }
             ExpressionKind::Forall(quantifier, body) | ExpressionKind::Exists(quantifier, body) => {
                 let is_forall = matches!(expression.kind, ExpressionKind::Forall(..));
                 let kind = if is_forall {
@@ -113,18 +133,7 @@ impl Lowerer<'_> {
         right: Expr,
         span: Span,
     ) -> Expr {
-        let is_division = matches!(operator, Operator::Divide | Operator::Remainder);
-        let cause = if is_division {
-            Cause::Division
-        } else {
-            Cause::Overflow
-        };
-        Expr::arithmetic(
-            operator,
-            left,
-            right,
-            self.failures.intern_failure(cause, span),
-        )
+        Expr::arithmetic(operator, left, right, self.intern_violation(span))
     }
 
     fn lower_binary(

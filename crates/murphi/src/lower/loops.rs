@@ -109,9 +109,7 @@ impl Lowerer<'_> {
                 compare_bounds(Operator::GreaterEqual),
             ]),
         ]);
-        let failure = self
-            .failures
-            .intern_failure(Cause::LoopStep, quantifier.span);
+        let failure = self.intern_violation(quantifier.span);
         prelude.push(Expr::branch(is_valid, Expr::skip(), Expr::fail(failure)));
         Bounds { from, to, step }
     }
@@ -143,9 +141,7 @@ impl Lowerer<'_> {
             Expr::store(counter.clone(), next),
             exit_with(kind == LoopKind::Forall),
         );
-        let limit = self
-            .failures
-            .intern_failure(Cause::LoopLimit, quantifier.span);
+        let limit = self.intern_failure(Cause::LoopLimit, quantifier.span);
         Expr::sequence([
             Expr::store(counter, bounds.from.clone()),
             Expr::block(label, Expr::repeat(Expr::sequence([body, advance]), limit)),

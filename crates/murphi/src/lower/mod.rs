@@ -6,6 +6,7 @@
 mod calls;
 mod expressions;
 mod failures;
+mod functions;
 mod loops;
 mod statements;
 mod storage;
@@ -17,9 +18,9 @@ use indexmap::IndexSet;
 
 use self::failures::Cause;
 use self::storage::{Binding, Capture};
-use self::summary::{Summaries, Summary};
+use self::summary::Summaries;
 use crate::error::{Diagnostic, Result};
-use crate::limits::{MAX_EXPANDED_SIZE, MAX_LOCAL_COUNT, MAX_MASK_WORD_COUNT};
+use crate::limits::MAX_LOCAL_COUNT;
 use crate::typed::{
     CoverId, Expression, FunctionId, Header, Property, Rule, Span, TypedModel, VariableKind,
 };
@@ -40,8 +41,9 @@ pub struct LowerOptions {
 
 struct Lowerer<'m> {
     model: &'m TypedModel,
-    summaries: Summaries,
-    failures: failures::FailureTable<'m>,
+    summaries: Summaries<'m>,
+    /// The causes and lines of `Program::failures`.
+    failures: IndexSet<(Cause, u32)>,
     /// Indexed by variable. An entry is meaningful while its variable is in scope.
     bindings: Vec<Binding>,
     /// The functions that are called at run time, in the order of `Program::functions`.
@@ -101,67 +103,16 @@ pub fn lower_program(model: &TypedModel, options: &LowerOptions) -> Result<Progr
         functions: lowerer.lower_called_functions()?,
         witness: options.witness.map(|cover| {
             let span = model.covers[cover].span;
-            (
-                cover,
-                lowerer.failures.intern_failure(Cause::Witness(cover), span),
-            )
+            (cover, lowerer.intern_failure(Cause::Witness, span))
         }),
-        failures: lowerer.failures.into_failures(),
+        failures: lowerer.list_failures(),
     })
-}
-
-/// Returns the number of routines that the model may need, unless it is too large.
-fn count_routines(model: &TypedModel, summaries: &Summaries) -> Result<usize> {
-    let rules = model.start_states.iter().chain(&model.rules).map(|rule| {
-        let entry = summaries.summarize_entry(&rule.header, rule.guard.as_ref());
-        (
-            &rule.header,
-            entry + summaries.summarize_block(model, &rule.body),
-        )
-    });
-    let properties = [&model.invariants, &model.liveness, &model.assumptions]
-        .into_iter()
-        .flatten()
-        .chain(model.cover_properties.iter().map(|(_, property)| property))
-        .map(|property| {
-            (
-                &property.header,
-                summaries.summarize_entry(&property.header, Some(&property.condition)),
-            )
-        });
-    let functions = model
-        .functions
-        .iter()
-        .enumerate()
-        .map(|(id, function)| (function.span, 1, summaries.get_function(id)));
-    let instances = rules
-        .chain(properties)
-        .map(|(header, summary)| (header.span, header.count_instances() as usize, summary));
-    let (mut routine_count, mut total_size) = (0, 0);
-    let word_count = model.create_layout().get_word_count();
-    for (span, count, Summary { size, .. }) in functions.chain(instances) {
-        routine_count += count;
-        total_size += count * size;
-        if total_size > MAX_EXPANDED_SIZE {
-            let message = format!(
-                "with its rulesets instantiated, the model exceeds the limit of {MAX_EXPANDED_SIZE} operations"
-            );
-            return Err(Diagnostic::new(span, message));
-        }
-        if routine_count * word_count > MAX_MASK_WORD_COUNT {
-            let message = format!(
-                "{routine_count} instances times a state of {word_count} words exceed the limit of {MAX_MASK_WORD_COUNT} words"
-            );
-            return Err(Diagnostic::new(span, message));
-        }
-    }
-    Ok(routine_count)
 }
 
 impl<'m> Lowerer<'m> {
     fn new(model: &'m TypedModel) -> Result<Self> {
         let summaries = Summaries::new(model);
-        let routine_count = count_routines(model, &summaries)?;
+        let routine_count = summaries.count_routines()?;
         let bindings = model.variables.iter().map(|variable| match variable.kind {
             VariableKind::Global { offset } => {
                 Binding::Location(Location::new(Base::State, offset))
@@ -171,7 +122,7 @@ impl<'m> Lowerer<'m> {
         Ok(Self {
             model,
             summaries,
-            failures: failures::FailureTable::new(model),
+            failures: IndexSet::new(),
             bindings: bindings.collect(),
             called_functions: IndexSet::new(),
             routine_budget: TOTAL_BUDGET / routine_count.max(1),

@@ -43,7 +43,7 @@ impl Lowerer<'_> {
                 otherwise,
             } => self.lower_switch(value, cases, otherwise),
             StatementKind::For { quantifier, body } => {
-                let size = self.summaries.summarize_block(self.model, body).size;
+                let size = self.summaries.summarize_block(body).size;
                 self.lower_quantifier(LoopKind::For, quantifier, size, |lowerer| {
                     lowerer.lower_block(body)
                 })
@@ -64,10 +64,8 @@ impl Lowerer<'_> {
                 Expr::sequence([self.lower_call(call, result, span), Expr::skip()])
             }
             StatementKind::Return(value) => self.lower_return(value.as_ref()),
-            StatementKind::Assert { condition, message } => {
-                let failure =
-                    self.failures
-                        .intern_statement(span, message.as_ref(), condition.span);
+            StatementKind::Assert { condition, .. } => {
+                let failure = self.intern_violation(span);
                 Expr::branch(
                     self.lower_scalar(condition),
                     Expr::skip(),
@@ -82,9 +80,7 @@ impl Lowerer<'_> {
                 Expr::cover(*cover),
                 Expr::skip(),
             ),
-            StatementKind::Error(message) => {
-                Expr::fail(self.failures.intern_statement(span, Some(message), span))
-            }
+            StatementKind::Error(_) => Expr::fail(self.intern_violation(span)),
         }
     }
 
@@ -97,7 +93,7 @@ impl Lowerer<'_> {
                 0 => self.lower_scalar(value),
                 _ => self.store_scalar(value, &mut statements),
             };
-            let failure = self.failures.intern_failure(Cause::ValueRange, target.span);
+            let failure = self.intern_violation(target.span);
             Expr::store(
                 location,
                 self.model
@@ -191,7 +187,7 @@ impl Lowerer<'_> {
             self.lower_block(body),
             Expr::exit(label, Expr::skip()),
         );
-        let limit = self.failures.intern_failure(Cause::LoopLimit, span);
+        let limit = self.intern_failure(Cause::LoopLimit, span);
         Expr::block(label, Expr::repeat(iteration, limit))
     }
 }

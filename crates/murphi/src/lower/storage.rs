@@ -5,7 +5,6 @@
 use fleetcheck_model::ir::{Base, Effects, Expr, Location};
 
 use super::Lowerer;
-use super::failures::Cause;
 use crate::typed::{Alias, Expression, ExpressionKind, TypeId, TypeKind};
 
 /// Nodes of an expression that is substituted for a name. A larger one is stored in a local.
@@ -150,9 +149,7 @@ impl Lowerer<'_> {
                 index: value,
             } if let TypeKind::Array { index, element } = types[array.type_id].kind => {
                 let (array, value) = (self.lower_location(array), self.lower_scalar(value));
-                let failure = self
-                    .failures
-                    .intern_failure(Cause::IndexRange, designator.span);
+                let failure = self.intern_violation(designator.span);
                 let offset = types.get_domain(index).compute_offset(value, failure);
                 Binding::Location(array.add_index(offset, self.count_slots(element)))
             }
@@ -219,15 +216,14 @@ impl Lowerer<'_> {
             ExpressionKind::Call(call) => {
                 self.lower_call(call, Some(temporary.clone()), expression.span)
             }
-            ExpressionKind::Conditional {
-                condition,
-                if_true,
-                if_false,
-            } => Expr::branch(
-                self.lower_scalar(condition),
-                self.evaluate_into(temporary, if_true),
-                self.evaluate_into(temporary, if_false),
-            ),
+            ExpressionKind::Conditional(operands) => {
+                let [condition, if_true, if_false] = &**operands;
+                Expr::branch(
+                    self.lower_scalar(condition),
+                    self.evaluate_into(temporary, if_true),
+                    self.evaluate_into(temporary, if_false),
+                )
+            }
             _ => copy_slots(
                 temporary.clone(),
                 self.lower_location(expression),

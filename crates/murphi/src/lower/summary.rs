@@ -1,11 +1,12 @@
 //! The size and the side effects of code, before inlining and unrolling.
 
-use std::collections::HashSet;
 use std::iter::Sum;
 use std::ops::Add;
 
+use crate::error::{Diagnostic, Result};
+use crate::limits::{MAX_EXPANDED_SIZE, MAX_MASK_WORD_COUNT};
 use crate::typed::{
-    Call, Domain, Expression, ExpressionKind, FunctionId, Header, Statement, StatementKind,
+    Call, Expression, ExpressionKind, FunctionId, Header, Property, Statement, StatementKind,
     TypedModel, VariableId, VariableKind,
 };
 
@@ -43,27 +44,63 @@ impl Sum for Summary {
     }
 }
 
-pub struct Summaries {
+pub struct Summaries<'m> {
+    model: &'m TypedModel,
     functions: Vec<Summary>,
-    locals: HashSet<VariableId>,
 }
 
-impl Summaries {
-    pub fn new(model: &TypedModel) -> Self {
-        let locals = (0..model.variables.len())
-            .filter(|&id| model.variables[id].kind == VariableKind::Local);
+impl<'m> Summaries<'m> {
+    pub fn new(model: &'m TypedModel) -> Self {
         let mut summaries = Self {
+            model,
             functions: Vec::new(),
-            locals: locals.collect(),
         };
         for function in &model.functions {
             let declarations =
                 Summary::from_size(1 + function.parameters.len() + function.locals.len());
             summaries
                 .functions
-                .push(declarations + summaries.summarize_block(model, &function.body));
+                .push(declarations + summaries.summarize_block(&function.body));
         }
         summaries
+    }
+
+    /// Returns the number of routines that the model may need, unless it is too large.
+    pub fn count_routines(&self) -> Result<usize> {
+        let model = self.model;
+        let rules = model.start_states.iter().chain(&model.rules).map(|rule| {
+            let entry = self.summarize_entry(&rule.header, rule.guard.as_ref());
+            (&rule.header, entry + self.summarize_block(&rule.body))
+        });
+        let properties = model
+            .list_properties()
+            .map(|(_, Property { header, condition })| {
+                (header, self.summarize_entry(header, Some(condition)))
+            });
+        let functions = (model.functions.iter().zip(&self.functions))
+            .map(|(function, summary)| (function.span, 1, *summary));
+        let instances = rules
+            .chain(properties)
+            .map(|(header, summary)| (header.span, header.count_instances() as usize, summary));
+        let (mut routine_count, mut total_size) = (0, 0);
+        let word_count = model.create_layout().get_word_count();
+        for (span, count, Summary { size, .. }) in functions.chain(instances) {
+            routine_count += count;
+            total_size += count * size;
+            if total_size > MAX_EXPANDED_SIZE {
+                let message = format!(
+                    "with its rulesets instantiated, the model exceeds the limit of {MAX_EXPANDED_SIZE} operations"
+                );
+                return Err(Diagnostic::new(span, message));
+            }
+            if routine_count * word_count > MAX_MASK_WORD_COUNT {
+                let message = format!(
+                    "{routine_count} instances times a state of {word_count} words exceed the limit of {MAX_MASK_WORD_COUNT} words"
+                );
+                return Err(Diagnostic::new(span, message));
+            }
+        }
+        Ok(routine_count)
     }
 
     /// While `function` itself is summarized, a recursive call adds no effect to those of its body.
@@ -99,74 +136,36 @@ impl Summaries {
             .sum()
     }
 
-    pub fn summarize_block(&self, model: &TypedModel, block: &[Statement]) -> Summary {
+    pub fn summarize_block(&self, block: &[Statement]) -> Summary {
         block
             .iter()
-            .map(|statement| {
-                Summary::from_size(1) + self.summarize_statement(model, &statement.kind)
-            })
+            .map(|statement| Summary::from_size(1) + self.summarize_statement(&statement.kind))
             .sum()
     }
 
-    fn summarize_statement(&self, model: &TypedModel, statement: &StatementKind) -> Summary {
-        let summarize_block = |block| self.summarize_block(model, block);
-        match statement {
-            StatementKind::Assign { target, value } => {
-                self.summarize_target(target) + self.summarize_expression(value)
+    fn summarize_statement(&self, statement: &StatementKind) -> Summary {
+        let operation = match statement {
+            StatementKind::Call(call) => return self.summarize_call(call),
+            StatementKind::Assign { target, .. } | StatementKind::Undefine(target) => {
+                self.summarize_write(target, 0)
             }
             StatementKind::Clear(target) => {
-                self.summarize_target(target)
-                    + Summary::from_size(model.types[target.type_id].scalar_count)
+                self.summarize_write(target, self.model.types[target.type_id].scalar_count)
             }
-            StatementKind::Undefine(target) => self.summarize_target(target),
-            StatementKind::If {
-                branches,
-                otherwise,
-            } => {
-                let branches = branches.iter().map(|(condition, body)| {
-                    self.summarize_expression(condition) + summarize_block(body)
-                });
-                branches.sum::<Summary>() + summarize_block(otherwise)
-            }
-            StatementKind::Switch {
-                value,
-                cases,
-                otherwise,
-            } => {
-                let cases = cases
-                    .iter()
-                    .map(|(labels, body)| self.summarize_all(labels) + summarize_block(body));
-                self.summarize_expression(value) + cases.sum() + summarize_block(otherwise)
-            }
-            StatementKind::For { quantifier, body } => match &quantifier.domain {
-                Domain::Type => summarize_block(body),
-                Domain::Interval { from, to, step } => {
-                    self.summarize_all([from, to].into_iter().chain(step)) + summarize_block(body)
-                }
-            },
-            StatementKind::While { condition, body } => {
-                self.summarize_expression(condition) + summarize_block(body)
-            }
-            StatementKind::Alias { aliases, body } => {
-                self.summarize_all(aliases.iter().map(|alias| &alias.value)) + summarize_block(body)
-            }
-            StatementKind::Call(call) => self.summarize_call(call),
-            StatementKind::Return(value) => self.summarize_all(value),
-            StatementKind::Assert { condition, .. }
-            | StatementKind::Assume(condition)
-            | StatementKind::Cover { condition, .. } => self.summarize_expression(condition),
-            StatementKind::Error(_) => Summary::default(),
-        }
+            _ => Summary::default(),
+        };
+        let (expressions, blocks) = statement.list_parts();
+        let blocks = blocks.into_iter().map(|block| self.summarize_block(block));
+        operation + self.summarize_all(expressions) + blocks.sum()
     }
 
     /// A write through an alias or a `var` parameter counts as one that may reach the state.
-    fn summarize_target(&self, target: &Expression) -> Summary {
-        let is_local = target
-            .find_variable()
-            .is_some_and(|variable| self.locals.contains(&variable));
+    fn summarize_write(&self, target: &Expression, size: usize) -> Summary {
+        let is_local =
+            |variable: VariableId| self.model.variables[variable].kind == VariableKind::Local;
         Summary {
-            size: 0,
-            has_writes: !is_local,
-        } + self.summarize_expression(target)
+            size,
+            has_writes: !target.find_variable().is_some_and(is_local),
+        }
     }
 }

@@ -18,6 +18,12 @@ impl Walker<'_> {
         }
     }
 
+    pub(super) fn visit_expressions(&mut self, expressions: Vec<&Expression>) {
+        for expression in expressions {
+            self.visit_expression(expression);
+        }
+    }
+
     /// Returns the location of a designator without reading it; `None` for a read-only copy.
     pub(super) fn visit_location(&mut self, designator: &Expression) -> Option<Location> {
         match self.visit_reference(designator) {
@@ -59,11 +65,7 @@ impl Walker<'_> {
                 });
             }
             ExpressionKind::Call(call) => self.visit_call(call, expression.span),
-            kind => {
-                for operand in kind.list_operands() {
-                    self.visit_expression(operand);
-                }
-            }
+            kind => self.visit_expressions(kind.list_operands()),
         }
     }
 }

@@ -17,6 +17,7 @@ impl Walker<'_> {
     }
 
     fn visit_statement(&mut self, statement: &Statement) {
+        let (expressions, blocks) = statement.kind.list_parts();
         match &statement.kind {
             StatementKind::Assign { target, value } => self.visit_assignment(target, value),
             StatementKind::Clear(target) => {
@@ -31,28 +32,9 @@ impl Walker<'_> {
                 let location = self.visit_location(target);
                 self.record_access(location, Operation::Undefine);
             }
-            StatementKind::If { branches, .. } => {
-                for (condition, _) in branches {
-                    self.visit_expression(condition);
-                }
-            }
-            StatementKind::Switch { value, cases, .. } => {
-                self.visit_expression(value);
-                for label in cases.iter().flat_map(|(labels, _)| labels) {
-                    self.visit_expression(label);
-                }
-            }
             StatementKind::For { quantifier, body } => return self.visit_loop(quantifier, body),
-            StatementKind::While { condition, .. } | StatementKind::Assert { condition, .. } => {
-                self.visit_expression(condition);
-            }
             StatementKind::Alias { aliases, .. } => self.bind_aliases(aliases),
             StatementKind::Call(call) => self.visit_call(call, statement.span),
-            StatementKind::Return(value) => {
-                if let Some(value) = value {
-                    self.visit_expression(value);
-                }
-            }
             StatementKind::Assume(condition) => {
                 self.visit_expression(condition);
                 self.reject_iterations(0, "an `assume` statement can end an iteration over it");
@@ -63,9 +45,9 @@ impl Walker<'_> {
                     iteration.has_cover = true;
                 }
             }
-            StatementKind::Error(_) => {}
+            _ => self.visit_expressions(expressions),
         }
-        for block in list_blocks(statement) {
+        for block in blocks {
             self.visit_statements(block);
         }
     }
@@ -107,27 +89,6 @@ impl Walker<'_> {
     }
 }
 
-/// Returns the statement lists that `statement` directly contains.
-fn list_blocks(statement: &Statement) -> Vec<&Vec<Statement>> {
-    match &statement.kind {
-        StatementKind::If {
-            branches,
-            otherwise,
-        } => (branches.iter().map(|(_, body)| body))
-            .chain([otherwise])
-            .collect(),
-        StatementKind::Switch {
-            cases, otherwise, ..
-        } => (cases.iter().map(|(_, body)| body))
-            .chain([otherwise])
-            .collect(),
-        StatementKind::For { body, .. }
-        | StatementKind::While { body, .. }
-        | StatementKind::Alias { body, .. } => vec![body],
-        _ => Vec::new(),
-    }
-}
-
 /// Appends an entry per `return` in `statements`: its constant result (0 in a procedure), or `None`
 /// if the result is not constant or if other code of the iteration follows the statement.
 fn collect_results(
@@ -154,7 +115,7 @@ fn collect_results(
             StatementKind::While { .. } => is_last = false,
             _ => {}
         }
-        for block in list_blocks(statement) {
+        for block in statement.kind.list_parts().1 {
             ensure_stack(|| collect_results(model, block, is_last, results));
         }
     }
@@ -186,9 +147,9 @@ fn match_accumulation<'tree>(
 fn is_non_negative(model: &TypedModel, amount: &Expression) -> bool {
     match &amount.kind {
         &ExpressionKind::Constant(value) => value >= 0,
-        ExpressionKind::Conditional {
-            if_true, if_false, ..
-        } => ensure_stack(|| is_non_negative(model, if_true) && is_non_negative(model, if_false)),
+        ExpressionKind::Conditional(operands) => {
+            (operands[1..].iter()).all(|branch| ensure_stack(|| is_non_negative(model, branch)))
+        }
         // Only these are checked against the bounds of their type.
         kind if amount.is_designator() || matches!(kind, ExpressionKind::Call(_)) => {
             let bounds = model.types.get_bounds(amount.type_id);

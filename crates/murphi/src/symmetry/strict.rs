@@ -8,8 +8,7 @@ use super::SymmetryAnalysis;
 use crate::TypedModel;
 use crate::ensure_stack;
 use crate::typed::{
-    Domain, Expression, ExpressionKind, Header, Quantifier, Statement, StatementKind, TypeId,
-    Variable,
+    Expression, ExpressionKind, Header, Quantifier, Statement, StatementKind, TypeId, Variable,
 };
 
 /// Returns a copy of `model` in which quantifiers, and loops that return early, first run every
@@ -80,7 +79,7 @@ impl Rewriter<'_> {
                 expression.kind = ExpressionKind::And([check, original].map(create_boolean).into());
             }
             _ => {
-                for operand in list_operands(expression) {
+                for operand in expression.kind.list_operands_mut() {
                     ensure_stack(|| self.rewrite_expression(operand));
                 }
             }
@@ -105,7 +104,7 @@ impl Rewriter<'_> {
     }
 
     fn rewrite_parts(&self, statement: &mut Statement) {
-        let (expressions, blocks) = list_parts(statement);
+        let (expressions, blocks) = statement.kind.list_parts_mut();
         for expression in expressions {
             self.rewrite_expression(expression);
         }
@@ -118,7 +117,7 @@ impl Rewriter<'_> {
 /// Removes the `return` statements within `statement`, and returns whether there was one.
 fn remove_returns(statement: &mut Statement) -> bool {
     let mut has_return = false;
-    for block in list_parts(statement).1 {
+    for block in statement.kind.list_parts_mut().1 {
         block.retain_mut(|inner| {
             let is_return = matches!(inner.kind, StatementKind::Return(_));
             has_return |= is_return || ensure_stack(|| remove_returns(inner));
@@ -126,90 +125,4 @@ fn remove_returns(statement: &mut Statement) -> bool {
         });
     }
     has_return
-}
-
-fn list_bounds(quantifier: &mut Quantifier) -> Vec<&mut Expression> {
-    match &mut quantifier.domain {
-        Domain::Type => Vec::new(),
-        Domain::Interval { from, to, step } => [from, to].into_iter().chain(step).collect(),
-    }
-}
-
-fn list_operands(expression: &mut Expression) -> Vec<&mut Expression> {
-    match &mut expression.kind {
-        ExpressionKind::Constant(_) | ExpressionKind::Variable(_) => Vec::new(),
-        ExpressionKind::Field {
-            record: operand, ..
-        }
-        | ExpressionKind::Unary(_, operand)
-        | ExpressionKind::IsUndefined(operand) => vec![operand],
-        ExpressionKind::Index {
-            array: left,
-            index: right,
-        }
-        | ExpressionKind::Binary(_, left, right)
-        | ExpressionKind::Implies(left, right) => vec![left, right],
-        ExpressionKind::And(operands) | ExpressionKind::Or(operands) => {
-            operands.iter_mut().collect()
-        }
-        ExpressionKind::Conditional {
-            condition,
-            if_true,
-            if_false,
-        } => vec![condition, if_true, if_false],
-        ExpressionKind::Forall(quantifier, body) | ExpressionKind::Exists(quantifier, body) => {
-            let bounds = list_bounds(quantifier).into_iter();
-            bounds.chain([&mut **body]).collect()
-        }
-        ExpressionKind::Call(call) => call.arguments.iter_mut().collect(),
-    }
-}
-
-/// Returns the expressions and the statement lists that `statement` directly contains.
-fn list_parts(statement: &mut Statement) -> (Vec<&mut Expression>, Vec<&mut Vec<Statement>>) {
-    match &mut statement.kind {
-        StatementKind::Assign { target, value } => (vec![target, value], Vec::new()),
-        StatementKind::Clear(operand)
-        | StatementKind::Undefine(operand)
-        | StatementKind::Assume(operand)
-        | StatementKind::Return(Some(operand))
-        | StatementKind::Assert {
-            condition: operand, ..
-        }
-        | StatementKind::Cover {
-            condition: operand, ..
-        } => (vec![operand], Vec::new()),
-        StatementKind::If {
-            branches,
-            otherwise,
-        } => {
-            let mut parts = (Vec::new(), vec![otherwise]);
-            parts.extend(
-                branches
-                    .iter_mut()
-                    .map(|(condition, body)| (condition, body)),
-            );
-            parts
-        }
-        StatementKind::Switch {
-            value,
-            cases,
-            otherwise,
-        } => {
-            let (mut expressions, mut blocks) = (vec![value], vec![otherwise]);
-            for (labels, body) in cases {
-                expressions.extend(labels);
-                blocks.push(body);
-            }
-            (expressions, blocks)
-        }
-        StatementKind::For { quantifier, body } => (list_bounds(quantifier), vec![body]),
-        StatementKind::While { condition, body } => (vec![condition], vec![body]),
-        StatementKind::Alias { aliases, body } => {
-            let values = aliases.iter_mut().map(|alias| &mut alias.value);
-            (values.collect(), vec![body])
-        }
-        StatementKind::Call(call) => (call.arguments.iter_mut().collect(), Vec::new()),
-        StatementKind::Return(None) | StatementKind::Error(_) => (Vec::new(), Vec::new()),
-    }
 }

@@ -5,8 +5,7 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 use super::access::{Access, Location, Operation, Serial, Value};
 use crate::TypedModel;
 use crate::typed::{
-    Alias, Call, Domain, FunctionId, Header, Property, Quantifier, Span, TypeId, VariableId,
-    VariableKind,
+    Alias, Call, FunctionId, Header, Property, Quantifier, Span, TypeId, VariableId, VariableKind,
 };
 
 /// Bound on inlined calls, whose number can be exponential in the size of the model.
@@ -151,11 +150,7 @@ impl Walker<'_> {
         check_iteration: impl FnOnce(&Iteration, &[Access]) -> Option<String>,
     ) {
         let type_id = self.model.variables[quantifier.variable].type_id;
-        if let Domain::Interval { from, to, step } = &quantifier.domain {
-            for bound in [from, to].into_iter().chain(step) {
-                self.visit_expression(bound);
-            }
-        }
+        self.visit_expressions(quantifier.domain.list_bounds());
         let serial = self.bind_quantified(quantifier.variable);
         if !self.model.types.is_scalarset(type_id) {
             return visit_body(self);

@@ -1,7 +1,5 @@
 //! Expressions and statements. Operands and arguments are evaluated from left to right.
 
-use fleetcheck_model::ir::Operator;
-
 use super::{CoverId, FunctionId, Span, TypeId, VariableId};
 
 #[derive(Clone, Debug)]
@@ -74,11 +72,7 @@ pub enum ExpressionKind {
     /// Short-circuit implication.
     Implies(Box<Expression>, Box<Expression>),
     /// `condition ? if_true : if_false`. The branches may be aggregates.
-    Conditional {
-        condition: Box<Expression>,
-        if_true: Box<Expression>,
-        if_false: Box<Expression>,
-    },
+    Conditional(Box<[Expression; 3]>),
     /// Stops at the first false value.
     Forall(Box<Quantifier>, Box<Expression>),
     /// Stops at the first true value.
@@ -86,47 +80,6 @@ pub enum ExpressionKind {
     Call(Call),
     /// The operand is a scalar designator.
     IsUndefined(Box<Expression>),
-}
-
-impl ExpressionKind {
-    /// Lists the direct subexpressions in source order, quantifier bounds and arguments included.
-    pub fn list_operands(&self) -> Vec<&Expression> {
-        match self {
-            Self::Constant(_) | Self::Variable(_) => Vec::new(),
-            Self::Field {
-                record: operand, ..
-            }
-            | Self::Unary(_, operand)
-            | Self::IsUndefined(operand) => vec![operand],
-            Self::Index {
-                array: left,
-                index: right,
-            }
-            | Self::Binary(_, left, right)
-            | Self::Implies(left, right) => vec![left, right],
-            Self::And(operands)
-            | Self::Or(operands)
-            | Self::Call(Call {
-                arguments: operands,
-                ..
-            }) => operands.iter().collect(),
-            Self::Conditional {
-                condition,
-                if_true,
-                if_false,
-            } => vec![condition, if_true, if_false],
-            Self::Forall(quantifier, body) | Self::Exists(quantifier, body) => {
-                match &quantifier.domain {
-                    Domain::Type => vec![body],
-                    Domain::Interval { from, to, step } => [from, to]
-                        .into_iter()
-                        .chain(step)
-                        .chain([&**body])
-                        .collect(),
-                }
-            }
-        }
-    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -160,30 +113,6 @@ pub enum BinaryOperator {
     LessOrEqual,
     Greater,
     GreaterOrEqual,
-}
-
-/// The IR's operator has the same meaning, except for shift counts outside `0..64`.
-impl From<BinaryOperator> for Operator {
-    fn from(operator: BinaryOperator) -> Self {
-        match operator {
-            BinaryOperator::Add => Self::Add,
-            BinaryOperator::Subtract => Self::Subtract,
-            BinaryOperator::Multiply => Self::Multiply,
-            BinaryOperator::Divide => Self::Divide,
-            BinaryOperator::Remainder => Self::Remainder,
-            BinaryOperator::ShiftLeft => Self::ShiftLeft,
-            BinaryOperator::ShiftRight => Self::ShiftRight,
-            BinaryOperator::BitAnd => Self::BitAnd,
-            BinaryOperator::BitOr => Self::BitOr,
-            BinaryOperator::BitXor => Self::BitXor,
-            BinaryOperator::Equal => Self::Equal,
-            BinaryOperator::NotEqual => Self::NotEqual,
-            BinaryOperator::Less => Self::Less,
-            BinaryOperator::LessOrEqual => Self::LessEqual,
-            BinaryOperator::Greater => Self::Greater,
-            BinaryOperator::GreaterOrEqual => Self::GreaterEqual,
-        }
-    }
 }
 
 /// A call. The argument of a `var` parameter is a writable designator with the parameter's shape

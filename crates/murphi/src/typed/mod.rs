@@ -4,6 +4,7 @@
 //! A scalar value is an `i64`: an integer is itself, `false` and `true` are 0 and 1, and enum
 //! members and scalarset values count from 0. An aggregate is the sequence of its scalars.
 
+mod children;
 mod code;
 mod instances;
 mod types;
@@ -68,6 +69,23 @@ pub struct TypedModel {
 }
 
 impl TypedModel {
+    /// Lists the property declarations, each with its keyword.
+    pub fn list_properties(&self) -> impl Iterator<Item = (&'static str, &Property)> {
+        let lists = [
+            ("invariant", &self.invariants),
+            ("assume", &self.assumptions),
+            ("liveness", &self.liveness),
+        ];
+        let covers = self
+            .cover_properties
+            .iter()
+            .map(|entry| ("cover", &entry.1));
+        lists
+            .into_iter()
+            .flat_map(|(keyword, list)| std::iter::repeat(keyword).zip(list))
+            .chain(covers)
+    }
+
     /// Returns the source text of `span`.
     pub fn get_text(&self, span: Span) -> &str {
         &self.source[span.start as usize..span.end as usize]

@@ -149,12 +149,7 @@ fn turns_a_witness_cover_into_a_violation() {
     };
 
     let statement = lower_witness(0);
-    assert!(
-        statement
-            .failures
-            .iter()
-            .any(|failure| failure.message == "busy")
-    );
+    assert!(matches!(statement.witness, Some((0, _))));
 
     let declaration = lower_witness(1);
     let condition = &statement.cover_conditions[0].1;

@@ -85,7 +85,9 @@ struct Builder<'a> {
 impl<'a> Builder<'a> {
     fn list_fields(&self, mask: &[u64]) -> Vec<usize> {
         let fields = self.program.layout.get_fields().iter();
-        (fields.positions(|field| mask[field.word] & field.get_mask() != 0)).collect()
+        fields
+            .positions(|field| field.get_code(mask) != 0)
+            .collect()
     }
 
     fn list_read_fields(&self, expr: &Expr) -> Vec<usize> {
@@ -94,14 +96,8 @@ impl<'a> Builder<'a> {
 
     fn list_properties(&self, check_liveness: bool) -> Vec<Property<'a>> {
         let invariants = self.program.invariants.iter().map(|invariant| {
-            let conjuncts = match self.analysis.get_footprint(&invariant.value).is_pure() {
-                true => invariant.value.get_conjuncts(),
-                false => std::slice::from_ref(&invariant.value),
-            };
-            (
-                invariant,
-                conjuncts.iter().map(|conjunct| !conjunct.clone()).collect(),
-            )
+            let clauses = self.analysis.list_clauses(&invariant.value).iter();
+            (invariant, clauses.map(|clause| !clause.clone()).collect())
         });
         let covers = self.program.cover_conditions.iter().map(|entry| &entry.1);
         let liveness = self.program.liveness.iter().filter(|_| check_liveness);

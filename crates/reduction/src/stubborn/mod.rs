@@ -129,9 +129,8 @@ impl GuardedStubbornSets {
         reset_set(&mut workspace.readers, self.graph.nodes.len());
         let mut is_greater = None;
         for &index in &self.graph.written_fields[rule] {
-            let field = &fields[index];
-            let [old, new] = [state, &workspace.successor]
-                .map(|words| (words[field.word] & field.get_mask()) >> field.shift);
+            let [old, new] =
+                [state, &workspace.successor].map(|words| fields[index].get_code(words));
             if old != new {
                 is_greater.get_or_insert(old < new);
                 workspace.readers.union_with(&self.graph.readers[index]);

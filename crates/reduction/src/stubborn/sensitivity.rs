@@ -98,7 +98,7 @@ impl<'a> SensitivityBuilder<'a> {
             let mut masks = residual
                 .iter()
                 .map(|part| self.analysis.get_footprint(part).read_mask);
-            if masks.any(|mask| mask[position.word] & position.get_mask() != 0) {
+            if masks.any(|mask| position.get_code(&mask) != 0) {
                 classes = None;
                 break;
             }

@@ -163,7 +163,7 @@ impl ScalarsetGroup {
     fn split_families(&self, leaf_mask: &[u64]) -> [FamilySet; 2] {
         [false, true].map(|is_leaf| {
             FamilySet::new(&self.action, |field| {
-                (leaf_mask[field.word] & field.get_mask() != 0) == is_leaf
+                (field.get_code(leaf_mask) != 0) == is_leaf
             })
         })
     }

@@ -14,7 +14,7 @@ use fleetcheck_model::CompileError;
 use crate::emit::Emitter;
 use crate::runtime::Runtime;
 
-/// Two frames of this size and the 6 MiB that recursion may take fit a 16 MiB stack with room to spare.
+/// Two frames of this size and the 6 MiB that recursion may take fit a 16 MiB stack .
 const MAX_FRAME_BYTES: u32 = 3 << 20;
 
 fn convert_error(error: impl Display) -> CompileError {
@@ -31,31 +31,37 @@ pub fn compile_routine(
         static CONTEXTS: RefCell<(Context, FunctionBuilderContext)> = RefCell::new((Context::new(), FunctionBuilderContext::new()));
     }
     CONTEXTS.with_borrow_mut(|(context, builder_context)| {
-            context.clear();
-            context.func.signature.call_conv = isa.default_call_conv();
-            let mut emitter = Emitter::new(FunctionBuilder::new(&mut context.func, builder_context), runtime);
-            emit(&mut emitter);
-            emitter.finish(isa.frontend_config());
-            let frame_bytes = context.func.fixed_stack_size();
-            if frame_bytes > MAX_FRAME_BYTES {
-                return Err(CompileError(format!(
-                    "the local variables of one rule or function take {frame_bytes} bytes; the limit is {MAX_FRAME_BYTES}"
-                )));
-            }
-            let code = context.compile(isa, &mut ControlPlane::default()).map_err(|error| convert_error(format!("{error:?}")))?;
-            assert!(code.buffer.relocs().is_empty(), "generated code has relocations");
-            Ok(code.code_buffer().to_vec())
-        })
+        context.clear();
+        context.func.signature.call_conv = isa.default_call_conv();
+        let builder = FunctionBuilder::new(&mut context.func, builder_context);
+        let mut emitter = Emitter::new(builder, runtime);
+        emit(&mut emitter);
+        emitter.finish_routine(isa.frontend_config());
+        generate_code(isa, context)
+    })
+}
+
+fn generate_code(isa: &dyn TargetIsa, context: &mut Context) -> Result<Vec<u8>, CompileError> {
+    let frame_bytes = context.func.fixed_stack_size();
+    if frame_bytes > MAX_FRAME_BYTES {
+        return Err(CompileError(format!(
+            "the local variables of one rule or function take {frame_bytes} bytes; the limit is {MAX_FRAME_BYTES}"
+        )));
+    }
+    let code = context
+        .compile(isa, &mut ControlPlane::default())
+        .map_err(|error| CompileError(format!("{error:?}")))?;
+    assert!(
+        code.buffer.relocs().is_empty(),
+        "generated code has relocations"
+    );
+    Ok(code.code_buffer().to_vec())
 }
 
 /// Selects the features of the CPU that the process runs on.
 pub fn create_host_isa() -> Result<OwnedTargetIsa, CompileError> {
     let mut flags = settings::builder();
-    let verifier = if cfg!(debug_assertions) {
-        "true"
-    } else {
-        "false"
-    };
+    let verifier = &cfg!(debug_assertions).to_string();
     for (name, value) in [
         ("opt_level", "speed"),
         ("enable_verifier", verifier),

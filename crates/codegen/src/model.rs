@@ -2,12 +2,13 @@
 
 use std::sync::OnceLock;
 
-use fleetcheck_model::analysis::Analysis;
+use fleetcheck_model::analysis::{Analysis, Footprint};
 use fleetcheck_model::ir::{Command, Effects, Expr, Program};
 use fleetcheck_model::{
     CompileError, Description, FailureId, Filters, Model, Outcome, PropertyKind,
 };
-use rustc_hash::FxHashMap;
+use indexmap::IndexMap;
+use rustc_hash::FxBuildHasher;
 use smallvec::SmallVec;
 
 use crate::definedness;
@@ -48,6 +49,16 @@ struct Transition {
     is_plain: bool,
 }
 
+impl Transition {
+    fn new(command: NativeCommand, footprint: &Footprint, assumptions: Vec<usize>) -> Self {
+        Self {
+            command,
+            is_plain: assumptions.is_empty() && !footprint.effects.contains(Effects::COVER),
+            assumptions: assumptions.into(),
+        }
+    }
+}
+
 impl CompiledModel {
     fn new(mut program: Program, thread_count: usize) -> Result<Self, CompileError> {
         definedness::optimize_start_states(&mut program, thread_count);
@@ -59,35 +70,27 @@ impl CompiledModel {
 
         let analysis = Analysis::new(&program);
         let description = analysis.describe_program();
-        let create_transition = |command, source: &Command, assumptions: Vec<usize>| {
-            let has_covers = analysis
-                .get_command_footprint(source)
-                .effects
-                .contains(Effects::COVER);
-            Transition {
-                command,
-                is_plain: !has_covers && assumptions.is_empty(),
-                assumptions: assumptions.into(),
-            }
-        };
-        let start_states = (start_states.into_iter().zip(&program.start_states))
-            .map(|(command, source)| {
-                create_transition(command, source, (0..program.assumptions.len()).collect())
-            })
-            .collect();
+        let start_states =
+            (start_states.into_iter().zip(&program.start_states)).map(|(command, source)| {
+                Transition::new(
+                    command,
+                    &analysis.get_command_footprint(source),
+                    (0..program.assumptions.len()).collect(),
+                )
+            });
         let rules = compile_distinct(&compiler, &analysis, &program.rules)?;
-        let rules = (rules
+        let rules = rules
             .into_iter()
             .zip(&program.rules)
-            .zip(&description.rules))
-        .map(|((command, source), rule)| {
-            create_transition(
-                command,
-                source,
-                analysis.list_affected_assumptions(&rule.write_mask),
-            )
-        })
-        .collect();
+            .map(|(command, source)| {
+                let footprint = analysis.get_command_footprint(source);
+                Transition::new(
+                    command,
+                    &footprint,
+                    analysis.list_affected_assumptions(&footprint.write_mask),
+                )
+            });
+        let (start_states, rules) = (start_states.collect(), rules.collect());
         let assumptions = compiler.compile_conditions(&analysis, &program.assumptions)?;
         let liveness = compiler.compile_conditions(&analysis, &program.liveness)?;
         Ok(Self {
@@ -121,7 +124,7 @@ impl CompiledModel {
         covers: &mut [u8],
     ) -> Outcome {
         if transition.is_plain {
-            return convert_status(transition.command.run(state, successor, covers));
+            return convert_status(transition.command.run_command(state, successor, covers));
         }
         self.run_with_assumptions(transition, state, successor, covers)
     }
@@ -139,12 +142,15 @@ impl CompiledModel {
         if let Some((cover, _)) = self.program.witness {
             hits[cover] = 0;
         }
-        let outcome = convert_status(transition.command.run(state, successor, &mut hits));
+        let outcome = convert_status(transition.command.run_command(state, successor, &mut hits));
         if outcome != Outcome::Fired {
             return outcome;
         }
         for index in &transition.assumptions {
-            match self.assumptions[*index].evaluate(successor).into_truth() {
+            match self.assumptions[*index]
+                .evaluate_condition(successor)
+                .into_truth()
+            {
                 Ok(true) => {}
                 Ok(false) => return Outcome::Pruned,
                 Err(failure) => return Outcome::Failed(failure),
@@ -214,7 +220,7 @@ impl Model for CompiledModel {
             PropertyKind::Invariant => self.get_invariants(),
             PropertyKind::Liveness => &self.liveness,
         };
-        conditions[index].evaluate(state).into_truth()
+        conditions[index].evaluate_condition(state).into_truth()
     }
 
     fn create_filters(&self, leaf_mask: &[u64]) -> Result<Box<dyn Filters>, CompileError> {
@@ -239,19 +245,15 @@ fn compile_distinct(
     analysis: &Analysis,
     commands: &[Command],
 ) -> Result<Vec<NativeCommand>, CompileError> {
-    let mut distinct = Vec::new();
-    let mut distinct_indexes = FxHashMap::default();
+    let mut distinct = IndexMap::with_hasher(FxBuildHasher);
     let indexes: Vec<_> = (commands.iter())
         .map(|command| {
-            *distinct_indexes
-                .entry((&command.guard, &command.body))
-                .or_insert_with(|| {
-                    distinct.push(command);
-                    distinct.len() - 1
-                })
+            distinct
+                .insert_full((&command.guard, &command.body), command)
+                .0
         })
         .collect();
-    let compiled = compiler.compile_commands(analysis, &distinct)?;
+    let compiled = compiler.compile_commands(analysis, &Vec::from_iter(distinct.into_values()))?;
     Ok(indexes
         .into_iter()
         .map(|index| compiled[index].clone())
@@ -265,7 +267,7 @@ fn find_undefined_fields(program: &Program, start_states: &[NativeCommand]) -> V
     let (mut state, mut covers) = (empty_state.clone(), vec![0; program.covers.len()]);
     let mut may_be_undefined = vec![false; fields.len()];
     for start_state in start_states {
-        match convert_status(start_state.run(&empty_state, &mut state, &mut covers)) {
+        match convert_status(start_state.run_command(&empty_state, &mut state, &mut covers)) {
             // The others may each run into the step limit too, and the search ends anyway.
             Outcome::Failed(_) => return vec![true; fields.len()],
             Outcome::Disabled => continue,

@@ -181,7 +181,7 @@ pub struct NativeCommand(Routine);
 
 impl NativeCommand {
     #[inline]
-    pub fn run(&self, state: &[u64], successor: &mut [u64], covers: &mut [u8]) -> Status {
+    pub fn run_command(&self, state: &[u64], successor: &mut [u64], covers: &mut [u8]) -> Status {
         let Routine {
             entry,
             word_count,
@@ -204,7 +204,7 @@ pub struct NativeCondition(Routine);
 
 impl NativeCondition {
     #[inline]
-    pub fn evaluate(&self, state: &[u64]) -> Status {
+    pub fn evaluate_condition(&self, state: &[u64]) -> Status {
         assert!(state.len() >= self.0.word_count);
         // SAFETY: see the module's invariant. A condition uses only its first argument.
         Status::decode(unsafe {
@@ -220,7 +220,7 @@ pub struct NativeCheck {
 
 impl NativeCheck {
     #[inline]
-    pub fn run(&self, state: &[u64], covers: &mut [u8]) -> Status {
+    pub fn run_check(&self, state: &[u64], covers: &mut [u8]) -> Status {
         assert!(state.len() >= self.routine.word_count && covers.len() >= self.routine.cover_count);
         // SAFETY: see the module's invariant. A check does not use its second argument.
         Status::decode(unsafe {
@@ -238,7 +238,7 @@ pub struct NativeFilter {
 impl NativeFilter {
     /// Overwrites the words of both rule sets that the plan covers.
     #[inline]
-    pub fn run(&self, state: &[u64], possible: &mut [u64], failing: &mut [u64]) {
+    pub fn run_filter(&self, state: &[u64], possible: &mut [u64], failing: &mut [u64]) {
         let end = self.plan.words.end;
         assert!(
             state.len() >= self.routine.word_count && possible.len() >= end && failing.len() >= end

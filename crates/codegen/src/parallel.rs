@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use fleetcheck_model::ir::RECURSION_STACK_BYTES;
 
-/// Less work than this does not repay starting a thread.
+/// A thread is started only for at least this much estimated work.
 const MIN_THREAD_WORK: Duration = Duration::from_millis(1);
 
 /// Runs `task` on a thread with a deep stack.
@@ -26,7 +26,7 @@ pub fn map_in_parallel<'a, T: Sync, R: Send>(
         let index = next_index.fetch_add(1, Ordering::Relaxed);
         Some((index, transform(items.get(index)?)))
     };
-    // The first items tell how many threads the others are worth.
+    // The time of the first items estimates that of the rest, and so the thread count.
     let start = Instant::now();
     let mut results: Vec<_> =
         std::iter::from_fn(|| (start.elapsed() < MIN_THREAD_WORK).then(claim_item)?).collect();
@@ -34,10 +34,10 @@ pub fn map_in_parallel<'a, T: Sync, R: Send>(
     let remaining_work = start
         .elapsed()
         .mul_f64(remaining_count as f64 / results.len().max(1) as f64);
-    let worthwhile_count = remaining_work.div_duration_f64(MIN_THREAD_WORK) as usize;
+    let max_thread_count = remaining_work.div_duration_f64(MIN_THREAD_WORK) as usize;
     let process_items = || std::iter::from_fn(claim_item).collect::<Vec<_>>();
     thread::scope(|scope| {
-        let threads: Vec<_> = (1..thread_count.min(remaining_count).min(worthwhile_count))
+        let threads: Vec<_> = (1..thread_count.min(remaining_count).min(max_thread_count))
             .map(|_| spawn_thread(scope, process_items))
             .collect();
         results.extend(process_items());

@@ -95,7 +95,7 @@ pub unsafe extern "C" fn copy_slots(
     length: u64,
 ) -> u64 {
     for offset in 0..length {
-        // SAFETY: both slots lie in the runs that the caller vouches for.
+        // SAFETY: both slots lie in the runs that the contract of `Helper` keeps live.
         unsafe {
             fill_slots(
                 runtime,
@@ -116,7 +116,7 @@ pub unsafe extern "C" fn compare_slots(
     right: u64,
     length: u64,
 ) -> u64 {
-    // SAFETY: the slot lies in one of the runs that the caller vouches for.
+    // SAFETY: the slot lies in one of the runs that the contract of `Helper` keeps live.
     let load = |reference| unsafe { load_slot(runtime, state, reference, 0, 0) };
     (0..length)
         .all(|offset| load(left + offset) == load(right + offset))
@@ -131,7 +131,7 @@ pub unsafe extern "C" fn copy_words(
     source: u64,
     length: u64,
 ) -> u64 {
-    // SAFETY: the caller vouches for both runs.
+    // SAFETY: the caller guarantees that both runs are live.
     unsafe { get_pointer(target).copy_from_nonoverlapping(get_pointer(source), length as usize) };
     0
 }
@@ -144,7 +144,7 @@ pub unsafe extern "C" fn clear_words(
     _: u64,
     length: u64,
 ) -> u64 {
-    // SAFETY: the caller vouches for the run.
+    // SAFETY: the caller guarantees that the run is live.
     unsafe { get_pointer(target).write_bytes(0, length as usize) };
     0
 }

@@ -6,7 +6,7 @@ use fleetcheck_murphi::{LowerOptions, lower_model, parse_model};
 
 const DECLARATIONS: &str = "
     type Cell: record key: 0..3; value: 0..3; end;
-    var index: 0..1; cells: array [0..3] of Cell; count: 0..3; spare: 0..3;
+    var index: 0..1; cells: array [0..3] of Cell; count: 0..3; unset: 0..3;
     startstate begin clear index; clear cells; clear count; end;";
 
 fn compile_rules(rules: &str) -> CompiledModel {
@@ -43,7 +43,7 @@ fn get_start_state(model: &CompiledModel) -> [u64; 1] {
     state
 }
 
-/// Returns whether the filters let the first rule through in the start state, with `spare` as leaf.
+/// Returns whether the filters let the first rule through in the start state, with `unset` as leaf.
 fn is_candidate(rules: &str) -> bool {
     let model = compile_rules(rules);
     let leaf_mask = model.get_description().fields.last().unwrap().get_mask();
@@ -98,26 +98,26 @@ fn field_that_a_rule_undefines_keeps_its_check() {
 
 #[test]
 fn false_conjunct_excludes_rule_unless_earlier_one_may_fail() {
-    assert!(!is_candidate("rule count = 1 & spare = 2 ==> begin end;"));
+    assert!(!is_candidate("rule count = 1 & unset = 2 ==> begin end;"));
     assert!(!is_candidate(
-        "rule (isundefined(spare) | count = 2) & count = 1 ==> begin end;"
+        "rule (isundefined(unset) | count = 2) & count = 1 ==> begin end;"
     ));
     assert!(!is_candidate(
-        "rule !isundefined(spare) & spare = 1 ==> begin end;"
+        "rule !isundefined(unset) & unset = 1 ==> begin end;"
     ));
-    assert!(is_candidate("rule spare = 1 & count = 1 ==> begin end;"));
+    assert!(is_candidate("rule unset = 1 & count = 1 ==> begin end;"));
     assert!(is_candidate(
-        "rule spare = count & index = 1 ==> begin end;"
+        "rule unset = count & index = 1 ==> begin end;"
     ));
 }
 
 #[test]
 fn predicates_are_evaluated_independently() {
-    let model = compile_rules("rule count = 1 & spare = 1 & index = 0 ==> begin end;");
+    let model = compile_rules("rule count = 1 & unset = 1 & index = 0 ==> begin end;");
     let predicates = model
         .compile_predicates(model.get_program().rules[0].guard.get_conjuncts())
         .unwrap();
     let (mut false_set, mut failing_set) = ([0], [0]);
-    predicates.evaluate(&get_start_state(&model), &mut false_set, &mut failing_set);
+    predicates.evaluate_predicates(&get_start_state(&model), &mut false_set, &mut failing_set);
     assert_eq!((false_set, failing_set), ([0b001], [0b010]));
 }

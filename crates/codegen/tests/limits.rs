@@ -1,4 +1,4 @@
-//! Endless loops, endless recursion and corrupt states never take the process down.
+//! Endless loops, endless recursion and corrupt states never crash the process.
 
 use fleetcheck_codegen::{CompiledModel, compile_program};
 use fleetcheck_model::ir::{
@@ -104,7 +104,7 @@ fn oversized_frame_is_refused() {
 }
 
 #[test]
-fn invalid_codes_cause_no_trap_and_no_stray_access() {
+fn invalid_codes_cause_no_trap_and_no_out_of_bounds_access() {
     let domain = Domain::new(0, 199).unwrap();
     let value = domain.decode_value(
         Expr::load(Location::new(Base::State, 0), domain.get_codes()),

@@ -37,13 +37,21 @@ pub struct Field {
     pub width: u32,
 }
 
+/// Returns the mask of the lowest `width` bits, for a `width` in `1..=64`.
+#[inline]
+pub fn create_low_mask(width: u32) -> u64 {
+    u64::MAX >> (64 - width)
+}
+
 impl Field {
     /// Returns the bits that the field occupies in its word.
+    #[inline]
     pub fn get_mask(&self) -> u64 {
-        u64::MAX.checked_shr(64 - self.width).unwrap_or(0) << self.shift
+        create_low_mask(self.width) << self.shift
     }
 
     /// Returns the bits of the field in `state`, which may also be a state mask.
+    #[inline]
     pub fn get_code(&self, state: &[u64]) -> u64 {
         (state[self.word] & self.get_mask()) >> self.shift
     }

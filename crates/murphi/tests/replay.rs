@@ -7,6 +7,7 @@ use fleetcheck_murphi::replay::{
 };
 use fleetcheck_murphi::schedule::{Schedule, ScheduleError, Target};
 use fleetcheck_murphi::{TypedModel, parse_model};
+use fleetcheck_testkit::mutation::mutate_text;
 
 /// Rule instances 0 and 1 increment a counter; 2 and 3 reset one.
 const COUNTERS: &str = r#"
@@ -297,44 +298,19 @@ fn cover_statements_and_declarations_are_confirmed() {
 #[test]
 fn endless_recursion_is_undecided() {
     let text = "var x: boolean; startstate begin x := false; end; rule \"r\" begin x := true; end; invariant !x;";
-    let edited = text
-        .replace(
-            "startstate",
-            "function f(): boolean; begin return f(); end; startstate",
-        )
-        .replace(":= true", ":= f()");
-    let outcome = replay_text(&edited, &create_schedule(text, Target::Invariant(0), &[0])).outcome;
-    assert_eq!(
-        outcome.to_string(),
-        "undecided: line 1: more than 1000 nested calls"
-    );
-}
-
-/// Returns `original` with a few bytes or runs of bytes replaced, removed or repeated.
-fn mutate_bytes(original: &[u8], random: &mut fastrand::Rng) -> Vec<u8> {
-    const TOKENS: [&str; 8] = [
-        "null",
-        "-1",
-        "18446744073709551615",
-        "[[[[",
-        "{}",
-        "\\u001b",
-        "\"occurrence\": 9,",
-        "0",
-    ];
-    let mut bytes = original.to_vec();
-    for _ in 0..random.usize(1..4) {
-        let start = random.usize(..=bytes.len());
-        let range = start..bytes.len().min(start + random.usize(..12));
-        let replacement = match random.u8(..4) {
-            0 => Vec::new(),
-            1 => vec![random.u8(..)],
-            2 => bytes[range.clone()].repeat(random.usize(2..300)),
-            _ => TOKENS[random.usize(..TOKENS.len())].into(),
-        };
-        bytes.splice(range, replacement);
+    let schedule = create_schedule(text, Target::Invariant(0), &[0]);
+    for (old, new) in [(":= true", ":= f()"), ("!x", "!x | f()")] {
+        let edited = text
+            .replace(
+                "startstate",
+                "function f(): boolean; begin return f(); end; startstate",
+            )
+            .replace(old, new);
+        assert_eq!(
+            replay_text(&edited, &schedule).outcome.to_string(),
+            "undecided: line 1: more than 1000 nested calls"
+        );
     }
-    bytes
 }
 
 #[test]
@@ -350,10 +326,7 @@ fn mutated_schedules_give_an_outcome_or_a_printable_error() {
         targets.map(|target| create_schedule(COUNTERS, target, &[1, 3, 1, 1]).to_json());
     let mut parsed_count = 0;
     for seed in 0..50_000 {
-        let bytes = mutate_bytes(
-            originals[seed % 4].as_bytes(),
-            &mut fastrand::Rng::with_seed(seed as u64),
-        );
+        let bytes = mutate_text(&originals[seed % 4], seed as u64);
         let message = match Schedule::parse_json(&bytes) {
             Ok(schedule) => {
                 parsed_count += 1;

@@ -74,7 +74,7 @@ fn find_representative(canonicalizer: &dyn Canonicalizer, state: &[u64]) -> Vec<
     representative
 }
 
-/// Checks every promise of [`Canonicalizer`] on random states.
+/// Checks the contract of [`Canonicalizer`] on random states.
 fn check_canonicalizer(fixture: &Fixture, canonicalizer: &dyn Canonicalizer, leaf_mask: &[u64]) {
     let (group, permutations) = (
         &fixture.group,

@@ -1,4 +1,4 @@
-//! Compares searches under stubborn sets with full searches, on models built around known traps.
+//! Compares searches under stubborn sets with full searches, on models that unsound reductions get wrong.
 
 mod support;
 
@@ -71,7 +71,7 @@ fn explore_model(
 }
 
 /// Checks that the reduced search is smaller, and finds what the full one does, `expected` included.
-fn check_trap(items: &str, expected: Finding) {
+fn check_reduction(items: &str, expected: Finding) {
     let (_, model) = support::compile_model(&format!(
         "var x, y, z: 0..3; u: 0..1; cells: array [0..3] of 0..3; {BACKGROUND}
          startstate begin clear x; clear y; clear z; clear u; clear cells; clear ticks; end;
@@ -90,7 +90,7 @@ const POSTPONED_RULE: &str = "rule begin x := (x + 1) % 4; end;
 
 #[test]
 fn fires_a_rule_that_a_cycle_could_postpone() {
-    check_trap(POSTPONED_RULE, Finding::Invariant(0));
+    check_reduction(POSTPONED_RULE, Finding::Invariant(0));
 }
 
 #[test]
@@ -110,26 +110,26 @@ fn misses_the_postponed_rule_without_the_proviso() {
 fn waits_for_a_rule_that_another_process_enables() {
     let items = "rule x = 0 ==> begin x := 1; end; rule y < 3 ==> begin y := y + 1; end;
                  rule y = 3 & x = 0 ==> begin error \"reached\"; end;";
-    check_trap(items, Finding::Failure);
+    check_reduction(items, Finding::Failure);
 }
 
 #[test]
 fn visits_an_intermediate_state_that_a_property_observes() {
     let rules = "rule x < 3 ==> begin x := x + 1; end; rule y < 3 ==> begin y := y + 1; end;";
-    check_trap(
+    check_reduction(
         &format!("{rules} invariant !(x = 1 & y = 2);"),
         Finding::Invariant(0),
     );
-    check_trap(
+    check_reduction(
         &format!("{rules} invariant x - y != -3;"),
         Finding::Invariant(0),
     );
-    check_trap(
+    check_reduction(
         &format!("{rules} liveness x = 1 & y = 2;"),
         Finding::Goal(0),
     );
     let cover = "rule x = 1 ==> begin cover \"both\" y = 2; end;";
-    check_trap(&format!("{rules} {cover}"), Finding::Cover);
+    check_reduction(&format!("{rules} {cover}"), Finding::Cover);
 }
 
 /// The last conjunct stays false, yet the guard fails once `u` is undefined.
@@ -137,7 +137,7 @@ fn visits_an_intermediate_state_that_a_property_observes() {
 fn finds_a_failure_before_a_false_conjunct() {
     let items = "rule x = 0 ==> begin x := 1; end; rule y = 0 ==> begin y := 1; undefine u; end;
                  rule x = 0 & u = 0 & z = 1 ==> begin z := 0; end;";
-    check_trap(items, Finding::Failure);
+    check_reduction(items, Finding::Failure);
 }
 
 #[test]
@@ -145,17 +145,17 @@ fn follows_a_dynamic_index() {
     let items = "rule cells[2] = 0 ==> begin cells[2] := 1; end;
                  rule y < 2 ==> begin y := y + 1; end;
                  rule y = 2 & z = 0 ==> begin z := 2 - cells[y]; end; invariant z != 2;";
-    check_trap(items, Finding::Invariant(0));
+    check_reduction(items, Finding::Invariant(0));
 }
 
 #[test]
 fn keeps_the_only_order_that_an_assumption_allows() {
     let items = "rule x = 0 ==> begin x := 1; end; rule y < 2 ==> begin y := y + 1; end;
                  assume !(x = 1 & y = 1); invariant y != 2;";
-    check_trap(items, Finding::Invariant(0));
+    check_reduction(items, Finding::Invariant(0));
     let items = "rule x = 0 ==> begin x := 1; end; rule y = 0 ==> begin y := 1; end;
                  rule z = 0 ==> begin assume y = 1 & x = 0; z := 1; end; invariant z = 0;";
-    check_trap(items, Finding::Invariant(0));
+    check_reduction(items, Finding::Invariant(0));
 }
 
 #[test]
@@ -163,7 +163,7 @@ fn selects_among_more_than_64_rules() {
     let items =
         "ruleset i: 0..99 do rule x = i % 4 & y = i / 25 ==> begin x := (x + 1) % 4; end; end;
                  rule y < 3 & x = 3 ==> begin y := y + 1; end; invariant y != 3;";
-    check_trap(items, Finding::Invariant(0));
+    check_reduction(items, Finding::Invariant(0));
 }
 
 /// The second invariant reads every `step`, but distinguishes only the critical one.

@@ -149,7 +149,7 @@ impl<'a> Comparison<'a> {
             "{context:?}: {outcome:?} {:?}, expected {expected:?}",
             self.describe_result(outcome, &successor)
         );
-        let expected_hits = expected.get_counted_covers().iter().copied().collect();
+        let expected_hits = expected.covers_hit.iter().copied().collect();
         assert_eq!(list_hits(&covers), expected_hits, "{context:?}");
         (outcome, successor)
     }

@@ -8,7 +8,7 @@ use fleetcheck_model::ir::Expr;
 use super::speculation::can_speculate;
 use super::state::Position;
 use super::{Emitter, Status};
-use crate::filter::{Column, Plan, RuleWord, Table, Test};
+use crate::filter::{Column, Plan, RuleWord, Table, Test, get_word_mask};
 
 /// A test with more nodes than this is skipped when it cannot change the result.
 const MAX_UNCONDITIONAL_SIZE: usize = 32;
@@ -69,7 +69,7 @@ impl Emitter<'_> {
         let finish_word = |(word, variables): (usize, [Variable; 3])| {
             let [not_true, failed, disabled] =
                 variables.map(|variable| self.builder.use_var(variable));
-            let all_rules = self.emit_constant(plan.get_rule_mask(word) as i64);
+            let all_rules = self.emit_constant(get_word_mask(plan.rule_count, word) as i64);
             (
                 self.ins().band_not(all_rules, not_true),
                 self.ins().band_not(failed, disabled),

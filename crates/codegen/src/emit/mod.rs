@@ -13,6 +13,7 @@ mod filter;
 mod operand;
 mod patterns;
 mod routine;
+mod row_keys;
 mod row_sort;
 mod speculation;
 mod state;
@@ -103,7 +104,7 @@ impl<'a> Emitter<'a> {
         }
     }
 
-    pub fn finish(mut self, config: TargetFrontendConfig) {
+    pub fn finish_routine(mut self, config: TargetFrontendConfig) {
         self.builder.seal_all_blocks();
         self.builder.finalize(config);
     }

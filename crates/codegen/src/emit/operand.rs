@@ -15,7 +15,7 @@ use crate::runtime;
 #[derive(Default)]
 pub struct Locals {
     variables: FxHashMap<usize, Variable>,
-    /// Maps each local in the frame to its index there. Neighbours stay neighbours.
+    /// Maps each local in the frame to its index there. Adjacent locals stay adjacent.
     frame_indexes: FxHashMap<usize, usize>,
     frame: Option<Value>,
 }

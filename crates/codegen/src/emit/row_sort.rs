@@ -5,9 +5,12 @@ use std::collections::BTreeMap;
 use cranelift_codegen::ir::condcodes::IntCC;
 use cranelift_codegen::ir::types::I64;
 use cranelift_codegen::ir::{InstBuilder, MemFlagsData, Value};
-use cranelift_frontend::FunctionBuilder;
+use cranelift_frontend::{FuncInstBuilder, FunctionBuilder};
+
+use fleetcheck_model::create_low_mask;
 
 use super::Emitter;
+use super::row_keys::{KeyLayout, list_comparators};
 use crate::row_sort::{BitPosition, Column, INDEX_BITS, INDEX_MASK, MAX_ROW_COUNT, RowTable};
 
 impl Emitter<'_> {
@@ -27,72 +30,6 @@ impl Emitter<'_> {
     }
 }
 
-/// Where the columns of a table lie in its keys.
-struct KeyLayout<'a> {
-    row_count: usize,
-    /// Most significant first. The last key word ends with the row index.
-    columns: Vec<(&'a Column, BitPosition)>,
-    /// Per key word, the bits of the major columns.
-    major_masks: Vec<u64>,
-}
-
-impl<'a> KeyLayout<'a> {
-    fn new(table: &'a RowTable) -> Self {
-        let mut position = BitPosition { word: 0, shift: 64 };
-        let mut allocate_bits = |width: u32| {
-            position = match position.shift.checked_sub(width) {
-                Some(shift) => BitPosition { shift, ..position },
-                None => BitPosition {
-                    word: position.word + 1,
-                    shift: 64 - width,
-                },
-            };
-            position
-        };
-        let columns: Vec<_> = table
-            .list_columns()
-            .map(|column| (column, allocate_bits(column.get_key_width())))
-            .collect();
-        let mut major_masks = vec![0; allocate_bits(INDEX_BITS).word + 1];
-        for (column, position) in &columns[..table.major_columns.len()] {
-            major_masks[position.word] |= create_mask(column.get_key_width()) << position.shift;
-        }
-        Self {
-            row_count: table.row_count,
-            columns,
-            major_masks,
-        }
-    }
-}
-
-impl Column {
-    fn get_key_width(&self) -> u32 {
-        match self {
-            Self::Bits { width, .. } => *width,
-            Self::Reference { .. } => 1,
-        }
-    }
-}
-
-fn create_mask(width: u32) -> u64 {
-    u64::MAX >> (64 - width)
-}
-
-/// Lists the comparators of Batcher's merge exchange network for `count` inputs.
-fn list_comparators(count: usize) -> Vec<(usize, usize)> {
-    let mut comparators = Vec::new();
-    let top = count.next_power_of_two() / 2;
-    for bit in std::iter::successors(Some(top), |bit| Some(bit / 2)).take_while(|&bit| bit > 0) {
-        let (mut span, mut selected, mut distance) = (top, 0, bit);
-        while distance > 0 {
-            let lows = (0..count - distance).filter(|low| low & bit == selected);
-            comparators.extend(lows.map(|low| (low, low + distance)));
-            (distance, span, selected) = (span - bit, span / 2, bit);
-        }
-    }
-    comparators
-}
-
 struct RowEmitter<'a, 'b> {
     builder: &'a mut FunctionBuilder<'b>,
     address: Value,
@@ -100,7 +37,11 @@ struct RowEmitter<'a, 'b> {
     words: BTreeMap<usize, Value>,
 }
 
-impl RowEmitter<'_, '_> {
+impl<'b> RowEmitter<'_, 'b> {
+    fn ins(&mut self) -> FuncInstBuilder<'_, 'b> {
+        self.builder.ins()
+    }
+
     /// Sorts the tables in memory, and returns the ranks.
     fn emit_sort(&mut self, tables: &[RowTable]) -> Value {
         let mut all_ranks = self.emit_constant(0);
@@ -113,22 +54,17 @@ impl RowEmitter<'_, '_> {
             let ranks = self.compute_ranks(&keys);
             self.scatter_keys(&layout, &keys, ranks);
             let offsets = (0..keys.len() as u32).map(|row| first_row << (row * INDEX_BITS));
+            let ranks = self.ins().iadd_imm_s(ranks, offsets.sum::<u64>() as i64);
             let ranks = self
-                .builder
                 .ins()
-                .iadd_imm_s(ranks, offsets.sum::<u64>() as i64);
-            let ranks =
-                (self.builder.ins()).ishl_imm_u(ranks, first_row as i64 * INDEX_BITS as i64);
-            all_ranks = self.builder.ins().bor(all_ranks, ranks);
+                .ishl_imm_u(ranks, first_row as i64 * INDEX_BITS as i64);
+            all_ranks = self.ins().bor(all_ranks, ranks);
             first_row += keys.len() as u64;
         }
-        for (&word, &value) in &self.words {
-            (self.builder.ins()).store(
-                MemFlagsData::trusted(),
-                value,
-                self.address,
-                word as i32 * 8,
-            );
+        let address = self.address;
+        for (word, value) in std::mem::take(&mut self.words) {
+            self.ins()
+                .store(MemFlagsData::trusted(), value, address, word as i32 * 8);
         }
         all_ranks
     }
@@ -145,10 +81,7 @@ impl RowEmitter<'_, '_> {
                 for row in 1..keys.len() {
                     let mut difference = self.emit_constant(0);
                     for (word, &mask) in masks.iter().enumerate() {
-                        let bits = self
-                            .builder
-                            .ins()
-                            .bxor(keys[row - 1][word], keys[row][word]);
+                        let bits = self.ins().bxor(keys[row - 1][word], keys[row][word]);
                         difference = self.merge_bits(difference, bits, mask, 0);
                     }
                     let flag = self.emit_equality(difference, 0);
@@ -174,7 +107,7 @@ impl RowEmitter<'_, '_> {
                         (self.emit_equality(code, row as i64 + 1), 0)
                     }
                 };
-                let mask = create_mask(column.get_key_width()) << shift;
+                let mask = create_low_mask(column.get_key_width()) << shift;
                 let distance = target.shift as i32 - shift as i32;
                 key[target.word] = self.merge_bits(key[target.word], source, mask, distance);
             }
@@ -187,18 +120,18 @@ impl RowEmitter<'_, '_> {
     fn order_keys(&mut self, keys: &mut [Vec<Value>], low: usize, high: usize) {
         let mut descends = None;
         for (&left, &right) in keys[low].iter().zip(&keys[high]).rev() {
-            let is_greater = (self.builder.ins()).icmp(IntCC::UnsignedGreaterThan, left, right);
+            let is_greater = self.ins().icmp(IntCC::UnsignedGreaterThan, left, right);
             descends = Some(descends.map_or(is_greater, |rest_descends| {
-                let is_equal = self.builder.ins().icmp(IntCC::Equal, left, right);
-                let is_tie_broken = self.builder.ins().band(is_equal, rest_descends);
-                self.builder.ins().bor(is_greater, is_tie_broken)
+                let is_equal = self.ins().icmp(IntCC::Equal, left, right);
+                let is_tie_broken = self.ins().band(is_equal, rest_descends);
+                self.ins().bor(is_greater, is_tie_broken)
             }));
         }
         let descends = descends.expect("a key has at least one word");
         for word in 0..keys[low].len() {
             let (left, right) = (keys[low][word], keys[high][word]);
-            keys[low][word] = self.builder.ins().select(descends, right, left);
-            keys[high][word] = self.builder.ins().select(descends, left, right);
+            keys[low][word] = self.ins().select(descends, right, left);
+            keys[high][word] = self.ins().select(descends, left, right);
         }
     }
 
@@ -206,11 +139,11 @@ impl RowEmitter<'_, '_> {
     fn compute_ranks(&mut self, keys: &[Vec<Value>]) -> Value {
         let mut ranks = self.emit_constant(0);
         for (rank, key) in keys.iter().enumerate().skip(1) {
-            let row = (self.builder.ins()).band_imm_s(key[key.len() - 1], INDEX_MASK as i64);
-            let shift = self.builder.ins().imul_imm_s(row, i64::from(INDEX_BITS));
+            let row = self.ins().band_imm_s(key[key.len() - 1], INDEX_MASK as i64);
+            let shift = self.ins().imul_imm_s(row, i64::from(INDEX_BITS));
             let rank = self.emit_constant(rank as u64);
-            let entry = self.builder.ins().ishl(rank, shift);
-            ranks = self.builder.ins().bor(ranks, entry);
+            let entry = self.ins().ishl(rank, shift);
+            ranks = self.ins().bor(ranks, entry);
         }
         ranks
     }
@@ -234,18 +167,17 @@ impl RowEmitter<'_, '_> {
         }
         let mut cleared_masks = BTreeMap::<usize, u64>::new();
         for &(target, width, ..) in &updates {
-            *cleared_masks.entry(target.word).or_default() |= create_mask(width) << target.shift;
+            *cleared_masks.entry(target.word).or_default() |=
+                create_low_mask(width) << target.shift;
         }
         for (word, mask) in cleared_masks {
-            let rest = self
-                .builder
-                .ins()
-                .band_imm_s(self.words[&word], !mask as i64);
+            let old = self.words[&word];
+            let rest = self.ins().band_imm_s(old, !mask as i64);
             self.words.insert(word, rest);
         }
         for (target, width, source, shift) in updates {
             let (mask, distance) = (
-                create_mask(width) << shift,
+                create_low_mask(width) << shift,
                 target.shift as i32 - shift as i32,
             );
             let word = self.merge_bits(self.words[&target.word], source, mask, distance);
@@ -255,22 +187,22 @@ impl RowEmitter<'_, '_> {
 
     /// Returns the code that refers, after sorting, to the row that `code` referred to.
     fn map_reference(&mut self, code: Value, ranks: Value) -> Value {
-        let row = self.builder.ins().iadd_imm_s(code, -1);
-        let shift = self.builder.ins().imul_imm_s(row, i64::from(INDEX_BITS));
-        let shifted = self.builder.ins().ushr(ranks, shift);
-        let rank = self.builder.ins().band_imm_s(shifted, INDEX_MASK as i64);
-        let image = self.builder.ins().iadd_imm_s(rank, 1);
-        self.builder.ins().select(code, image, code)
+        let row = self.ins().iadd_imm_s(code, -1);
+        let shift = self.ins().imul_imm_s(row, i64::from(INDEX_BITS));
+        let shifted = self.ins().ushr(ranks, shift);
+        let rank = self.ins().band_imm_s(shifted, INDEX_MASK as i64);
+        let image = self.ins().iadd_imm_s(rank, 1);
+        self.ins().select(code, image, code)
     }
 
     /// Returns `target | (source & mask) << distance`. A negative `distance` shifts right.
     fn merge_bits(&mut self, target: Value, source: Value, mask: u64, distance: i32) -> Value {
-        let bits = self.builder.ins().band_imm_s(source, mask as i64);
+        let bits = self.ins().band_imm_s(source, mask as i64);
         let moved = match distance {
-            0.. => self.builder.ins().ishl_imm_u(bits, i64::from(distance)),
-            _ => self.builder.ins().ushr_imm_u(bits, i64::from(-distance)),
+            0.. => self.ins().ishl_imm_u(bits, i64::from(distance)),
+            _ => self.ins().ushr_imm_u(bits, i64::from(-distance)),
         };
-        self.builder.ins().bor(target, moved)
+        self.ins().bor(target, moved)
     }
 
     fn load_word(&mut self, word: usize) -> Value {
@@ -281,20 +213,18 @@ impl RowEmitter<'_, '_> {
 
     fn load_field(&mut self, position: BitPosition, width: u32) -> Value {
         let word = self.load_word(position.word);
-        let shifted = self
-            .builder
-            .ins()
-            .ushr_imm_u(word, i64::from(position.shift));
-        (self.builder.ins()).band_imm_s(shifted, create_mask(width) as i64)
+        let shifted = self.ins().ushr_imm_u(word, i64::from(position.shift));
+        self.ins()
+            .band_imm_s(shifted, create_low_mask(width) as i64)
     }
 
     fn emit_constant(&mut self, value: u64) -> Value {
-        self.builder.ins().iconst(I64, value as i64)
+        self.ins().iconst(I64, value as i64)
     }
 
     /// Returns 1 if `value` equals `expected`, and otherwise 0.
     fn emit_equality(&mut self, value: Value, expected: i64) -> Value {
-        let is_equal = self.builder.ins().icmp_imm_s(IntCC::Equal, value, expected);
-        self.builder.ins().uextend(I64, is_equal)
+        let is_equal = self.ins().icmp_imm_s(IntCC::Equal, value, expected);
+        self.ins().uextend(I64, is_equal)
     }
 }

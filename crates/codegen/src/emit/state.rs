@@ -8,6 +8,8 @@ use cranelift_codegen::ir::types::I64;
 use cranelift_codegen::ir::{InstBuilder, MemFlagsData, Value};
 use cranelift_frontend::Variable;
 
+use fleetcheck_model::create_low_mask;
+
 use super::Emitter;
 
 /// Where the words of the current state are.
@@ -35,10 +37,6 @@ pub enum Position {
         words: Range<usize>,
         bit: Value,
     },
-}
-
-fn get_low_mask(width: u32) -> i64 {
-    (u64::MAX >> (64 - width)) as i64
 }
 
 impl Emitter<'_> {
@@ -85,6 +83,11 @@ impl Emitter<'_> {
         self.select_if_active(new, |_| old)
     }
 
+    fn list_register_words(&self, words: &Range<usize>) -> Vec<usize> {
+        let registers = self.state.registers.range(words.clone());
+        registers.map(|(word, _)| *word).collect()
+    }
+
     /// Returns the index and the address of the word that contains `bit`.
     fn locate_word(&mut self, bit: Value) -> (Value, Value) {
         let index = self.ins().ushr_imm_u(bit, 6);
@@ -105,13 +108,7 @@ impl Emitter<'_> {
             Position::Dynamic { ref words, bit } => {
                 let ((index, address), flags) = (self.locate_word(bit), self.get_load_flags());
                 let mut result = self.ins().load(I64, flags, address, 0);
-                let stale_words: Vec<_> = self
-                    .state
-                    .registers
-                    .range(words.clone())
-                    .map(|entry| *entry.0)
-                    .collect();
-                for word in stale_words {
+                for word in self.list_register_words(words) {
                     let (is_selected, current) = (
                         self.ins().icmp_imm_u(IntCC::Equal, index, word as i64),
                         self.load_word(word),
@@ -121,7 +118,8 @@ impl Emitter<'_> {
                 self.ins().ushr(result, bit)
             }
         };
-        self.ins().band_imm_s(shifted, get_low_mask(width))
+        self.ins()
+            .band_imm_s(shifted, create_low_mask(width) as i64)
     }
 
     pub(super) fn store_bits(&mut self, position: &Position, width: u32, value: Value) {
@@ -129,7 +127,7 @@ impl Emitter<'_> {
             Position::Static { shift, .. } => self.emit_constant(shift.into()),
             Position::InWord { shift, .. } | Position::Dynamic { bit: shift, .. } => shift,
         };
-        let low_mask = self.emit_constant(get_low_mask(width));
+        let low_mask = self.emit_constant(create_low_mask(width) as i64);
         let (mask, bits) = (
             self.ins().ishl(low_mask, shift),
             self.ins().ishl(value, shift),
@@ -146,13 +144,7 @@ impl Emitter<'_> {
             }
             Position::Dynamic { ref words, bit } => {
                 let ((index, _), zero) = (self.locate_word(bit), self.emit_constant(0));
-                let written_words: Vec<_> = self
-                    .state
-                    .registers
-                    .range(words.clone())
-                    .map(|entry| *entry.0)
-                    .collect();
-                for word in written_words {
+                for word in self.list_register_words(words) {
                     let is_selected = self.ins().icmp_imm_u(IntCC::Equal, index, word as i64);
                     let [mask, bits] =
                         [mask, bits].map(|value| self.ins().select(is_selected, value, zero));

@@ -5,7 +5,7 @@ mod plan;
 mod table;
 
 pub use check::Check;
-pub use plan::{Column, Plan, RuleWord, Test};
+pub use plan::{Column, Plan, RuleWord, Test, get_word_mask};
 pub use table::Table;
 
 use fleetcheck_model::analysis::{Analysis, Footprint, merge_masks};
@@ -39,9 +39,9 @@ impl SetFilter {
     }
 
     #[inline]
-    fn run(&self, state: &[u64], possible: &mut [u64], failing: &mut [u64]) {
+    fn run_filter(&self, state: &[u64], possible: &mut [u64], failing: &mut [u64]) {
         for filter in &self.0 {
-            filter.run(state, possible, failing);
+            filter.run_filter(state, possible, failing);
         }
     }
 }
@@ -77,11 +77,16 @@ impl Predicates {
     }
 
     /// Overwrites two disjoint bit sets: the predicates that are false, and those that fail.
-    pub fn evaluate(&self, state: &[u64], false_set: &mut [u64], failing_set: &mut [u64]) {
-        self.filter.run(state, false_set, failing_set);
+    pub fn evaluate_predicates(
+        &self,
+        state: &[u64],
+        false_set: &mut [u64],
+        failing_set: &mut [u64],
+    ) {
+        self.filter.run_filter(state, false_set, failing_set);
         for word in 0..self.count.div_ceil(64) {
             false_set[word] =
-                plan::get_word_mask(self.count, word) & !(false_set[word] | failing_set[word]);
+                get_word_mask(self.count, word) & !(false_set[word] | failing_set[word]);
         }
     }
 }
@@ -128,13 +133,13 @@ impl SplitFilters {
 
 impl Filters for SplitFilters {
     fn filter_rules(&self, part: Part, state: &[u64], possible: &mut [u64], failing: &mut [u64]) {
-        self.guards[part as usize].run(state, possible, failing);
+        self.guards[part as usize].run_filter(state, possible, failing);
     }
 
     fn check_state(&self, part: Part, state: &[u64], covers: &mut [u8]) -> Result<bool, FailureId> {
         let mut statuses = self.checks[part as usize]
             .iter()
-            .map(|check| check.run(state, covers));
+            .map(|check| check.run_check(state, covers));
         statuses
             .find(|status| *status != Status::True)
             .map_or(Ok(true), Status::into_truth)

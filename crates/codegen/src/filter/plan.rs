@@ -7,7 +7,8 @@ use std::ops::Range;
 
 use fleetcheck_model::Field;
 use fleetcheck_model::ir::{Effects, Expr};
-use rustc_hash::FxHashMap;
+use indexmap::IndexMap;
+use rustc_hash::FxBuildHasher;
 
 use super::table::{self, Table};
 use crate::parallel::map_in_parallel;
@@ -71,14 +72,7 @@ pub struct Plan {
     pub tests: Vec<Test>,
     /// Per word, the rules whose guard is overriding.
     pub overriding: Vec<u64>,
-    rule_count: usize,
-}
-
-impl Plan {
-    /// Returns the bits of `word` that stand for a rule.
-    pub fn get_rule_mask(&self, word: usize) -> u64 {
-        get_word_mask(self.rule_count, word)
-    }
+    pub rule_count: usize,
 }
 
 /// Returns word `word` of the set `0..count`, in which that word is not empty.
@@ -136,19 +130,11 @@ fn create_plan(fields: &[Field], guards: &[Guard], words: Range<usize>) -> Plan 
 }
 
 fn collect_tests(guards: &[Guard]) -> Vec<Test> {
-    let mut tests = Vec::new();
-    let mut test_indexes = FxHashMap::default();
+    let mut tests = IndexMap::<&Expr, Vec<RuleWord>, FxBuildHasher>::default();
     for (rule, Guard { conjuncts, .. }) in guards.iter().enumerate() {
         let first_fallible = conjuncts.iter().position(can_fail);
         for (index, conjunct) in conjuncts.iter().enumerate() {
-            let test_index = *test_indexes.entry(conjunct).or_insert_with(|| {
-                tests.push(Test {
-                    conjunct: conjunct.clone(),
-                    rules: Vec::new(),
-                });
-                tests.len() - 1
-            });
-            let rules = &mut tests[test_index].rules;
+            let rules = tests.entry(conjunct).or_default();
             if rules.last().is_none_or(|last| last.word != rule / 64) {
                 rules.push(RuleWord {
                     word: rule / 64,
@@ -167,5 +153,9 @@ fn collect_tests(guards: &[Guard]) -> Vec<Test> {
             }
         }
     }
-    tests
+    let create_test = |(conjunct, rules): (&Expr, _)| Test {
+        conjunct: conjunct.clone(),
+        rules,
+    };
+    tests.into_iter().map(create_test).collect()
 }

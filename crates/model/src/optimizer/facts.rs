@@ -62,7 +62,7 @@ impl<'a> Facts<'a> {
         }
     }
 
-    pub fn get(&self, slot: Slot) -> Fact {
+    pub fn get_fact(&self, slot: Slot) -> Fact {
         self.changes
             .get(&slot)
             .copied()
@@ -78,10 +78,10 @@ impl<'a> Facts<'a> {
             })
     }
 
-    pub fn set(&mut self, slot: Slot, fact: Fact) {
+    pub fn set_fact(&mut self, slot: Slot, fact: Fact) {
         let is_tracked =
             slot.0 == Base::Local || (slot.0 == Base::State && self.entry_codes.is_some());
-        let previous = self.get(slot);
+        let previous = self.get_fact(slot);
         if is_tracked && previous != fact {
             self.undo_log.push((slot, previous));
             self.changes.insert(slot, fact);
@@ -90,7 +90,7 @@ impl<'a> Facts<'a> {
 
     /// Records a write that may or may not happen.
     pub fn weaken_fact(&mut self, slot: Slot, fact: Fact) {
-        self.set(slot, self.get(slot).join(fact));
+        self.set_fact(slot, self.get_fact(slot).join(fact));
     }
 
     pub fn create_checkpoint(&self) -> usize {
@@ -113,8 +113,8 @@ impl<'a> Facts<'a> {
         match (left, right) {
             (Some(left), Some(mut right)) => {
                 for (slot, fact) in left {
-                    let other = right.remove(&slot).unwrap_or_else(|| self.get(slot));
-                    self.set(slot, fact.join(other));
+                    let other = right.remove(&slot).unwrap_or_else(|| self.get_fact(slot));
+                    self.set_fact(slot, fact.join(other));
                 }
                 right
                     .into_iter()
@@ -124,7 +124,7 @@ impl<'a> Facts<'a> {
                 left.or(right)
                     .into_iter()
                     .flatten()
-                    .for_each(|(slot, fact)| self.set(slot, fact));
+                    .for_each(|(slot, fact)| self.set_fact(slot, fact));
             }
         }
     }

@@ -145,7 +145,7 @@ impl<'a> Propagation<'a> {
         let fact = self.read_fact(location, 0);
         let range = fact.range.intersect(declared);
         let is_unchanged =
-            |field: &usize| self.facts.get((Base::State, *field)).origin == Some(*field);
+            |field: &usize| self.facts.get_fact((Base::State, *field)).origin == Some(*field);
         match fact.origin.filter(is_unchanged) {
             // The facts contradict each other only in unreachable code.
             _ if range.is_empty() => Expr::load(location.clone(), declared),
@@ -189,7 +189,7 @@ impl<'a> Propagation<'a> {
     }
 
     fn read_fact(&self, location: &Location, offset: usize) -> Fact {
-        let get_fact = |slot| self.facts.get((location.base, slot + offset));
+        let get_fact = |slot| self.facts.get_fact((location.base, slot + offset));
         if location.is_static() {
             return get_fact(location.offset);
         }
@@ -205,7 +205,7 @@ impl<'a> Propagation<'a> {
         if location.is_static() {
             return self
                 .facts
-                .set((location.base, location.offset + offset), fact);
+                .set_fact((location.base, location.offset + offset), fact);
         }
         for slot in location.list_slots() {
             self.facts.weaken_fact((location.base, slot + offset), fact);

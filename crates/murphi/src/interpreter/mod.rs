@@ -64,18 +64,8 @@ pub enum Effect {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Firing {
     pub effect: Effect,
-    /// The `cover` statements that were executed with a true condition, whatever the effect.
+    /// The `cover` statements that were executed with a true condition; empty unless it fired.
     pub covers_hit: Vec<CoverId>,
-}
-
-impl Firing {
-    /// Returns the hits that count: those of a firing whose successor is kept.
-    pub fn get_counted_covers(&self) -> &[CoverId] {
-        match self.effect {
-            Effect::Fired(_) => &self.covers_hit,
-            _ => &[],
-        }
-    }
 }
 
 /// A model with its rulesets instantiated. Every list is in source order.
@@ -110,13 +100,8 @@ impl<'m> Interpreter<'m> {
         }
     }
 
-    /// Returns the state on which start states run.
-    pub fn create_undefined_state(&self) -> State {
-        vec![None; self.layout.get_fields().len()]
-    }
-
     pub fn run_start_state(&self, start_state: &Instantiation<Rule>) -> Firing {
-        self.fire_rule(start_state, &self.create_undefined_state())
+        self.fire_rule(start_state, &vec![None; self.layout.get_fields().len()])
     }
 
     /// Evaluates the guard of `rule` and, if it holds, the body and the global assumptions.
@@ -127,10 +112,11 @@ impl<'m> Interpreter<'m> {
             Ok(false) | Err(Interrupt::Abandoned) => Effect::Disabled,
             Err(Interrupt::Failed(failure)) => Effect::Failed(*failure),
         };
-        Firing {
-            effect,
-            covers_hit: evaluation.covers_hit,
-        }
+        let covers_hit = match effect {
+            Effect::Fired(_) => evaluation.covers_hit,
+            _ => Vec::new(),
+        };
+        Firing { effect, covers_hit }
     }
 
     /// Evaluates a property. Its writes and `cover` statements have no lasting effect.
@@ -147,6 +133,15 @@ impl<'m> Interpreter<'m> {
             Err(Interrupt::Abandoned) => unreachable!("no property reaches an `assume` statement"),
             Err(Interrupt::Failed(failure)) => Err(*failure),
         }
+    }
+
+    /// Lists the cover and liveness instances whose evaluation fails in `state`.
+    pub fn list_failing_goals(
+        &self,
+        state: &[Slot],
+    ) -> impl Iterator<Item = (&Instantiation<'m, Property>, Failure)> {
+        let goals = self.cover_properties.iter().chain(&self.liveness);
+        goals.filter_map(|goal| Some((goal, self.evaluate_property(goal, state).err()?)))
     }
 
     /// Whether no rule fires in `state`; with `is_stuttering`, whether none leaves `state`.

@@ -2,43 +2,36 @@
 
 mod reachability;
 mod result;
+mod trace;
 
 use std::ops::ControlFlow::{self, Break, Continue};
 
 use fleetcheck_model::{Failure, Instance};
 
 use crate::TypedModel;
-use crate::interpreter::{Effect, Instantiation, Interpreter, Slot, State};
+use crate::interpreter::{Effect, Instantiation, Interpreter};
 use crate::schedule::{Catalogs, Claim, Schedule};
-use crate::typed::{CoverId, Property, Rule, TypeId, TypeKind};
+use crate::typed::{Cover, CoverId, Property, Rule};
 use reachability::{Reachability, search_for_goal};
 pub use result::*;
+use trace::Trace;
 
 /// Runs `schedule` on `model`, which may have been edited since the schedule was written.
 /// Confirming a liveness violation explores at most about `state_limit` states.
 pub fn replay_schedule(model: &TypedModel, schedule: &Schedule, state_limit: usize) -> Replay {
     let interpreter = Interpreter::new(model);
-    let scalars = model.list_state_scalars().into_iter();
-    let (field_names, field_types) = scalars.map(|scalar| (scalar.name, scalar.type_id)).unzip();
     let mut replayer = Replayer {
-        state: interpreter.create_undefined_state(),
         interpreter: &interpreter,
-        field_types,
-        steps: Vec::new(),
+        trace: Trace::new(model),
         other_violation: None,
     };
-    let outcome = match (
-        replayer.run_schedule(schedule, state_limit),
-        replayer.other_violation,
-    ) {
-        (outcome @ ReplayOutcome::Reproduced(_), _) | (outcome, None) => outcome,
-        (_, Some(violation)) => ReplayOutcome::OtherViolation(violation),
-    };
-    Replay {
-        field_names,
-        steps: replayer.steps,
-        outcome,
-    }
+    let outcome = replayer.run_schedule(schedule, state_limit);
+    replayer
+        .trace
+        .into_replay(match (outcome, replayer.other_violation) {
+            (outcome @ ReplayOutcome::Reproduced(_), _) | (outcome, None) => outcome,
+            (_, Some(violation)) => ReplayOutcome::OtherViolation(violation),
+        })
 }
 
 /// A [`Claim`], resolved in the model.
@@ -76,9 +69,7 @@ fn resolve_claim<'a>(
 
 struct Replayer<'a> {
     interpreter: &'a Interpreter<'a>,
-    field_types: Vec<TypeId>,
-    state: State,
-    steps: Vec<ReplayStep>,
+    trace: Trace<'a>,
     /// The first violated invariant on the path.
     other_violation: Option<Violation>,
 }
@@ -113,132 +104,128 @@ impl Replayer<'_> {
     fn run_step(&mut self, rule: &Instantiation<Rule>, goal: &Goal) -> ControlFlow<ReplayOutcome> {
         let model = self.interpreter.model;
         let instance = rule.describe_instance(model);
-        let firing = self.interpreter.fire_rule(rule, &self.state);
-        if let Goal::Cover(cover) = goal
-            && firing.get_counted_covers().contains(cover)
-        {
-            self.record_step(&instance, firing.effect);
-            let (name, line) = (
-                model.covers[*cover].name.clone(),
-                model.covers[*cover].span.line,
-            );
-            let violation = self.create_violation(
-                ViolationKind::Cover,
-                Instance {
-                    name,
-                    line,
-                    ..instance
-                },
-            );
-            return Break(ReplayOutcome::Reproduced(violation));
-        }
-        let cause = match firing.effect.clone() {
-            Effect::Disabled => "is not enabled",
-            Effect::Pruned => "leads to a state that an assumption excludes",
+        let firing = self.interpreter.fire_rule(rule, &self.trace.state);
+        let step = self.trace.steps.len();
+        let refuse_step = |cause: &str| {
+            let reason = format!("{:?} (line {}) {cause}", instance.name, instance.line);
+            Break(ReplayOutcome::NotApplicable { step, reason })
+        };
+        match firing.effect {
+            Effect::Disabled => return refuse_step("is not enabled"),
+            Effect::Pruned => return refuse_step("leads to a state that an assumption excludes"),
             Effect::Failed(failure) => {
-                self.record_step(&instance, firing.effect);
+                self.trace
+                    .record_step(instance.clone(), self.trace.state.clone());
                 return Break(self.classify_failure(failure, instance, goal));
             }
-            Effect::Fired(_) => {
-                self.record_step(&instance, firing.effect);
-                return self
-                    .check_state(goal)
-                    .map(ReplayOutcome::Reproduced)
-                    .map_or(Continue(()), Break);
+            Effect::Fired(successor) => self.trace.record_step(instance.clone(), successor),
+        }
+        let violation = match goal {
+            Goal::Cover(cover) if firing.covers_hit.contains(cover) => {
+                let Cover { name, span } = model.covers[*cover].clone();
+                let instance = Instance {
+                    name,
+                    line: span.line,
+                    ..instance
+                };
+                Some(self.create_violation(ViolationKind::Cover, instance))
             }
+            _ => self.check_state(goal)?,
         };
-        let reason = format!("{:?} (line {}) {cause}", instance.name, instance.line);
-        Break(ReplayOutcome::NotApplicable {
-            step: self.steps.len(),
-            reason,
+        violation.map_or(Continue(()), |violation| {
+            Break(ReplayOutcome::Reproduced(violation))
         })
     }
 
-    /// Returns the claimed violation if the current state shows it.
-    fn check_state(&mut self, goal: &Goal) -> Option<Violation> {
-        if self.other_violation.is_none() {
-            let mut invariants = self.interpreter.invariants.iter();
-            self.other_violation = invariants.find_map(|invariant| self.check_invariant(invariant));
-        }
-        match goal {
-            Goal::Invariant(invariant) => self.check_invariant(invariant),
-            Goal::Cover(cover) => (self.interpreter.cover_properties.iter())
+    /// Continues with the claimed violation if the current state shows it.
+    fn check_state(&mut self, goal: &Goal) -> ControlFlow<ReplayOutcome, Option<Violation>> {
+        let interpreter = self.interpreter;
+        let claimed = match goal {
+            Goal::Invariant(invariant) => self.check_invariant(invariant)?,
+            Goal::Cover(cover) => (interpreter.cover_properties.iter())
                 .filter(|property| property.index == *cover)
                 .find(|property| {
-                    self.interpreter.evaluate_property(property, &self.state) == Ok(true)
+                    interpreter.evaluate_property(property, &self.trace.state) == Ok(true)
                 })
                 .map(|property| {
                     self.create_property_violation(ViolationKind::Cover, property, None)
                 }),
             _ => None,
+        };
+        for invariant in &interpreter.invariants {
+            if claimed.is_some() || self.other_violation.is_some() {
+                break;
+            }
+            self.other_violation = self.check_invariant(invariant).continue_value().flatten();
         }
+        Continue(claimed)
     }
 
-    fn check_invariant(&self, invariant: &Instantiation<Property>) -> Option<Violation> {
-        let detail = match self.interpreter.evaluate_property(invariant, &self.state) {
-            Ok(true) => return None,
+    /// Breaks if `invariant` reaches an evaluation limit.
+    fn check_invariant(
+        &self,
+        invariant: &Instantiation<Property>,
+    ) -> ControlFlow<ReplayOutcome, Option<Violation>> {
+        let detail = match self
+            .interpreter
+            .evaluate_property(invariant, &self.trace.state)
+        {
+            Ok(true) => return Continue(None),
             Ok(false) => None,
+            Err(failure) if failure.is_limit => return Break(describe_limit(&failure)),
             Err(failure) => Some(failure.message),
         };
-        Some(self.create_property_violation(ViolationKind::Invariant, invariant, detail))
+        Continue(Some(self.create_property_violation(
+            ViolationKind::Invariant,
+            invariant,
+            detail,
+        )))
     }
 
     fn check_last_state(&self, goal: &Goal, state_limit: usize) -> ReplayOutcome {
-        let interpreter = self.interpreter;
+        let (interpreter, state) = (self.interpreter, &self.trace.state);
         match goal {
             Goal::Deadlock { is_stuttering }
-                if interpreter.is_deadlocked(&self.state, *is_stuttering) =>
+                if interpreter.is_deadlocked(state, *is_stuttering) =>
             {
-                let instance = Instance {
-                    name: "deadlock".to_owned(),
-                    ..Instance::default()
-                };
-                let violation = self.create_violation(ViolationKind::Deadlock, instance);
                 ReplayOutcome::Reproduced(Violation {
+                    property: "deadlock".to_owned(),
                     line: None,
-                    ..violation
+                    ..self.create_violation(ViolationKind::Deadlock, Instance::default())
                 })
             }
-            Goal::Liveness(property) => {
-                match search_for_goal(interpreter, property, &self.state, state_limit) {
-                    Reachability::Reachable => ReplayOutcome::Gone,
-                    Reachability::Undecided { reason } => ReplayOutcome::Undecided { reason },
-                    Reachability::Unreachable { state_count } => {
-                        let detail = format!(
-                            "no state reachable from the last one satisfies it ({state_count} explored)"
-                        );
-                        let violation = self.create_property_violation(
-                            ViolationKind::Liveness,
-                            property,
-                            Some(detail),
-                        );
-                        ReplayOutcome::Reproduced(violation)
-                    }
-                }
-            }
-            Goal::Failure(message) => (interpreter
-                .cover_properties
-                .iter()
-                .chain(&interpreter.liveness))
-            .filter_map(|property| {
-                Some((
-                    interpreter.evaluate_property(property, &self.state).err()?,
-                    property,
-                ))
-            })
-            .find(|(failure, _)| failure.message == *message)
-            .map_or(ReplayOutcome::Gone, |(failure, property)| {
-                self.classify_failure(failure, property.describe_instance(interpreter.model), goal)
-            }),
+            Goal::Liveness(property) => self.check_liveness(property, state_limit),
+            Goal::Failure(message) => (interpreter.list_failing_goals(state))
+                .find(|(_, failure)| failure.message == *message)
+                .map_or(ReplayOutcome::Gone, |(property, failure)| {
+                    let instance = property.describe_instance(interpreter.model);
+                    self.classify_failure(failure, instance, goal)
+                }),
             _ => ReplayOutcome::Gone,
         }
     }
 
+    fn check_liveness(
+        &self,
+        property: &Instantiation<Property>,
+        state_limit: usize,
+    ) -> ReplayOutcome {
+        let state_count =
+            match search_for_goal(self.interpreter, property, &self.trace.state, state_limit) {
+                Reachability::Reachable => return ReplayOutcome::Gone,
+                Reachability::Undecided { reason } => return ReplayOutcome::Undecided { reason },
+                Reachability::Unreachable { state_count } => state_count,
+            };
+        let detail =
+            format!("no state reachable from the last one satisfies it ({state_count} explored)");
+        let violation =
+            self.create_property_violation(ViolationKind::Liveness, property, Some(detail));
+        ReplayOutcome::Reproduced(violation)
+    }
+
     fn classify_failure(&self, failure: Failure, instance: Instance, goal: &Goal) -> ReplayOutcome {
         if failure.is_limit {
-            return ReplayOutcome::Undecided {
-                reason: format!("line {}: {}", failure.line, failure.message),
-            };
+            return describe_limit(&failure);
         }
         let is_claimed = matches!(goal, Goal::Failure(message) if *message == failure.message);
         let instance = Instance {
@@ -273,47 +260,13 @@ impl Replayer<'_> {
             property: instance.name,
             parameters: instance.parameters,
             line: Some(instance.line),
-            length: self.steps.len() - 1,
+            length: self.trace.steps.len() - 1,
             detail: None,
         }
     }
+}
 
-    fn record_step(&mut self, instance: &Instance, effect: Effect) {
-        let mut changes = Vec::new();
-        if let Effect::Fired(successor) = effect {
-            for (field, (&before, &after)) in self.state.iter().zip(&successor).enumerate() {
-                if before != after {
-                    let (before, after) = (
-                        self.describe_slot(field, before),
-                        self.describe_slot(field, after),
-                    );
-                    changes.push(Change {
-                        field,
-                        before,
-                        after,
-                    });
-                }
-            }
-            self.state = successor;
-        }
-        let slots = self.state.iter().enumerate();
-        let state = slots
-            .map(|(field, &slot)| self.describe_slot(field, slot))
-            .collect();
-        self.steps.push(ReplayStep {
-            instance: instance.clone(),
-            changes,
-            state,
-        });
-    }
-
-    fn describe_slot(&self, field: usize, slot: Slot) -> Scalar {
-        let (types, type_id) = (&self.interpreter.model.types, self.field_types[field]);
-        match slot {
-            None => Scalar::Undefined,
-            Some(value) if types[type_id].kind == TypeKind::Boolean => Scalar::Boolean(value != 0),
-            Some(value) if types.is_integer(type_id) => Scalar::Integer(value),
-            Some(value) => Scalar::Symbol(types.format_value(type_id, value)),
-        }
-    }
+fn describe_limit(failure: &Failure) -> ReplayOutcome {
+    let reason = format!("line {}: {}", failure.line, failure.message);
+    ReplayOutcome::Undecided { reason }
 }

@@ -187,18 +187,7 @@ fn find_failure_message(
     }
     match effect {
         Effect::Failed(failure) => Some(failure.message),
-        Effect::Fired(state) => (interpreter
-            .cover_properties
-            .iter()
-            .chain(&interpreter.liveness))
-        .find_map(|property| {
-            Some(
-                interpreter
-                    .evaluate_property(property, &state)
-                    .err()?
-                    .message,
-            )
-        }),
+        Effect::Fired(state) => Some(interpreter.list_failing_goals(&state).next()?.1.message),
         Effect::Disabled | Effect::Pruned => None,
     }
 }

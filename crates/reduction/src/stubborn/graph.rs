@@ -39,7 +39,7 @@ pub(super) struct Conjunct {
 }
 
 /// A node before it is linked to the others.
-struct Draft {
+struct UnlinkedNode {
     conjuncts: Vec<Expr>,
     read_fields: Vec<usize>,
     written_fields: Vec<usize>,
@@ -62,15 +62,15 @@ impl Graph {
             return Err(StubbornError::TooLarge(node_count));
         }
         let rules = program.rules.iter().zip(&description.rules);
-        let rule_drafts = rules.map(|(command, rule)| Draft {
+        let rule_nodes = rules.map(|(command, rule)| UnlinkedNode {
             conjuncts: command.guard.get_conjuncts().to_vec(),
             read_fields: builder.list_fields(&rule.read_mask),
             written_fields: builder.list_fields(&rule.write_mask),
         });
-        let observer_drafts = observers.map(|guard| builder.create_observer(guard));
-        let drafts: Vec<Draft> = rule_drafts.chain(observer_drafts).collect();
-        let sensitivities = builder.compute_sensitivities(&drafts, &properties);
-        Ok(builder.link_nodes(&drafts, sensitivities))
+        let observer_nodes = observers.map(|guard| builder.create_observer(guard));
+        let unlinked_nodes: Vec<UnlinkedNode> = rule_nodes.chain(observer_nodes).collect();
+        let sensitivities = builder.compute_sensitivities(&unlinked_nodes, &properties);
+        Ok(builder.link_nodes(&unlinked_nodes, sensitivities))
     }
 }
 
@@ -107,13 +107,13 @@ impl<'a> Builder<'a> {
         invariants.chain(goals).collect()
     }
 
-    fn create_observer(&self, guard: &Expr) -> Draft {
+    fn create_observer(&self, guard: &Expr) -> UnlinkedNode {
         // The operands of a negated disjunction may share locals.
         let conjuncts = match guard.get_effects().contains(Effects::WRITE_LOCAL) {
             true => std::slice::from_ref(guard),
             false => guard.get_conjuncts(),
         };
-        Draft {
+        UnlinkedNode {
             conjuncts: conjuncts.to_vec(),
             read_fields: self.list_read_fields(guard),
             written_fields: Vec::new(),
@@ -121,9 +121,13 @@ impl<'a> Builder<'a> {
     }
 
     /// Properties go first, because one can couple all processes and the work is bounded.
-    fn compute_sensitivities(&self, drafts: &[Draft], properties: &[Property]) -> Vec<Sensitivity> {
+    fn compute_sensitivities(
+        &self,
+        unlinked_nodes: &[UnlinkedNode],
+        properties: &[Property],
+    ) -> Vec<Sensitivity> {
         let program = self.program;
-        let mut builder = SensitivityBuilder::new(program, &self.analysis, drafts.len());
+        let mut builder = SensitivityBuilder::new(program, &self.analysis, unlinked_nodes.len());
         let mut end = program.rules.len();
         for (condition, guards) in properties {
             end += guards.len();
@@ -135,11 +139,11 @@ impl<'a> Builder<'a> {
         let assumed_fields: IndexSet<usize> = (program.assumptions.iter())
             .flat_map(|assumption| self.list_read_fields(&assumption.value))
             .collect();
-        for (node, (rule, draft)) in program.rules.iter().zip(drafts).enumerate() {
-            for field in &draft.read_fields {
+        for (node, (rule, unlinked)) in program.rules.iter().zip(unlinked_nodes).enumerate() {
+            for field in &unlinked.read_fields {
                 // A writer of the field conflicts with the other writers anyway.
                 let is_analyzed = !assumed_fields.contains(field)
-                    && draft.written_fields.binary_search(field).is_err();
+                    && unlinked.written_fields.binary_search(field).is_err();
                 let routine = is_analyzed.then_some(Routine::Rule(rule));
                 builder.add_reader(*field, routine, node..node + 1);
             }
@@ -147,13 +151,17 @@ impl<'a> Builder<'a> {
         builder.sensitivities
     }
 
-    fn link_nodes(&self, drafts: &[Draft], sensitivities: Vec<Sensitivity>) -> Graph {
-        let empty = FixedBitSet::with_capacity(drafts.len());
+    fn link_nodes(
+        &self,
+        unlinked_nodes: &[UnlinkedNode],
+        sensitivities: Vec<Sensitivity>,
+    ) -> Graph {
+        let empty = FixedBitSet::with_capacity(unlinked_nodes.len());
         let mut readers = vec![empty.clone(); sensitivities.len()];
         let mut writers = readers.clone();
-        for (node, draft) in drafts.iter().enumerate() {
-            (draft.read_fields.iter()).for_each(|&field| readers[field].insert(node));
-            (draft.written_fields.iter()).for_each(|&field| writers[field].insert(node));
+        for (node, unlinked) in unlinked_nodes.iter().enumerate() {
+            (unlinked.read_fields.iter()).for_each(|&field| readers[field].insert(node));
+            (unlinked.written_fields.iter()).for_each(|&field| writers[field].insert(node));
         }
         let collect_writers = |fields: &[usize]| {
             let mut nodes = empty.clone();
@@ -161,8 +169,8 @@ impl<'a> Builder<'a> {
             nodes
         };
         let mut predicates = IndexSet::new();
-        let nodes = drafts.iter().map(|draft| {
-            let conjuncts = draft.conjuncts.iter().map_while(|conjunct| {
+        let nodes = unlinked_nodes.iter().map(|unlinked| {
+            let conjuncts = unlinked.conjuncts.iter().map_while(|conjunct| {
                 let footprint = Some(self.analysis.get_footprint(conjunct));
                 let effects = footprint.filter(Footprint::is_pure)?.effects;
                 Some(Conjunct {
@@ -172,7 +180,9 @@ impl<'a> Builder<'a> {
             });
             Node {
                 conjuncts: conjuncts.collect(),
-                writers: collect_writers(&[&draft.read_fields[..], &draft.written_fields].concat()),
+                writers: collect_writers(
+                    &[&unlinked.read_fields[..], &unlinked.written_fields].concat(),
+                ),
             }
         });
         Graph {
@@ -181,7 +191,7 @@ impl<'a> Builder<'a> {
                 .map(|predicate| collect_writers(&self.list_read_fields(predicate)))
                 .collect(),
             predicates: predicates.into_iter().collect(),
-            written_fields: self.order_written_fields(&drafts[..self.program.rules.len()]),
+            written_fields: self.order_written_fields(&unlinked_nodes[..self.program.rules.len()]),
             readers,
             sensitivities,
         }
@@ -189,7 +199,7 @@ impl<'a> Builder<'a> {
 
     /// States are ordered lexicographically by field. The most significant fields are those that
     /// the most rules both test and write: program counters, which mostly increase.
-    fn order_written_fields(&self, rules: &[Draft]) -> Vec<Vec<usize>> {
+    fn order_written_fields(&self, rules: &[UnlinkedNode]) -> Vec<Vec<usize>> {
         let mut scores = vec![0; self.program.layout.get_fields().len()];
         for rule in rules {
             let tested: IndexSet<usize> = (rule.conjuncts.iter())
@@ -199,7 +209,7 @@ impl<'a> Builder<'a> {
                 scores[field] += usize::from(tested.contains(&field));
             }
         }
-        let order_fields = |rule: &Draft| {
+        let order_fields = |rule: &UnlinkedNode| {
             let mut fields = rule.written_fields.clone();
             fields.sort_by_key(|&field| (std::cmp::Reverse(scores[field]), field));
             fields

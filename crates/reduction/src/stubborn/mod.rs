@@ -92,7 +92,8 @@ impl GuardedStubbornSets {
         } = &mut workspace.valuation;
         false_set.resize(self.graph.predicates.len().div_ceil(64), 0);
         failing_set.resize(false_set.len(), 0);
-        self.predicates.evaluate(state, false_set, failing_set);
+        self.predicates
+            .evaluate_predicates(state, false_set, failing_set);
         workspace.successor.resize(state.len(), 0);
         workspace.covers.resize(description.covers.len(), 0);
         (workspace.affected_nodes).resize_with(description.rules.len(), FixedBitSet::new);

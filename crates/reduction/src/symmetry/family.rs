@@ -1,7 +1,7 @@
 //! The fields that permutations act on, grouped so that each group is mapped onto itself.
 
 use fleetcheck_codegen::BitPosition;
-use fleetcheck_model::Field;
+use fleetcheck_model::{Field, create_low_mask};
 
 use super::Action;
 
@@ -72,7 +72,7 @@ impl Family {
     }
 
     fn get_value_mask(&self) -> u64 {
-        u64::MAX >> (64 - self.width)
+        create_low_mask(self.width)
     }
 
     /// Whether a member relates several elements, so that its signature depends on their colors.

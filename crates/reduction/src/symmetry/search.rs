@@ -93,7 +93,7 @@ impl SearchCanonicalizer {
     }
 
     /// Leaves the least terminal of `state` in `workspace.best`.
-    fn find_best(&self, state: &[u64], workspace: &mut Workspace) {
+    fn find_least_terminal(&self, state: &[u64], workspace: &mut Workspace) {
         let (mut search, mut root) = self.begin_search(state, workspace);
         search.select_branch_cell(&mut root);
         if root.branch_cell.is_none() {
@@ -106,7 +106,7 @@ impl SearchCanonicalizer {
 impl Canonicalizer for SearchCanonicalizer {
     fn canonicalize_state(&self, state: &mut [u64], rule: Option<usize>) -> Option<usize> {
         WORKSPACE.with_borrow_mut(|workspace| {
-            self.find_best(state, workspace);
+            self.find_least_terminal(state, workspace);
             state.copy_from_slice(&workspace.best.image);
             let rule = rule?;
             let labeling = &mut workspace.labeling;
@@ -119,7 +119,7 @@ impl Canonicalizer for SearchCanonicalizer {
     /// terminals, times the orders within their cells.
     fn count_orbit(&self, state: &[u64]) -> u128 {
         WORKSPACE.with_borrow_mut(|workspace| {
-            self.find_best(state, workspace);
+            self.find_least_terminal(state, workspace);
             let partition = &workspace.best.partition;
             match count_assignments(&self.action, |position| partition.continues_cell(position)) {
                 u128::MAX => u128::MAX,
@@ -134,11 +134,11 @@ impl Canonicalizer for SearchCanonicalizer {
         let element_count = Some(self.root.order.len()).filter(|&count| count <= 64)?;
         WORKSPACE.with_borrow_mut(|workspace| {
             let (mut search, root) = self.begin_search(core, workspace);
-            let is_young = search.find_inhomogeneous_cell(&root).is_none();
+            let is_homogeneous = search.find_inhomogeneous_cell(&root).is_none();
             let ties = (0..element_count).filter(|&index| root.partition.continues_cell(index));
             let class = ties.map(|index| 1 << index).sum();
             workspace.free_nodes.push(root);
-            is_young.then_some(class)
+            is_homogeneous.then_some(class)
         })
     }
 }

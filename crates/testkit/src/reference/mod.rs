@@ -134,7 +134,7 @@ fn expand_state(
     };
     let mut expansion = Expansion::default();
     for firing in firings {
-        expansion.covers_hit.extend(firing.get_counted_covers());
+        expansion.covers_hit.extend(&firing.covers_hit);
         match firing.effect {
             Effect::Disabled => {}
             Effect::Fired(successor) => expansion.successors.push(states.insert_full(successor).0),

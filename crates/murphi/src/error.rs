@@ -81,7 +81,8 @@ fn escape_line(text: &str) -> String {
 }
 
 /// Escapes control and bidirectional formatting characters except newline and tab, so that text
-/// from a model cannot send commands to a terminal.
+/// from a model cannot send commands to a terminal. Also escapes the two non-characters that XML
+/// forbids.
 pub fn escape_controls(text: &str) -> String {
     let mut escaped = String::with_capacity(text.len());
     for character in text.chars() {
@@ -90,7 +91,9 @@ pub fn escape_controls(text: &str) -> String {
             '\0'..='\x1f'
             | '\x7f'..='\u{9f}'
             | '\u{2028}'..='\u{202e}'
-            | '\u{2066}'..='\u{2069}' => {
+            | '\u{2066}'..='\u{2069}'
+            | '\u{fffe}'
+            | '\u{ffff}' => {
                 escaped.extend(character.escape_default());
             }
             _ => escaped.push(character),

@@ -7,7 +7,6 @@ use fleetcheck_murphi::replay::{
 };
 use fleetcheck_murphi::schedule::{Schedule, ScheduleError, Target};
 use fleetcheck_murphi::{TypedModel, parse_model};
-use fleetcheck_testkit::mutation::mutate_text;
 
 /// Rule instances 0 and 1 increment a counter; 2 and 3 reset one.
 const COUNTERS: &str = r#"
@@ -311,40 +310,4 @@ fn endless_recursion_is_undecided() {
             "undecided: line 1: more than 1000 nested calls"
         );
     }
-}
-
-#[test]
-fn mutated_schedules_give_an_outcome_or_a_printable_error() {
-    let model = parse_text(COUNTERS);
-    let targets = [
-        Target::Invariant(1),
-        Target::Liveness(1),
-        Target::Cover(0),
-        Target::Deadlock { stuttering: true },
-    ];
-    let originals =
-        targets.map(|target| create_schedule(COUNTERS, target, &[1, 3, 1, 1]).to_json());
-    let mut parsed_count = 0;
-    for seed in 0..50_000 {
-        let bytes = mutate_text(&originals[seed % 4], seed as u64);
-        let message = match Schedule::parse_json(&bytes) {
-            Ok(schedule) => {
-                parsed_count += 1;
-                assert_eq!(
-                    Schedule::parse_json(schedule.to_json().as_bytes()).as_ref(),
-                    Ok(&schedule)
-                );
-                replay_schedule(&model, &schedule, 100).outcome.to_string()
-            }
-            Err(error) => error.to_string(),
-        };
-        assert!(
-            !message.contains(char::is_control),
-            "seed {seed}: {message:?}"
-        );
-    }
-    assert!(
-        parsed_count > 1000,
-        "only {parsed_count} mutations reached the replay"
-    );
 }

@@ -69,6 +69,12 @@ fn guard_narrows_dynamic_index() {
 }
 
 #[test]
+fn divisor_that_a_guard_narrows_to_zero_writes_nothing() {
+    let rule = "rule count = 0 ==> cells[(index * 100) % count].key := 1 end;";
+    assert_eq!(list_footprint(rule)[1], "");
+}
+
+#[test]
 fn local_copy_of_aggregate_touches_only_changed_fields() {
     let rule = "rule var next: array [0..3] of Cell; begin next := cells; next[2].key := next[0].value; cells := next; end;";
     assert_eq!(list_footprint(rule), ["cells[0].value", "cells[2].key"]);

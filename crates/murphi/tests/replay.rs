@@ -84,6 +84,19 @@ fn an_unknown_version_is_refused_before_the_other_fields() {
 }
 
 #[test]
+fn control_characters_of_a_schedule_are_not_printed() {
+    let error = Schedule::parse_json(br#"{"version": 1, "\u001b": 0}"#).unwrap_err();
+    let mut schedule = create_schedule(COUNTERS, Target::Invariant(1), &[1]);
+    schedule.steps[0].name = "\x1b".to_owned();
+    for message in [
+        error.to_string(),
+        replay_text(COUNTERS, &schedule).outcome.to_string(),
+    ] {
+        assert!(!message.contains(char::is_control), "{message:?}");
+    }
+}
+
+#[test]
 fn an_invariant_violation_shows_its_parameters_and_changed_fields() {
     let replay = replay_text(
         COUNTERS,

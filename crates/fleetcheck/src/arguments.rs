@@ -1,40 +1,27 @@
 //! Argument groups that several commands share.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
 use bytesize::ByteSize;
+use clap::builder::{PossibleValuesParser, RangedU64ValueParser, TypedValueParser};
 use clap::{Args, ValueEnum};
 use fleetcheck_cluster::log::Submission;
 use fleetcheck_engine::{DeadlockMode, Tuning};
 use fleetcheck_job::{PartialOrderReduction, RunOptions, RunSpec};
 use serde::Deserialize;
+use serde::de::DeserializeOwned;
 
 use crate::exit::CommandError;
-use crate::output::read_text_file;
+use crate::files::read_text_file;
 
-#[derive(Clone, Copy, Debug, Default, Deserialize, ValueEnum)]
-#[serde(rename_all = "kebab-case")]
-pub enum Por {
-    None,
-    #[default]
-    EdgeLean,
-    Stubborn,
-}
+pub const MAX_LOCAL_WORKER_COUNT: u64 = 10_000;
 
 #[derive(Clone, Copy, Debug, PartialEq, Deserialize, ValueEnum)]
 #[serde(rename_all = "kebab-case")]
 pub enum Switch {
     Off,
     On,
-}
-
-#[derive(Clone, Copy, Debug, Deserialize, ValueEnum)]
-#[serde(rename_all = "kebab-case")]
-pub enum Deadlock {
-    Off,
-    Stuck,
-    Stuttering,
 }
 
 /// A model and everything that goes into its `RunSpec`.
@@ -47,14 +34,15 @@ pub struct RunArguments {
     #[arg(long = "const", value_name = "NAME=VALUE", value_parser = parse_assignment)]
     pub constants: Vec<(String, String)>,
     /// Partial-order reduction
-    #[arg(long, value_enum, default_value_t)]
-    pub por: Por,
+    #[arg(long, default_value = "edge-lean")]
+    #[arg(value_parser = create_enum_parser::<PartialOrderReduction>(&["none", "edge-lean", "stubborn"]))]
+    pub por: PartialOrderReduction,
     /// Symmetry reduction [default: on where it is sound]
     #[arg(long, value_enum)]
     pub symmetry: Option<Switch>,
     /// Deadlock detection [default: stuttering, or off if the model declares liveness]
-    #[arg(long, value_enum)]
-    pub deadlock: Option<Deadlock>,
+    #[arg(long, value_parser = create_enum_parser::<DeadlockMode>(&["off", "stuck", "stuttering"]))]
+    pub deadlock: Option<DeadlockMode>,
     /// Check safety only
     #[arg(long)]
     pub skip_liveness: bool,
@@ -71,12 +59,8 @@ pub struct RunArguments {
 /// Settings that change the cost of a run, but never its result.
 #[derive(Args, Clone, Debug, Default)]
 pub struct ResourceArguments {
-    /// Threads per node [default: all cores]
-    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(1..=1024))]
-    pub threads: Option<u16>,
-    /// Memory per node, such as 512MiB [default: 80% of the machine or cgroup]
-    #[arg(long, value_name = "SIZE")]
-    pub memory_limit: Option<ByteSize>,
+    #[command(flatten)]
+    pub node: NodeResourceArguments,
     /// Spread over every worker from level 0
     #[arg(long)]
     pub full_width: bool,
@@ -88,12 +72,22 @@ pub struct ResourceArguments {
     pub tuning: Vec<(String, String)>,
 }
 
+#[derive(Args, Clone, Debug, Default)]
+pub struct NodeResourceArguments {
+    /// Threads per node [default: all cores, divided among local workers]
+    #[arg(long = "threads", value_name = "N", value_parser = create_count_parser(1024))]
+    pub thread_count: Option<usize>,
+    /// Memory per node, such as 512MiB [default: 80% of the machine or cgroup, divided likewise]
+    #[arg(long, value_name = "SIZE", value_parser = |text: &str| text.parse().map(|ByteSize(bytes)| bytes))]
+    pub memory_limit: Option<u64>,
+}
+
 /// Where a run executes and where its result is saved.
 #[derive(Args, Clone, Debug, Default)]
 pub struct TargetArguments {
     /// Start 3 coordinator and N worker processes on loopback, for each run
-    #[arg(long, value_name = "N", conflicts_with = "cluster", value_parser = clap::value_parser!(u16).range(1..))]
-    pub local_cluster: Option<u16>,
+    #[arg(long, value_name = "N", conflicts_with = "cluster", value_parser = create_count_parser(MAX_LOCAL_WORKER_COUNT))]
+    pub local_cluster: Option<usize>,
     #[command(flatten)]
     pub log: LogArguments,
 }
@@ -109,44 +103,6 @@ pub struct LogArguments {
     pub data_dir: Option<PathBuf>,
 }
 
-/// How a result is shown and exported.
-#[derive(Args, Clone, Debug, Default)]
-pub struct OutputArguments {
-    /// Write the schedule of a violation or witness, for `replay`
-    #[arg(long, value_name = "FILE")]
-    pub schedule_out: Option<PathBuf>,
-    /// Write the trace of a violation or witness in the Informal Trace Format
-    #[arg(long, value_name = "FILE")]
-    pub itf_out: Option<PathBuf>,
-    /// Write a self-contained HTML report
-    #[arg(long, value_name = "FILE")]
-    pub report: Option<PathBuf>,
-    /// Print one JSON object on stdout; progress goes to stderr
-    #[arg(long)]
-    pub json: bool,
-    /// The options with which a printed `report` command finds the saved run.
-    #[arg(skip)]
-    pub log_options: Vec<String>,
-}
-
-impl OutputArguments {
-    /// Returns a copy whose printed commands refer to `log`.
-    pub fn with_log(&self, log: &LogArguments) -> Self {
-        let options = [("--cluster", &log.cluster), ("--data-dir", &log.data_dir)];
-        let log_options = options
-            .into_iter()
-            .filter_map(|(name, path)| {
-                Some([name.to_owned(), path.as_ref()?.display().to_string()])
-            })
-            .flatten()
-            .collect();
-        Self {
-            log_options,
-            ..self.clone()
-        }
-    }
-}
-
 impl RunArguments {
     /// Reads the model file and creates the specification of the run.
     pub fn create_spec(&self) -> Result<RunSpec> {
@@ -156,24 +112,16 @@ impl RunArguments {
         );
         spec.constants = self.constants.iter().cloned().collect();
         spec.options = RunOptions {
-            por: match self.por {
-                Por::None => PartialOrderReduction::None,
-                Por::EdgeLean => PartialOrderReduction::EdgeLean,
-                Por::Stubborn => PartialOrderReduction::Stubborn,
-            },
+            por: self.por,
             symmetry: self.symmetry.map(|switch| switch == Switch::On),
-            deadlock: self.deadlock.map(|mode| match mode {
-                Deadlock::Off => DeadlockMode::Off,
-                Deadlock::Stuck => DeadlockMode::Stuck,
-                Deadlock::Stuttering => DeadlockMode::Stuttering,
-            }),
+            deadlock: self.deadlock,
             skip_liveness: self.skip_liveness,
             max_depth: self.max_depth,
             witness: self.witness.clone(),
             full_width: self.resources.full_width,
             tuning: parse_tuning(&self.resources.tuning)?,
-            thread_count: self.resources.threads.map(usize::from),
-            memory_limit: self.resources.memory_limit.map(|size| size.as_u64()),
+            thread_count: self.resources.node.thread_count,
+            memory_limit: self.resources.node.memory_limit,
         };
         Ok(spec)
     }
@@ -189,9 +137,15 @@ impl ResourceArguments {
 
 impl LogArguments {
     pub fn get_data_directory(&self) -> Result<PathBuf> {
-        self.data_dir
-            .clone()
-            .map_or_else(get_default_data_directory, Ok)
+        (self.data_dir.clone()).map_or_else(get_default_data_directory, Ok)
+    }
+
+    /// Returns the cluster file, if any, followed by `paths`.
+    pub fn list_inputs<'a>(
+        &'a self,
+        paths: impl IntoIterator<Item = &'a Path>,
+    ) -> impl Iterator<Item = &'a Path> {
+        self.cluster.as_deref().into_iter().chain(paths)
     }
 }
 
@@ -204,6 +158,18 @@ pub fn get_default_data_directory() -> Result<PathBuf> {
         .context(CommandError::Invalid(
             "the user has no state directory; pass --data-dir".to_owned(),
         ))
+}
+
+/// Parses a count from 1 to `max_count`.
+pub fn create_count_parser(max_count: u64) -> RangedU64ValueParser<usize> {
+    (1..=max_count).into()
+}
+
+/// Parses the serialized `names` of an enum from a crate that does not depend on `clap`.
+pub fn create_enum_parser<T: DeserializeOwned + Clone + Send + Sync + 'static>(
+    names: &[&'static str],
+) -> impl TypedValueParser<Value = T> {
+    PossibleValuesParser::new(names).try_map(|name| serde_json::from_value(name.into()))
 }
 
 fn parse_assignment(text: &str) -> Result<(String, String), String> {

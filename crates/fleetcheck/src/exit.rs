@@ -40,10 +40,15 @@ pub enum CommandError {
     Incomplete(String),
 }
 
+/// Gives `error` the exit code of invalid usage.
+pub fn mark_invalid(error: anyhow::Error) -> anyhow::Error {
+    CommandError::Invalid(format!("{error:#}")).into()
+}
+
 /// Prints `error` with its causes and returns its exit status.
 pub fn report_error(error: &anyhow::Error) -> ExitStatus {
     let message = format!("{error:#}");
-    crate::output::print_stderr(&format!("error: {}", message.trim_end()));
+    crate::console::print_stderr(&format!("error: {}", message.trim_end()));
     classify_error(error)
 }
 

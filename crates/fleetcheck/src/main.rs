@@ -2,8 +2,10 @@
 
 mod arguments;
 mod commands;
+mod console;
 mod dashboard;
 mod exit;
+mod files;
 mod output;
 mod progress;
 mod runner;

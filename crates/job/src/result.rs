@@ -171,6 +171,11 @@ impl Violation {
 }
 
 impl RunResult {
+    /// Returns the content of the schedule file, if the result has a counterexample or a witness.
+    pub fn get_schedule(&self) -> Option<&str> {
+        self.violation.as_ref()?.schedule.as_deref()
+    }
+
     /// Whether the search ended before it had expanded every state within the bounds.
     pub fn is_partial(&self) -> bool {
         self.verdict == Verdict::Incomplete

@@ -3,9 +3,10 @@
 use anyhow::Result;
 use clap::Args;
 
-use crate::arguments::{OutputArguments, RunArguments, TargetArguments};
-use crate::exit::{CommandError, ExitStatus};
-use crate::output::emit_result;
+use crate::arguments::{RunArguments, TargetArguments};
+use crate::exit::ExitStatus;
+use crate::output::OutputArguments;
+use crate::output::text::ScheduleSource;
 use crate::runner::{Runner, StopCondition};
 
 #[derive(Args, Debug)]
@@ -27,26 +28,16 @@ pub struct CheckArguments {
 }
 
 pub fn run_check(arguments: &CheckArguments) -> Result<ExitStatus> {
-    let spec = arguments.run.create_spec()?;
-    refuse_overwriting_model(arguments)?;
-    // An invalid model is reported before any node starts.
+    let CheckArguments {
+        run,
+        target,
+        output,
+    } = arguments;
+    let spec = run.create_spec()?;
+    // Invalid input is reported before any node starts.
     fleetcheck_job::validate_spec(&spec)?;
+    output.validate_paths(target.log.list_inputs([&*run.model]))?;
     let stop = StopCondition::new(None)?;
-    let mut runner = Runner::new(&arguments.target, &arguments.run.resources)?;
-    let result = runner.execute_run(&spec, &stop)?;
-    emit_result(&result, &arguments.output.with_log(&arguments.target.log))
-}
-
-fn refuse_overwriting_model(arguments: &CheckArguments) -> Result<()> {
-    let output = &arguments.output;
-    for path in [&output.schedule_out, &output.itf_out, &output.report]
-        .into_iter()
-        .flatten()
-    {
-        if same_file::is_same_file(path, &arguments.run.model).unwrap_or(false) {
-            let message = format!("the output file {} is the model itself", path.display());
-            return Err(CommandError::Invalid(message).into());
-        }
-    }
-    Ok(())
+    let result = Runner::new(target, &run.resources)?.execute_run(&spec, &stop)?;
+    output.emit_result(&result, ScheduleSource::Log(&target.log))
 }

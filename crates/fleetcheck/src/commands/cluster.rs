@@ -10,17 +10,16 @@ use fleetcheck_cluster::launcher::{LaunchOptions, LocalCluster};
 use signal_hook::consts::{SIGINT, SIGTERM};
 use signal_hook::iterator::Signals;
 
-use super::cluster_arguments::{
-    ClientArguments, WorkerResourceArguments, load_config, mark_invalid,
-};
+use super::cluster_arguments::ClientArguments;
 use super::cluster_shape::{
     ShapeArguments, add_default_port, create_cluster, load_or_create_cluster,
 };
-use crate::arguments::get_default_data_directory;
+use crate::arguments::{NodeResourceArguments, get_default_data_directory};
+use crate::console::{print_stdout, print_value};
 use crate::dashboard::{DashboardArguments, start_dashboard};
-use crate::exit::ExitStatus;
+use crate::exit::{ExitStatus, mark_invalid};
 use crate::output::status::format_cluster_status;
-use crate::output::{print_json, print_stdout};
+use crate::runner::load_config;
 
 #[derive(Debug, Subcommand)]
 #[command(after_help = "\
@@ -64,7 +63,7 @@ pub struct UpArguments {
     #[command(flatten)]
     shape: ShapeArguments,
     #[command(flatten)]
-    resources: WorkerResourceArguments,
+    resources: NodeResourceArguments,
     #[command(flatten)]
     dashboard: DashboardArguments,
 }
@@ -103,21 +102,13 @@ pub fn run_cluster(command: &ClusterCommand) -> Result<ExitStatus> {
         ClusterCommand::Init(arguments) => {
             let hosts = arguments.hosts.as_deref();
             let config = create_cluster(&arguments.directory, hosts, &arguments.shape)?;
-            let path = &config.path;
-            print_stdout(&format!(
-                "wrote {} with {} nodes",
-                path.display(),
-                config.nodes.len()
-            ))?;
+            let (path, node_count) = (config.path.display(), config.nodes.len());
+            print_stdout(&format!("wrote {path} with {node_count} nodes"))?;
         }
         ClusterCommand::Up(arguments) => run_all_nodes(arguments)?,
         ClusterCommand::Status(arguments) => {
             let status = arguments.client.create_client()?.get_status()?;
-            if arguments.json {
-                print_json(&status)?;
-            } else {
-                print_stdout(&format_cluster_status(&status))?;
-            }
+            print_value(&status, arguments.json, format_cluster_status)?;
         }
         ClusterCommand::Add(arguments) => add_nodes(arguments)?,
         ClusterCommand::Remove(arguments) => {
@@ -148,8 +139,8 @@ fn run_all_nodes(arguments: &UpArguments) -> Result<()> {
     let options = LaunchOptions {
         nodes_directory: data_directory.clone(),
         data_directory,
-        thread_count: arguments.resources.get_thread_count(),
-        memory_limit: arguments.resources.get_memory_limit(),
+        thread_count: arguments.resources.thread_count,
+        memory_limit: arguments.resources.memory_limit,
     };
     let cluster = LocalCluster::start(config, &options).map_err(mark_invalid)?;
     start_dashboard(&arguments.dashboard, &cluster.config)?;

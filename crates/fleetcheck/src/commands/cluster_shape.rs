@@ -4,37 +4,31 @@ use std::net::TcpListener;
 use std::path::Path;
 
 use anyhow::{Result, ensure};
-use clap::{Args, ValueEnum};
+use clap::Args;
 use fleetcheck_cluster::config::{CLUSTER_FILE_NAME, ClusterConfig, NodeConfig, Role, VoterPolicy};
 use fleetcheck_cluster::launcher::{DEFAULT_COORDINATOR_COUNT, list_roles};
 
-use super::cluster_arguments::{load_config, mark_invalid};
-use crate::output::read_text_file;
+use crate::arguments::{MAX_LOCAL_WORKER_COUNT, create_count_parser, create_enum_parser};
+use crate::exit::{CommandError, mark_invalid};
+use crate::files::read_text_file;
+use crate::runner::load_config;
 
 const DEFAULT_PORT: u16 = 7400;
-const DEFAULT_WORKER_COUNT: u16 = 4;
+const DEFAULT_WORKER_COUNT: usize = 4;
 /// Below the ports that Linux gives to outgoing connections.
 const LOOPBACK_PORTS: std::ops::Range<u16> = 10_000..32_768;
-
-#[derive(Clone, Copy, Debug, PartialEq, ValueEnum)]
-enum Voters {
-    /// Survives the loss of any third of the nodes
-    All,
-    /// Stops when a majority of the coordinators is lost
-    Coordinators,
-}
 
 #[derive(Args, Debug)]
 pub struct ShapeArguments {
     /// The number of coordinators [default: 3]
-    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(1..=100))]
-    coordinators: Option<u16>,
+    #[arg(long, value_name = "N", value_parser = create_count_parser(100))]
+    coordinators: Option<usize>,
     /// The number of workers on loopback [default: 4]
-    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(1..=10_000))]
-    workers: Option<u16>,
-    /// The nodes that vote in the log [default: all]
-    #[arg(long, value_enum)]
-    voters: Option<Voters>,
+    #[arg(long, value_name = "N", value_parser = create_count_parser(MAX_LOCAL_WORKER_COUNT))]
+    workers: Option<usize>,
+    /// The nodes that vote in the log; only `all` survives the loss of any third [default: all]
+    #[arg(long, value_parser = create_enum_parser::<VoterPolicy>(&["all", "coordinators"]))]
+    voters: Option<VoterPolicy>,
 }
 
 pub fn load_or_create_cluster(directory: &Path, shape: &ShapeArguments) -> Result<ClusterConfig> {
@@ -43,22 +37,20 @@ pub fn load_or_create_cluster(directory: &Path, shape: &ShapeArguments) -> Resul
         return create_cluster(directory, None, shape);
     }
     let config = load_config(&path)?;
-    let has_count = |role, expected: Option<u16>| {
-        expected.is_none_or(|expected| config.count_nodes(role) == usize::from(expected))
+    let has_count = |role, expected: Option<usize>| {
+        expected.is_none_or(|expected| config.count_nodes(role) == expected)
     };
-    let is_wide = config.voters == VoterPolicy::All;
-    if has_count(Role::Coordinator, shape.coordinators)
+    let is_match = has_count(Role::Coordinator, shape.coordinators)
         && has_count(Role::Worker, shape.workers)
-        && shape
-            .voters
-            .is_none_or(|voters| (voters == Voters::All) == is_wide)
-    {
-        return Ok(config);
-    }
-    Err(mark_invalid(anyhow::anyhow!(
-        "{} describes a different cluster; omit the options or choose another --data-dir",
-        path.display()
-    )))
+        && shape.voters.is_none_or(|voters| voters == config.voters);
+    ensure!(
+        is_match,
+        CommandError::Invalid(format!(
+            "{} describes a different cluster; omit the options or choose another --data-dir",
+            path.display()
+        ))
+    );
+    Ok(config)
 }
 
 pub fn create_cluster(
@@ -66,10 +58,8 @@ pub fn create_cluster(
     hosts_file: Option<&Path>,
     shape: &ShapeArguments,
 ) -> Result<ClusterConfig> {
-    let coordinator_count = shape
-        .coordinators
-        .map_or(DEFAULT_COORDINATOR_COUNT, usize::from);
-    let worker_count = usize::from(shape.workers.unwrap_or(DEFAULT_WORKER_COUNT));
+    let coordinator_count = shape.coordinators.unwrap_or(DEFAULT_COORDINATOR_COUNT);
+    let worker_count = shape.workers.unwrap_or(DEFAULT_WORKER_COUNT);
     let addresses = match hosts_file {
         Some(path) => read_hosts(path, coordinator_count),
         None => find_loopback_addresses(coordinator_count + worker_count),
@@ -79,10 +69,7 @@ pub fn create_cluster(
     let nodes = roles
         .zip(addresses)
         .map(|(role, address)| NodeConfig { role, address });
-    let voters = match shape.voters {
-        None | Some(Voters::All) => VoterPolicy::All,
-        Some(Voters::Coordinators) => VoterPolicy::Coordinators,
-    };
+    let voters = shape.voters.unwrap_or(VoterPolicy::All);
     ClusterConfig::create(directory, nodes.collect(), voters).map_err(mark_invalid)
 }
 

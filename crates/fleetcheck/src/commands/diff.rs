@@ -1,20 +1,18 @@
 //! `fleetcheck diff`.
 
-use std::collections::BTreeMap;
-
 use anyhow::{Result, ensure};
 use clap::Args;
 use fleetcheck_job::{RunResult, Verdict};
 use indicatif::HumanCount;
-use itertools::{EitherOrBoth, Itertools};
+use itertools::{EitherOrBoth, Itertools, chain};
 use serde::Serialize;
 
 use crate::arguments::LogArguments;
+use crate::console::print_value;
 use crate::exit::{CommandError, ExitStatus};
 use crate::output::facts::{format_facts, format_reductions};
-use crate::output::text::format_headline;
-use crate::output::{print_json, print_stdout};
-use crate::runner::load_result;
+use crate::output::text::{format_headline, format_overrides};
+use crate::runner::RunReference;
 
 #[derive(Args, Debug)]
 #[command(after_help = "\
@@ -23,9 +21,9 @@ Examples:
   fleetcheck diff last-week.json today.json")]
 pub struct DiffArguments {
     /// A run id, or a file that holds the output of --json
-    old: String,
+    old: RunReference,
     /// The same, for the newer run
-    new: String,
+    new: RunReference,
     /// Print one JSON object on stdout
     #[arg(long)]
     json: bool,
@@ -37,6 +35,13 @@ pub struct DiffArguments {
 struct Pair<T> {
     old: T,
     new: T,
+}
+
+impl<T> Pair<T> {
+    fn select(old: &RunResult, new: &RunResult, get_field: fn(&RunResult) -> T) -> Self {
+        let (old, new) = (get_field(old), get_field(new));
+        Self { old, new }
+    }
 }
 
 #[derive(Serialize)]
@@ -56,28 +61,23 @@ struct Comparison {
 }
 
 pub fn run_diff(arguments: &DiffArguments) -> Result<ExitStatus> {
-    let old = load_finished_result(&arguments.old, &arguments.log)?;
-    let new = load_finished_result(&arguments.new, &arguments.log)?;
-    let comparison = compare_results(&old, &new);
-    if arguments.json {
-        print_json(&comparison)?;
-    } else {
-        print_stdout(&format_comparison(&old, &new, comparison))?;
+    let old = arguments.old.load_result(&arguments.log)?;
+    let new = arguments.new.load_result(&arguments.log)?;
+    // An incomplete result has no coverage, so every witness would appear to be lost.
+    for (label, result) in [("old", &old), ("new", &new)] {
+        let message = format!(
+            "cannot compare the {label} run. {}",
+            format_headline(result)
+        );
+        ensure!(
+            result.verdict != Verdict::Incomplete,
+            CommandError::Incomplete(message)
+        );
     }
+    print_value(compare_results(&old, &new), arguments.json, |comparison| {
+        format_comparison(&old, &new, comparison)
+    })?;
     Ok(ExitStatus::Success)
-}
-
-/// An incomplete result has no coverage, so every witness would appear to be lost.
-fn load_finished_result(reference: &str, log: &LogArguments) -> Result<RunResult> {
-    let result = load_result(reference, log)?;
-    ensure!(
-        result.verdict != Verdict::Incomplete,
-        CommandError::Incomplete(format!(
-            "cannot compare run {reference}. {}",
-            format_headline(&result)
-        ))
-    );
-    Ok(result)
 }
 
 fn compare_results(old: &RunResult, new: &RunResult) -> Comparison {
@@ -93,18 +93,9 @@ fn compare_results(old: &RunResult, new: &RunResult) -> Comparison {
         }
     }
     Comparison {
-        verdict: Pair {
-            old: old.verdict,
-            new: new.verdict,
-        },
-        states: Pair {
-            old: old.states,
-            new: new.states,
-        },
-        depth: Pair {
-            old: old.depth,
-            new: new.depth,
-        },
+        verdict: Pair::select(old, new, |result| result.verdict),
+        states: Pair::select(old, new, |result| result.states),
+        depth: Pair::select(old, new, |result| result.depth),
         same_state_digest: old.state_digest == new.state_digest,
         added,
         removed,
@@ -165,23 +156,14 @@ fn format_comparison(old: &RunResult, new: &RunResult, comparison: Comparison) -
             HumanCount(new.states)
         )
     };
-    let format_constants = |constants: &BTreeMap<String, String>| {
-        constants
-            .iter()
-            .map(|(name, value)| format!(" {name}={value}"))
-            .join("")
-    };
     let describe_run = |result: &RunResult| {
-        vec![
-            format!(
-                "{}{}",
-                result.model_file,
-                format_constants(&result.constants)
-            ),
-            format_headline(result),
-        ]
+        let mut words = chain(
+            [result.model_file.clone()],
+            format_overrides(&result.constants),
+        );
+        vec![words.join(" "), format_headline(result)]
     };
-    let mut facts = vec![
+    format_facts(&[
         ("old", describe_run(old)),
         ("new", describe_run(new)),
         ("added", comparison.added),
@@ -194,7 +176,5 @@ fn format_comparison(old: &RunResult, new: &RunResult, comparison: Comparison) -
         ("witnesses lost", comparison.witnesses_lost),
         ("witnesses gained", comparison.witnesses_gained),
         ("warnings", comparison.warnings),
-    ];
-    facts.retain(|(_, values)| !values.is_empty());
-    format_facts(&facts)
+    ])
 }

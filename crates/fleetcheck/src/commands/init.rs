@@ -5,9 +5,10 @@ use std::path::PathBuf;
 use anyhow::{Result, bail};
 use clap::Args;
 
+use crate::console::print_stdout;
 use crate::exit::{CommandError, ExitStatus};
+use crate::files::write_file;
 use crate::output::text::format_command;
-use crate::output::{print_stdout, write_file};
 
 const MODEL: &str = include_str!("../../../../models/outbox.m");
 const SUITE: &str = include_str!("../../templates/suite.toml");
@@ -36,11 +37,12 @@ pub fn run_init(arguments: &InitArguments) -> Result<ExitStatus> {
     }
     write_file(&model_path, MODEL)?;
     write_file(&suite_path, SUITE)?;
-    let (model, suite) = (model_path.to_string_lossy(), suite_path.to_string_lossy());
     print_stdout(&format!(
-        "Wrote {model} and {suite}. Next:\n  {}\n  {}",
-        format_command(["check", &model]) + " --const UPDATE_COUNT=1",
-        format_command(["suite", &suite]),
+        "Wrote {} and {}. Next:\n  {} --const UPDATE_COUNT=1\n  {}",
+        model_path.display(),
+        suite_path.display(),
+        format_command("check", [&model_path]),
+        format_command("suite", [&suite_path]),
     ))?;
     Ok(ExitStatus::Success)
 }

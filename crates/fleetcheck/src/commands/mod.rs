@@ -18,8 +18,8 @@ use clap::{CommandFactory, Parser, Subcommand};
 use clap_complete::Shell;
 use fleetcheck_cluster::config::Role;
 
+use crate::console::print_stdout;
 use crate::exit::ExitStatus;
-use crate::output::print_stdout;
 
 /// A distributed explicit-state model checker for Murphi models
 #[derive(Debug, Parser)]
@@ -95,12 +95,8 @@ pub fn run_command(command: Command) -> Result<ExitStatus> {
 
 fn print_completions(shell: Shell) -> Result<ExitStatus> {
     let mut script = Vec::new();
-    clap_complete::generate(
-        shell,
-        &mut CommandLine::command(),
-        "fleetcheck",
-        &mut script,
-    );
+    let mut command = CommandLine::command();
+    clap_complete::generate(shell, &mut command, "fleetcheck", &mut script);
     print_stdout(&String::from_utf8(script)?)?;
     Ok(ExitStatus::Success)
 }

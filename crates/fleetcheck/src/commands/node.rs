@@ -12,8 +12,8 @@ use fleetcheck_cluster::launcher::bind_to_parent;
 use fleetcheck_cluster::node::{self, Node, NodeOptions};
 use tracing_subscriber::EnvFilter;
 
-use super::cluster_arguments::{ClusterFileArgument, WorkerResourceArguments};
-use crate::arguments::get_default_data_directory;
+use super::cluster_arguments::ClusterFileArgument;
+use crate::arguments::{NodeResourceArguments, get_default_data_directory};
 use crate::dashboard::{DashboardArguments, start_dashboard};
 use crate::exit::{CommandError, ExitStatus};
 
@@ -35,7 +35,7 @@ pub struct NodeArguments {
     #[arg(long, value_name = "HOST:PORT")]
     listen: Option<String>,
     #[command(flatten)]
-    resources: WorkerResourceArguments,
+    resources: NodeResourceArguments,
     #[command(flatten)]
     dashboard: DashboardArguments,
     /// Standard input is the listening socket, and the node ends with this parent process
@@ -83,9 +83,9 @@ fn create_options(
         config,
         node_id,
         listener,
-        thread_count: (resources.get_thread_count())
+        thread_count: (resources.thread_count)
             .unwrap_or_else(fleetcheck_job::get_default_thread_count),
-        memory_limit: (resources.get_memory_limit())
+        memory_limit: (resources.memory_limit)
             .unwrap_or_else(fleetcheck_job::get_default_memory_limit),
     })
 }

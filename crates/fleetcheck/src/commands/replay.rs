@@ -6,9 +6,10 @@ use anyhow::{Context, Result};
 use clap::Args;
 use fleetcheck_job::{ReplayReport, ReplayStatus, Schedule, replay_schedule};
 
+use crate::console::print_value;
 use crate::exit::{CommandError, ExitStatus};
+use crate::files::read_text_file;
 use crate::output::text::{format_trace, format_violation};
-use crate::output::{print_json, print_stdout, read_text_file};
 
 #[derive(Args, Debug)]
 #[command(after_help = "\
@@ -37,12 +38,12 @@ pub fn run_replay(arguments: &ReplayArguments) -> Result<ExitStatus> {
         .with_context(|| CommandError::Invalid(arguments.schedule.display().to_string()))?;
     let file_name = arguments.model.to_string_lossy();
     let report = replay_schedule(&file_name, &model_text, &schedule, arguments.state_limit)?;
-    if arguments.json {
-        print_json(&report)?;
-    } else {
+    print_value(&report, arguments.json, |report| {
         let trace = format_trace(&report.trace, &file_name);
-        print_stdout(format!("{}\n\n{trace}", format_outcome(&report)).trim_end())?;
-    }
+        format!("{}\n\n{trace}", format_outcome(report))
+            .trim_end()
+            .to_owned()
+    })?;
     Ok(match report.outcome {
         ReplayStatus::Reproduced | ReplayStatus::OtherViolation => ExitStatus::Violation,
         ReplayStatus::NotApplicable | ReplayStatus::Gone => ExitStatus::Success,
@@ -54,6 +55,9 @@ fn format_outcome(report: &ReplayReport) -> String {
     match (&report.violation, report.outcome) {
         (Some(violation), ReplayStatus::Reproduced) => {
             format!("Reproduced. {}", format_violation(violation))
+        }
+        (Some(violation), _) => {
+            format!("Another property fails. {}", format_violation(violation))
         }
         _ => format!("Not reproduced: {}", report.message),
     }

@@ -1,12 +1,15 @@
 //! `fleetcheck report`.
 
+use std::path::Path;
+
 use anyhow::Result;
 use clap::Args;
 
-use crate::arguments::{LogArguments, OutputArguments};
+use crate::arguments::LogArguments;
 use crate::exit::ExitStatus;
-use crate::output::emit_result;
-use crate::runner::load_result;
+use crate::output::OutputArguments;
+use crate::output::text::ScheduleSource;
+use crate::runner::RunReference;
 
 #[derive(Args, Debug)]
 #[command(after_help = "\
@@ -16,7 +19,7 @@ Examples:
   fleetcheck report result.json --itf-out trace.itf.json")]
 pub struct ReportArguments {
     /// A run id, or a file that holds the output of --json
-    run: String,
+    run: RunReference,
     #[command(flatten)]
     output: OutputArguments,
     #[command(flatten)]
@@ -24,7 +27,17 @@ pub struct ReportArguments {
 }
 
 pub fn run_report(arguments: &ReportArguments) -> Result<ExitStatus> {
-    let result = load_result(&arguments.run, &arguments.log)?;
-    emit_result(&result, &arguments.output.with_log(&arguments.log))?;
+    let ReportArguments { run, output, log } = arguments;
+    let result = run.load_result(log)?;
+    let mut inputs = vec![Path::new(&result.model_file)];
+    let source = match run {
+        RunReference::Id(_) => ScheduleSource::Log(log),
+        RunReference::File(path) => {
+            inputs.push(path);
+            ScheduleSource::ResultFile(path)
+        }
+    };
+    output.validate_paths(log.list_inputs(inputs))?;
+    output.emit_result(&result, source)?;
     Ok(ExitStatus::Success)
 }

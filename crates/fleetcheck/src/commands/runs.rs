@@ -5,14 +5,17 @@ use clap::Args;
 use fleetcheck_cluster::RunId;
 use fleetcheck_cluster::local::LocalLog;
 use fleetcheck_cluster::log::RunSummary;
+use fleetcheck_job::RunResult;
+use fleetcheck_protocol::status::LiveStatus;
 use serde_json::json;
 
 use super::cluster_arguments::{ClientArguments, TimeoutArgument};
-use crate::arguments::{LogArguments, OutputArguments, RunArguments};
+use crate::arguments::{LogArguments, RunArguments};
+use crate::console::print_value;
 use crate::exit::{CommandError, ExitStatus};
 use crate::output::status::{format_live_run, format_run_table};
-use crate::output::{print_json, print_stdout, text};
-use crate::runner::load_run;
+use crate::output::text::{ScheduleSource, format_result};
+use crate::runner::{connect_client, load_run};
 
 #[derive(Args, Debug)]
 #[command(after_help = "\
@@ -78,10 +81,19 @@ struct QueryArguments {
     json: bool,
 }
 
+/// The output of `status --json`.
+#[derive(serde::Serialize)]
+struct StatusReport<'a> {
+    #[serde(flatten)]
+    result: &'a RunResult,
+    phase: String,
+    live: &'a LiveStatus,
+}
+
 impl QueryArguments {
     fn list_runs(&self, max_count: usize) -> Result<Vec<RunSummary>> {
         match &self.log.cluster {
-            Some(path) => Ok(self.timeout.create_client(path)?.list_runs(max_count)?),
+            Some(path) => Ok(connect_client(path, self.timeout.timeout)?.list_runs(max_count)?),
             None => LocalLog::new(&self.log.get_data_directory()?).list_runs(max_count),
         }
     }
@@ -98,11 +110,8 @@ pub fn run_submit(arguments: &SubmitArguments) -> Result<ExitStatus> {
     let id = client
         .submit_run(&submission)
         .with_context(|| format!("cannot submit the run with --key {}", submission.key))?;
-    if arguments.json {
-        print_json(&json!({"run_id": id.to_string(), "key": submission.key}))?;
-    } else {
-        print_stdout(&id.to_string())?;
-    }
+    let receipt = json!({"run_id": id.to_string(), "key": submission.key});
+    print_value(receipt, arguments.json, |_| id.to_string())?;
     Ok(ExitStatus::Success)
 }
 
@@ -116,45 +125,29 @@ pub fn run_status(arguments: &StatusArguments) -> Result<ExitStatus> {
     };
     let status = load_run(id, &query.log, query.timeout.timeout)?;
     let result = status.run.get_result()?;
-    if query.json {
-        #[derive(serde::Serialize)]
-        struct Report<'a, Result, Live> {
-            #[serde(flatten)]
-            result: &'a Result,
-            phase: String,
-            live: &'a Live,
-        }
-        print_json(&Report {
-            result: &result,
-            phase: status.run.get_phase().to_string(),
-            live: &status.live,
-        })?;
-    } else if status.run.outcome.is_some() {
-        let output = OutputArguments::default().with_log(&query.log);
-        print_stdout(&text::format_result(&result, &output))?;
-    } else {
-        print_stdout(&format_live_run(&status))?;
-    }
+    let report = StatusReport {
+        result: &result,
+        phase: status.run.get_phase().to_string(),
+        live: &status.live,
+    };
+    print_value(report, query.json, |_| match status.run.outcome {
+        Some(_) => format_result(&result, ScheduleSource::Log(&query.log)),
+        None => format_live_run(&status),
+    })?;
     Ok(result.verdict.into())
 }
 
 pub fn run_cancel(arguments: &CancelArguments) -> Result<ExitStatus> {
     let mut client = arguments.client.create_client()?;
     let run = client.cancel_run(arguments.run)?.run;
-    if arguments.json {
-        print_json(&run.create_summary())?;
-    } else {
-        print_stdout(&format!("run {}: {}", run.id, run.get_phase()))?;
-    }
+    print_value(run.create_summary(), arguments.json, |summary| {
+        format!("run {}: {}", summary.id, summary.phase)
+    })?;
     Ok(ExitStatus::Success)
 }
 
 pub fn run_runs(arguments: &RunsArguments) -> Result<ExitStatus> {
     let runs = arguments.query.list_runs(arguments.limit)?;
-    if arguments.query.json {
-        print_json(&runs)?;
-    } else {
-        print_stdout(&format_run_table(&runs))?;
-    }
+    print_value(&runs[..], arguments.query.json, format_run_table)?;
     Ok(ExitStatus::Success)
 }

@@ -8,9 +8,11 @@ use clap::Args;
 use fleetcheck_job::RunResult;
 use itertools::Itertools;
 
-use crate::arguments::{OutputArguments, ResourceArguments, TargetArguments};
+use crate::arguments::{ResourceArguments, TargetArguments};
+use crate::console::{print_stdout, print_value};
 use crate::exit::{ExitStatus, classify_error};
-use crate::output::{print_json, print_stdout, write_artifacts, write_file};
+use crate::files::{validate_outputs, write_file};
+use crate::output::OutputArguments;
 use crate::runner::{Runner, StopCondition};
 use crate::suite::{Case, CaseReport, CaseStatus, file, junit};
 
@@ -45,10 +47,22 @@ pub struct SuiteArguments {
     target: TargetArguments,
 }
 
+/// The extensions of a run's files in `--artifact-dir`.
+const ARTIFACT_EXTENSIONS: [&str; 3] = ["json", "schedule.json", "html"];
+
 pub fn run_suite(arguments: &SuiteArguments) -> Result<ExitStatus> {
     let stop = StopCondition::new(arguments.deadline)?;
     let filter = arguments.filter.as_deref().unwrap_or_default();
     let cases = file::load_cases(&arguments.suite, filter, &arguments.resources)?;
+    let artifacts = (arguments.artifact_dir.iter())
+        .flat_map(|directory| list_artifact_paths(directory, &cases))
+        .collect_vec();
+    let outputs = arguments.junit.iter().chain(artifacts.iter().flatten());
+    let models = cases.iter().map(|case| Path::new(&case.spec.file_name));
+    let log = &arguments.target.log;
+    let inputs = log.list_inputs(models.chain([&*arguments.suite]));
+    validate_outputs(outputs.map(PathBuf::as_path), inputs)?;
+
     let mut runner = Runner::new(&arguments.target, &arguments.resources)?;
     let mut reports = Vec::new();
     for (index, case) in cases.iter().enumerate() {
@@ -56,29 +70,31 @@ pub fn run_suite(arguments: &SuiteArguments) -> Result<ExitStatus> {
         if !arguments.json {
             print_stdout(&format_case(&report))?;
         }
-        if let (Some(directory), Some(result)) = (&arguments.artifact_dir, &report.result) {
-            write_case_artifacts(directory, &create_file_stem(index, &case.name), result)?;
+        if let (Some(paths), Some(result)) = (artifacts.get(index), &report.result) {
+            write_artifacts(paths.clone(), result)?;
         }
         reports.push(report);
     }
     if let Some(path) = &arguments.junit {
-        write_file(
-            path,
-            &junit::format_junit(&arguments.suite.to_string_lossy(), &reports)?,
-        )?;
+        let suite_name = arguments.suite.to_string_lossy();
+        write_file(path, &junit::format_junit(&suite_name, &reports, log)?)?;
     }
+    print_summary(&reports, arguments.json)
+}
+
+/// Prints the count of each status, or all `reports` as JSON, and returns the exit status.
+fn print_summary(reports: &[CaseReport], is_json: bool) -> Result<ExitStatus> {
     let statuses = reports.iter().map(|report| report.status).sorted();
-    let status = statuses.clone().next_back().unwrap_or(CaseStatus::Passed);
-    if arguments.json {
-        print_json(&SuiteReport {
-            status,
-            runs: &reports,
-        })?;
-    } else {
+    let status = statuses.clone().max().unwrap_or(CaseStatus::Passed);
+    let summary = SuiteReport {
+        status,
+        runs: reports,
+    };
+    print_value(summary, is_json, |_| {
         let mut counts = (statuses.dedup_with_count())
             .map(|(count, status)| format!("{count} {}", status.get_label()));
-        print_stdout(&format!("\n{}", counts.join(", ")))?;
-    }
+        format!("\n{}", counts.join(", "))
+    })?;
     Ok(status.into())
 }
 
@@ -122,25 +138,23 @@ fn format_case(report: &CaseReport) -> String {
     )
 }
 
-/// Derives a portable file name from a case name. `index` keeps similar names distinct.
-fn create_file_stem(index: usize, name: &str) -> String {
-    let words = name.split(|character: char| !character.is_ascii_alphanumeric());
-    format!(
-        "{:02}-{:.100}",
-        index + 1,
-        words.filter(|word| !word.is_empty()).join("-")
-    )
+/// Derives portable file names from the case names. A number keeps similar names distinct.
+fn list_artifact_paths(directory: &Path, cases: &[Case]) -> Vec<[PathBuf; 3]> {
+    let list_paths = |(case, number): (&Case, usize)| {
+        let words = (case.name).split(|character: char| !character.is_ascii_alphanumeric());
+        let stem = words.filter(|word| !word.is_empty()).join("-");
+        ARTIFACT_EXTENSIONS
+            .map(|extension| directory.join(format!("{number:02}-{stem:.100}.{extension}")))
+    };
+    cases.iter().zip(1..).map(list_paths).collect()
 }
 
-fn write_case_artifacts(directory: &Path, stem: &str, result: &RunResult) -> Result<()> {
-    write_file(
-        &directory.join(format!("{stem}.json")),
-        &serde_json::to_string(result)?,
-    )?;
+fn write_artifacts([json, schedule, report]: [PathBuf; 3], result: &RunResult) -> Result<()> {
+    write_file(&json, &serde_json::to_string(result)?)?;
     let output = OutputArguments {
-        schedule_out: Some(directory.join(format!("{stem}.schedule.json"))),
-        report: Some(directory.join(format!("{stem}.html"))),
+        schedule_out: Some(schedule),
+        report: Some(report),
         ..OutputArguments::default()
     };
-    write_artifacts(result, &output)
+    output.write_files(result)
 }

@@ -1,15 +1,18 @@
 //! `fleetcheck wait`.
 
+use std::path::Path;
 use std::time::Duration;
 
 use anyhow::Result;
 use clap::Args;
 use fleetcheck_cluster::RunId;
+use fleetcheck_cluster::client::DEFAULT_TIMEOUT;
 
-use crate::arguments::{LogArguments, OutputArguments};
+use crate::arguments::LogArguments;
 use crate::exit::ExitStatus;
-use crate::output::emit_result;
-use crate::runner::{RunFollower, StopCondition, connect_client, load_result};
+use crate::output::OutputArguments;
+use crate::output::text::ScheduleSource;
+use crate::runner::{RunFollower, RunReference, StopCondition, connect_client};
 
 #[derive(Args, Debug)]
 #[command(after_help = "\
@@ -30,10 +33,19 @@ pub struct WaitArguments {
 }
 
 pub fn run_wait(arguments: &WaitArguments) -> Result<ExitStatus> {
-    let result = match &arguments.log.cluster {
-        Some(file) => RunFollower::Remote(&mut connect_client(file)?, file)
-            .wait_for_result(arguments.run, &StopCondition::new(arguments.timeout)?)?,
-        None => load_result(&arguments.run.to_string(), &arguments.log)?,
+    let WaitArguments {
+        run,
+        timeout,
+        log,
+        output,
+    } = arguments;
+    output.validate_paths(log.list_inputs([]))?;
+    let result = match &log.cluster {
+        Some(file) => RunFollower::Remote(&mut connect_client(file, DEFAULT_TIMEOUT)?, file)
+            .wait_for_result(*run, &StopCondition::new(*timeout)?)?,
+        None => RunReference::Id(*run).load_result(log)?,
     };
-    emit_result(&result, &arguments.output.with_log(&arguments.log))
+    // Only the result names the model.
+    output.validate_paths(log.list_inputs([Path::new(&result.model_file)]))?;
+    output.emit_result(&result, ScheduleSource::Log(log))
 }

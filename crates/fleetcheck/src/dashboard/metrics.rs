@@ -60,15 +60,8 @@ const LEVEL_METRICS: &[Metric<LevelTiming>] = &[
 pub fn format_metrics(status: &ClusterStatus) -> String {
     let mut registry = Registry::with_prefix("fleetcheck");
     let live = &status.live;
-    register_gauges(
-        &mut registry,
-        CLUSTER_METRICS,
-        std::slice::from_ref(status),
-        |_| Vec::new(),
-    );
-    register_gauges(&mut registry, RUN_METRICS, live.run.as_slice(), |_| {
-        Vec::new()
-    });
+    register_gauges(&mut registry, CLUSTER_METRICS, [status], |_| vec![]);
+    register_gauges(&mut registry, RUN_METRICS, &live.run, |_| vec![]);
     register_gauges(&mut registry, WORKER_METRICS, &live.workers, |worker| {
         vec![("node", worker.node.to_string())]
     });
@@ -85,10 +78,10 @@ pub fn format_metrics(status: &ClusterStatus) -> String {
     text
 }
 
-fn register_gauges<T>(
+fn register_gauges<'a, T: 'a>(
     registry: &mut Registry,
     metrics: &[Metric<T>],
-    items: &[T],
+    items: impl IntoIterator<Item = &'a T> + Copy,
     get_labels: fn(&T) -> Labels,
 ) {
     for (name, help, get_value) in metrics {

@@ -53,32 +53,18 @@ pub fn render_status(status: &ClusterStatus) -> Markup {
 fn render_summary(status: &ClusterStatus) -> Markup {
     let up_count = status.members.iter().filter(|member| member.is_up).count();
     let leader = &status.leader;
-    let queued_runs = status.queue.iter().skip(1);
-    let mut facts = status
-        .live
-        .run
-        .as_ref()
-        .map_or_else(Vec::new, list_run_facts);
+    let nodes = format!("{up_count} of {} are up", status.members.len());
+    let leader = format!(
+        "node {} at {}, term {}",
+        leader.node_id, leader.address, leader.term
+    );
+    let queue = (status.queue.iter().skip(1)).map(|run| format!("{}: {}", run.id, run.model_file));
+    let mut facts = Vec::from_iter(status.live.run.iter().flat_map(list_run_facts));
     facts.extend([
-        (
-            "nodes",
-            vec![format!("{up_count} of {} are up", status.members.len())],
-        ),
-        (
-            "leader",
-            vec![format!(
-                "node {} at {}, term {}",
-                leader.node_id, leader.address, leader.term
-            )],
-        ),
-        (
-            "queued runs",
-            queued_runs
-                .map(|run| format!("{}: {}", run.id, run.model_file))
-                .collect(),
-        ),
+        ("nodes", vec![nodes]),
+        ("leader", vec![leader]),
+        ("queued runs", queue.collect()),
     ]);
-    facts.retain(|(_, values)| !values.is_empty());
     html! { section #progress { h2 { "Progress" } (render_facts(&facts)) } }
 }
 
@@ -90,28 +76,15 @@ fn list_run_facts(run: &RunStatus) -> Vec<Fact> {
         "ended"
     };
     let rate = progress.state_count as f64 / run.elapsed.as_secs_f64().max(0.001);
+    let (states, rate) = (HumanCount(progress.state_count), HumanCount(rate as u64));
+    let queued = HumanCount(progress.queued_count);
+    let (members, lost) = (run.member_count, run.eviction_count);
     [
         ("run", format!("{}, {phase}, {:.0?}", run.run, run.elapsed)),
         ("depth", progress.depth.to_string()),
-        (
-            "distinct states",
-            format!(
-                "{} ({} per second)",
-                HumanCount(progress.state_count),
-                HumanCount(rate as u64)
-            ),
-        ),
-        (
-            "queued states",
-            HumanCount(progress.queued_count).to_string(),
-        ),
-        (
-            "workers",
-            format!(
-                "{} in the run, {} lost",
-                run.member_count, run.eviction_count
-            ),
-        ),
+        ("distinct states", format!("{states} ({rate} per second)")),
+        ("queued states", queued.to_string()),
+        ("workers", format!("{members} in the run, {lost} lost")),
     ]
     .map(|(label, value)| (label, vec![value]))
     .into()

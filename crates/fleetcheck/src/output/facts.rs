@@ -4,6 +4,8 @@ use fleetcheck_job::{PartialOrderReduction, PropertyKind, RunResult, Verdict};
 use indicatif::HumanCount;
 use itertools::Itertools;
 
+use super::text::format_overrides;
+
 const VALUE_WIDTH: usize = 76;
 
 /// A label and its values. A fact without values is not shown.
@@ -11,44 +13,28 @@ pub type Fact = (&'static str, Vec<String>);
 
 /// Lists what the text and the HTML report state about `result`.
 pub fn list_facts(result: &RunResult) -> Vec<Fact> {
-    let overrides = result.constants.iter();
+    let detail = (result.violation.iter()).filter_map(|violation| violation.detail.clone());
+    let model = format!("{} (SHA-256 {:.12})", result.model_file, result.model_hash);
     let defaults = (result.bounds.constants.iter())
-        .filter(|constant| !result.constants.contains_key(&constant.name));
+        .filter(|constant| !result.constants.contains_key(&constant.name))
+        .map(|constant| format!("{}={}", constant.name, constant.value));
     let mut facts = vec![
-        (
-            "model",
-            vec![format!(
-                "{} (SHA-256 {:.12})",
-                result.model_file, result.model_hash
-            )],
-        ),
-        (
-            "overrides",
-            join_words(overrides.map(|(name, value)| format!("{name}={value}"))),
-        ),
-        (
-            "other constants",
-            join_words(defaults.map(|constant| format!("{}={}", constant.name, constant.value))),
-        ),
+        ("detail", detail.collect()),
+        ("model", vec![model]),
+        ("overrides", join_words(format_overrides(&result.constants))),
+        ("other constants", join_words(defaults)),
     ];
-    let detail = result
-        .violation
-        .as_ref()
-        .and_then(|violation| violation.detail.clone());
-    facts.insert(0, ("detail", detail.into_iter().collect()));
     if result.verdict != Verdict::Incomplete {
         facts.extend(list_search_facts(result));
+        facts.extend(list_coverage_facts(result));
     }
     let run = match &result.run_id {
         Some(run_id) if result.saved => format!("saved as run {run_id}"),
         _ => "not saved".to_owned(),
     };
     let (seconds, version) = (result.elapsed_seconds, &result.checker_version);
-    facts.push((
-        "result",
-        vec![format!("{run}, {seconds:.2} s, fleetcheck {version}")],
-    ));
-    facts.retain(|(_, values)| !values.is_empty());
+    let summary = format!("{run}, {seconds:.2} s, fleetcheck {version}");
+    facts.push(("result", vec![summary]));
     facts
 }
 
@@ -70,54 +56,42 @@ fn list_search_facts(result: &RunResult) -> Vec<Fact> {
         );
         states += &format!(" orbits of {concrete_count} concrete states");
     }
-    let checked = result.properties_checked.iter();
-    let unchecked = result.properties_not_checked.iter();
-    let quote_names = |names: &[String]| names.iter().map(|name| format!("{name:?}")).collect();
-    let mut facts = vec![
+    let transitions = HumanCount(result.transitions).to_string();
+    vec![
         ("states", vec![states]),
-        (
-            "transitions",
-            vec![HumanCount(result.transitions).to_string()],
-        ),
+        ("transitions", vec![transitions]),
         ("state digest", vec![result.state_digest.clone()]),
         ("reductions", vec![format_reductions(result)]),
         ("assumptions", quote_names(&result.bounds.assumptions)),
-    ];
-    // A search that stopped at a counterexample says nothing about the other properties or about
-    // coverage.
-    if !result.is_partial() {
-        facts.extend([
-            (
-                "checked",
-                checked
-                    .map(|entry| format_property(entry.kind, &entry.name))
-                    .collect(),
-            ),
-            (
-                "not checked",
-                unchecked
-                    .map(|entry| {
-                        format!(
-                            "{}: {}",
-                            format_property(entry.kind, &entry.name),
-                            entry.reason
-                        )
-                    })
-                    .collect(),
-            ),
-            ("rules never fired", quote_names(&result.rules_never_fired)),
-            ("covers never hit", quote_names(&result.covers_never_hit)),
-        ]);
-    } else {
-        facts.extend([
-            (
-                "rules not yet fired",
-                quote_names(&result.rules_never_fired),
-            ),
-            ("covers not yet hit", quote_names(&result.covers_never_hit)),
-        ]);
+    ]
+}
+
+fn list_coverage_facts(result: &RunResult) -> Vec<Fact> {
+    let rules = quote_names(&result.rules_never_fired);
+    let covers = quote_names(&result.covers_never_hit);
+    // A search that stopped at a counterexample says nothing about the other properties.
+    if result.is_partial() {
+        return vec![
+            ("rules not yet fired", rules),
+            ("covers not yet hit", covers),
+        ];
     }
-    facts
+    let checked =
+        (result.properties_checked.iter()).map(|entry| format_property(entry.kind, &entry.name));
+    let unchecked = result.properties_not_checked.iter().map(|entry| {
+        let property = format_property(entry.kind, &entry.name);
+        format!("{property}: {}", entry.reason)
+    });
+    vec![
+        ("checked", checked.collect()),
+        ("not checked", unchecked.collect()),
+        ("rules never fired", rules),
+        ("covers never hit", covers),
+    ]
+}
+
+fn quote_names(names: &[String]) -> Vec<String> {
+    names.iter().map(|name| format!("{name:?}")).collect()
 }
 
 fn format_property(kind: PropertyKind, name: &str) -> String {
@@ -145,11 +119,8 @@ pub fn format_reductions(result: &RunResult) -> String {
 
 /// Formats `facts` as two aligned columns, one value per line.
 pub fn format_facts(facts: &[Fact]) -> String {
-    let width = facts
-        .iter()
-        .map(|(label, _)| label.len())
-        .max()
-        .unwrap_or(0);
+    let shown = facts.iter().filter(|(_, values)| !values.is_empty());
+    let width = shown.map(|(label, _)| label.len()).max().unwrap_or(0);
     facts
         .iter()
         .flat_map(|(label, values)| {

@@ -28,7 +28,7 @@ pub fn render_page(title: &str, extra_head: &Markup, body: &Markup) -> Markup {
 pub fn render_facts(facts: &[Fact]) -> Markup {
     html! {
         dl {
-            @for (label, values) in facts {
+            @for (label, values) in facts.iter().filter(|(_, values)| !values.is_empty()) {
                 dt { (label) }
                 dd { @for value in values { div { (value) } } }
             }

@@ -1,6 +1,7 @@
 //! Traces in the Informal Trace Format (ITF) of Apalache and Quint.
 
 use fleetcheck_job::{RunResult, Violation};
+use indexmap::IndexMap;
 use itertools::Itertools;
 use serde_json::{Map, Value, json};
 
@@ -9,15 +10,12 @@ type PathValue<'a> = (&'a str, &'a str);
 
 /// Converts the trace of `violation`. Records become objects and arrays become `#map` values.
 pub fn create_trace(result: &RunResult, violation: &Violation) -> Value {
+    let mut values = IndexMap::new();
     let mut fields: Vec<PathValue> = Vec::new();
     let mut states = Vec::new();
     for (index, step) in violation.trace.iter().enumerate() {
-        for change in &step.changes {
-            match fields.iter_mut().find(|(path, _)| *path == change.field) {
-                Some((_, value)) => *value = &change.after,
-                None => fields.push((&change.field, &change.after)),
-            }
-        }
+        values.extend((step.changes.iter()).map(|change| (&*change.field, &*change.after)));
+        fields = values.clone().into_iter().collect();
         let parameters: Map<_, _> = (step.parameters.iter())
             .map(|binding| (binding.name.clone(), convert_scalar(&binding.value)))
             .collect();

@@ -10,6 +10,8 @@ use fleetcheck_protocol::status::{LevelTiming, LiveStatus, WorkerStatus};
 use indicatif::{HumanBytes, HumanCount};
 use itertools::Itertools;
 
+use super::text::format_overrides;
+
 /// The number of recent levels and of recent events that are shown.
 const RECENT_COUNT: usize = 10;
 const WORKER_HEADER: [&str; 7] = [
@@ -35,9 +37,7 @@ pub fn format_run_table(runs: &[RunSummary]) -> String {
             HumanCount(run.states).to_string(),
             humantime::format_rfc3339_seconds(submitted_at).to_string(),
             run.model_file.clone(),
-            (run.constants.iter())
-                .map(|(name, value)| format!("{name}={value}"))
-                .join(" "),
+            format_overrides(&run.constants).join(" "),
         ]
     });
     format_table(

@@ -1,20 +1,35 @@
 //! Results as plain text.
 
+use std::collections::BTreeMap;
+use std::ffi::OsStr;
+use std::path::Path;
+
 use fleetcheck_job::{Binding, PropertyKind, RunResult, TraceStep, Verdict, Violation};
 use indicatif::HumanCount;
 use itertools::Itertools;
 
 use super::facts::{format_facts, list_facts};
-use crate::arguments::OutputArguments;
+use crate::arguments::LogArguments;
+
+/// Where the printed `replay` command gets its schedule.
+#[derive(Clone, Copy)]
+pub enum ScheduleSource<'a> {
+    /// A schedule file.
+    File(&'a Path),
+    /// A file that holds the result. Its `run_id` may belong to the log of another machine.
+    ResultFile(&'a Path),
+    /// The log that holds the run.
+    Log(&'a LogArguments),
+}
 
 /// Formats the headline, the trace, the facts and the commands that continue from `result`.
-pub fn format_result(result: &RunResult, output: &OutputArguments) -> String {
+pub fn format_result(result: &RunResult, source: ScheduleSource) -> String {
     let mut sections = vec![format_headline(result)];
     let violation = result.violation.as_ref();
     let traced = violation.filter(|violation| violation.schedule.is_some());
     sections.extend(traced.map(|violation| format_trace(&violation.trace, &result.model_file)));
     sections.push(format_facts(&list_facts(result)));
-    sections.extend(traced.map(|_| format_replay_commands(result, output)));
+    sections.extend(traced.map(|_| format_replay_commands(result, source)));
     sections.join("\n\n")
 }
 
@@ -118,28 +133,39 @@ pub fn format_trace(trace: &[TraceStep], model_file: &str) -> String {
     lines.join("\n")
 }
 
-fn format_replay_commands(result: &RunResult, output: &OutputArguments) -> String {
-    let format_replay = |schedule: &str| format_command(["replay", &result.model_file, schedule]);
-    match (&output.schedule_out, &result.run_id) {
-        (Some(path), _) => format!("Replay it:\n  {}", format_replay(&path.to_string_lossy())),
-        (None, Some(run_id)) => {
-            let export = ["report", run_id, "--schedule-out", "schedule.json"];
-            let log_options = output.log_options.iter().map(String::as_str);
-            let export = format_command(export.into_iter().chain(log_options));
-            format!(
-                "Replay it:\n  {export}\n  {}",
-                format_replay("schedule.json")
-            )
-        }
-        (None, None) => {
-            "Pass --schedule-out FILE to get a schedule for `fleetcheck replay`.".to_owned()
+fn format_replay_commands(result: &RunResult, source: ScheduleSource) -> String {
+    let model = Path::new(&result.model_file);
+    let format_replay = |schedule| format_command("replay", [model, schedule]);
+    let mut report_arguments = Vec::new();
+    match source {
+        ScheduleSource::File(path) => return format!("Replay it:\n  {}", format_replay(path)),
+        ScheduleSource::ResultFile(path) => report_arguments.push(path),
+        ScheduleSource::Log(log) => {
+            report_arguments.extend(result.run_id.as_deref().map(Path::new));
+            for (option, value) in [("--cluster", &log.cluster), ("--data-dir", &log.data_dir)] {
+                report_arguments.extend(value.iter().flat_map(|path| [Path::new(option), path]));
+            }
         }
     }
+    let schedule = Path::new("schedule.json");
+    report_arguments.extend([Path::new("--schedule-out"), schedule]);
+    let export = format_command("report", report_arguments);
+    format!("Replay it:\n  {export}\n  {}", format_replay(schedule))
 }
 
 /// Formats a `fleetcheck` command line for a POSIX shell.
-pub fn format_command<'a>(arguments: impl IntoIterator<Item = &'a str>) -> String {
-    let words = std::iter::once("fleetcheck").chain(arguments);
-    let command = shlex::Quoter::new().allow_nul(true).join(words);
-    command.expect("a quoter that allows NUL accepts every word")
+pub fn format_command(name: &str, arguments: impl IntoIterator<Item: AsRef<OsStr>>) -> String {
+    let quoter = shlex::Quoter::new().allow_nul(true);
+    let mut words = arguments.into_iter().map(|argument| {
+        let text = argument.as_ref().to_string_lossy();
+        let word = quoter.quote(&text);
+        word.expect("a quoter that allows NUL accepts every word")
+            .into_owned()
+    });
+    format!("fleetcheck {name} {}", words.join(" "))
+}
+
+/// Formats each override of a constant as `NAME=VALUE`.
+pub fn format_overrides(constants: &BTreeMap<String, String>) -> impl Iterator<Item = String> {
+    (constants.iter()).map(|(name, value)| format!("{name}={value}"))
 }

@@ -6,8 +6,8 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result};
 use fleetcheck_job::RunSpec;
 
+use crate::console::print_stderr;
 use crate::exit::CommandError;
-use crate::output::print_stderr;
 
 /// The directory of one run's segments. Its name depends only on the command, so the same command
 /// finds it again. It is locked while the run is alive.

@@ -1,6 +1,7 @@
 //! A search in this process.
 
 use std::sync::mpsc::{self, RecvTimeoutError};
+use std::time::Duration;
 
 use anyhow::Result;
 use fleetcheck_engine::{EngineError, Node, Participant, Resources, Summary, Tally, run_alone};
@@ -8,9 +9,13 @@ use fleetcheck_job::{
     MODEL_STACK_BYTES, RunSpec, get_default_memory_limit, get_default_thread_count,
 };
 
+use super::StopCondition;
 use super::directory::RunDirectory;
-use super::{Attempt, POLL_INTERVAL, StopCondition};
+use super::machine::Attempt;
 use crate::progress::ProgressDisplay;
+
+/// How often the search updates its progress and tests its [`StopCondition`].
+const POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 /// Searches until there is a verdict, a resource is exhausted, or `stop` applies.
 pub fn search_locally(
@@ -19,15 +24,10 @@ pub fn search_locally(
     stop: &StopCondition,
 ) -> Result<Attempt> {
     let job = fleetcheck_job::prepare(spec)?;
+    let options = &spec.options;
     let resources = Resources {
-        thread_count: spec
-            .options
-            .thread_count
-            .unwrap_or_else(get_default_thread_count),
-        memory_limit: spec
-            .options
-            .memory_limit
-            .unwrap_or_else(get_default_memory_limit),
+        thread_count: (options.thread_count).unwrap_or_else(get_default_thread_count),
+        memory_limit: (options.memory_limit).unwrap_or_else(get_default_memory_limit),
         directory: Some(directory.path.join("engine")),
         identity: directory.identity,
     };

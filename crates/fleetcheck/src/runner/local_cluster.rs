@@ -1,6 +1,7 @@
 //! A search on node processes that this command starts and ends.
 
 use std::fs;
+use std::path::Path;
 
 use anyhow::{Context, Result};
 use fleetcheck_cluster::config::ClusterConfig;
@@ -8,9 +9,11 @@ use fleetcheck_cluster::launcher::{LaunchOptions, LocalCluster};
 use fleetcheck_cluster::log::Submission;
 use fleetcheck_job::{RunResult, Verdict};
 
-use super::{Attempt, RunFollower, StopCondition};
+use super::directory::RunDirectory;
+use super::machine::Attempt;
+use super::{RunFollower, StopCondition};
+use crate::console::print_stderr;
 use crate::exit::CommandError;
-use crate::output::print_stderr;
 
 /// Exists in the directory of the nodes once all of them have joined the cluster.
 const FORMED_MARKER: &str = "formed";
@@ -19,10 +22,17 @@ const FORMED_MARKER: &str = "formed";
 pub fn search_on_local_cluster(
     submission: &Submission,
     worker_count: usize,
-    options: &LaunchOptions,
+    data_directory: &Path,
+    directory: &RunDirectory,
     stop: &StopCondition,
 ) -> Result<Attempt> {
-    let mut cluster = start_cluster(worker_count, options).context(CommandError::Incomplete(
+    let options = LaunchOptions {
+        data_directory: data_directory.to_owned(),
+        nodes_directory: directory.path.join("cluster"),
+        thread_count: submission.spec.options.thread_count,
+        memory_limit: submission.spec.options.memory_limit,
+    };
+    let mut cluster = start_cluster(worker_count, &options).context(CommandError::Incomplete(
         "cannot start the local cluster".to_owned(),
     ))?;
     // A restarted cluster resumes its run, and the constant key selects that run.

@@ -5,7 +5,6 @@ use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use fleetcheck_cluster::RunId;
-use fleetcheck_cluster::api::RunStatus;
 use fleetcheck_cluster::client::{Client, ClientError, DEFAULT_TIMEOUT};
 use fleetcheck_cluster::config::ClusterConfig;
 use fleetcheck_cluster::launcher::LocalCluster;
@@ -13,8 +12,8 @@ use fleetcheck_cluster::log::{Run, Submission};
 use fleetcheck_job::RunResult;
 
 use super::{StopCondition, StopReason};
-use crate::exit::CommandError;
-use crate::output::print_stderr;
+use crate::console::print_stderr;
+use crate::exit::{CommandError, mark_invalid};
 use crate::output::text::format_command;
 use crate::progress::{ProgressDisplay, summarize_run};
 
@@ -24,10 +23,15 @@ const STATUS_WAIT: Duration = Duration::from_millis(500);
 /// The timeout of a first attempt. It is short, so that a signal takes effect soon.
 const FIRST_TIMEOUT: Duration = Duration::from_secs(2);
 
-pub fn connect_client(cluster_file: &Path) -> Result<Client> {
-    ClusterConfig::load(cluster_file)
-        .and_then(|config| Client::new(&config))
-        .map_err(|error| CommandError::Invalid(format!("{error:#}")).into())
+pub fn load_config(cluster_file: &Path) -> Result<ClusterConfig> {
+    ClusterConfig::load(cluster_file).map_err(mark_invalid)
+}
+
+/// Creates a client whose requests wait at most `timeout` for a leader.
+pub fn connect_client(cluster_file: &Path, timeout: Duration) -> Result<Client> {
+    let mut client = Client::new(&load_config(cluster_file)?).map_err(mark_invalid)?;
+    client.set_timeout(timeout);
+    Ok(client)
 }
 
 pub enum RunFollower<'a> {
@@ -88,9 +92,8 @@ impl RunFollower<'_> {
         let mut display = ProgressDisplay::new();
         let mut last_run = None;
         loop {
-            let status: RunStatus = match self.retry_request(stop, None, |client| {
-                client.wait_for_run(run_id, STATUS_WAIT)
-            })? {
+            let request = |client: &mut Client| client.wait_for_run(run_id, STATUS_WAIT);
+            let status = match self.retry_request(stop, None, request)? {
                 Ok(status) => status,
                 Err(reason) => return Ok((last_run, Some(reason))),
             };
@@ -156,14 +159,9 @@ impl RunFollower<'_> {
 }
 
 fn print_continuation(run_id: RunId, file: &Path) {
-    let [wait, cancel] = ["wait", "cancel"].map(|command| {
-        format_command([
-            command,
-            &run_id.to_string(),
-            "--cluster",
-            &file.to_string_lossy(),
-        ])
-    });
+    let run_id = run_id.to_string();
+    let arguments = [run_id.as_ref(), "--cluster".as_ref(), file];
+    let [wait, cancel] = ["wait", "cancel"].map(|name| format_command(name, arguments));
     print_stderr(&format!(
         "The run continues on the cluster. Use one of:\n  {wait}\n  {cancel}"
     ));

@@ -1,6 +1,7 @@
 //! Reads saved runs from a log or a file.
 
-use std::path::Path;
+use std::ffi::OsString;
+use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
@@ -13,14 +14,12 @@ use fleetcheck_job::{RunResult, check_format_version};
 use super::connect_client;
 use crate::arguments::LogArguments;
 use crate::exit::CommandError;
-use crate::output::read_text_file;
+use crate::files::read_text_file;
 
 /// Returns run `run_id` of `log`. `timeout` limits the wait for the leader of a cluster.
 pub fn load_run(run_id: RunId, log: &LogArguments, timeout: Duration) -> Result<RunStatus> {
     if let Some(file) = &log.cluster {
-        let mut client = connect_client(file)?;
-        client.set_timeout(timeout);
-        return Ok(client.wait_for_run(run_id, Duration::ZERO)?);
+        return Ok(connect_client(file, timeout)?.wait_for_run(run_id, Duration::ZERO)?);
     }
     let directory = log.get_data_directory()?;
     let run = LocalLog::new(&directory)
@@ -37,15 +36,31 @@ pub fn load_run(run_id: RunId, log: &LogArguments, timeout: Duration) -> Result<
     })
 }
 
-/// Returns the result that `reference` names: a run id in `log`, or else a file with the output
-/// of `--json`.
-pub fn load_result(reference: &str, log: &LogArguments) -> Result<RunResult> {
-    let Ok(run_id) = reference.parse() else {
-        return parse_result(&read_text_file(Path::new(reference))?).with_context(|| {
-            CommandError::Invalid(format!("{reference} does not hold the result of a run"))
-        });
-    };
-    Ok(load_run(run_id, log, DEFAULT_TIMEOUT)?.run.get_result()?)
+/// A saved run as the user names it.
+#[derive(Clone, Debug)]
+pub enum RunReference {
+    Id(RunId),
+    /// A file with the output of `--json`.
+    File(PathBuf),
+}
+
+impl From<OsString> for RunReference {
+    fn from(text: OsString) -> Self {
+        let run_id = text.to_str().and_then(|text| text.parse().ok());
+        run_id.map_or_else(|| Self::File(text.into()), Self::Id)
+    }
+}
+
+impl RunReference {
+    pub fn load_result(&self, log: &LogArguments) -> Result<RunResult> {
+        match self {
+            Self::Id(run_id) => Ok(load_run(*run_id, log, DEFAULT_TIMEOUT)?.run.get_result()?),
+            Self::File(path) => parse_result(&read_text_file(path)?).with_context(|| {
+                let path = path.display();
+                CommandError::Invalid(format!("{path} does not hold the result of a run"))
+            }),
+        }
+    }
 }
 
 fn parse_result(text: &str) -> Result<RunResult> {

@@ -4,14 +4,15 @@ use std::collections::BTreeMap;
 use std::path::Path;
 
 use anyhow::{Context, Result, bail, ensure};
-use fleetcheck_job::Verdict;
+use fleetcheck_engine::DeadlockMode;
+use fleetcheck_job::{PartialOrderReduction, Verdict};
 use itertools::Itertools;
 use serde::Deserialize;
 
 use super::{Case, Expectation};
-use crate::arguments::{Deadlock, Por, ResourceArguments, RunArguments, Switch};
+use crate::arguments::{ResourceArguments, RunArguments, Switch};
 use crate::exit::CommandError;
-use crate::output::read_text_file;
+use crate::files::read_text_file;
 
 const SUITE_VERSION: u32 = 1;
 
@@ -31,9 +32,9 @@ struct Entry {
     #[serde(default)]
     constants: BTreeMap<String, toml::Value>,
     #[serde(default)]
-    por: Por,
+    por: PartialOrderReduction,
     symmetry: Option<Switch>,
-    deadlock: Option<Deadlock>,
+    deadlock: Option<DeadlockMode>,
     #[serde(default)]
     skip_liveness: bool,
     max_depth: Option<u32>,
@@ -69,13 +70,8 @@ fn parse_cases(
         suite.version
     );
     ensure!(!suite.run.is_empty(), "it has no [[run]] table");
-    if let Some(name) = suite
-        .run
-        .iter()
-        .map(|entry| &entry.name)
-        .duplicates()
-        .next()
-    {
+    let names = suite.run.iter().map(|entry| &entry.name);
+    if let Some(name) = names.duplicates().next() {
         bail!("two runs have the name {name:?}");
     }
     let mut sized_cases = Vec::new();

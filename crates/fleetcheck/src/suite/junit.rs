@@ -5,24 +5,26 @@ use fleetcheck_job::escape_controls;
 use quick_junit::{NonSuccessKind, Report, TestCase, TestCaseStatus, TestSuite};
 
 use super::{CaseReport, CaseStatus};
-use crate::arguments::OutputArguments;
-use crate::output::text::format_result;
+use crate::arguments::LogArguments;
+use crate::output::text::{ScheduleSource, format_result};
 
 /// Formats one test case per report. An incomplete run is an error, so that it fails the gate.
-pub fn format_junit(suite_name: &str, reports: &[CaseReport]) -> Result<String> {
+/// `log` holds the runs.
+pub fn format_junit(
+    suite_name: &str,
+    reports: &[CaseReport],
+    log: &LogArguments,
+) -> Result<String> {
+    let suite_name = &escape_controls(suite_name);
     let mut suite = TestSuite::new(suite_name);
-    suite.add_test_cases(
-        reports
-            .iter()
-            .map(|report| create_test_case(suite_name, report)),
-    );
+    suite.add_test_cases((reports.iter()).map(|report| create_test_case(suite_name, report, log)));
     let mut junit = Report::new("fleetcheck");
     junit.set_time(reports.iter().map(|report| report.duration).sum());
     junit.add_test_suite(suite);
     Ok(junit.to_string()?)
 }
 
-fn create_test_case(suite_name: &str, report: &CaseReport) -> TestCase {
+fn create_test_case(suite_name: &str, report: &CaseReport, log: &LogArguments) -> TestCase {
     let mut status = match report.status {
         CaseStatus::Passed => TestCaseStatus::success(),
         CaseStatus::Failed => TestCaseStatus::non_success(NonSuccessKind::Failure),
@@ -33,10 +35,8 @@ fn create_test_case(suite_name: &str, report: &CaseReport) -> TestCase {
     let mut case = TestCase::new(escape_controls(&report.name), status);
     case.set_classname(suite_name).set_time(report.duration);
     if let Some(result) = &report.result {
-        case.set_system_out(escape_controls(&format_result(
-            result,
-            &OutputArguments::default(),
-        )));
+        let text = format_result(result, ScheduleSource::Log(log));
+        case.set_system_out(escape_controls(&text));
     }
     case
 }

@@ -6,6 +6,7 @@ pub mod junit;
 use std::time::Duration;
 
 use fleetcheck_job::{RunResult, RunSpec, Verdict};
+use itertools::Itertools;
 
 use crate::exit::ExitStatus;
 use crate::output::text::format_headline;
@@ -89,30 +90,17 @@ impl Expectation {
             );
         }
         let violation = result.violation.as_ref();
-        let differences: Vec<String> = [
-            compare_field(
-                "property",
-                self.property.as_ref(),
-                violation.map(|found| &found.property),
-            ),
-            compare_field(
-                "length",
-                self.length,
-                violation.and_then(|found| found.length),
-            ),
+        let property = violation.map(|violation| &violation.property);
+        let length = violation.and_then(|violation| violation.length);
+        let differences = [
+            compare_field("property", self.property.as_ref(), property),
+            compare_field("length", self.length, length),
             compare_field("states", self.states, Some(result.states)),
             compare_field("depth", self.depth, Some(result.depth)),
-        ]
-        .into_iter()
-        .flatten()
-        .collect();
-        if differences.is_empty() {
-            (CaseStatus::Passed, headline)
-        } else {
-            (
-                CaseStatus::Failed,
-                format!("{}. {headline}", differences.join("; ")),
-            )
+        ];
+        match differences.into_iter().flatten().join("; ") {
+            text if text.is_empty() => (CaseStatus::Passed, headline),
+            text => (CaseStatus::Failed, format!("{text}. {headline}")),
         }
     }
 }

@@ -26,14 +26,28 @@ fn trace_shows_rule_line_and_changes_and_its_commands_replay_it() {
         "  6. \"counter increments\"  model.m:5\n       count: 5 -> 6\n",
     );
 
-    let commands: Vec<_> = (output.stdout.lines())
+    assert_printed_commands_replay(&sandbox, &output.stdout);
+}
+
+#[test]
+fn commands_for_a_result_file_do_not_use_its_run_id() {
+    let result = Sandbox::new(COUNTER).check_model("--const LIMIT=6", 1);
+    let sandbox = Sandbox::new(COUNTER);
+    assert_eq!(sandbox.check_model("", 0)["run_id"], result["run_id"]);
+    sandbox.write_file("result.json", result.to_string());
+    assert_printed_commands_replay(
+        &sandbox,
+        &sandbox.run_command("report result.json", 0).stdout,
+    );
+}
+
+fn assert_printed_commands_replay(sandbox: &Sandbox, stdout: &str) {
+    let commands: Vec<_> = (stdout.lines())
         .filter_map(|line| line.strip_prefix("  fleetcheck "))
         .collect();
     sandbox.run_command(commands[0], 0);
-    assert_contains(
-        sandbox.run_command(commands[1], 1).get_first_line(),
-        "count stays small",
-    );
+    let replay = sandbox.run_command(commands[1], 1);
+    assert_contains(replay.get_first_line(), "count stays small");
 }
 
 #[test]
@@ -60,6 +74,8 @@ fn replay_reports_another_violation_on_the_way() {
         .parse_json();
     assert_eq!(replay["outcome"], "other-violation");
     assert_eq!(replay["violation"]["property"], "below two");
+    let output = sandbox.run_command("replay stricter.m schedule.json", 1);
+    assert_contains(output.get_first_line(), "Another property fails");
 }
 
 #[test]

@@ -18,7 +18,7 @@ fn invalid_usage_exits_with_2_and_names_the_cause() {
         ("check model.m --memory-limit lots", "--memory-limit"),
         ("check model.m --tuning unknown=1", "unknown"),
         ("check model.m --data-dir model.m", "model.m"),
-        ("check model.m --report model.m", "model.m"),
+        ("check model.m --local-cluster 10001", "--local-cluster"),
         ("check model.m --cluster missing.toml", "missing.toml"),
         ("replay model.m missing.json", "missing.json"),
         ("replay model.m empty.json", "empty.json"),
@@ -30,7 +30,6 @@ fn invalid_usage_exits_with_2_and_names_the_cause() {
         assert_contains(&output.stderr, cause);
         assert_eq!(output.stdout, "", "{arguments}");
     }
-    assert_eq!(sandbox.read_file("model.m"), COUNTER);
 }
 
 #[test]

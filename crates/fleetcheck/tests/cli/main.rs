@@ -11,6 +11,7 @@ mod local_cluster;
 mod model_library;
 mod node_changes;
 mod outbox;
+mod output_files;
 mod replicated_log;
 mod saved_runs;
 mod suite;

@@ -3,7 +3,7 @@
 use serde_json::{Value, json};
 
 use crate::local_cluster::TestCluster;
-use crate::support::{COUNTER, Sandbox, assert_contains};
+use crate::support::{COUNTER, OUTBOX, Sandbox, assert_contains};
 
 /// Stops at `done = true`, which is a deadlock unless a liveness property judges it.
 const TERMINATING: &str = r#"
@@ -67,7 +67,9 @@ fn liveness_is_not_checked_after_a_safety_violation() {
 
 #[test]
 fn exhausted_memory_is_incomplete_and_names_the_resource() {
-    let result = Sandbox::new(crate::support::OUTBOX).check_model("--memory-limit 1MiB", 3);
+    let output = Sandbox::new(OUTBOX).run_command("check model.m --json --memory-limit 1MiB", 3);
+    assert_contains(&output.stderr, "raise --memory-limit");
+    let result = output.parse_json();
     assert_eq!(result["saved"], false);
     assert_contains(result["incomplete_reason"].as_str().unwrap(), "memory");
 }

@@ -1,0 +1,39 @@
+//! Standard output and standard error. Control characters in text are escaped.
+
+use std::io::Write;
+
+use anyhow::{Context, Result};
+use fleetcheck_job::escape_controls;
+use serde::Serialize;
+
+/// Prints `value` as JSON if `is_json`, and otherwise the text that `format_text` returns.
+pub fn print_value<T: Serialize>(
+    value: T,
+    is_json: bool,
+    format_text: impl FnOnce(T) -> String,
+) -> Result<()> {
+    if is_json {
+        write_stdout(&serde_json::to_string(&value)?)
+    } else {
+        print_stdout(&format_text(value))
+    }
+}
+
+/// Prints `text` and a newline on stdout.
+pub fn print_stdout(text: &str) -> Result<()> {
+    write_stdout(&escape_controls(text))
+}
+
+/// Prints `text` and a newline on stderr.
+pub fn print_stderr(text: &str) {
+    // A failure to write to stderr cannot be reported anywhere.
+    let _ = writeln!(std::io::stderr(), "{}", escape_controls(text));
+}
+
+fn write_stdout(text: &str) -> Result<()> {
+    match writeln!(std::io::stdout(), "{text}") {
+        // The reader, such as `head`, has exited; the exit code still carries the verdict.
+        Err(error) if error.kind() == std::io::ErrorKind::BrokenPipe => Ok(()),
+        outcome => outcome.context("cannot write to stdout"),
+    }
+}

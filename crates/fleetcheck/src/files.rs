@@ -1,0 +1,88 @@
+//! The files that the user names.
+
+use std::fs::{self, File};
+use std::io::Read;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, ensure};
+use same_file::is_same_file;
+
+use crate::exit::CommandError;
+
+const MAX_INPUT_BYTES: u64 = 256 << 20;
+
+/// Reads a file that the user named. A byte order mark selects the encoding, invalid sequences are
+/// replaced, and CRLF becomes LF.
+pub fn read_text_file(path: &Path) -> Result<String> {
+    let read_bytes = || {
+        let mut bytes = Vec::new();
+        let length = File::open(path)?
+            .take(MAX_INPUT_BYTES + 1)
+            .read_to_end(&mut bytes)?;
+        ensure!(
+            length as u64 <= MAX_INPUT_BYTES,
+            "it exceeds the limit of {} MiB",
+            MAX_INPUT_BYTES >> 20
+        );
+        Ok(bytes)
+    };
+    let bytes = read_bytes()
+        .with_context(|| CommandError::Invalid(format!("cannot read {}", path.display())))?;
+    Ok(encoding_rs::UTF_8.decode(&bytes).0.replace("\r\n", "\n"))
+}
+
+/// Writes `content` to `path` and creates missing parent directories.
+pub fn write_file(path: &Path, content: &str) -> Result<()> {
+    create_parent_directory(path)
+        .and_then(|()| fs::write(path, content))
+        .with_context(|| create_write_error(path))
+}
+
+/// Refuses `outputs` that cannot be written, or that would overwrite each other or one of
+/// `inputs`. Commands call it before they start a run. It changes no file.
+pub fn validate_outputs<'a, 'b>(
+    outputs: impl Iterator<Item = &'a Path>,
+    inputs: impl Iterator<Item = &'b Path>,
+) -> Result<()> {
+    let inputs: Vec<&Path> = inputs.collect();
+    let mut earlier_outputs = Vec::new();
+    // A device or a pipe has no content to lose, and opening it may block.
+    let is_special = |path: &Path| path.exists() && !path.is_file() && !path.is_dir();
+    for path in outputs.filter(|path| !is_special(path)) {
+        let mut validate = || {
+            let resolved = probe_output(path)?;
+            ensure!(
+                !(inputs.iter()).any(|input| is_same_file(path, input).unwrap_or(false)),
+                "it is an input of this command"
+            );
+            ensure!(
+                !earlier_outputs.contains(&resolved),
+                "another option names the same file"
+            );
+            earlier_outputs.push(resolved);
+            Ok(())
+        };
+        validate().with_context(|| create_write_error(path))?;
+    }
+    Ok(())
+}
+
+/// Opens `path` for writing without truncating it, and returns its canonical form.
+fn probe_output(path: &Path) -> std::io::Result<PathBuf> {
+    let is_new = !path.exists();
+    create_parent_directory(path)?;
+    File::options().append(true).create(true).open(path)?;
+    let resolved = path.canonicalize()?;
+    if is_new {
+        fs::remove_file(&resolved)?;
+    }
+    Ok(resolved)
+}
+
+fn create_parent_directory(path: &Path) -> std::io::Result<()> {
+    path.parent().map_or(Ok(()), fs::create_dir_all)
+}
+
+fn create_write_error(path: &Path) -> CommandError {
+    CommandError::Invalid(format!("cannot write {}", path.display()))
+}

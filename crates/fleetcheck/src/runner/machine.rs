@@ -1,0 +1,103 @@
+//! A run on this machine: its directory, its search, and its entry in the local log.
+
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Instant;
+
+use anyhow::{Context, Result};
+use fleetcheck_cluster::local::LocalLog;
+use fleetcheck_cluster::log::{Outcome, Submission};
+use fleetcheck_job::{RunResult, Verdict};
+
+use super::StopCondition;
+use super::directory::RunDirectory;
+use super::local::search_locally;
+use super::local_cluster::search_on_local_cluster;
+use crate::console::print_stderr;
+use crate::exit::CommandError;
+
+/// How a search on this machine stopped.
+pub enum Attempt {
+    Ended(RunResult),
+    /// The same command can continue from the run's directory.
+    Resumable(RunResult),
+}
+
+/// Searches in this process, or on `worker_count` local workers. The run's directory remains only
+/// if the run can resume or cannot be saved.
+pub fn execute_on_machine(
+    submission: Submission,
+    data_directory: &Path,
+    worker_count: Option<usize>,
+    stop: &StopCondition,
+) -> Result<RunResult> {
+    let start_time = Instant::now();
+    let target = describe_target(&submission, worker_count);
+    let directory = RunDirectory::acquire(data_directory, &submission.spec, &target)?;
+    let attempt = match worker_count {
+        None => search_locally(&submission.spec, &directory, stop),
+        Some(count) => {
+            search_on_local_cluster(&submission, count, data_directory, &directory, stop)
+        }
+    };
+    let add_elapsed_time = |result| RunResult {
+        elapsed_seconds: start_time.elapsed().as_secs_f64(),
+        ..result
+    };
+    let outcome = match attempt {
+        Ok(Attempt::Resumable(result)) => {
+            print_resumption(
+                &directory,
+                stop.get_reason().is_none() && worker_count.is_none(),
+            );
+            return Ok(add_elapsed_time(result));
+        }
+        Ok(Attempt::Ended(result)) => Ok(save_result(
+            data_directory,
+            submission,
+            add_elapsed_time(result),
+        )?),
+        Err(error) => Err(error),
+    };
+    directory.remove();
+    outcome
+}
+
+/// Returns what, besides the identity of the specification, must be equal for a run to resume.
+/// The log of a local cluster holds the whole submission, so all of it must match.
+fn describe_target(submission: &Submission, worker_count: Option<usize>) -> String {
+    let Submission { spec, options, .. } = submission;
+    let resources = (spec.options.thread_count, spec.options.memory_limit);
+    worker_count.map_or("process".to_owned(), |count| {
+        format!("{:?}", (count, &spec.file_name, resources, options))
+    })
+}
+
+fn print_resumption(directory: &RunDirectory, is_exhausted: bool) {
+    let action = if is_exhausted {
+        "raise --memory-limit or free disk space, and run the command again"
+    } else {
+        "run the same command again"
+    };
+    let path = directory.path.display();
+    print_stderr(&format!(
+        "To resume, {action}. To discard the run, delete {path}"
+    ));
+}
+
+/// Saves `result` in the log of this machine, unless it is incomplete.
+fn save_result(
+    data_directory: &Path,
+    submission: Submission,
+    result: RunResult,
+) -> Result<RunResult> {
+    if result.verdict == Verdict::Incomplete {
+        return Ok(result);
+    }
+    let run = LocalLog::new(data_directory)
+        .save_run(submission, Outcome::Result(Arc::new(result)))
+        .context(CommandError::Incomplete(
+            "the search finished, but its result cannot be saved".to_owned(),
+        ))?;
+    Ok(run.get_result()?)
+}

@@ -29,10 +29,20 @@ instead of after every transition.
 | `-DNCORE`; the same with `-DNOCOMP` and `-z10` | `medium` | 5 | 60.7, 62.4 |
 | `-DBFS_PAR -DNO_HC -DNO_TDH` | `medium` | 5 | 95.9 |
 
-Depth-first search beats breadth-first in every pair, so the benchmark uses it, with `-DNCORE` on
+Depth-first search beats breadth-first in every pair, so it is the benchmark's default, with `-DNCORE` on
 several cores. The gain of `-DNOCOMP` is within the noise. The expectation that `-DBFS_PAR` would be
-Spin's best parallel mode was wrong at these core counts; it was not tried on more. Its default,
+Spin's best parallel mode was wrong at these core counts. Its default,
 hash compaction, is not exact, and neither is bitstate hashing, so both are excluded.
+
+### No result on 32 processes
+
+With `-DNCORE=32`, Spin printed "out of memory" after 571,168 states of `small` and exited with status 0.
+It divides `-DMEMLIM` into one heap per process, the benchmark had sized `-DMEMLIM` for the total, and the
+first process stores far more than a 32nd of the states. Each heap now has room for all states; unused pages
+are never resident. An early stop is now reported with Spin's output.
+
+On 12 processes of a heavily loaded machine, `small` took 14 to 18 s with `-DNCORE` and 9.6 s with
+`-DBFS_PAR -DNO_HC`. That reverses the order above, so the benchmark offers both modes.
 
 ## Rumur's flags
 

@@ -31,9 +31,7 @@ struct Row {
     #[serde(default)]
     model: Option<String>,
     constants: String,
-    /// `None` for a size that has not been counted.
-    #[serde(deserialize_with = "csv::invalid_option")]
-    states: Option<u64>,
+    states: u64,
 }
 
 fn parse_rows() -> csv::Result<Vec<Row>> {
@@ -49,10 +47,10 @@ fn parse_rows() -> csv::Result<Vec<Row>> {
         .collect()
 }
 
-fn load_case(row: &Row, outbox_model: Option<&Path>, corpus: Option<&Path>) -> Result<Case> {
+fn load_case(row: &Row, corpus: Option<&Path>) -> Result<Case> {
     let workspace = get_workspace_directory();
     let path = match row.model.as_deref() {
-        None => outbox_model.map_or(workspace.join("models/outbox.m"), Path::to_path_buf),
+        None => workspace.join("models/outbox.m"),
         Some(model) => match model.strip_prefix(CORPUS_PREFIX) {
             Some(model) => corpus.context("the model needs --corpus DIR")?.join(model),
             None => workspace.join(model),
@@ -75,18 +73,12 @@ fn load_case(row: &Row, outbox_model: Option<&Path>, corpus: Option<&Path>) -> R
             .model
             .is_none()
             .then(|| workspace.join("benches/models/outbox.pml")),
-        state_count: row
-            .states
-            .context("the table has no expected state count")?,
+        state_count: row.states,
     })
 }
 
 /// Loads the cases called `names`, in that order.
-pub fn load_cases(
-    names: &[String],
-    outbox_model: Option<&Path>,
-    corpus: Option<&Path>,
-) -> Result<Vec<Case>> {
+pub fn load_cases(names: &[String], corpus: Option<&Path>) -> Result<Vec<Case>> {
     let rows = parse_rows()?;
     let known_names: Vec<&str> = rows.iter().map(|row| row.name.as_str()).collect();
     names
@@ -98,7 +90,7 @@ pub fn load_cases(
                     known_names.join(", ")
                 )
             })?;
-            load_case(row, outbox_model, corpus).with_context(|| format!("case `{name}`"))
+            load_case(row, corpus).with_context(|| format!("case `{name}`"))
         })
         .collect()
 }
@@ -108,16 +100,11 @@ mod tests {
     use super::*;
 
     #[test]
-    fn counted_cases_load_and_corpus_cases_ask_for_the_corpus() {
-        for row in parse_rows()
-            .unwrap()
-            .iter()
-            .filter(|row| row.states.is_some())
-        {
-            let result = load_case(row, None, None);
+    fn cases_load_and_corpus_cases_ask_for_the_corpus() {
+        for row in parse_rows().unwrap() {
+            let result = load_case(&row, None);
             if row
                 .model
-                .as_ref()
                 .is_some_and(|model| model.starts_with(CORPUS_PREFIX))
             {
                 assert!(result.err().unwrap().to_string().contains("--corpus"));
@@ -131,7 +118,7 @@ mod tests {
 
     #[test]
     fn unknown_case_lists_the_known_cases() {
-        let error = load_cases(&["huge".into()], None, None).err().unwrap();
+        let error = load_cases(&["huge".into()], None).err().unwrap();
         assert!(error.to_string().contains("tiny, small"));
     }
 }

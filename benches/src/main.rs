@@ -15,11 +15,14 @@ use crate::cases::Case;
 use crate::checkers::{Checker, Fleetcheck, Rumur, Spin, Workload};
 use crate::report::Series;
 
-#[derive(Clone, Copy, PartialEq, Eq, ValueEnum)]
+#[derive(Clone, Copy, ValueEnum)]
 enum CheckerName {
     Fleetcheck,
     Rumur,
+    /// Depth-first
     Spin,
+    /// Parallel breadth-first
+    SpinBfs,
 }
 
 /// Times fleetcheck beside Rumur and Spin, and checks every state count.
@@ -42,9 +45,6 @@ struct Arguments {
     /// Directory of the Murphi corpus, which the German and FLASH cases need
     #[arg(long, value_name = "DIR")]
     corpus: Option<PathBuf>,
-    /// Model of the outbox cases [default: models/outbox.m]
-    #[arg(long, value_name = "FILE")]
-    outbox_model: Option<PathBuf>,
     /// fleetcheck binary; repeat it to compare builds [default: a release build of this checkout]
     #[arg(long = "binary", value_name = "FILE")]
     binaries: Vec<PathBuf>,
@@ -59,20 +59,21 @@ fn get_workspace_directory() -> PathBuf {
 
 fn create_checkers(arguments: &Arguments) -> Result<Vec<Box<dyn Checker>>> {
     let mut checkers: Vec<Box<dyn Checker>> = Vec::new();
-    if arguments.checkers.contains(&CheckerName::Fleetcheck) {
-        let check_arguments = &arguments.check_arguments;
-        if arguments.binaries.is_empty() {
-            checkers.push(Box::new(Fleetcheck::build_release(check_arguments)?));
+    let check_arguments = &arguments.check_arguments;
+    for name in &arguments.checkers {
+        match name {
+            CheckerName::Fleetcheck if arguments.binaries.is_empty() => {
+                checkers.push(Box::new(Fleetcheck::build_release(check_arguments)?));
+            }
+            CheckerName::Fleetcheck => {
+                for binary in &arguments.binaries {
+                    checkers.push(Box::new(Fleetcheck::from_binary(binary, check_arguments)?));
+                }
+            }
+            CheckerName::Rumur => checkers.push(Box::new(Rumur)),
+            CheckerName::Spin => checkers.push(Box::new(Spin::DepthFirst)),
+            CheckerName::SpinBfs => checkers.push(Box::new(Spin::BreadthFirst)),
         }
-        for binary in &arguments.binaries {
-            checkers.push(Box::new(Fleetcheck::from_binary(binary, check_arguments)?));
-        }
-    }
-    if arguments.checkers.contains(&CheckerName::Rumur) {
-        checkers.push(Box::new(Rumur));
-    }
-    if arguments.checkers.contains(&CheckerName::Spin) {
-        checkers.push(Box::new(Spin));
     }
     Ok(checkers)
 }
@@ -107,23 +108,14 @@ fn measure_case(
 
 fn main() -> Result<()> {
     let arguments = Arguments::parse();
-    let cases = cases::load_cases(
-        &arguments.cases,
-        arguments.outbox_model.as_deref(),
-        arguments.corpus.as_deref(),
-    )?;
+    let cases = cases::load_cases(&arguments.cases, arguments.corpus.as_deref())?;
     let checkers = create_checkers(&arguments)?;
     let mut groups = Vec::new();
     // A failure late in a long benchmark must not discard the measurements before it.
     let outcome = cases.iter().try_for_each(|case| {
         arguments.threads.iter().try_for_each(|thread_count| {
-            let repeat_count = arguments.repeats.get();
-            groups.push(measure_case(
-                case,
-                &checkers,
-                thread_count.get(),
-                repeat_count,
-            )?);
+            let (thread_count, repeat_count) = (thread_count.get(), arguments.repeats.get());
+            groups.push(measure_case(case, &checkers, thread_count, repeat_count)?);
             Ok(())
         })
     });

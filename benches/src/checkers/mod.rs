@@ -103,22 +103,21 @@ mod tests {
     #[test]
     #[ignore = "needs rumur, spin and a C compiler"]
     fn rumur_and_spin_confirm_the_tiny_count_and_reject_another() {
-        let mut case = load_cases(&["tiny".into()], None, None).unwrap().remove(0);
-        for checker in [&Rumur as &dyn Checker, &Spin] {
-            let workload = Workload::create(&case, 1).unwrap();
+        let load_case = || load_cases(&["tiny".into()], None).unwrap().remove(0);
+        let (case, mut wrong_case) = (load_case(), load_case());
+        wrong_case.state_count += 1;
+        for (checker, thread_count) in [
+            (&Rumur as &dyn Checker, 1),
+            (&Spin::DepthFirst, 1),
+            (&Spin::DepthFirst, 2),
+            (&Spin::BreadthFirst, 2),
+        ] {
+            let mut workload = Workload::create(&case, thread_count).unwrap();
             checker.compile_model(&workload).unwrap();
             assert!(checker.run_check(&workload).unwrap().peak_memory_bytes > 1 << 20);
-
-            let Workload { directory, .. } = workload;
-            case.state_count += 1;
-            let workload = Workload {
-                case: &case,
-                thread_count: 1,
-                directory,
-            };
+            workload.case = &wrong_case;
             let error = checker.run_check(&workload).unwrap_err();
             assert!(error.to_string().contains("expected 190569"), "{error}");
-            case.state_count -= 1;
         }
     }
 }

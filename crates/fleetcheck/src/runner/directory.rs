@@ -18,28 +18,27 @@ pub struct RunDirectory {
 }
 
 impl RunDirectory {
-    /// Locks the first directory for `spec` and `target` that no other process holds. Runs with
-    /// different values of `target` cannot resume each other.
+    /// Locks a directory for `spec` and `target` that no other process holds, preferably one that
+    /// exists. Runs with different values of `target` cannot resume each other.
     pub fn acquire(data_directory: &Path, spec: &RunSpec, target: &str) -> Result<Self> {
-        let mut index = 0;
-        loop {
-            let identity = spec.compute_identity(&format!("{target}-{index}"));
-            let path = data_directory
-                .join("segments")
-                .join(hex::encode(&identity[..12]));
-            let lock = lock_directory(&path)
-                .with_context(|| CommandError::Invalid(format!("cannot use {}", path.display())))?;
-            match lock {
-                Some(lock) => {
-                    return Ok(Self {
-                        path,
-                        identity,
-                        _lock: lock,
-                    });
-                }
-                None => index += 1,
+        let identity = spec.compute_identity(target);
+        let parent = data_directory.join("segments");
+        let prefix = hex::encode(&identity[..12]);
+        let existing = (parent.read_dir().into_iter().flatten().flatten())
+            .filter(|entry| entry.file_name().to_string_lossy().starts_with(&prefix))
+            .map(|entry| entry.path());
+        let numbered = (0..).map(|index: u64| parent.join(format!("{prefix}-{index}")));
+        for path in existing.chain(numbered) {
+            let create_error = || CommandError::Invalid(format!("cannot use {}", path.display()));
+            if let Some(_lock) = lock_directory(&path).with_context(create_error)? {
+                return Ok(Self {
+                    path,
+                    identity,
+                    _lock,
+                });
             }
         }
+        unreachable!("the sequence of paths is infinite")
     }
 
     /// Removes the directory. A failure only wastes disk space, so it is a warning.
@@ -68,4 +67,22 @@ fn lock_directory(path: &Path) -> std::io::Result<Option<File>> {
     let locked = same_file::Handle::from_file(directory.try_clone()?)?;
     let is_current = same_file::Handle::from_path(path).is_ok_and(|current| current == locked);
     Ok(is_current.then_some(directory))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn interrupted_run_is_found_after_a_concurrent_one_has_finished() {
+        let data_directory = tempfile::tempdir().unwrap();
+        let spec = RunSpec::new("model.m", "");
+        let acquire = || RunDirectory::acquire(data_directory.path(), &spec, "process").unwrap();
+        let (finished, interrupted) = (acquire(), acquire());
+        let expected_path = interrupted.path.clone();
+        assert_ne!(finished.path, expected_path);
+        finished.remove();
+        drop(interrupted);
+        assert_eq!(acquire().path, expected_path);
+    }
 }

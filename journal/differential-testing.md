@@ -25,7 +25,7 @@ The reference explores each model once and derives the result for any options fr
 A random program without care fails in its first step, and then tests nothing. Integer expressions
 therefore carry intervals and are wrapped into range, and reads of possibly undefined variables are
 guarded. A fifth of the models drop each protection with probability 0.06. Eleven templates with
-random parameters add the known traps of reductions, which random rules rarely form.
+random parameters add the cases on which unsound reductions are known to fail, which random rules rarely form.
 
 | Budget for free variables | Seeds | Safe with 100 states or more | Safe with 1,000 or more |
 |---|---|---|---|

@@ -9,7 +9,7 @@ has no cursor, one dispatch path, no cache, no clock, and no content in its deri
 
 `outbox.m` is also the benchmark, so its state space must not change. A mechanism behind a constant
 would leave the counts alone but widen every state, and would change what the benchmark times. It
-would also lengthen the file that a newcomer reads first. Each missing mechanism therefore has a
+would also lengthen the file that a new user reads first. Each missing mechanism therefore has a
 sibling model, with 950 to 18,998 states. The cost is that no model checks a cursor together with a
 lease. Every defect of a sibling has a schedule of at most 8 steps, so fine steps find these bugs,
 not large bounds.

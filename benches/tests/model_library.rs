@@ -4,8 +4,7 @@ use std::fs;
 use std::path::Path;
 
 use fleetcheck_benchmark::model_text::override_constants;
-use fleetcheck_testkit::reference::Deadlock;
-use fleetcheck_testkit::rumur::run_rumur;
+use fleetcheck_testkit::rumur::{DeadlockMode, run_rumur};
 use rayon::prelude::*;
 use regex::Regex;
 use serde::Deserialize;
@@ -53,7 +52,7 @@ fn create_model_text(run: &Run) -> String {
 }
 
 fn confirm_run(run: &Run) {
-    let result = run_rumur(&create_model_text(run), Deadlock::Off);
+    let result = run_rumur(&create_model_text(run), DeadlockMode::Off);
     let context = format!("{}: {result:?}", run.name);
     let Some(property) = run.property.as_ref().or(run.witness.as_ref()) else {
         assert!(

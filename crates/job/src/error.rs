@@ -1,3 +1,5 @@
+//! The errors of a run.
+
 use serde::{Deserialize, Serialize};
 
 /// Why a run has no result.

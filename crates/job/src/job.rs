@@ -1,22 +1,15 @@
-//! A compiled run, and the conversion of the engine's summary into its result.
+//! A run that is parsed and compiled.
 
 use std::collections::BTreeMap;
 
-use fleetcheck_engine::{Problem, Summary, Tally};
-use fleetcheck_model::Model;
+use fleetcheck_engine::{Problem, Tally};
 use fleetcheck_murphi::TypedModel;
 use itertools::Itertools;
 use sha2::{Digest, Sha256};
 
 use crate::compile::{Compiled, compile_model};
-use crate::result::{compute_depth, format_digest};
 use crate::settings::Settings;
-use crate::symmetry::HIDDEN_FAILURE_REASON;
-use crate::trace::describe_missed_cover;
-use crate::{
-    Binding, JobError, PropertyKind, RuleCoverage, RunResult, RunSpec, Verdict, Violation,
-    check_format_version,
-};
+use crate::{Binding, JobError, RunResult, RunSpec, check_format_version};
 
 /// A run that is ready for the engine.
 pub struct Job {
@@ -100,116 +93,6 @@ impl Job {
         result.deadlock = self.settings.deadlock;
         result.declaration_hashes = hash_declarations(model);
         result
-    }
-
-    /// Creates the result of a finished search. Replays its counterexample with the interpreter.
-    pub fn finish(&self, summary: Summary) -> Result<RunResult, JobError> {
-        let model = &self.typed_model;
-        self.check_summary_shape(&summary)?;
-        self.refuse_empty_search(&summary)?;
-        let violation = match &summary.counterexample {
-            Some(counterexample) => match self.confirm_in_any_order(counterexample)? {
-                None => return Ok(self.create_incomplete(&[], HIDDEN_FAILURE_REASON)),
-                violation => violation,
-            },
-            None => (self.settings.find_missed_cover(&summary.covers_hit))
-                .map(|cover| describe_missed_cover(model, cover)),
-        };
-        let verdict = match &violation {
-            None => Verdict::Verified,
-            Some(violation) if violation.kind == PropertyKind::Witness => Verdict::Witness,
-            Some(_) => Verdict::Violation,
-        };
-        let mut covers_hit = summary.covers_hit;
-        if let (Verdict::Witness, Some(cover)) = (verdict, self.settings.witness) {
-            covers_hit[cover] = true;
-        }
-        let list_covers = |expected: bool| {
-            let covers = model.covers.iter().zip(&covers_hit);
-            let selected = covers.filter(|(_, is_hit)| **is_hit == expected);
-            selected.map(|(cover, _)| cover.name.clone()).collect()
-        };
-        let has_stopped = violation
-            .as_ref()
-            .is_some_and(Violation::has_stopped_search);
-        let (properties_checked, properties_not_checked) =
-            self.settings
-                .classify_properties(model, &covers_hit, has_stopped);
-        let rule_coverage = self.sum_rule_counts(&summary.rule_counts);
-        let unfired_rules = rule_coverage.iter().filter(|rule| rule.fired == 0);
-        let mut common = self.create_incomplete(&[], "");
-        common.bounds.reached_max_depth = summary.reached_depth_bound;
-        Ok(RunResult {
-            verdict,
-            incomplete_reason: None,
-            states: summary.states.count,
-            concrete_states: summary.concrete_state_count,
-            transitions: summary.rule_counts.iter().sum(),
-            depth: compute_depth(&summary.level_counts),
-            level_counts: summary.level_counts,
-            state_digest: format_digest(summary.states.checksum),
-            worker_states: summary.member_states,
-            stolen_chunks: summary.stolen_chunk_count,
-            violation,
-            properties_checked,
-            properties_not_checked,
-            rules_never_fired: unfired_rules.map(|rule| rule.name.clone()).collect(),
-            rule_coverage,
-            covers_hit: list_covers(true),
-            covers_never_hit: list_covers(false),
-            ..common
-        })
-    }
-
-    /// Refuses a summary whose lists do not fit the model; a short one could hide a missed cover.
-    fn check_summary_shape(&self, summary: &Summary) -> Result<(), JobError> {
-        let rule_count = self.compiled.model.get_description().rules.len();
-        let expected = (
-            rule_count,
-            self.typed_model.covers.len(),
-            summary.states.count,
-        );
-        let level_total = summary.level_counts.iter().sum();
-        let actual = (
-            summary.rule_counts.len(),
-            summary.covers_hit.len(),
-            level_total,
-        );
-        if actual == expected {
-            return Ok(());
-        }
-        Err(JobError::Internal(format!(
-            "the summary has (rules, covers, states) = {actual:?}, expected {expected:?}"
-        )))
-    }
-
-    /// Refuses a model whose start states are all discarded, in which every invariant would hold.
-    fn refuse_empty_search(&self, summary: &Summary) -> Result<(), JobError> {
-        match self.typed_model.start_states.first() {
-            Some(start_state) if summary.states.count == 0 && summary.counterexample.is_none() => {
-                Err(JobError::Invalid(format!(
-                    "{}:{}: `assume` discards every start state, so the model has no state to check",
-                    self.spec.file_name, start_state.header.span.line
-                )))
-            }
-            _ => Ok(()),
-        }
-    }
-
-    /// Sums the firings of rule instances by declaration.
-    fn sum_rule_counts(&self, instance_counts: &[u64]) -> Vec<RuleCoverage> {
-        let mut coverage = (self.typed_model.rules.iter())
-            .map(|rule| RuleCoverage {
-                name: rule.header.name.clone(),
-                line: rule.header.span.line,
-                fired: 0,
-            })
-            .collect_vec();
-        let instances = &self.compiled.model.get_description().rules;
-        for (rule, count) in instances.iter().zip(instance_counts) {
-            coverage[rule.instance.declaration as usize].fired += count;
-        }
-        coverage
     }
 }
 

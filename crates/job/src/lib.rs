@@ -7,6 +7,7 @@
 mod compile;
 mod counterexample;
 mod error;
+mod finish;
 mod job;
 mod replay;
 mod resources;

@@ -117,14 +117,14 @@ impl Settings {
 }
 
 fn refuse_unsound_options(options: &RunOptions) -> Result<(), JobError> {
-    let conflict = if options.max_depth.is_none() {
-        return Ok(());
-    } else if options.por == PartialOrderReduction::Stubborn {
-        "--por stubborn: stubborn sets can move a violation beyond the bound"
-    } else if options.witness.is_some() {
-        "--witness: a bounded search cannot show that a cover is never hit"
-    } else {
-        return Ok(());
+    let conflict = match (options.max_depth, options.por, &options.witness) {
+        (Some(_), PartialOrderReduction::Stubborn, _) => {
+            "--por stubborn: stubborn sets can move a violation beyond the bound"
+        }
+        (Some(_), _, Some(_)) => {
+            "--witness: a bounded search cannot show that a cover is never hit"
+        }
+        _ => return Ok(()),
     };
     Err(JobError::Invalid(format!(
         "--max-depth cannot be combined with {conflict}"

@@ -47,7 +47,7 @@ pub enum PartialOrderReduction {
     #[default]
     EdgeLean,
     /// Stores far fewer states of processes that mostly take private steps; turn it on for those.
-    /// It is off by default because a state costs 10 to 60 times as much, and it excludes symmetry.
+    /// It is off by default because a state costs many times as much, and it excludes symmetry.
     /// See `journal/stubborn-sets.md`.
     Stubborn,
 }

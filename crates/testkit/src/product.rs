@@ -7,7 +7,7 @@ use fleetcheck_job::{
 };
 use fleetcheck_murphi::symmetry::{analyze_symmetry, format_scalarset};
 
-use crate::reference::{Cause, Deadlock, Expectation, ExpectedViolation, Options, StateGraph};
+use crate::reference::{Cause, Expectation, ExpectedViolation, Options, StateGraph};
 
 pub const ALL_REDUCTIONS: [PartialOrderReduction; 3] = [
     PartialOrderReduction::None,
@@ -129,11 +129,7 @@ fn translate_options(graph: &StateGraph, options: &RunOptions, result: &RunResul
             && !reason.contains(&format!("{}: ", format_scalarset(model, scalarset)))
     });
     Options {
-        deadlock: match options.deadlock.expect("the tests select a deadlock mode") {
-            DeadlockMode::Off => Deadlock::Off,
-            DeadlockMode::Stuck => Deadlock::Stuck,
-            DeadlockMode::Stuttering => Deadlock::Stuttering,
-        },
+        deadlock: options.deadlock.expect("the tests select a deadlock mode"),
         check_liveness,
         max_depth: options.max_depth.map(|depth| depth as usize),
         permuted_scalarsets,

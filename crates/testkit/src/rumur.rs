@@ -3,7 +3,7 @@
 use std::path::Path;
 use std::process::Command;
 
-use crate::reference::Deadlock;
+pub use fleetcheck_engine::DeadlockMode;
 
 #[derive(Debug)]
 pub struct RumurResult {
@@ -18,7 +18,7 @@ pub struct RumurResult {
 }
 
 /// Checks the model `text`. Panics if `rumur` or the C compiler is missing or rejects it.
-pub fn run_rumur(text: &str, deadlock: Deadlock) -> RumurResult {
+pub fn run_rumur(text: &str, deadlock: DeadlockMode) -> RumurResult {
     let directory = tempfile::tempdir().expect("a temporary directory can be created");
     let directory = directory.path();
     std::fs::write(directory.join("model.m"), text).expect("the model file can be written");

@@ -1,4 +1,4 @@
-//! The outbox model against the tables in `models/expected`.
+//! The outbox model against `models/expected/sizes.tsv` and `models/suite.toml`.
 
 use itertools::Itertools;
 use serde_json::Value;
@@ -6,11 +6,7 @@ use serde_json::Value;
 use crate::support::{OUTBOX, Sandbox, TINY, assert_contains};
 
 const SIZES: &str = include_str!("../../../../models/expected/sizes.tsv");
-const DEFECTS: &str = include_str!("../../../../models/expected/defects.tsv");
-
-fn parse_rows(table: &str) -> impl Iterator<Item = Vec<&str>> {
-    table.lines().skip(1).map(|line| line.split('\t').collect())
-}
+const SUITE: &str = include_str!("../../../../models/suite.toml");
 
 fn parse_number(text: &str) -> Value {
     text.parse::<u64>().unwrap().into()
@@ -25,7 +21,8 @@ fn assert_same_states(actual: &Value, expected: &Value) {
 /// Checks the row `name` of the size table with and without each reduction, and returns the
 /// result of edge-lean without symmetry.
 fn check_size(name: &str) -> Value {
-    let row = parse_rows(SIZES).find(|row| row[0] == name).unwrap();
+    let mut rows = SIZES.lines().map(|line| line.split('\t').collect_vec());
+    let row = rows.find(|row| row[0] == name).unwrap();
     let constants = row[1]
         .split(' ')
         .map(|constant| format!("--const {constant}"))
@@ -70,39 +67,50 @@ fn medium_has_the_expected_counts_and_few_transitions() {
     assert!(ratio <= 2.3, "{ratio} transitions per state");
 }
 
-/// Checks each row of the defect table at the size that `size_options` selects.
+/// Returns the constant, the property and the schedule length of each defect of the outbox model.
+fn list_defects() -> Vec<(String, String, i64)> {
+    let suite: toml::Value = toml::from_str(SUITE).unwrap();
+    let runs = suite["run"].as_array().unwrap().iter();
+    let runs = runs.filter(|run| run["model"].as_str() == Some("outbox.m"));
+    let defects = runs.filter_map(|run| {
+        let mut constants = run["constants"].as_table()?.iter();
+        let (constant, _) = constants.find(|(_, value)| value.is_bool())?;
+        let property = run.get("property")?.as_str()?;
+        Some((
+            constant.clone(),
+            property.to_owned(),
+            run["length"].as_integer()?,
+        ))
+    });
+    defects.collect()
+}
+
+/// Checks each defect at the size that `size_options` selects.
 fn check_defects(size_options: &str, include_liveness: bool) {
     let sandbox = Sandbox::new(OUTBOX);
-    for row in parse_rows(DEFECTS).filter(|row| include_liveness || row[3] != "-") {
-        let options = format!("{size_options} --const {}=false", row[0]);
-        let result = sandbox.check_model(&format!("{options} --schedule-out first.json"), 1);
-        assert_eq!(result["violation"]["property"], row[2], "{}", row[0]);
-        if row[3] != "-" {
-            assert_eq!(
-                result["violation"]["length"],
-                parse_number(row[3]),
-                "{}",
-                row[0]
-            );
-        }
-        sandbox.check_model(
-            &format!("{options} --threads 1 --schedule-out second.json"),
-            1,
-        );
+    let mut defects = list_defects();
+    assert_eq!(defects.len(), 9);
+    defects.retain(|(constant, ..)| include_liveness || constant != "SCAN_OUTBOX");
+    for (constant, property, length) in defects {
+        let options = format!("{size_options} --const {constant}=false --schedule-out");
+        let result = sandbox.check_model(&format!("{options} first.json"), 1);
+        assert_eq!(result["violation"]["property"], property, "{constant}");
+        assert_eq!(result["violation"]["length"], length, "{constant}");
+        sandbox.check_model(&format!("{options} second.json --threads 1"), 1);
         assert_eq!(
             sandbox.read_file("first.json"),
             sandbox.read_file("second.json")
         );
 
         let replay = sandbox.run_command("replay model.m first.json", 1);
-        assert_contains(replay.get_first_line(), row[2]);
+        let parameter = if property.starts_with("document") {
+            "d"
+        } else {
+            "u"
+        };
         assert_contains(
             replay.get_first_line(),
-            if row[2].starts_with("document") {
-                "d = "
-            } else {
-                "u = "
-            },
+            &format!("{property:?} fails for {parameter} = "),
         );
     }
 }

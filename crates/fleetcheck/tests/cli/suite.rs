@@ -75,6 +75,23 @@ fn each_unexpected_field_fails_the_gate() {
 }
 
 #[test]
+fn junit_file_is_valid_xml_for_any_run_name() {
+    let sandbox = Sandbox::new(COUNTER);
+    sandbox.write_file(
+        "suite.toml",
+        SUITE.replace("larger", r"\u0000\u001b[2J\uffff]]>"),
+    );
+    sandbox.run_command("suite suite.toml --junit junit.xml", 0);
+    let xml = sandbox.read_file("junit.xml");
+    let document = roxmltree::Document::parse(&xml).unwrap();
+    let mut names = (document.descendants()).filter_map(|node| node.attribute("name"));
+    assert!(
+        names.any(|name| name == r"\u{0}\u{1b}[2J\u{ffff}]]>"),
+        "{xml}"
+    );
+}
+
+#[test]
 fn invalid_suite_is_refused_before_any_run() {
     let sandbox = Sandbox::new(COUNTER);
     for (original, replacement, cause) in [

@@ -47,8 +47,8 @@ impl Generator {
 
     fn add_behavior(&mut self, rule_count: usize) {
         self.routines.clear();
-        let mirror = self.draw_flag(0.15).then(|| self.add_wide_mirror());
-        self.run_in_scope(mirror, |generator| {
+        let wide_array = self.draw_flag(0.15).then(|| self.add_wide_array());
+        self.run_in_scope(wide_array, |generator| {
             for _ in 0..generator.choose(&[0, 1, 2, 2, 3, 4]) {
                 generator.add_routine();
             }
@@ -138,7 +138,7 @@ impl Generator {
     }
 
     /// Adds an array of up to thousands of bits that takes only a few values.
-    fn add_wide_mirror(&mut self) -> Variable {
+    fn add_wide_array(&mut self) -> Variable {
         let name = self.create_name("wide");
         let last_index = self.choose(&[8, 12, 20, 33, 64, 70, 150]);
         let high = self.choose(&[2, 100, 1 << 20, 1 << 31, 1 << 50]);

@@ -37,7 +37,7 @@ impl Generator {
             (_, 0..3) => None,
             (_, 3 | 4) => self
                 .choose_source(depth, &is_same)
-                .and_then(|s| self.generate_read(&s)),
+                .and_then(|source| self.generate_read(&source)),
             (_, 5) if depth > 0 => {
                 let condition = self.generate_condition(depth - 1);
                 let first = self.generate_value(scalar, depth - 1)?;
@@ -61,8 +61,10 @@ impl Generator {
     }
 
     fn generate_integer_in_range(&mut self, low: i64, high: i64, depth: u32) -> String {
-        if self.draw_hazard()
-            && let Some(source) = self.choose_stored_source(0, &|t| t.is_range() && !t.is_sparse())
+        if self.draw_failure()
+            && let Some(source) = self.choose_stored_source(0, &|value_type| {
+                value_type.is_range() && !value_type.is_sparse()
+            })
         {
             return format!("({} {} 1)", source.text, self.choose(&["+", "-"]));
         }
@@ -167,7 +169,7 @@ impl Generator {
         // The operand is a variable, because an overflow in a constant expression is a static error.
         let source = self.choose_stored_source(0, &Type::is_sparse)?;
         let bound = i128::from(i64::MAX);
-        self.draw_hazard().then(|| Integer {
+        self.draw_failure().then(|| Integer {
             text: format!("({} * 7)", source.text),
             low: -bound,
             high: bound,
@@ -179,7 +181,7 @@ impl Generator {
             return candidate.text.clone();
         }
         match self.choose_stored_source(0, &Type::is_range) {
-            Some(source) if self.draw_hazard() => source.text,
+            Some(source) if self.draw_failure() => source.text,
             _ => self.choose(&["2", "3", "(-2)", "(-1)"]).to_owned(),
         }
     }
@@ -209,7 +211,9 @@ impl Generator {
                 )
             }
             11 | 12 => {
-                match self.generate_function_call(inner, &|t| matches!(t.kind, Kind::Boolean)) {
+                match self.generate_function_call(inner, &|value_type| {
+                    matches!(value_type.kind, Kind::Boolean)
+                }) {
                     Some((call, _)) => call,
                     None => self.generate_comparison(depth),
                 }
@@ -251,7 +255,7 @@ impl Generator {
         Some(match value {
             None => format!("isundefined({text})"),
             Some(_) if source.is_optional && self.draw_flag(0.25) => format!("isundefined({text})"),
-            Some(value) if !source.is_optional || self.draw_hazard() => {
+            Some(value) if !source.is_optional || self.draw_failure() => {
                 format!("({text} {operator} {value})")
             }
             Some(value) if self.random.bool() => {
@@ -262,8 +266,9 @@ impl Generator {
     }
 
     fn generate_aggregate_comparison(&mut self, depth: u32) -> Option<String> {
-        let left = self.choose_source(depth, &|t| !t.is_scalar())?;
-        let right = self.choose_source(depth, &|t| t.name == left.value_type.name)?;
+        let left = self.choose_source(depth, &|value_type| !value_type.is_scalar())?;
+        let right =
+            self.choose_source(depth, &|value_type| value_type.name == left.value_type.name)?;
         Some(format!(
             "({} {} {})",
             left.text,

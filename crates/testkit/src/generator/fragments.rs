@@ -6,7 +6,7 @@
 use super::Generator;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Trap {
+pub enum Fragment {
     /// An invisible cycle that can postpone a visible rule forever.
     PostponingCycle,
     /// A rule that only another process enables, and that its own process disables.
@@ -25,7 +25,7 @@ pub enum Trap {
     GuardSideEffect,
 }
 
-impl Trap {
+impl Fragment {
     pub const ALL: [Self; 11] = [
         Self::PostponingCycle,
         Self::EnabledByOtherProcess,
@@ -42,24 +42,24 @@ impl Trap {
 
     fn get_template(self) -> &'static str {
         match self {
-            Self::PostponingCycle => include_str!("traps/postponing_cycle.txt"),
-            Self::EnabledByOtherProcess => include_str!("traps/enabled_by_other_process.txt"),
-            Self::IntermediateViolation => include_str!("traps/intermediate_violation.txt"),
-            Self::DynamicIndex => include_str!("traps/dynamic_index.txt"),
-            Self::Assume => include_str!("traps/assume.txt"),
-            Self::LivenessInScalarsetRuleset => include_str!("traps/scalarset_liveness.txt"),
-            Self::ManyInstances => include_str!("traps/many_instances.txt"),
-            Self::SymmetricLoop => include_str!("traps/symmetric_loop.txt"),
-            Self::OrderDependentLoop => include_str!("traps/order_dependent_loop.txt"),
-            Self::LooselyCoupled => include_str!("traps/loosely_coupled.txt"),
-            Self::GuardSideEffect => include_str!("traps/guard_side_effect.txt"),
+            Self::PostponingCycle => include_str!("fragments/postponing_cycle.txt"),
+            Self::EnabledByOtherProcess => include_str!("fragments/enabled_by_other_process.txt"),
+            Self::IntermediateViolation => include_str!("fragments/intermediate_violation.txt"),
+            Self::DynamicIndex => include_str!("fragments/dynamic_index.txt"),
+            Self::Assume => include_str!("fragments/assume.txt"),
+            Self::LivenessInScalarsetRuleset => include_str!("fragments/scalarset_liveness.txt"),
+            Self::ManyInstances => include_str!("fragments/many_instances.txt"),
+            Self::SymmetricLoop => include_str!("fragments/symmetric_loop.txt"),
+            Self::OrderDependentLoop => include_str!("fragments/order_dependent_loop.txt"),
+            Self::LooselyCoupled => include_str!("fragments/loosely_coupled.txt"),
+            Self::GuardSideEffect => include_str!("fragments/guard_side_effect.txt"),
         }
     }
 }
 
 impl Generator {
-    pub(super) fn add_trap(&mut self, trap: Trap) {
-        for line in trap.get_template().lines() {
+    pub(super) fn add_fragment(&mut self, fragment: Fragment) {
+        for line in fragment.get_template().lines() {
             let line = self.expand_alternatives(line);
             let sections = &mut self.sections;
             match line.split_once(' ') {

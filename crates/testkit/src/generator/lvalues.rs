@@ -164,7 +164,7 @@ impl Generator {
 
     /// Returns an expression that reads the scalar `source` without an undefined read.
     pub(super) fn generate_read(&mut self, source: &Variable) -> Option<String> {
-        if !source.is_optional || self.draw_hazard() {
+        if !source.is_optional || self.draw_failure() {
             return Some(source.text.clone());
         }
         let fallback = self.generate_literal(&source.value_type);

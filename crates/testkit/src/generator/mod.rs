@@ -1,23 +1,23 @@
 //! A seeded generator of random, valid Murphi text.
 //!
 //! A model consists of loosely coupled components with random variables, routines and rules, plus
-//! up to two [`Trap`]s. Expressions carry value intervals, so by default no range error, undefined
+//! up to two [`Fragment`]s. Expressions carry value intervals, so by default no range error, undefined
 //! read or overflow occurs; a share of the models opts in to such run-time failures.
 
 mod declarations;
 mod expressions;
+mod fragments;
 mod lvalues;
 mod routines;
 mod rules;
 mod statements;
-mod traps;
 mod types;
 
 use std::rc::Rc;
 
+pub use fragments::Fragment;
 use lvalues::Variable;
 use routines::Routine;
-pub use traps::Trap;
 use types::Type;
 
 /// The subset of the language that a generated model may use.
@@ -32,30 +32,30 @@ pub enum Profile {
 #[derive(Clone, Debug)]
 pub struct GeneratedModel {
     pub text: String,
-    pub traps: Vec<Trap>,
+    pub fragments: Vec<Fragment>,
 }
 
 /// Returns the model for `seed`; equal arguments give equal text.
 pub fn generate_model(seed: u64, profile: Profile) -> GeneratedModel {
     let mut generator = Generator::new(seed, profile);
-    let mut traps = Trap::ALL.to_vec();
-    generator.random.shuffle(&mut traps);
-    traps.truncate(generator.choose(&[0, 0, 1, 1, 1, 2]));
+    let mut fragments = Fragment::ALL.to_vec();
+    generator.random.shuffle(&mut fragments);
+    fragments.truncate(generator.choose(&[0, 0, 1, 1, 1, 2]));
 
     let total_bits = generator.choose(&[0, 5, 10, 12, 13, 14, 15, 16, 17, 18]);
-    let free_bits = f64::from(total_bits) - 3.5 * traps.len() as f64;
-    if total_bits == 0 && traps.is_empty() {
+    let free_bits = f64::from(total_bits) - 3.5 * fragments.len() as f64;
+    if total_bits == 0 && fragments.is_empty() {
         generator.add_minimal_component();
     } else {
         generator.declare_scalar_types();
-        for &trap in &traps {
-            generator.add_trap(trap);
+        for &fragment in &fragments {
+            generator.add_fragment(fragment);
         }
         generator.add_components(free_bits);
     }
     GeneratedModel {
         text: generator.render_model(),
-        traps,
+        fragments,
     }
 }
 
@@ -80,7 +80,7 @@ struct Generator {
     random: fastrand::Rng,
     profile: Profile,
     /// The probability that an operation omits its protection against a run-time failure.
-    hazard_rate: f64,
+    failure_rate: f64,
     /// Whether `assume` and `cover` statements and calls with side effects may occur.
     has_rare_statements: bool,
     allows_long_loop: bool,
@@ -115,7 +115,7 @@ impl Generator {
                 .push(format!("type Wide: -{0} .. {0};", 1u64 << 61));
         }
         Self {
-            hazard_rate: if random.f64() < 0.2 { 0.06 } else { 0.0 },
+            failure_rate: if random.f64() < 0.2 { 0.06 } else { 0.0 },
             has_rare_statements: random.f64() < 0.35,
             allows_long_loop: random.f64() < 0.15,
             random,
@@ -137,8 +137,8 @@ impl Generator {
         self.random.f64() < probability
     }
 
-    fn draw_hazard(&mut self) -> bool {
-        self.draw_flag(self.hazard_rate)
+    fn draw_failure(&mut self) -> bool {
+        self.draw_flag(self.failure_rate)
     }
 
     fn choose<T: Clone>(&mut self, options: &[T]) -> T {

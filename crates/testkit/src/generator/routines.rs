@@ -22,7 +22,7 @@ impl Generator {
             0..3 => None,
             3 | 4 => Some(Type::create_boolean()),
             5 => self
-                .choose_stored_source(0, &|t| !t.has_scalarset_value())
+                .choose_stored_source(0, &|value_type| !value_type.has_scalarset_value())
                 .map(|source| source.value_type),
             _ => Some(self.choose_literal_type()),
         };
@@ -86,7 +86,7 @@ impl Generator {
             let mut last = generator
                 .generate_return()
                 .unwrap_or(format!("return {};", fallback.text));
-            if generator.draw_hazard() {
+            if generator.draw_failure() {
                 last = format!(
                     "if !{} then {last} end;",
                     generator.generate_rare_condition()

@@ -68,7 +68,7 @@ impl Generator {
     }
 
     fn generate_aggregate_assignment(&mut self) -> Option<String> {
-        let target = self.choose_target(1, &|t| !t.is_scalar())?;
+        let target = self.choose_target(1, &|value_type| !value_type.is_scalar())?;
         let source = self.generate_aggregate(&target.value_type, target.is_optional, 1)?;
         Some(format!("{} := {source};", target.text))
     }
@@ -99,7 +99,7 @@ impl Generator {
 
     fn generate_reset(&mut self) -> Option<String> {
         let target = self.choose_target(1, &|_| true)?;
-        if target.is_optional && self.draw_flag(0.8) || self.draw_hazard() {
+        if target.is_optional && self.draw_flag(0.8) || self.draw_failure() {
             return Some(format!("undefine {};", target.text));
         }
         // Clearing a scalarset value breaks the symmetry, so it is rare.
@@ -217,11 +217,11 @@ impl Generator {
     fn generate_check(&mut self) -> Option<String> {
         let name = self.create_name("check ");
         match self.random.u8(..6) {
-            0 | 1 if self.hazard_rate > 0.0 => Some(format!(
+            0 | 1 if self.failure_rate > 0.0 => Some(format!(
                 "assert !{} \"{name}\";",
                 self.generate_rare_condition()
             )),
-            2 if self.hazard_rate > 0.0 => Some(format!(
+            2 if self.failure_rate > 0.0 => Some(format!(
                 "if {} then error \"{name}\"; end;",
                 self.generate_rare_condition()
             )),

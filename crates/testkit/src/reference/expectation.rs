@@ -2,27 +2,31 @@
 
 use std::collections::BTreeSet;
 
+use fleetcheck_engine::DeadlockMode;
 use fleetcheck_murphi::typed::{CoverId, TypeId};
 use itertools::Itertools;
 
 use super::{Node, StateGraph};
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub enum Deadlock {
-    #[default]
-    Off,
-    Stuck,
-    Stuttering,
-}
-
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug)]
 pub struct Options {
-    pub deadlock: Deadlock,
+    pub deadlock: DeadlockMode,
     /// Must be false if `max_depth` is set.
     pub check_liveness: bool,
     pub max_depth: Option<usize>,
     /// The scalarsets under whose permutations states are counted.
     pub permuted_scalarsets: Vec<TypeId>,
+}
+
+impl Default for Options {
+    fn default() -> Self {
+        Self {
+            deadlock: DeadlockMode::Off,
+            check_liveness: false,
+            max_depth: None,
+            permuted_scalarsets: Vec::new(),
+        }
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -117,17 +121,12 @@ impl StateGraph<'_> {
                     .then_some((node.level, Cause::Failure)),
             );
         }
-        for (
-            index,
-            Node {
-                level, expansion, ..
-            },
-        ) in expanded.iter().enumerate()
-        {
+        for (index, node) in expanded.iter().enumerate() {
+            let (level, expansion) = (node.level, &node.expansion);
             let has_no_exit = match options.deadlock {
-                Deadlock::Off => false,
-                Deadlock::Stuck => expansion.successors.is_empty(),
-                Deadlock::Stuttering => expansion
+                DeadlockMode::Off => false,
+                DeadlockMode::Stuck => expansion.successors.is_empty(),
+                DeadlockMode::Stuttering => expansion
                     .successors
                     .iter()
                     .all(|&successor| successor == index),
@@ -135,7 +134,7 @@ impl StateGraph<'_> {
             if expansion.has_failure {
                 violations.push((level + 1, Cause::Failure));
             } else if has_no_exit && expansion.pruned_count == 0 {
-                violations.push((*level, Cause::Deadlock));
+                violations.push((level, Cause::Deadlock));
             }
         }
         violations

@@ -12,7 +12,7 @@ use fleetcheck_murphi::interpreter::{Effect, Interpreter, Slot, State};
 use fleetcheck_murphi::typed::CoverId;
 use indexmap::IndexSet;
 
-pub use expectation::{Cause, Deadlock, Expectation, ExpectedViolation, Options};
+pub use expectation::{Cause, Expectation, ExpectedViolation, Options};
 
 /// The reachable states in breadth-first order, through the first level with a violated
 /// invariant or a run-time failure.

@@ -1,6 +1,6 @@
 //! The generator's models are valid, and varied enough for the other tests to mean something.
 
-use fleetcheck_testkit::generator::{Profile, Trap, generate_model};
+use fleetcheck_testkit::generator::{Fragment, Profile, generate_model};
 use fleetcheck_testkit::reference::{Options, StateGraph};
 use fleetcheck_testkit::seeds::check_seeds;
 
@@ -12,9 +12,9 @@ fn models_are_valid_and_varied() {
         let generated = generate_model(seed, Profile::Full);
         assert_eq!(generated.text, generate_model(seed, Profile::Full).text);
         generated
-            .traps
+            .fragments
             .iter()
-            .for_each(|trap| statistics.count_case(format!("{trap:?}")));
+            .for_each(|fragment| statistics.count_case(format!("{fragment:?}")));
         let model = parse_text(&generated.text);
         let Some(graph) = StateGraph::explore_model(&model, STATE_LIMIT) else {
             return statistics.count_case("too large");
@@ -39,8 +39,8 @@ fn models_are_valid_and_varied() {
             },
         );
     });
-    let traps = Trap::ALL.map(|trap| format!("{trap:?}"));
-    statistics.assert_cases_occur(&traps.each_ref().map(String::as_str));
+    let fragments = Fragment::ALL.map(|fragment| format!("{fragment:?}"));
+    statistics.assert_cases_occur(&fragments.each_ref().map(String::as_str));
     statistics.assert_cases_occur(&[
         "at least 1 bits",
         "at least 1000 bits",

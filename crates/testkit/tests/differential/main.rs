@@ -10,6 +10,7 @@ mod job_cache;
 mod known_reports;
 mod proviso;
 mod rumur;
+mod symmetry;
 
 use fleetcheck_murphi::{TypedModel, parse_model};
 

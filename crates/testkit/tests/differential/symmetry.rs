@@ -1,34 +1,21 @@
-//! Runs whole jobs with and without symmetry and stubborn sets.
+//! Which scalarsets a run permutes, and the failures that a representative can hide.
 
-use fleetcheck_engine::{DeadlockMode, Node, Resources, run_alone};
-use fleetcheck_job::{
-    JobError, PartialOrderReduction, RunOptions, RunResult, RunSpec, Verdict, prepare,
-};
+use fleetcheck_job::{JobError, PartialOrderReduction, RunOptions, RunResult, Verdict};
+use fleetcheck_testkit::product::{create_plain_options, prepare_job, run_product};
 
 fn run_model(
     text: &str,
     symmetry: Option<bool>,
     por: PartialOrderReduction,
 ) -> Result<RunResult, JobError> {
-    let options = RunOptions {
-        symmetry,
-        por,
-        deadlock: Some(DeadlockMode::Off),
-        thread_count: Some(1),
-        ..RunOptions::default()
-    };
-    let job = prepare(&RunSpec {
-        options,
-        ..RunSpec::new("model.m", text)
-    })?;
-    let resources = Resources {
-        thread_count: 1,
-        memory_limit: 4 << 30,
-        directory: None,
-        identity: [0; 32],
-    };
-    let node = Node::new(job.get_problem(), resources).unwrap();
-    job.finish(run_alone(&node, &[], |_| {}).unwrap())
+    run_product(
+        text,
+        &RunOptions {
+            symmetry,
+            por,
+            ..create_plain_options()
+        },
+    )
 }
 
 /// Checks that default options agree with no reduction, and returns their result.
@@ -50,14 +37,6 @@ const BITS: &str = "type P: scalarset(5); var bits: array [P] of boolean;
     ruleset p: P do rule begin bits[p] := !bits[p]; end; end;";
 
 #[test]
-fn counts_orbits_and_concrete_states() {
-    let result = compare_with_unreduced(&format!("{BITS} startstate begin clear bits; end;"));
-    assert_eq!((result.states, result.concrete_states), (6, 32));
-    assert!(result.reductions.symmetry);
-    assert_eq!(result.reductions.symmetry_off_reason, None);
-}
-
-#[test]
 fn permutes_only_the_scalarsets_with_symmetric_start_states() {
     let result = compare_with_unreduced(&format!(
         "{BITS} type Q: scalarset(2); var q: Q; startstate begin clear bits; clear q; end;"
@@ -65,21 +44,6 @@ fn permutes_only_the_scalarsets_with_symmetric_start_states() {
     assert_eq!(result.states, 6);
     let reason = result.reductions.symmetry_off_reason.unwrap();
     assert_eq!(reason, "Q: the start states single out some values");
-}
-
-#[test]
-fn runs_unreduced_if_liveness_singles_out_a_value() {
-    let result = compare_with_unreduced(&format!(
-        "{BITS} startstate begin clear bits; end; ruleset p: P do liveness bits[p]; end;"
-    ));
-    assert!(!result.reductions.symmetry);
-    assert!(
-        result
-            .reductions
-            .symmetry_off_reason
-            .unwrap()
-            .contains("liveness")
-    );
 }
 
 /// Each pair of values gives the failing element another rank in the representative.
@@ -138,15 +102,7 @@ fn combines_stubborn_sets_only_with_no_symmetry() {
     );
 }
 
-const OUTBOX: &str = include_str!("../../../models/outbox.m");
-
-#[test]
-fn counts_the_orbits_of_the_outbox_model() {
-    let text = OUTBOX.replace("UPDATE_COUNT: 2;", "UPDATE_COUNT: 1;");
-    let result = run_model(&text, None, PartialOrderReduction::EdgeLean).unwrap();
-    let counts = (result.verdict, result.states, result.concrete_states);
-    assert_eq!(counts, (Verdict::Verified, 801_635, 4_661_656));
-}
+const OUTBOX: &str = include_str!("../../../../models/outbox.m");
 
 #[test]
 fn permutes_processes_under_every_defect_of_the_outbox_model() {
@@ -155,7 +111,7 @@ fn permutes_processes_under_every_defect_of_the_outbox_model() {
     for (offset, switch) in switches {
         let mut text = OUTBOX.to_owned();
         text.replace_range(offset..offset + switch.len(), ": false;");
-        let job = prepare(&RunSpec::new("outbox.m", text)).unwrap();
+        let job = prepare_job(&text, &RunOptions::default()).unwrap();
         assert!(
             job.get_problem().symmetry.is_some(),
             "switch at byte {offset}"

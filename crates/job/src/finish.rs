@@ -1,0 +1,125 @@
+//! Converts the engine's summary into the result of a run.
+
+use fleetcheck_engine::Summary;
+use fleetcheck_model::Model;
+use itertools::Either::{Left, Right};
+use itertools::Itertools;
+
+use crate::result::{compute_depth, format_digest};
+use crate::symmetry::HIDDEN_FAILURE_REASON;
+use crate::trace::describe_missed_cover;
+use crate::{Job, JobError, PropertyKind, RuleCoverage, RunResult, Verdict, Violation};
+
+impl Job {
+    /// Creates the result of a finished search. Replays its counterexample with the interpreter.
+    pub fn finish(&self, summary: Summary) -> Result<RunResult, JobError> {
+        self.check_summary_shape(&summary)?;
+        self.refuse_empty_search(&summary)?;
+        let violation = match &summary.counterexample {
+            Some(counterexample) => match self.confirm_in_any_order(counterexample)? {
+                None => return Ok(self.create_incomplete(&[], HIDDEN_FAILURE_REASON)),
+                violation => violation,
+            },
+            None => (self.settings.find_missed_cover(&summary.covers_hit))
+                .map(|cover| describe_missed_cover(&self.typed_model, cover)),
+        };
+        Ok(self.create_result(summary, violation))
+    }
+
+    fn create_result(&self, summary: Summary, violation: Option<Violation>) -> RunResult {
+        let model = &self.typed_model;
+        let verdict = match &violation {
+            None => Verdict::Verified,
+            Some(violation) if violation.kind == PropertyKind::Witness => Verdict::Witness,
+            Some(_) => Verdict::Violation,
+        };
+        let mut covers_hit = summary.covers_hit;
+        if let (Verdict::Witness, Some(cover)) = (verdict, self.settings.witness) {
+            covers_hit[cover] = true;
+        }
+        let (hit_names, missed_names) = (model.covers.iter().zip(&covers_hit))
+            .map(|(cover, &is_hit)| (cover.name.clone(), is_hit))
+            .partition_map(|(name, is_hit)| if is_hit { Left(name) } else { Right(name) });
+        let has_stopped = violation
+            .as_ref()
+            .is_some_and(Violation::has_stopped_search);
+        let (properties_checked, properties_not_checked) =
+            self.settings
+                .classify_properties(model, &covers_hit, has_stopped);
+        let rule_coverage = self.sum_rule_counts(&summary.rule_counts);
+        let unfired_rules = rule_coverage.iter().filter(|rule| rule.fired == 0);
+        let mut common = self.create_incomplete(&[], "");
+        common.bounds.reached_max_depth = summary.reached_depth_bound;
+        RunResult {
+            verdict,
+            incomplete_reason: None,
+            states: summary.states.count,
+            concrete_states: summary.concrete_state_count,
+            transitions: summary.rule_counts.iter().sum(),
+            depth: compute_depth(&summary.level_counts),
+            level_counts: summary.level_counts,
+            state_digest: format_digest(summary.states.checksum),
+            worker_states: summary.member_states,
+            stolen_chunks: summary.stolen_chunk_count,
+            violation,
+            properties_checked,
+            properties_not_checked,
+            rules_never_fired: unfired_rules.map(|rule| rule.name.clone()).collect(),
+            rule_coverage,
+            covers_hit: hit_names,
+            covers_never_hit: missed_names,
+            ..common
+        }
+    }
+
+    /// Refuses a summary whose lists do not fit the model; a short one could hide a missed cover.
+    fn check_summary_shape(&self, summary: &Summary) -> Result<(), JobError> {
+        let rule_count = self.compiled.model.get_description().rules.len();
+        let expected = (
+            rule_count,
+            self.typed_model.covers.len(),
+            summary.states.count,
+        );
+        let level_total = summary.level_counts.iter().sum();
+        let actual = (
+            summary.rule_counts.len(),
+            summary.covers_hit.len(),
+            level_total,
+        );
+        if actual == expected {
+            return Ok(());
+        }
+        Err(JobError::Internal(format!(
+            "the summary has (rules, covers, states) = {actual:?}, expected {expected:?}"
+        )))
+    }
+
+    /// Refuses a model whose start states are all discarded, in which every invariant would hold.
+    fn refuse_empty_search(&self, summary: &Summary) -> Result<(), JobError> {
+        match self.typed_model.start_states.first() {
+            Some(start_state) if summary.states.count == 0 && summary.counterexample.is_none() => {
+                Err(JobError::Invalid(format!(
+                    "{}:{}: `assume` discards every start state, so the model has no state to check",
+                    self.spec.file_name, start_state.header.span.line
+                )))
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// Sums the firings of rule instances by declaration.
+    fn sum_rule_counts(&self, instance_counts: &[u64]) -> Vec<RuleCoverage> {
+        let mut coverage = (self.typed_model.rules.iter())
+            .map(|rule| RuleCoverage {
+                name: rule.header.name.clone(),
+                line: rule.header.span.line,
+                fired: 0,
+            })
+            .collect_vec();
+        let instances = &self.compiled.model.get_description().rules;
+        for (rule, count) in instances.iter().zip(instance_counts) {
+            coverage[rule.instance.declaration as usize].fired += count;
+        }
+        coverage
+    }
+}

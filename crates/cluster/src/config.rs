@@ -131,7 +131,8 @@ impl ClusterConfig {
         struct Header {
             version: u32,
         }
-        let text = std::fs::read_to_string(path)?;
+        let bytes = std::fs::read(path)?;
+        let text = encoding_rs::UTF_8.decode(&bytes).0;
         let Header { version } = toml::from_str(&text)?;
         ensure!(
             version == FORMAT_VERSION,

@@ -3,17 +3,16 @@
 pub mod api;
 pub mod client;
 pub mod config;
-pub mod context;
 pub mod launcher;
 pub mod local;
 pub mod log;
 pub mod net;
 pub mod node;
 mod raft;
-pub mod scheduler;
+mod scheduler;
 mod server;
 mod store;
-pub mod worker;
+mod worker;
 
 pub use fleetcheck_protocol::{NodeId, RunId};
 #[cfg(feature = "fuzzing")]

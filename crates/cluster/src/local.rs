@@ -15,13 +15,13 @@ use crate::log::{Outcome, Run, RunSummary, Submission};
 use crate::store::Store;
 
 pub struct LocalLog {
-    directory: PathBuf,
+    path: PathBuf,
 }
 
 impl LocalLog {
     pub fn new(data_directory: &Path) -> Self {
         Self {
-            directory: data_directory.to_owned(),
+            path: data_directory.join("runs.redb"),
         }
     }
 
@@ -29,14 +29,11 @@ impl LocalLog {
     pub fn save_run(&self, submission: Submission, outcome: Outcome) -> Result<Run> {
         self.with_store(|store| {
             let last_run = store.read_summaries(1)?.pop();
+            let id = last_run.map_or(1, |summary| summary.id + 1);
             let run = Run {
-                id: last_run.map_or(1, |summary| summary.id + 1),
-                submission: Arc::new(submission),
                 epoch: 1,
-                undecided_epoch: None,
-                members: Vec::new(),
-                ledger: Vec::new(),
                 outcome: Some(outcome),
+                ..Run::new(id, Arc::new(submission))
             };
             store.insert_runs(std::slice::from_ref(&run), Durability::Immediate)?;
             Ok(run)
@@ -44,21 +41,30 @@ impl LocalLog {
     }
 
     pub fn get_run(&self, id: RunId) -> Result<Option<Run>> {
-        self.with_store(|store| store.read_run(id))
+        self.read_store(|store| store.read_run(id))
     }
 
     /// Returns the last `max_count` runs, newest first.
     pub fn list_runs(&self, max_count: usize) -> Result<Vec<RunSummary>> {
-        self.with_store(|store| store.read_summaries(max_count))
+        self.read_store(|store| store.read_summaries(max_count))
+    }
+
+    /// A log that does not exist is empty, and is not created.
+    fn read_store<T: Default>(&self, read: impl FnOnce(&Store) -> Result<T>) -> Result<T> {
+        match self.path.try_exists() {
+            Ok(false) => Ok(T::default()),
+            _ => self.with_store(read),
+        }
     }
 
     fn with_store<T>(&self, action: impl FnOnce(&Store) -> Result<T>) -> Result<T> {
-        let lock = std::fs::create_dir_all(&self.directory)
-            .and_then(|()| File::create(self.directory.join("runs.lock")))
-            .with_context(|| format!("cannot write to {}", self.directory.display()))?;
+        let lock_path = self.path.with_extension("lock");
+        let lock = std::fs::create_dir_all(self.path.with_file_name(""))
+            .and_then(|()| File::create(&lock_path))
+            .with_context(|| format!("cannot write {}", lock_path.display()))?;
         lock.lock()?;
-        let store = Store::open(&self.directory.join("runs.redb"), "local runs")?;
-        action(&store)
+        let store = Store::open(&self.path, "local runs")?;
+        action(&store).with_context(|| format!("cannot use the log {}", self.path.display()))
     }
 }
 
@@ -67,6 +73,15 @@ mod tests {
     use fleetcheck_job::RunSpec;
 
     use super::*;
+
+    #[test]
+    fn reading_a_missing_log_creates_nothing() {
+        let directory = tempfile::tempdir().unwrap();
+        let log = LocalLog::new(&directory.path().join("missing"));
+        assert_eq!(log.list_runs(1).unwrap(), []);
+        assert_eq!(log.get_run(1).unwrap(), None);
+        assert!(!directory.path().join("missing").exists());
+    }
 
     #[test]
     fn concurrent_writers_get_distinct_ids() {

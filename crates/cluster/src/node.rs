@@ -16,14 +16,13 @@ use tokio::time::{sleep, timeout};
 
 use crate::NodeId;
 use crate::config::{ClusterConfig, Role};
-use crate::context::NodeContext;
 use crate::log::get_unix_time_ms;
-use crate::net::{Acceptor, Principal, Service, TlsNetwork};
+use crate::net::{Acceptor, Network, Principal, Service};
 use crate::raft::{Member, OutdatedLog};
 use crate::scheduler::Scheduler;
 use crate::server::Server;
 use crate::store::Store;
-use crate::worker::Worker;
+use crate::worker::{Worker, WorkerContext};
 
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(50);
@@ -99,12 +98,12 @@ async fn start_services(options: NodeOptions, log_path: &Path) -> Result<Arc<Mem
     let owner = format!("node {node_id} of cluster {}", config.cluster_id);
     let store = Store::open(log_path, &owner)?;
     let acceptor = Acceptor::load(config.get_directory())?;
-    let network = Arc::new(TlsNetwork::load(config.get_directory(), Principal::Node)?);
+    let network = Network::load(config.get_directory(), Principal::Node)?;
     let cluster_id = config.cluster_id.clone();
     let member = Member::load(node_id, config, store, network.clone()).await?;
     tracing::info!(node_id, role = %node.role, address = node.address, "started");
 
-    let context = NodeContext {
+    let context = WorkerContext {
         node_id,
         address: node.address,
         cluster_id,
@@ -116,10 +115,10 @@ async fn start_services(options: NodeOptions, log_path: &Path) -> Result<Arc<Mem
     };
     let services = Services {
         acceptor,
-        worker: (node.role == Role::Worker).then(|| Worker::start(context.clone())),
+        worker: (node.role == Role::Worker).then(|| Worker::start(context)),
         server: Server {
             member: member.clone(),
-            scheduler: Scheduler::start(context),
+            scheduler: Scheduler::start(member.clone()),
         },
     };
     options.listener.set_nonblocking(true)?;

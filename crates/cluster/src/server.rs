@@ -14,9 +14,7 @@ use crate::RunId;
 use crate::api::{
     ClusterStatus, LOCATE_WAIT, MAX_REQUEST_MIB, MAX_RESPONSE_BYTES, Request, Response, RunStatus,
 };
-use crate::log::{
-    Command, LogState, ProposeError, Rejection, ReplicatedLog, Run, Submission, get_unix_time_ms,
-};
+use crate::log::{Command, LogState, ProposeError, Rejection, Run, Submission, get_unix_time_ms};
 use crate::net::{Stream, split_into_frames};
 use crate::raft::Member;
 use crate::scheduler::Scheduler;
@@ -31,8 +29,8 @@ pub enum RequestError {
     UnknownRun(RunId),
     #[error("{0}")]
     Invalid(String),
-    #[error("cannot read the log: {0:#}")]
-    Storage(#[from] anyhow::Error),
+    #[error(transparent)]
+    Storage(#[from] io::Error),
 }
 
 pub struct Server {
@@ -53,7 +51,7 @@ impl Server {
                     leader_address: (self.member.watch_leader().borrow().clone())
                         .map(|leader| leader.address),
                 },
-                Err(error @ RequestError::Storage(_)) => return Err(io::Error::other(error)),
+                Err(RequestError::Storage(error)) => return Err(error),
                 Err(error) => Response::Refused(error.to_string()),
             };
             timeout(IDLE_TIMEOUT, writer.send_message(&response)).await??;
@@ -114,7 +112,7 @@ impl Server {
     }
 
     fn get_run(&self, id: RunId) -> Result<Response, RequestError> {
-        let run = self.member.get_store().find_run(&self.get_state(), id)?;
+        let run = (self.member).read_store(|store| store.find_run(&self.get_state(), id))?;
         let run = run.ok_or(RequestError::UnknownRun(id))?;
         let live = match run.outcome {
             None => self.scheduler.get_status(),
@@ -144,7 +142,7 @@ impl Server {
         self.member.confirm_leadership().await?;
         // A run moves from the state to the store, so reading in this order misses none.
         let state = self.get_state();
-        let mut runs = self.member.get_store().read_summaries(max_count)?;
+        let mut runs = (self.member).read_store(|store| store.read_summaries(max_count))?;
         runs.extend(state.queue.iter().map(Run::create_summary));
         runs.sort_by_key(|run| std::cmp::Reverse(run.id));
         runs.dedup_by_key(|run| run.id);

@@ -1,19 +1,17 @@
 //! Starts all nodes of a cluster as processes on this machine.
 
+mod commands;
 mod processes;
 
-use std::fs::File;
 use std::net::TcpListener;
-use std::os::fd::OwnedFd;
-use std::os::unix::process::CommandExt;
 use std::path::PathBuf;
-use std::process::{Command, Stdio};
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Result, bail};
 use fleetcheck_protocol::status::WorkerState;
 use serde::{Deserialize, Serialize};
 
+use self::commands::CommandFactory;
 use self::processes::ProcessGroup;
 pub use self::processes::bind_to_parent;
 use crate::api::ClusterStatus;
@@ -87,13 +85,13 @@ impl LocalCluster {
     ) -> Result<Self> {
         let nodes_file = options.data_directory.join("nodes.json");
         _ = std::fs::remove_file(&nodes_file);
-        let launch = Launch::new(&config, options)?;
+        let factory = CommandFactory::new(&config, options)?;
         let directories: Vec<_> = (0..listeners.len())
-            .map(|id| launch.get_directory(id))
+            .map(|id| factory.get_directory(id))
             .collect();
         // Node 0 forms the cluster from the nodes that answer it, so it starts last.
         let commands = (listeners.into_iter().enumerate().rev())
-            .map(move |(id, listener)| launch.create_command(id, listener));
+            .map(move |(id, listener)| factory.create_command(id, listener));
         let processes = ProcessGroup::start(commands)?;
         let pids = processes.pids.iter().rev();
         let nodes = (config.nodes.iter().zip(pids).zip(directories))
@@ -184,59 +182,4 @@ fn count_ready_nodes(status: &ClusterStatus) -> usize {
     members
         .filter(|member| member.role == Role::Coordinator || connected.contains(&member.node_id))
         .count()
-}
-
-/// What the command lines of a cluster's nodes have in common.
-struct Launch {
-    config: ClusterConfig,
-    nodes_directory: PathBuf,
-    thread_count: usize,
-    memory_limit: u64,
-}
-
-impl Launch {
-    fn new(config: &ClusterConfig, options: &LaunchOptions) -> Result<Self> {
-        let worker_count = config.count_nodes(Role::Worker).max(1);
-        Ok(Self {
-            config: config.clone(),
-            nodes_directory: std::path::absolute(&options.nodes_directory)?,
-            thread_count: (options.thread_count)
-                .unwrap_or_else(|| fleetcheck_job::get_default_thread_count() / worker_count)
-                .max(1),
-            memory_limit: (options.memory_limit).unwrap_or_else(|| {
-                fleetcheck_job::get_default_memory_limit() / worker_count as u64
-            }),
-        })
-    }
-
-    fn get_directory(&self, id: usize) -> PathBuf {
-        self.nodes_directory.join(format!("node-{id}"))
-    }
-
-    /// The node inherits `listener` as its standard input, so no other process can take its port.
-    fn create_command(&self, id: usize, listener: TcpListener) -> Result<Command> {
-        let directory = self.get_directory(id);
-        std::fs::create_dir_all(&directory)
-            .with_context(|| format!("cannot create {}", directory.display()))?;
-        let role = self.config.nodes[id].role;
-        let mut command = Command::new(std::env::current_exe()?);
-        command
-            .arg(role.to_string())
-            .args(["--node", &id.to_string()])
-            .args(["--launcher-pid", &std::process::id().to_string()])
-            .arg("--cluster")
-            .arg(&self.config.path)
-            .arg("--data-dir")
-            .arg(&directory)
-            .stdin(OwnedFd::from(listener))
-            .stdout(Stdio::null())
-            .stderr(File::create(directory.join(LOG_FILE_NAME))?)
-            // Ctrl-C reaches only the launcher, which decides when the nodes stop.
-            .process_group(0);
-        if role == Role::Worker {
-            command.args(["--threads", &self.thread_count.to_string()]);
-            command.args(["--memory-limit", &self.memory_limit.to_string()]);
-        }
-        Ok(command)
-    }
 }

@@ -1,12 +1,13 @@
 //! Child processes that never outlive their parent.
 
 use std::process::{Child, Command};
+use std::sync::Arc;
 use std::sync::mpsc::{self, RecvTimeoutError};
-use std::sync::{Arc, Mutex};
 use std::thread::JoinHandle;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
+use parking_lot::Mutex;
 use rustix::process::{Pid, getppid};
 
 const REAP_INTERVAL: Duration = Duration::from_millis(100);
@@ -38,7 +39,7 @@ impl ProcessGroup {
             });
             _ = pid_sender.send(started.collect::<Result<Vec<u32>>>());
             while stop_receiver.recv_timeout(REAP_INTERVAL) == Err(RecvTimeoutError::Timeout) {
-                *thread_exited.lock().expect("no holder panics") = reap_children(&mut children);
+                *thread_exited.lock() = reap_children(&mut children);
             }
             children.iter_mut().for_each(|child| _ = child.kill());
             children.iter_mut().for_each(|child| _ = child.wait());
@@ -55,7 +56,7 @@ impl ProcessGroup {
 
     /// Returns the indexes of the processes that have exited.
     pub fn list_exited(&self) -> Vec<usize> {
-        self.exited.lock().expect("no holder panics").clone()
+        self.exited.lock().clone()
     }
 }
 

@@ -3,11 +3,7 @@
 mod run;
 mod state;
 
-use std::sync::Arc;
-
-use futures::future::BoxFuture;
 use serde::{Deserialize, Serialize};
-use tokio::sync::watch;
 
 pub use run::*;
 pub use state::*;
@@ -31,21 +27,4 @@ pub enum ProposeError {
     /// The command was committed, and had no effect.
     #[error(transparent)]
     Rejected(#[from] Rejection),
-}
-
-/// A node's handle of the log. A simulator supplies its own implementation.
-pub trait ReplicatedLog: Send + Sync {
-    /// Commits and applies `command`, and returns the id of its run. On return, the state shows
-    /// the command's effect. Waits for as long as this node leads without a quorum.
-    fn propose_command(
-        &self,
-        command: Command,
-    ) -> BoxFuture<'_, Result<crate::RunId, ProposeError>>;
-
-    /// The state that this node has applied. It is current while this node is the leader.
-    fn watch_state(&self) -> watch::Receiver<Arc<LogState>>;
-
-    /// Names this node itself only once it has applied the entries of all earlier terms, and only
-    /// while a quorum answers it. Names another node only while that node is heard from.
-    fn watch_leader(&self) -> watch::Receiver<Option<Leader>>;
 }

@@ -96,6 +96,19 @@ pub struct RunSummary {
 }
 
 impl Run {
+    /// Creates a queued run.
+    pub(crate) fn new(id: RunId, submission: Arc<Submission>) -> Self {
+        Self {
+            id,
+            submission,
+            epoch: 0,
+            undecided_epoch: None,
+            members: Vec::new(),
+            ledger: Vec::new(),
+            outcome: None,
+        }
+    }
+
     pub fn get_phase(&self) -> RunPhase {
         match &self.outcome {
             None if self.epoch == 0 => RunPhase::Queued,

@@ -137,15 +137,7 @@ impl LogState {
             return Err(Rejection::QueueFull);
         }
         self.last_run_id += 1;
-        self.queue.push_back(Run {
-            id: self.last_run_id,
-            submission,
-            epoch: 0,
-            undecided_epoch: None,
-            members: Vec::new(),
-            ledger: Vec::new(),
-            outcome: None,
-        });
+        self.queue.push_back(Run::new(self.last_run_id, submission));
         Ok(self.last_run_id)
     }
 

@@ -4,14 +4,11 @@ mod duplex;
 mod frames;
 mod tls;
 
-use std::io;
-
-use futures::future::BoxFuture;
 use tokio::io::{AsyncRead, AsyncWrite};
 
 pub use duplex::{MessageQueue, MessageSender, create_message_queue};
 pub use frames::{FrameReader, FrameWriter, split_into_frames};
-pub use tls::{Acceptor, Principal, TlsNetwork, generate_credentials};
+pub use tls::{Acceptor, Network, Principal, generate_credentials};
 
 /// What a connection is for. The TLS handshake selects it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -32,13 +29,3 @@ impl<T: AsyncRead + AsyncWrite + Send + Unpin> ByteStream for T {}
 
 /// An established connection. Writes are buffered until a flush.
 pub type Stream = Box<dyn ByteStream>;
-
-/// Opens connections. A simulator supplies its own implementation.
-pub trait Network: Send + Sync {
-    /// Connects to `service` at `address`. The caller sets the timeout.
-    fn connect<'a>(
-        &'a self,
-        address: &'a str,
-        service: Service,
-    ) -> BoxFuture<'a, io::Result<Stream>>;
-}

@@ -9,7 +9,6 @@ use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
-use futures::future::BoxFuture;
 use rcgen::{
     BasicConstraints, CertificateParams, DnType, ExtendedKeyUsagePurpose, IsCa, Issuer, KeyPair,
 };
@@ -21,7 +20,7 @@ use rustls::{ClientConfig, RootCertStore, ServerConfig};
 use tokio::net::TcpStream;
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 
-use super::{Network, Service, Stream};
+use super::{Service, Stream};
 use crate::config::write_file_atomically;
 
 const AUTHORITY_FILE_NAME: &str = "ca.pem";
@@ -124,11 +123,12 @@ fn read_pem<T: PemObject>(path: &Path) -> Result<T> {
 }
 
 /// Opens TLS connections over TCP.
-pub struct TlsNetwork {
+#[derive(Clone)]
+pub struct Network {
     connector: TlsConnector,
 }
 
-impl TlsNetwork {
+impl Network {
     /// Uses the credential of `principal` in `directory`.
     pub fn load(directory: &Path, principal: Principal) -> Result<Self> {
         let credential = Credential::load(directory, principal)?;
@@ -140,22 +140,15 @@ impl TlsNetwork {
         let connector = TlsConnector::from(Arc::new(config));
         Ok(Self { connector })
     }
-}
 
-impl Network for TlsNetwork {
-    fn connect<'a>(
-        &'a self,
-        address: &'a str,
-        service: Service,
-    ) -> BoxFuture<'a, io::Result<Stream>> {
-        Box::pin(async move {
-            let socket = TcpStream::connect(address).await?;
-            socket.set_nodelay(true)?;
-            let name =
-                ServerName::try_from(Principal::Node.get_dns_name()).map_err(io::Error::other)?;
-            let connector = self.connector.with_alpn(vec![get_protocol_name(service)]);
-            Ok(Box::new(connector.connect(name, socket).await?) as Stream)
-        })
+    /// Connects to `service` at `address`. The caller sets the timeout.
+    pub async fn connect(&self, address: &str, service: Service) -> io::Result<Stream> {
+        let socket = TcpStream::connect(address).await?;
+        socket.set_nodelay(true)?;
+        let name =
+            ServerName::try_from(Principal::Node.get_dns_name()).map_err(io::Error::other)?;
+        let connector = self.connector.with_alpn(vec![get_protocol_name(service)]);
+        Ok(Box::new(connector.connect(name, socket).await?))
     }
 }
 

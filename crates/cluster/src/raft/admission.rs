@@ -18,6 +18,7 @@ use std::sync::OnceLock;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
+use super::Member;
 use super::messages::{Admission, Incarnation};
 use super::types::LogId;
 use crate::NodeId;
@@ -94,7 +95,7 @@ impl Issuer {
     }
 
     /// Returns the waiting incarnations that have no admission yet, once there are any.
-    pub async fn take_waiting(&self) -> HashMap<NodeId, Incarnation> {
+    async fn take_waiting(&self) -> HashMap<NodeId, Incarnation> {
         loop {
             self.has_waiting.notified().await;
             let mut waiting = std::mem::take(&mut *self.waiting.lock());
@@ -103,6 +104,23 @@ impl Issuer {
             });
             if !waiting.is_empty() {
                 return waiting;
+            }
+        }
+    }
+}
+
+impl Member {
+    /// Admits restarted nodes, all that are waiting with one entry.
+    pub(super) async fn admit_nodes(&self) -> anyhow::Error {
+        let issuer = &self.transport.issuer;
+        loop {
+            let waiting = issuer.take_waiting().await;
+            if let Ok(response) = self.raft.write_blank().await {
+                let nodes: Vec<NodeId> = waiting.keys().copied().collect();
+                tracing::info!(node_count = nodes.len(), "admitted restarted nodes");
+                issuer.issue(waiting, Some(response.log_id));
+                _ = self.raft.trigger().reset_backoff(nodes).await;
+                _ = self.raft.trigger().heartbeat().await;
             }
         }
     }

@@ -3,7 +3,7 @@
 use std::io;
 use std::sync::{Arc, mpsc};
 
-use tokio::sync::oneshot;
+use tokio::sync::{oneshot, watch};
 
 use crate::store::Store;
 
@@ -14,6 +14,7 @@ pub struct Disk {
     /// For reads, which do not wait for writes.
     pub store: Arc<Store>,
     tasks: mpsc::Sender<Task>,
+    failure: watch::Sender<Option<String>>,
 }
 
 impl Disk {
@@ -24,7 +25,26 @@ impl Disk {
         std::thread::Builder::new()
             .name("log".to_owned())
             .spawn(move || receiver.iter().for_each(|task| task(&thread_store)))?;
-        Ok(Self { store, tasks })
+        Ok(Self {
+            store,
+            tasks,
+            failure: watch::Sender::new(None),
+        })
+    }
+
+    /// Makes the node stop. After one failed write, redb refuses all others until it is reopened.
+    pub fn report_failure(&self, error: anyhow::Error) -> io::Error {
+        let message = format!("{error:#}");
+        (self.failure).send_modify(|failure| _ = failure.get_or_insert(message));
+        io::Error::other(error)
+    }
+
+    /// Returns the first failure.
+    pub async fn wait_for_failure(&self) -> anyhow::Error {
+        let mut failures = self.failure.subscribe();
+        _ = failures.wait_for(Option::is_some).await;
+        let message = failures.borrow().clone().unwrap_or_default();
+        anyhow::anyhow!("the log has stopped: {message}")
     }
 
     /// Queues `task` behind all earlier tasks.
@@ -33,7 +53,7 @@ impl Disk {
         result.map_err(|_| io::Error::other("the thread of the log has stopped"))
     }
 
-    /// Queues `task` behind all earlier tasks, and waits for it.
+    /// Queues `task` behind all earlier tasks, and waits for it. An error stops the node.
     pub async fn run_task<T: Send + 'static>(
         &self,
         task: impl FnOnce(&Store) -> anyhow::Result<T> + Send + 'static,
@@ -41,6 +61,6 @@ impl Disk {
         let (sender, receiver) = oneshot::channel();
         self.spawn_task(move |store| _ = sender.send(task(store)))?;
         let result = receiver.await.map_err(io::Error::other)?;
-        result.map_err(io::Error::other)
+        result.map_err(|error| self.report_failure(error))
     }
 }

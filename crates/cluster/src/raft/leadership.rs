@@ -2,16 +2,16 @@
 
 use std::time::Duration;
 
-use openraft::ServerState;
 use openraft::async_runtime::WatchReceiver;
 use openraft::raft::VoteRequest;
+use openraft::{RaftMetrics, ServerState};
 use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
 
 use super::Member;
 use super::messages::Admission;
-use super::types::Vote;
+use super::types::{Types, Vote};
 use crate::NodeId;
 use crate::log::Leader;
 
@@ -116,25 +116,7 @@ impl Member {
             if metrics.state == ServerState::Leader && vote.leader_id.node_id == self.node_id {
                 elected.take_if(|(elected_vote, _)| *elected_vote != vote);
                 let tenure = elected.get_or_insert((vote, Instant::now())).1.elapsed();
-                let silence = match metrics.last_quorum_acked {
-                    _ if metrics
-                        .membership_config
-                        .membership()
-                        .voter_ids()
-                        .eq([self.node_id]) =>
-                    {
-                        Duration::ZERO
-                    }
-                    Some(time) => openraft::Instant::elapsed(&*time).min(tenure),
-                    None => tenure,
-                };
-                let applied_leader_id = metrics.last_applied.map(|log_id| log_id.leader_id);
-                (self.update_own_leadership(
-                    vote,
-                    silence,
-                    applied_leader_id == Some(vote.leader_id),
-                ))
-                .await;
+                self.update_own_leadership(&metrics, tenure).await;
             } else {
                 self.leadership.expire_leader(self.node_id);
             }
@@ -146,8 +128,15 @@ impl Member {
         }
     }
 
-    async fn update_own_leadership(&self, vote: Vote, quorum_silence: Duration, is_ready: bool) {
-        let term = vote.leader_id.term;
+    async fn update_own_leadership(&self, metrics: &RaftMetrics<Types>, tenure: Duration) {
+        let leader_id = metrics.vote.leader_id;
+        let term = leader_id.term;
+        let is_only_voter = metrics.membership_config.voter_ids().eq([self.node_id]);
+        let quorum_silence = match metrics.last_quorum_acked {
+            _ if is_only_voter => Duration::ZERO,
+            Some(time) => openraft::Instant::elapsed(&*time).min(tenure),
+            None => tenure,
+        };
         if quorum_silence > 3 * self.timing.get_failure_timeout() {
             tracing::warn!(?quorum_silence, "stepping down without a quorum");
             self.abandon_term(term).await;
@@ -163,6 +152,7 @@ impl Member {
             address: self.transport.own_address.clone(),
             term,
         };
+        let is_ready = (metrics.last_applied).is_some_and(|log_id| log_id.leader_id == leader_id);
         self.leadership.record_contact(leader, is_ready);
     }
 

@@ -42,12 +42,12 @@ struct Link {
 }
 
 pub struct Links {
-    network: Arc<dyn Network>,
+    network: Network,
     by_address: Mutex<HashMap<String, Link>>,
 }
 
 impl Links {
-    pub fn new(network: Arc<dyn Network>) -> Self {
+    pub fn new(network: Network) -> Self {
         Self {
             network,
             by_address: Mutex::default(),
@@ -95,7 +95,7 @@ impl Links {
         let state = Arc::<Mutex<LinkState>>::default();
         let (network, task_state) = (self.network.clone(), state.clone());
         tokio::spawn(async move {
-            let result = run_link(&*network, &address, receiver, &task_state).await;
+            let result = run_link(&network, &address, receiver, &task_state).await;
             tracing::debug!(address, ?result, "log connection closed");
             task_state.lock().pending.clear();
         });
@@ -104,7 +104,7 @@ impl Links {
 }
 
 async fn run_link(
-    network: &dyn Network,
+    network: &Network,
     address: &str,
     batches: mpsc::UnboundedReceiver<Batch>,
     state: &Mutex<LinkState>,

@@ -1,4 +1,4 @@
-//! The leader's duties towards the members: admission, the voter set and the handover.
+//! The leader's duties towards the members: generations, the voter set and the handover.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -20,21 +20,6 @@ const HANDOVER_DELAY: Duration = Duration::from_secs(5);
 const MAX_LAG: u64 = 2;
 
 impl Member {
-    /// Admits restarted nodes, all that are waiting with one entry.
-    pub(super) async fn admit_nodes(&self) -> anyhow::Error {
-        let issuer = &self.transport.issuer;
-        loop {
-            let waiting = issuer.take_waiting().await;
-            if let Ok(response) = self.raft.write_blank().await {
-                let nodes: Vec<NodeId> = waiting.keys().copied().collect();
-                tracing::info!(node_count = nodes.len(), "admitted restarted nodes");
-                issuer.issue(waiting, Some(response.log_id));
-                _ = self.raft.trigger().reset_backoff(nodes).await;
-                _ = self.raft.trigger().heartbeat().await;
-            }
-        }
-    }
-
     /// Returns the members as the leader sees them.
     pub fn list_members(&self) -> Vec<MemberStatus> {
         let metrics = self.raft.metrics().borrow_watched().clone();

@@ -3,6 +3,7 @@
 mod admission;
 mod disk;
 mod election;
+mod election_timer;
 #[cfg(feature = "fuzzing")]
 pub mod fuzzing;
 mod generation;
@@ -22,11 +23,11 @@ mod transport;
 mod types;
 
 use std::collections::BTreeSet;
+use std::io;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 
 use anyhow::Result;
-use futures::future::BoxFuture;
 use openraft::async_runtime::WatchReceiver;
 use openraft::{ReadPolicy, SnapshotPolicy};
 use tokio::sync::{Notify, watch};
@@ -45,7 +46,7 @@ use self::timing::Timing;
 use self::transport::Transport;
 use self::types::{LogId, Payload, Raft, StoredMembership};
 use crate::config::{ClusterConfig, NodeConfig};
-use crate::log::{Command, Leader, LogState, ProposeError, ReplicatedLog};
+use crate::log::{Command, Leader, LogState, ProposeError};
 use crate::net::Network;
 use crate::store::Store;
 use crate::{NodeId, RunId};
@@ -97,7 +98,7 @@ impl Member {
         node_id: NodeId,
         config: ClusterConfig,
         store: Store,
-        network: Arc<dyn Network>,
+        network: Network,
     ) -> Result<Arc<Self>> {
         let host = config.nodes[node_id as usize].get_host();
         let local_nodes = config.nodes.iter().filter(|node| node.get_host() == host);
@@ -112,7 +113,7 @@ impl Member {
                 stored: 0,
                 settled: config.generation,
             }),
-            store: disk.store.clone(),
+            disk: disk.clone(),
             timing: timing.clone(),
         });
         transport.router.set_node_count(config.nodes.len());
@@ -150,6 +151,7 @@ impl Member {
     pub async fn run(&self) -> anyhow::Error {
         tokio::select! {
             biased;
+            error = self.disk.wait_for_failure() => error,
             error = self.track_generations() => error,
             error = self.track_leadership() => error,
             error = self.run_elections() => error,
@@ -158,12 +160,38 @@ impl Member {
         }
     }
 
-    pub fn get_store(&self) -> &Store {
-        &self.disk.store
+    /// Calls `read` on this thread. An error stops the node.
+    pub fn read_store<T>(&self, read: impl FnOnce(&Store) -> Result<T>) -> io::Result<T> {
+        read(&self.disk.store).map_err(|error| self.disk.report_failure(error))
     }
 
     pub fn get_cluster_config(&self) -> &ClusterConfig {
         &self.config
+    }
+
+    /// Commits and applies `command`, and returns the id of its run. On return, the state shows
+    /// the command's effect. Waits for as long as this node leads without a quorum.
+    pub async fn propose_command(&self, command: Command) -> Result<RunId, ProposeError> {
+        let mut leader = self.watch_leader();
+        tokio::select! {
+            biased;
+            _ = leader.wait_for(|leader| !self.is_self(leader)) => Err(ProposeError::NotLeader),
+            result = self.raft.client_write(Payload::Run(command)) => {
+                let response = result.ok().and_then(|response| response.data);
+                Ok(response.ok_or(ProposeError::NotLeader)??)
+            }
+        }
+    }
+
+    /// The state that this node has applied. It is current while this node is the leader.
+    pub fn watch_state(&self) -> watch::Receiver<Arc<LogState>> {
+        self.runs.clone()
+    }
+
+    /// Names this node itself only once it has applied the entries of all earlier terms, and only
+    /// while a quorum answers it. Names another node only while that node is heard from.
+    pub fn watch_leader(&self) -> watch::Receiver<Option<Leader>> {
+        self.leadership.leader.subscribe()
     }
 
     pub fn is_leader(&self) -> bool {
@@ -176,7 +204,7 @@ impl Member {
         result.map(drop).map_err(|_| ProposeError::NotLeader)
     }
 
-    fn is_self(&self, leader: &Option<Leader>) -> bool {
+    pub fn is_self(&self, leader: &Option<Leader>) -> bool {
         (leader.as_ref()).is_some_and(|leader| leader.node_id == self.node_id)
     }
 
@@ -219,29 +247,5 @@ impl Member {
         let target = self.transport.create_target(node, address);
         let links = &self.transport.router.links;
         (links.call_directly(target, Arc::new(request), self.timing.lease)).await
-    }
-}
-
-impl ReplicatedLog for Member {
-    fn propose_command(&self, command: Command) -> BoxFuture<'_, Result<RunId, ProposeError>> {
-        Box::pin(async move {
-            let mut leader = self.watch_leader();
-            tokio::select! {
-                biased;
-                _ = leader.wait_for(|leader| !self.is_self(leader)) => Err(ProposeError::NotLeader),
-                result = self.raft.client_write(Payload::Run(command)) => {
-                    let response = result.ok().and_then(|response| response.data);
-                    Ok(response.ok_or(ProposeError::NotLeader)??)
-                }
-            }
-        })
-    }
-
-    fn watch_state(&self) -> watch::Receiver<Arc<LogState>> {
-        self.runs.clone()
-    }
-
-    fn watch_leader(&self) -> watch::Receiver<Option<Leader>> {
-        self.leadership.leader.subscribe()
     }
 }

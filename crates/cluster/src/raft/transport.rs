@@ -13,6 +13,7 @@ use openraft::{AnyError, RaftNetworkFactory, RaftNetworkV2};
 use tokio::sync::watch;
 
 use super::admission::Issuer;
+use super::disk::Disk;
 use super::generation::Generations;
 use super::messages::{Reply, Request, Target};
 use super::router::Router;
@@ -32,7 +33,7 @@ pub struct Transport {
     pub router: Router,
     pub issuer: Issuer,
     pub generations: watch::Sender<Generations>,
-    pub store: Arc<Store>,
+    pub disk: Disk,
     pub timing: Arc<Timing>,
 }
 
@@ -98,7 +99,8 @@ impl Peer {
         let mut first_id = 1;
         while first_id <= snapshot.runs.last_run_id {
             let ids = first_id..=snapshot.runs.last_run_id;
-            let runs = (self.transport.store.read_runs(ids, SNAPSHOT_CHUNK_BYTES))
+            let read = move |store: &Store| store.read_runs(ids, SNAPSHOT_CHUNK_BYTES);
+            let runs = (self.transport.disk.run_task(read).await)
                 .map_err(|error| Unreachable::new(&AnyError::error(error)))?;
             let Some(last_run) = runs.last() else { break };
             first_id = last_run.id + 1;

@@ -7,6 +7,7 @@ use std::ops::RangeInclusive;
 
 use anyhow::{Context, Result};
 use redb::{Durability, ReadableTable, TableDefinition, WriteTransaction};
+use serde::de::DeserializeOwned;
 
 use super::Store;
 use crate::RunId;
@@ -22,6 +23,10 @@ pub(super) fn create_tables(transaction: &WriteTransaction) -> Result<()> {
     transaction.open_table(SUMMARIES)?;
     transaction.open_table(KEYS)?;
     Ok(())
+}
+
+fn decode_row<T: DeserializeOwned>(id: RunId, row: &[u8]) -> Result<T> {
+    postcard::from_bytes(row).with_context(|| format!("the record of run {id} is damaged"))
 }
 
 impl Store {
@@ -47,8 +52,8 @@ impl Store {
         let mut runs = Vec::new();
         let mut byte_count = 0;
         for row in table.range(ids)? {
-            let row = row?.1;
-            runs.push(postcard::from_bytes(row.value())?);
+            let (id, row) = row?;
+            runs.push(decode_row(id.value(), row.value())?);
             byte_count += row.value().len();
             if byte_count > max_bytes {
                 break;
@@ -65,8 +70,11 @@ impl Store {
     pub fn read_summaries(&self, max_count: usize) -> Result<Vec<RunSummary>> {
         let table = self.begin_read()?.open_table(SUMMARIES)?;
         let rows = table.iter()?.rev().take(max_count);
-        rows.map(|row| Ok(postcard::from_bytes(row?.1.value())?))
-            .collect()
+        rows.map(|row| {
+            let (id, row) = row?;
+            decode_row(id.value(), row.value())
+        })
+        .collect()
     }
 
     /// Returns run `id` as of `state`, whether or not it has ended.

@@ -7,18 +7,18 @@ use fleetcheck_job::Job;
 use fleetcheck_protocol::message::{Outcome, encode_message};
 use fleetcheck_protocol::{Backend, RunId, Search};
 
-use crate::context::NodeContext;
+use super::WorkerContext;
 use crate::scheduler::{convert_job_error, decode_spec};
 
 /// A result must fit in one frame, or its worker would resend it forever.
 const MAX_RESULT_BYTES: usize = super::MAX_FRAME_BYTES - (1 << 10);
 
 pub(super) struct EngineBackend {
-    context: NodeContext,
+    context: WorkerContext,
 }
 
 impl EngineBackend {
-    pub fn new(context: NodeContext) -> Self {
+    pub fn new(context: WorkerContext) -> Self {
         Self { context }
     }
 

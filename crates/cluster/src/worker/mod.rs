@@ -5,6 +5,7 @@
 
 mod backend;
 mod compute;
+mod context;
 mod links;
 mod session;
 
@@ -19,8 +20,8 @@ use tokio::runtime::Handle;
 use tokio::sync::Notify;
 
 use self::backend::EngineBackend;
+pub use self::context::WorkerContext;
 use self::links::LinkTable;
-use crate::context::NodeContext;
 use crate::net::{MessageSender, Stream};
 
 /// The limit on a frame of the data plane. Results with long schedules are the largest.
@@ -28,12 +29,11 @@ pub(crate) const MAX_FRAME_BYTES: usize = 256 << 20;
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(20);
 
 /// A handle of the node's worker.
-#[derive(Clone)]
 pub struct Worker(Arc<Driver>);
 
 struct Driver {
     id: WorkerId,
-    context: NodeContext,
+    context: WorkerContext,
     runtime: Handle,
     started_at: Instant,
     state: Mutex<State>,
@@ -53,7 +53,7 @@ struct State {
 
 impl Worker {
     /// Starts the worker on the current runtime.
-    pub fn start(context: NodeContext) -> Self {
+    pub fn start(context: WorkerContext) -> Self {
         let id = WorkerId {
             node: context.node_id,
             incarnation: rand::random(),

@@ -29,6 +29,10 @@ fn init_reads_a_hosts_file_and_never_overwrites_a_cluster() {
         ];
         assert!(nodes.eq(expected), "{config:?}");
 
+        let path = format!("fleet-{index}/cluster.toml");
+        sandbox.write_file(&path, &encode_for_windows(&sandbox.read_file(&path))[index]);
+        assert_eq!(ClusterConfig::load(&config.path).unwrap(), config);
+
         let credential = sandbox.read_file(&format!("fleet-{index}/node.pem"));
         assert_contains(&sandbox.run_command(&init, 2).stderr, "already exists");
         assert_eq!(

@@ -1,11 +1,15 @@
 //! One follower, with the test as its peers.
 
+use fleetcheck_job::RunSpec;
+use futures::FutureExt;
 use openraft::EntryPayload;
+use redb::{TableDefinition, WriteTransaction};
 use tempfile::TempDir;
 
 use super::*;
 use crate::config::{ClusterConfig, NodeConfig, Role, VoterPolicy};
-use crate::net::{Principal, TlsNetwork};
+use crate::log::{Run, Submission};
+use crate::net::{Network, Principal};
 use crate::raft::types::{Entry, SnapshotMeta};
 
 async fn load_follower() -> (TempDir, Arc<Member>) {
@@ -16,8 +20,8 @@ async fn load_follower() -> (TempDir, Arc<Member>) {
     };
     let config = ClusterConfig::create(directory.path(), vec![node], VoterPolicy::All).unwrap();
     let store = Store::open(&directory.path().join("log.redb"), "test").unwrap();
-    let network = TlsNetwork::load(directory.path(), Principal::Node).unwrap();
-    let member = Member::load(0, config, store, Arc::new(network)).await;
+    let network = Network::load(directory.path(), Principal::Node).unwrap();
+    let member = Member::load(0, config, store, network).await;
     (directory, member.unwrap())
 }
 
@@ -108,4 +112,22 @@ async fn a_snapshot_replaces_a_shorter_log_of_a_later_term() {
         .raft
         .with_raft_state(|state| state.log_ids.last().copied());
     assert_eq!(last_log_id.await.unwrap(), meta.last_log_id);
+}
+
+#[tokio::test]
+async fn a_failed_write_of_the_runs_of_a_snapshot_stops_the_node() {
+    let (_directory, member) = load_follower().await;
+    // A table of another type makes the write fail, as a full disk does.
+    let table = TableDefinition::<u8, u8>::new("runs");
+    let replace_table = |transaction: &WriteTransaction| {
+        transaction.delete_table(table)?;
+        Ok(transaction.open_table(table).map(drop)?)
+    };
+    (member.disk.store.write(Durability::None, replace_table)).unwrap();
+    let run = Run::new(1, Arc::new(Submission::new(RunSpec::new("model.m", ""))));
+    let admission = create_admission(member.gate.incarnation, 0);
+    let request = Request::StoreRuns(vec![run]);
+    assert!(member.answer_request(&request, admission).await.is_none());
+    let error = member.run().now_or_never().expect("the node has stopped");
+    assert!(error.to_string().contains("runs"), "{error}");
 }

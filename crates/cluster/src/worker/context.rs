@@ -1,14 +1,14 @@
-//! What the control plane of a node gives to its worker and its scheduler.
+//! What a node gives to its worker.
 
 use std::path::PathBuf;
 use std::sync::Arc;
 
 use crate::NodeId;
-use crate::log::ReplicatedLog;
 use crate::net::Network;
+use crate::raft::Member;
 
 #[derive(Clone)]
-pub struct NodeContext {
+pub struct WorkerContext {
     pub node_id: NodeId,
     /// The address at which other nodes reach this one.
     pub address: String,
@@ -20,6 +20,6 @@ pub struct NodeContext {
     pub thread_count: usize,
     /// The default for runs that set no memory limit, in bytes.
     pub memory_limit: u64,
-    pub network: Arc<dyn Network>,
-    pub log: Arc<dyn ReplicatedLog>,
+    pub network: Network,
+    pub log: Arc<Member>,
 }

@@ -1,0 +1,145 @@
+//! A blocking client of a cluster. It finds the leader, and retries across leader changes.
+
+mod session;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tokio::runtime::Runtime;
+use tokio::time::{Instant, timeout_at};
+
+use self::session::Session;
+use crate::api::{ClusterStatus, MAX_REQUEST_MIB, Request, Response, RunStatus};
+use crate::config::{ClusterConfig, NodeConfig};
+use crate::log::{RunSummary, Submission};
+use crate::net::{Network, Principal};
+use crate::{NodeId, RunId};
+
+pub const DEFAULT_TIMEOUT: Duration = Duration::from_secs(30);
+
+#[derive(Debug, thiserror::Error)]
+pub enum ClientError {
+    /// The request may still take effect.
+    #[error("no leader with a quorum answered within {timeout:?}; {detail}")]
+    Unavailable { timeout: Duration, detail: String },
+    /// The request is invalid, and had no effect.
+    #[error("{0}")]
+    Refused(String),
+}
+
+pub struct Client {
+    runtime: Runtime,
+    session: Session,
+    timeout: Duration,
+}
+
+impl Client {
+    /// Loads the client credential. The first request connects.
+    pub fn new(config: &ClusterConfig) -> anyhow::Result<Self> {
+        Self::with_principal(config, Principal::Client)
+    }
+
+    /// Loads the credential of `principal`, for a machine that has only the node credential.
+    pub fn with_principal(config: &ClusterConfig, principal: Principal) -> anyhow::Result<Self> {
+        let network = Network::load(config.get_directory(), principal)?;
+        Ok(Self {
+            runtime: (tokio::runtime::Builder::new_current_thread().enable_all()).build()?,
+            session: Session::new(config, network),
+            timeout: DEFAULT_TIMEOUT,
+        })
+    }
+
+    /// Sets the time after which a request fails with [`ClientError::Unavailable`].
+    pub fn set_timeout(&mut self, timeout: Duration) {
+        self.timeout = timeout;
+    }
+
+    /// Creates a run, or returns the run that already has the key of `submission`.
+    pub fn submit_run(&mut self, submission: &Submission) -> Result<RunId, ClientError> {
+        let request = Request::Submit(Arc::new(submission.clone()));
+        if !postcard::to_stdvec(&request).is_ok_and(|bytes| bytes.len() <= MAX_REQUEST_MIB << 20) {
+            let message = format!("the submission exceeds the limit of {MAX_REQUEST_MIB} MiB");
+            return Err(ClientError::Refused(message));
+        }
+        self.call(request, |response| match response {
+            Response::Submitted(id) => Some(id),
+            _ => None,
+        })
+    }
+
+    /// Returns the run as soon as it has ended, or else after `wait`.
+    pub fn wait_for_run(&mut self, id: RunId, wait: Duration) -> Result<RunStatus, ClientError> {
+        self.call(Request::GetRun { id, wait }, extract_run)
+    }
+
+    /// Ends the run unless it has ended already, and returns it.
+    pub fn cancel_run(&mut self, id: RunId) -> Result<RunStatus, ClientError> {
+        self.call(Request::Cancel(id), extract_run)
+    }
+
+    /// Returns the last `max_count` runs, newest first.
+    pub fn list_runs(&mut self, max_count: usize) -> Result<Vec<RunSummary>, ClientError> {
+        self.call(Request::ListRuns { max_count }, |response| match response {
+            Response::Runs(runs) => Some(runs),
+            _ => None,
+        })
+    }
+
+    pub fn get_status(&mut self) -> Result<ClusterStatus, ClientError> {
+        self.call(Request::GetStatus, |response| match response {
+            Response::Status(status) => Some(*status),
+            _ => None,
+        })
+    }
+
+    /// Adds `nodes` with consecutive ids from `first_id`. Returns the new generation.
+    pub fn add_nodes(
+        &mut self,
+        first_id: NodeId,
+        nodes: &[NodeConfig],
+    ) -> Result<u64, ClientError> {
+        let nodes = (first_id..).zip(nodes.iter().cloned());
+        self.call(Request::AddNodes(nodes.collect()), extract_generation)
+    }
+
+    /// Removes `node` from the cluster for good. Returns the new generation.
+    pub fn remove_node(&mut self, node: NodeId) -> Result<u64, ClientError> {
+        self.call(Request::RemoveNode(node), extract_generation)
+    }
+
+    fn call<T>(
+        &mut self,
+        request: Request,
+        extract: fn(Response) -> Option<T>,
+    ) -> Result<T, ClientError> {
+        let wait = match request {
+            Request::GetRun { wait, .. } => wait,
+            _ => Duration::ZERO,
+        };
+        let session = &mut self.session;
+        session.detail = None;
+        let deadline = Instant::now() + wait + self.timeout;
+        let call = async { timeout_at(deadline, session.call(&request, wait, extract)).await };
+        self.runtime.block_on(call).unwrap_or_else(|_| {
+            let detail = self.session.detail.take();
+            Err(ClientError::Unavailable {
+                timeout: self.timeout,
+                detail: detail.unwrap_or_else(|| "no node answered".to_owned()),
+            })
+        })
+    }
+}
+
+fn extract_run(response: Response) -> Option<RunStatus> {
+    match response {
+        Response::Run(status) => Some(*status),
+        _ => None,
+    }
+}
+
+fn extract_generation(response: Response) -> Option<u64> {
+    match response {
+        Response::Generation(generation) => Some(generation),
+        _ => None,
+    }
+}

@@ -1,0 +1,147 @@
+//! Finds the leader, and repeats a request until a leader answers it.
+
+use std::collections::HashSet;
+use std::io;
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use rand::seq::SliceRandom;
+use tokio::time::{interval, sleep, timeout};
+
+use super::ClientError;
+use crate::api::{LOCATE_WAIT, MAX_RESPONSE_BYTES, Request, Response};
+use crate::config::{ClusterConfig, Role};
+use crate::net::{FrameReader, FrameWriter, Network, Service, split_into_frames};
+
+/// The leader is looked for again after this time without an answer. It doubles with each attempt.
+const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(3);
+const RETRY_DELAY: Duration = Duration::from_millis(20);
+/// A search for the leader asks `PROBES_PER_INTERVAL` more nodes after each interval.
+const PROBE_INTERVAL: Duration = Duration::from_millis(100);
+const PROBES_PER_INTERVAL: usize = 3;
+
+struct Connection {
+    reader: FrameReader,
+    writer: FrameWriter,
+}
+
+impl Connection {
+    async fn call(&mut self, request: &Request) -> io::Result<Response> {
+        self.writer.send_message(request).await?;
+        self.reader.receive_message().await
+    }
+}
+
+pub struct Session {
+    network: Network,
+    /// Coordinators first, then workers in random order.
+    addresses: Vec<String>,
+    generation: u64,
+    leader: Option<Connection>,
+    /// The most informative cause of the current request's failure.
+    pub detail: Option<String>,
+}
+
+impl Session {
+    pub fn new(config: &ClusterConfig, network: Network) -> Self {
+        let mut nodes = config.nodes.clone();
+        nodes.shuffle(&mut rand::rng());
+        nodes.sort_by_key(|node| node.role != Role::Coordinator);
+        Self {
+            network,
+            addresses: nodes.into_iter().map(|node| node.address).collect(),
+            generation: config.generation,
+            leader: None,
+            detail: None,
+        }
+    }
+
+    /// Retries until `extract` accepts a response. A leader may take `wait` to answer.
+    pub async fn call<T>(
+        &mut self,
+        request: &Request,
+        wait: Duration,
+        extract: fn(Response) -> Option<T>,
+    ) -> Result<T, ClientError> {
+        let mut attempt_timeout = ATTEMPT_TIMEOUT;
+        loop {
+            let mut leader = match self.leader.take() {
+                Some(leader) => leader,
+                None => self.find_leader().await,
+            };
+            match timeout(wait + attempt_timeout, leader.call(request)).await {
+                Ok(Ok(Response::Refused(message))) => return Err(ClientError::Refused(message)),
+                Ok(Ok(response)) => {
+                    if let Some(value) = extract(response) {
+                        self.leader = Some(leader);
+                        return Ok(value);
+                    }
+                }
+                Ok(Err(error)) => tracing::debug!(%error, "the connection to the leader failed"),
+                Err(_) => attempt_timeout *= 2,
+            }
+            self.detail = Some("the last leader did not complete the request".to_owned());
+            sleep(RETRY_DELAY).await;
+        }
+    }
+
+    /// Asks a growing number of nodes at once, so that dead and paused ones cost little time.
+    async fn find_leader(&mut self) -> Connection {
+        let (network, generation) = (&self.network, self.generation);
+        let probe = async |address: String| {
+            let probe = timeout(
+                LOCATE_WAIT + ATTEMPT_TIMEOUT,
+                probe_node(network, &address, generation),
+            );
+            let result = probe.await.unwrap_or_else(|elapsed| Err(elapsed.into()));
+            (address, result)
+        };
+        let mut candidates = self.addresses.iter().cycle();
+        let mut in_flight = HashSet::new();
+        let mut probes = FuturesUnordered::new();
+        let mut ticks = interval(PROBE_INTERVAL);
+        loop {
+            let addresses: Vec<String> = tokio::select! {
+                _ = ticks.tick() => (&mut candidates).take(PROBES_PER_INTERVAL).cloned().collect(),
+                Some((address, result)) = probes.next() => {
+                    in_flight.remove(&address);
+                    match result {
+                        Ok((connection, Response::IsLeader)) => return connection,
+                        Ok((_, Response::NotLeader { leader_address })) => {
+                            self.detail = Some(format!("{address} is up, but does not lead"));
+                            leader_address.into_iter().collect()
+                        }
+                        Ok(_) => {
+                            self.detail = Some(format!("{address} leads an outdated log"));
+                            Vec::new()
+                        }
+                        Err(error) => {
+                            self.detail.get_or_insert(format!("{address}: {error}"));
+                            Vec::new()
+                        }
+                    }
+                }
+            };
+            for address in addresses {
+                if in_flight.insert(address.clone()) {
+                    probes.push(probe(address));
+                }
+            }
+        }
+    }
+}
+
+async fn probe_node(
+    network: &Network,
+    address: &str,
+    generation: u64,
+) -> io::Result<(Connection, Response)> {
+    let stream = network.connect(address, Service::Client).await?;
+    let (reader, writer) = split_into_frames(stream, MAX_RESPONSE_BYTES);
+    let mut connection = Connection { reader, writer };
+    let response = connection
+        .call(&Request::LocateLeader { generation })
+        .await?;
+    Ok((connection, response))
+}

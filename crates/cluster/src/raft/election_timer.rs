@@ -1,0 +1,71 @@
+//! Decides when a node that hears no leader campaigns, in place of openraft's timer.
+//!
+//! With hundreds of voters, uniformly random timeouts start dozens of elections at once. Here the
+//! coordinators go first, in order. Workers follow with exponentially distributed delays, and every
+//! survey postpones the nodes that it reaches.
+
+use std::time::Duration;
+
+use tokio::time::{Instant, sleep_until};
+
+use super::Member;
+use crate::config::Role;
+
+/// Coordinators beyond this rank share one time slot.
+const MAX_COORDINATOR_RANK: u32 = 4;
+
+impl Member {
+    pub(super) async fn wait_for_turn(&self, attempted_at: Option<Instant>) {
+        let draw = rand::random();
+        loop {
+            let contact = self.leadership.get_contact();
+            let failure_timeout = self.timing.get_failure_timeout();
+            // A voter refuses to vote for one lease after it heard from a leader or restarted.
+            let is_leased = contact.term.is_some() || self.get_last_log_id().is_some();
+            let lease = if is_leased {
+                failure_timeout
+            } else {
+                Duration::ZERO
+            };
+            let last_attempt = contact.postponed_at.max(attempted_at);
+            let retry_at = last_attempt.map(|time| time + failure_timeout / 2);
+            let start = contact.heard_at + lease;
+            let deadline =
+                retry_at.map_or(start, |time| time.max(start)) + self.compute_delay(draw);
+            if deadline <= Instant::now() {
+                return;
+            }
+            let wake_at = deadline.min(Instant::now() + self.timing.lease);
+            sleep_until(wake_at).await;
+            // After a pause, every resumed node's delay would have passed at once.
+            if wake_at.elapsed() > self.timing.lease {
+                self.leadership.postpone_candidacy();
+            }
+        }
+    }
+
+    /// `draw` is uniform in `0.0..1.0`.
+    fn compute_delay(&self, draw: f64) -> Duration {
+        let slot = self.timing.heartbeat / 2;
+        let has_log = self.get_last_log_id().is_some();
+        let lower_nodes = &self.config.nodes[..self.node_id as usize];
+        let rank = lower_nodes
+            .iter()
+            .filter(|node| node.role == Role::Coordinator);
+        let rank = (rank.count() as u32).min(MAX_COORDINATOR_RANK);
+        match (self.get_own_node().role, has_log) {
+            (Role::Coordinator, false) => self.timing.lease * rank,
+            (Role::Coordinator, true) => slot * rank + slot.mul_f64(0.5 + draw / 2.0),
+            (Role::Worker, false) => self.timing.lease.mul_f64(1.0 + draw),
+            (Role::Worker, true) => {
+                // The expected number of workers whose delay has passed doubles with each slot.
+                let position = 1.0 + draw * self.config.nodes.len() as f64;
+                // Slots widen while no leader emerges, so that slow surveys cause no further ones.
+                let leaderless_time = self.leadership.get_contact().heard_at.elapsed();
+                let stretch =
+                    (leaderless_time.div_duration_f64(self.timing.lease) - 0.5).clamp(1.0, 8.0);
+                slot.mul_f64(f64::from(MAX_COORDINATOR_RANK + 2) + stretch * position.log2())
+            }
+        }
+    }
+}

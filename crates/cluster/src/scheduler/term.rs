@@ -1,0 +1,205 @@
+//! The scheduler of one term, with its sessions.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use fleetcheck_protocol::message::{LeaderMessage, RunEpoch, WorkerId, WorkerMessage};
+use fleetcheck_protocol::status::LiveStatus;
+use fleetcheck_protocol::{self as protocol, Proposal, RunRecord, SchedulerOutput, StallFreeClock};
+use futures::future::ready;
+use parking_lot::Mutex;
+use tokio::task::JoinHandle;
+use tokio::time::timeout;
+
+use super::HELLO_TIMEOUT;
+use super::records::{create_command, create_record};
+use crate::NodeId;
+use crate::log::Leader;
+use crate::net::{MessageSender, Stream, create_message_queue, split_into_frames};
+use crate::raft::Member;
+use crate::worker::MAX_FRAME_BYTES;
+
+pub struct Term {
+    log: Arc<Member>,
+    started_at: Instant,
+    state: Mutex<State>,
+}
+
+struct State {
+    machine: protocol::Scheduler,
+    clock: StallFreeClock,
+    sessions: HashMap<NodeId, Session>,
+    last_generation: u64,
+    /// The task that commits the last proposal of an outcome, and the epoch of that outcome.
+    outcome_task: Option<(RunEpoch, JoinHandle<()>)>,
+    has_ended: bool,
+}
+
+struct Session {
+    worker: WorkerId,
+    /// Distinguishes successive sessions of one node.
+    generation: u64,
+    sender: MessageSender<LeaderMessage>,
+}
+
+impl Term {
+    pub fn new(log: Arc<Member>, term: u64) -> Self {
+        let record = log
+            .watch_state()
+            .borrow()
+            .get_active_run()
+            .map(|run| create_record(run, None));
+        let state = State {
+            machine: protocol::Scheduler::new(Duration::ZERO, term, record),
+            clock: StallFreeClock::default(),
+            sessions: HashMap::new(),
+            last_generation: 0,
+            outcome_task: None,
+            has_ended: false,
+        };
+        Self {
+            log,
+            started_at: Instant::now(),
+            state: Mutex::new(state),
+        }
+    }
+
+    pub fn get_status(&self) -> LiveStatus {
+        self.handle_input(|state, now| state.machine.get_status(now))
+    }
+
+    /// Closes the sessions, and refuses new ones.
+    pub fn end_term(&self) {
+        let mut state = self.state.lock();
+        state.has_ended = true;
+        state.sessions.clear();
+    }
+
+    /// Returns once a leader of another term is known. A term outlasts a loss of its quorum,
+    /// because a second state machine in the same term would repeat epoch numbers.
+    pub async fn run_term(&self, leader: &Leader) {
+        let (mut leaders, mut log_states) = (self.log.watch_leader(), self.log.watch_state());
+        leaders.mark_changed();
+        log_states.mark_changed();
+        let mut record: Option<RunRecord> = None;
+        let mut ticks = tokio::time::interval(protocol::Scheduler::TICK_INTERVAL);
+        ticks.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
+        loop {
+            tokio::select! {
+                _ = ticks.tick() => self.handle_input(|state, now| state.machine.handle_tick(now)),
+                Ok(()) = log_states.changed() => {
+                    let log_state = log_states.borrow_and_update().clone();
+                    record = log_state.get_active_run().map(|run| create_record(run, record.as_ref()));
+                    self.handle_input(|state, now| state.machine.handle_log_change(now, record.clone()));
+                }
+                Ok(()) = leaders.changed() => {
+                    let current = leaders.borrow_and_update().clone();
+                    if current.as_ref().is_some_and(|current| current != leader) {
+                        return;
+                    }
+                    self.handle_input(|state, now| state.machine.set_quorum(now, current.is_some()));
+                }
+            }
+        }
+    }
+
+    pub async fn run_session(&self, stream: Stream) {
+        let (mut reader, writer) = split_into_frames(stream, MAX_FRAME_BYTES);
+        let Ok(Ok(WorkerMessage::Hello(hello))) =
+            timeout(HELLO_TIMEOUT, reader.receive_message()).await
+        else {
+            return tracing::debug!("closed a session that did not start with a hello message");
+        };
+        let (worker, (sender, queue)) = (hello.peer.id, create_message_queue());
+        let generation = self.handle_input(|state, now| {
+            state.last_generation += 1;
+            if !state.has_ended {
+                state.sessions.insert(
+                    worker.node,
+                    Session {
+                        worker,
+                        generation: state.last_generation,
+                        sender,
+                    },
+                );
+                state
+                    .machine
+                    .handle_message(now, worker, WorkerMessage::Hello(hello));
+            }
+            state.last_generation
+        });
+        let is_current = |state: &State| {
+            state
+                .sessions
+                .get(&worker.node)
+                .is_some_and(|session| session.generation == generation)
+        };
+        let handle_message = |message| {
+            self.handle_input(|state, now| {
+                if is_current(state) {
+                    state.machine.handle_message(now, worker, message);
+                }
+            });
+        };
+        let error = queue
+            .exchange_messages(ready(Ok((reader, writer))), handle_message)
+            .await;
+        tracing::debug!(worker = worker.node, %error, "a session closed");
+        self.handle_input(|state, now| {
+            if is_current(state) {
+                state.sessions.remove(&worker.node);
+                state.machine.handle_session_closed(now, worker);
+            }
+        });
+    }
+
+    /// Calls `input` with the current time, and executes the outputs of the state machine.
+    fn handle_input<T>(&self, input: impl FnOnce(&mut State, Duration) -> T) -> T {
+        let mut state = self.state.lock();
+        let now = state.clock.read_time(self.started_at.elapsed());
+        let result = input(&mut state, now);
+        for output in state.machine.take_outputs() {
+            match output {
+                SchedulerOutput::Send(worker, message) => {
+                    if let Some(session) = state
+                        .sessions
+                        .get(&worker.node)
+                        .filter(|session| session.worker == worker)
+                    {
+                        session.sender.send_message(message);
+                    }
+                }
+                SchedulerOutput::CloseSession(worker) => drop(state.sessions.remove(&worker.node)),
+                SchedulerOutput::Propose(proposal) => self.spawn_proposal(&mut state, proposal),
+                SchedulerOutput::Log(event) => tracing::info!("{event}"),
+            }
+        }
+        result
+    }
+
+    fn spawn_proposal(&self, state: &mut State, proposal: Proposal) {
+        let ended_epoch = match proposal {
+            Proposal::EndRun { run_epoch, .. } => Some(run_epoch),
+            _ => None,
+        };
+        // The state machine repeats proposals, and each copy of a large result would delay the first.
+        if let Some((run_epoch, task)) = &state.outcome_task
+            && ended_epoch == Some(*run_epoch)
+            && !task.is_finished()
+        {
+            return;
+        }
+        let log = self.log.clone();
+        let task = tokio::spawn(async move {
+            let log_state = log.watch_state().borrow().clone();
+            let result = log
+                .propose_command(create_command(proposal, &log_state))
+                .await;
+            tracing::debug!(?result, "proposed a command");
+        });
+        if let Some(run_epoch) = ended_epoch {
+            state.outcome_task = Some((run_epoch, task));
+        }
+    }
+}

@@ -1,13 +1,12 @@
-//! Decides when an epoch starts and who its members are, and sends the directives.
+//! Decides when an epoch starts and who its members are.
 
-use std::sync::Arc;
 use std::time::Duration;
 
-use super::run::{ActiveRun, Phase};
+use super::run::Phase;
 use super::{Scheduler, SchedulerOutput};
-use crate::message::{Assignment, Directive, LeaderMessage, Peer, WorkerId};
+use crate::Epoch;
+use crate::message::WorkerId;
 use crate::status::{EventKind, EvictionCause};
-use crate::{Epoch, Grid};
 
 impl Scheduler {
     /// Brings the workers and the log in line with the registry and the active run.
@@ -119,12 +118,7 @@ impl Scheduler {
     fn restart_run(&mut self, failed_at: Duration, restart_at: Duration) {
         let Some(run) = &self.run else { return };
         let timeouts = self.get_timeouts();
-        let connected_count = self
-            .registry
-            .entries
-            .values()
-            .filter(|entry| entry.is_connected)
-            .count();
+        let connected_count = self.registry.list_connected_workers().len();
         let has_most_members = 2 * connected_count >= run.members.len();
         let deadline = failed_at.max(self.quorum_changed_at) + 3 * timeouts.session;
         let is_quiet = self.now >= restart_at.max(self.registry.changed_at + timeouts.debounce);
@@ -204,123 +198,7 @@ impl Scheduler {
         self.record_event(event);
     }
 
-    /// Sends the assignments of a new epoch. Member 0 is first, since it starts the search.
-    fn direct_members(&mut self) {
-        let Some(ActiveRun {
-            record,
-            epoch,
-            members,
-            ledger,
-            ..
-        }) = &self.run
-        else {
-            return;
-        };
-        let grid = Grid::new(members.len() as u32, record.options.grid_dimensions);
-        let ledger: Arc<[_]> = ledger.as_slice().into();
-        for (member, &worker) in (0..).zip(members) {
-            let assignment = Assignment {
-                spec: record.spec.clone(),
-                ledger: ledger.clone(),
-                grid,
-                member,
-                packet_bytes: record.options.packet_bytes,
-                worker_count: self.registry.get_worker_count(),
-            };
-            let peers = self.list_peers(grid, member, members);
-            let directive = Directive {
-                epoch: *epoch,
-                active_run: Some(record.run),
-                peers,
-                assignment: Some(assignment),
-            };
-            self.outputs.push(SchedulerOutput::Send(
-                worker,
-                LeaderMessage::Directive(Box::new(directive)),
-            ));
-        }
-        for entry in self.registry.entries.values_mut() {
-            entry.needs_directive = true;
-        }
-        self.direct_standby_workers();
-    }
-
-    /// Tells the workers that are not members to leave their epoch, but to keep the run's data.
-    fn direct_standby_workers(&mut self) {
-        let Some(run) = &self.run else { return };
-        let active_run = Some(run.record.run);
-        let mut workers = Vec::new();
-        for entry in self
-            .registry
-            .entries
-            .values_mut()
-            .filter(|entry| entry.is_connected)
-        {
-            if std::mem::take(&mut entry.needs_directive)
-                && !run.survivors.contains(&entry.hello.peer.id)
-            {
-                workers.push(entry.hello.peer.id);
-            }
-        }
-        for worker in workers {
-            let directive = Directive {
-                epoch: self.allocate_epoch(),
-                active_run,
-                peers: Vec::new(),
-                assignment: None,
-            };
-            self.outputs.push(SchedulerOutput::Send(
-                worker,
-                LeaderMessage::Directive(Box::new(directive)),
-            ));
-        }
-    }
-
-    /// Tells the workers of an idle cluster to release the last run, and to open the links that
-    /// the next one is likely to use.
-    fn connect_idle_workers(&mut self) {
-        let is_outdated = self
-            .directed_at
-            .is_none_or(|directed_at| directed_at < self.registry.changed_at);
-        // The delay after a run lets the leader answer the run's client first.
-        let is_quiet = self.now
-            >= self.registry.changed_at.max(self.idle_since) + self.get_timeouts().debounce;
-        // A cancelled run must stop even while a node keeps restarting.
-        let is_overdue =
-            self.directed_at.is_none() && self.now >= self.idle_since + self.get_timeouts().session;
-        if !(is_outdated && is_quiet || is_overdue) {
-            return;
-        }
-        self.directed_at = Some(self.now);
-        let epoch = self.allocate_epoch();
-        let workers = self.registry.list_workers(|entry| entry.is_connected);
-        let grid = Grid::new(workers.len() as u32, None);
-        for (member, &worker) in (0..).zip(&workers) {
-            let peers = self.list_peers(grid, member, &workers);
-            let directive = Directive {
-                epoch,
-                active_run: None,
-                peers,
-                assignment: None,
-            };
-            self.outputs.push(SchedulerOutput::Send(
-                worker,
-                LeaderMessage::Directive(Box::new(directive)),
-            ));
-        }
-    }
-
-    fn list_peers(&self, grid: Grid, member: u32, members: &[WorkerId]) -> Vec<Peer> {
-        let nodes = grid
-            .list_neighbors(member)
-            .into_iter()
-            .map(|neighbor| members[neighbor.member as usize].node);
-        nodes
-            .map(|node| self.registry.entries[&node].hello.peer.clone())
-            .collect()
-    }
-
-    fn allocate_epoch(&mut self) -> Epoch {
+    pub(super) fn allocate_epoch(&mut self) -> Epoch {
         self.last_epoch += 1;
         self.last_epoch
     }

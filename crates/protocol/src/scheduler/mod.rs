@@ -1,9 +1,11 @@
 //! The state machine of the leader: sessions, failure detection and epochs.
 
+mod directives;
 mod epochs;
 mod link_failures;
 mod registry;
 mod run;
+mod status;
 mod stragglers;
 
 use std::collections::VecDeque;
@@ -17,13 +19,8 @@ use crate::message::{
     Heartbeat, Hello, LeaderMessage, LinkFailure, Outcome, RunEpoch, RunUpdate, WorkerId,
     WorkerMessage,
 };
-use crate::status::{
-    Event, EventKind, EvictionCause, LiveStatus, RunStatus, WorkerState, WorkerStatus,
-    append_level_timing,
-};
+use crate::status::{Event, EventKind, EvictionCause, RunStatus, append_level_timing};
 use crate::{Epoch, Timeouts};
-
-const MAX_EVENT_COUNT: usize = 1000;
 
 /// What the driver must do, in order.
 #[derive(Debug)]
@@ -160,26 +157,32 @@ impl Scheduler {
                 run_epoch,
                 peer,
                 cause,
-            } => {
-                // Timeouts of one partition expire up to a keepalive interval apart.
-                let timeouts = self.get_timeouts();
-                let spread = if cause == LinkFailure::Timeout {
-                    timeouts.heartbeat_interval
-                } else {
-                    Duration::ZERO
-                };
-                if let Some(run) = find_run(&mut self.run, run_epoch) {
-                    run.link_failures.record_failure(worker, peer, cause);
-                    if run.phase != Phase::Waiting {
-                        run.fail_epoch(now, timeouts.debounce + spread);
-                    }
-                }
-            }
+            } => self.receive_link_failure(run_epoch, (worker, peer), cause),
             WorkerMessage::RunEnded { run_epoch, outcome } => {
                 if let Some(run) = find_run(&mut self.run, run_epoch) {
                     run.outcome.get_or_insert(outcome);
                     self.reconcile_state();
                 }
+            }
+        }
+    }
+
+    fn receive_link_failure(
+        &mut self,
+        run_epoch: RunEpoch,
+        (reporter, peer): (WorkerId, WorkerId),
+        cause: LinkFailure,
+    ) {
+        let timeouts = self.get_timeouts();
+        let debounce = match cause {
+            LinkFailure::Closed => timeouts.debounce,
+            // Timeouts of one partition expire up to a keepalive interval apart.
+            LinkFailure::Timeout => timeouts.debounce + timeouts.heartbeat_interval,
+        };
+        if let Some(run) = find_run(&mut self.run, run_epoch) {
+            run.link_failures.record_failure(reporter, peer, cause);
+            if run.phase != Phase::Waiting {
+                run.fail_epoch(self.now, debounce);
             }
         }
     }
@@ -269,54 +272,6 @@ impl Scheduler {
             .as_ref()
             .map_or(0, |run| run.record.members.len() as u32);
         Timeouts::for_worker_count(self.registry.get_worker_count().max(logged_count))
-    }
-
-    fn record_event(&mut self, kind: EventKind) {
-        let sequence = self.events.back().map_or(0, |event| event.sequence + 1);
-        let run = self.run.as_ref().map(|run| run.record.run);
-        self.outputs.push(SchedulerOutput::Log(kind.clone()));
-        self.events.push_back(Event {
-            sequence,
-            age: self.now,
-            run,
-            kind,
-        });
-        if self.events.len() > MAX_EVENT_COUNT {
-            self.events.pop_front();
-        }
-    }
-
-    pub fn get_status(&self, now: Duration) -> LiveStatus {
-        let workers = self.registry.entries.values().map(|entry| {
-            let peer = &entry.hello.peer;
-            let state = match &self.run {
-                _ if !entry.is_connected => WorkerState::Disconnected,
-                Some(run) if run.survivors.contains(&peer.id) => WorkerState::Active,
-                _ if entry.is_eligible(now) => WorkerState::Idle,
-                _ => WorkerState::Quarantined,
-            };
-            WorkerStatus {
-                node: peer.id.node,
-                address: peer.address.clone(),
-                state,
-                thread_count: entry.hello.thread_count,
-                memory_limit: entry.hello.memory_limit,
-                metrics: entry.metrics.clone(),
-            }
-        });
-        let events = self.events.iter().map(|event| Event {
-            age: now - event.age,
-            ..event.clone()
-        });
-        let mut run_status = self.run_status.clone();
-        if let Some((run, status)) = self.run.as_ref().zip(run_status.as_mut()) {
-            status.elapsed = run.get_elapsed_time(now);
-        }
-        LiveStatus {
-            run: run_status,
-            workers: workers.collect(),
-            events: events.collect(),
-        }
     }
 }
 

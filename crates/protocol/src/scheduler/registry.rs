@@ -90,6 +90,10 @@ impl WorkerRegistry {
             .collect()
     }
 
+    pub fn list_connected_workers(&self) -> Vec<WorkerId> {
+        self.list_workers(|entry| entry.is_connected)
+    }
+
     /// Returns the workers that may be members. Backoffs are ignored if they exclude every
     /// connected worker; then the worker with the shortest one is the only candidate.
     pub fn list_candidates(&self, now: Duration) -> Vec<WorkerId> {

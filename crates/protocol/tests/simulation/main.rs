@@ -6,6 +6,7 @@ mod checks;
 mod detection_tests;
 mod engine;
 mod exchange_tests;
+mod fault_generator;
 mod faults;
 mod fuzz_tests;
 mod leader;

@@ -8,7 +8,7 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use crate::engine::EngineWorkload;
-use crate::faults::generate_faults;
+use crate::fault_generator::generate_faults;
 use crate::process::Workload;
 use crate::synthetic::SyntheticWorkload;
 use crate::world::{Scenario, World};

@@ -27,6 +27,9 @@ Postcard is not self-describing, so the types use no `flatten`, `untagged` or
 - The first results listed only the `--const` overrides. The bounds of a verdict are all constants,
   so the result now has each with its value.
 - After a safety violation, liveness was listed as checked although its phase never ran.
+- `suite --junit suite.toml` and `report result.json --report result.json` overwrote their input, and
+  an unwritable output or a damaged log showed only after the search. Both are now tested first.
+- The replay commands for a result file named its run id, which in another log is another run.
 - `--witness` first accepted a step that reached the `cover` statement and was then discarded by
   `assume`, while a plain run did not count that hit. [The language](language.md#reversed-decisions)
   has the fix.
@@ -49,7 +52,8 @@ at 10,000 states and the result says so; `replay` goes on to 5 million. For `SCA
 A run on one machine opens the log only to save its result, so several `check` commands can share a
 data directory. Its segments are in a directory named by a hash of the model, constants, options
 and checker version. The same command therefore resumes without a run id, and an edited model
-cannot pick up stale segments. A file lock sends a second identical command to another directory.
+cannot pick up stale segments. A file lock sends a second identical command to another directory,
+and a later command prefers any of these directories to a new one.
 
 Measured with the optimized development build, on a 32-core machine with a load average of 60 to 80:
 

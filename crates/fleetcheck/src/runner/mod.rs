@@ -13,6 +13,7 @@ use std::time::Instant;
 
 use anyhow::{Context, Result};
 use fleetcheck_cluster::client::{Client, DEFAULT_TIMEOUT};
+use fleetcheck_cluster::local::LocalLog;
 use fleetcheck_job::{RunResult, RunSpec};
 
 use self::machine::execute_on_machine;
@@ -21,7 +22,7 @@ pub use self::saved::{RunReference, load_run};
 pub use self::stop::StopCondition;
 use self::stop::StopReason;
 use crate::arguments::{LogArguments, ResourceArguments, TargetArguments};
-use crate::exit::CommandError;
+use crate::exit::{CommandError, mark_invalid};
 
 pub struct Runner {
     target: Target,
@@ -48,7 +49,7 @@ impl Runner {
                 file: file.clone(),
             },
             None => Target::Machine {
-                data_directory: create_data_directory(&arguments.log)?,
+                data_directory: prepare_data_directory(&arguments.log)?,
                 worker_count: arguments.local_cluster,
             },
         };
@@ -92,7 +93,7 @@ impl Runner {
     }
 }
 
-fn create_data_directory(log: &LogArguments) -> Result<PathBuf> {
+fn prepare_data_directory(log: &LogArguments) -> Result<PathBuf> {
     let directory = log.get_data_directory()?;
     std::fs::create_dir_all(&directory).with_context(|| {
         CommandError::Invalid(format!(
@@ -100,5 +101,7 @@ fn create_data_directory(log: &LogArguments) -> Result<PathBuf> {
             directory.display()
         ))
     })?;
+    // An unusable log would otherwise be found only when the search has finished.
+    (LocalLog::new(&directory).list_runs(1)).map_err(mark_invalid)?;
     Ok(directory)
 }

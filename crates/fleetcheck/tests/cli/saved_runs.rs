@@ -30,6 +30,17 @@ fn report_returns_the_saved_result() {
 }
 
 #[test]
+fn damaged_log_is_refused_before_the_search_and_is_kept() {
+    let sandbox = Sandbox::new(COUNTER);
+    sandbox.check_model("", 0);
+    let damaged = "x".repeat(8192);
+    sandbox.write_file("data/runs.redb", &damaged);
+    assert_contains(&sandbox.run_command("check model.m", 2).stderr, "runs.redb");
+    assert_eq!(count_entries(&sandbox.get_path("data/segments")), 0);
+    assert_eq!(sandbox.read_file("data/runs.redb"), damaged);
+}
+
+#[test]
 fn concurrent_checks_share_a_data_directory() {
     let sandbox = Sandbox::new(COUNTER);
     let mut run_ids: Vec<String> = std::thread::scope(|scope| {

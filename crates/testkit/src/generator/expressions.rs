@@ -114,6 +114,22 @@ impl Generator {
 
     fn generate_arithmetic(&mut self, depth: u32) -> Option<Integer> {
         let (left, right) = (self.generate_integer(depth), self.generate_integer(depth));
+        let result = self.combine_operands(&left, &right);
+        if result.get_magnitude() <= i64::MAX.into() {
+            return Some(result);
+        }
+        // The operand is a variable, because an overflow in a constant expression is a static error.
+        let source = self.choose_stored_source(0, &Type::is_sparse)?;
+        let bound = i128::from(i64::MAX);
+        self.draw_failure().then(|| Integer {
+            text: format!("({} * 7)", source.text),
+            low: -bound,
+            high: bound,
+        })
+    }
+
+    /// Applies a random operator. The bounds of the result may exceed 64 bits.
+    fn combine_operands(&mut self, left: &Integer, right: &Integer) -> Integer {
         let magnitude = left.get_magnitude();
         let join = |operator: &str| format!("({} {operator} {})", left.text, right.text);
         let shift = self.random.u32(..4);
@@ -126,7 +142,7 @@ impl Generator {
                 magnitude * right.get_magnitude(),
             ),
             6 | 7 => {
-                let (operator, divisor) = (self.choose(&["/", "%"]), self.generate_divisor(&right));
+                let (operator, divisor) = (self.choose(&["/", "%"]), self.generate_divisor(right));
                 (
                     format!("({} {operator} {divisor})", left.text),
                     -magnitude,
@@ -162,18 +178,7 @@ impl Generator {
                 left.high << shift,
             ),
         };
-        let result = Integer { text, low, high };
-        if result.get_magnitude() <= i64::MAX.into() {
-            return Some(result);
-        }
-        // The operand is a variable, because an overflow in a constant expression is a static error.
-        let source = self.choose_stored_source(0, &Type::is_sparse)?;
-        let bound = i128::from(i64::MAX);
-        self.draw_failure().then(|| Integer {
-            text: format!("({} * 7)", source.text),
-            low: -bound,
-            high: bound,
-        })
+        Integer { text, low, high }
     }
 
     fn generate_divisor(&mut self, candidate: &Integer) -> String {

@@ -24,6 +24,55 @@ fn compiled_code_agrees_with_the_interpreter() {
     statistics.assert_cases_occur(&["loops not unrolled", "calls not inlined"]);
 }
 
+/// The magnitude of `i64::MIN` is not a valid literal.
+fn format_value(value: i64) -> String {
+    if value < 0 {
+        format!("({} - 1)", value + 1)
+    } else {
+        value.to_string()
+    }
+}
+
+/// Returns a model that applies every operator to every pair from `left` and `right`.
+fn create_operator_model(left: &[i64], right: &[i64]) -> String {
+    let mut text = "var high: -0x80000000 .. 0x7fffffff; low: 0 .. 0xffffffff;\n".to_owned();
+    for (name, values) in [("a", left), ("b", right)] {
+        text += &format!(
+            "var {name}: {} .. {};\n",
+            format_value(values[0]),
+            format_value(values[values.len() - 1])
+        );
+    }
+    for (&a, &b) in iproduct!(left, right) {
+        text += &format!(
+            "startstate begin a := {}; b := {}; end;\n",
+            format_value(a),
+            format_value(b)
+        );
+    }
+    let operands = ["b".to_owned()]
+        .into_iter()
+        .chain(right.iter().filter(|&&b| b != 0).map(|&b| format_value(b)));
+    let operations = iproduct!(
+        ["+", "-", "*", "/", "%", "<<", ">>", "&", "|", "^"],
+        operands
+    );
+    let operations = operations.map(|(operator, operand)| format!("(a {operator} {operand})"));
+    let others = [
+        "(-a)",
+        "(~a)",
+        "(a + 1 < b ? 1 : 0)",
+        "(a - 1 >= 0 ? 1 : 0)",
+        "((a + 2) - 2)",
+    ];
+    for value in operations.chain(others.map(str::to_owned)) {
+        text += &format!(
+            "rule isundefined(low) ==> begin high := {value} >> 32; low := {value} & 0xffffffff; end;\n"
+        );
+    }
+    text
+}
+
 #[test]
 fn operators_agree_on_extreme_operands() {
     let operand_types: [&[i64]; 4] = [
@@ -32,51 +81,9 @@ fn operators_agree_on_extreme_operands() {
         &[0, 1, 3],
         &[1, 2, 1 << 31, 3_037_000_500, i64::MAX - 1, i64::MAX],
     ];
-    let format_value = |value: i64| {
-        if value < 0 {
-            format!("({} - 1)", value + 1)
-        } else {
-            value.to_string()
-        }
-    };
     let statistics = Statistics::default();
     for (left, right) in iproduct!(operand_types, operand_types) {
-        let mut text = "var high: -0x80000000 .. 0x7fffffff; low: 0 .. 0xffffffff;\n".to_owned();
-        for (name, values) in [("a", left), ("b", right)] {
-            text += &format!(
-                "var {name}: {} .. {};\n",
-                format_value(values[0]),
-                format_value(values[values.len() - 1])
-            );
-        }
-        for (&a, &b) in iproduct!(left, right) {
-            text += &format!(
-                "startstate begin a := {}; b := {}; end;\n",
-                format_value(a),
-                format_value(b)
-            );
-        }
-        let operands = ["b".to_owned()]
-            .into_iter()
-            .chain(right.iter().filter(|&&b| b != 0).map(|&b| format_value(b)));
-        let operations = iproduct!(
-            ["+", "-", "*", "/", "%", "<<", ">>", "&", "|", "^"],
-            operands
-        );
-        let operations = operations.map(|(operator, operand)| format!("(a {operator} {operand})"));
-        let others = [
-            "(-a)",
-            "(~a)",
-            "(a + 1 < b ? 1 : 0)",
-            "(a - 1 >= 0 ? 1 : 0)",
-            "((a + 2) - 2)",
-        ];
-        for value in operations.chain(others.map(str::to_owned)) {
-            text += &format!(
-                "rule isundefined(low) ==> begin high := {value} >> 32; low := {value} & 0xffffffff; end;\n"
-            );
-        }
-        let model = parse_text(&text);
+        let model = parse_text(&create_operator_model(left, right));
         compare_with_interpreter(
             &StateGraph::explore_model(&model, usize::MAX).unwrap(),
             usize::MAX,

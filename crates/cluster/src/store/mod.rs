@@ -100,6 +100,8 @@ impl Store {
 fn create_builder() -> redb::Builder {
     let mut builder = Database::builder();
     builder.set_cache_size(CACHE_BYTES);
+    // By default, redb verifies checksums only after an unclean shutdown.
+    builder.set_check_integrity_on_open(true);
     builder
 }
 
@@ -127,6 +129,26 @@ mod tests {
         let path = directory.path().join("log.redb");
         Store::open(&path, "node 1").unwrap();
         assert!(get_open_error(&path, "node 2").contains("belongs to node 1, not to node 2"));
+    }
+
+    #[test]
+    fn refuses_a_value_with_a_flipped_bit() {
+        const VALUE: &[u8] = b"a saved result";
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join("log.redb");
+        Store::open(&path, "node 1")
+            .unwrap()
+            .write(Durability::Immediate, |transaction| {
+                write_record(transaction, "value", &VALUE)
+            })
+            .unwrap();
+        let mut bytes = std::fs::read(&path).unwrap();
+        let offset = bytes
+            .windows(VALUE.len())
+            .position(|window| window == VALUE);
+        bytes[offset.unwrap()] ^= 1;
+        std::fs::write(&path, bytes).unwrap();
+        assert!(get_open_error(&path, "node 1").contains("corrupted"));
     }
 
     #[test]

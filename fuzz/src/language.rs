@@ -18,6 +18,13 @@ const DIALECT: &str = include_str!("../../crates/murphi/tests/frontend/dialect.m
 const STATE_LIMIT: usize = 200;
 /// The most states in which native code is compared with the interpreter.
 const SAMPLE_SIZE: usize = 16;
+/// A deadlock ends most searches early, so half of them ignore it.
+const DEADLOCK_MODES: [DeadlockMode; 4] = [
+    DeadlockMode::Off,
+    DeadlockMode::Off,
+    DeadlockMode::Stuck,
+    DeadlockMode::Stuttering,
+];
 
 /// A model is lowered, or refused with a position that exists.
 pub const FRONT_END: Target = Target {
@@ -72,7 +79,6 @@ fn check_diagnostic(input: &[u8], error: &ModelError) {
 fn create_options(max_depth: Option<u32>) -> RunOptions {
     RunOptions {
         max_depth,
-        deadlock: Some(DeadlockMode::Stuck),
         thread_count: Some(1),
         ..RunOptions::default()
     }
@@ -87,15 +93,15 @@ fn check_search(input: &[u8]) -> String {
     };
     let graph = StateGraph::explore_model(&model, STATE_LIMIT);
     let mut options = create_options(graph.is_none().then_some(1));
-    options.por = ALL_REDUCTIONS[input.len() % 3];
-    options.deadlock = options.deadlock.filter(|_| input.len().is_multiple_of(2));
-    options.deadlock.get_or_insert(DeadlockMode::Off);
+    let seed = input.len();
+    options.por = ALL_REDUCTIONS[seed % 3];
+    options.deadlock = Some(DEADLOCK_MODES[seed % 4]);
+    options.tuning.random_leaf_seed = (!seed.is_multiple_of(5)).then_some(seed as u64);
     let result = match (run_product(&text, &options), graph) {
         (Err(JobError::Invalid(_)), _) => return "Invalid".to_owned(),
         (result, None) => result.unwrap_or_else(|error| panic!("{error}")),
         (result, Some(graph)) => {
-            let seed = input.len() as u64;
-            compare_with_interpreter(&graph, SAMPLE_SIZE, seed, &Statistics::default());
+            compare_with_interpreter(&graph, SAMPLE_SIZE, seed as u64, &Statistics::default());
             expect_reference_result(&graph, &options, result)
         }
     };

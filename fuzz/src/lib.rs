@@ -26,6 +26,18 @@ pub const FRAMES: Target = Target {
     check_input: |input| describe_acceptance(read_frames(input) > 0),
 };
 
+/// A libFuzzer mutator for models. Few of libFuzzer's own mutations pass the type checker.
+#[cfg(feature = "libfuzzer")]
+pub fn mutate_in_place(buffer: &mut [u8], size: usize, max_size: usize, seed: u32) -> usize {
+    if size == 0 || seed.is_multiple_of(4) {
+        return libfuzzer_sys::fuzzer_mutate(buffer, size, max_size);
+    }
+    let mut mutant = fleetcheck_testkit::mutation::mutate_model(&buffer[..size], seed.into());
+    mutant.truncate(max_size);
+    buffer[..mutant.len()].copy_from_slice(&mutant);
+    mutant.len()
+}
+
 fn describe_acceptance(is_accepted: bool) -> String {
     if is_accepted { "Accepted" } else { "Refused" }.to_owned()
 }

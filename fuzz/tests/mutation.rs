@@ -1,7 +1,7 @@
 //! Runs each target on seeded mutations of its valid inputs, without coverage feedback.
 
 use fleetcheck_fuzz::{BATCH, CHECKPOINT, FRAMES, FRONT_END, REPORT, SCHEDULE, SEARCH, Target};
-use fleetcheck_testkit::mutation::{mutate_bytes, mutate_text};
+use fleetcheck_testkit::mutation::{mutate_bytes, mutate_model, mutate_text};
 use fleetcheck_testkit::seeds::{Statistics, check_seeds};
 
 fn check_mutants(
@@ -26,13 +26,18 @@ fn a_mutated_model_is_lowered_or_has_a_located_error() {
 
 #[test]
 fn a_mutated_model_is_refused_or_has_the_reference_result() {
-    let statistics = check_mutants(&SEARCH, mutate_text, 40, 8);
+    let statistics = check_mutants(&SEARCH, mutate_model, 40, 8);
     statistics.assert_cases_occur(&["Invalid", "Verified", "Violation"]);
 }
 
 #[test]
 fn a_mutated_schedule_is_refused_or_has_an_outcome() {
-    let statistics = check_mutants(&SCHEDULE, mutate_text, 20, 200);
+    // A mutated model could spend the whole step limit in every state of a replay.
+    let mutate_schedule = |input: &[u8], seed| {
+        let (schedule, model) = input.split_at(input.iter().position(|&byte| byte == 0).unwrap());
+        [&mutate_text(schedule, seed), model].concat()
+    };
+    let statistics = check_mutants(&SCHEDULE, mutate_schedule, 20, 200);
     statistics.assert_cases_occur(&["Malformed", "NotApplicable", "Reproduced"]);
 }
 

@@ -13,11 +13,14 @@ use rustix::process::Signal;
 use crate::campaign::{Campaign, Scenario};
 use crate::client::COMPLETION_TIMEOUT;
 use crate::command::{COMMAND_TIMEOUT, Program, format_cluster_option, format_path};
-use crate::disk::Disk;
+use crate::disk::{CLUSTER_FILE, DATA_DIRECTORY, Disk};
 use crate::history::{Event, Recorder};
 use crate::network::Network;
 use crate::node::{Node, Role};
 use crate::status::Status;
+
+/// A change of the membership waits for a leader through the faults of an episode.
+const ADMIN_TIMEOUT_OPTION: &str = "--timeout=240s";
 
 /// The nodes that found a cluster.
 #[derive(Clone, Copy)]
@@ -46,7 +49,7 @@ pub struct Cluster<'a> {
     pub network: Option<Network>,
     /// The binary, in the namespace of the clients.
     pub client_binary: Program,
-    /// `--cluster=FILE`
+    /// `--cluster=FILE`, with the clients' copy of the cluster file.
     pub cluster_option: String,
     pub recorder: &'a Recorder,
     pub campaign: &'a Campaign,
@@ -72,7 +75,7 @@ impl<'a> Cluster<'a> {
                 None => campaign.binary.clone(),
             },
             network,
-            cluster_option: format_cluster_option(&directory.join("cluster.toml"))?,
+            cluster_option: format_cluster_option(&directory.join(CLUSTER_FILE))?,
             recorder,
             campaign,
             topology,
@@ -108,7 +111,10 @@ impl<'a> Cluster<'a> {
             } else {
                 "--voters=coordinators"
             },
-        ])
+        ])?;
+        self.nodes
+            .iter()
+            .try_for_each(|node| node.disk.install_configuration(self.directory))
     }
 
     /// Appends a node that is not running, and returns its address.
@@ -133,8 +139,11 @@ impl<'a> Cluster<'a> {
             Role::Coordinator => command.arg("coordinator"),
             Role::Worker => command.args(["worker", &thread_option]),
         };
-        command.args([&format!("--node={index}"), &self.cluster_option]);
-        command.arg("--data-dir").arg(directory.join("data"));
+        command.arg(format!("--node={index}"));
+        command.arg("--cluster").arg(directory.join(CLUSTER_FILE));
+        command
+            .arg("--data-dir")
+            .arg(directory.join(DATA_DIRECTORY));
         let node = Node::new(role, disk, command, directory.with_extension("log"))?;
         self.nodes.push(node);
         Ok(address)
@@ -143,9 +152,18 @@ impl<'a> Cluster<'a> {
     /// Appends a node to the cluster file, and starts it.
     pub fn add_node(&mut self, role: Role) -> Result<usize> {
         let (index, address) = (self.nodes.len(), self.create_node(role)?);
-        let mut arguments = vec!["cluster", "add", &address, &self.cluster_option];
+        let mut arguments = vec![
+            "cluster",
+            "add",
+            &address,
+            ADMIN_TIMEOUT_OPTION,
+            &self.cluster_option,
+        ];
         arguments.extend((role == Role::Coordinator).then_some("--coordinator"));
         self.client_binary.run_checked(&arguments)?;
+        self.nodes[index]
+            .disk
+            .install_configuration(self.directory)?;
         self.nodes[index].resume()?;
         Ok(index)
     }
@@ -159,7 +177,7 @@ impl<'a> Cluster<'a> {
             "cluster",
             "remove",
             &node,
-            "--timeout=240s",
+            ADMIN_TIMEOUT_OPTION,
             &self.cluster_option,
         ];
         self.client_binary.run_checked(&arguments)

@@ -1,4 +1,4 @@
-//! A node's data directory, and its faults.
+//! A node's disk, and its faults.
 
 use std::fs::{self, File};
 use std::io::{self, ErrorKind};
@@ -11,39 +11,51 @@ use walkdir::WalkDir;
 use crate::command::{Program, format_path};
 use crate::namespace::Namespace;
 
+pub const DATA_DIRECTORY: &str = "data";
+pub const CLUSTER_FILE: &str = "cluster.toml";
+
+/// A directory with the node's own copy of the configuration, and its data directory.
 pub struct Disk {
     /// As this process sees it, which differs from the node's path if the disk is a tmpfs.
-    data_directory: PathBuf,
+    directory: PathBuf,
     snapshot_directory: PathBuf,
     /// Holds the tmpfs of a disk that can be filled.
     pub mount_namespace: Option<Namespace>,
 }
 
 impl Disk {
-    /// Creates an empty disk and snapshot in `directory`, which must be absolute.
+    /// Creates an empty disk in `directory`, which must be absolute.
     pub fn create(directory: &Path, is_fillable: bool) -> Result<Self> {
         let mut disk = Self {
-            data_directory: directory.join("data"),
+            directory: directory.into(),
             snapshot_directory: directory.with_extension("snapshot"),
             mount_namespace: None,
         };
         fs::create_dir(directory)?;
-        fs::create_dir(&disk.snapshot_directory)?;
         if is_fillable {
             let namespace = Namespace::create("--mount")?;
             let path = format_path(directory)?;
             let mount = namespace.wrap_program(&Program::new("mount"));
             mount.run_checked(&["--types=tmpfs", "--options=size=1G", "tmpfs", path])?;
-            disk.data_directory = format!("/proc/{}/root{path}/data", namespace.get_pid()).into();
+            disk.directory = format!("/proc/{}/root{path}", namespace.get_pid()).into();
             disk.mount_namespace = Some(namespace);
         }
         Ok(disk)
     }
 
+    /// Copies the files that a node needs from `source_directory`, and saves a first snapshot.
+    pub fn install_configuration(&self, source_directory: &Path) -> Result<()> {
+        for name in [CLUSTER_FILE, "ca.pem", "node.pem"] {
+            fs::copy(source_directory.join(name), self.directory.join(name))?;
+        }
+        fs::create_dir(self.directory.join(DATA_DIRECTORY))?;
+        self.save_snapshot()
+    }
+
     /// Leaves only `free_byte_count` bytes free, until the returned file is dropped.
     pub fn fill_space(&self, free_byte_count: u64) -> Result<File> {
         ensure!(self.mount_namespace.is_some(), "only a tmpfs may be filled");
-        let mut file = tempfile::tempfile_in(self.data_directory.with_file_name(""))?;
+        let mut file = tempfile::tempfile_in(&self.directory)?;
         let error = io::copy(&mut io::repeat(0), &mut file).expect_err("the input is infinite");
         ensure!(error.kind() == ErrorKind::StorageFull, error);
         file.set_len(file.metadata()?.len().saturating_sub(free_byte_count))?;
@@ -51,15 +63,20 @@ impl Disk {
     }
 
     pub fn save_snapshot(&self) -> Result<()> {
-        replace_directory(&self.data_directory, &self.snapshot_directory)
+        replace_directory(&self.directory, &self.snapshot_directory)
     }
 
-    pub fn restore_snapshot(&self) -> Result<()> {
-        replace_directory(&self.snapshot_directory, &self.data_directory)
+    pub fn restore_data(&self) -> Result<()> {
+        let snapshot = self.snapshot_directory.join(DATA_DIRECTORY);
+        replace_directory(&snapshot, &self.directory.join(DATA_DIRECTORY))
+    }
+
+    pub fn restore_data_and_configuration(&self) -> Result<()> {
+        replace_directory(&self.snapshot_directory, &self.directory)
     }
 
     pub fn remove_data(&self) -> Result<()> {
-        Ok(fs::remove_dir_all(&self.data_directory)?)
+        Ok(fs::remove_dir_all(self.directory.join(DATA_DIRECTORY))?)
     }
 
     /// Truncates each segment file, inverts one of its bits, or leaves it intact. Returns the
@@ -67,9 +84,9 @@ impl Disk {
     pub fn damage_segments(&self, rng: &mut Rng) -> Result<usize> {
         // The number of files depends on timing, and must not shift the seed's later choices.
         let mut rng = rng.fork();
-        let segment_directory = self.data_directory.join("segments");
+        let segment_directory = self.directory.join(DATA_DIRECTORY).join("segments");
         let mut damaged_file_count = 0;
-        for entry in WalkDir::new(&self.data_directory) {
+        for entry in WalkDir::new(&self.directory) {
             let path = entry?.into_path();
             if !path.starts_with(&segment_directory) || !path.is_file() {
                 continue;

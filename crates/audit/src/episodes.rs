@@ -113,8 +113,10 @@ impl FaultInjector<'_, '_> {
         if self.cluster.network.is_some() {
             faults.extend(Fault::NETWORK_FAULTS);
         }
-        if self.get_scenario() == Scenario::FullDisk {
-            faults.resize(faults.len() * 3, Fault::FillDisk);
+        match self.get_scenario() {
+            Scenario::FullDisk => faults.resize(faults.len() * 3, Fault::FillDisk),
+            Scenario::Membership => faults.push(Fault::RollBackImage),
+            _ => {}
         }
         faults.retain(|fault| !excluded_faults.contains(fault));
         // A delay lets a fault hit the recovery from the previous one.
@@ -231,9 +233,10 @@ impl FaultInjector<'_, '_> {
         let mut others = self.cluster.list_members();
         let victims = self.take_third(others.clone());
         others.retain(|node| !victims.contains(node));
+        let fault = [Fault::RollBack, Fault::RollBackImage][self.rng.usize(..2)];
         self.wait_for_result();
         for &node in &victims {
-            self.inject_fault(Fault::RollBack, node, &status)?;
+            self.inject_fault(fault, node, &status)?;
         }
         if let Some(network) = &mut self.cluster.network {
             network.drop_packets(&victims, &others)?;

@@ -26,6 +26,8 @@ pub enum Fault {
     Slow,
     Wipe,
     RollBack,
+    /// The cluster file is rolled back with the data, as when a machine image is restored.
+    RollBackImage,
     DamageSegments,
     FillDisk,
     Partition,
@@ -113,7 +115,7 @@ impl<'a, 'b> FaultInjector<'a, 'b> {
     }
 
     pub fn inject_fault(&mut self, fault: Fault, node: usize, status: &Status) -> Result<()> {
-        if Fault::CRASH_FAULTS.contains(&fault) {
+        if Fault::CRASH_FAULTS.contains(&fault) || fault == Fault::RollBackImage {
             self.cluster.kill_nodes(&[node])?;
         }
         let disk = &self.cluster.nodes[node].disk;
@@ -122,7 +124,8 @@ impl<'a, 'b> FaultInjector<'a, 'b> {
             Fault::Pause => self.cluster.nodes[node].pause()?,
             Fault::Slow => self.slow_nodes.push(node),
             Fault::Wipe => disk.remove_data()?,
-            Fault::RollBack => disk.restore_snapshot()?,
+            Fault::RollBack => disk.restore_data()?,
+            Fault::RollBackImage => disk.restore_data_and_configuration()?,
             Fault::DamageSegments => {
                 let file_count = disk.damage_segments(&mut self.rng)?;
                 let event = Event::SegmentsDamaged { file_count };

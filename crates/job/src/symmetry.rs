@@ -97,8 +97,11 @@ impl Job {
         counterexample: &Counterexample,
     ) -> Result<Option<Violation>, JobError> {
         let result = self.confirm_counterexample(counterexample);
-        let (Err(JobError::Internal(_)), Some(group)) = (&result, &self.compiled.symmetry) else {
-            return result.map(Some);
+        let group = match (&result, &self.compiled.symmetry) {
+            (Err(JobError::Internal(_)), Some(group)) => group,
+            // Strict iteration can also reach an evaluation limit that the model does not.
+            (Err(JobError::Invalid(_)), Some(_)) => return Ok(None),
+            _ => return result.map(Some),
         };
         let start_states = list_start_states(&self.compiled.model);
         let (Some(start_states), Some(_)) = (start_states, self.find_failure(counterexample))

@@ -178,6 +178,17 @@ fn endless_loop_is_an_invalid_model() {
 
 /// The pair `p = q` comes first in every order and decides, so `unset` is never read.
 #[test]
+fn a_step_limit_that_only_symmetry_reaches_repeats_the_run_without_it() {
+    let (open, close) = ("exists q: P do ".repeat(16), " end".repeat(16));
+    let sandbox = Sandbox::new(format!(
+        "type P: scalarset(5); var owner: P; n: 0..1;
+         ruleset p: P do startstate owner := p; n := 1 end; rule owner := p end end;
+         invariant {open} 1 / n = 1 {close};"
+    ));
+    assert_eq!(sandbox.check_model("", 0)["states"], 5);
+}
+
+#[test]
 fn a_failure_that_symmetry_cannot_decide_repeats_the_run_without_it() {
     let sandbox = Sandbox::new(
         "type P: scalarset(3); var bits: array [P] of boolean; unset: boolean;

@@ -8,6 +8,10 @@ use super::failures::Cause;
 use super::storage::{Binding, Capture};
 use crate::typed::{Domain, Quantifier, Span, count_interval};
 
+/// Beyond this many locals, the iterations of an unrolled loop reuse theirs. Below it they do not,
+/// because the optimizer keeps every store to a local that is read anywhere.
+const MAX_UNSHARED_LOCAL_COUNT: usize = 1 << 12;
+
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum LoopKind {
     For,
@@ -53,7 +57,12 @@ impl Lowerer<'_> {
                 let iterations = (0..count as i64).map(|index| {
                     let value = from.wrapping_add(index.wrapping_mul(step));
                     self.bindings[quantifier.variable] = Binding::Value(Expr::constant(value));
-                    lower_iteration(self)
+                    let local_count = self.routine.local_count;
+                    let iteration = lower_iteration(self);
+                    if self.routine.local_count > MAX_UNSHARED_LOCAL_COUNT {
+                        self.routine.local_count = local_count;
+                    }
+                    iteration
                 });
                 match kind {
                     LoopKind::For => Expr::sequence(iterations),

@@ -55,7 +55,9 @@ struct Lowerer<'m> {
 /// The command, condition or function that is being lowered.
 #[derive(Default)]
 struct Routine {
+    /// The index of the next free local.
     local_count: usize,
+    max_local_count: usize,
     label_count: Label,
     inline_budget: usize,
     unroll_budget: usize,
@@ -144,7 +146,7 @@ impl<'m> Lowerer<'m> {
             ..Routine::default()
         };
         let result = lower(self);
-        if self.routine.local_count > MAX_LOCAL_COUNT {
+        if self.routine.max_local_count > MAX_LOCAL_COUNT {
             let message = format!(
                 "local variables and temporary copies exceed the limit of {MAX_LOCAL_COUNT} scalars"
             );

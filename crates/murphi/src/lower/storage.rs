@@ -57,6 +57,7 @@ impl Lowerer<'_> {
     pub(super) fn allocate_locals(&mut self, count: usize) -> Location {
         let location = Location::new(Base::Local, self.routine.local_count);
         self.routine.local_count += count;
+        self.routine.max_local_count = self.routine.max_local_count.max(self.routine.local_count);
         location
     }
 

@@ -131,6 +131,14 @@ fn bounds_instances_and_their_size() {
 }
 
 #[test]
+fn unrolling_does_not_multiply_temporaries_past_the_limit() {
+    let source = "type Row: array [1..1000] of boolean; var row: Row;
+        function get_row(): Row; return row end;
+        rule for i: 1..500 do row := get_row() end end";
+    assert_eq!(compile_source(source).unwrap().rules.len(), 1);
+}
+
+#[test]
 fn bounds_the_file_and_repeated_headers() {
     assert_refused(&" ".repeat(MAX_FILE_BYTES + 1), MAX_FILE_BYTES);
     let (conjunction, rules) = (" & b".repeat(1_000), "rule end;".repeat(10_000));

@@ -1,4 +1,4 @@
-//! Concurrent clients that submit, poll, wait, cancel and retry. They record, and judge nothing.
+//! Concurrent clients that submit, poll, wait, cancel and retry. They record, and check nothing.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs;

@@ -262,8 +262,8 @@ impl<'a> Cluster<'a> {
             self.record_exits()?;
             let elapsed = start.elapsed();
             let status = self.get_status()?;
-            let has_removed_member = (self.nodes.iter().enumerate())
-                .any(|(index, node)| node.is_removed && status.get_member(index).is_some());
+            let has_removed_member = (0..self.nodes.len())
+                .any(|node| self.nodes[node].is_removed && status.get_member(node).is_some());
             if !has_removed_member
                 && voters
                     .iter()

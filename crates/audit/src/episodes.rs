@@ -11,7 +11,6 @@ use anyhow::Result;
 use crate::campaign::Scenario;
 use crate::faults::{Fault, FaultInjector};
 use crate::history::Event;
-use crate::node::Role;
 use crate::status::Status;
 
 /// The longest wait for a result that is to trigger a fault.
@@ -22,9 +21,6 @@ const PROGRESS_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// Above the 10 s between checkpoints.
 const CHECKPOINT_AGE: Duration = Duration::from_secs(12);
-
-/// Above the 20 s after which two thirds of the restarted voters may elect a leader.
-const FOUNDER_PARTITION_DURATION: Duration = Duration::from_secs(30);
 
 impl FaultInjector<'_, '_> {
     /// Runs the campaign's episodes. For a third of the seeds, then fails some nodes permanently.
@@ -38,7 +34,7 @@ impl FaultInjector<'_, '_> {
             }
             self.sleep_randomly(200..2500);
             match self.rng.u8(..10) {
-                0..6 if is_membership && episode_index == 0 => self.outnumber_founders()?,
+                0..6 if is_membership && episode_index == 0 => self.isolate_old_founders()?,
                 4.. if is_membership => self.replace_node()?,
                 0 | 1 => self.kill_all_nodes()?,
                 3..6 if self.get_scenario() == Scenario::Checkpoints => self.kill_all_nodes()?,
@@ -85,7 +81,7 @@ impl FaultInjector<'_, '_> {
 
     /// In half of the calls, returns as soon as a client receives a new saved result, unless the
     /// scenario targets the active run.
-    fn wait_for_result(&mut self) {
+    pub fn wait_for_result(&mut self) {
         let scenario = self.get_scenario();
         if self.rng.bool() && !matches!(scenario, Scenario::LatePhases | Scenario::Checkpoints) {
             let (start, saved_count) = (Instant::now(), self.session.count_saved_runs());
@@ -103,7 +99,7 @@ impl FaultInjector<'_, '_> {
     }
 
     /// Injects one random fault into each of `victims`.
-    fn fail_nodes(
+    pub fn fail_nodes(
         &mut self,
         victims: &[usize],
         excluded_faults: &[Fault],
@@ -174,77 +170,5 @@ impl FaultInjector<'_, '_> {
         leaders
             .into_iter()
             .try_for_each(|leader| self.inject_fault(Fault::Wipe, leader, &status))
-    }
-
-    /// Adds a node with each of `roles` while a third of the others fail. Returns whether all nodes
-    /// then recover in time.
-    fn add_nodes(&mut self, roles: &[Role]) -> Result<bool> {
-        let status = self.cluster.get_status()?;
-        let victims = self.select_victims(&status);
-        // The faults start either before the membership changes, or while it does.
-        let (early_victims, late_victims) = victims.split_at(self.rng.usize(..=victims.len()));
-        self.fail_nodes(early_victims, &[], &status)?;
-        for &role in roles {
-            let node = self.cluster.add_node(role)?;
-            self.record_fault("AddNode", &[node], &status)?;
-        }
-        self.sleep_randomly(0..600);
-        self.fail_nodes(late_victims, &[], &status)?;
-        self.keep_faults()?;
-        self.remove_faults()
-    }
-
-    /// Adds a node, and then removes one of a third of the nodes while the rest of that third fails.
-    fn replace_node(&mut self) -> Result<()> {
-        let status = self.cluster.get_status()?;
-        let old_node = self.select_victims(&status)[0];
-        if !self.add_nodes(&[self.cluster.nodes[old_node].role])? {
-            return Ok(());
-        }
-        let status = self.cluster.get_status()?;
-        let mut victims = self.select_victims(&status);
-        victims.retain(|&node| node != old_node);
-        victims.insert(0, old_node);
-        let victims = self.take_third(victims);
-        // The old node is removed either while it works, or after it has failed.
-        let first_index = self.rng.usize(..2);
-        let (early_victims, late_victims) =
-            victims[first_index..].split_at(self.rng.usize(..=victims.len() - first_index));
-        self.fail_nodes(early_victims, &[], &status)?;
-        self.cluster.remove_node(old_node)?;
-        self.record_fault("RemoveNode", &[old_node], &status)?;
-        self.fail_nodes(late_victims, &[], &status)?;
-        self.keep_faults()
-    }
-
-    /// Adds voters until two thirds of the founding voters are a third of all. Those then return
-    /// with disks that list only the founders, and reach only each other.
-    fn outnumber_founders(&mut self) -> Result<()> {
-        let founder_count = self.cluster.list_voters().len();
-        let added_count = (2 * founder_count).div_ceil(3) * 3 - founder_count;
-        let mut roles = vec![Role::Coordinator; added_count];
-        if self.cluster.is_voting_role(Role::Worker) {
-            roles[self.rng.usize(..2)..].fill(Role::Worker);
-        }
-        if !self.add_nodes(&roles)? {
-            return Ok(());
-        }
-        let status = self.cluster.get_status()?;
-        let mut others = self.cluster.list_members();
-        let victims = self.take_third(others.clone());
-        others.retain(|node| !victims.contains(node));
-        let fault = [Fault::RollBack, Fault::RollBackImage][self.rng.usize(..2)];
-        self.wait_for_result();
-        for &node in &victims {
-            self.inject_fault(fault, node, &status)?;
-        }
-        if let Some(network) = &mut self.cluster.network {
-            network.drop_packets(&victims, &others)?;
-            network.drop_packets(&others, &victims)?;
-            self.record_fault("PartitionFounders", &victims, &status)?;
-            self.cluster.resume_nodes()?;
-            thread::sleep(FOUNDER_PARTITION_DURATION);
-        }
-        Ok(())
     }
 }

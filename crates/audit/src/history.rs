@@ -54,7 +54,7 @@ pub enum Event {
         node: usize,
         status: String,
     },
-    /// With no fault in force, `cluster status` did not list every node as a caught-up voter in time.
+    /// With no active fault, `cluster status` did not show the expected members and voters in time.
     RecoveryTimedOut {
         last_status: Value,
     },

@@ -13,6 +13,7 @@ mod disk;
 mod episodes;
 mod faults;
 pub mod history;
+mod membership;
 mod namespace;
 mod network;
 mod node;

@@ -31,6 +31,7 @@ enum Command {
         /// The output of the `references` command
         #[arg(long)]
         references: PathBuf,
+        /// The history files
         #[arg(required = true)]
         histories: Vec<PathBuf>,
     },
@@ -53,6 +54,7 @@ struct CampaignOptions {
     /// Receives references.json, and the history, logs and disks of each seed that fails
     #[arg(long)]
     output_directory: PathBuf,
+    /// The kinds of fault, and when they start
     #[arg(long, value_enum, default_value_t = Scenario::Standard)]
     scenario: Scenario,
     #[arg(long, default_value_t = 0)]
@@ -89,6 +91,7 @@ struct RecordOptions {
     /// How long clients submit new runs; the faults must stop by then
     #[arg(long, value_parser = humantime::parse_duration)]
     duration: Duration,
+    /// Selects the clients' choices
     #[arg(long, default_value_t = 0)]
     seed: u64,
 }

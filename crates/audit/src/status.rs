@@ -20,7 +20,8 @@ impl Status {
 
     /// Returns the step of the active run's search, such as `exploring` or `liveness`.
     pub fn get_search_phase(&self) -> Option<&str> {
-        self.get_live_run()?["progress"]["phase"].as_str()
+        let phase = self.get_live_run()?["progress"]["phase"].as_str();
+        phase.filter(|phase| !phase.is_empty())
     }
 
     pub fn get_run_age(&self) -> Option<Duration> {

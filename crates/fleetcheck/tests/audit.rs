@@ -56,3 +56,15 @@ fn promises_hold_under_process_and_disk_faults() {
 fn promises_hold_under_partitions() {
     run_campaign(Scenario::Standard, 3..6, true);
 }
+
+#[test]
+#[ignore = "needs root, iproute2 and nftables"]
+fn promises_hold_under_membership_changes() {
+    run_campaign(Scenario::Membership, 1..2, true);
+}
+
+#[test]
+#[ignore = "needs root"]
+fn promises_hold_under_full_disks() {
+    run_campaign(Scenario::FullDisk, 0..1, false);
+}

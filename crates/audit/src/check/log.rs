@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use super::{Operation, Promise, Report, Submission, Submissions};
+use super::{Operation, Promise, Report, Submission, Submissions, list_acknowledgements};
 use crate::history::{Entry, Request, RunId, get_run_id, is_final_phase};
 
 /// Groups the attempts by key, and checks that keys and runs correspond one to one.
@@ -123,14 +123,12 @@ fn check_end_cause(
 }
 
 fn check_submission_order(submissions: &Submissions, report: &mut Report) {
+    let acknowledgements = list_acknowledgements(submissions);
     for later in submissions.values() {
         let Some((later_run, later_reply)) = later.acknowledgement else {
             continue;
         };
-        for (run, reply) in submissions
-            .values()
-            .filter_map(|earlier| earlier.acknowledgement)
-        {
+        for (&run, reply) in &acknowledgements {
             if reply.end < later.first_attempt.start && run > later_run {
                 let message =
                     format!("run {later_run} was submitted after run {run} was acknowledged");
@@ -147,10 +145,7 @@ fn check_listings(
     mut known_runs: BTreeSet<RunId>,
     report: &mut Report,
 ) {
-    let acknowledgements: BTreeMap<_, _> = submissions
-        .values()
-        .filter_map(|submission| submission.acknowledgement)
-        .collect();
+    let acknowledgements = list_acknowledgements(submissions);
     known_runs.extend(acknowledgements.keys());
     for listing in listings {
         let phases = listing.get_phases();

@@ -109,6 +109,14 @@ struct Submission<'a> {
 /// Submissions by key.
 type Submissions<'a> = BTreeMap<&'a str, Submission<'a>>;
 
+/// Returns the first acknowledgement of each run.
+fn list_acknowledgements<'a>(submissions: &Submissions<'a>) -> BTreeMap<RunId, &'a Operation<'a>> {
+    let acknowledgements = submissions
+        .values()
+        .map(|submission| submission.acknowledgement);
+    acknowledgements.flatten().collect()
+}
+
 pub fn check_history(entries: &[Entry], references: &References) -> Report {
     let mut report = Report::default();
     let operations = collect_operations(entries);
@@ -128,20 +136,12 @@ pub fn check_history(entries: &[Entry], references: &References) -> Report {
 
 fn collect_operations(entries: &[Entry]) -> Vec<Operation<'_>> {
     let mut operations = Vec::new();
-    for (
-        &Entry {
-            start,
-            end,
-            ref event,
-        },
-        line,
-    ) in entries.iter().zip(1..)
-    {
-        if let Event::Command { request, response } = event {
+    for (entry, line) in entries.iter().zip(1..) {
+        if let Event::Command { request, response } = &entry.event {
             operations.push(Operation {
                 line,
-                start,
-                end,
+                start: entry.start,
+                end: entry.end,
                 request,
                 response,
             });
@@ -205,7 +205,7 @@ fn check_events(
             } => {
                 report.add_count(&format!("faults: {kind}"), 1);
                 if let Some(phase) = search_phase {
-                    report.add_count(&format!("faults by search phase: {phase:?}"), 1);
+                    report.add_count(&format!("faults by search phase: {phase}"), 1);
                 }
             }
             Event::SegmentsDamaged { file_count } => {
@@ -235,10 +235,7 @@ fn count_runs(
         .flat_map(Operation::get_phases)
         .filter(|(_, phase)| is_final_phase(phase))
         .collect();
-    for (run, _) in submissions
-        .values()
-        .filter_map(|submission| submission.acknowledgement)
-    {
+    for run in list_acknowledgements(submissions).into_keys() {
         let phase = phases.get(&run).unwrap_or(&"unfinished");
         report.add_count(&format!("runs: {phase}"), 1);
         if affected_runs.contains(&run) {

@@ -1,7 +1,9 @@
-//! Control over mimalloc, the allocator of the `fleetcheck` binary.
+//! Returns memory to the system: that of mimalloc, the allocator of the `fleetcheck` binary, and the
+//! pages of the executable.
 #![allow(unsafe_code)]
 
 use libmimalloc_sys::{mi_collect, mi_option_set, mi_option_t};
+use rustix::mm::{Advice, madvise};
 
 /// `mi_option_purge_delay` in `mimalloc.h`; the bindings do not export it.
 const PURGE_DELAY_OPTION: mi_option_t = 15;
@@ -20,5 +22,22 @@ pub fn release_free_memory(is_later_release_immediate: bool) {
         if is_later_release_immediate {
             mi_option_set(PURGE_DELAY_OPTION, 0);
         }
+    }
+}
+
+/// Unmaps the resident pages of the executable's code. Most of them belong to the compiler, which a
+/// search does not need. The others fault back in from the page cache.
+pub fn release_code_pages() {
+    unsafe extern "C" {
+        /// The linker defines these at the start of the executable and at the end of its code.
+        static __executable_start: u8;
+        static etext: u8;
+    }
+    let start = &raw const __executable_start;
+    let length = (&raw const etext).addr() - start.addr();
+    let length = length - length % rustix::param::page_size();
+    // SAFETY: The range holds only read-only segments, so its pages always equal the file's.
+    if let Err(error) = unsafe { madvise(start.cast_mut().cast(), length, Advice::LinuxDontNeed) } {
+        tracing::debug!("cannot release the executable's pages: {error}");
     }
 }

@@ -35,6 +35,7 @@ pub struct Node {
 struct NodeState {
     /// First, so that its writer stops before the shards are dropped.
     checkpointer: Option<Checkpointer>,
+    has_unsaved_levels: bool,
     search: Search,
     member: Member,
     round: u64,
@@ -93,6 +94,7 @@ impl Node {
         Ok(Self {
             state: Mutex::new(NodeState {
                 checkpointer,
+                has_unsaved_levels: false,
                 search,
                 member,
                 round: 0,
@@ -164,13 +166,13 @@ impl Node {
         if let Some(level_count) = level_count {
             (state.member.holdings)
                 .complete_levels(level_count.min(state.search.ledger.get_level_count()));
-            if state
-                .checkpointer
-                .as_ref()
-                .is_some_and(Checkpointer::is_due)
-            {
-                state.start_checkpoint();
-            }
+            state.has_unsaved_levels = true;
+        }
+        // The last levels are saved during liveness, which can take longer than the exploration.
+        let is_consistent = level_count.is_some() || matches!(state.search.step, Step::Sweep(_));
+        let is_due = (state.checkpointer.as_ref()).is_some_and(Checkpointer::is_due);
+        if is_consistent && is_due && state.has_unsaved_levels {
+            state.start_checkpoint();
         }
         self.publish_progress(state);
         Ok(())
@@ -208,6 +210,7 @@ impl NodeState {
         {
             let shards = self.member.holdings.iterate_shards().cloned().collect();
             checkpointer.start_checkpoint(&self.member.space, shards, &self.search.ledger);
+            self.has_unsaved_levels = false;
         }
     }
 }

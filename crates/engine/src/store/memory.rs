@@ -5,7 +5,7 @@ use std::sync::Once;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 
 use crate::EngineError;
-use crate::allocator::release_free_memory;
+use crate::allocator::{release_code_pages, release_free_memory};
 
 /// The resident size is read again after this share of the limit has been allocated.
 const MEASUREMENT_DIVISOR: u64 = 128;
@@ -50,8 +50,9 @@ pub fn allow_huge_pages(is_allowed: bool) {
 
 impl MemoryBudget {
     pub fn new(limit: u64, available: Option<u64>, can_spill: bool) -> Self {
-        // What an earlier search freed must not count against this limit.
+        // Neither an earlier search nor the compiler may count against this limit.
         release_free_memory(false);
+        release_code_pages();
         let get_free_bytes = || limit.saturating_sub(get_resident_bytes()).max(limit / 8);
         Self {
             limit,
@@ -108,7 +109,12 @@ impl MemoryBudget {
         self.is_nearly_full
             .store(resident > self.limit / 4 * 3, Relaxed);
         // The margin covers what is allocated before the next measurement.
-        if resident > self.limit - self.limit / 32 {
+        let max_resident = self.limit - self.limit / 32;
+        if resident > max_resident {
+            release_code_pages();
+            resident = get_resident_bytes();
+        }
+        if resident > max_resident {
             let remedy = match self.can_spill {
                 true => "even with states spilled to disk",
                 false => "and there is no directory to spill to",
@@ -125,6 +131,7 @@ impl MemoryBudget {
 impl Drop for MemoryBudget {
     fn drop(&mut self) {
         release_free_memory(false);
+        release_code_pages();
         if self.huge_pages.is_completed() {
             allow_huge_pages(false);
         }

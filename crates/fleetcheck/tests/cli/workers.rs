@@ -206,3 +206,14 @@ fn memory_of_an_earlier_run_does_not_count_against_the_next_limit() {
     assert_eq!(cluster.wait_for_result(large_run, 0)["states"], 39_531_570);
     assert_eq!(cluster.wait_for_result(limited_run, 0)["states"], 4_661_656);
 }
+
+#[test]
+fn the_compiler_and_the_replay_do_not_count_against_the_limit() {
+    let sandbox = Sandbox::new(OUTBOX);
+    let cluster = TestCluster::start(&sandbox, 2);
+    // The replay of a liveness violation searches on every core.
+    let replayed_run = cluster.submit_run(&format!("{TINY} --const SCAN_OUTBOX=false"));
+    let limited_run = cluster.submit_run(&format!("{SMALL} --threads 1 --memory-limit 36MiB"));
+    cluster.wait_for_result(replayed_run, 1);
+    assert_eq!(cluster.wait_for_result(limited_run, 0)["states"], 4_661_656);
+}

@@ -2,6 +2,7 @@
 
 use indexmap::IndexSet;
 use rayon::prelude::*;
+use rayon::{ThreadBuilder, ThreadPool, ThreadPoolBuilder};
 
 use crate::interpreter::{Effect, Instantiation, Interpreter, Slot};
 use crate::typed::Property;
@@ -19,6 +20,22 @@ pub(super) enum Reachability {
 
 /// Searches breadth-first from `origin` for a state that satisfies `goal`.
 pub(super) fn search_for_goal(
+    interpreter: &Interpreter,
+    goal: &Instantiation<Property>,
+    origin: &[Slot],
+    state_limit: usize,
+) -> Reachability {
+    // The global pool's threads, and the memory that they cache, would outlive the run.
+    let search = |pool: &ThreadPool| {
+        pool.install(|| search_in_current_pool(interpreter, goal, origin, state_limit))
+    };
+    let result = ThreadPoolBuilder::new().build_scoped(ThreadBuilder::run, search);
+    result.unwrap_or_else(|error| Reachability::Undecided {
+        reason: format!("cannot start threads: {error}"),
+    })
+}
+
+fn search_in_current_pool(
     interpreter: &Interpreter,
     goal: &Instantiation<Property>,
     origin: &[Slot],

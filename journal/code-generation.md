@@ -96,3 +96,13 @@ The differential test compares generated code with the interpreter on random mod
 are small, so it was also run once on 3,000 seeds in each of four temporary configurations: fields
 padded so that states span many words, inlining and unrolling off or nearly off, helpers for every
 aggregate, and branch-free code up to 2,000 nodes. No seed disagreed.
+
+A review then found a fault that no random model had shown. Lowering drops the index check in
+`a[x % y]` if the range of the remainder fits the array. Where a guard narrowed `y` to 0, that range
+grew to the one of `x`, and the optimizer indexed past the state. The rule behind it, that narrower
+operands never give a wider result, is now a test over all operators.
+
+A temporary generator without protection against run-time failures (aliases, `var` parameters,
+recursion and side effects in indexes) compared 14,000 more models with the interpreter. None
+disagreed. Two were refused because an unrolled loop gave each iteration its own temporaries, so
+iterations now share them in a large frame.

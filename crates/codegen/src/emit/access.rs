@@ -13,7 +13,7 @@ const MAX_INLINE_LENGTH: usize = 128;
 
 /// Returns whether the operation needs its operands in memory, for a helper or a callee.
 pub fn needs_references(kind: &Kind) -> bool {
-    matches!(kind, Kind::Address { .. } | Kind::Call(..))
+    matches!(kind, Kind::Address(..) | Kind::Call(..))
         || kind
             .get_accesses()
             .any(|access| needs_helper(&[access.location], access.length))

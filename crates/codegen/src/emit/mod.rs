@@ -142,11 +142,7 @@ impl<'a> Emitter<'a> {
             {
                 return self.emit_arithmetic(*operator, left, right, *failure);
             }
-            Kind::Binary(..)
-            | Kind::Not(_)
-            | Kind::All(_)
-            | Kind::Any(_)
-            | Kind::Compare { .. } => {
+            Kind::Binary(..) | Kind::Not(_) | Kind::All(_) | Kind::Any(_) | Kind::Compare(..) => {
                 let flag = self.emit_flag(expr);
                 return self.ins().uextend(I64, flag);
             }
@@ -165,7 +161,7 @@ impl<'a> Emitter<'a> {
                 return self.emit_call(*function, arguments, *limit);
             }
             Kind::Load(location) => return self.emit_load(location),
-            Kind::Address { location, .. } => return self.emit_address(location),
+            Kind::Address(location, ..) => return self.emit_address(location),
             Kind::Exit(label, value) => self.emit_exit(*label, value),
             Kind::Loop(body, limit) => self.emit_loop(body, *limit),
             Kind::Fail(failure) => self.emit_stop(Status::Failed(*failure)),
@@ -173,11 +169,7 @@ impl<'a> Emitter<'a> {
             Kind::Cover(index) => self.emit_cover(*index),
             Kind::Store(location, value) => self.emit_store(location, value),
             Kind::Undefine(location, length) => self.emit_undefine(location, *length),
-            Kind::Copy {
-                target,
-                source,
-                length,
-            } => self.emit_copy(target, source, *length),
+            Kind::Copy(target, source, length) => self.emit_copy(target, source, *length),
         }
         self.emit_constant(0)
     }
@@ -210,11 +202,7 @@ impl<'a> Emitter<'a> {
                 let value = self.emit_if(expr, &Expr::boolean(true), &Expr::boolean(false));
                 self.ins().ireduce(I8, value)
             }
-            Kind::Compare {
-                left,
-                right,
-                length,
-            } => self.emit_compare(left, right, *length),
+            Kind::Compare(left, right, length) => self.emit_compare(left, right, *length),
             _ => {
                 let value = self.emit_value(expr);
                 self.ins().icmp_imm_s(IntCC::NotEqual, value, 0)

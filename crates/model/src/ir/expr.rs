@@ -47,21 +47,11 @@ pub enum Kind {
     Load(Location),
     Store(Location, Expr),
     Undefine(Location, usize),
-    Copy {
-        target: Location,
-        source: Location,
-        length: usize,
-    },
-    Compare {
-        left: Location,
-        right: Location,
-        length: usize,
-    },
-    Address {
-        location: Location,
-        length: usize,
-        is_mutable: bool,
-    },
+    /// The target, the source and the length.
+    Copy(Location, Location, usize),
+    Compare(Location, Location, usize),
+    /// The location, the length and whether the callee may write.
+    Address(Location, usize, bool),
 }
 
 impl Kind {
@@ -79,27 +69,17 @@ impl Kind {
             Self::Load(location) => [access(location, 1, true, false), None],
             Self::Store(location, _) => [access(location, 1, false, true), None],
             Self::Undefine(location, length) => [access(location, *length, false, true), None],
-            Self::Copy {
-                target,
-                source,
-                length,
-            } => [
+            Self::Copy(target, source, length) => [
                 access(target, *length, false, true),
                 access(source, *length, true, false),
             ],
-            Self::Compare {
-                left,
-                right,
-                length,
-            } => [
+            Self::Compare(left, right, length) => [
                 access(left, *length, true, false),
                 access(right, *length, true, false),
             ],
-            Self::Address {
-                location,
-                length,
-                is_mutable,
-            } => [access(location, *length, true, *is_mutable), None],
+            Self::Address(location, length, is_mutable) => {
+                [access(location, *length, true, *is_mutable), None]
+            }
             _ => [None, None],
         };
         pair.into_iter().flatten()
@@ -264,29 +244,19 @@ impl Expr {
             Kind::Undefine(location, length) => {
                 Self::undefine(location.map_indexes(transform), *length)
             }
-            Kind::Copy {
-                target,
-                source,
-                length,
-            } => Self::copy(
+            Kind::Copy(target, source, length) => Self::copy(
                 target.map_indexes(transform),
                 source.map_indexes(transform),
                 *length,
             ),
-            Kind::Compare {
-                left,
-                right,
-                length,
-            } => Self::compare(
+            Kind::Compare(left, right, length) => Self::compare(
                 left.map_indexes(transform),
                 right.map_indexes(transform),
                 *length,
             ),
-            Kind::Address {
-                location,
-                length,
-                is_mutable,
-            } => Self::address(location.map_indexes(transform), *length, *is_mutable),
+            Kind::Address(location, length, is_mutable) => {
+                Self::address(location.map_indexes(transform), *length, *is_mutable)
+            }
         }
     }
 

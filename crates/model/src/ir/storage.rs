@@ -177,25 +177,13 @@ impl Expr {
     /// domains, and are disjoint or identical.
     pub fn copy(target: Location, source: Location, length: usize) -> Self {
         let effects = target.get_write_effects();
-        Self::build_access(
-            Kind::Copy {
-                target,
-                source,
-                length,
-            },
-            STATEMENT_RANGE,
-            effects,
-        )
+        Self::build_access(Kind::Copy(target, source, length), STATEMENT_RANGE, effects)
     }
 
     /// Tests whether two runs of `length` slots with the same domains have equal contents.
     pub fn compare(left: Location, right: Location, length: usize) -> Self {
         Self::build_access(
-            Kind::Compare {
-                left,
-                right,
-                length,
-            },
+            Kind::Compare(left, right, length),
             Interval::BOOLEAN,
             Effects::empty(),
         )
@@ -205,11 +193,7 @@ impl Expr {
     /// callee reaches them through [`Base::Reference`], and writes them only if `is_mutable`.
     pub fn address(location: Location, length: usize, is_mutable: bool) -> Self {
         Self::build_access(
-            Kind::Address {
-                location,
-                length,
-                is_mutable,
-            },
+            Kind::Address(location, length, is_mutable),
             Interval::FULL,
             Effects::empty(),
         )

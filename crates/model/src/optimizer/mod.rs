@@ -102,7 +102,7 @@ impl<'a> Optimizer<'a> {
             let range = match node.get_kind() {
                 Kind::Store(_, value) => value.get_range(),
                 Kind::Undefine(..) => Interval::from_value(0),
-                Kind::Copy { .. } | Kind::Address { .. } => Interval::FULL,
+                Kind::Copy(..) | Kind::Address(..) => Interval::FULL,
                 Kind::Call(function, ..) => {
                     let writes = &self.function_writes[*function];
                     return writes

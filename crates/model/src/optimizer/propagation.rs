@@ -118,20 +118,12 @@ impl<'a> Propagation<'a> {
                 let undefined = Fact::from_range(Interval::from_value(0));
                 (0..*length).for_each(|offset| self.write_fact(location, offset, undefined));
             }
-            Kind::Copy {
-                target,
-                source,
-                length,
-            } if can_split(&[target, source], *length) => {
+            Kind::Copy(target, source, length) if can_split(&[target, source], *length) => {
                 return Expr::sequence(
                     (0..*length).map(|offset| self.build_slot_copy(target, source, offset)),
                 );
             }
-            Kind::Copy {
-                target,
-                source,
-                length,
-            } => {
+            Kind::Copy(target, source, length) => {
                 for offset in 0..*length {
                     self.write_fact(target, offset, self.read_fact(source, offset));
                 }

@@ -14,7 +14,7 @@ use redb::{Durability, ReadableTable};
 
 use super::disk::Disk;
 use super::types::{Entry, LogId, Types, Vote};
-use crate::store::{ENTRIES, Store, write_record};
+use crate::store::{ENTRIES, Store, decode_row, encode_row, write_record};
 
 const VOTE_RECORD: &str = "vote";
 const PURGED_RECORD: &str = "purged";
@@ -54,7 +54,7 @@ impl LogStore {
         if start < stored_end {
             let table = self.disk.store.begin_read()?.open_table(ENTRIES)?;
             for row in table.range(start..stored_end)? {
-                entries.push(postcard::from_bytes(row?.1.value())?);
+                entries.push(decode_row(row?.1.value())?);
             }
         }
         entries.extend(tail.range(start..end).map(|(_, entry)| entry.clone()));
@@ -66,7 +66,7 @@ fn write_entries(store: &Store, entries: &[Entry]) -> Result<()> {
     store.write(Durability::Immediate, |transaction| {
         let mut table = transaction.open_table(ENTRIES)?;
         for entry in entries {
-            table.insert(entry.log_id.index, postcard::to_stdvec(entry)?.as_slice())?;
+            table.insert(entry.log_id.index, encode_row(entry)?.as_slice())?;
         }
         Ok(())
     })
@@ -76,7 +76,7 @@ fn read_log_state(store: &Store) -> Result<LogState<Types>> {
     let last_purged_log_id = store.read_record(PURGED_RECORD)?;
     let table = store.begin_read()?.open_table(ENTRIES)?;
     let last_log_id = match table.last()? {
-        Some((_, row)) => Some(postcard::from_bytes::<Entry>(row.value())?.log_id),
+        Some((_, row)) => Some(decode_row::<Entry>(row.value())?.log_id),
         None => last_purged_log_id,
     };
     Ok(LogState {

@@ -91,9 +91,7 @@ impl Store {
     pub fn read_record<T: DeserializeOwned>(&self, name: &str) -> Result<Option<T>> {
         let table = self.begin_read()?.open_table(RECORDS)?;
         let row = table.get(name)?;
-        Ok(row
-            .map(|row| postcard::from_bytes(row.value()))
-            .transpose()?)
+        row.map(|row| decode_row(row.value())).transpose()
     }
 }
 
@@ -105,13 +103,27 @@ fn create_builder() -> redb::Builder {
     builder
 }
 
+/// Appends a checksum, because redb verifies its own only when it opens the file.
+pub fn encode_row(value: &impl Serialize) -> Result<Vec<u8>> {
+    let mut row = postcard::to_stdvec(value)?;
+    row.extend(crc32fast::hash(&row).to_le_bytes());
+    Ok(row)
+}
+
+pub fn decode_row<T: DeserializeOwned>(row: &[u8]) -> Result<T> {
+    let (bytes, _) = (row.split_last_chunk())
+        .filter(|(bytes, checksum)| crc32fast::hash(bytes).to_le_bytes() == **checksum)
+        .context("a record fails its checksum")?;
+    Ok(postcard::from_bytes(bytes)?)
+}
+
 pub fn write_record(
     transaction: &WriteTransaction,
     name: &str,
     value: &impl Serialize,
 ) -> Result<()> {
     let mut table = transaction.open_table(RECORDS)?;
-    table.insert(name, postcard::to_stdvec(value)?.as_slice())?;
+    table.insert(name, encode_row(value)?.as_slice())?;
     Ok(())
 }
 
@@ -149,6 +161,17 @@ mod tests {
         bytes[offset.unwrap()] ^= 1;
         std::fs::write(&path, bytes).unwrap();
         assert!(get_open_error(&path, "node 1").contains("corrupted"));
+    }
+
+    #[test]
+    fn refuses_a_row_with_any_flipped_bit() {
+        let row = encode_row(&"verified").unwrap();
+        assert_eq!(decode_row::<String>(&row).unwrap(), "verified");
+        for bit in 0..8 * row.len() {
+            let mut damaged = row.clone();
+            damaged[bit / 8] ^= 1 << (bit % 8);
+            assert!(decode_row::<String>(&damaged).is_err(), "bit {bit}");
+        }
     }
 
     #[test]

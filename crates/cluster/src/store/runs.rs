@@ -9,7 +9,7 @@ use anyhow::{Context, Result};
 use redb::{Durability, ReadableTable, TableDefinition, WriteTransaction};
 use serde::de::DeserializeOwned;
 
-use super::Store;
+use super::{Store, decode_row, encode_row};
 use crate::RunId;
 use crate::log::{Command, LogState, Rejection, Run, RunSummary};
 
@@ -25,16 +25,16 @@ pub(super) fn create_tables(transaction: &WriteTransaction) -> Result<()> {
     Ok(())
 }
 
-fn decode_row<T: DeserializeOwned>(id: RunId, row: &[u8]) -> Result<T> {
-    postcard::from_bytes(row).with_context(|| format!("the record of run {id} is damaged"))
+fn decode_run_row<T: DeserializeOwned>(id: RunId, row: &[u8]) -> Result<T> {
+    decode_row(row).with_context(|| format!("cannot read run {id}"))
 }
 
 impl Store {
     pub fn insert_runs(&self, runs: &[Run], durability: Durability) -> Result<()> {
         self.write(durability, |transaction| {
             for run in runs {
-                let summary = postcard::to_stdvec(&run.create_summary())?;
-                let row = postcard::to_stdvec(run)?;
+                let summary = encode_row(&run.create_summary())?;
+                let row = encode_row(run)?;
                 let key = run.submission.key.as_str();
                 transaction.open_table(RUNS)?.insert(run.id, &*row)?;
                 transaction
@@ -53,7 +53,7 @@ impl Store {
         let mut byte_count = 0;
         for row in table.range(ids)? {
             let (id, row) = row?;
-            runs.push(decode_row(id.value(), row.value())?);
+            runs.push(decode_run_row(id.value(), row.value())?);
             byte_count += row.value().len();
             if byte_count > max_bytes {
                 break;
@@ -72,7 +72,7 @@ impl Store {
         let rows = table.iter()?.rev().take(max_count);
         rows.map(|row| {
             let (id, row) = row?;
-            decode_row(id.value(), row.value())
+            decode_run_row(id.value(), row.value())
         })
         .collect()
     }

@@ -46,8 +46,8 @@ coordinator without a log surveys every node in the cluster file.
 An old disk holds an old list of voters. The rules above count a third of that list, but a third of the
 current nodes may be rolled back. With 4 founders of 12 nodes, the founders are all voters of their old
 list, so rule 1 lets them recover. They answered "the log has no run 2" for a saved result. Within a
-third this needs a recovery quorum of an old list (two thirds of its voters) to consist of rolled-back,
-wiped and removed nodes: the cluster has doubled, or removed nodes run again. A disk from between an
+third this needs a recovery quorum of an old list (two thirds of its voters, or half after demotions) to
+consist of rolled-back, wiped and removed nodes: the cluster has grown by half, or removed nodes run again. A disk from between an
 addition and the promotion of the added nodes has the same effect.
 
 | Option | Why not |
@@ -98,4 +98,5 @@ now fences only once it is *settled*: every member that is up has stored it.
 | openraft 0.10.2 | A leader without a quorum never steps down, and its heartbeats would block recovery. | It votes for a node that does not exist, in its own term. |
 | openraft 0.10.2 | A restarted leader campaigns at once, and a reverted follower log fails an assertion. | `enable_leader_restore` is off and `allow_log_reversion` is on. |
 | redb 5 | After a process crash, a commit can be in the page cache only. | The file is synced when it is opened. |
+| redb 5 | After one failed write it refuses all others. A follower that ignored a full disk while it stored the runs of a snapshot stayed up and never caught up. | Any failure of the store ends the node. |
 | redb 5 | By its source, a file whose creation was interrupted can never be opened. | It is created under a temporary name. |

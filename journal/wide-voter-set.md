@@ -49,6 +49,10 @@ overloaded machine:
   are exponentially distributed, so that about one starts before its survey postpones the others.
 - **Formation.** The first entry lists every node of the cluster file, so there is one membership
   entry and not 600.
+- **Handover.** A leading worker first handed over only when the queue was empty at a check every 5 s.
+  On an idle cluster of 19 nodes that took 2.4 to 4.5 s (four runs, loaded machine), but under clients
+  that kept the queue full a worker led for 30 to 70 s. It now hands over when the active run ends.
+  Handing over during a run was rejected: a coordinator that keeps failing would interrupt it each time.
 
 ## Measurements
 

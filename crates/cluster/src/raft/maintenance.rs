@@ -1,4 +1,4 @@
-//! The leader's duties towards the members: generations, the voter set and the handover.
+//! The leader's duties towards the members: generations and the voter set.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -8,14 +8,13 @@ use openraft::async_runtime::WatchReceiver;
 use tokio::time::{Instant, sleep};
 
 use super::Member;
+use super::generation::Generations;
 use crate::NodeId;
 use crate::api::MemberStatus;
-use crate::config::{NodeConfig, Role, VoterPolicy};
+use crate::config::{NodeConfig, VoterPolicy};
 
 /// A voter that is silent for this long becomes a learner, if enough voters remain.
 const DEMOTION_TIMEOUT: Duration = Duration::from_secs(60);
-/// A worker leads for at least this long before it hands over to a coordinator, between runs.
-const HANDOVER_DELAY: Duration = Duration::from_secs(5);
 /// A member that lacks more entries than this is not caught up.
 const MAX_LAG: u64 = 2;
 
@@ -57,17 +56,14 @@ impl Member {
         loop {
             _ = leader.wait_for(|leader| self.is_self(leader)).await;
             let elected_at = Instant::now();
-            let mut handover_at = elected_at + HANDOVER_DELAY;
             while self.is_leader() {
-                let members = self.list_members();
-                if self.get_generations().stored > self.get_generations().settled {
-                    self.settle_stored_generation(&members, elected_at.elapsed());
-                } else if let Some(change) = self.plan_change(&members, elected_at.elapsed()) {
+                let (members, tenure) = (self.list_members(), elected_at.elapsed());
+                let Generations { stored, settled } = self.get_generations();
+                if stored > settled {
+                    self.settle_stored_generation(&members, tenure);
+                } else if let Some(change) = self.plan_change(&members, tenure) {
                     let result = self.raft.change_membership(change, true).await;
                     tracing::info!(error = ?result.err(), "changed the membership");
-                } else if handover_at < Instant::now() && self.runs.borrow().queue.is_empty() {
-                    handover_at = Instant::now() + HANDOVER_DELAY;
-                    self.hand_over(&members).await;
                 }
                 sleep(self.timing.heartbeat).await;
             }
@@ -103,16 +99,6 @@ impl Member {
         let retired: BTreeSet<_> = retired.iter().map(|member| member.node_id).collect();
         (!retired.is_empty()).then_some(ChangeMembers::RemoveNodes(retired))
     }
-
-    /// Passes the leadership from a worker to a coordinator, which has its core to itself.
-    async fn hand_over(&self, members: &[MemberStatus]) {
-        let mut successors = members.iter().filter(|member| {
-            member.role == Role::Coordinator && member.is_voter && member.is_current()
-        });
-        if let (Role::Worker, Some(successor)) = (self.get_own_node().role, successors.next()) {
-            _ = self.raft.trigger().transfer_leader(successor.node_id).await;
-        }
-    }
 }
 
 /// Returns the members that should vote.
@@ -145,6 +131,7 @@ fn select_voters(
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::config::Role;
 
     /// Selects among workers, each of which is `(is_voter, is_up)`.
     fn select_workers(workers: &[(bool, bool)]) -> Vec<NodeId> {

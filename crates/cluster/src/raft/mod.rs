@@ -7,6 +7,7 @@ mod election_timer;
 #[cfg(feature = "fuzzing")]
 pub mod fuzzing;
 mod generation;
+mod handover;
 mod leadership;
 mod link;
 mod log_store;
@@ -157,6 +158,7 @@ impl Member {
             error = self.run_elections() => error,
             error = self.admit_nodes() => error,
             error = self.maintain_membership() => error,
+            error = self.hand_over_leadership() => error,
         }
     }
 

@@ -17,6 +17,13 @@ fn create_submission() -> Submission {
     Submission::new(RunSpec::new("model.m", COUNTER))
 }
 
+/// Creates a run that waits for more workers than any test has.
+fn create_waiting_submission() -> Submission {
+    let mut submission = create_submission();
+    submission.options.min_workers = 100;
+    submission
+}
+
 fn wait_for_end(client: &mut Client, id: u64) -> Run {
     let mut run = None;
     wait_until(|| {
@@ -83,6 +90,23 @@ fn a_run_survives_the_loss_of_every_coordinator() {
     cluster.restart_node(1);
     wait_until(|| cluster.get_status().leader.node_id == 1);
     assert_eq!(cluster.wait_for_result(run, 0), result);
+}
+
+#[test]
+fn a_worker_hands_over_although_the_queue_is_never_empty() {
+    let sandbox = Sandbox::new(COUNTER);
+    let mut cluster = TestCluster::start(&sandbox, 6);
+    let mut client = cluster.create_client();
+    (0..3).for_each(|node| cluster.kill_node(node));
+    let mut active_run = client.submit_run(&create_waiting_submission()).unwrap();
+    cluster.restart_node(1);
+    wait_until(|| {
+        let next_run = client.submit_run(&create_waiting_submission()).unwrap();
+        client
+            .cancel_run(std::mem::replace(&mut active_run, next_run))
+            .unwrap();
+        client.get_status().unwrap().leader.node_id == 1
+    });
 }
 
 #[test]

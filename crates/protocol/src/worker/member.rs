@@ -1,8 +1,10 @@
 //! One worker's rounds in one epoch.
 
+mod stealing;
+
 use std::time::Duration;
 
-use fleetcheck_engine::{Advance, EngineError, Participant, StealReply};
+use fleetcheck_engine::{Advance, EngineError, Participant};
 
 use super::Effects;
 use super::barrier::Barrier;
@@ -144,18 +146,6 @@ impl Member {
         Ok(None)
     }
 
-    fn start_stealing(&mut self) {
-        if self.thief.is_none() {
-            // Each member starts at a different victim.
-            let (link_count, round) = (self.neighbors.len(), self.barrier.get_round());
-            let first_link = self.assignment.member as usize;
-            let links = (0..link_count).map(|offset| (first_link + offset) % link_count);
-            self.thief = Some(Thief::new(
-                links.filter(|&link| self.drained_round_counts[link] <= round),
-            ));
-        }
-    }
-
     fn enter_barrier(&mut self, report: Vec<u8>, compute_time: Duration) {
         let previous_time = std::mem::replace(&mut self.reported_compute_time, compute_time);
         let compute_micros = (compute_time - previous_time).as_micros() as u64;
@@ -214,15 +204,7 @@ impl Member {
             self.process_item(link, item, participant)?;
         }
         self.answer_steal_requests(participant, effects);
-        while let Some(link) = self.thief.as_mut().and_then(Thief::take_victim) {
-            self.send_items(
-                link,
-                vec![Item::StealRequest {
-                    round: self.barrier.get_round(),
-                }],
-                effects,
-            );
-        }
+        self.send_steal_requests(effects);
         if let Some(marker) = self.barrier.poll_round(participant, &mut self.router)? {
             self.last_round_cost = marker.cost;
             self.next_step = Some(Step::AdvanceRound {
@@ -290,28 +272,6 @@ impl Member {
         Err(EngineError::Internal(format!(
             "a message of round {round} arrived in round {current_round}"
         )))
-    }
-
-    fn mark_drained(&mut self, link: usize, round: u64) {
-        self.drained_round_counts[link] = self.drained_round_counts[link].max(round + 1);
-        if let Some(thief) = &mut self.thief {
-            thief.remove_victim(link);
-        }
-    }
-
-    fn answer_steal_requests(&mut self, participant: &dyn Participant, effects: &mut Effects) {
-        for (link, round) in std::mem::take(&mut self.steal_requests) {
-            let has_started = round < self.started_round_count;
-            let chunk = match has_started.then(|| participant.take_chunk(round)) {
-                Some(StealReply::Chunk(chunk)) => Some(chunk.into()),
-                Some(StealReply::Empty) => None,
-                Some(StealReply::NotYet) | None => {
-                    self.steal_requests.push((link, round));
-                    continue;
-                }
-            };
-            self.send_items(link, vec![Item::StealReply { chunk }], effects);
-        }
     }
 
     fn send_items(&mut self, link: usize, items: Vec<Item>, effects: &mut Effects) {

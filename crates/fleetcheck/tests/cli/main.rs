@@ -5,6 +5,7 @@ mod browser;
 mod cluster_commands;
 mod counterexamples;
 mod dashboard;
+mod distributed_results;
 mod documentation;
 mod input;
 mod local_cluster;

@@ -100,6 +100,14 @@ impl EngineWorkload {
         }
     }
 
+    /// Searches `spec` without disks.
+    pub fn new(spec: &RunSpec) -> Self {
+        Self {
+            problem: prepare(spec).unwrap().get_problem(),
+            disks: None,
+        }
+    }
+
     /// Returns the summary of a search without a cluster, and about how many rounds it takes.
     pub fn search_alone(&self) -> (Summary, u32) {
         let summary = run_alone(&self.create_node(None), &[], drop).unwrap();

@@ -2,6 +2,9 @@
 
 use std::time::Duration;
 
+use fleetcheck_job::RunSpec;
+
+use crate::engine::EngineWorkload;
 use crate::synthetic::SyntheticWorkload;
 use crate::world::{Scenario, World};
 
@@ -94,4 +97,20 @@ fn messages_per_worker_grow_with_the_cube_root_of_the_worker_count() {
         );
         assert!(per_round < 3.0 * (worker_count as f64).cbrt());
     }
+}
+
+/// tlaplus/tlaplus commit 65bcb92a3: worker ids from 128 up were misread in traces.
+#[test]
+fn a_counterexample_on_600_workers_equals_that_of_one_thread() {
+    let mut spec = RunSpec::new("model.m", include_str!("../../../../models/outbox.m"));
+    let constants = [("UPDATE_COUNT", "1"), ("DEDUPLICATE", "false")];
+    (spec.constants).extend(constants.map(|(name, value)| (name.into(), value.into())));
+    spec.options.thread_count = Some(1);
+    spec.options.full_width = true;
+    spec.options.tuning.whole_state_placement = true;
+    let workload = EngineWorkload::new(&spec);
+    let (expected, _) = workload.search_alone();
+    assert!(expected.counterexample.is_some());
+    let world = World::run_scenario(Scenario::new(600, workload));
+    world.check_outcome(&expected).unwrap();
 }

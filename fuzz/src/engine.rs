@@ -1,4 +1,4 @@
-//! The engine's batches, reports and checkpoints, in a search of two members.
+//! The engine's batches, reports, checkpoints and tuning, in a search of two members.
 
 use std::fs;
 use std::path::PathBuf;
@@ -38,6 +38,23 @@ pub const CHECKPOINT: Target = Target {
         [vec![seed as u8], fs::read(path).unwrap()].concat()
     },
     check_input: check_checkpoint,
+};
+
+/// No tuning that a client can send changes the states that are found.
+pub const TUNING: Target = Target {
+    name: "tuning",
+    generate_input: |seed| {
+        let tuning = Tuning {
+            rebalance_threshold: Some(seed),
+            widening_threshold: Some(seed % 3),
+            spill_threshold: Some(1 << (seed % 32)),
+            leaf_limit: Some(1 << (seed % 13)),
+            random_leaf_seed: Some(seed),
+            ..Tuning::default()
+        };
+        postcard::to_stdvec(&tuning).unwrap()
+    },
+    check_input: |input| describe_acceptance(postcard::from_bytes(input).map(check_tuning).is_ok()),
 };
 
 /// The same search with and without compression.
@@ -142,4 +159,15 @@ fn check_checkpoint(input: &[u8]) -> String {
     cluster.expect_result(&EXPECTED);
     // An intact checkpoint repeats only its last level.
     describe_acceptance(cluster.count_rounds("rebuilding") == 1)
+}
+
+fn check_tuning(tuning: Tuning) {
+    let problem = Problem {
+        tuning,
+        ..PROBLEMS[0].clone()
+    };
+    let summary = Cluster::new(&problem, 2).finish_search().unwrap();
+    assert_eq!(summary.states, EXPECTED.states);
+    assert_eq!(summary.level_counts, EXPECTED.level_counts);
+    assert_eq!(summary.counterexample, EXPECTED.counterexample);
 }

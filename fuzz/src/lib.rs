@@ -5,7 +5,7 @@ mod language;
 
 use fleetcheck_cluster::fuzzing::{generate_frames, read_frames};
 
-pub use engine::{BATCH, CHECKPOINT, REPORT};
+pub use engine::{BATCH, CHECKPOINT, REPORT, TUNING};
 pub use language::{FRONT_END, SCHEDULE, SEARCH};
 
 pub struct Target {
@@ -16,8 +16,8 @@ pub struct Target {
     pub check_input: fn(&[u8]) -> String,
 }
 
-pub const TARGETS: [Target; 7] = [
-    BATCH, CHECKPOINT, FRAMES, FRONT_END, REPORT, SCHEDULE, SEARCH,
+pub const TARGETS: [Target; 8] = [
+    BATCH, CHECKPOINT, FRAMES, FRONT_END, REPORT, SCHEDULE, SEARCH, TUNING,
 ];
 
 pub const FRAMES: Target = Target {

@@ -1,6 +1,8 @@
 //! Runs each target on seeded mutations of its valid inputs, without coverage feedback.
 
-use fleetcheck_fuzz::{BATCH, CHECKPOINT, FRAMES, FRONT_END, REPORT, SCHEDULE, SEARCH, Target};
+use fleetcheck_fuzz::{
+    BATCH, CHECKPOINT, FRAMES, FRONT_END, REPORT, SCHEDULE, SEARCH, TUNING, Target,
+};
 use fleetcheck_testkit::mutation::{mutate_bytes, mutate_model, mutate_text};
 use fleetcheck_testkit::seeds::{Statistics, check_seeds};
 
@@ -59,4 +61,9 @@ fn a_mutated_report_is_refused_or_decoded() {
 #[test]
 fn a_mutated_checkpoint_changes_nothing() {
     check_mutants(&CHECKPOINT, mutate_bytes, 20, 2).assert_cases_occur(&["Refused"]);
+}
+
+#[test]
+fn a_mutated_tuning_is_refused_or_changes_nothing() {
+    check_mutants(&TUNING, mutate_bytes, 20, 2).assert_cases_occur(&["Accepted", "Refused"]);
 }

@@ -71,6 +71,9 @@ request therefore carries the sender's generations, and current nodes ignore it.
 be repaired by truncation, because its entries are applied and its log ids may equal current ones. Its
 node renames it and starts empty.
 
+Generations are counters, so a fork that changes its own nodes can reach the current number. Closing that
+needs a chain of random ids in every request, and would still leave two clusters. It was not built.
+
 A node cannot tell a forked log from one that only missed the change, so both are replaced. The first
 draft fenced by the last committed generation. By reading, that can stop the cluster: followers that
 lag by milliseconds would discard their logs when the leader fails just after the commit. A generation

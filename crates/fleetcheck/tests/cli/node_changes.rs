@@ -134,10 +134,10 @@ fn a_leader_of_restored_machine_images_changes_no_saved_result() {
     let sandbox = Sandbox::new(COUNTER);
     let mut grown = GrownCluster::start(&sandbox);
     grown.signal_added_nodes(Signal::STOP);
-    // Each restart raises the term of the founders further above that of the added nodes.
     grown.restart_founders(&grown.logs_before_addition.clone(), "old");
     let mut old_client = grown.cluster.create_client_in("old");
     assert_eq!(save_run(&mut old_client).id, 2);
+    // A second restart raises the term of the founders further above that of the added nodes.
     let logs = Vec::from_iter(FOUNDERS.map(|node| copy_log(&grown.cluster, node)));
     grown.restart_founders(&logs, "old");
     assert_eq!(save_run(&mut old_client).id, 3);

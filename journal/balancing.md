@@ -64,3 +64,17 @@ freed pages for a second, and spilling frees many times the limit in that time.
 
 The figures for `large` are from the first attempt. The bound rests on measuring the resident size after each
 128th of the limit that is allocated, so a single allocation that is large relative to the limit can pass it.
+
+### Memory that the search does not own
+
+The audit then saw runs with `--memory-limit 64MiB` end as incomplete on workers that had served many runs
+(`journal/audit.md`, finding 3). The first guess was a leak, or the log's cache. It was neither: 100 equal runs left a
+worker's heap at 11 to 15 MiB throughout, and the cache is 1 MiB. The search had started with up to 54 of its 64 MiB in use.
+
+| Cause | Size | Change |
+|---|---|---|
+| Pages of the executable, most of them the compiler's | 18 to 19 MiB | A search unmaps them when it starts and ends, and once more before it fails. 8 to 9 MiB fault back in. |
+| Free memory in the allocator's pages, which only the owning thread can release. The replay of a liveness violation had started rayon's global pool, a thread per core that never ends. | 10 to 35 MiB | The replay has a pool of its own. 10 to 21 MiB remained in a shorter trial. |
+
+`small` on 2 fresh workers needed a limit of 32 MiB before, and finishes with 24 MiB now. Leaving file pages out of the
+measurement was rejected, because the resident size could then exceed the limit.

@@ -10,6 +10,7 @@
 //! | `node` | Joins them into a [`Participant`] |
 
 mod allocator;
+mod alone;
 mod bits;
 mod checksum;
 mod cpu;
@@ -22,9 +23,10 @@ mod space;
 mod store;
 mod work;
 
+pub use alone::run_alone;
 pub use error::catch_panic;
 pub use interface::*;
-pub use node::{Node, run_alone};
+pub use node::Node;
 pub use store::allow_huge_pages;
 
 /// The stack size of a thread that runs a model. Generated code bounds its recursion to fit.

@@ -16,7 +16,7 @@ use crate::store::{
 use crate::work::{ChunkQueue, Link, Member};
 use crate::{
     Advance, EngineError, LedgerUpdate, Outbox, Participant, Problem, Progress, Resources,
-    StealReply, Summary, Tally,
+    StealReply, Tally,
 };
 
 /// The [`Participant`] that searches a [`Problem`].
@@ -180,16 +180,8 @@ impl Node {
 
     fn publish_progress(&self, state: &NodeState) {
         let ledger = &state.search.ledger;
-        let phase = match &state.search.step {
-            Step::Level(step) if step.is_replay => "rebuilding",
-            Step::Inventory | Step::Seed | Step::Level(_) => "exploring",
-            Step::Survey { .. } | Step::Transfer | Step::Install => "rebalancing",
-            Step::Audit | Step::Finished(_) => "auditing",
-            Step::Sweep(_) => "liveness",
-            Step::FindPredecessor { .. } => "counterexample",
-        };
         *self.progress.lock() = Progress {
-            phase: phase.into(),
+            phase: state.search.step.get_phase().into(),
             depth: ledger.get_level_count().saturating_sub(1),
             state_count: ledger.total.count,
             queued_count: state.search.in_flight.count,
@@ -336,34 +328,6 @@ impl Participant for Node {
             disk_bytes: (self.storage.directory.as_ref())
                 .map_or(0, |directory| directory.written_bytes.load(Relaxed)),
             ..self.progress.lock().clone()
-        }
-    }
-}
-
-/// The outbox of a search with one member.
-struct NoPeers;
-
-impl Outbox for NoPeers {
-    fn send_batch(&self, member: usize, _batch: Vec<u8>) -> Result<(), EngineError> {
-        Err(EngineError::Internal(format!(
-            "a single member sent a batch to member {member}"
-        )))
-    }
-}
-
-/// Runs a whole search on `node`, and passes each newly closed level to `on_update`.
-pub fn run_alone(
-    node: &Node,
-    committed: &[Tally],
-    mut on_update: impl FnMut(LedgerUpdate),
-) -> Result<Summary, EngineError> {
-    node.begin_epoch(0, 1, committed)?;
-    loop {
-        node.run_round(&NoPeers)?;
-        match node.advance_round(&node.take_report())? {
-            Advance::Finished(summary) => return Ok(*summary),
-            Advance::Continue(update) if update.levels.is_empty() => {}
-            Advance::Continue(update) => on_update(update),
         }
     }
 }

@@ -12,6 +12,7 @@ mod liveness;
 mod placement;
 mod report;
 mod shard_map;
+mod step;
 
 use std::sync::Arc;
 
@@ -24,55 +25,12 @@ pub use placement::{Capacity, Piece};
 use report::Candidate;
 pub use report::{Effort, Inventory, Load, Priority, Report, Statistics, keep_least};
 pub use shard_map::{Assignment, ShardMap};
+pub use step::{LevelStep, Step};
 
 use crate::checksum::HASH_LIMIT;
 use crate::error::{Interruption, ensure};
 use crate::plan::Plan;
 use crate::{Counterexample, EngineError, Problem, Summary, Tally, ViolationKind};
-
-/// What the members do in a round.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub enum Step {
-    /// Report the surviving shards and ledgers.
-    #[default]
-    Inventory,
-    /// Send the start states.
-    Seed,
-    Level(LevelStep),
-    /// Report shards as pieces of about this many states.
-    Survey {
-        piece_size: u64,
-    },
-    /// Send the states of the shards that the new map splits or moves.
-    Transfer,
-    /// Insert the transferred states.
-    Install,
-    /// Scan the visited sets.
-    Audit,
-    Sweep(SweepStep),
-    /// Find the least state of `level` that has `target` as a successor.
-    FindPredecessor {
-        level: u32,
-        target: Vec<u64>,
-    },
-    Finished(Box<Summary>),
-}
-
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub struct LevelStep {
-    pub level: u32,
-    /// The level is closed already, so its states need no checks.
-    pub is_replay: bool,
-    pub is_expanded: bool,
-    pub is_stealing: bool,
-}
-
-impl Step {
-    /// Whether the round consumes what the previous one sent. Other rounds discard it.
-    pub fn consumes_traffic(&self) -> bool {
-        matches!(self, Self::Level(_) | Self::Install | Self::Sweep(_))
-    }
-}
 
 /// What a search knows besides its own state.
 #[derive(Clone, Copy)]

@@ -87,11 +87,9 @@ impl LeafSets {
     ) -> usize {
         let (mut index, mut new_count) = (0, 0);
         loop {
-            let table = match handle.order {
-                0 => std::slice::from_mut(&mut handle.position),
-                order => &mut self.arena[handle.position as usize..][..1 << order],
-            };
-            let mut free_count = table.len() - table.len() / 4 - usize::from(handle.used_count);
+            let used_count = usize::from(handle.used_count);
+            let table = self.get_slots_mut(handle);
+            let mut free_count = table.len() - table.len() / 4 - used_count;
             let initial_free_count = free_count;
             while let Some(&entry) = entries.get(index) {
                 let slot = create_slot(format.get_leaf(entry));
@@ -117,10 +115,7 @@ impl LeafSets {
 
     pub fn remove_leaf(&mut self, handle: &mut SetHandle, leaf: u32) {
         let slot = create_slot(leaf);
-        let table = match handle.order {
-            0 => std::slice::from_mut(&mut handle.position),
-            order => &mut self.arena[handle.position as usize..][..1 << order],
-        };
+        let table = self.get_slots_mut(handle);
         let index = find_slot(table, slot);
         table[index] &= !(slot & BITMAP_MASK);
     }
@@ -130,6 +125,14 @@ impl LeafSets {
         match handle.order {
             0 => std::slice::from_ref(&handle.position),
             order => &self.arena[handle.position as usize..][..1 << order],
+        }
+    }
+
+    #[inline(always)]
+    fn get_slots_mut<'a>(&'a mut self, handle: &'a mut SetHandle) -> &'a mut [u32] {
+        match handle.order {
+            0 => std::slice::from_mut(&mut handle.position),
+            order => &mut self.arena[handle.position as usize..][..1 << order],
         }
     }
 

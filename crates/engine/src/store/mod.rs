@@ -47,6 +47,12 @@ pub struct OwnedShard {
 }
 
 impl OwnedShard {
+    /// Updates `state_count` from `states`, which the caller has locked.
+    pub fn publish_state_count(&self, states: &Shard) {
+        let state_count = states.history.get_total().count;
+        self.state_count.store(state_count, Relaxed);
+    }
+
     /// Empties the shard and deletes its files.
     pub fn clear(&self) {
         self.states.lock().clear();

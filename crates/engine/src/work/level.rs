@@ -145,9 +145,7 @@ impl Worker {
                 step.is_replay,
                 &mut frontier,
             )?;
-            shard
-                .state_count
-                .store(states.history.get_total().count, Relaxed);
+            shard.publish_state_count(&states);
         }
         if step.is_expanded && !frontier.entries.is_empty() {
             let (table, _) = states.load_table()?;

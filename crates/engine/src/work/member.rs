@@ -219,21 +219,7 @@ impl Member {
             Step::Install => {
                 round.visit_shards(|worker, _, shard| worker.install_shard(shard, destinations))
             }
-            Step::Audit => {
-                round.visit_shards(|worker, _, shard| {
-                    let mut states = shard.states.lock();
-                    worker.report.inserted += states.scan_table(&mut worker.leaves)?;
-                    Ok(states.relieve_pressure()?)
-                })?;
-                tracing::debug!(
-                    leaf_count = self.space.dictionary.read().len(),
-                    "audited the shards"
-                );
-                self.report
-                    .member_states
-                    .push((index, self.report.inserted.count));
-                Ok(())
-            }
+            Step::Audit => self.audit_shards(search, link),
             Step::Sweep(step) => round.visit_shards(|worker, index, shard| {
                 worker.sweep_shard(index, shard, step, destinations)
             }),
@@ -245,6 +231,20 @@ impl Member {
             }
             Step::Inventory | Step::Seed | Step::Finished(_) => Ok(()),
         }
+    }
+
+    fn audit_shards(&mut self, search: &Search, link: Link) -> RoundResult {
+        self.create_round(search, link)
+            .visit_shards(|worker, _, shard| {
+                let mut states = shard.states.lock();
+                worker.report.inserted += states.scan_table(&mut worker.leaves)?;
+                Ok(states.relieve_pressure()?)
+            })?;
+        let leaf_count = self.space.dictionary.read().len();
+        tracing::debug!(leaf_count, "audited the shards");
+        let state_count = self.report.inserted.count;
+        self.report.member_states.push((self.index, state_count));
+        Ok(())
     }
 
     /// Drops all shards, whose leaf ids mean nothing under another split.
@@ -303,9 +303,7 @@ impl Member {
                 if !skips_rollback {
                     states.roll_back(shard.level_count.load(Relaxed))?;
                 }
-                shard
-                    .state_count
-                    .store(states.history.get_total().count, Relaxed);
+                shard.publish_state_count(&states);
                 Ok(states.relieve_pressure()?)
             })?;
         Ok(retired)

@@ -97,9 +97,7 @@ impl Worker {
         for (level, buffer) in levels {
             self.insert_level(&mut states, level as u32, &[buffer], true, &mut frontier)?;
         }
-        shard
-            .state_count
-            .store(states.history.get_total().count, Relaxed);
+        shard.publish_state_count(&states);
         Ok(states.relieve_pressure()?)
     }
 }

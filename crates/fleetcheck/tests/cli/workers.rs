@@ -207,13 +207,24 @@ fn memory_of_an_earlier_run_does_not_count_against_the_next_limit() {
     assert_eq!(cluster.wait_for_result(limited_run, 0)["states"], 4_661_656);
 }
 
+/// The executable's pages alone would take two thirds of this limit.
 #[test]
-fn the_compiler_and_the_replay_do_not_count_against_the_limit() {
+fn the_code_of_the_compiler_does_not_count_against_the_limit() {
+    let options = format!("{SMALL} --local-cluster 2 --threads 1 --memory-limit 28MiB");
+    let result = Sandbox::new(OUTBOX).check_model(&options, 0);
+    assert_eq!(result["states"], 4_661_656);
+}
+
+/// Each thread caches memory, which would count against the limit of every later run.
+#[test]
+fn the_threads_that_replay_a_liveness_violation_end_with_it() {
     let sandbox = Sandbox::new(OUTBOX);
-    let cluster = TestCluster::start(&sandbox, 2);
-    // The replay of a liveness violation searches on every core.
-    let replayed_run = cluster.submit_run(&format!("{TINY} --const SCAN_OUTBOX=false"));
-    let limited_run = cluster.submit_run(&format!("{SMALL} --threads 1 --memory-limit 36MiB"));
-    cluster.wait_for_result(replayed_run, 1);
-    assert_eq!(cluster.wait_for_result(limited_run, 0)["states"], 4_661_656);
+    let cluster = TestCluster::start(&sandbox, 1);
+    let task_directory = format!("/proc/{}/task", cluster.nodes[cluster.workers[0]].pid);
+    let count_threads = || std::fs::read_dir(&task_directory).unwrap().count();
+    cluster.wait_for_result(cluster.submit_run(TINY), 0);
+    let initial_count = count_threads();
+    let run = cluster.submit_run(&format!("{TINY} --const SCAN_OUTBOX=false"));
+    cluster.wait_for_result(run, 1);
+    wait_until(|| count_threads() <= initial_count);
 }

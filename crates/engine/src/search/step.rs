@@ -1,0 +1,62 @@
+//! The kinds of rounds.
+
+use serde::{Deserialize, Serialize};
+
+use super::SweepStep;
+use crate::Summary;
+
+/// What the members do in a round.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub enum Step {
+    /// Report the surviving shards and ledgers.
+    #[default]
+    Inventory,
+    /// Send the start states.
+    Seed,
+    Level(LevelStep),
+    /// Report shards as pieces of about this many states.
+    Survey {
+        piece_size: u64,
+    },
+    /// Send the states of the shards that the new map splits or moves.
+    Transfer,
+    /// Insert the transferred states.
+    Install,
+    /// Scan the visited sets.
+    Audit,
+    Sweep(SweepStep),
+    /// Find the least state of `level` that has `target` as a successor.
+    FindPredecessor {
+        level: u32,
+        target: Vec<u64>,
+    },
+    Finished(Box<Summary>),
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct LevelStep {
+    pub level: u32,
+    /// The level is closed already, so its states need no checks.
+    pub is_replay: bool,
+    pub is_expanded: bool,
+    pub is_stealing: bool,
+}
+
+impl Step {
+    /// Whether the round consumes what the previous one sent. Other rounds discard it.
+    pub fn consumes_traffic(&self) -> bool {
+        matches!(self, Self::Level(_) | Self::Install | Self::Sweep(_))
+    }
+
+    /// Returns the name of the phase in progress reports.
+    pub fn get_phase(&self) -> &'static str {
+        match self {
+            Self::Level(step) if step.is_replay => "rebuilding",
+            Self::Inventory | Self::Seed | Self::Level(_) => "exploring",
+            Self::Survey { .. } | Self::Transfer | Self::Install => "rebalancing",
+            Self::Audit | Self::Finished(_) => "auditing",
+            Self::Sweep(_) => "liveness",
+            Self::FindPredecessor { .. } => "counterexample",
+        }
+    }
+}

@@ -53,10 +53,11 @@ impl MemoryBudget {
         // Neither an earlier search nor the compiler may count against this limit.
         release_free_memory(false);
         release_code_pages();
-        let get_free_bytes = || limit.saturating_sub(get_resident_bytes()).max(limit / 8);
+        let resident_bytes = get_resident_bytes();
+        tracing::debug!(limit, resident_bytes, "created the memory budget");
         Self {
             limit,
-            available: available.unwrap_or_else(get_free_bytes),
+            available: available.unwrap_or(limit.saturating_sub(resident_bytes).max(limit / 8)),
             can_spill,
             used: AtomicU64::new(0),
             allocated_since_measurement: AtomicU64::new(0),

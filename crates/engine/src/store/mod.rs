@@ -69,32 +69,31 @@ pub struct Storage {
 }
 
 impl Storage {
-    fn get_file(&self, name: &str, generation: u32) -> Option<record_file::RecordFile> {
-        Some(self.directory.as_ref()?.get_file(name, generation))
+    fn get_temporary_file(&self, name: &str) -> Option<record_file::RecordFile> {
+        Some(self.directory.as_ref()?.get_temporary_file(name))
     }
 
     pub fn create_sender_log(&self, space: &Space) -> SenderLog {
-        let file = self.get_file("sent", space.generation);
+        let file = self.get_temporary_file("sent");
         SenderLog::new(file.filter(|_| !space.problem.tuning.no_sender_log))
     }
 
     /// Creates the inbox for the batches that other members send in `round`.
     pub fn create_batch_inbox(&self, round: u64) -> Inbox<u8> {
-        let file = self.get_file(&format!("{round}.batches"), 0);
+        let file = self.get_temporary_file(&format!("{round}.batches"));
         Inbox::new(file, Arc::clone(&self.budget))
     }
 
     pub fn create_shard(&self, space: &Arc<Space>, range: Range<u64>) -> Arc<OwnedShard> {
-        let get_file = |extension: &str| {
-            let name = format!("{:012x}-{:012x}.{extension}", range.start, range.end);
-            self.get_file(&name, space.generation)
-        };
-        let (segment, spill_file) = (get_file("segment"), get_file("table"));
+        let stem = format!("{:012x}-{:012x}", range.start, range.end);
+        let get_file = |extension: &str| self.get_temporary_file(&format!("{stem}.{extension}"));
+        let segment = (self.directory.as_ref())
+            .map(|directory| directory.get_file(&format!("{stem}.segment"), space.generation));
         let states = Shard::new(
             Arc::clone(space),
             Arc::clone(&self.budget),
             segment,
-            spill_file,
+            get_file("table"),
         );
         Arc::new(OwnedShard {
             level_count: AtomicU32::new(0),

@@ -5,6 +5,7 @@
 //! offset, so a record from anywhere else reads as corrupt.
 
 use std::fs::{self, File, OpenOptions};
+use std::hash::{BuildHasher, RandomState};
 use std::io;
 use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
@@ -38,8 +39,18 @@ impl RunDirectory {
                 &[&self.identity, versions.as_flattened(), name.as_bytes()].concat(),
                 self.plan_fingerprint,
             ),
+            is_temporary: false,
             length: 0,
             written_bytes: Arc::clone(&self.written_bytes),
+        }
+    }
+
+    /// Like [`Self::get_file`], for a file that only this view reads. Other members and earlier
+    /// contents have the same name, so the checksum also covers a random number.
+    pub fn get_temporary_file(&self, name: &str) -> RecordFile {
+        RecordFile {
+            is_temporary: true,
+            ..self.get_file(name, 0)
         }
     }
 }
@@ -48,6 +59,7 @@ impl RunDirectory {
 pub struct RecordFile {
     pub path: PathBuf,
     seed: u64,
+    is_temporary: bool,
     /// The offset of the next record. Lowering it discards records.
     pub length: u64,
     written_bytes: Arc<AtomicU64>,
@@ -62,6 +74,9 @@ impl RecordFile {
     /// Like [`Self::append_record`], but fails unless a further `reserve` bytes stay free.
     pub fn append_with_reserve(&mut self, payload: &[u8], reserve: u64) -> io::Result<u64> {
         let offset = self.length;
+        if self.is_temporary && offset == 0 {
+            self.seed = RandomState::new().hash_one(self.seed);
+        }
         let checksum = xxh3_64_with_seed(payload, self.seed ^ offset);
         let header = [payload.len() as u64, checksum].map(u64::to_le_bytes);
         let file =
@@ -112,6 +127,31 @@ impl RecordFile {
     pub fn remove(&mut self) {
         if std::mem::take(&mut self.length) > 0 {
             let _ = fs::remove_file(&self.path);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_temporary_file_refuses_the_records_of_another_view_or_time() {
+        let temporary_directory = tempfile::tempdir().unwrap();
+        let directory = RunDirectory {
+            path: temporary_directory.path().to_owned(),
+            identity: [0; 32],
+            plan_fingerprint: 0,
+            written_bytes: Arc::default(),
+        };
+        let mut file = directory.get_temporary_file("sent");
+        file.append_record(&[1_u8]).unwrap();
+        assert_eq!(file.read_record::<u8>(&mut 0).unwrap(), [1]);
+        let mut reused_file = file.clone();
+        reused_file.remove();
+        for mut other in [directory.get_temporary_file("sent"), reused_file] {
+            other.append_record(&[2_u8]).unwrap();
+            assert!(file.read_record::<u8>(&mut 0).is_err());
         }
     }
 }

@@ -127,8 +127,7 @@ impl Scheduler {
             .registry
             .list_workers(|entry| entry.is_connected && now >= entry.last_received_at + timeout)
         {
-            self.outputs.push(SchedulerOutput::CloseSession(worker));
-            self.disconnect_worker(worker, EvictionCause::HeartbeatTimeout);
+            self.close_session(worker, EvictionCause::HeartbeatTimeout);
         }
         let stragglers = self
             .run
@@ -205,6 +204,11 @@ impl Scheduler {
         self.registry.connect_worker(hello, self.now);
     }
 
+    fn close_session(&mut self, worker: WorkerId, cause: EvictionCause) {
+        self.outputs.push(SchedulerOutput::CloseSession(worker));
+        self.disconnect_worker(worker, cause);
+    }
+
     fn disconnect_worker(&mut self, worker: WorkerId, cause: EvictionCause) {
         if let Some(entry) = self.registry.find_connected(worker) {
             entry.is_connected = false;
@@ -241,16 +245,20 @@ impl Scheduler {
         }
         (entry.last_received_at, entry.metrics) = (self.now, heartbeat.metrics);
         if let Some(update) = heartbeat.run_update {
-            self.receive_run_update(update);
+            self.receive_run_update(worker, update);
         }
     }
 
-    fn receive_run_update(&mut self, update: RunUpdate) {
+    fn receive_run_update(&mut self, worker: WorkerId, update: RunUpdate) {
         let Some((run, status)) =
             find_run(&mut self.run, update.run_epoch).zip(self.run_status.as_mut())
         else {
             return;
         };
+        if update.ledger.first_level as usize > run.ledger.len() {
+            // An earlier update was lost. The worker's next session starts with the whole ledger.
+            return self.close_session(worker, EvictionCause::ConnectionClosed);
+        }
         status.progress = update.progress;
         for timing in update.levels {
             append_level_timing(&mut status.levels, timing);

@@ -142,6 +142,21 @@ fn a_link_that_closes_once_evicts_nobody() {
     assert_eq!((world.count_epochs(), world.list_evictions()), (2, vec![]));
 }
 
+/// Member 0 learns of the reset only after the leader has received its next ledger update.
+#[test]
+fn a_lost_ledger_update_closes_the_session() {
+    let [outgoing, incoming] = create_partitions([0].into(), (6..6 + COORDINATOR_COUNT).collect());
+    let faults = [
+        (10, Fault::Partition(outgoing.clone())),
+        (10, Fault::Partition(incoming.clone())),
+        (11, Fault::ResetSession { host: 0 }),
+        (12, Fault::Heal(outgoing)),
+        (13, Fault::Heal(incoming)),
+    ];
+    let evictions = run_with_faults(6, faults).list_evictions();
+    assert_eq!(evictions, [(0, EvictionCause::ConnectionClosed)]);
+}
+
 #[test]
 fn a_worker_that_keeps_restarting_is_excluded() {
     let restarts = (1..100).flat_map(|index| {

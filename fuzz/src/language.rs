@@ -67,7 +67,9 @@ fn check_front_end(input: &[u8]) -> String {
 fn check_diagnostic(input: &[u8], error: &ModelError) {
     let is_unsafe = |character: char| character.is_control() && character != '\n';
     assert!(!error.report.contains(is_unsafe), "{error:?}");
-    let (line, column) = error.position.expect("the error has a position");
+    let Some((line, column)) = error.position else {
+        return assert!(error.message.contains("UTF-16"), "no position: {error}");
+    };
     let text = String::from_utf8_lossy(input).replace("\r\n", "\n");
     let source_line = text.split(['\n', '\r']).nth(line as usize - 1);
     let column_count = source_line.expect("the line exists").chars().count();

@@ -3,8 +3,8 @@
 ## Problem
 
 Random tests find what their generators can draw. This review read the engine, the job, the protocol and
-the log for paths to a wrong verdict, a wrong count, a lost result or a hang. It then fuzzed every
-decoder, and compared the code's assumptions with the source of its libraries. All times come from the
+the log for paths to a wrong verdict, a wrong count, a lost result or a hang. It then compared the
+code's assumptions with the source of its libraries; [fuzzing](fuzzing.md) has its own entry. All times come from the
 dev profile on a loaded machine.
 
 ## Findings
@@ -32,38 +32,38 @@ first case. It was rejected: the file keeps removed nodes, and a restarted node 
 removal until it has applied its log, so a cluster that was scaled down could never recover from a power
 loss. `docs/operations.md` states the limit.
 
-## Fuzzing
-
-The fuzzers are seeded mutation tests without coverage feedback; cargo-fuzz was not used. Each ran under
-a 6 GB limit on address space and a timeout. `FLEETCHECK_SEED_COUNT` lengthens them.
-
-| Input | Test | Cases | CPU time | Peak memory |
-|---|---|---|---|---|
-| Model text, to the IR | `accepts_or_locates_every_mutant` | 500,000 | 190 s | 16 MB |
-| Model text, to native code, a search of 2 levels and the replay | `a_mutated_model_is_refused_or_has_a_result` | 46,000, of which 17,956 compiled | 504 s | 764 MB |
-| Schedule files, to the replay | `a_mutated_schedule_is_refused_or_has_an_outcome` | 274,200, of which 112,424 parsed | 147 s | 39 MB |
-| Engine batches, in a running search | `a_mutated_batch_stops_the_search_or_changes_nothing` | 5,000 searches; 1,787 ended with an error | 123 s | 16 MB |
-| Engine reports, decoded and merged | `a_mutated_report_is_refused_or_decoded` | 10,000,000 | 8 s | 10 MB |
-| Frames of the log and of clients, decoded | `a_mutated_frame_is_refused_or_decoded` | 9,000,000 | 11 s | 8 MB |
-| Protocol messages, in simulated clusters | `mutated_frames_never_crash_a_node` | 10,000 clusters | 35 s | 7 MB |
-
-None found a crash, a hang or a wrong result. Three things looked like one:
-
-- Three model mutants failed because the test counted CRLF as two line ends.
-- One batch of 250 seeds exceeded its 45 s. It holds a mutant with `scalarset(64)`, whose seed takes 6 s.
-- 70 damaged batches reached a bounds check or an assertion before the ledger's check. The engine
-  reports those as internal errors.
-
 ## Libraries
 
-| Library | Assumption | The source says |
+A second pass checked the first one's nine assumptions again and added the rest. Paths are within each
+library's `src`. Everything is by reading, unless a test is named.
+
+### Assumptions that did not hold
+
+| Library | Assumption | Evidence | Change |
+|---|---|---|---|
+| redb 5.0.1 | A damaged file is refused. | Checksums are verified only by the repair after an unclean shutdown, never by a read (`db.rs`). In `refuses_a_value_with_a_flipped_bit`, a file with one flipped bit in a value opened without an error. The first pass missed this. | Every open checks the file, and every row has a CRC. |
+| openraft 0.10.2 | Terms identify leaders, so epochs are unique. | `leader_id_adv`, the default, allows two leaders in a term (`raft/mod.rs`). | Only one can commit an entry, and the scheduler starts only then. |
+| openraft 0.10.2 | A snapshot replaces any conflicting log. | Only if that log reaches the snapshot's index (`install_full_snapshot`). | The follower truncates a shorter one itself. |
+| Cranelift 0.135.12 | `fixed_stack_size` is the size of a frame. | It sums the explicit slots, without spills (`ir/function.rs`). | No overflow was reproduced. Stack probes would make one a crash, not a wrong result. |
+
+### Assumptions that hold
+
+| Library | Assumption | Evidence |
 |---|---|---|
-| openraft 0.10.2 | A vote for node `u64::MAX` outranks every leader of its term, and no later one. | True of `leader_id_adv`, the default. It is refused while a lease holds, which the election code checks. |
-| openraft 0.10.2 | Terms identify leaders, so epochs are unique. | Not in general: `leader_id_adv` allows two leaders in a term. Only one can commit an entry, and the scheduler starts only then. |
-| openraft 0.10.2 | The lease is `election_timeout_max`. | True. |
-| openraft 0.10.2 | `allow_log_reversion` adds no safety. | True; admission supplies it. |
-| openraft 0.10.2 | Appended entries are readable on return, and durable at the callback. | Required, and the log store does both. |
-| openraft 0.10.2 | A snapshot truncates a conflicting log only if that log reaches the snapshot's index. | True; the follower truncates a shorter one itself. |
-| redb 5.0.1 | A durable commit makes earlier non-durable commits durable. | Documented on `Durability::None`. An ended run relies on it, through the snapshot that precedes a purge. |
-| cranelift-jit 0.135.12 | Dropping a module leaks its code. | True; `CodeMemory` frees it. |
-| cranelift-jit 0.135.12 | Finalized code may run on any thread. | Finalization clears the instruction cache and flushes the pipelines of all threads. |
+| openraft | A vote for node `u64::MAX` outranks every leader of its term, and no later one. | The order of `leader_id_adv`. It is refused while a lease holds (`handle_vote_req`), which the election code checks. |
+| openraft | The lease is `election_timeout_max`. | `engine/engine_config.rs`. |
+| openraft | `elect(false)` raises the term by one, without a pre-vote, even with `enable_elect` off. | `raft/trigger.rs`, `do_elect`. |
+| openraft | `allow_log_reversion` adds no safety. | Admission supplies it. |
+| openraft | Entries must be readable when `append` returns and durable at its callback, and votes and entries must be written in order. | `RaftLogStorage`. The log store keeps a tail in memory and writes on one thread. It passes the library's storage suite. |
+| openraft | Entries are purged only after their snapshot is stored. Otherwise a crash would leave a log that cannot start. | `PurgeLog` waits for `Condition::Snapshot` (`engine/command.rs`). |
+| openraft | A crash between storing a snapshot and purging is repaired. | `get_initial_state` purges the gap. |
+| openraft | The commit index need not be stored. | `save_committed` is optional if reads wait for recovery. Only the leader answers, after `ensure_linearizable`. |
+| openraft | The transport may use longer timeouts than `RPCOption` gives. | A late heartbeat or vote is logged and still awaited (`core/heartbeat/heartbeat_send.rs`, `core/raft_core.rs`). |
+| openraft | A vote or entry read at start is durable. | Not by itself: it may be in the page cache only. The store syncs its file when it opens it. |
+| redb | A durable commit makes earlier non-durable commits durable. | `Durability::None`. An ended run relies on it, through the snapshot that precedes a purge. |
+| redb | One-phase commits survive a power loss. | The last commit with valid checksums is used (`do_repair`). Damage to the last commit after a crash therefore loses it silently; admission treats every restarted log as an old copy. |
+| Cranelift | Dropping a JIT module leaks its code. | `memory/system.rs`; `CodeMemory` frees it. |
+| Cranelift | Finalized code may run on any thread. | On AArch64, finalization clears the instruction cache and flushes all pipelines. On x86-64 both are no-ops, contrary to the first pass's note; the code is new memory that no thread has run. |
+| Cranelift | Code can be copied, with an alignment of 32. | `compile_routine` asserts that there are no relocations, and `define_function_bytes` honours the alignment. |
+| Cranelift | `readonly` and `can_move` loads may be hoisted anywhere. | That needs memory that is constant for the whole call, and an address that is valid without control flow (`ir/memflags.rs`). They read only the input state and tables, with indexes clamped by `umin` or masked. A written state is a copy. |
+| Cranelift | Division traps on 0 and on overflow, and shifts mask their count. | The instruction reference. The emitter replaces such a divisor by 1, and the IR's shifts mask too. `operators_agree_on_extreme_operands` tests both. |

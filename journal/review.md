@@ -4,8 +4,8 @@
 
 Random tests find what their generators can draw. This review read the engine, the job, the protocol and
 the log for paths to a wrong verdict, a wrong count, a lost result or a hang. It then compared the
-code's assumptions with the source of its libraries; [fuzzing](fuzzing.md) has its own entry. All times come from the
-dev profile on a loaded machine.
+code's assumptions with the source of its libraries; [fuzzing](fuzzing.md) has its own entry. All
+times come from the dev profile on a loaded machine.
 
 ## Findings
 
@@ -24,13 +24,8 @@ Six small models aimed at edge-lean reduction with symmetry, assumptions, guards
 aliases and liveness all gave Rumur's verdict and its unreduced counts. A model with 200,000 rule
 instances takes 4.1 to 5.7 s in all (three runs), so its planning was left alone.
 
-## What remains
-
-Rolled-back founders that also cannot reach any later node, or whose cluster file is as old as their
-disk, still elect a leader. Requiring answers from more than a third of the file's nodes would stop the
-first case. It was rejected: the file keeps removed nodes, and a restarted node does not know of a
-removal until it has applied its log, so a cluster that was scaled down could never recover from a power
-loss. `docs/operations.md` states the limit.
+Rolled-back founders that could reach no later node still elected a leader after this review.
+[Restarted members](restarted-members.md) describes the generations that fixed it.
 
 ## Libraries
 

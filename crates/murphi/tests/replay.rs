@@ -229,6 +229,17 @@ fn liveness_is_confirmed_by_a_search_from_the_last_state() {
     );
 }
 
+/// Running the loop in each of the 10,000 states would take about 10 minutes of processor time.
+#[test]
+fn the_search_for_a_goal_stops_at_the_first_failure() {
+    let text = "var x: 0 .. 10000; startstate x := 0; end; liveness x < 0;
+        ruleset i: 1 .. 10000 do rule x = 0 ==> x := i; end; end;
+        rule x > 0 ==> for i: 1 .. 1000000 do x := x; end; error \"late\"; end;";
+    let schedule = create_schedule(text, Target::Liveness(0), &[]);
+    let outcome = replay_schedule(&parse_text(text), &schedule, usize::MAX).outcome;
+    assert!(outcome.to_string().contains("late"), "{outcome}");
+}
+
 #[test]
 fn deadlocks_are_confirmed_in_their_mode() {
     let text = "var x: 0 .. 1; startstate begin x := 0; end; rule begin x := 1; end;";

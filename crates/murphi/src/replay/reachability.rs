@@ -1,5 +1,7 @@
 //! The search that confirms a liveness violation.
 
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+
 use indexmap::IndexSet;
 use rayon::prelude::*;
 use rayon::{ThreadBuilder, ThreadPool, ThreadPoolBuilder};
@@ -51,9 +53,15 @@ fn search_in_current_pool(
         }
         let batch = expanded_count..visited.len().min(expanded_count + BATCH_SIZE);
         expanded_count = batch.end;
+        // Only the first answer counts, and each later state could spend the whole step limit.
+        let answer_index = AtomicUsize::new(usize::MAX);
         let expansions: Vec<_> = batch
             .into_par_iter()
-            .map(|index| expand_state(interpreter, goal, &visited, index))
+            .filter(|&index| index < answer_index.load(Relaxed))
+            .map(|index| {
+                expand_state(interpreter, goal, &visited, index)
+                    .inspect_err(|_| _ = answer_index.fetch_min(index, Relaxed))
+            })
             .collect();
         for expansion in expansions {
             match expansion {

@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
-use rayon::{ThreadPool, ThreadPoolBuilder};
+use rayon::{Scope, ThreadPool, ThreadPoolBuilder};
 
 use super::Worker;
 use super::router::Destinations;
@@ -15,10 +15,9 @@ use crate::error::{RoundError, RoundResult};
 use crate::search::Report;
 use crate::space::Space;
 
-/// A search starts on at most this many threads, and takes more as its rounds grow.
-const INITIAL_THREAD_LIMIT: usize = 4;
 /// With less work than this in a round, waking a thread and warming its caches does not pay.
-const MIN_WORK_PER_THREAD: Duration = Duration::from_micros(250);
+/// It must be well above the cost of a wake-up, about 40 µs, which counts as work too.
+const MIN_WORK_PER_THREAD: Duration = Duration::from_micros(500);
 
 /// Keeps each worker's frequently written fields on cache lines of their own.
 #[derive(Default)]
@@ -31,7 +30,8 @@ pub struct Threads {
     /// are first needed, so a small search starts none.
     workers: Vec<WorkerCell>,
     pool: Option<ThreadPool>,
-    thread_limit: usize,
+    /// The busy time of all threads in recent rounds, which predicts that of the next.
+    expected_work: Duration,
 }
 
 impl Threads {
@@ -40,7 +40,7 @@ impl Threads {
             space: Arc::clone(space),
             workers: (0..thread_count).map(|_| WorkerCell::default()).collect(),
             pool: None,
-            thread_limit: INITIAL_THREAD_LIMIT,
+            expected_work: Duration::ZERO,
         }
     }
 
@@ -76,7 +76,7 @@ impl Threads {
         report: &mut Report,
         run_next: impl Fn(&mut Worker) -> Option<RoundResult> + Sync,
     ) -> RoundResult {
-        let thread_count = max_threads.min(self.workers.len()).min(self.thread_limit);
+        let thread_count = max_threads.min(self.workers.len());
         if thread_count > 1 && self.pool.is_none() {
             let builder = ThreadPoolBuilder::new().num_threads(self.workers.len() - 1);
             let pool = builder.stack_size(crate::STACK_SIZE).build();
@@ -84,48 +84,90 @@ impl Threads {
                 EngineError::Exhausted(format!("cannot start threads: {error}"))
             })?);
         }
-        let start = Instant::now();
-        let has_failed = AtomicBool::new(false);
-        let errors = Mutex::new(Vec::new());
-        let work = |cell: &WorkerCell| {
-            let mut slot = cell.0.lock();
-            let worker = slot.get_or_insert_with(|| Worker::new(&self.space));
-            worker.router.reset(destinations);
-            worker.expander.reset();
-            let result = catch_panic(|| {
-                while let Some(result) = (!has_failed.load(Relaxed))
-                    .then(|| run_next(worker))
-                    .flatten()
-                {
-                    result?;
-                    destinations.check_abort()?;
-                }
-                worker.router.flush_buffers(destinations)
-            });
-            if let Err(error) = result {
-                has_failed.store(true, Relaxed);
-                errors.lock().push(error);
-            }
+        let execution = Execution {
+            space: &self.space,
+            workers: &self.workers[..thread_count],
+            destinations,
+            run_next,
+            start: Instant::now(),
+            expected_work: self.expected_work,
+            started_count: AtomicUsize::new(thread_count.min(1)),
+            has_failed: AtomicBool::new(false),
+            work: Mutex::default(),
+            errors: Mutex::default(),
         };
-        match (&self.workers[..thread_count], &self.pool) {
-            ([first, others @ ..], Some(pool)) => pool.in_place_scope(|scope| {
-                others.iter().for_each(|cell| scope.spawn(|_| work(cell)));
-                work(first);
-            }),
-            (cells, _) => cells.iter().for_each(work),
+        match (execution.workers, &self.pool) {
+            ([first, _, ..], Some(pool)) => {
+                pool.in_place_scope(|scope| execution.run_worker(first, Some(scope)));
+            }
+            (cells, _) => (cells.iter()).for_each(|cell| execution.run_worker(cell, None)),
         }
-        let useful_count =
-            thread_count as f64 * start.elapsed().div_duration_f64(MIN_WORK_PER_THREAD);
-        self.thread_limit = self.thread_limit.max(useful_count as usize);
-        for cell in &mut self.workers[..thread_count] {
-            cell.0
-                .get_mut()
-                .iter_mut()
-                .for_each(|worker| worker.drain_results(report));
+        self.expected_work = execution.work.into_inner().max(self.expected_work / 2);
+        for cell in &execution.workers[..execution.started_count.into_inner()] {
+            (cell.0.lock().iter_mut()).for_each(|worker| worker.drain_results(report));
         }
-        let errors = errors.into_inner().into_iter();
+        let errors = execution.errors.into_inner().into_iter();
         errors
             .max_by_key(|error| matches!(error, RoundError::Fatal(_)))
             .map_or(Ok(()), Err)
+    }
+}
+
+/// The state that the threads share in one call of [`Threads::run_until_idle`].
+struct Execution<'a, F> {
+    space: &'a Arc<Space>,
+    workers: &'a [WorkerCell],
+    destinations: &'a Destinations<'a>,
+    run_next: F,
+    start: Instant,
+    expected_work: Duration,
+    /// The length of the prefix of `workers` that has been started.
+    started_count: AtomicUsize,
+    has_failed: AtomicBool,
+    /// The busy time of the threads that have finished.
+    work: Mutex<Duration>,
+    errors: Mutex<Vec<RoundError>>,
+}
+
+impl<F: Fn(&mut Worker) -> Option<RoundResult> + Sync> Execution<'_, F> {
+    fn run_worker<'scope>(&'scope self, cell: &WorkerCell, scope: Option<&Scope<'scope>>) {
+        let start = Instant::now();
+        let mut slot = cell.0.lock();
+        let worker = slot.get_or_insert_with(|| Worker::new(self.space));
+        worker.router.reset(self.destinations);
+        worker.expander.reset();
+        let result = catch_panic(|| {
+            while !self.has_failed.load(Relaxed) {
+                if let Some(scope) = scope {
+                    self.spawn_workers(scope);
+                }
+                let Some(result) = (self.run_next)(worker) else {
+                    break;
+                };
+                result?;
+                self.destinations.check_abort()?;
+            }
+            worker.router.flush_buffers(self.destinations)
+        });
+        if let Err(error) = result {
+            self.has_failed.store(true, Relaxed);
+            self.errors.lock().push(error);
+        }
+        *self.work.lock() += start.elapsed();
+    }
+
+    /// Starts more workers if the expected work or the elapsed time pays for them.
+    fn spawn_workers<'scope>(&'scope self, scope: &Scope<'scope>) {
+        let work = self.expected_work.max(self.start.elapsed());
+        let limit = (work.div_duration_f64(MIN_WORK_PER_THREAD) as usize).min(self.workers.len());
+        let increment = |count| (count < limit).then_some(count + 1);
+        let claim_index = || {
+            self.started_count
+                .try_update(Relaxed, Relaxed, increment)
+                .ok()
+        };
+        for index in std::iter::from_fn(claim_index) {
+            scope.spawn(move |scope| self.run_worker(&self.workers[index], Some(scope)));
+        }
     }
 }

@@ -55,28 +55,29 @@ impl LeafTable {
 
     #[cold]
     fn insert_leaf(&mut self, value: u64) -> Result<u32, Interruption> {
-        let space = Arc::clone(&self.space);
-        let mut values = space.dictionary.write();
-        self.copy_new_leaves(&values);
-        if !self.ids.contains_key(&value) {
-            if values.len() >= space.leaf_limit {
+        let mut values = self.space.dictionary.write();
+        if !values[self.leaves.len()..].contains(&value) {
+            if values.len() >= self.space.leaf_limit {
                 return Err(Interruption::LeafOverflow);
             }
             values.push(value);
-            self.copy_new_leaves(&values);
         }
+        let new_values = values[self.leaves.len()..].to_vec();
+        drop(values);
+        self.add_leaves(new_values);
         Ok(self.ids[&value])
     }
 
     #[cold]
     fn synchronize(&mut self) {
-        let space = Arc::clone(&self.space);
-        self.copy_new_leaves(&space.dictionary.read());
+        let new_values = self.space.dictionary.read()[self.leaves.len()..].to_vec();
+        self.add_leaves(new_values);
     }
 
-    fn copy_new_leaves(&mut self, values: &[u64]) {
+    /// Takes a copy of the values, because hashing them under the lock would block other threads.
+    fn add_leaves(&mut self, new_values: Vec<u64>) {
         let (empty_core, mut state) = (self.space.create_state(), self.space.create_state());
-        for &value in &values[self.leaves.len()..] {
+        for value in new_values {
             self.space.split.join_state(&empty_core, value, &mut state);
             self.ids.insert(value, self.leaves.len() as u32);
             self.leaves.push(Leaf {

@@ -9,6 +9,8 @@ use serde::{Deserialize, Serialize};
 use super::shard_map::{Assignment, MAX_SHARD_COUNT, ShardMap};
 use crate::checksum::HASH_LIMIT;
 
+const SHARDS_PER_THREAD: u64 = 8;
+
 /// What a member can take on.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct Capacity {
@@ -38,11 +40,11 @@ pub fn compute_weights(capacities: &[Capacity]) -> Vec<u64> {
 }
 
 /// Returns how many shards a member gets. More shards balance threads and make spilling finer;
-/// fewer keep the map of a large cluster small.
+/// fewer keep the map of a large cluster small, and the buffers between threads few and full.
 pub fn count_member_shards(capacities: &[Capacity], member: usize) -> u64 {
     let minimum = if capacities.len() <= 64 { 64 } else { 1 };
     let maximum = (MAX_SHARD_COUNT / 4 / capacities.len()).max(1) as u64;
-    (16 * u64::from(capacities[member].thread_count))
+    (SHARDS_PER_THREAD * u64::from(capacities[member].thread_count))
         .max(minimum)
         .min(maximum)
 }

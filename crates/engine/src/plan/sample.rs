@@ -4,9 +4,9 @@
 //! the rules that dominate a large search are often not enabled until deep into it.
 
 use fleetcheck_model::{Model, Outcome};
-use foldhash::HashSet;
+use foldhash::{HashMap, HashSet};
 
-use crate::bits::intersects;
+use crate::bits::{has_bit, intersects, set_bit};
 use crate::checksum::StateHasher;
 
 const MAX_STATE_COUNT: usize = 1 << 13;
@@ -36,7 +36,8 @@ impl Sample {
             model,
             hasher: StateHasher::new(word_count, false),
             random: fastrand::Rng::with_seed(0),
-            seen: HashSet::default(),
+            seen: HashMap::default(),
+            disabled: Vec::new(),
             covers: vec![0; description.covers.len()],
             rules: Vec::from_iter(0..description.rules.len()),
             step_count: 0,
@@ -143,7 +144,11 @@ struct Walker<'a> {
     model: &'a dyn Model,
     hasher: StateHasher,
     random: fastrand::Rng,
-    seen: HashSet<u128>,
+    /// The index of each sampled state, by its prehash.
+    seen: HashMap<u128, usize>,
+    /// One bit for each sampled state and rule: the rule is known to yield no successor there.
+    /// Most steps revisit a state.
+    disabled: Vec<u64>,
     covers: Vec<u8>,
     /// The rules in the order in which they were last tried.
     rules: Vec<usize>,
@@ -184,12 +189,16 @@ impl Walker<'_> {
         let mut next = state.clone();
         for _ in 0..MAX_WALK_LENGTH {
             self.step_count += 1;
-            let is_new = self.seen.insert(self.hasher.compute_prehash(&state));
+            let (prehash, state_count) = (self.hasher.compute_prehash(&state), self.seen.len());
+            let state_index = *self.seen.entry(prehash).or_insert(state_count);
+            let is_new = state_index == state_count;
             if is_new {
+                let bit_count = self.seen.len() * self.rules.len();
+                self.disabled.resize(bit_count.div_ceil(64), 0);
                 self.sample.states.extend(&state);
             }
             let is_weighed = is_new && self.seen.len() % WEIGHING_PERIOD == 1;
-            match self.choose_successor(&state, &mut next, is_weighed) {
+            match self.choose_successor(&state, state_index, &mut next, is_weighed) {
                 Some(is_unseen) if (is_unseen || !is_new) && self.has_budget() => {}
                 _ => return,
             }
@@ -202,6 +211,7 @@ impl Walker<'_> {
     fn choose_successor(
         &mut self,
         state: &[u64],
+        state_index: usize,
         chosen: &mut [u64],
         is_weighed: bool,
     ) -> Option<bool> {
@@ -214,17 +224,28 @@ impl Walker<'_> {
             let other = self.random.u32(index as u32..self.rules.len() as u32);
             self.rules.swap(index, other as usize);
             self.firing_count += 1;
+            let bit = state_index * self.rules.len() + self.rules[index];
+            if has_bit(&self.disabled, bit) {
+                continue;
+            }
             match (self.model).fire_rule(self.rules[index], state, &mut successor, &mut self.covers)
             {
                 Outcome::Fired => {}
-                Outcome::Disabled | Outcome::Pruned => continue,
+                Outcome::Disabled | Outcome::Pruned => {
+                    set_bit(&mut self.disabled, bit);
+                    continue;
+                }
                 Outcome::Failed(_) => {
                     self.failure_count += 1;
                     return None;
                 }
             }
             self.sample.rule_weights[self.rules[index]] += u32::from(is_weighed);
-            let is_unseen = Some(!self.seen.contains(&self.hasher.compute_prehash(&successor)));
+            let is_unseen = Some(
+                !self
+                    .seen
+                    .contains_key(&self.hasher.compute_prehash(&successor)),
+            );
             if is_unseen > best {
                 best = is_unseen;
                 chosen.copy_from_slice(&successor);

@@ -50,7 +50,8 @@ impl Node {
     /// Plans the search and compiles its filters. A checkpoint in `resources.directory` with the
     /// same identity is loaded in the first round.
     pub fn new(problem: Problem, resources: Resources) -> Result<Self, EngineError> {
-        let plan = Plan::derive(&problem, resources.thread_count.max(1))?;
+        let thread_count = resources.thread_count.max(1);
+        let plan = Plan::derive(&problem, thread_count)?;
         let directory = resources.directory.map(|path| {
             if let Err(error) = std::fs::create_dir_all(&path) {
                 tracing::warn!("cannot create {}: {error}", path.display());
@@ -83,9 +84,10 @@ impl Node {
             resources.memory_limit,
             problem.tuning.spill_threshold,
             directory.is_some(),
+            thread_count,
         ));
         let capacity = Capacity {
-            thread_count: resources.thread_count.max(1) as u32,
+            thread_count: thread_count as u32,
             memory_limit: resources.memory_limit,
         };
         let storage = Storage { budget, directory };

@@ -12,6 +12,7 @@ const MEASUREMENT_DIVISOR: u64 = 128;
 const GRANULE_DIVISOR: u64 = 1 << 16;
 const MAX_GRANULE_BYTES: u64 = 16 << 10;
 /// Huge pages speed up a large search, but they slow down a small one and blur a small limit.
+/// More threads need them sooner: each touches pages of its own, which then stay small.
 const MIN_HUGE_PAGE_USAGE: u64 = 1 << 20;
 const MIN_HUGE_PAGE_LIMIT: u64 = 2 << 30;
 
@@ -33,6 +34,7 @@ pub struct MemoryBudget {
     used: AtomicU64,
     allocated_since_measurement: AtomicU64,
     is_nearly_full: AtomicBool,
+    huge_page_threshold: u64,
     huge_pages: Once,
 }
 
@@ -49,7 +51,7 @@ pub fn allow_huge_pages(is_allowed: bool) {
 }
 
 impl MemoryBudget {
-    pub fn new(limit: u64, available: Option<u64>, can_spill: bool) -> Self {
+    pub fn new(limit: u64, available: Option<u64>, can_spill: bool, thread_count: usize) -> Self {
         // Neither an earlier search nor the compiler may count against this limit.
         release_free_memory(false);
         release_code_pages();
@@ -62,6 +64,7 @@ impl MemoryBudget {
             used: AtomicU64::new(0),
             allocated_since_measurement: AtomicU64::new(0),
             is_nearly_full: AtomicBool::new(false),
+            huge_page_threshold: MIN_HUGE_PAGE_USAGE / thread_count as u64,
             huge_pages: Once::new(),
         }
     }
@@ -77,7 +80,7 @@ impl MemoryBudget {
         }
         let used = self.used.fetch_add(bytes.wrapping_sub(previous), Relaxed);
         (self.allocated_since_measurement).fetch_add(bytes.saturating_sub(previous), Relaxed);
-        if used > MIN_HUGE_PAGE_USAGE && self.limit >= MIN_HUGE_PAGE_LIMIT {
+        if used > self.huge_page_threshold && self.limit >= MIN_HUGE_PAGE_LIMIT {
             self.huge_pages.call_once(|| allow_huge_pages(true));
         }
     }

@@ -34,7 +34,85 @@ The development machine was shared, at load averages of 50 to 300, so only the a
 | mimalloc with huge pages; medians of 3 on a quiet machine | 32 threads: `large` 3.50 to 2.35 s, puzzle 1.54 to 0.77 s. One thread: none. |
 | mimalloc without huge pages | `large` 3.02 s |
 | Huge pages only once a search is large | An idle worker takes 15 MiB instead of 27 |
-| Coarser memory accounting, and starting on 4 threads | Not measured by themselves |
+| Coarser memory accounting | Not measured by itself |
+
+## 32 threads
+
+`large` had a parallel efficiency of 57%, `medium` took 0.44 s and the liveness defect at `tiny` 0.5 to 0.7 s. All
+timings here are from otherwise idle 32-core AMD EPYC virtual machines.
+
+### The ceiling
+
+Independent one-thread processes on `medium`, side by side. They share nothing but the hardware.
+
+| Processes | 1 | 8 | 16 | 32 |
+|---|---|---|---|---|
+| Median seconds in wide levels | 2.00, 2.15 | 2.22 | 2.71 | 3.18, 3.41 |
+| Efficiency | 100% | 93% | 76% | 63% |
+
+So 63% is this machine's ceiling, and the target of 75% is above it. The virtual cores are probably hyperthreads,
+though the guest does not show that. `large` in 2.14 s is 62%, against the earlier 42.3 s on one thread.
+
+### The breakdown before the changes
+
+Milliseconds of one run each, from temporary timers.
+
+| Phase | `large` | `medium` | `tiny`, liveness defect |
+|---|---|---|---|
+| Start, parsing and compilation | 27 | 17 | 15 |
+| Planner | 40 | 32 | 21 |
+| Narrow levels and widening | 25 | 12 | 15 |
+| Wide levels | 2,005 | 288 | 30 |
+| The share of those that the threads were in a task | 93% | 75% | 19% |
+| Audit | 139 | 10 | |
+| 382 sweep rounds | | | 424; 31 on one thread |
+| Teardown, saving and exit | 61 | 34 | 26 |
+| Whole process | 2,307 | 405 | 556 |
+
+The kernel, page faults included, took 3% of the processor time of `large` and 14% of that of `medium`. Two costs were
+avoidable. Waking 31 threads took 1.1 ms in every round, however empty. And threads were parked on the leaf dictionary's
+lock, whose holder hashed every leaf that it had not yet seen.
+
+### Changes
+
+Each was switched off by itself in alternating runs. Medians and ranges are in milliseconds, of 7 or 15 runs. Only the
+first gain is larger than the ranges.
+
+| Change | Case | Without | With |
+|---|---|---|---|
+| Waking one thread per 0.5 ms of recent or elapsed work, instead of a limit that never fell | `tiny`, liveness defect | 420 (409-428) | 123 (111-138) |
+| | `medium` | 288 (265-317) | 289 (272-329) |
+| Hashing new leaves outside the dictionary's lock | `medium` | 310 (286-343) | 289 |
+| Huge pages from 1 MiB divided by the thread count | `medium` | 308 (289-348) | 289 |
+| 8 shards per thread instead of 16 | `medium` | 302 (286-327) | 289 |
+| Memoizing disabled rules in the planner's walks | `medium` | 297 (277-325) | 289 |
+
+All five together, in 3 to 11 alternating runs. For `medium`, the defect, `german` and `top-spin`, the JSON results were
+compared and differ only in the elapsed time.
+
+| Case | Before | After |
+|---|---|---|
+| `tiny`, liveness defect | 558 (536-590) | 152 (128-163) |
+| `tiny` | 164 (160-171) | 116 (100-125) |
+| `medium` | 425 (402-466) | 301 (281-312) |
+| `large` | 2,173 (2,099-2,242) | 2,140 (2,110-2,186) |
+| `german` | 386 (377-400) | 300 (281-305) |
+| `hot-counters` | 538 (512-594) | 402 (398-418) |
+| `top-spin` | 696 (652-713) | 636 (616-693) |
+| `chain-replication` | 500 (481-531) | 480 (465-484) |
+| `deep-pipeline` | 1,190 (1,186-1,196) | 1,202 (1,191-1,329) |
+
+### What failed
+
+| Attempt | Result |
+|---|---|
+| One thread per 0.1 ms of work | The defect took 493 ms: wake-ups count as work, so 32 threads justified themselves |
+| Waking threads as a binary tree | `medium` 289 against 291 ms |
+| Binding each worker's memo to one system thread | `medium` 289 against 294 ms, `large` no change |
+| Padding the dictionary's lock and the reference count to their own cache lines | `medium` 289 against 283 ms |
+| Inserting a level without reading the dictionary's length | `medium` 289 against 290 ms |
+| Doubling each thread's buffers | `large` 2% and `top-spin` 5% faster, within the ranges, for more memory |
+| Not freeing the shards before exit | `medium` 309 against 318 ms, within the ranges |
 
 ## The worst case
 

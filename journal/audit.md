@@ -17,10 +17,14 @@ output, without reading the implementation. `docs/audit.md` lists the promises a
 | Compare `elapsed_seconds` between copies of a result | Only verdicts and counts | Runs are deterministic, so a lost result would be recomputed and look unchanged. |
 | Network namespaces with nftables | A TCP proxy, which needs no root | A proxy cannot tell which node opened a connection, which a partition needs. Not built. |
 | A token bucket and a SIGSTOP duty cycle for slow nodes | netem | The test machine's kernel has no netem. Delay and loss ran only on separate machines. |
+| `--scenario` selects the further episodes | Add them to every seed | New random draws would change what the recorded seeds mean, and checkpoints need far longer runs. |
+| A tmpfs in a private mount namespace for a full disk | A loop device | Nothing outlives the audit. |
+| Each node has its own cluster file | One shared file, as at first | Nodes rewrite the file, and a restored machine image has an old one. |
+| A third of the existing nodes fails during `cluster add` | Count the new nodes in that third, as `docs/operations.md` does | Small clusters would have no fault during the change. The stricter test passes. |
 
 ## Results on one machine
 
-The machine had 32 cores and a load average of 60 to 130 from other work; the campaigns had 10 to 16
+The machine had 32 cores and a load average of 30 to 130 from other work; the campaigns shared 10 to 24
 of them. Every campaign used `--partitions`. A seed is one cluster, and "hit" counts the runs that were
 active when a fault was injected.
 
@@ -32,28 +36,43 @@ active when a fault was injected.
 | 107b430 | 3000 to 3039 | `quick.toml`, 15 episodes of up to 2 s | 2,525 | 556 | 1 (finding 2) |
 | f792106 | 166 of 0 to 239 | Defaults; stopped for the next fix | | | 7 (finding 1) |
 | f792106 | 3020 to 3039 | `quick.toml`, 15 episodes of up to 2 s | 1,158 | 292 | 0 |
-| 52e3480 | 0 to 199 | Defaults | 1,458 | 494 | **1 (finding 3, open)** |
+| 52e3480 | 0 to 199 | Defaults | 1,458 | 494 | 1 (finding 3) |
 | 52e3480 | 2008, 3028 | As above | | | 0 |
+| b6cc3b8 | 16 of 0 to 16 | `membership` | | | 10 (finding 6) |
+| b6cc3b8 | 0 to 11 | `full-disk` | | | 2 (finding 3; one also finding 4) |
+| b6cc3b8 | 0 to 3 | `late-phases` | 171 | 11 | 0 |
+| b6cc3b8 | 0 to 3 | `checkpoints` | 21 | 6 | 0 |
+| dc26067 | 0 to 39 | `membership` | 1,255 | 205 | 3 (finding 3) |
+| 166303d | The first 32 | `full-disk` | | | 3 (finding 3) |
+| 59caa07 | 0 to 199 | Defaults; 15 minutes with 6 jobs | 2,935 | 607 | 0 |
+| 54aafd8 | 20 to 43 | `membership` | 1,207 | 130 | 0 |
+| 54aafd8 | 0 to 29 | `full-disk`; 81 node exits, and 8 runs out of disk space | 1,245 | 96 | 0 |
+| 54aafd8 | 4 to 9 | `late-phases`; 23 faults in liveness, 13 in a counterexample search | 210 | 19 | 0 |
+| 54aafd8 | 0 to 3 | `checkpoints`; stopped there for lack of time | | | 0 |
 
-No history had a wrong verdict, count, digest or schedule, a lost result, or a schedule that did not
-replay.
+Apart from finding 6, no history had a wrong verdict, count, digest or schedule, a lost result, or a
+schedule that did not replay. Two more `full-disk` seeds at b6cc3b8 ended a 64 MiB run as out of disk
+space. `docs/faults.md` allows that, so the checker now accepts exactly that case.
 
 ## Results on separate machines
 
 18 nodes of one core (3 coordinators, 15 workers) and a client machine. Power loss discarded the
-writes that were not synced. Both histories had pauses, two-way and one-way partitions of a third,
+writes that were not synced. The first two histories had pauses, two-way and one-way partitions of a third,
 delay with packet loss, and wiped and rolled-back thirds. Neither had the 64 MiB workload of findings
-1 and 3.
+1 and 3. The third had all of these faults, that workload, full disks, and clocks set 3 days back and
+400 days ahead. The fourth had kills during liveness, full and slow disks, and a one-way partition.
 
 | Commit | Length | Workloads | Power losses | Runs | Violations |
 |---|---|---|---|---|---|
 | 2189c45 | 11.5 min | `large.toml`, and the default outbox model with and without symmetry | 6 of all nodes, 2 of a third | 16 saved, 2 cancelled | 0 |
 | f792106 | 3.3 min | `standard.toml` | 6 of all nodes, 2 of a third, each within about a second of a saved result | 109 saved, 15 cancelled | 0 |
+| b6cc3b8 | 5 min | `standard.toml` | 5 of all nodes, 1 of a third, each within about a second of a saved result | 200 saved, 17 cancelled, 1 out of disk space | 2 (finding 3) |
+| b6cc3b8 | 6 min | 128 to 667 million states | 3 of all nodes, 1 of a third | 10 saved, 3 cancelled | 0 |
 
 The first plan was also meant to cut the power right after saved results, but none of its four
 triggers fired: runs of 3,629,693,235 states occupied the cluster. One of them took 7 minutes, because
 a fault came about every 25 s, and gave the exact result. The second plan used short runs for that
-reason. The final commit did not run on separate machines.
+reason. The fourth history was meant to damage segments, but found none (finding 5).
 
 ## Findings
 
@@ -65,14 +84,24 @@ reason. The final commit did not run on separate machines.
    while the leader receives a submission, and the leader is then wiped. It deferred to a worker, and
    the cluster had no leader for 10 minutes with every node up. The first 200 seeds missed it. A script
    of those steps hung 4 of 4 times at 107b430, and 0 of 4 at f792106, after the fix (df1b26d).
-3. **Open: a run that fits can still end as out of memory.** In seed 46 at 52e3480, the 64 MiB workload
+3. **A run that fits can still end as out of memory.** In seed 46 at 52e3480, the 64 MiB workload
    ended as incomplete at depth 23, on 3 workers, directly after another run and 5 s after a leader
-   change. It fits on one machine, and passed 19 of 19 times on 3 workers without faults. The cause is
-   unknown. No verdict was wrong, but a fault may only delay a run, so the campaign reports it.
+   change. It fits on one machine, and passed 19 of 19 times on 3 workers without faults. The leader
+   change was a wrong lead: a later seed failed 13 times without any fault, on workers that had served
+   about 70 to 300 runs. Such a worker held up to 35 MiB of heap and 19 MiB of its executable. After the
+   fix (c79b442), 15 of 15 such runs among 285 on one cluster had no error.
+4. **A node that met a full disk never caught up.** It was restarted on that disk, and then stayed
+   "catching up" for 300 s, long after the space had returned. A failed write of a snapshot had been
+   ignored, and the store refused all later writes. Now the node exits (8397198).
+5. **No checkpoint was written during liveness.** A run that explored for under 10 s had no segment 27 s
+   after its start, so a power loss restarted it from level 0. Its result was right. Fixed in c79b442.
+6. **Founders with disks from before `cluster add` elected a stale leader.** Cut off from the others,
+   they answered clients, lacked saved results and reused run ids. The case was known and documented;
+   the `membership` scenario was written to detect it, and did in 10 of 16 seeds. Fixed in dc26067.
 
-Not a violation of the checked promises: `docs/operations.md` says that a worker leads until a
-coordinator returns. On an idle cluster the change took 10 to 15 s. On the busy separate machines a
-worker kept leading for 30 to 70 s.
+Not a violation of the checked promises: after a coordinator returned, a worker kept leading for 10 to
+15 s on an idle cluster, and for 30 to 70 s on the busy separate machines. b7a1d46 changed the handover;
+the audit does not time it.
 
 ## Checked once, by script
 
@@ -85,6 +114,9 @@ log; and an equal digest after SIGTERM and a repeated command on one machine.
 - A first trial reported nodes that ended with SIGHUP. The cause was the audit's own shell, which
   exited while nodes were stopped. Start a background campaign with `setsid`.
 - Checkpoints are written every 10 s, so most standard runs have no segment to damage or to resume
-  from. The large workloads and the separate machines cover those paths with far fewer runs.
+  from. The `checkpoints` scenario covers those paths with far fewer runs.
+  On an idle machine, a seed with many worker threads ends its runs within 12 s, and misses them too.
 - A seed does not fix the timing, so one passing repeat of a failed seed proves little.
-- Membership changes and clock skew were not audited.
+- Clock skew ran only on separate machines, and membership changes only on one.
+- Every client has the current cluster file. The case of `docs/operations.md` in which a client with an
+  old file reaches restored machine images is not audited.

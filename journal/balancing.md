@@ -69,12 +69,16 @@ The figures for `large` are from the first attempt. The bound rests on measuring
 
 The audit then saw runs with `--memory-limit 64MiB` end as incomplete on workers that had served many runs
 (`journal/audit.md`, finding 3). The first guess was a leak, or the log's cache. It was neither: 100 equal runs left a
-worker's heap at 11 to 15 MiB throughout, and the cache is 1 MiB. The search had started with up to 54 of its 64 MiB in use.
+worker's heap at 11 to 15 MiB throughout, and the cache is 1 MiB. The search started with most of its limit in use.
+Collecting one thread at a time under a debugger showed who held the memory.
 
-| Cause | Size | Change |
+| Cause | Change | Effect |
 |---|---|---|
-| Pages of the executable, most of them the compiler's | 18 to 19 MiB | A search unmaps them when it starts and ends, and once more before it fails. 8 to 9 MiB fault back in. |
-| Free memory in the allocator's pages, which only the owning thread can release. The replay of a liveness violation had started rayon's global pool, a thread per core that never ends. | 10 to 35 MiB | The replay has a pool of its own. 10 to 21 MiB remained in a shorter trial. |
+| 18 to 19 MiB of the executable's pages, most of them the compiler's | A search unmaps them when it starts and ends, and once more before it fails. | 8 to 9 MiB fault back in. `small` on 2 fresh workers needed a limit of 32 MiB, and now 24. |
+| The replay of a liveness violation started rayon's global pool. Its thread per core never ended, and each cached free pages. | The replay has a pool of its own. | Not measured by itself. With both changes, a search still started with up to 54 MiB resident over 464 mixed runs. |
+| The network thread cached 8.5 MiB, which only it can release. | It collects when it parks, after a search has asked for memory. | Up to 42 MiB, over about 330 runs |
+| A long-lived block of 64 to 512 KiB, such as a connection's buffer, keeps a page of 4 MiB resident. | `.cargo/config.toml` builds mimalloc without such pages. | Up to 29 MiB, over about 330 runs |
 
-`small` on 2 fresh workers needed a limit of 32 MiB before, and finishes with 24 MiB now. Leaving file pages out of the
-measurement was rejected, because the resident size could then exceed the limit.
+Each figure is one trial on 3 workers. `cargo install --git` does not read that configuration, so its workers can keep
+the larger amount. Leaving file pages out of the measurement was rejected, because the resident size could then exceed
+the limit.

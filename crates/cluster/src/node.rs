@@ -56,6 +56,7 @@ impl Node {
         raise_file_limit();
         let runtime = tokio::runtime::Builder::new_multi_thread()
             .worker_threads((options.thread_count / 4).clamp(1, 4))
+            .on_thread_park(fleetcheck_engine::release_thread_memory)
             .enable_all()
             .build()?;
         let log_path = options.data_directory.join("log.redb");

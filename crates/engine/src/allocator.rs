@@ -2,12 +2,18 @@
 //! pages of the executable.
 #![allow(unsafe_code)]
 
+use std::cell::Cell;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
 use libmimalloc_sys::{mi_collect, mi_option_set, mi_option_t};
 use rustix::mm::{Advice, madvise};
 
 /// `mi_option_purge_delay` in `mimalloc.h`; the bindings do not export it.
 const PURGE_DELAY_OPTION: mi_option_t = 15;
 const DEFAULT_PURGE_DELAY_MS: std::ffi::c_long = 1000;
+
+/// The number of calls of [`release_free_memory`].
+static RELEASE_COUNT: AtomicU64 = AtomicU64::new(0);
 
 /// Returns free memory to the system, and sets whether memory that is freed later returns at once.
 /// By default it stays resident for a second, which is faster, but a search that spills frees many
@@ -22,6 +28,19 @@ pub fn release_free_memory(is_later_release_immediate: bool) {
         if is_later_release_immediate {
             mi_option_set(PURGE_DELAY_OPTION, 0);
         }
+    }
+    RELEASE_COUNT.fetch_add(1, Relaxed);
+}
+
+/// Releases the free memory that the calling thread caches, if a search has asked for memory since
+/// the last call. No other thread can release it, so a thread that allocates batches and outlives
+/// the search must call this regularly.
+pub fn release_thread_memory() {
+    thread_local!(static SEEN_COUNT: Cell<u64> = const { Cell::new(0) });
+    let release_count = RELEASE_COUNT.load(Relaxed);
+    if SEEN_COUNT.replace(release_count) != release_count {
+        // SAFETY: It takes no pointer and affects no block that is in use.
+        unsafe { mi_collect(true) };
     }
 }
 

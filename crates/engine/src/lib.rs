@@ -23,6 +23,7 @@ mod space;
 mod store;
 mod work;
 
+pub use allocator::release_thread_memory;
 pub use alone::run_alone;
 pub use error::catch_panic;
 pub use interface::*;

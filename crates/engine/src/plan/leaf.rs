@@ -63,8 +63,7 @@ fn add_unit(mask: &mut [u64], unit: &Unit) {
 }
 
 fn touches_unit(mask: &[u64], unit: &Unit) -> bool {
-    unit.iter()
-        .any(|field| mask[field.word] & field.get_mask() != 0)
+    unit.iter().any(|field| field.get_code(mask) != 0)
 }
 
 fn choose_random_steps(units: &[Unit], empty: &[u64], seed: u64) -> Vec<Vec<u64>> {
@@ -247,7 +246,7 @@ impl<'a> Chooser<'a> {
 fn estimate_entropy(sample: &Sample, field: &Field) -> u64 {
     let mut counts = [0_u64; 256];
     for state in sample.iterate_states().step_by(8) {
-        counts[usize::from(((state[field.word] & field.get_mask()) >> field.shift) as u8)] += 1;
+        counts[usize::from(field.get_code(state) as u8)] += 1;
     }
     let total: u64 = counts.iter().sum();
     let collisions: u64 = counts.iter().map(|count| count * count).sum();

@@ -32,7 +32,7 @@ impl Plan {
     pub fn derive(problem: &Problem, thread_count: usize) -> Result<Arc<Self>, EngineError> {
         let leaf_masks = leaf::choose_leaf_masks(problem, thread_count);
         let fields = problem.model.get_description().fields.iter();
-        let leaf = fields.filter(|field| leaf_masks[0][field.word] & field.get_mask() != 0);
+        let leaf = fields.filter(|field| field.get_code(&leaf_masks[0]) != 0);
         tracing::debug!(leaf = ?Vec::from_iter(leaf.map(|field| &field.name)), "chose the leaf");
         let canonicalizer = problem.symmetry.as_ref();
         let canonicalizer = canonicalizer.map(|group| group.create_canonicalizer(&leaf_masks[0]));

@@ -27,6 +27,20 @@ fn a_mutated_model_is_lowered_or_has_a_located_error() {
 }
 
 #[test]
+fn enough_mutants_of_the_whole_dialect_reach_the_lowering() {
+    let dialect = (FRONT_END.generate_input)(0);
+    let statistics = check_seeds(10_000, |seed, statistics| {
+        statistics.count_case((FRONT_END.check_input)(&mutate_text(&dialect, seed)));
+    });
+    let [accepted_count, refused_count] =
+        ["Accepted", "Refused"].map(|case| statistics.get_count(case));
+    assert!(
+        (1..=9 * accepted_count).contains(&refused_count),
+        "{accepted_count} accepted, {refused_count} refused"
+    );
+}
+
+#[test]
 fn a_mutated_model_is_refused_or_has_the_reference_result() {
     let statistics = check_mutants(&SEARCH, mutate_model, 40, 8);
     statistics.assert_cases_occur(&["Invalid", "Verified", "Violation"]);

@@ -89,7 +89,8 @@ reason. The fourth history was meant to damage segments, but found none (finding
    change. It fits on one machine, and passed 19 of 19 times on 3 workers without faults. The leader
    change was a wrong lead: a later seed failed 13 times without any fault, on workers that had served
    about 70 to 300 runs. Such a worker held up to 35 MiB of heap and 19 MiB of its executable. After the
-   fix (c79b442), 15 of 15 such runs among 285 on one cluster had no error.
+   fix (c79b442), 15 of 15 such runs among 285 on one cluster had no error. A search could still start with
+   54 MiB in use, so two more changes followed (7dd6722, `journal/balancing.md`). No campaign has run on them.
 4. **A node that met a full disk never caught up.** It was restarted on that disk, and then stayed
    "catching up" for 300 s, long after the space had returned. A failed write of a snapshot had been
    ignored, and the store refused all later writes. Now the node exits (8397198).

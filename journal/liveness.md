@@ -38,6 +38,6 @@ byte a state. A path to the goal that often changes between deeper and shallower
 
 A violation is much slower to establish than a proof. `large` with `SCAN_OUTBOX=false` has 127,824,480 states, and took
 235 processor seconds (dev profile, loaded machine, one run), nearly all in exact sweeps: each one revisits every
-stranded state. A third of that is cache misses in the table of marks. A table per group took 204 s, which one run on
+stranded state. Lookups in the table of marks took 28%, presumably for cache misses. A table per group took 204 s, which one run on
 that machine cannot tell from noise, and was not kept. Visiting whole groups instead of levels was rejected on paper: a
 descending sweep now carries a mark along a path of any length, and would then need a sweep for each change of group.

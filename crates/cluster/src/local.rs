@@ -15,7 +15,7 @@ use crate::log::{Outcome, Run, RunSummary, Submission};
 use crate::store::Store;
 
 pub struct LocalLog {
-    path: PathBuf,
+    pub path: PathBuf,
 }
 
 impl LocalLog {

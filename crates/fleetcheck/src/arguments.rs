@@ -6,7 +6,9 @@ use anyhow::{Context, Result};
 use bytesize::ByteSize;
 use clap::builder::{PossibleValuesParser, RangedU64ValueParser, TypedValueParser};
 use clap::{Args, ValueEnum};
+use fleetcheck_cluster::local::LocalLog;
 use fleetcheck_cluster::log::Submission;
+use fleetcheck_cluster::net::list_credential_paths;
 use fleetcheck_engine::{DeadlockMode, Tuning};
 use fleetcheck_job::{PartialOrderReduction, RunOptions, RunSpec};
 use serde::Deserialize;
@@ -14,6 +16,7 @@ use serde::de::DeserializeOwned;
 
 use crate::exit::CommandError;
 use crate::files::read_text_file;
+use crate::runner::load_config;
 
 pub const MAX_LOCAL_WORKER_COUNT: u64 = 10_000;
 
@@ -140,12 +143,22 @@ impl LogArguments {
         (self.data_dir.clone()).map_or_else(get_default_data_directory, Ok)
     }
 
-    /// Returns the cluster file, if any, followed by `paths`.
+    /// Returns `paths`, the local log, and the cluster's file and credentials.
     pub fn list_inputs<'a>(
-        &'a self,
+        &self,
         paths: impl IntoIterator<Item = &'a Path>,
-    ) -> impl Iterator<Item = &'a Path> {
-        self.cluster.as_deref().into_iter().chain(paths)
+    ) -> Result<Vec<PathBuf>> {
+        let mut inputs = Vec::from_iter(paths.into_iter().map(PathBuf::from));
+        // A client of a cluster needs no data directory.
+        if let Ok(directory) = self.get_data_directory() {
+            inputs.push(LocalLog::new(&directory).path);
+        }
+        if let Some(path) = &self.cluster {
+            let config = load_config(path)?;
+            inputs.extend(list_credential_paths(config.get_directory()));
+            inputs.push(config.path);
+        }
+        Ok(inputs)
     }
 }
 

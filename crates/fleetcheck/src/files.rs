@@ -40,21 +40,16 @@ pub fn write_file(path: &Path, content: &str) -> Result<()> {
 
 /// Refuses `outputs` that cannot be written, or that would overwrite each other or one of
 /// `inputs`. Commands call it before they start a run. It changes no file.
-pub fn validate_outputs<'a, 'b>(
+pub fn validate_outputs<'a>(
     outputs: impl Iterator<Item = &'a Path>,
-    inputs: impl Iterator<Item = &'b Path>,
+    inputs: &[PathBuf],
 ) -> Result<()> {
-    let inputs: Vec<&Path> = inputs.collect();
     let mut earlier_outputs = Vec::new();
     // A device or a pipe has no content to lose, and opening it may block.
     let is_special = |path: &Path| path.exists() && !path.is_file() && !path.is_dir();
     for path in outputs.filter(|path| !is_special(path)) {
         let mut validate = || {
-            let resolved = probe_output(path)?;
-            ensure!(
-                !(inputs.iter()).any(|input| is_same_file(path, input).unwrap_or(false)),
-                "it is an input of this command"
-            );
+            let resolved = probe_output(path, inputs)?;
             ensure!(
                 !earlier_outputs.contains(&resolved),
                 "another option names the same file"
@@ -67,15 +62,19 @@ pub fn validate_outputs<'a, 'b>(
     Ok(())
 }
 
-/// Opens `path` for writing without truncating it, and returns its canonical form.
-fn probe_output(path: &Path) -> std::io::Result<PathBuf> {
+/// Opens `path` for writing without truncating it, and returns its canonical form. Fails if it is
+/// one of `inputs`.
+fn probe_output(path: &Path, inputs: &[PathBuf]) -> Result<PathBuf> {
     let is_new = !path.exists();
     create_parent_directory(path)?;
     File::options().append(true).create(true).open(path)?;
     let resolved = path.canonicalize()?;
+    // Compared before the removal, because the log does not exist before the first run.
+    let is_input = (inputs.iter()).any(|input| is_same_file(path, input).unwrap_or(false));
     if is_new {
         fs::remove_file(&resolved)?;
     }
+    ensure!(!is_input, "it is an input of this command");
     Ok(resolved)
 }
 

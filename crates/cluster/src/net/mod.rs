@@ -8,7 +8,7 @@ use tokio::io::{AsyncRead, AsyncWrite};
 
 pub use duplex::{MessageQueue, MessageSender, create_message_queue};
 pub use frames::{FrameReader, FrameWriter, split_into_frames};
-pub use tls::{Acceptor, Network, Principal, generate_credentials};
+pub use tls::{Acceptor, Network, Principal, generate_credentials, list_credential_paths};
 
 /// What a connection is for. The TLS handshake selects it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

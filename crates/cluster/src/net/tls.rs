@@ -5,7 +5,7 @@
 //! at any address without a new credential.
 
 use std::io;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
@@ -89,6 +89,12 @@ pub fn generate_credentials(directory: &Path) -> Result<()> {
         write_file_atomically(&path, content.as_bytes())?;
     }
     Ok(())
+}
+
+/// Returns the files that [`generate_credentials`] writes into `directory`.
+pub fn list_credential_paths(directory: &Path) -> [PathBuf; 3] {
+    let [node, client] = [Principal::Node, Principal::Client].map(Principal::get_file_name);
+    [AUTHORITY_FILE_NAME, node, client].map(|name| directory.join(name))
 }
 
 struct Credential {

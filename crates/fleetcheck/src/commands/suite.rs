@@ -60,8 +60,8 @@ pub fn run_suite(arguments: &SuiteArguments) -> Result<ExitStatus> {
     let outputs = arguments.junit.iter().chain(artifacts.iter().flatten());
     let models = cases.iter().map(|case| Path::new(&case.spec.file_name));
     let log = &arguments.target.log;
-    let inputs = log.list_inputs(models.chain([&*arguments.suite]));
-    validate_outputs(outputs.map(PathBuf::as_path), inputs)?;
+    let inputs = log.list_inputs(models.chain([&*arguments.suite]))?;
+    validate_outputs(outputs.map(PathBuf::as_path), &inputs)?;
 
     let mut runner = Runner::new(&arguments.target, &arguments.resources)?;
     let mut reports = Vec::new();

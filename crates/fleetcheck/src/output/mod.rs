@@ -7,7 +7,7 @@ mod report;
 pub mod status;
 pub mod text;
 
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 
 use anyhow::Result;
 use clap::Args;
@@ -37,7 +37,7 @@ pub struct OutputArguments {
 
 impl OutputArguments {
     /// See [`validate_outputs`].
-    pub fn validate_paths<'a>(&self, inputs: impl Iterator<Item = &'a Path>) -> Result<()> {
+    pub fn validate_paths(&self, inputs: &[PathBuf]) -> Result<()> {
         let outputs = [&self.schedule_out, &self.itf_out, &self.report];
         validate_outputs(outputs.into_iter().flatten().map(PathBuf::as_path), inputs)
     }

@@ -60,6 +60,35 @@ fn unusable_output_is_refused_before_the_run_and_changes_no_file() {
 }
 
 #[test]
+fn output_cannot_replace_the_local_log() {
+    let sandbox = Sandbox::new(COUNTER);
+    // The log does not exist in the first iteration.
+    for expected_run_count in 1..=2 {
+        let output = sandbox.run_command("check model.m --report data/runs.redb", 2);
+        assert_contains(&output.stderr, "an input");
+        sandbox.check_model("", 0);
+        let runs = sandbox.run_command("runs --json", 0).parse_json();
+        assert_eq!(runs.as_array().unwrap().len(), expected_run_count);
+    }
+}
+
+#[test]
+fn output_cannot_replace_the_cluster_file_or_a_credential() {
+    let sandbox = Sandbox::new(COUNTER);
+    sandbox.write_file("result.json", sandbox.check_model("", 0).to_string());
+    sandbox.run_command("cluster init fleet", 0);
+    for name in ["cluster.toml", "ca.pem", "node.pem", "client.pem"] {
+        let path = format!("fleet/{name}");
+        let expected_content = sandbox.read_file(&path);
+        for cluster in ["fleet", "fleet/cluster.toml"] {
+            let arguments = format!("report result.json --cluster {cluster} --report {path}");
+            assert_contains(&sandbox.run_command(&arguments, 2).stderr, "an input");
+            assert_eq!(sandbox.read_file(&path), expected_content);
+        }
+    }
+}
+
+#[test]
 fn result_without_a_schedule_keeps_the_old_file_and_says_so() {
     let sandbox = Sandbox::new(COUNTER);
     sandbox.write_file("old.json", "old");

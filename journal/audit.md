@@ -96,6 +96,8 @@ reason. The fourth history was meant to damage segments, but found none (finding
    ignored, and the store refused all later writes. Now the node exits (8397198).
 5. **No checkpoint was written during liveness.** A run that explored for under 10 s had no segment 27 s
    after its start, so a power loss restarted it from level 0. Its result was right. Fixed in c79b442.
+   The regression test, `a_checkpoint_that_becomes_due_during_liveness_saves_the_last_level`, was
+   added later, and fails with the fix reverted.
 6. **Founders with disks from before `cluster add` elected a stale leader.** Cut off from the others,
    they answered clients, lacked saved results and reused run ids. The case was known and documented;
    the `membership` scenario was written to detect it, and did in 10 of 16 seeds. Fixed in dc26067.

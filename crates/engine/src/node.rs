@@ -142,6 +142,14 @@ impl Node {
         self.take_chunk(self.state.lock().round)
     }
 
+    /// Makes a checkpoint due in every further round, so that a test does not depend on the clock.
+    #[cfg(feature = "planted-faults")]
+    pub fn clear_checkpoint_interval(&self) {
+        let directory = self.storage.directory.clone();
+        self.state.lock().checkpointer =
+            directory.map(|directory| Checkpointer::new(directory, Some(0)));
+    }
+
     fn create_link<'a>(&'a self, outbox: &'a dyn Outbox) -> Link<'a> {
         Link {
             outbox,

@@ -76,6 +76,18 @@ fn a_restart_repeats_only_the_last_saved_level() {
 }
 
 #[test]
+fn a_checkpoint_that_becomes_due_during_liveness_saves_the_last_level() {
+    let problem = create_plain_problem();
+    let mut cluster = Cluster::new(&problem, 3);
+    cluster.run_until(|cluster| cluster.get_phase() == "liveness");
+    assert!(cluster.list_files(0, "manifest").is_empty());
+    (cluster.members.iter()).for_each(|member| member.node.clear_checkpoint_interval());
+    assert_eq!(cluster.run_round().unwrap(), None);
+    assert_eq!(cluster.get_phase(), "liveness");
+    assert_eq!(resume_search(&mut cluster, &problem), 1);
+}
+
+#[test]
 fn damaged_segments_and_manifests_are_recomputed() {
     let problem = create_plain_problem();
     for damage in DAMAGES {

@@ -96,9 +96,7 @@ pub enum Exit {
 
 /// Returns the id in a result, a submission's reply or a row of `runs`.
 pub fn get_run_id(output: &Value) -> Option<RunId> {
-    output["id"]
-        .as_u64()
-        .or_else(|| output["run_id"].as_str()?.parse().ok())
+    output["id"].as_u64().or(output["run_id"].as_u64())
 }
 
 /// Returns the phase that a result or a row of `runs` states, or `None` if no leader answered.

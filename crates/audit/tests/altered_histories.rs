@@ -20,7 +20,7 @@ const REPLAY: usize = 9;
 
 fn build_result() -> Value {
     json!({
-        "verdict": "violation", "saved": true, "run_id": "1", "states": 6, "level_counts": [1, 2, 3],
+        "verdict": "violation", "saved": true, "run_id": 1, "states": 6, "level_counts": [1, 2, 3],
         "state_digest": "0f", "worker_states": [4, 2], "elapsed_seconds": 1.5,
         "violation": { "property": "never lost", "schedule": "steps" },
     })
@@ -32,7 +32,8 @@ fn build_history() -> Vec<Entry> {
         key: key.into(),
         workload: "defect".into(),
     };
-    let progress = json!({ "verdict": "incomplete", "run_id": "1", "phase": "running", "level_counts": [1, 2] });
+    let progress =
+        json!({ "verdict": "incomplete", "run_id": 1, "phase": "running", "level_counts": [1, 2] });
     let cancelled = json!({ "id": 2, "phase": "cancelled" });
     let replay = Request::Replay {
         workload: "defect".into(),
@@ -40,9 +41,9 @@ fn build_history() -> Vec<Entry> {
     };
     let commands = [
         (Request::List, 0, json!([])),
-        (build_submission("a"), 0, json!({ "run_id": "1" })),
-        (build_submission("a"), 0, json!({ "run_id": "1" })),
-        (build_submission("b"), 0, json!({ "run_id": "2" })),
+        (build_submission("a"), 0, json!({ "run_id": 1 })),
+        (build_submission("a"), 0, json!({ "run_id": 1 })),
+        (build_submission("b"), 0, json!({ "run_id": 2 })),
         (Request::Status { run: 1 }, 3, progress),
         (Request::Wait { run: 1 }, 1, build_result()),
         (Request::Cancel { run: 2 }, 0, cancelled.clone()),
@@ -127,7 +128,7 @@ fn rejects_altered_output() {
         (WAIT, "/level_counts", json!([1, 3, 2]), Promise::SameResult),
         (WAIT, "/state_digest", json!("1f"), Promise::SameResult),
         (WAIT, "/worker_states", json!([4, 1]), Promise::SameResult),
-        (WAIT, "/run_id", json!("2"), Promise::SameResult),
+        (WAIT, "/run_id", json!(2), Promise::SameResult),
         (
             STATUS,
             "/violation/schedule",
@@ -150,13 +151,13 @@ fn rejects_altered_output() {
         (
             RETRIED_SUBMISSION,
             "/run_id",
-            json!("3"),
+            json!(3),
             Promise::OneRunPerKey,
         ),
         (
             FIRST_SUBMISSION,
             "/run_id",
-            json!("3"),
+            json!(3),
             Promise::SubmissionOrder,
         ),
         (REPLAY, "/outcome", json!("gone"), Promise::ScheduleReplays),

@@ -23,8 +23,8 @@ pub struct RunResult {
     pub verdict: Verdict,
     /// Whether the log holds this result. The reader of the log sets it.
     pub saved: bool,
-    /// The name of the run in the log. The reader of the log sets it.
-    pub run_id: Option<String>,
+    /// The id of the run in the log. The reader of the log sets it.
+    pub run_id: Option<u64>,
     pub incomplete_reason: Option<String>,
     /// Distinct states, which are orbits under symmetry.
     pub states: u64,

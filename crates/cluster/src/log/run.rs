@@ -140,7 +140,7 @@ impl Run {
             Some(Outcome::Cancelled) => create_incomplete("the run was cancelled"),
             None => create_incomplete(&format!("the run is {}", self.get_phase())),
         };
-        result.run_id = Some(self.id.to_string());
+        result.run_id = Some(self.id);
         Ok(result)
     }
 

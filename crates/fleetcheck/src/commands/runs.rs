@@ -110,7 +110,7 @@ pub fn run_submit(arguments: &SubmitArguments) -> Result<ExitStatus> {
     let id = client
         .submit_run(&submission)
         .with_context(|| format!("cannot submit the run with --key {}", submission.key))?;
-    let receipt = json!({"run_id": id.to_string(), "key": submission.key});
+    let receipt = json!({"run_id": id, "key": submission.key});
     print_value(receipt, arguments.json, |_| id.to_string())?;
     Ok(ExitStatus::Success)
 }

@@ -136,12 +136,13 @@ pub fn format_trace(trace: &[TraceStep], model_file: &str) -> String {
 fn format_replay_commands(result: &RunResult, source: ScheduleSource) -> String {
     let model = Path::new(&result.model_file);
     let format_replay = |schedule| format_command("replay", [model, schedule]);
+    let run_id = result.run_id.map(|id| id.to_string());
     let mut report_arguments = Vec::new();
     match source {
         ScheduleSource::File(path) => return format!("Replay it:\n  {}", format_replay(path)),
         ScheduleSource::ResultFile(path) => report_arguments.push(path),
         ScheduleSource::Log(log) => {
-            report_arguments.extend(result.run_id.as_deref().map(Path::new));
+            report_arguments.extend(run_id.as_deref().map(Path::new));
             for (option, value) in [("--cluster", &log.cluster), ("--data-dir", &log.data_dir)] {
                 report_arguments.extend(value.iter().flat_map(|path| [Path::new(option), path]));
             }

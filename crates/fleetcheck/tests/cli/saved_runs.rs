@@ -16,7 +16,9 @@ fn count_entries(directory: &Path) -> usize {
 fn report_returns_the_saved_result() {
     let sandbox = Sandbox::new(COUNTER);
     let result = sandbox.check_model("--const LIMIT=6 --schedule-out first.json", 1);
-    let run_id = result["run_id"].as_str().unwrap();
+    let run_id = &result["run_id"];
+    let runs = sandbox.run_command("runs --json", 0).parse_json();
+    assert_eq!(&runs[0]["id"], run_id);
     let output = sandbox.run_command(
         &format!("report {run_id} --json --schedule-out second.json"),
         0,

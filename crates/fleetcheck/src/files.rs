@@ -38,6 +38,14 @@ pub fn write_file(path: &Path, content: &str) -> Result<()> {
         .with_context(|| create_write_error(path))
 }
 
+/// Removes `path` if it is a regular file.
+pub fn remove_output(path: &Path) -> Result<()> {
+    if path.is_file() {
+        fs::remove_file(path).with_context(|| create_write_error(path))?;
+    }
+    Ok(())
+}
+
 /// Refuses `outputs` that cannot be written, or that would overwrite each other or one of
 /// `inputs`. Commands call it before they start a run. It changes no file.
 pub fn validate_outputs<'a>(

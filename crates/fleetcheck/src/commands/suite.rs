@@ -11,7 +11,7 @@ use itertools::Itertools;
 use crate::arguments::{ResourceArguments, TargetArguments};
 use crate::console::{print_stdout, print_value};
 use crate::exit::{ExitStatus, classify_error};
-use crate::files::{validate_outputs, write_file};
+use crate::files::{remove_output, validate_outputs, write_file};
 use crate::output::OutputArguments;
 use crate::runner::{Runner, StopCondition};
 use crate::suite::{Case, CaseReport, CaseStatus, file, junit};
@@ -64,6 +64,8 @@ pub fn run_suite(arguments: &SuiteArguments) -> Result<ExitStatus> {
     validate_outputs(outputs.map(PathBuf::as_path), &inputs)?;
 
     let mut runner = Runner::new(&arguments.target, &arguments.resources)?;
+    // A case without a schedule or a result must not keep the files of an earlier suite run.
+    (artifacts.iter().flatten()).try_for_each(|path| remove_output(path))?;
     let mut reports = Vec::new();
     for (index, case) in cases.iter().enumerate() {
         let report = run_case(&mut runner, case, &stop);
@@ -140,13 +142,14 @@ fn format_case(report: &CaseReport) -> String {
 
 /// Derives portable file names from the case names. A number keeps similar names distinct.
 fn list_artifact_paths(directory: &Path, cases: &[Case]) -> Vec<[PathBuf; 3]> {
-    let list_paths = |(case, number): (&Case, usize)| {
+    let list_paths = |case: &Case| {
+        let number = case.number;
         let words = (case.name).split(|character: char| !character.is_ascii_alphanumeric());
         let stem = words.filter(|word| !word.is_empty()).join("-");
         ARTIFACT_EXTENSIONS
             .map(|extension| directory.join(format!("{number:02}-{stem:.100}.{extension}")))
     };
-    cases.iter().zip(1..).map(list_paths).collect()
+    cases.iter().map(list_paths).collect()
 }
 
 fn write_artifacts([json, schedule, report]: [PathBuf; 3], result: &RunResult) -> Result<()> {

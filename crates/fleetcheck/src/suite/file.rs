@@ -75,10 +75,11 @@ fn parse_cases(
         bail!("two runs have the name {name:?}");
     }
     let mut sized_cases = Vec::new();
-    for entry in suite.run.iter().filter(|entry| entry.name.contains(filter)) {
+    let entries = suite.run.iter().zip(1..);
+    for (entry, number) in entries.filter(|(entry, _)| entry.name.contains(filter)) {
         let create_context = || format!("run {:?}", entry.name);
         let case = entry
-            .create_case(directory, resources)
+            .create_case(number, directory, resources)
             .with_context(create_context)?;
         let field_count = fleetcheck_job::validate_spec(&case.spec).with_context(create_context)?;
         let state_count = entry.states.or(entry.estimated_states).unwrap_or(0);
@@ -90,7 +91,12 @@ fn parse_cases(
 }
 
 impl Entry {
-    fn create_case(&self, directory: &Path, resources: &ResourceArguments) -> Result<Case> {
+    fn create_case(
+        &self,
+        number: usize,
+        directory: &Path,
+        resources: &ResourceArguments,
+    ) -> Result<Case> {
         ensure!(
             self.verdict != Verdict::Incomplete,
             "verdict must be \"verified\", \"violation\" or \"witness\""
@@ -114,6 +120,7 @@ impl Entry {
             resources: resources.clone(),
         };
         Ok(Case {
+            number,
             name: self.name.clone(),
             spec: arguments.create_spec()?,
             expectation: Expectation {

@@ -14,6 +14,8 @@ use crate::output::text::format_headline;
 /// One run of a suite.
 #[derive(Debug)]
 pub struct Case {
+    /// The position in the suite file, from 1.
+    pub number: usize,
     pub name: String,
     pub spec: RunSpec,
     pub expectation: Expectation,

@@ -46,8 +46,25 @@ fn runs_go_smallest_first_and_leave_artifacts() {
         assert_eq!(report["runs"][0]["name"], "<defect> & more");
         assert_eq!(report["runs"][1]["name"], "larger");
     }
-    sandbox.run_command("replay model.m out/01-defect-more.schedule.json", 1);
-    sandbox.run_command("report out/02-larger.json", 0);
+    sandbox.run_command("replay model.m out/02-defect-more.schedule.json", 1);
+    sandbox.run_command("report out/01-larger.json", 0);
+}
+
+#[test]
+fn only_the_stale_artifacts_of_selected_cases_are_removed() {
+    let sandbox = Sandbox::new(COUNTER);
+    sandbox.write_file("suite.toml", SUITE);
+    sandbox.run_command("suite suite.toml --artifact-dir out", 0);
+    let schedule = sandbox.get_path("out/02-defect-more.schedule.json");
+    assert!(schedule.exists());
+    sandbox.write_file("out/02-defect-more.txt", "notes");
+
+    sandbox.write_file("model.m", COUNTER.replace("<= 5", "<= 6"));
+    sandbox.run_command("suite suite.toml --artifact-dir out --filter defect", 1);
+    assert!(!schedule.exists());
+    assert_contains(&sandbox.read_file("out/02-defect-more.json"), "verified");
+    assert_eq!(sandbox.read_file("out/02-defect-more.txt"), "notes");
+    assert!(sandbox.get_path("out/01-larger.json").exists());
 }
 
 #[test]

@@ -71,8 +71,13 @@ request therefore carries the sender's generations, and current nodes ignore it.
 be repaired by truncation, because its entries are applied and its log ids may equal current ones. Its
 node renames it and starts empty.
 
-Generations are counters, so a fork that changes its own nodes can reach the current number. Closing that
-needs a chain of random ids in every request, and would still leave two clusters. It was not built.
+Generations were first counters. A fork that changed its own nodes could then pass the current number, and
+its log replaced the current one. A generation is now the list of one random id per change. Ids derived from
+the change would not do, because an operator with the old file is likely to add the same nodes again. If
+two settled lists conflict, both sides ignore each other, surveys included: an answer from the fork would
+make every current candidate wait. Nothing in the logs shows which side is current, so the operator decides
+by copying the cluster file. The lists grow by about 5 bytes a change, so they travel once in each frame and
+not once for each relayed target.
 
 A node cannot tell a forked log from one that only missed the change, so both are replaced. The first
 draft fenced by the last committed generation. By reading, that can stop the cluster: followers that
@@ -87,7 +92,8 @@ now fences only once it is *settled*: every member that is up has stored it.
   has no run 1". With admission, the client gets no answer until B and C resume.
 - Four tests on real processes grow a cluster from 4 nodes to 12, stop the added nodes, and restart the
   founders: rolled back to before the addition, to before the promotion, wiped, and with the old cluster
-  file. Each failed before generations.
+  file. Each failed before generations. In a fifth, the restored founders make 9 changes against the
+  cluster's 8. With counters, the added nodes discarded their logs.
 - 48 seeds of the random fault test (the leader and one follower of 7 stopped, killed, wiped or rolled
   back, four times each) lost no run.
 - 33 random partitions of a third of 9 or 60 nodes in network namespaces (two-way, one-way and full

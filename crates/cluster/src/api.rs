@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::config::{NodeConfig, Role, VoterPolicy};
 use crate::log::{Leader, Run, RunSummary, Submission};
-use crate::{NodeId, RunId};
+use crate::{Generation, NodeId, RunId};
 
 /// The limit on a request, and so on a model, in MiB.
 pub const MAX_REQUEST_MIB: usize = 16;
@@ -23,7 +23,7 @@ pub(crate) enum Request {
     /// Any node answers this. Only the leader answers the others.
     LocateLeader {
         /// From the client's cluster file.
-        generation: u64,
+        generation: Generation,
     },
     Submit(Arc<Submission>),
     /// Waits for the end of the run, but for no longer than `wait`.
@@ -46,7 +46,7 @@ pub(crate) enum Response {
     NotLeader {
         leader_address: Option<String>,
     },
-    /// The node leads a log of an earlier generation than the client's.
+    /// The node leads a log that lacks the client's generation.
     OutdatedLeader,
     Refused(String),
     Submitted(RunId),
@@ -54,7 +54,7 @@ pub(crate) enum Response {
     Runs(Vec<RunSummary>),
     Status(Box<ClusterStatus>),
     /// The generation after a change of the nodes.
-    Generation(u64),
+    Generation(Generation),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

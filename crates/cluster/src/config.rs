@@ -9,7 +9,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
 
-use crate::NodeId;
+use crate::{Generation, NodeId};
 
 pub const CLUSTER_FILE_NAME: &str = "cluster.toml";
 const FORMAT_VERSION: u32 = 1;
@@ -83,8 +83,8 @@ pub struct ClusterConfig {
     /// Random. Data directories carry it, so that no other cluster uses them.
     pub cluster_id: String,
     pub voters: VoterPolicy,
-    /// The number of additions and removals of nodes. A log that holds fewer is outdated.
-    pub generation: u64,
+    /// A log that lacks one of these additions and removals of nodes is outdated.
+    pub generation: Generation,
     /// Indexed by [`NodeId`], so entries are only ever appended.
     pub nodes: Vec<NodeConfig>,
     /// The absolute path of the cluster file.
@@ -99,7 +99,7 @@ impl ClusterConfig {
             version: FORMAT_VERSION,
             cluster_id: format!("{:016x}", rand::random::<u64>()),
             voters,
-            generation: 0,
+            generation: Generation::default(),
             nodes,
             path: std::path::absolute(directory.join(CLUSTER_FILE_NAME))?,
         };
@@ -148,13 +148,13 @@ impl ClusterConfig {
     }
 
     /// Records in the cluster file that `generation` is settled, and appends `added_nodes`.
-    pub fn record_change(&self, generation: u64, added_nodes: &[NodeConfig]) -> Result<()> {
+    pub fn record_change(&self, generation: &Generation, added_nodes: &[NodeConfig]) -> Result<()> {
         // The nodes of one machine may share the file.
         let directory = File::open(self.get_directory())?;
         directory.lock()?;
         let current = Self::load(&self.path)?;
         let mut changed = current.clone();
-        changed.generation = generation.max(current.generation);
+        changed.generation.advance_to(generation);
         let new_nodes = (added_nodes.iter()).filter(|node| !current.nodes.contains(node));
         changed.nodes.extend(new_nodes.cloned());
         if changed != current {

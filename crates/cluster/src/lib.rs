@@ -3,6 +3,7 @@
 pub mod api;
 pub mod client;
 pub mod config;
+mod generation;
 pub mod launcher;
 pub mod local;
 pub mod log;
@@ -15,5 +16,6 @@ mod store;
 mod worker;
 
 pub use fleetcheck_protocol::{NodeId, RunId};
+pub use generation::Generation;
 #[cfg(feature = "fuzzing")]
 pub use raft::fuzzing;

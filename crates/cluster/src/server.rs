@@ -71,9 +71,10 @@ impl Server {
         }
         match request {
             Request::LocateLeader { generation } => {
-                Ok(match self.member.get_generations().stored < generation {
-                    true => Response::OutdatedLeader,
-                    false => Response::IsLeader,
+                let stored = self.member.get_generations().stored;
+                Ok(match stored.includes(&generation) {
+                    true => Response::IsLeader,
+                    false => Response::OutdatedLeader,
                 })
             }
             Request::Submit(submission) => {

@@ -13,7 +13,7 @@ use crate::api::{ClusterStatus, MAX_REQUEST_MIB, Request, Response, RunStatus};
 use crate::config::{ClusterConfig, NodeConfig};
 use crate::log::{RunSummary, Submission};
 use crate::net::{Network, Principal};
-use crate::{NodeId, RunId};
+use crate::{Generation, NodeId, RunId};
 
 pub const DEFAULT_TIMEOUT: Duration = Duration::from_secs(30);
 
@@ -97,13 +97,13 @@ impl Client {
         &mut self,
         first_id: NodeId,
         nodes: &[NodeConfig],
-    ) -> Result<u64, ClientError> {
+    ) -> Result<Generation, ClientError> {
         let nodes = (first_id..).zip(nodes.iter().cloned());
         self.call(Request::AddNodes(nodes.collect()), extract_generation)
     }
 
     /// Removes `node` from the cluster for good. Returns the new generation.
-    pub fn remove_node(&mut self, node: NodeId) -> Result<u64, ClientError> {
+    pub fn remove_node(&mut self, node: NodeId) -> Result<Generation, ClientError> {
         self.call(Request::RemoveNode(node), extract_generation)
     }
 
@@ -137,7 +137,7 @@ fn extract_run(response: Response) -> Option<RunStatus> {
     }
 }
 
-fn extract_generation(response: Response) -> Option<u64> {
+fn extract_generation(response: Response) -> Option<Generation> {
     match response {
         Response::Generation(generation) => Some(generation),
         _ => None,

@@ -10,6 +10,7 @@ use rand::seq::SliceRandom;
 use tokio::time::{interval, sleep, timeout};
 
 use super::ClientError;
+use crate::Generation;
 use crate::api::{LOCATE_WAIT, MAX_RESPONSE_BYTES, Request, Response};
 use crate::config::{ClusterConfig, Role};
 use crate::net::{FrameReader, FrameWriter, Network, Service, split_into_frames};
@@ -37,7 +38,7 @@ pub struct Session {
     network: Network,
     /// Coordinators first, then workers in random order.
     addresses: Vec<String>,
-    generation: u64,
+    generation: Generation,
     leader: Option<Connection>,
     /// The most informative cause of the current request's failure.
     pub detail: Option<String>,
@@ -51,7 +52,7 @@ impl Session {
         Self {
             network,
             addresses: nodes.into_iter().map(|node| node.address).collect(),
-            generation: config.generation,
+            generation: config.generation.clone(),
             leader: None,
             detail: None,
         }
@@ -88,11 +89,11 @@ impl Session {
 
     /// Asks a growing number of nodes at once, so that dead and paused ones cost little time.
     async fn find_leader(&mut self) -> Connection {
-        let (network, generation) = (&self.network, self.generation);
+        let (network, generation) = (&self.network, &self.generation);
         let probe = async |address: String| {
             let probe = timeout(
                 LOCATE_WAIT + ATTEMPT_TIMEOUT,
-                probe_node(network, &address, generation),
+                probe_node(network, &address, generation.clone()),
             );
             let result = probe.await.unwrap_or_else(|elapsed| Err(elapsed.into()));
             (address, result)
@@ -135,7 +136,7 @@ impl Session {
 async fn probe_node(
     network: &Network,
     address: &str,
-    generation: u64,
+    generation: Generation,
 ) -> io::Result<(Connection, Response)> {
     let stream = network.connect(address, Service::Client).await?;
     let (reader, writer) = split_into_frames(stream, MAX_RESPONSE_BYTES);

@@ -1,7 +1,6 @@
 //! What a node does without a leader: a voter campaigns, and any other node looks for one.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
 
 use anyhow::{Result, bail};
 use futures::StreamExt;
@@ -48,7 +47,7 @@ impl Member {
     /// Returns the membership for a campaign, if this node may be a candidate.
     fn get_candidate_membership(&self) -> Option<Membership> {
         let generations = self.get_generations();
-        if generations.is_outdated_by(generations) {
+        if generations.is_outdated_by(&generations) {
             tracing::info!(?generations, "the log is outdated; waiting for a leader");
             return None;
         }
@@ -108,11 +107,11 @@ impl Member {
             (survey.voter_sets).push(membership.nodes().map(|(&id, _)| id).collect());
         }
         let nodes = membership.nodes().filter(|&(&id, _)| id != self.node_id);
-        let request = &Arc::new(Request::Survey { is_candidate: true });
+        let message = &(self.transport).create_message(Request::Survey { is_candidate: true });
         let ask_voter = async |(&node_id, NodeConfig { address, .. }): (&NodeId, &NodeConfig)| {
             let target = self.transport.create_target(node_id, address);
             let router = &self.transport.router;
-            match (router.call(target, request.clone(), self.timing.get_failure_timeout())).await {
+            match (router.call(target, message.clone(), self.timing.get_failure_timeout())).await {
                 Some(Reply::Position(position)) => Some((node_id, position)),
                 _ => None,
             }

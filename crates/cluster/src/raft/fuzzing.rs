@@ -16,7 +16,7 @@ use openraft::raft::AppendEntriesRequest;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-use super::messages::{CallFrame, Position, Reply, ReplyFrame, Request};
+use super::messages::{CallFrame, Message, Position, Reply, ReplyFrame, Request};
 use super::types::{Entry, LogId, Payload, Vote};
 use crate::api;
 use crate::log::{Command, LogState, Outcome, Submission};
@@ -60,7 +60,7 @@ fn check_round_trip<T: Serialize + DeserializeOwned>(message: &T) {
 
 /// A committed command that panics would stop every node, again after each restart.
 fn apply_commands(frame: CallFrame) {
-    let Request::Append { request, .. } = &*frame.request else {
+    let Request::Append { request, .. } = &frame.message.request else {
         return;
     };
     let mut state = LogState::default();
@@ -129,9 +129,12 @@ fn create_append(submission: Arc<Submission>) -> CallFrame {
         leader_commit: None,
     };
     CallFrame {
-        request: Arc::new(Request::Append {
-            request,
-            leader_address: "leader".to_owned(),
+        message: Arc::new(Message {
+            sender_generations: Default::default(),
+            request: Request::Append {
+                request,
+                leader_address: "leader".to_owned(),
+            },
         }),
         calls: Vec::new(),
         timeout: Duration::from_secs(1),

@@ -1,31 +1,31 @@
 //! Fences the logs that lack an addition or a removal of nodes.
 //!
 //! An old disk holds an old list of voters, and a quorum of that list can be less than a third of
-//! the current nodes. So each change of the nodes starts a *generation*, whose number is kept
-//! outside the log too, in the cluster file. A log of an earlier generation is *outdated*: its node
-//! never campaigns, nobody follows it, and it is replaced by an empty log.
+//! the current nodes. So each change of the nodes starts a *generation*, which is kept outside
+//! the log too, in the cluster file. A log that lacks it is *outdated*: its node never campaigns,
+//! nobody follows it, and it is replaced by an empty log. Nodes whose generations conflict ignore
+//! each other, because nothing shows which of them is current.
 //!
 //! `journal/restarted-members.md` has the argument.
-
-use std::sync::atomic::Ordering::Relaxed;
 
 use openraft::async_runtime::WatchReceiver;
 use serde::{Deserialize, Serialize};
 
 use super::Member;
+use crate::Generation;
 
 /// What a node knows of the generations. Every request carries it.
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Generations {
     /// The generation of the last membership in the node's log.
-    pub stored: u64,
+    pub stored: Generation,
     /// A committed generation that every member has stored, except those that were down.
-    pub settled: u64,
+    pub settled: Generation,
 }
 
 impl Generations {
-    pub fn is_outdated_by(self, other: Self) -> bool {
-        self.stored < other.settled
+    pub fn is_outdated_by(&self, other: &Self) -> bool {
+        !self.stored.includes(&other.settled)
     }
 }
 
@@ -37,34 +37,43 @@ pub struct OutdatedLog;
 impl Member {
     pub fn get_generations(&self) -> Generations {
         Generations {
-            stored: self.get_membership().membership().generation,
-            settled: self.transport.generations.borrow().settled,
+            stored: self.get_membership().membership().generation.clone(),
+            settled: self.transport.generations.borrow().settled.clone(),
         }
     }
 
-    pub(super) fn settle_generation(&self, generation: u64) {
-        self.transport.generations.send_if_modified(|current| {
-            let is_later = generation > current.settled;
-            current.settled = current.settled.max(generation);
-            is_later
-        });
+    pub(super) fn settle_generation(&self, generation: &Generation) {
+        (self.transport.generations)
+            .send_if_modified(|current| current.settled.advance_to(generation));
     }
 
     /// Adopts the settled generation of `sender`. If it shows that this node's log is outdated, the
     /// member stops instead: that log may hold entries which a quorum of outdated nodes committed.
-    pub(super) fn adopt_generation(&self, sender: Generations) -> Result<(), OutdatedLog> {
+    /// Returns whether the member may answer the sender.
+    pub(super) fn try_adopt_generation(&self, sender: &Generations) -> bool {
         // Only the sender's log is evidence, because its cluster file may have been edited.
-        let settled = sender.settled.min(sender.stored);
+        let settled = sender.settled.find_common_ancestor(&sender.stored);
+        // Held to the end, so that concurrent requests cannot adopt conflicting generations.
+        let mut joined = self.joined_generation.lock();
+        let own = self.get_generations();
+        if settled.conflicts_with(&own.settled) {
+            self.conflict_warning.call_once(|| {
+                tracing::warn!(
+                    "another node has a conflicting generation, so the cluster has split; copy the \
+                     current cluster file to the nodes that were restored, and restart them"
+                );
+            });
+            return false;
+        }
         if self.get_last_log_id().is_none() {
-            self.joined_generation.fetch_max(settled, Relaxed);
+            joined.advance_to(&settled);
         }
-        let stored = self.get_generations().stored;
-        if settled > stored.max(self.joined_generation.load(Relaxed)) {
+        if !own.stored.includes(&settled) && !joined.includes(&settled) {
             self.log_outdated.notify_one();
-            return Err(OutdatedLog);
+            return false;
         }
-        self.settle_generation(settled);
-        Ok(())
+        self.settle_generation(&settled);
+        true
     }
 
     /// Keeps the generations of outgoing requests and of the cluster file current. Returns once the
@@ -72,17 +81,17 @@ impl Member {
     pub(super) async fn track_generations(&self) -> anyhow::Error {
         let mut server_metrics = self.raft.server_metrics();
         let mut generations = self.transport.generations.subscribe();
-        let mut saved_generation = self.config.generation;
+        let mut saved_generation = self.config.generation.clone();
         loop {
             let Generations { stored, settled } = self.get_generations();
             self.transport.generations.send_if_modified(|current| {
                 current.stored = stored;
                 false
             });
-            if std::mem::replace(&mut saved_generation, settled) < settled {
+            if saved_generation.advance_to(&settled) {
                 let config = self.config.clone();
                 tokio::task::spawn_blocking(move || {
-                    if let Err(error) = config.record_change(settled, &[]) {
+                    if let Err(error) = config.record_change(&settled, &[]) {
                         tracing::warn!("{error:#}; copy the current cluster file to this node");
                     }
                 });

@@ -9,7 +9,7 @@ use parking_lot::Mutex;
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, timeout};
 
-use super::messages::{CallFrame, CallId, MAX_FRAME_BYTES, Reply, ReplyFrame, Request, Target};
+use super::messages::{CallFrame, CallId, MAX_FRAME_BYTES, Message, Reply, ReplyFrame, Target};
 use crate::net::{FrameReader, FrameWriter, Network, Service, split_into_frames};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
@@ -21,7 +21,7 @@ const IDLE_TIMEOUT: Duration = Duration::from_secs(2);
 pub type ReplySender = oneshot::Sender<Option<Reply>>;
 
 pub struct Batch {
-    pub request: Arc<Request>,
+    pub message: Arc<Message>,
     pub calls: Vec<(Target, ReplySender)>,
     pub timeout: Duration,
 }
@@ -54,17 +54,17 @@ impl Links {
         }
     }
 
-    /// Sends `request` to `target` itself. Returns `None` without a reply in `call_timeout`.
+    /// Sends `message` to `target` itself. Returns `None` without a reply in `call_timeout`.
     pub async fn call_directly(
         &self,
         target: Target,
-        request: Arc<Request>,
+        message: Arc<Message>,
         call_timeout: Duration,
     ) -> Option<Reply> {
         let (sender, receiver) = oneshot::channel();
         let address = target.address.clone();
         let batch = Batch {
-            request,
+            message,
             calls: vec![(target, sender)],
             timeout: call_timeout,
         };
@@ -141,7 +141,7 @@ async fn send_calls(
             );
         }
         let frame = CallFrame {
-            request: batch.request,
+            message: batch.message,
             calls,
             timeout: batch.timeout,
         };

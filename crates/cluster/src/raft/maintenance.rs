@@ -59,7 +59,7 @@ impl Member {
             while self.is_leader() {
                 let (members, tenure) = (self.list_members(), elected_at.elapsed());
                 let Generations { stored, settled } = self.get_generations();
-                if stored > settled {
+                if !settled.includes(&stored) {
                     self.settle_stored_generation(&members, tenure);
                 } else if let Some(change) = self.plan_change(&members, tenure) {
                     let result = self.raft.change_membership(change, true).await;
@@ -80,7 +80,7 @@ impl Member {
                 && member.silence.unwrap_or(tenure) < self.timing.lease
         };
         if metrics.local_committed >= *membership.log_id() && !members.iter().any(is_awaited) {
-            self.settle_generation(membership.membership().generation);
+            self.settle_generation(&membership.membership().generation);
         }
     }
 

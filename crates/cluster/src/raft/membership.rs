@@ -15,8 +15,8 @@ use openraft::membership::{
 };
 use serde::{Deserialize, Serialize};
 
-use crate::NodeId;
 use crate::config::NodeConfig;
+use crate::{Generation, NodeId};
 
 type LibraryMembership = openraft::Membership<NodeId, NodeConfig>;
 
@@ -51,8 +51,7 @@ impl QuorumIntersection<Self> for Majorities {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Membership {
     members: LibraryMembership,
-    /// The number of changes of the set of nodes since the cluster formed.
-    pub generation: u64,
+    pub generation: Generation,
 }
 
 impl Membership {
@@ -60,15 +59,19 @@ impl Membership {
     pub fn new(voters: BTreeSet<NodeId>, nodes: BTreeMap<NodeId, NodeConfig>) -> Self {
         Self {
             members: LibraryMembership::new(vec![voters], nodes).expect("every voter is a node"),
-            generation: 0,
+            generation: Generation::default(),
         }
     }
 
-    fn create_successor(&self, members: LibraryMembership) -> Self {
-        let is_changed = !self.members.nodes().eq(members.nodes());
+    /// The result has `next_generation` if the nodes differ from the current ones.
+    fn create_successor(&self, members: LibraryMembership, next_generation: Generation) -> Self {
+        let generation = match self.members.nodes().eq(members.nodes()) {
+            true => self.generation.clone(),
+            false => next_generation,
+        };
         Self {
             members,
-            generation: self.generation + u64::from(is_changed),
+            generation,
         }
     }
 }
@@ -120,7 +123,7 @@ impl RaftMembership for Membership {
     }
 
     fn joint_with(&self, goal: &Self) -> Self {
-        self.create_successor(self.members.joint_with(goal))
+        self.create_successor(self.members.joint_with(goal), goal.generation.clone())
     }
 }
 
@@ -132,7 +135,8 @@ impl RaftMembershipEdit<Membership> for ChangeMembers<NodeId, NodeConfig> {
         membership: &Membership,
         retain: bool,
     ) -> Result<Membership, MembershipError<NodeId, Infallible>> {
-        Ok(membership.create_successor(self.apply(&membership.members, retain)?))
+        let members = self.apply(&membership.members, retain)?;
+        Ok(membership.create_successor(members, membership.generation.create_successor()))
     }
 }
 

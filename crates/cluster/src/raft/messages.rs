@@ -27,6 +27,12 @@ pub struct Admission {
 }
 
 #[derive(Debug, Serialize, Deserialize)]
+pub struct Message {
+    pub sender_generations: Generations,
+    pub request: Request,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
 pub enum Request {
     Append {
         request: AppendEntriesRequest<Types>,
@@ -85,15 +91,14 @@ pub struct Target {
     pub node_id: NodeId,
     pub address: String,
     pub admission: Option<Admission>,
-    pub sender_generations: Generations,
 }
 
 pub type CallId = u64;
 
-/// One request for several nodes. The receiver forwards the calls whose target is another node.
+/// One message for several nodes. The receiver forwards the calls whose target is another node.
 #[derive(Serialize, Deserialize)]
 pub struct CallFrame {
-    pub request: Arc<Request>,
+    pub message: Arc<Message>,
     pub calls: Vec<(CallId, Target)>,
     pub timeout: Duration,
 }

@@ -25,12 +25,12 @@ mod types;
 
 use std::collections::BTreeSet;
 use std::io;
-use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
+use std::sync::{Arc, Once};
 
 use anyhow::Result;
 use openraft::async_runtime::WatchReceiver;
 use openraft::{ReadPolicy, SnapshotPolicy};
+use parking_lot::Mutex;
 use tokio::sync::{Notify, watch};
 
 use self::admission::{Gate, Issuer};
@@ -50,7 +50,7 @@ use crate::config::{ClusterConfig, NodeConfig};
 use crate::log::{Command, Leader, LogState, ProposeError};
 use crate::net::Network;
 use crate::store::Store;
-use crate::{NodeId, RunId};
+use crate::{Generation, NodeId, RunId};
 
 /// A snapshot is taken after this many entries, and as many entries before it are kept.
 const SNAPSHOT_INTERVAL: u64 = 64;
@@ -87,7 +87,8 @@ pub struct Member {
     leadership: Leadership,
     campaign_requested: Notify,
     /// The settled generation that this process learned while its log was empty.
-    joined_generation: AtomicU64,
+    joined_generation: Mutex<Generation>,
+    conflict_warning: Once,
     log_outdated: Notify,
     runs: watch::Receiver<Arc<LogState>>,
     retired_nodes: watch::Receiver<BTreeSet<NodeId>>,
@@ -111,8 +112,8 @@ impl Member {
             router: Router::start(Links::new(network)),
             issuer: Issuer::default(),
             generations: watch::Sender::new(Generations {
-                stored: 0,
-                settled: config.generation,
+                stored: Generation::default(),
+                settled: config.generation.clone(),
             }),
             disk: disk.clone(),
             timing: timing.clone(),
@@ -141,7 +142,8 @@ impl Member {
             leadership: Leadership::new(timing.lease),
             timing,
             campaign_requested: Notify::new(),
-            joined_generation: AtomicU64::new(0),
+            joined_generation: Mutex::default(),
+            conflict_warning: Once::new(),
             log_outdated: Notify::new(),
             runs,
             retired_nodes,
@@ -248,6 +250,7 @@ impl Member {
     async fn call_directly(&self, node: NodeId, address: &str, request: Request) -> Option<Reply> {
         let target = self.transport.create_target(node, address);
         let links = &self.transport.router.links;
-        (links.call_directly(target, Arc::new(request), self.timing.lease)).await
+        let message = self.transport.create_message(request);
+        (links.call_directly(target, message, self.timing.lease)).await
     }
 }

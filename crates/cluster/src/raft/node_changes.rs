@@ -9,17 +9,17 @@ use super::Member;
 use super::generation::Generations;
 use super::messages::Reply;
 use super::types::Payload;
-use crate::NodeId;
 use crate::config::NodeConfig;
 use crate::log::ProposeError;
 use crate::server::RequestError;
+use crate::{Generation, NodeId};
 
 impl Member {
     /// Adds `nodes` as learners. Returns the generation that includes them.
     pub async fn add_nodes(
         &self,
         nodes: BTreeMap<NodeId, NodeConfig>,
-    ) -> Result<u64, RequestError> {
+    ) -> Result<Generation, RequestError> {
         self.confirm_leadership().await?;
         let conflict = (nodes.iter()).find_map(|(&id, node)| self.describe_conflict(id, node));
         if let Some(conflict) = conflict {
@@ -38,7 +38,7 @@ impl Member {
     }
 
     /// Bars `node` from the cluster for good. Returns the generation that lacks it.
-    pub async fn remove_node(&self, node: NodeId) -> Result<u64, RequestError> {
+    pub async fn remove_node(&self, node: NodeId) -> Result<Generation, RequestError> {
         self.confirm_leadership().await?;
         if !self.retired_nodes.borrow().contains(&node) {
             self.validate_removal(node)?;
@@ -69,11 +69,11 @@ impl Member {
     async fn wait_for_settled_generation(
         &self,
         is_changed: impl Fn() -> bool,
-    ) -> Result<u64, RequestError> {
+    ) -> Result<Generation, RequestError> {
         while self.is_leader() {
             let is_changed = is_changed();
             let Generations { stored, settled } = self.get_generations();
-            if is_changed && settled >= stored {
+            if is_changed && settled.includes(&stored) {
                 return Ok(stored);
             }
             sleep(self.timing.heartbeat / 4).await;

@@ -16,7 +16,7 @@ use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::link::{Batch, Links, ReplySender};
-use super::messages::{Reply, Request, Target};
+use super::messages::{Message, Reply, Request, Target};
 use crate::NodeId;
 
 /// Near the square root of the largest intended cluster.
@@ -34,7 +34,7 @@ const MAX_LINGER_COUNT: usize = 10;
 
 struct Call {
     target: Target,
-    request: Arc<Request>,
+    message: Arc<Message>,
     timeout: Duration,
     reply: ReplySender,
     /// Receives the relay that carries the call.
@@ -79,21 +79,21 @@ impl Router {
         self.uses_relays.store(uses_relays, Ordering::Relaxed);
     }
 
-    /// Sends `request` to `target`, perhaps more than once. Returns `None` without a reply in
+    /// Sends `message` to `target`, perhaps more than once. Returns `None` without a reply in
     /// `call_timeout`.
     pub async fn call(
         &self,
         target: Target,
-        request: Arc<Request>,
+        message: Arc<Message>,
         call_timeout: Duration,
     ) -> Option<Reply> {
         let node = target.node_id;
         if self.uses_relays.load(Ordering::Relaxed) && !self.routes.lock().prefers_direct(node) {
             // A timeout here may come from this node's own load, so it changes no route.
-            let call = self.call_through_relay(target, request, call_timeout);
+            let call = self.call_through_relay(target, message, call_timeout);
             return timeout(call_timeout, call).await.ok().flatten();
         }
-        let reply = (self.links.call_directly(target, request, call_timeout)).await;
+        let reply = (self.links.call_directly(target, message, call_timeout)).await;
         if reply.is_none() {
             self.routes
                 .lock()
@@ -106,7 +106,7 @@ impl Router {
     async fn call_through_relay(
         &self,
         target: Target,
-        request: Arc<Request>,
+        message: Arc<Message>,
         call_timeout: Duration,
     ) -> Option<Reply> {
         for attempt in 0..MAX_RELAY_ATTEMPTS {
@@ -114,7 +114,7 @@ impl Router {
             let (relay_sender, relay) = oneshot::channel();
             _ = self.calls.send(Call {
                 target: target.clone(),
-                request: request.clone(),
+                message: message.clone(),
                 // The relay reports a silent target before this call times out.
                 timeout: call_timeout * 3 / 4,
                 reply: reply_sender,
@@ -178,9 +178,9 @@ impl Routes {
     }
 }
 
-/// Whether one frame can carry both requests. Entries with equal log ids are equal.
-fn are_equivalent(first: &Arc<Request>, second: &Arc<Request>) -> bool {
-    match (&**first, &**second) {
+/// Whether one frame can carry both messages. Entries with equal log ids are equal.
+fn are_equivalent(first: &Arc<Message>, second: &Arc<Message>) -> bool {
+    let are_requests_equal = match (&first.request, &second.request) {
         (Request::Append { request: a, .. }, Request::Append { request: b, .. }) => {
             (a.vote, a.prev_log_id, a.last_log_id(), a.leader_commit)
                 == (b.vote, b.prev_log_id, b.last_log_id(), b.leader_commit)
@@ -188,7 +188,8 @@ fn are_equivalent(first: &Arc<Request>, second: &Arc<Request>) -> bool {
         (Request::Vote(a), Request::Vote(b)) => a == b,
         (Request::TransferLeader(a), Request::TransferLeader(b)) => a == b,
         _ => Arc::ptr_eq(first, second),
-    }
+    };
+    are_requests_equal && first.sender_generations == second.sender_generations
 }
 
 async fn send_batches(
@@ -208,7 +209,7 @@ async fn send_batches(
         for calls in partition_calls(calls.drain(..)) {
             let relay = routes.lock().select_relay(&calls);
             let mut batch = Batch {
-                request: calls[0].request.clone(),
+                message: calls[0].message.clone(),
                 calls: Vec::new(),
                 timeout: calls[0].timeout,
             };
@@ -226,7 +227,7 @@ fn partition_calls(calls: impl Iterator<Item = Call>) -> impl Iterator<Item = Ve
     let mut groups = HashMap::<u64, Vec<Vec<Call>>>::new();
     for call in calls {
         let batches = groups.entry(call.target.node_id / GROUP_SIZE).or_default();
-        let is_match = |batch: &&mut Vec<Call>| are_equivalent(&batch[0].request, &call.request);
+        let is_match = |batch: &&mut Vec<Call>| are_equivalent(&batch[0].message, &call.message);
         match batches.iter_mut().find(is_match) {
             Some(batch) => batch.push(call),
             None => batches.push(vec![call]),

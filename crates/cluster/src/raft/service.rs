@@ -12,7 +12,9 @@ use tokio::sync::mpsc;
 use tokio::time::{Instant, timeout, timeout_at};
 
 use super::Member;
-use super::messages::{Admission, CallFrame, MAX_FRAME_BYTES, Reply, ReplyFrame, Request, Target};
+use super::messages::{
+    Admission, CallFrame, MAX_FRAME_BYTES, Message, Reply, ReplyFrame, Request, Target,
+};
 use super::types::{LogId, Snapshot, Types, Vote};
 use crate::log::Leader;
 use crate::net::{Stream, split_into_frames};
@@ -51,16 +53,16 @@ impl Member {
         frame: CallFrame,
         replies: mpsc::UnboundedSender<ReplyFrame>,
     ) {
-        let (member, request) = (&self, &frame.request);
+        let (member, message) = (&self, &frame.message);
         let mut must_acknowledge = (frame.calls.iter()).any(|call| call.1.node_id != self.node_id);
         let answer_call = async |(call_id, target): (_, Target)| {
             let reply = if target.node_id == member.node_id {
-                member.answer_call(request, &target).await
+                member.answer_call(message, &target).await
             } else if target.address == member.transport.own_address {
                 None
             } else {
                 let links = &member.transport.router.links;
-                (links.call_directly(target, request.clone(), frame.timeout)).await
+                (links.call_directly(target, message.clone(), frame.timeout)).await
             };
             (call_id, reply)
         };
@@ -78,9 +80,15 @@ impl Member {
     }
 
     /// Returns `None` if the log of the sender or of this node is outdated.
-    async fn answer_call(&self, request: &Request, target: &Target) -> Option<Reply> {
-        let (sender, own) = (target.sender_generations, self.get_generations());
-        self.adopt_generation(sender).ok()?;
+    async fn answer_call(&self, message: &Message, target: &Target) -> Option<Reply> {
+        let Message {
+            sender_generations: sender,
+            request,
+        } = message;
+        let own = &self.get_generations();
+        if !self.try_adopt_generation(sender) {
+            return None;
+        }
         match request {
             // Only a leader that knows the sender's generation may refuse it.
             Request::Announce(..) if own.is_outdated_by(sender) => None,

@@ -48,7 +48,7 @@ impl Survey {
     pub fn decide(&self) -> Decision {
         let own = &self.positions[&self.candidate];
         if self.positions.values().any(|position| {
-            position.is_electing || own.generations.is_outdated_by(position.generations)
+            position.is_electing || own.generations.is_outdated_by(&position.generations)
         }) {
             return Decision::Wait;
         }
@@ -131,6 +131,7 @@ impl Survey {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::Generation;
     use crate::raft::types::{LogId, Vote};
 
     fn create_position(is_confirmed: bool, last_index: Option<u64>) -> Position {
@@ -208,7 +209,7 @@ mod tests {
     fn a_candidate_waits_if_any_voter_knows_of_a_later_generation() {
         let mut positions = vec![create_position(false, Some(5)); 6];
         assert_eq!(decide(6, &positions), Decision::Recover);
-        positions[5].generations.settled = 1;
+        positions[5].generations.settled = Generation::default().create_successor();
         assert_eq!(decide(6, &positions), Decision::Wait);
     }
 

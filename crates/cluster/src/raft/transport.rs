@@ -15,7 +15,7 @@ use tokio::sync::watch;
 use super::admission::Issuer;
 use super::disk::Disk;
 use super::generation::Generations;
-use super::messages::{Reply, Request, Target};
+use super::messages::{Message, Reply, Request, Target};
 use super::router::Router;
 use super::timing::Timing;
 use super::types::{Applied, Snapshot, Types, Vote};
@@ -43,8 +43,14 @@ impl Transport {
             node_id,
             address: address.to_owned(),
             admission: self.issuer.get_admission(node_id),
-            sender_generations: *self.generations.borrow(),
         }
+    }
+
+    pub fn create_message(&self, request: Request) -> Arc<Message> {
+        Arc::new(Message {
+            sender_generations: self.generations.borrow().clone(),
+            request,
+        })
     }
 }
 
@@ -70,16 +76,12 @@ impl Peer {
     async fn call(&self, request: Request, timeout: Duration) -> Option<Reply> {
         let target = self.transport.create_target(self.node_id, &self.address);
         let router = &self.transport.router;
-        match request {
+        let message = self.transport.create_message(request);
+        match message.request {
             Request::Append { .. } | Request::Vote(_) | Request::TransferLeader(_) => {
-                router.call(target, Arc::new(request), timeout).await
+                router.call(target, message, timeout).await
             }
-            _ => {
-                (router
-                    .links
-                    .call_directly(target, Arc::new(request), timeout))
-                .await
-            }
+            _ => router.links.call_directly(target, message, timeout).await,
         }
     }
 

@@ -114,7 +114,7 @@ pub fn run_cluster(command: &ClusterCommand) -> Result<ExitStatus> {
         ClusterCommand::Remove(arguments) => {
             let config = arguments.client.file.load_config()?;
             let generation = (arguments.client.create_client()?).remove_node(arguments.node)?;
-            config.record_change(generation, &[])?;
+            config.record_change(&generation, &[])?;
             print_stdout(&format!("removed node {}", arguments.node))?;
         }
     }
@@ -170,7 +170,7 @@ fn add_nodes(arguments: &AddArguments) -> Result<()> {
     let added_nodes = &config.nodes[first_index..];
     let mut client = arguments.client.create_client()?;
     let generation = client.add_nodes(first_index as NodeId, added_nodes)?;
-    config.record_change(generation, added_nodes)?;
+    config.record_change(&generation, added_nodes)?;
     for (id, node) in config.iter_nodes().skip(first_index) {
         print_stdout(&format!("node {id} is the {role} at {}", node.address))?;
     }

@@ -172,10 +172,10 @@ impl<'a> TestCluster<'a> {
         let role = self.nodes[node].role;
         let arguments = format!("{role} --node {node} --threads 1 {options}");
         let mut command = self.sandbox.create_command(&arguments);
-        command
-            .arg("--data-dir")
-            .arg(&self.nodes[node].data_dir)
-            .stderr(Stdio::null());
+        let data_directory = &self.nodes[node].data_dir;
+        std::fs::create_dir_all(data_directory).unwrap();
+        let log = std::fs::File::create(data_directory.join("node.log")).unwrap();
+        command.arg("--data-dir").arg(data_directory).stderr(log);
         let process = ChildGuard(command.spawn().unwrap());
         self.nodes[node].pid = process.0.id();
         self.processes.push(process);

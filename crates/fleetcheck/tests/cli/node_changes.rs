@@ -149,6 +149,35 @@ fn a_leader_of_restored_machine_images_changes_no_saved_result() {
     assert_history(&mut old_client, &grown.history);
 }
 
+/// The founders make more changes than the cluster has, so only the ids tell the generations apart.
+#[test]
+fn restored_machine_images_that_change_their_nodes_replace_no_current_log() {
+    let sandbox = Sandbox::new(COUNTER);
+    let mut grown = GrownCluster::start(&sandbox);
+    grown.signal_added_nodes(Signal::STOP);
+    grown.restart_founders(&grown.logs_before_addition.clone(), "old");
+    let addresses = ADDED_NODES.map(|node| grown.cluster.nodes[node].address.clone());
+    for address in addresses.chain(["127.0.2.1".to_owned()]) {
+        sandbox.run_command(&format!("cluster add {address} --cluster old"), 0);
+    }
+    let mut old_client = grown.cluster.create_client_in("old");
+    let fork_history = [grown.history[0].clone(), save_run(&mut old_client)];
+
+    grown.signal_added_nodes(Signal::CONT);
+    for node in [FOUNDERS.start, ADDED_NODES.start] {
+        let path = format!("cluster/node-{node}/node.log");
+        wait_until(|| sandbox.read_file(&path).contains("conflicting generation"));
+    }
+    grown.client = grown.cluster.create_client_in("current");
+    grown.history.push(save_run(&mut grown.client));
+    assert_history(&mut grown.client, &grown.history);
+    assert_history(&mut old_client, &fork_history);
+
+    let logs = Vec::from_iter(FOUNDERS.map(|node| copy_log(&grown.cluster, node)));
+    grown.restart_founders(&logs, "current");
+    grown.assert_recovery();
+}
+
 #[test]
 fn a_new_node_replaces_the_leader() {
     let sandbox = Sandbox::new(COUNTER);

@@ -79,6 +79,11 @@ make every current candidate wait. Nothing in the logs shows which side is curre
 by copying the cluster file. The lists grow by about 5 bytes a change, so they travel once in each frame and
 not once for each relayed target.
 
+That fix's test hung in 4 of 82 runs under load. Workers that resumed still took the restored node for their
+leader, joined its scheduler, and then ignored the current leader's epoch, which had the same number. With
+equal run ids too, they could have reported the wrong run's result. So a worker's session also starts with
+its generations. Comparing terms would not do, because the fork can have the same leader in the same term.
+
 A node cannot tell a forked log from one that only missed the change, so both are replaced. The first
 draft fenced by the last committed generation. By reading, that can stop the cluster: followers that
 lag by milliseconds would discard their logs when the leader fails just after the commit. A generation

@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 use super::Member;
 use crate::Generation;
 
-/// What a node knows of the generations. Every request carries it.
+/// What a node knows of the generations. Every request and every worker's session carries it.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Generations {
     /// The generation of the last membership in the node's log.

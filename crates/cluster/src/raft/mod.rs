@@ -35,8 +35,7 @@ use tokio::sync::{Notify, watch};
 
 use self::admission::{Gate, Issuer};
 use self::disk::Disk;
-use self::generation::Generations;
-pub use self::generation::OutdatedLog;
+pub use self::generation::{Generations, OutdatedLog};
 use self::leadership::Leadership;
 use self::link::Links;
 use self::log_store::LogStore;

@@ -1,6 +1,7 @@
 //! The scheduler of one term, with its sessions.
 
 use std::collections::HashMap;
+use std::io;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -17,7 +18,7 @@ use super::records::{create_command, create_record};
 use crate::NodeId;
 use crate::log::Leader;
 use crate::net::{MessageSender, Stream, create_message_queue, split_into_frames};
-use crate::raft::Member;
+use crate::raft::{Generations, Member};
 use crate::worker::MAX_FRAME_BYTES;
 
 pub struct Term {
@@ -106,11 +107,20 @@ impl Term {
 
     pub async fn run_session(&self, stream: Stream) {
         let (mut reader, writer) = split_into_frames(stream, MAX_FRAME_BYTES);
-        let Ok(Ok(WorkerMessage::Hello(hello))) =
-            timeout(HELLO_TIMEOUT, reader.receive_message()).await
+        let receive_hello = async {
+            let generations: Generations = reader.receive_message().await?;
+            io::Result::Ok((generations, reader.receive_message().await?))
+        };
+        let Ok(Ok((generations, WorkerMessage::Hello(hello)))) =
+            timeout(HELLO_TIMEOUT, receive_hello).await
         else {
             return tracing::debug!("closed a session that did not start with a hello message");
         };
+        // An outdated log repeats run ids and epochs, and its leader may have the same address.
+        let own = self.log.get_generations();
+        if own.is_outdated_by(&generations) || generations.is_outdated_by(&own) {
+            return tracing::debug!(?generations, "closed a session of another generation");
+        }
         let (worker, (sender, queue)) = (hello.peer.id, create_message_queue());
         let generation = self.handle_input(|state, now| {
             state.last_generation += 1;

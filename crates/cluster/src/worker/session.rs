@@ -51,6 +51,10 @@ async fn run_session(driver: &Arc<Driver>, leader: &Leader) -> io::Result<()> {
         .network
         .connect(&leader.address, Service::Scheduler);
     let stream = tokio::time::timeout(CONNECT_TIMEOUT, connection).await??;
+    let (reader, mut writer) = split_into_frames(stream, MAX_FRAME_BYTES);
+    writer
+        .send_message(&driver.context.log.get_generations())
+        .await?;
     let (sender, queue) = create_message_queue();
     driver.handle_input(|state, now| {
         state.session = Some(sender);
@@ -59,6 +63,6 @@ async fn run_session(driver: &Arc<Driver>, leader: &Leader) -> io::Result<()> {
     let handle_message = |message| {
         driver.handle_input(|state, now| state.machine.handle_leader_message(now, message));
     };
-    let connection = ready(Ok(split_into_frames(stream, MAX_FRAME_BYTES)));
+    let connection = ready(Ok((reader, writer)));
     Err(queue.exchange_messages(connection, handle_message).await)
 }

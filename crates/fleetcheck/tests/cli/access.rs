@@ -7,7 +7,7 @@ use crate::local_cluster::TestCluster;
 use crate::support::{COUNTER, Sandbox, assert_contains, wait_until};
 
 /// A valid frame of the log service: a survey of node 0 with a timeout of one second.
-const SURVEY_FRAME: [u8; 15] = [0, 0, 0, 11, 5, 0, 1, 0, 0, 0, 0, 0, 0, 1, 0];
+const SURVEY_FRAME: [u8; 15] = [0, 0, 0, 11, 0, 0, 5, 0, 1, 0, 0, 0, 0, 1, 0];
 
 /// Sends `bytes`, and asserts that the node closes the connection without an answer.
 async fn assert_closed(mut stream: Stream, bytes: &[u8]) {

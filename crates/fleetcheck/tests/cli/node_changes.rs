@@ -172,6 +172,8 @@ fn restored_machine_images_that_change_their_nodes_replace_no_current_log() {
     grown.history.push(save_run(&mut grown.client));
     assert_history(&mut grown.client, &grown.history);
     assert_history(&mut old_client, &fork_history);
+    let workers = old_client.get_status().unwrap().live.workers;
+    assert_eq!(workers.len(), 1, "a current worker joined the founders");
 
     let logs = Vec::from_iter(FOUNDERS.map(|node| copy_log(&grown.cluster, node)));
     grown.restart_founders(&logs, "current");

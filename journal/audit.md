@@ -49,6 +49,8 @@ active when a fault was injected.
 | 54aafd8 | 0 to 29 | `full-disk`; 81 node exits, and 8 runs out of disk space | 1,245 | 96 | 0 |
 | 54aafd8 | 4 to 9 | `late-phases`; 23 faults in liveness, 13 in a counterexample search | 210 | 19 | 0 |
 | 54aafd8 | 0 to 3 | `checkpoints`; stopped there for lack of time | | | 0 |
+| 2dd1913 | 0 to 19 | Defaults | 361 | 61 | 0 |
+| 2dd1913 | 0 to 11 | `membership` | 595 | 62 | 0 |
 
 Apart from finding 6, no history had a wrong verdict, count, digest or schedule, a lost result, or a
 schedule that did not replay. Two more `full-disk` seeds at b6cc3b8 ended a 64 MiB run as out of disk
@@ -101,6 +103,11 @@ reason. The fourth history was meant to damage segments, but found none (finding
 6. **Founders with disks from before `cluster add` elected a stale leader.** Cut off from the others,
    they answered clients, lacked saved results and reused run ids. The case was known and documented;
    the `membership` scenario was written to detect it, and did in 10 of 16 seeds. Fixed in dc26067.
+7. **A client with the old cluster file reported another model's verdict.** Its `check` submitted run N
+   to the leader of restored machine images. When those nodes rejoined, it reconnected to the current
+   leader and printed that cluster's run N. A minimal script made a defective model "verified" with
+   exit code 0. A running `wait` did the same, and one `check` exited with code 2, "the log has no
+   run 6". Found at 2dd1913, and not fixed yet.
 
 Not a violation of the checked promises: after a coordinator returned, a worker kept leading for 10 to
 15 s on an idle cluster, and for 30 to 70 s on the busy separate machines. b7a1d46 changed the handover;
@@ -112,6 +119,32 @@ At 107b430: restoring every result from one `log.redb`, of a coordinator and of 
 a restart of all six nodes with five (1 s), with four (21 s) and not with three; the refusal of a damaged
 log; and an equal digest after SIGTERM and a repeated command on one machine.
 
+### Restored machine images and a client with the old file
+
+At 2dd1913, 60 randomized trials ran on a release build on loopback. Each changed the membership 2 to 6
+times after it took the images, and then restored up to a third of the members, with the old cluster file
+and an old or empty log. A partition (38 trials) or a pause (22) separated them from the others, and a client
+with the old file submitted other models. After the reconnection, up to three restarts hit the leader,
+another current node or all of them. The documented repair followed in 45 trials, including all with
+conflicting generations. In the other 15, the nodes had to rejoin without it.
+
+| Coverage | Trials |
+|---|---|
+| Removed nodes ran again | 27 |
+| The restored nodes accepted a run; the others had wiped disks and accepted none within 32 s | 50 |
+| Both sides had a long run with the same id at the reconnection | 48 |
+| The old client made fewer, as many and more changes than the real cluster, with the same and other addresses | 11, 9 and 6 |
+
+| Check | Outcome |
+|---|---|
+| Results are unchanged for a client with the current file | All 1,133 reads |
+| Every run of the current cluster ends, with its own model's fault-free result | All 438 runs |
+| Every member catches up, and votes if its role does | All 60 trials |
+| Results that the restored nodes saved while cut off equal the fault-free ones | All 141 runs |
+| A `check` of the old client that spans the reconnection reports no other model's result | Failed in 16 of 50 trials (finding 7), none with conflicting generations |
+
+Ten earlier trials passed. Their long runs were shorter, and none exposed finding 7.
+
 ## Limits of the audit
 
 - A first trial reported nodes that ended with SIGHUP. The cause was the audit's own shell, which
@@ -121,5 +154,6 @@ log; and an equal digest after SIGTERM and a repeated command on one machine.
   On an idle machine, a seed with many worker threads ends its runs within 12 s, and misses them too.
 - A seed does not fix the timing, so one passing repeat of a failed seed proves little.
 - Clock skew ran only on separate machines, and membership changes only on one.
-- Every client has the current cluster file. The case of `docs/operations.md` in which a client with an
-  old file reaches restored machine images is not audited.
+- In a campaign, every client has the current cluster file. A client with an old file was audited only
+  by the script above, which is not in the repository: on one machine, without one-way partitions, and
+  without `cancel`.

@@ -79,6 +79,9 @@ Collecting one thread at a time under a debugger showed who held the memory.
 | The network thread cached 8.5 MiB, which only it can release. | It collects when it parks, after a search has asked for memory. | Up to 42 MiB, over about 330 runs |
 | A long-lived block of 64 to 512 KiB, such as a connection's buffer, keeps a page of 4 MiB resident. | `.cargo/config.toml` builds mimalloc without such pages. | Up to 29 MiB, over about 330 runs |
 
-Each figure is one trial on 3 workers, and the effect of these changes on speed was not measured. `cargo install --git` does not read that configuration, so its workers can keep
+Each figure is one trial on 3 workers. The last two changes together cost no measurable time: four alternating
+runs of `medium`, `large`, `top-spin` and `typical` on 32 threads took 15.3 to 16.6 s before and 15.7 to 16.5 s
+after. They also lowered the peaks, `medium` from about 800 to 465 MiB and `large` from 4,200 to 3,600.
+`cargo install --git` does not read that configuration, so its workers can keep
 the larger amount. Leaving file pages out of the measurement was rejected, because the resident size could then exceed
 the limit.

@@ -107,7 +107,7 @@ reason. The fourth history was meant to damage segments, but found none (finding
    to the leader of restored machine images. When those nodes rejoined, it reconnected to the current
    leader and printed that cluster's run N. A minimal script made a defective model "verified" with
    exit code 0. A running `wait` did the same, and one `check` exited with code 2, "the log has no
-   run 6". Found at 2dd1913, and not fixed yet.
+   run 6". Found at 2dd1913, and fixed by run handles (`journal/restarted-members.md`).
 
 Not a violation of the checked promises: after a coordinator returned, a worker kept leading for 10 to
 15 s on an idle cluster, and for 30 to 70 s on the busy separate machines. b7a1d46 changed the handover;

@@ -84,6 +84,12 @@ leader, joined its scheduler, and then ignored the current leader's epoch, which
 equal run ids too, they could have reported the wrong run's result. So a worker's session also starts with
 its generations. Comparing terms would not do, because the fork can have the same leader in the same term.
 
+A fork also assigns run ids again. The audit showed a waiting `check` that moved from the fork to the current
+leader, and printed another model's "verified". Clients now name a run by a handle: its id and a checksum of
+its key. Refusing clients with an old file would have failed every `wait` between `cluster add` and the copying
+of the file. Ids from the clock would be unique too, but 13 digits long. A bare id that a user copies from the
+fork can still select another run.
+
 A node cannot tell a forked log from one that only missed the change, so both are replaced. The first
 draft fenced by the last committed generation. By reading, that can stop the cluster: followers that
 lag by milliseconds would discard their logs when the leader fails just after the commit. A generation

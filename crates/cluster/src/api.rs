@@ -8,7 +8,7 @@ use fleetcheck_protocol::status::LiveStatus;
 use serde::{Deserialize, Serialize};
 
 use crate::config::{NodeConfig, Role, VoterPolicy};
-use crate::log::{Leader, Run, RunSummary, Submission};
+use crate::log::{Leader, Run, RunHandle, RunSummary, Submission};
 use crate::{Generation, NodeId, RunId};
 
 /// The limit on a request, and so on a model, in MiB.
@@ -28,10 +28,10 @@ pub(crate) enum Request {
     Submit(Arc<Submission>),
     /// Waits for the end of the run, but for no longer than `wait`.
     GetRun {
-        id: RunId,
+        run: RunHandle,
         wait: Duration,
     },
-    Cancel(RunId),
+    Cancel(RunHandle),
     ListRuns {
         max_count: usize,
     },
@@ -49,6 +49,8 @@ pub(crate) enum Response {
     /// The node leads a log that lacks the client's generation.
     OutdatedLeader,
     Refused(String),
+    /// No run has both the id and the checksum of the handle.
+    LostRun(RunHandle),
     Submitted(RunId),
     Run(Box<RunStatus>),
     Runs(Vec<RunSummary>),

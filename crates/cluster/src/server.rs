@@ -10,11 +10,12 @@ use std::time::Duration;
 use fleetcheck_protocol::status::LiveStatus;
 use tokio::time::timeout;
 
-use crate::RunId;
 use crate::api::{
     ClusterStatus, LOCATE_WAIT, MAX_REQUEST_MIB, MAX_RESPONSE_BYTES, Request, Response, RunStatus,
 };
-use crate::log::{Command, LogState, ProposeError, Rejection, Run, Submission, get_unix_time_ms};
+use crate::log::{
+    Command, LogState, ProposeError, Rejection, Run, RunHandle, Submission, get_unix_time_ms,
+};
 use crate::net::{Stream, split_into_frames};
 use crate::raft::Member;
 use crate::scheduler::Scheduler;
@@ -26,7 +27,7 @@ pub enum RequestError {
     #[error(transparent)]
     Log(#[from] ProposeError),
     #[error("the log has no run {0}")]
-    UnknownRun(RunId),
+    UnknownRun(RunHandle),
     #[error("{0}")]
     Invalid(String),
     #[error(transparent)]
@@ -51,6 +52,9 @@ impl Server {
                     leader_address: (self.member.watch_leader().borrow().clone())
                         .map(|leader| leader.address),
                 },
+                Err(RequestError::UnknownRun(run)) if run.key_checksum.is_some() => {
+                    Response::LostRun(run)
+                }
                 Err(RequestError::Storage(error)) => return Err(error),
                 Err(error) => Response::Refused(error.to_string()),
             };
@@ -86,9 +90,14 @@ impl Server {
                     self.member.propose_command(command).await?,
                 ))
             }
-            Request::GetRun { id, wait } => self.wait_for_run(id, wait.min(IDLE_TIMEOUT)).await,
+            Request::GetRun { run, wait } => self.wait_for_run(run, wait.min(IDLE_TIMEOUT)).await,
             Request::Cancel(run) => {
-                match self.member.propose_command(Command::Cancel { run }).await {
+                self.wait_for_run(run, Duration::ZERO).await?;
+                match self
+                    .member
+                    .propose_command(Command::Cancel { run: run.id })
+                    .await
+                {
                     Ok(_) | Err(ProposeError::Rejected(Rejection::InactiveRun(_))) => {
                         self.get_run(run)
                     }
@@ -112,9 +121,10 @@ impl Server {
         self.member.watch_state().borrow().clone()
     }
 
-    fn get_run(&self, id: RunId) -> Result<Response, RequestError> {
-        let run = (self.member).read_store(|store| store.find_run(&self.get_state(), id))?;
-        let run = run.ok_or(RequestError::UnknownRun(id))?;
+    fn get_run(&self, handle: RunHandle) -> Result<Response, RequestError> {
+        let run = (self.member).read_store(|store| store.find_run(&self.get_state(), handle.id))?;
+        let run =
+            (run.filter(|run| handle.matches(run))).ok_or(RequestError::UnknownRun(handle))?;
         let live = match run.outcome {
             None => self.scheduler.get_status(),
             Some(_) => LiveStatus::default(),
@@ -122,10 +132,10 @@ impl Server {
         Ok(Response::Run(Box::new(RunStatus { run, live })))
     }
 
-    async fn wait_for_run(&self, id: RunId, wait: Duration) -> Result<Response, RequestError> {
+    async fn wait_for_run(&self, run: RunHandle, wait: Duration) -> Result<Response, RequestError> {
         let mut state = self.member.watch_state();
         let has_ended = |state: &Arc<LogState>| {
-            (1..=state.last_run_id).contains(&id) && state.get_run(id).is_none()
+            (1..=state.last_run_id).contains(&run.id) && state.get_run(run.id).is_none()
         };
         let confirm_leadership = async {
             tokio::time::sleep(wait).await;
@@ -136,7 +146,7 @@ impl Server {
             Ok(()) = async { state.wait_for(has_ended).await.map(drop) } => {}
             result = confirm_leadership => result?,
         }
-        self.get_run(id)
+        self.get_run(run)
     }
 
     async fn list_runs(&self, max_count: usize) -> Result<Response, RequestError> {

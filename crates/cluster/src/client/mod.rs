@@ -11,9 +11,9 @@ use tokio::time::{Instant, timeout_at};
 use self::session::Session;
 use crate::api::{ClusterStatus, MAX_REQUEST_MIB, Request, Response, RunStatus};
 use crate::config::{ClusterConfig, NodeConfig};
-use crate::log::{RunSummary, Submission};
+use crate::log::{RunHandle, RunSummary, Submission};
 use crate::net::{Network, Principal};
-use crate::{Generation, NodeId, RunId};
+use crate::{Generation, NodeId};
 
 pub const DEFAULT_TIMEOUT: Duration = Duration::from_secs(30);
 
@@ -25,6 +25,11 @@ pub enum ClientError {
     /// The request is invalid, and had no effect.
     #[error("{0}")]
     Refused(String),
+    #[error(
+        "the leader's log has no run {0}; if nodes were restored from an old copy, use the current \
+         cluster file and submit the run again"
+    )]
+    LostRun(RunHandle),
 }
 
 pub struct Client {
@@ -55,26 +60,31 @@ impl Client {
     }
 
     /// Creates a run, or returns the run that already has the key of `submission`.
-    pub fn submit_run(&mut self, submission: &Submission) -> Result<RunId, ClientError> {
+    pub fn submit_run(&mut self, submission: &Submission) -> Result<RunHandle, ClientError> {
         let request = Request::Submit(Arc::new(submission.clone()));
         if !postcard::to_stdvec(&request).is_ok_and(|bytes| bytes.len() <= MAX_REQUEST_MIB << 20) {
             let message = format!("the submission exceeds the limit of {MAX_REQUEST_MIB} MiB");
             return Err(ClientError::Refused(message));
         }
-        self.call(request, |response| match response {
+        let id = self.call(request, |response| match response {
             Response::Submitted(id) => Some(id),
             _ => None,
-        })
+        })?;
+        Ok(RunHandle::new(id, &submission.key))
     }
 
     /// Returns the run as soon as it has ended, or else after `wait`.
-    pub fn wait_for_run(&mut self, id: RunId, wait: Duration) -> Result<RunStatus, ClientError> {
-        self.call(Request::GetRun { id, wait }, extract_run)
+    pub fn wait_for_run(
+        &mut self,
+        run: RunHandle,
+        wait: Duration,
+    ) -> Result<RunStatus, ClientError> {
+        self.call(Request::GetRun { run, wait }, extract_run)
     }
 
     /// Ends the run unless it has ended already, and returns it.
-    pub fn cancel_run(&mut self, id: RunId) -> Result<RunStatus, ClientError> {
-        self.call(Request::Cancel(id), extract_run)
+    pub fn cancel_run(&mut self, run: RunHandle) -> Result<RunStatus, ClientError> {
+        self.call(Request::Cancel(run), extract_run)
     }
 
     /// Returns the last `max_count` runs, newest first.

@@ -73,6 +73,7 @@ impl Session {
             };
             match timeout(wait + attempt_timeout, leader.call(request)).await {
                 Ok(Ok(Response::Refused(message))) => return Err(ClientError::Refused(message)),
+                Ok(Ok(Response::LostRun(run))) => return Err(ClientError::LostRun(run)),
                 Ok(Ok(response)) => {
                     if let Some(value) = extract(response) {
                         self.leader = Some(leader);

@@ -1,10 +1,12 @@
 //! The replicated log, which holds the runs and their results.
 
+mod handle;
 mod run;
 mod state;
 
 use serde::{Deserialize, Serialize};
 
+pub use handle::RunHandle;
 pub use run::*;
 pub use state::*;
 

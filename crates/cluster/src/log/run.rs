@@ -9,6 +9,7 @@ use fleetcheck_job::{JobError, RunResult, RunSpec, Verdict};
 use fleetcheck_protocol::ClusterOptions;
 use serde::{Deserialize, Serialize};
 
+use super::RunHandle;
 use crate::{NodeId, RunId};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -142,6 +143,10 @@ impl Run {
         };
         result.run_id = Some(self.id);
         Ok(result)
+    }
+
+    pub fn get_handle(&self) -> RunHandle {
+        RunHandle::new(self.id, &self.submission.key)
     }
 
     pub fn create_summary(&self) -> RunSummary {

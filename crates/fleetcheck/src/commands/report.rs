@@ -31,7 +31,7 @@ pub fn run_report(arguments: &ReportArguments) -> Result<ExitStatus> {
     let result = run.load_result(log)?;
     let mut inputs = vec![Path::new(&result.model_file)];
     let source = match run {
-        RunReference::Id(_) => ScheduleSource::Log(log),
+        RunReference::Handle(_) => ScheduleSource::Log(log),
         RunReference::File(path) => {
             inputs.push(path);
             ScheduleSource::ResultFile(path)

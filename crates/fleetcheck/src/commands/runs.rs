@@ -2,9 +2,8 @@
 
 use anyhow::{Context, Result};
 use clap::Args;
-use fleetcheck_cluster::RunId;
 use fleetcheck_cluster::local::LocalLog;
-use fleetcheck_cluster::log::RunSummary;
+use fleetcheck_cluster::log::{RunHandle, RunSummary};
 use fleetcheck_job::RunResult;
 use fleetcheck_protocol::status::LiveStatus;
 use serde_json::json;
@@ -42,8 +41,8 @@ The exit code is that of `check`, so it is 3 until the run has ended.
 Example:
   fleetcheck status 12 --cluster cluster.toml")]
 pub struct StatusArguments {
-    /// The id of the run [default: the last run]
-    run: Option<RunId>,
+    /// The handle or id of the run [default: the last run]
+    run: Option<RunHandle>,
     #[command(flatten)]
     query: QueryArguments,
 }
@@ -51,8 +50,8 @@ pub struct StatusArguments {
 #[derive(Args, Debug)]
 #[command(after_help = "Example:\n  fleetcheck cancel 12 --cluster cluster.toml")]
 pub struct CancelArguments {
-    /// The id of the run
-    run: RunId,
+    /// The handle or id of the run
+    run: RunHandle,
     #[command(flatten)]
     client: ClientArguments,
     /// Print one JSON object
@@ -107,23 +106,23 @@ pub fn run_submit(arguments: &SubmitArguments) -> Result<ExitStatus> {
         submission.key.clone_from(key);
     }
     let mut client = arguments.client.create_client()?;
-    let id = client
+    let handle = client
         .submit_run(&submission)
         .with_context(|| format!("cannot submit the run with --key {}", submission.key))?;
-    let receipt = json!({"run_id": id, "key": submission.key});
-    print_value(receipt, arguments.json, |_| id.to_string())?;
+    let receipt = json!({"handle": handle.to_string(), "run_id": handle.id, "key": submission.key});
+    print_value(receipt, arguments.json, |_| handle.to_string())?;
     Ok(ExitStatus::Success)
 }
 
 /// Exits with the code of the run's verdict, which is `incomplete` until the run has ended.
 pub fn run_status(arguments: &StatusArguments) -> Result<ExitStatus> {
     let query = &arguments.query;
-    let id = match arguments.run {
-        Some(id) => id,
-        None => (query.list_runs(1)?.first().map(|run| run.id))
+    let handle = match arguments.run {
+        Some(handle) => handle,
+        None => (query.list_runs(1)?.first().map(|run| run.id.into()))
             .context(CommandError::Invalid("the log has no runs".to_owned()))?,
     };
-    let status = load_run(id, &query.log, query.timeout.timeout)?;
+    let status = load_run(handle, &query.log, query.timeout.timeout)?;
     let result = status.run.get_result()?;
     let report = StatusReport {
         result: &result,

@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use anyhow::Result;
 use clap::Args;
-use fleetcheck_cluster::RunId;
 use fleetcheck_cluster::client::DEFAULT_TIMEOUT;
+use fleetcheck_cluster::log::RunHandle;
 
 use crate::arguments::LogArguments;
 use crate::exit::ExitStatus;
@@ -21,8 +21,8 @@ The exit code is that of `check`.
 Example:
   fleetcheck wait 12 --cluster cluster.toml --timeout 1h --report run.html")]
 pub struct WaitArguments {
-    /// The id that `submit` printed
-    run: RunId,
+    /// The handle that `submit` printed, or the id of the run
+    run: RunHandle,
     /// Report the run as incomplete after this time, such as 90s; the run continues
     #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
     timeout: Option<Duration>,
@@ -43,7 +43,7 @@ pub fn run_wait(arguments: &WaitArguments) -> Result<ExitStatus> {
     let result = match &log.cluster {
         Some(file) => RunFollower::Remote(&mut connect_client(file, DEFAULT_TIMEOUT)?, file)
             .wait_for_result(*run, &StopCondition::new(*timeout)?)?,
-        None => RunReference::Id(*run).load_result(log)?,
+        None => RunReference::Handle(*run).load_result(log)?,
     };
     // Only the result names the model.
     output.validate_paths(&log.list_inputs([Path::new(&result.model_file)])?)?;

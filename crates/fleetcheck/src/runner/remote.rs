@@ -4,11 +4,10 @@ use std::path::Path;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
-use fleetcheck_cluster::RunId;
 use fleetcheck_cluster::client::{Client, ClientError, DEFAULT_TIMEOUT};
 use fleetcheck_cluster::config::ClusterConfig;
 use fleetcheck_cluster::launcher::LocalCluster;
-use fleetcheck_cluster::log::{Run, Submission};
+use fleetcheck_cluster::log::{Run, RunHandle, Submission};
 use fleetcheck_job::RunResult;
 
 use super::{StopCondition, StopReason};
@@ -53,19 +52,19 @@ impl RunFollower<'_> {
             |reason| RunResult::create_incomplete(&submission.spec, &[], reason);
         // A running cluster that does not answer at all is more likely misconfigured than electing.
         let timeout = matches!(self, Self::Remote(..)).then_some(DEFAULT_TIMEOUT);
-        let run_id =
+        let handle =
             match self.retry_request(stop, timeout, |client| client.submit_run(submission))? {
-                Ok(run_id) => run_id,
+                Ok(handle) => handle,
                 Err(reason) => return Ok(create_incomplete(reason)),
             };
-        let (run, reason) = self.follow_run(run_id, stop)?;
+        let (run, reason) = self.follow_run(handle, stop)?;
         if let Self::Remote(client, file) = self
-            && reason.is_some()
+            && let Some(stop_reason) = stop.get_reason().filter(|_| reason.is_some())
         {
-            if stop.get_reason() != Some(StopReason::Deadline) {
-                print_continuation(run_id, file);
-            } else if let Err(error) = client.cancel_run(run_id) {
-                print_stderr(&format!("Run {run_id} may still be active: {error}"));
+            if stop_reason != StopReason::Deadline {
+                print_continuation(handle, file);
+            } else if let Err(error) = client.cancel_run(handle) {
+                print_stderr(&format!("Run {handle} may still be active: {error}"));
             }
         }
         match run {
@@ -75,8 +74,12 @@ impl RunFollower<'_> {
     }
 
     /// Waits for the result of a submitted run. The run continues if `stop` applies first.
-    pub fn wait_for_result(&mut self, run_id: RunId, stop: &StopCondition) -> Result<RunResult> {
-        match self.follow_run(run_id, stop)? {
+    pub fn wait_for_result(
+        &mut self,
+        handle: RunHandle,
+        stop: &StopCondition,
+    ) -> Result<RunResult> {
+        match self.follow_run(handle, stop)? {
             (Some(run), reason) => create_result(&run, reason),
             (None, reason) => Err(CommandError::Incomplete(reason.unwrap_or_default()).into()),
         }
@@ -86,13 +89,13 @@ impl RunFollower<'_> {
     /// sent and, if the run has not ended, the reason to stop waiting.
     fn follow_run(
         &mut self,
-        run_id: RunId,
+        mut handle: RunHandle,
         stop: &StopCondition,
     ) -> Result<(Option<Run>, Option<String>)> {
         let mut display = ProgressDisplay::new();
         let mut last_run = None;
         loop {
-            let request = |client: &mut Client| client.wait_for_run(run_id, STATUS_WAIT);
+            let request = |client: &mut Client| client.wait_for_run(handle, STATUS_WAIT);
             let status = match self.retry_request(stop, None, request)? {
                 Ok(status) => status,
                 Err(reason) => return Ok((last_run, Some(reason))),
@@ -103,6 +106,7 @@ impl RunFollower<'_> {
             if let Some(reason) = self.find_stop_reason(stop) {
                 return Ok((Some(status.run), Some(reason)));
             }
+            handle = status.run.get_handle();
             let (progress, cluster) = summarize_run(&status.run, &status.live);
             display.update(&progress, Some(&cluster));
             last_run = Some(status.run);
@@ -123,6 +127,7 @@ impl RunFollower<'_> {
             let detail = match request(self.get_client()) {
                 Ok(response) => return Ok(Ok(response)),
                 Err(ClientError::Unavailable { detail, .. }) => detail,
+                Err(error @ ClientError::LostRun(_)) => return Ok(Err(error.to_string())),
                 Err(error) => return Err(error.into()),
             };
             let elapsed = start_time.elapsed();
@@ -158,9 +163,9 @@ impl RunFollower<'_> {
     }
 }
 
-fn print_continuation(run_id: RunId, file: &Path) {
-    let run_id = run_id.to_string();
-    let arguments = [run_id.as_ref(), "--cluster".as_ref(), file];
+fn print_continuation(handle: RunHandle, file: &Path) {
+    let handle = handle.to_string();
+    let arguments = [handle.as_ref(), "--cluster".as_ref(), file];
     let [wait, cancel] = ["wait", "cancel"].map(|name| format_command(name, arguments));
     print_stderr(&format!(
         "The run continues on the cluster. Use one of:\n  {wait}\n  {cancel}"

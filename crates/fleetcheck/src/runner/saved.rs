@@ -5,10 +5,10 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use fleetcheck_cluster::RunId;
 use fleetcheck_cluster::api::RunStatus;
 use fleetcheck_cluster::client::DEFAULT_TIMEOUT;
 use fleetcheck_cluster::local::LocalLog;
+use fleetcheck_cluster::log::RunHandle;
 use fleetcheck_job::{RunResult, check_format_version};
 
 use super::connect_client;
@@ -16,17 +16,18 @@ use crate::arguments::LogArguments;
 use crate::exit::CommandError;
 use crate::files::read_text_file;
 
-/// Returns run `run_id` of `log`. `timeout` limits the wait for the leader of a cluster.
-pub fn load_run(run_id: RunId, log: &LogArguments, timeout: Duration) -> Result<RunStatus> {
+/// Returns the run of `log` that `handle` names. `timeout` limits the wait for the leader of a cluster.
+pub fn load_run(handle: RunHandle, log: &LogArguments, timeout: Duration) -> Result<RunStatus> {
     if let Some(file) = &log.cluster {
-        return Ok(connect_client(file, timeout)?.wait_for_run(run_id, Duration::ZERO)?);
+        return Ok(connect_client(file, timeout)?.wait_for_run(handle, Duration::ZERO)?);
     }
     let directory = log.get_data_directory()?;
     let run = LocalLog::new(&directory)
-        .get_run(run_id)?
+        .get_run(handle.id)?
+        .filter(|run| handle.matches(run))
         .with_context(|| {
             CommandError::Invalid(format!(
-                "the log in {} has no run {run_id}",
+                "the log in {} has no run {handle}",
                 directory.display()
             ))
         })?;
@@ -39,22 +40,24 @@ pub fn load_run(run_id: RunId, log: &LogArguments, timeout: Duration) -> Result<
 /// A saved run as the user names it.
 #[derive(Clone, Debug)]
 pub enum RunReference {
-    Id(RunId),
+    Handle(RunHandle),
     /// A file with the output of `--json`.
     File(PathBuf),
 }
 
 impl From<OsString> for RunReference {
     fn from(text: OsString) -> Self {
-        let run_id = text.to_str().and_then(|text| text.parse().ok());
-        run_id.map_or_else(|| Self::File(text.into()), Self::Id)
+        let handle = text.to_str().and_then(|text| text.parse().ok());
+        handle.map_or_else(|| Self::File(text.into()), Self::Handle)
     }
 }
 
 impl RunReference {
     pub fn load_result(&self, log: &LogArguments) -> Result<RunResult> {
         match self {
-            Self::Id(run_id) => Ok(load_run(*run_id, log, DEFAULT_TIMEOUT)?.run.get_result()?),
+            Self::Handle(handle) => {
+                Ok(load_run(*handle, log, DEFAULT_TIMEOUT)?.run.get_result()?)
+            }
             Self::File(path) => parse_result(&read_text_file(path)?).with_context(|| {
                 let path = path.display();
                 CommandError::Invalid(format!("{path} does not hold the result of a run"))

@@ -46,7 +46,7 @@ fn a_run_that_is_killed_while_it_writes_checkpoints_resumes_on_fewer_workers() {
     spec.options.tuning.checkpoint_interval_ms = Some(0);
     let mut cluster = TestCluster::start(&sandbox, 4);
     let submission = Submission::new(spec);
-    let run = cluster.create_client().submit_run(&submission).unwrap();
+    let run = cluster.create_client().submit_run(&submission).unwrap().id;
     cluster.step_run_until(6, |run| {
         run.progress.depth >= 15 && run.progress.disk_bytes > 0
     });

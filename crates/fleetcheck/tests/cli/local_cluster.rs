@@ -9,6 +9,7 @@ use fleetcheck_cluster::api::ClusterStatus;
 use fleetcheck_cluster::client::Client;
 use fleetcheck_cluster::config::{ClusterConfig, Role};
 use fleetcheck_cluster::launcher::LaunchedNode;
+use fleetcheck_cluster::log::RunHandle;
 use fleetcheck_protocol::status::{EventKind, EvictionCause, RunStatus, WorkerState};
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
@@ -70,7 +71,7 @@ impl<'a> TestCluster<'a> {
             &format!("submit model.m --full-width {options} {CLUSTER}"),
             0,
         );
-        output.stdout.trim().parse().unwrap()
+        output.stdout.trim().parse::<RunHandle>().unwrap().id
     }
 
     #[track_caller]

@@ -180,6 +180,37 @@ fn restored_machine_images_that_change_their_nodes_replace_no_current_log() {
     grown.assert_recovery();
 }
 
+/// The founders assign id 2 again, and the current log has a verified run 2.
+#[test]
+fn a_client_of_restored_machine_images_never_gets_the_verdict_of_another_run() {
+    let sandbox = Sandbox::new(COUNTER);
+    let mut grown = GrownCluster::start(&sandbox);
+    grown.signal_added_nodes(Signal::STOP);
+    grown.restart_founders(&grown.logs_before_addition.clone(), "old");
+    // Without their only worker, the founders cannot finish a run.
+    grown.cluster.kill_node(3);
+    let mut old_client = grown.cluster.create_client_in("old");
+    let handle = std::thread::scope(|scope| {
+        let check = scope.spawn(|| sandbox.run_command("check model.m --cluster old", 3));
+        wait_until(|| old_client.list_runs(9).is_ok_and(|runs| runs.len() == 2));
+        let handle = sandbox
+            .run_command("submit model.m --cluster old", 0)
+            .stdout;
+        grown.signal_added_nodes(Signal::CONT);
+        assert_contains(&check.join().unwrap().stdout, "log has no run 2-");
+        handle
+    });
+
+    grown.client = grown.cluster.create_client_in("current");
+    let run = save_run(&mut grown.client);
+    assert!(handle.starts_with(&format!("{}-", run.id)));
+    for command in ["wait", "status", "cancel", "report"] {
+        let output = sandbox.run_command(&format!("{command} {handle} --cluster old"), 3);
+        assert_contains(&output.stderr, "log has no run 3-");
+    }
+    sandbox.run_command(&format!("wait {} --cluster old", run.get_handle()), 0);
+}
+
 #[test]
 fn a_new_node_replaces_the_leader() {
     let sandbox = Sandbox::new(COUNTER);

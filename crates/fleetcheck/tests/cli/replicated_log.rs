@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use fleetcheck_cluster::client::Client;
-use fleetcheck_cluster::log::{Run, RunPhase, Submission};
+use fleetcheck_cluster::log::{Run, RunHandle, RunPhase, Submission};
 use fleetcheck_job::RunSpec;
 use rand::rngs::StdRng;
 use rand::seq::IteratorRandom;
@@ -24,10 +24,10 @@ fn create_waiting_submission() -> Submission {
     submission
 }
 
-fn wait_for_end(client: &mut Client, id: u64) -> Run {
+fn wait_for_end(client: &mut Client, handle: RunHandle) -> Run {
     let mut run = None;
     wait_until(|| {
-        let status = client.wait_for_run(id, Duration::from_secs(1)).unwrap();
+        let status = client.wait_for_run(handle, Duration::from_secs(1)).unwrap();
         run.insert(status.run).outcome.is_some()
     });
     run.unwrap()
@@ -35,8 +35,8 @@ fn wait_for_end(client: &mut Client, id: u64) -> Run {
 
 /// Saves a verified run, and returns it.
 pub fn save_run(client: &mut Client) -> Run {
-    let id = client.submit_run(&create_submission()).unwrap();
-    let run = wait_for_end(client, id);
+    let handle = client.submit_run(&create_submission()).unwrap();
+    let run = wait_for_end(client, handle);
     assert_eq!(run.get_phase(), RunPhase::Verified);
     run
 }
@@ -46,10 +46,16 @@ pub fn save_run(client: &mut Client) -> Run {
 pub fn assert_history(client: &mut Client, expected: &[Run]) {
     for run in expected {
         assert_eq!(
-            &client.wait_for_run(run.id, Duration::ZERO).unwrap().run,
+            &client
+                .wait_for_run(run.get_handle(), Duration::ZERO)
+                .unwrap()
+                .run,
             run
         );
-        assert_eq!(client.submit_run(&run.submission).unwrap(), run.id);
+        assert_eq!(
+            client.submit_run(&run.submission).unwrap(),
+            run.get_handle()
+        );
     }
     assert_eq!(client.list_runs(usize::MAX).unwrap().len(), expected.len());
 }
@@ -153,7 +159,7 @@ fn a_copy_of_one_log_restores_the_results() {
     cluster.restart_node(3);
     wait_until(|| std::net::TcpStream::connect(&cluster.nodes[3].address).is_ok());
     (0..3).for_each(|node| cluster.restart_node(node));
-    assert_eq!(wait_for_end(&mut client, run.id), run);
+    assert_eq!(wait_for_end(&mut client, run.get_handle()), run);
     assert!(save_run(&mut client).id >= later_run.id);
 }
 
@@ -201,7 +207,7 @@ fn an_isolated_leader_answers_nothing_that_the_log_lacks() {
     }
 
     followers().for_each(|node| cluster.signal_node(node, Signal::CONT));
-    assert_eq!(sandbox.run_command(&submit, 0).stdout.trim(), "1");
+    assert_eq!(sandbox.run_command(&submit, 0).stdout.trim(), "1-0ff7ef5a");
     assert_eq!(cluster.wait_for_result(1, 0)["saved"], true);
     assert_eq!(cluster.run_command("runs", 0).as_array().unwrap().len(), 1);
 }
@@ -251,7 +257,7 @@ fn random_faults_within_a_third_lose_no_saved_run() {
     for _ in 0..4 {
         let leader = client.get_status().unwrap().leader.node_id as usize;
         let follower = (0..7).filter(|&node| node != leader).choose(&mut random);
-        let id = client.submit_run(&create_submission()).unwrap();
+        let handle = client.submit_run(&create_submission()).unwrap();
         let mut stopped = Vec::new();
         for node in [leader, follower.unwrap()] {
             let fault = random.random_range(0..4);
@@ -268,7 +274,7 @@ fn random_faults_within_a_third_lose_no_saved_run() {
             }
             cluster.restart_node(node);
         }
-        history.push(wait_for_end(&mut client, id));
+        history.push(wait_for_end(&mut client, handle));
         history.push(save_run(&mut client));
         stopped
             .iter()

@@ -1,0 +1,65 @@
+//! Names a run in a request.
+
+use std::fmt;
+use std::str::FromStr;
+
+use anyhow::ensure;
+use serde::{Deserialize, Serialize};
+
+use super::Run;
+use crate::RunId;
+
+/// Written as `ID-CHECKSUM`, or as `ID` for whichever run has that id.
+///
+/// A log that was restored from an old copy assigns ids again, so an id alone can select the
+/// verdict of another model. The checksum of the submission's key prevents that.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RunHandle {
+    pub id: RunId,
+    pub(crate) key_checksum: Option<u32>,
+}
+
+impl RunHandle {
+    pub(crate) fn new(id: RunId, key: &str) -> Self {
+        let key_checksum = Some(crc32fast::hash(key.as_bytes()));
+        Self { id, key_checksum }
+    }
+
+    pub fn matches(self, run: &Run) -> bool {
+        self == run.id.into() || self == run.get_handle()
+    }
+}
+
+impl From<RunId> for RunHandle {
+    fn from(id: RunId) -> Self {
+        let key_checksum = None;
+        Self { id, key_checksum }
+    }
+}
+
+impl fmt::Display for RunHandle {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        match self.key_checksum {
+            Some(checksum) => write!(formatter, "{}-{checksum:08x}", self.id),
+            None => write!(formatter, "{}", self.id),
+        }
+    }
+}
+
+impl FromStr for RunHandle {
+    type Err = anyhow::Error;
+
+    fn from_str(text: &str) -> anyhow::Result<Self> {
+        let Some((id, checksum)) = text.split_once('-') else {
+            return Ok(text.parse::<RunId>()?.into());
+        };
+        ensure!(
+            checksum.len() == 8,
+            "the checksum after the hyphen must have 8 digits"
+        );
+        Ok(Self {
+            id: id.parse()?,
+            key_checksum: Some(u32::from_str_radix(checksum, 16)?),
+        })
+    }
+}

@@ -75,6 +75,12 @@ impl<'a> GrownCluster<'a> {
         ADDED_NODES.for_each(|node| self.cluster.signal_node(node, signal));
     }
 
+    /// Pauses the added nodes, and restarts the founders with their first logs and cluster file.
+    fn isolate_restored_images(&mut self) {
+        self.signal_added_nodes(Signal::STOP);
+        self.restart_founders(&self.logs_before_addition.clone(), "old");
+    }
+
     #[track_caller]
     fn assert_no_leader(&self, directory: &str) {
         let command = format!("status 2 --cluster {directory} --timeout 8s");
@@ -133,8 +139,7 @@ fn isolated_founders_that_are_wiped_form_no_second_cluster() {
 fn a_leader_of_restored_machine_images_changes_no_saved_result() {
     let sandbox = Sandbox::new(COUNTER);
     let mut grown = GrownCluster::start(&sandbox);
-    grown.signal_added_nodes(Signal::STOP);
-    grown.restart_founders(&grown.logs_before_addition.clone(), "old");
+    grown.isolate_restored_images();
     let mut old_client = grown.cluster.create_client_in("old");
     assert_eq!(save_run(&mut old_client).id, 2);
     // A second restart raises the term of the founders further above that of the added nodes.
@@ -154,8 +159,7 @@ fn a_leader_of_restored_machine_images_changes_no_saved_result() {
 fn restored_machine_images_that_change_their_nodes_replace_no_current_log() {
     let sandbox = Sandbox::new(COUNTER);
     let mut grown = GrownCluster::start(&sandbox);
-    grown.signal_added_nodes(Signal::STOP);
-    grown.restart_founders(&grown.logs_before_addition.clone(), "old");
+    grown.isolate_restored_images();
     let addresses = ADDED_NODES.map(|node| grown.cluster.nodes[node].address.clone());
     for address in addresses.chain(["127.0.2.1".to_owned()]) {
         sandbox.run_command(&format!("cluster add {address} --cluster old"), 0);
@@ -185,8 +189,7 @@ fn restored_machine_images_that_change_their_nodes_replace_no_current_log() {
 fn a_client_of_restored_machine_images_never_gets_the_verdict_of_another_run() {
     let sandbox = Sandbox::new(COUNTER);
     let mut grown = GrownCluster::start(&sandbox);
-    grown.signal_added_nodes(Signal::STOP);
-    grown.restart_founders(&grown.logs_before_addition.clone(), "old");
+    grown.isolate_restored_images();
     // Without their only worker, the founders cannot finish a run.
     grown.cluster.kill_node(3);
     let mut old_client = grown.cluster.create_client_in("old");

@@ -84,6 +84,10 @@ leader, joined its scheduler, and then ignored the current leader's epoch, which
 equal run ids too, they could have reported the wrong run's result. So a worker's session also starts with
 its generations. Comparing terms would not do, because the fork can have the same leader in the same term.
 
+A node first replaced its log without recording the generation that outdated it. Three restored founders
+then restarted together with empty logs and the old file, and formed the old cluster again, 49 times in 31 s.
+The node now writes its cluster file before it renames the log.
+
 A fork also assigns run ids again. The audit showed a waiting `check` that moved from the fork to the current
 leader, and printed another model's "verified". Clients now name a run by a handle: its id and a checksum of
 its key. Refusing clients with an old file would have failed every `wait` between `cluster add` and the copying

@@ -10,6 +10,7 @@
 
 use openraft::async_runtime::WatchReceiver;
 use serde::{Deserialize, Serialize};
+use tokio::task::JoinHandle;
 
 use super::Member;
 use crate::Generation;
@@ -68,12 +69,12 @@ impl Member {
         if self.get_last_log_id().is_none() {
             joined.advance_to(&settled);
         }
-        if !own.stored.includes(&settled) && !joined.includes(&settled) {
-            self.log_outdated.notify_one();
-            return false;
-        }
         self.settle_generation(&settled);
-        true
+        let is_current = own.stored.includes(&settled) || joined.includes(&settled);
+        if !is_current {
+            self.log_outdated.notify_one();
+        }
+        is_current
     }
 
     /// Keeps the generations of outgoing requests and of the cluster file current. Returns once the
@@ -89,18 +90,25 @@ impl Member {
                 false
             });
             if saved_generation.advance_to(&settled) {
-                let config = self.config.clone();
-                tokio::task::spawn_blocking(move || {
-                    if let Err(error) = config.record_change(&settled, &[]) {
-                        tracing::warn!("{error:#}; copy the current cluster file to this node");
-                    }
-                });
+                self.spawn_file_update(settled);
             }
             tokio::select! {
                 Ok(()) = server_metrics.changed() => {}
                 Ok(()) = generations.changed() => {}
-                () = self.log_outdated.notified() => return OutdatedLog.into(),
+                () = self.log_outdated.notified() => break,
             }
         }
+        // With an empty log and the old file, this node could form the old cluster again.
+        _ = self.spawn_file_update(self.get_generations().settled).await;
+        OutdatedLog.into()
+    }
+
+    fn spawn_file_update(&self, settled: Generation) -> JoinHandle<()> {
+        let config = self.config.clone();
+        tokio::task::spawn_blocking(move || {
+            if let Err(error) = config.record_change(&settled, &[]) {
+                tracing::warn!("{error:#}; copy the current cluster file to this node");
+            }
+        })
     }
 }

@@ -152,6 +152,12 @@ fn a_leader_of_restored_machine_images_changes_no_saved_result() {
     grown.client = grown.cluster.create_client_in("current");
     grown.assert_recovery();
     assert_history(&mut old_client, &grown.history);
+    for node in FOUNDERS {
+        let files = std::fs::read_dir(&grown.cluster.nodes[node].data_dir).unwrap();
+        let names = files.map(|file| file.unwrap().file_name().into_string().unwrap());
+        let renamed_count = names.filter(|name| name.contains("outdated")).count();
+        assert_eq!(renamed_count, 1, "node {node} joined the old cluster again");
+    }
 }
 
 /// The founders make more changes than the cluster has, so only the ids tell the generations apart.

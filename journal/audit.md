@@ -51,6 +51,16 @@ active when a fault was injected.
 | 54aafd8 | 0 to 3 | `checkpoints`; stopped there for lack of time | | | 0 |
 | 2dd1913 | 0 to 19 | Defaults | 361 | 61 | 0 |
 | 2dd1913 | 0 to 11 | `membership` | 595 | 62 | 0 |
+| 8ff7a3e | 0 to 199 | Defaults | 2,457 | 584 | 0 |
+| 8ff7a3e | 0 to 23 | `membership` | 1,297 | 129 | 0 |
+| 8ff7a3e | 0 to 23 | `full-disk`; 59 node exits, and 1 run out of disk space | 615 | 76 | 0 |
+| 8ff7a3e | 0 to 5 | `late-phases`; 34 faults in liveness, 9 in a counterexample search | 146 | 18 | 0 |
+| 8ff7a3e | 0 to 5 | `checkpoints`; 716 damaged segment files | 34 | 9 | 0 |
+| f7bd8bb | 0 to 199 | Defaults | 2,586 | 603 | 0 |
+| f7bd8bb | 0 to 23 | `membership` | 1,477 | 131 | 0 |
+| f7bd8bb | 0 to 23 | `full-disk`; 73 node exits, and 2 runs out of disk space | 954 | 74 | 0 |
+| f7bd8bb | 0 to 5 | `late-phases`; 35 faults in liveness, 14 in a counterexample search | 211 | 17 | 0 |
+| f7bd8bb | 0 to 5 | `checkpoints`; 757 damaged segment files | 68 | 13 | 0 |
 
 Apart from finding 6, no history had a wrong verdict, count, digest or schedule, a lost result, or a
 schedule that did not replay. Two more `full-disk` seeds at b6cc3b8 ended a 64 MiB run as out of disk
@@ -63,6 +73,7 @@ writes that were not synced. The first two histories had pauses, two-way and one
 delay with packet loss, and wiped and rolled-back thirds. Neither had the 64 MiB workload of findings
 1 and 3. The third had all of these faults, that workload, full disks, and clocks set 3 days back and
 400 days ahead. The fourth had kills during liveness, full and slow disks, and a one-way partition.
+The fifth and sixth repeated the plans of the third and fourth, the sixth with longer runs.
 
 | Commit | Length | Workloads | Power losses | Runs | Violations |
 |---|---|---|---|---|---|
@@ -70,11 +81,15 @@ delay with packet loss, and wiped and rolled-back thirds. Neither had the 64 MiB
 | f792106 | 3.3 min | `standard.toml` | 6 of all nodes, 2 of a third, each within about a second of a saved result | 109 saved, 15 cancelled | 0 |
 | b6cc3b8 | 5 min | `standard.toml` | 5 of all nodes, 1 of a third, each within about a second of a saved result | 200 saved, 17 cancelled, 1 out of disk space | 2 (finding 3) |
 | b6cc3b8 | 6 min | 128 to 667 million states | 3 of all nodes, 1 of a third | 10 saved, 3 cancelled | 0 |
+| 8ff7a3e | 5 min | `standard.toml` | 5 of all nodes, 1 of a third, each within about a second of a saved result | 203 saved, 22 cancelled | 0 |
+| 8ff7a3e | 5 min | 190 million to 3.6 billion states | 3 of all nodes, 1 of a third, each in a run that was at least 12 s old | 7 saved | 0 |
 
 The first plan was also meant to cut the power right after saved results, but none of its four
 triggers fired: runs of 3,629,693,235 states occupied the cluster. One of them took 7 minutes, because
 a fault came about every 25 s, and gave the exact result. The second plan used short runs for that
-reason. The fourth history was meant to damage segments, but found none (finding 5).
+reason. The fourth history was meant to damage segments, but found none (finding 5). The sixth
+damaged 695 segment files, but its kills missed the liveness check, because that trigger did not fire.
+The fix of finding 8 (f7bd8bb) came later, and has not been audited on separate machines.
 
 ## Findings
 
@@ -92,7 +107,8 @@ reason. The fourth history was meant to damage segments, but found none (finding
    change was a wrong lead: a later seed failed 13 times without any fault, on workers that had served
    about 70 to 300 runs. Such a worker held up to 35 MiB of heap and 19 MiB of its executable. After the
    fix (c79b442), 15 of 15 such runs among 285 on one cluster had no error. A search could still start with
-   54 MiB in use, so two more changes followed (7dd6722, `journal/balancing.md`). No campaign has run on them.
+   54 MiB in use, so two more changes followed (7dd6722, `journal/balancing.md`). The campaigns
+   from 8ff7a3e on include them, and no run ended as out of memory.
 4. **A node that met a full disk never caught up.** It was restarted on that disk, and then stayed
    "catching up" for 300 s, long after the space had returned. A failed write of a snapshot had been
    ignored, and the store refused all later writes. Now the node exits (8397198).
@@ -107,7 +123,14 @@ reason. The fourth history was meant to damage segments, but found none (finding
    to the leader of restored machine images. When those nodes rejoined, it reconnected to the current
    leader and printed that cluster's run N. A minimal script made a defective model "verified" with
    exit code 0. A running `wait` did the same, and one `check` exited with code 2, "the log has no
-   run 6". Found at 2dd1913, and fixed by run handles (`journal/restarted-members.md`).
+   run 6". Found at 2dd1913, and fixed by run handles (`journal/restarted-members.md`). The script
+   then gave "incomplete" and exit code 3, in 3 of 3 runs each at 8ff7a3e and f7bd8bb.
+8. **Restored founders formed the old cluster again after current nodes had reached them.** They renamed their
+   logs, restarted with the old cluster file, and elected a leader, up to 49 times, until a current leader
+   admitted them. No check counted renames; the files in a failed trial's data directory showed it at 8ff7a3e,
+   and the logs from 2dd1913 have it too. A minimal script restarts all six nodes, two of them wiped and with
+   the old file, without a partition. In 13 of 14 runs, a client with the old file got a correct, saved result
+   that was then lost. After the fix (f7bd8bb), all 6 runs had one rename and kept that result.
 
 Not a violation of the checked promises: after a coordinator returned, a worker kept leading for 10 to
 15 s on an idle cluster, and for 30 to 70 s on the busy separate machines. b7a1d46 changed the handover;
@@ -145,6 +168,21 @@ conflicting generations. In the other 15, the nodes had to rejoin without it.
 
 Ten earlier trials passed. Their long runs were shorter, and none exposed finding 7.
 
+The repeats added `wait`, `status` and `cancel` with every handle of the old client: after the reconnection,
+after the repair, and with the current file. Most trials also queued a run of 30,000 levels on the current
+cluster, with the id of a queued run of the old client. At f7bd8bb, a second rename of a log failed a trial.
+
+| Commit | Seeds | Load average | Handles refused | Of those, `cancel` while another run with that id was unfinished | Another run shown or cancelled, or a result changed | Trials past the 120 s timeout |
+|---|---|---|---|---|---|---|
+| 8ff7a3e | 100 to 159, as at 2dd1913 | Up to 120 | 986 | 22 | 0 | 14 |
+| 8ff7a3e | 25 of 200 to 259; stopped for the next fix | About 50 | | | 0 | 0 |
+| f7bd8bb | 100 to 159 | About 50 | 1,249 | 22 | 0 | 1 (seed 138) |
+
+The 15 trials count as failed, and skipped their remaining checks. None was a hang: each cluster wrote to its
+active run's segment directory in the second of the timeout. At a load average of 120, runs of 30,000 levels
+advanced by as few as 150 levels per second. In seed 138 at f7bd8bb, two were queued, and the first took 64 s.
+The timeout was not raised. At f7bd8bb, no restored node of the other 59 trials renamed its log twice.
+
 ## Limits of the audit
 
 - A first trial reported nodes that ended with SIGHUP. The cause was the audit's own shell, which
@@ -155,5 +193,4 @@ Ten earlier trials passed. Their long runs were shorter, and none exposed findin
 - A seed does not fix the timing, so one passing repeat of a failed seed proves little.
 - Clock skew ran only on separate machines, and membership changes only on one.
 - In a campaign, every client has the current cluster file. A client with an old file was audited only
-  by the script above, which is not in the repository: on one machine, without one-way partitions, and
-  without `cancel`.
+  by the script above, which is not in the repository: on one machine, and without one-way partitions.

@@ -83,13 +83,16 @@ The fifth and sixth repeated the plans of the third and fourth, the sixth with l
 | b6cc3b8 | 6 min | 128 to 667 million states | 3 of all nodes, 1 of a third | 10 saved, 3 cancelled | 0 |
 | 8ff7a3e | 5 min | `standard.toml` | 5 of all nodes, 1 of a third, each within about a second of a saved result | 203 saved, 22 cancelled | 0 |
 | 8ff7a3e | 5 min | 190 million to 3.6 billion states | 3 of all nodes, 1 of a third, each in a run that was at least 12 s old | 7 saved | 0 |
+| f7bd8bb | 5 min | `standard.toml` | As in the fifth | 229 saved, 19 cancelled | 0 |
+| f7bd8bb | 6 min | 190 million to 3.6 billion states | As in the sixth | 7 saved, 5 cancelled | 0 |
 
 The first plan was also meant to cut the power right after saved results, but none of its four
 triggers fired: runs of 3,629,693,235 states occupied the cluster. One of them took 7 minutes, because
 a fault came about every 25 s, and gave the exact result. The second plan used short runs for that
 reason. The fourth history was meant to damage segments, but found none (finding 5). The sixth
 damaged 695 segment files, but its kills missed the liveness check, because that trigger did not fire.
-The fix of finding 8 (f7bd8bb) came later, and has not been audited on separate machines.
+The last two histories repeat those plans after the fix of finding 8. The author of that fix started them, with the
+audit's scripts and checker unchanged. They damaged 739 segment files, and missed the liveness check too.
 
 ## Findings
 

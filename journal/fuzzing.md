@@ -45,6 +45,9 @@ No input gave a wrong result, an uncaught panic of the product or an allocation 
   The single wait remains.
 - **A wrong check.** `front_end` expected a position in every error, but the refusal of UTF-16 has none.
 
+At f7bd8bb, each target ran again for 240 s from its grown corpus: 21.4 million executions, of which 20.8 million were
+of `frames` and `report`. There was no crash, timeout or allocation over the limit.
+
 ## Not covered
 
 - `batch`, `checkpoint` and `tuning` plan and run a search per input, so they reach only tens of inputs per second.

@@ -126,3 +126,11 @@ insertion, rollback, spilling and liveness, so it was not built.
 
 Memoizing per leaf and tag would save about 110 instructions, but multiplies the memo. Column-wise SIMD evaluation of
 rules addresses generated code, which is at most 6% of any profile taken.
+
+## The machine changes the ratios
+
+At f7bd8bb, `medium` on 32 threads took 0.41 to 0.92 s when it alternated with Rumur on a shared virtual machine, and
+0.23 to 0.33 s on one that keeps its memory and has priority on its host. One-thread times on the shared machine were up to
+twice those of 2189c45, which looked like a regression. It was none: alternating on the reserved machine, nine cases
+took 28.3 to 30.8 s in all at 2189c45, and their sums at f7bd8bb were 27.5 to 29.5 s. A likely cause of the first gap is that the shared
+machine returns free pages to its host, so that a run after a pause pays for host page faults. That was not confirmed.

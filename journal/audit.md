@@ -188,6 +188,9 @@ The timeout was not raised. At f7bd8bb, no restored node of the other 59 trials 
 
 ## Limits of the audit
 
+- The long seeded tests were not repeated in full. The simulation passed 5,000 seeds at f7bd8bb, after 20,000 had
+  exceeded a timeout of 10 minutes. The comparison on 100,000 random models was expected to take 3.7 processor hours.
+  It was stopped after 7, with every thread still active, and gave no result.
 - A first trial reported nodes that ended with SIGHUP. The cause was the audit's own shell, which
   exited while nodes were stopped. Start a background campaign with `setsid`.
 - Checkpoints are written every 10 s, so most standard runs have no segment to damage or to resume

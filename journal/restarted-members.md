@@ -82,11 +82,13 @@ not once for each relayed target.
 That fix's test hung in 4 of 82 runs under load. Workers that resumed still took the restored node for their
 leader, joined its scheduler, and then ignored the current leader's epoch, which had the same number. With
 equal run ids too, they could have reported the wrong run's result. So a worker's session also starts with
-its generations. Comparing terms would not do, because the fork can have the same leader in the same term.
+its generations, and 0 of 184 runs hung. Comparing terms would not do, because the fork can have the same leader
+in the same term.
 
 A node first replaced its log without recording the generation that outdated it. Three restored founders
 then restarted together with empty logs and the old file, and formed the old cluster again, 49 times in 31 s.
-The node now writes its cluster file before it renames the log.
+The node now writes its cluster file before it renames the log. The regression test depends on timing, and
+failed only 1 of 8 runs without the fix.
 
 A fork also assigns run ids again. The audit showed a waiting `check` that moved from the fork to the current
 leader, and printed another model's "verified". Clients now name a run by a handle: its id and a checksum of

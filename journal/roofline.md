@@ -134,3 +134,7 @@ At f7bd8bb, `medium` on 32 threads took 0.41 to 0.92 s when it alternated with R
 twice those of 2189c45, which looked like a regression. It was none: alternating on the reserved machine, nine cases
 took 28.3 to 30.8 s in all at 2189c45, and their sums at f7bd8bb were 27.5 to 29.5 s. A likely cause of the first gap is that the shared
 machine returns free pages to its host, so that a run after a pause pays for host page faults. That was not confirmed.
+
+The 600-worker times also fell between 107b430 and f7bd8bb: `typical` from 8.8 to 11.3 s to 5.4 to 8.5 s, and `stretch`
+with a third destroyed from 110.6 to 94.0 s. The two commits ran on different clusters and did not alternate, so no
+change can be credited with that.

@@ -10,6 +10,8 @@ use cranelift_frontend::{FunctionBuilder, FunctionBuilderContext};
 use cranelift_jit::JITModule;
 use cranelift_module::Module;
 use fleetcheck_model::CompileError;
+use fleetcheck_model::ir::RECURSION_STACK_BYTES;
+use rayon::{ThreadPool, ThreadPoolBuilder};
 
 use crate::emit::Emitter;
 use crate::runtime::Runtime;
@@ -19,6 +21,16 @@ const MAX_FRAME_BYTES: u32 = 3 << 20;
 
 fn convert_error(error: impl Display) -> CompileError {
     CompileError(error.to_string())
+}
+
+/// Creates threads whose stacks are deep enough for recursion over the IR.
+pub fn create_thread_pool(thread_count: usize) -> Result<ThreadPool, CompileError> {
+    ThreadPoolBuilder::new()
+        .num_threads(thread_count.max(1))
+        .thread_name(|_| "codegen".into())
+        .stack_size(RECURSION_STACK_BYTES)
+        .build()
+        .map_err(convert_error)
 }
 
 /// Returns machine code without relocations: the emitter calls only through addresses.
@@ -61,10 +73,9 @@ fn generate_code(isa: &dyn TargetIsa, context: &mut Context) -> Result<Vec<u8>, 
 /// Selects the features of the CPU that the process runs on.
 pub fn create_host_isa() -> Result<OwnedTargetIsa, CompileError> {
     let mut flags = settings::builder();
-    let verifier = &cfg!(debug_assertions).to_string();
     for (name, value) in [
         ("opt_level", "speed"),
-        ("enable_verifier", verifier),
+        ("enable_verifier", "true"),
         ("unwind_info", "false"),
         ("enable_probestack", "true"),
         ("probestack_strategy", "inline"),

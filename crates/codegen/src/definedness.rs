@@ -6,28 +6,32 @@
 use fleetcheck_model::ir::{Condition, Interval, Program};
 use fleetcheck_model::optimizer::Optimizer;
 
-use crate::parallel::map_in_parallel;
+use rayon::prelude::*;
 
 /// Each pass follows undefined values through one more copy. After this many, every field is
 /// taken to be possibly undefined.
 const MAX_PASS_COUNT: usize = 8;
 
 /// Optimizes the parts of `program` that do not depend on the reachable states.
-pub fn optimize_start_states(program: &mut Program, thread_count: usize) {
+pub fn optimize_start_states(program: &mut Program) {
     let optimizer = Optimizer::new(program);
     let entry_codes = vec![Interval::from_value(0); program.layout.get_fields().len()];
-    let functions = map_in_parallel(&program.functions, thread_count, |function| {
-        optimizer.optimize_function(function)
-    });
-    let start_states = map_in_parallel(&program.start_states, thread_count, |command| {
-        optimizer.optimize_command(command, &entry_codes).0
-    });
+    let functions = program
+        .functions
+        .par_iter()
+        .map(|function| optimizer.optimize_function(function))
+        .collect::<Vec<_>>();
+    let start_states = program
+        .start_states
+        .par_iter()
+        .map(|command| optimizer.optimize_command(command, &entry_codes).0)
+        .collect::<Vec<_>>();
     (program.functions, program.start_states) = (functions, start_states);
 }
 
 /// Optimizes the rules and conditions. `may_be_undefined` tells for each field whether a start
 /// state leaves it undefined.
-pub fn optimize_rules(program: &mut Program, may_be_undefined: &[bool], thread_count: usize) {
+pub fn optimize_rules(program: &mut Program, may_be_undefined: &[bool]) {
     let source = program.clone();
     let optimizer = Optimizer::new(&source);
     let get_codes = |(field, may_be_undefined): (usize, &bool)| {
@@ -38,9 +42,11 @@ pub fn optimize_rules(program: &mut Program, may_be_undefined: &[bool], thread_c
     };
     let mut entry_codes: Vec<_> = may_be_undefined.iter().enumerate().map(get_codes).collect();
     for pass in 1.. {
-        let results = map_in_parallel(&source.rules, thread_count, |rule| {
-            optimizer.optimize_command(rule, &entry_codes)
-        });
+        let results = source
+            .rules
+            .par_iter()
+            .map(|rule| optimizer.optimize_command(rule, &entry_codes))
+            .collect::<Vec<_>>();
         let mut has_changed = false;
         for field in results
             .iter()
@@ -57,11 +63,12 @@ pub fn optimize_rules(program: &mut Program, may_be_undefined: &[bool], thread_c
         }
     }
     let optimize = |condition: &Condition| optimizer.optimize_condition(condition, &entry_codes);
-    program.invariants = map_in_parallel(&source.invariants, thread_count, optimize);
-    program.liveness = map_in_parallel(&source.liveness, thread_count, optimize);
-    program.assumptions = map_in_parallel(&source.assumptions, thread_count, optimize);
-    program.cover_conditions =
-        map_in_parallel(&source.cover_conditions, thread_count, |(index, cover)| {
-            (*index, optimize(cover))
-        });
+    program.invariants = source.invariants.par_iter().map(optimize).collect();
+    program.liveness = source.liveness.par_iter().map(optimize).collect();
+    program.assumptions = source.assumptions.par_iter().map(optimize).collect();
+    program.cover_conditions = source
+        .cover_conditions
+        .par_iter()
+        .map(|(index, cover)| (*index, optimize(cover)))
+        .collect();
 }

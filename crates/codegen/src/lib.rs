@@ -10,7 +10,6 @@ mod emit;
 mod filter;
 mod model;
 mod native;
-mod parallel;
 mod row_sort;
 mod runtime;
 

@@ -5,17 +5,17 @@ use std::sync::OnceLock;
 use fleetcheck_model::analysis::{Analysis, Footprint};
 use fleetcheck_model::ir::{Command, Effects, Expr, Program};
 use fleetcheck_model::{
-    CompileError, Description, FailureId, Filters, Model, Outcome, PropertyKind,
+    CompileError, Description, FailureId, Filters, Model, Outcome, Part, PropertyKind,
 };
 use indexmap::IndexMap;
 use rustc_hash::FxBuildHasher;
 use smallvec::SmallVec;
 
+use crate::backend::create_thread_pool;
 use crate::definedness;
 use crate::emit::Status;
 use crate::filter::{Predicates, SplitFilters};
 use crate::native::{Compiler, NativeCommand, NativeCondition};
-use crate::parallel::run_on_deep_stack;
 
 /// Optimizes `program` and compiles it on up to `thread_count` threads.
 ///
@@ -24,7 +24,7 @@ pub fn compile_program(
     program: Program,
     thread_count: usize,
 ) -> Result<CompiledModel, CompileError> {
-    run_on_deep_stack(|| CompiledModel::new(program, thread_count))
+    create_thread_pool(thread_count)?.install(|| CompiledModel::new(program, thread_count))
 }
 
 /// A program as native code, which is released when the model and its filters are dropped.
@@ -32,6 +32,9 @@ pub struct CompiledModel {
     program: Program,
     description: Description,
     compiler: Compiler,
+    thread_count: usize,
+    /// Compiled on first use, with an empty leaf.
+    filters: OnceLock<Box<dyn Filters>>,
     start_states: Vec<Transition>,
     rules: Vec<Transition>,
     assumptions: Vec<NativeCondition>,
@@ -61,12 +64,12 @@ impl Transition {
 
 impl CompiledModel {
     fn new(mut program: Program, thread_count: usize) -> Result<Self, CompileError> {
-        definedness::optimize_start_states(&mut program, thread_count);
-        let compiler = Compiler::new(&program, thread_count)?;
+        definedness::optimize_start_states(&mut program);
+        let compiler = Compiler::new(&program)?;
         let start_states =
             compile_distinct(&compiler, &Analysis::new(&program), &program.start_states)?;
         let may_be_undefined = find_undefined_fields(&program, &start_states);
-        definedness::optimize_rules(&mut program, &may_be_undefined, thread_count);
+        definedness::optimize_rules(&mut program, &may_be_undefined);
 
         let analysis = Analysis::new(&program);
         let description = analysis.describe_program();
@@ -97,6 +100,8 @@ impl CompiledModel {
             program,
             description,
             compiler,
+            thread_count,
+            filters: OnceLock::new(),
             start_states,
             rules,
             assumptions,
@@ -112,7 +117,8 @@ impl CompiledModel {
 
     /// Compiles pure conditions over the state and functions of [`Self::get_program`].
     pub fn compile_predicates(&self, predicates: &[Expr]) -> Result<Predicates, CompileError> {
-        run_on_deep_stack(|| Predicates::compile(&self.compiler, &self.program, predicates))
+        create_thread_pool(self.thread_count)?
+            .install(|| Predicates::compile(&self.compiler, &self.program, predicates))
     }
 
     #[inline]
@@ -170,10 +176,13 @@ impl CompiledModel {
             let Self {
                 compiler, program, ..
             } = self;
-            run_on_deep_stack(|| {
-                compiler.compile_conditions(&Analysis::new(program), &program.invariants)
-            })
-            .expect("an invariant that compiles in a filter compiles alone")
+            create_thread_pool(1)
+                .and_then(|pool| {
+                    pool.install(|| {
+                        compiler.compile_conditions(&Analysis::new(program), &program.invariants)
+                    })
+                })
+                .expect("an invariant that compiles in a filter compiles alone")
         })
     }
 }
@@ -182,7 +191,10 @@ impl Drop for CompiledModel {
     /// Dropping an expression recurses as deep as it nests.
     fn drop(&mut self) {
         let program = std::mem::take(&mut self.program);
-        run_on_deep_stack(|| drop(program));
+        match create_thread_pool(1) {
+            Ok(pool) => pool.spawn(|| drop(program)),
+            Err(_) => std::mem::forget(program),
+        }
     }
 }
 
@@ -210,6 +222,14 @@ impl Model for CompiledModel {
         self.run_transition(&self.rules[rule], state, successor, covers)
     }
 
+    fn check_state(&self, state: &[u64], covers: &mut [u8]) -> Result<bool, FailureId> {
+        let filters = self.filters.get_or_init(|| {
+            (self.create_filters(&vec![0; self.description.word_count]))
+                .expect("the filters compile")
+        });
+        filters.check_state(Part::Core, state, covers)
+    }
+
     fn evaluate_property(
         &self,
         kind: PropertyKind,
@@ -224,9 +244,9 @@ impl Model for CompiledModel {
     }
 
     fn create_filters(&self, leaf_mask: &[u64]) -> Result<Box<dyn Filters>, CompileError> {
-        Ok(Box::new(run_on_deep_stack(|| {
-            SplitFilters::compile(&self.compiler, &self.program, leaf_mask)
-        })?))
+        Ok(Box::new(create_thread_pool(self.thread_count)?.install(
+            || SplitFilters::compile(&self.compiler, &self.program, leaf_mask),
+        )?))
     }
 }
 

@@ -17,9 +17,9 @@ use fleetcheck_model::ir::{Command, Condition, Program};
 use crate::backend::{compile_routine, create_host_isa, load_codes};
 use crate::emit::{Emitter, Status};
 use crate::filter::{Check, Plan};
-use crate::parallel::map_in_parallel;
 use crate::row_sort::{Column, RowTable};
 use crate::runtime::Runtime;
+use rayon::prelude::*;
 
 /// The native signature of every routine but the model's own functions.
 type Entry = unsafe extern "C" fn(state: *const u64, output: *mut u64, extra: *mut u8) -> u64;
@@ -39,18 +39,16 @@ impl Drop for CodeMemory {
 /// What the routines of one program share.
 pub struct Compiler {
     isa: OwnedTargetIsa,
-    thread_count: usize,
     runtime: Arc<Runtime>,
     functions: Option<Arc<CodeMemory>>,
 }
 
 impl Compiler {
     /// Compiles the functions of `program`. Routines may call only those.
-    pub fn new(program: &Program, thread_count: usize) -> Result<Self, CompileError> {
+    pub fn new(program: &Program) -> Result<Self, CompileError> {
         let runtime = Arc::new(Runtime::new(program));
         let mut compiler = Self {
             isa: create_host_isa()?,
-            thread_count,
             runtime,
             functions: None,
         };
@@ -63,10 +61,6 @@ impl Compiler {
         }
         compiler.functions = Some(memory);
         Ok(compiler)
-    }
-
-    pub fn get_thread_count(&self) -> usize {
-        self.thread_count
     }
 
     /// `analysis` belongs to the program of `self`, here and below.
@@ -154,9 +148,12 @@ impl Compiler {
         sources: &[T],
         emit: impl Fn(&mut Emitter, &T) + Sync,
     ) -> Result<(Arc<CodeMemory>, Vec<*const u8>), CompileError> {
-        let codes = map_in_parallel(sources, self.thread_count, |source| {
-            compile_routine(&*self.isa, &self.runtime, |emitter| emit(emitter, source))
-        });
+        let codes = sources
+            .par_iter()
+            .map(|source| {
+                compile_routine(&*self.isa, &self.runtime, |emitter| emit(emitter, source))
+            })
+            .collect::<Vec<_>>();
         let mut module = JITModule::new(JITBuilder::with_isa(
             self.isa.clone(),
             cranelift_module::default_libcall_names(),

@@ -6,6 +6,7 @@
 use fleetcheck_model::CompileError;
 use fleetcheck_model::ir::Program;
 
+use crate::backend::create_thread_pool;
 use crate::native::{Compiler, NativeRowSorter};
 
 /// Bits of a row index or rank.
@@ -80,8 +81,9 @@ impl RowSorter {
     /// `tables` must be supported, and their cells disjoint.
     pub fn new(tables: &[RowTable]) -> Result<Self, CompileError> {
         assert!(Self::is_supported(tables), "the tables exceed the limits");
-        let compiler = Compiler::new(&Program::default(), 1)?;
-        Ok(Self(compiler.compile_row_sorter(tables)?))
+        create_thread_pool(1)?
+            .install(|| Compiler::new(&Program::default())?.compile_row_sorter(tables))
+            .map(Self)
     }
 
     #[inline]

@@ -11,7 +11,7 @@
 //! that it has in some reachable state: generated code omits the undefined checks of fields that
 //! are always defined. Other states give arbitrary results, but never undefined behaviour.
 
-use crate::Description;
+use crate::{Description, Expansion, Transition};
 
 /// Index into [`Description::failures`].
 pub type FailureId = u32;
@@ -68,6 +68,40 @@ pub trait Model: Send + Sync {
         successor: &mut [u64],
         covers: &mut [u8],
     ) -> Outcome;
+
+    /// Fires the rules in each of the concatenated `states`, and overwrites `expansion`. If given,
+    /// `selected` holds one rule set per state, and other rules are skipped. A rule may have
+    /// several successors in one state.
+    fn expand_states(
+        &self,
+        states: &[u64],
+        selected: Option<&[u64]>,
+        expansion: &mut Expansion,
+        covers: &mut [u8],
+    ) {
+        let description = self.get_description();
+        let set_length = description.rules.len().div_ceil(64);
+        expansion.reset(description.word_count);
+        for (source, state) in states.chunks_exact(description.word_count).enumerate() {
+            for rule in 0..description.rules.len() {
+                if selected.is_none_or(|sets| {
+                    sets[source * set_length + rule / 64] >> (rule % 64) & 1 != 0
+                }) {
+                    let transition = Transition {
+                        source: source as u32,
+                        rule: rule as u32,
+                    };
+                    expansion.record_firing(transition, |successor| {
+                        self.fire_rule(rule, state, successor, covers)
+                    });
+                }
+            }
+        }
+    }
+
+    /// Evaluates the invariants and cover declarations. Returns `Ok(false)` if an invariant is
+    /// false or fails, and `Err` if all hold but a cover declaration fails.
+    fn check_state(&self, state: &[u64], covers: &mut [u8]) -> Result<bool, FailureId>;
 
     fn evaluate_property(
         &self,

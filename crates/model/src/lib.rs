@@ -3,6 +3,7 @@
 
 pub mod analysis;
 mod description;
+mod expansion;
 mod interface;
 pub mod ir;
 mod layout;
@@ -10,6 +11,7 @@ pub mod optimizer;
 mod scalarsets;
 
 pub use description::*;
+pub use expansion::*;
 pub use interface::*;
 pub use layout::*;
 pub use scalarsets::*;

@@ -28,7 +28,6 @@ pub fn create_checks(
     fields: &[Field],
     invariants: Vec<&Expr>,
     covers: Vec<(usize, &Expr)>,
-    thread_count: usize,
 ) -> Vec<Check> {
     let mut violations = Vec::new();
     let mut others = Vec::new();
@@ -38,7 +37,7 @@ pub fn create_checks(
             None => others.push(invariant),
         }
     }
-    let plans = plan::create_plans(fields, &violations, thread_count).into_iter();
+    let plans = plan::create_plans(fields, &violations).into_iter();
     let mut checks = plans
         .map(|plan| Check {
             violations: Some(plan),

@@ -16,7 +16,7 @@ use rustc_hash::FxHashSet;
 use self::plan::Guard;
 use crate::emit::Status;
 use crate::native::{Compiler, NativeCheck, NativeFilter};
-use crate::parallel::map_in_parallel;
+use rayon::prelude::*;
 
 /// A guard conjunct with more nodes than this is left to the rule, which evaluates it lazily.
 const MAX_CONJUNCT_SIZE: usize = 1_000;
@@ -30,11 +30,7 @@ impl SetFilter {
         program: &Program,
         guards: &[Guard],
     ) -> Result<Self, CompileError> {
-        let plans = plan::create_plans(
-            program.layout.get_fields(),
-            guards,
-            compiler.get_thread_count(),
-        );
+        let plans = plan::create_plans(program.layout.get_fields(), guards);
         compiler.compile_filters(plans).map(Self)
     }
 
@@ -111,9 +107,11 @@ impl SplitFilters {
             analysis: Analysis::new(program),
             leaf_mask,
         };
-        let selected = map_in_parallel(&program.rules, compiler.get_thread_count(), |rule| {
-            split.split_guard(&rule.guard)
-        });
+        let selected = program
+            .rules
+            .par_iter()
+            .map(|rule| split.split_guard(&rule.guard))
+            .collect::<Vec<_>>();
         let (core, leaf): (Vec<_>, Vec<_>) = selected.into_iter().map(<(_, _)>::from).unzip();
         let (mixed_checks, mixed_read_mask) = split.compile_checks(Part::Mixed)?;
         Ok(Self {
@@ -227,12 +225,7 @@ impl Split<'_> {
         let covers = covers
             .filter(|(_, condition)| reads_part(condition))
             .collect();
-        let checks = check::create_checks(
-            self.program.layout.get_fields(),
-            clauses,
-            covers,
-            self.compiler.get_thread_count(),
-        );
+        let checks = check::create_checks(self.program.layout.get_fields(), clauses, covers);
         Ok((
             self.compiler.compile_checks(&self.analysis, checks)?,
             read_mask,

@@ -11,7 +11,7 @@ use indexmap::IndexMap;
 use rustc_hash::FxBuildHasher;
 
 use super::table::{self, Table};
-use crate::parallel::map_in_parallel;
+use rayon::prelude::*;
 
 /// One routine covers at most this many words of a rule set, so its columns mostly fit registers.
 const MAX_PLAN_WORDS: usize = 8;
@@ -81,10 +81,11 @@ pub fn get_word_mask(count: usize, word: usize) -> u64 {
 }
 
 /// Returns plans that together cover `guards`.
-pub fn create_plans(fields: &[Field], guards: &[Guard], thread_count: usize) -> Vec<Plan> {
-    map_in_parallel(&partition_words(guards), thread_count, |words| {
-        create_plan(fields, guards, words.clone())
-    })
+pub fn create_plans(fields: &[Field], guards: &[Guard]) -> Vec<Plan> {
+    partition_words(guards)
+        .par_iter()
+        .map(|words| create_plan(fields, guards, words.clone()))
+        .collect()
 }
 
 /// Splits a rule set into the ranges of words that each get a plan.

@@ -1,0 +1,92 @@
+//! The successors of a batch of states.
+
+use crate::{FailureId, Outcome};
+
+/// One firing of a rule.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+#[repr(C)]
+pub struct Transition {
+    /// Index of the state in the batch.
+    pub source: u32,
+    pub rule: u32,
+}
+
+/// The result of [`Model::expand_states`](crate::Model::expand_states). No list has a specified
+/// order.
+#[derive(Debug, Default)]
+pub struct Expansion {
+    /// The firings with the outcome [`Outcome::Pruned`].
+    pub pruned: Vec<Transition>,
+    pub failures: Vec<(Transition, FailureId)>,
+    word_count: usize,
+    successor_count: usize,
+    /// Both buffers keep their length, so that reuse initializes nothing.
+    transitions: Vec<Transition>,
+    successors: Vec<u64>,
+}
+
+impl Expansion {
+    /// Empties the expansion, for states of `word_count` words.
+    pub fn reset(&mut self, word_count: usize) {
+        self.pruned.clear();
+        self.failures.clear();
+        self.word_count = word_count;
+        self.successor_count = 0;
+    }
+
+    /// Returns one transition per successor.
+    #[inline]
+    pub fn get_transitions(&self) -> &[Transition] {
+        &self.transitions[..self.successor_count]
+    }
+
+    /// Returns the concatenated successors.
+    #[inline]
+    pub fn get_successors(&self) -> &[u64] {
+        &self.successors[..self.successor_count * self.word_count]
+    }
+
+    #[inline]
+    pub fn get_successors_mut(&mut self) -> &mut [u64] {
+        &mut self.successors[..self.successor_count * self.word_count]
+    }
+
+    /// Returns space for `count` more successors, which [`Self::commit_successors`] then adds.
+    #[inline]
+    pub fn reserve_successors(&mut self, count: usize) -> (&mut [Transition], &mut [u64]) {
+        let (start, end) = (self.successor_count, self.successor_count + count);
+        if self.transitions.len() < end {
+            self.transitions.resize(end, Transition::default());
+        }
+        if self.successors.len() < end * self.word_count {
+            self.successors.resize(end * self.word_count, 0);
+        }
+        (
+            &mut self.transitions[start..end],
+            &mut self.successors[start * self.word_count..end * self.word_count],
+        )
+    }
+
+    /// Adds the first `count` of the reserved successors.
+    #[inline]
+    pub fn commit_successors(&mut self, count: usize) {
+        self.successor_count += count;
+    }
+
+    /// Records the outcome of `fire`, which writes the successor to its argument.
+    #[inline]
+    pub fn record_firing(
+        &mut self,
+        transition: Transition,
+        fire: impl FnOnce(&mut [u64]) -> Outcome,
+    ) {
+        let (transitions, successor) = self.reserve_successors(1);
+        transitions[0] = transition;
+        match fire(successor) {
+            Outcome::Disabled => {}
+            Outcome::Fired => self.commit_successors(1),
+            Outcome::Pruned => self.pruned.push(transition),
+            Outcome::Failed(failure) => self.failures.push((transition, failure)),
+        }
+    }
+}

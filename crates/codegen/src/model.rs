@@ -203,6 +203,10 @@ impl Model for CompiledModel {
         &self.description
     }
 
+    fn get_program(&self) -> Option<&Program> {
+        Some(&self.program)
+    }
+
     fn run_start_state(&self, index: usize, state: &mut [u64], covers: &mut [u8]) -> Outcome {
         self.run_transition(
             &self.start_states[index],

@@ -11,7 +11,8 @@
 //! that it has in some reachable state: generated code omits the undefined checks of fields that
 //! are always defined. Other states give arbitrary results, but never undefined behaviour.
 
-use crate::{Description, Expansion, Transition};
+use crate::ir::Program;
+use crate::{Description, Expansion, ScalarsetLayout, Transition};
 
 /// Index into [`Description::failures`].
 pub type FailureId = u32;
@@ -55,6 +56,11 @@ pub struct CompileError(pub String);
 /// An executable model. Every method is a pure function of its arguments.
 pub trait Model: Send + Sync {
     fn get_description(&self) -> &Description;
+
+    /// Returns the IR, if it defines the model completely. The set search needs it.
+    fn get_program(&self) -> Option<&Program> {
+        None
+    }
 
     /// Runs start state `index`. `state` is meaningful only after [`Outcome::Fired`].
     fn run_start_state(&self, index: usize, state: &mut [u64], covers: &mut [u8]) -> Outcome;
@@ -136,6 +142,8 @@ pub trait Filters: Send + Sync {
 /// A permutation group under which the model's transitions, start states, invariants and covers
 /// are closed, and which fixes every checked liveness instance.
 pub trait Symmetry: Send + Sync {
+    fn get_layout(&self) -> &ScalarsetLayout;
+
     /// Returns the state mask of the fields that no permutation moves or changes.
     fn get_fixed_mask(&self) -> &[u64];
 

@@ -2,6 +2,7 @@
 //! engine calls.
 
 pub mod analysis;
+mod checksum;
 mod description;
 mod expansion;
 mod interface;
@@ -10,6 +11,7 @@ mod layout;
 pub mod optimizer;
 mod scalarsets;
 
+pub use checksum::*;
 pub use description::*;
 pub use expansion::*;
 pub use interface::*;

@@ -26,6 +26,11 @@ impl ScalarsetLayout {
     /// Bound on the sum of `sizes`.
     pub const MAX_VALUE_COUNT: usize = 255;
 
+    /// Returns the least index of the fields that differ from `field` only in scalarset subscripts.
+    pub fn get_field_orbit(&self, field: usize) -> usize {
+        field - sum_offsets(&self.field_coordinates[field])
+    }
+
     /// Returns the layout of the scalarsets whose index satisfies `is_kept`, in the same order.
     pub fn select_scalarsets(&self, is_kept: impl Fn(usize) -> bool) -> Self {
         let kept: Vec<usize> = (0..self.sizes.len())
@@ -59,4 +64,9 @@ impl ScalarsetLayout {
                 .collect(),
         }
     }
+}
+
+fn sum_offsets(coordinates: &[Coordinate]) -> usize {
+    let offsets = coordinates.iter().map(|entry| entry.value * entry.stride);
+    offsets.sum()
 }

@@ -170,16 +170,16 @@ impl ScalarsetGroup {
 }
 
 impl Symmetry for ScalarsetGroup {
+    fn get_layout(&self) -> &ScalarsetLayout {
+        &self.action.layout
+    }
+
     fn get_fixed_mask(&self) -> &[u64] {
         &self.fixed_mask
     }
 
     fn get_field_orbit(&self, field: usize) -> usize {
-        let coordinates = self.action.layout.field_coordinates[field].iter();
-        field
-            - coordinates
-                .map(|entry| entry.value * entry.stride)
-                .sum::<usize>()
+        self.action.layout.get_field_orbit(field)
     }
 
     fn get_rule_orbit(&self, rule: usize) -> usize {

@@ -1,0 +1,191 @@
+//! The checksum of a set of states, which factors over any split of the state.
+//!
+//! Every bit of a state has a random key in the field of integers modulo 2^61 - 1. The *term* of a
+//! state is the product of the keys of its set bits, and the checksum of a set is the sum of its
+//! terms. Distinct states are distinct monomials of degree at most the state's width `n`, so two
+//! different sets collide with a probability of at most `n / 2^44` in each of two lanes.
+//!
+//! A key is a power of one generator, so a term is one addition per byte and one exponentiation.
+
+use std::sync::LazyLock;
+
+use crate::{Field, ScalarsetLayout};
+
+const MODULUS: u64 = (1 << 61) - 1;
+/// A primitive root of `MODULUS`.
+const GENERATOR: u64 = 37;
+/// The width of a key's exponent. The sum over the bits of a state stays below 2^64.
+const EXPONENT_BITS: u32 = 44;
+
+/// One value for each lane.
+type Lanes = [u64; 2];
+
+/// Entry `[i][b]` is `GENERATOR` to the power of `b << 8 * i`.
+static POWERS: LazyLock<[[u64; 256]; 8]> = LazyLock::new(|| {
+    let mut base = GENERATOR;
+    std::array::from_fn(|_| {
+        let mut power = 1;
+        let row = std::array::from_fn(|_| {
+            let next = multiply_elements(power, base);
+            std::mem::replace(&mut power, next)
+        });
+        base = power;
+        row
+    })
+});
+
+/// Computes the terms of the states of one model.
+pub struct StateChecksum {
+    /// Per byte of the state, the exponent of each of its values.
+    byte_exponents: Vec<[Lanes; 256]>,
+    /// The fields that hold permuted values. They count only as defined or undefined.
+    scalarset_fields: Vec<(Field, Lanes)>,
+}
+
+impl StateChecksum {
+    /// With `scalarsets`, all states of an orbit have the same term.
+    pub fn new(fields: &[Field], scalarsets: Option<&ScalarsetLayout>) -> Self {
+        let word_count = fields.last().map_or(1, |last| last.word + 1);
+        let mut bit_exponents = vec![[0; 2]; 64 * word_count];
+        let mut scalarset_fields = Vec::new();
+        for (index, field) in fields.iter().enumerate() {
+            let orbit = scalarsets.map_or(index, |layout| layout.get_field_orbit(index));
+            let mut random = fastrand::Rng::with_seed(orbit as u64);
+            let mut draw_exponent = || [0; 2].map(|_| random.u64(..) >> (64 - EXPONENT_BITS));
+            if scalarsets.is_some_and(|layout| layout.field_scalarsets[index].is_some()) {
+                scalarset_fields.push((field.clone(), draw_exponent()));
+            } else {
+                let first_bit = 64 * field.word + field.shift as usize;
+                bit_exponents[first_bit..][..field.width as usize].fill_with(draw_exponent);
+            }
+        }
+        let create_table = |bits: &[Lanes]| {
+            let mut table = [[0; 2]; 256];
+            for byte in 1..256_usize {
+                let lowest = bits[byte.trailing_zeros() as usize];
+                table[byte] = add_exponents(table[byte & (byte - 1)], lowest);
+            }
+            table
+        };
+        Self {
+            byte_exponents: bit_exponents.chunks(8).map(create_table).collect(),
+            scalarset_fields,
+        }
+    }
+
+    /// Returns the term of `state`. The term of the union of two states without a common field is
+    /// the product of their terms.
+    #[inline]
+    pub fn compute_term(&self, state: &[u64]) -> u128 {
+        let mut exponent = [0; 2];
+        for (word, tables) in state.iter().zip(self.byte_exponents.as_chunks::<8>().0) {
+            if *word != 0 {
+                for (byte, table) in word.to_le_bytes().into_iter().zip(tables) {
+                    exponent = add_exponents(exponent, table[usize::from(byte)]);
+                }
+            }
+        }
+        for (field, key) in &self.scalarset_fields {
+            if field.get_code(state) != 0 {
+                exponent = add_exponents(exponent, *key);
+            }
+        }
+        let powers = &*POWERS;
+        pack_lanes(exponent.map(|exponent| {
+            let bytes = exponent.to_le_bytes();
+            let multiply_pair = |index: usize| {
+                let [low, high] = [index, index + 1].map(|i| powers[i][usize::from(bytes[i])]);
+                multiply_elements(low, high)
+            };
+            multiply_elements(
+                multiply_elements(multiply_pair(0), multiply_pair(2)),
+                multiply_elements(multiply_pair(4), multiply_pair(6)),
+            )
+        }))
+    }
+}
+
+/// Returns the checksum of the union of two disjoint sets. The empty set has the checksum 0.
+#[inline]
+pub fn add_checksums(left: u128, right: u128) -> u128 {
+    combine_lanes(left, right, |left, right| reduce_element(left + right))
+}
+
+/// Returns the checksum of `left` without its subset `right`.
+#[inline]
+pub fn subtract_checksums(left: u128, right: u128) -> u128 {
+    combine_lanes(left, right, |left, right| {
+        reduce_element(left + MODULUS - right)
+    })
+}
+
+/// Returns the checksum of the product of two sets that have no field in common.
+#[inline]
+pub fn multiply_checksums(left: u128, right: u128) -> u128 {
+    combine_lanes(left, right, multiply_elements)
+}
+
+/// Returns the sum of `count` copies of `checksum`.
+#[inline]
+pub fn scale_checksum(checksum: u128, count: u128) -> u128 {
+    let factor = (count % u128::from(MODULUS)) as u64;
+    multiply_checksums(checksum, pack_lanes([factor; 2]))
+}
+
+#[inline]
+fn add_exponents(left: Lanes, right: Lanes) -> Lanes {
+    [0, 1].map(|lane| left[lane].wrapping_add(right[lane]))
+}
+
+#[inline]
+fn pack_lanes([low, high]: Lanes) -> u128 {
+    u128::from(low) | u128::from(high) << 64
+}
+
+/// Masks its operands, because a checksum from a file or a peer may hold any bits.
+#[inline]
+fn combine_lanes(left: u128, right: u128, combine: impl Fn(u64, u64) -> u64) -> u128 {
+    let get_lane = |checksum: u128, shift: u32| (checksum >> shift) as u64 & MODULUS;
+    pack_lanes([0, 64].map(|shift| combine(get_lane(left, shift), get_lane(right, shift))))
+}
+
+/// Reduces a `value` below `2 * MODULUS`.
+#[inline]
+fn reduce_element(value: u64) -> u64 {
+    value.min(value.wrapping_sub(MODULUS))
+}
+
+#[inline]
+fn multiply_elements(left: u64, right: u64) -> u64 {
+    let product = u128::from(left) * u128::from(right);
+    reduce_element((product as u64 & MODULUS) + (product >> 61) as u64)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::HashSet;
+
+    use super::*;
+    use crate::Layout;
+    use crate::ir::Domain;
+
+    #[test]
+    fn terms_factor_and_differ() {
+        let mut layout = Layout::default();
+        for index in 0..3 {
+            layout.add_field(index.to_string(), Domain::new(0, 1 << 30).unwrap());
+        }
+        let checksum = StateChecksum::new(layout.get_fields(), None);
+        let compute_term = |values| checksum.compute_term(&layout.pack_state(values));
+        let mut terms = HashSet::new();
+        for value in 0..2000 {
+            let [low, high] = [Some(value % 50), Some(value / 50 * 1_000_003)];
+            let term = compute_term([low, None, high]);
+            let factors = [[low, None, None], [None, None, high]].map(compute_term);
+            assert_eq!(term, multiply_checksums(factors[0], factors[1]));
+            assert_eq!(scale_checksum(term, 2), add_checksums(term, term));
+            assert_eq!(subtract_checksums(term, term), 0);
+            assert!(terms.insert(term));
+        }
+    }
+}

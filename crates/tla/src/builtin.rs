@@ -1,0 +1,116 @@
+//! Operators of the language and native operators of modules.
+
+/// Operands are in source order. Standard operators that are missing here, such as those of
+/// `Bags`, are ordinary definitions.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Builtin {
+    /// Any number of operands, evaluated from left to right with short-circuiting.
+    And,
+    /// Like `And`, but every operand is a branch in an action or initial predicate.
+    Or,
+    Not,
+    Implies,
+    Equivalent,
+    /// Condition, then value, else value.
+    If,
+    Equal,
+    NotEqual,
+
+    In,
+    NotIn,
+    /// `{a, b}`. `BOOLEAN` is a constant.
+    SetLiteral,
+    Union,
+    Intersection,
+    Difference,
+    SubsetEq,
+    /// `SUBSET S`.
+    PowerSet,
+    /// `UNION S`.
+    BigUnion,
+    /// `A \X B \X C`, with two or more operands.
+    Product,
+    /// `[S -> T]`.
+    FunctionSet,
+    /// `a..b`.
+    Range,
+    Nat,
+    Int,
+    StringSet,
+    /// `Seq(S)`.
+    SeqSet,
+    /// `TLC!Any`, which contains every value.
+    AnySet,
+    Cardinality,
+    IsFiniteSet,
+
+    Tuple,
+    /// Function and key. `r.a` has a string constant as its key, and `f[a, b]` a tuple.
+    Apply,
+    Domain,
+    /// `key :> value`.
+    SingletonFunction,
+    /// `f @@ g`.
+    MergeFunctions,
+
+    Add,
+    Subtract,
+    Multiply,
+    /// Rounds towards negative infinity.
+    Divide,
+    /// The divisor must be positive.
+    Modulo,
+    Power,
+    Negate,
+    Less,
+    LessEqual,
+    Greater,
+    GreaterEqual,
+    BitAnd,
+    BitOr,
+    BitXor,
+
+    /// `Len`, `Concat`, `Tail` and `SubSeq` also accept strings.
+    Len,
+    Concat,
+    Append,
+    Head,
+    Tail,
+    SubSeq,
+    /// `SelectSeq(sequence, Test(_))`.
+    SelectSeq,
+    /// `SortSeq(sequence, IsLess(_, _))`, a stable insertion sort.
+    SortSeq,
+    /// The elements of a set in ascending order.
+    SetToSeq,
+    /// `FoldLeft(Op(accumulator, element), base, sequence)`. All other folds are defined with it.
+    FoldLeft,
+
+    Permutations,
+    ToString,
+    /// `Assert(condition, message)`. The message is evaluated only if the condition is false.
+    Assert,
+
+    Prime,
+    Unchanged,
+    Enabled,
+    /// `A \cdot B`.
+    Compose,
+    /// `[A]_v`: action and subscript.
+    ActionOrStutter,
+    /// `<<A>>_v`: action and subscript.
+    ActionAndChange,
+
+    // Temporal operators occur in no formula of a `Specification`, only in its definitions.
+    Always,
+    Eventually,
+    LeadsTo,
+    /// Action and subscript.
+    WeakFairness,
+    /// Action and subscript.
+    StrongFairness,
+
+    /// Evaluation fails with `ErrorKind::Unsupported`. The operand is a string constant that
+    /// names the feature, such as an unbounded `CHOOSE`.
+    Unsupported,
+}

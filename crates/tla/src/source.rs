@@ -1,0 +1,61 @@
+//! Source files and locations.
+
+/// A byte range of `Specification::sources[file]`.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub struct Span {
+    pub file: u32,
+    pub start: u32,
+    pub end: u32,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct SourceFile {
+    pub name: String,
+    pub text: String,
+}
+
+/// An error that has not been rendered against its source yet.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("{message}")]
+pub struct Diagnostic {
+    pub kind: ErrorKind,
+    pub message: String,
+    pub span: Option<Span>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ErrorKind {
+    /// A syntax, configuration or evaluation error.
+    Invalid,
+    /// Valid TLA+ that is not supported, or that exceeds a limit.
+    Unsupported,
+    /// The condition of a `TLC!Assert` is false.
+    AssertionFailed,
+}
+
+/// Boxed, so that results are no larger than values.
+pub type Result<T> = std::result::Result<T, Box<Diagnostic>>;
+
+impl Diagnostic {
+    #[cold]
+    pub fn create(
+        kind: ErrorKind,
+        span: impl Into<Option<Span>>,
+        message: impl Into<String>,
+    ) -> Box<Self> {
+        Box::new(Self {
+            kind,
+            message: message.into(),
+            span: span.into(),
+        })
+    }
+
+    pub fn invalid(span: impl Into<Option<Span>>, message: impl Into<String>) -> Box<Self> {
+        Self::create(ErrorKind::Invalid, span, message)
+    }
+
+    pub fn unsupported(span: impl Into<Option<Span>>, feature: impl AsRef<str>) -> Box<Self> {
+        let message = format!("{} is not supported", feature.as_ref());
+        Self::create(ErrorKind::Unsupported, span, message)
+    }
+}

@@ -1,0 +1,77 @@
+//! A specification with its configuration applied.
+
+use crate::{Definition, Expr, SourceFile, SymbolTable, Value};
+
+/// One value per variable.
+pub type State = Vec<Value>;
+
+/// Every expression outside `definitions` has no free locals.
+#[derive(Clone, Debug, Default)]
+pub struct Specification {
+    /// The name of the root module.
+    pub name: String,
+    pub sources: Vec<SourceFile>,
+    pub symbols: SymbolTable,
+    pub variables: Vec<String>,
+    /// Includes the constants, which are definitions with the configured value as their body.
+    pub definitions: Vec<Definition>,
+    pub local_names: Vec<String>,
+    pub assumptions: Vec<Named<Expr>>,
+    /// `None` if the configuration only checks assumptions.
+    pub behavior: Option<Behavior>,
+    /// From `INVARIANT`, and from conjuncts `[]P` of a `PROPERTY`.
+    pub invariants: Vec<Named<Expr>>,
+    /// Conjuncts of a `PROPERTY` that are state predicates. They must hold in initial states.
+    pub initial_properties: Vec<Named<Expr>>,
+    /// `[A]_v` for each conjunct `[][A]_v` of a `PROPERTY`. It must hold on every step.
+    pub action_properties: Vec<Named<Expr>>,
+    /// All other conjuncts of a `PROPERTY`.
+    pub temporal_properties: Vec<Named<Temporal>>,
+    pub constraints: Vec<Named<Expr>>,
+    pub action_constraints: Vec<Named<Expr>>,
+    /// Generators of the symmetry group: functions from model values to model values.
+    pub symmetry: Vec<Value>,
+    pub view: Option<Expr>,
+    pub alias: Option<Expr>,
+    pub check_deadlock: bool,
+}
+
+#[derive(Clone, Debug)]
+pub struct Named<T> {
+    pub name: String,
+    pub formula: T,
+}
+
+#[derive(Clone, Debug)]
+pub struct Behavior {
+    pub init: Expr,
+    /// Without the stuttering steps of `[Next]_v`.
+    pub next: Expr,
+    /// With quantifiers expanded.
+    pub fairness: Vec<Fairness>,
+    /// The other temporal conjuncts of the `SPECIFICATION`.
+    pub temporal_assumptions: Vec<Temporal>,
+}
+
+#[derive(Clone, Debug)]
+pub struct Fairness {
+    /// Such as `Send(1)`.
+    pub name: String,
+    pub is_strong: bool,
+    /// `<<A>>_v`.
+    pub action: Expr,
+}
+
+/// A temporal formula with constant quantifiers expanded and `~>`, `=>`, `WF` and `SF` rewritten.
+#[derive(Clone, Debug)]
+pub enum Temporal {
+    /// A state predicate, which may contain `ENABLED`.
+    State(Expr),
+    /// A predicate on a step, which may be a stuttering step.
+    Action(Expr),
+    Not(Box<Temporal>),
+    And(Vec<Temporal>),
+    Or(Vec<Temporal>),
+    Always(Box<Temporal>),
+    Eventually(Box<Temporal>),
+}

@@ -65,6 +65,8 @@ pub fn optimize_rules(program: &mut Program, may_be_undefined: &[bool]) {
     let optimize = |condition: &Condition| optimizer.optimize_condition(condition, &entry_codes);
     program.invariants = source.invariants.par_iter().map(optimize).collect();
     program.liveness = source.liveness.par_iter().map(optimize).collect();
+    program.terminals = source.terminals.par_iter().map(optimize).collect();
+    program.predicates = source.predicates.par_iter().map(optimize).collect();
     program.assumptions = source.assumptions.par_iter().map(optimize).collect();
     program.cover_conditions = source
         .cover_conditions

@@ -39,6 +39,8 @@ pub struct CompiledModel {
     rules: Vec<Transition>,
     assumptions: Vec<NativeCondition>,
     liveness: Vec<NativeCondition>,
+    terminals: Vec<NativeCondition>,
+    predicates: Vec<NativeCondition>,
     /// Compiled on first use. The filters check the invariants until one is violated.
     invariants: OnceLock<Vec<NativeCondition>>,
 }
@@ -96,6 +98,8 @@ impl CompiledModel {
         let (start_states, rules) = (start_states.collect(), rules.collect());
         let assumptions = compiler.compile_conditions(&analysis, &program.assumptions)?;
         let liveness = compiler.compile_conditions(&analysis, &program.liveness)?;
+        let terminals = compiler.compile_conditions(&analysis, &program.terminals)?;
+        let predicates = compiler.compile_conditions(&analysis, &program.predicates)?;
         Ok(Self {
             program,
             description,
@@ -106,6 +110,8 @@ impl CompiledModel {
             rules,
             assumptions,
             liveness,
+            terminals,
+            predicates,
             invariants: OnceLock::new(),
         })
     }
@@ -243,6 +249,8 @@ impl Model for CompiledModel {
         let conditions = match kind {
             PropertyKind::Invariant => self.get_invariants(),
             PropertyKind::Liveness => &self.liveness,
+            PropertyKind::Terminal => &self.terminals,
+            PropertyKind::Predicate => &self.predicates,
         };
         conditions[index].evaluate_condition(state).into_truth()
     }

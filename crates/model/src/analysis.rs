@@ -157,6 +157,10 @@ impl<'a> Analysis<'a> {
                 .collect(),
             invariants: describe_all(&program.invariants),
             liveness: describe_all(&program.liveness),
+            terminals: describe_all(&program.terminals),
+            predicates: describe_all(&program.predicates),
+            fairness: program.fairness.clone(),
+            cycle_queries: program.cycle_queries.clone(),
             covers: program.covers.clone(),
             failures: program.failures.clone(),
         }

@@ -7,6 +7,8 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::{CycleQuery, Fairness};
+
 /// Everything that the engine knows about a model without running it.
 #[derive(Clone, Debug, Default)]
 pub struct Description {
@@ -21,7 +23,14 @@ pub struct Description {
     pub invariants: Vec<Property>,
     /// Liveness instances, in source order.
     pub liveness: Vec<Property>,
-    /// One entry per `cover` declaration or statement. Instances of a declaration share an entry.
+    /// A state without successors is no deadlock if one of these is `Ok(true)` in it.
+    pub terminals: Vec<Property>,
+    /// The state predicates that `cycle_queries` refer to.
+    pub predicates: Vec<Property>,
+    pub fairness: Vec<Fairness>,
+    /// The negations of the temporal properties, in source order.
+    pub cycle_queries: Vec<CycleQuery>,
+    /// One entry per `cover` statement, and one per instance of a `cover` declaration.
     pub covers: Vec<Instance>,
     /// Run-time failures, indexed by [`FailureId`](crate::FailureId).
     pub failures: Vec<Failure>,
@@ -80,7 +89,7 @@ pub struct Rule {
     pub write_mask: Vec<u64>,
 }
 
-/// An invariant or liveness instance.
+/// An instance of a condition on one state.
 #[derive(Clone, Debug, Default)]
 pub struct Property {
     pub instance: Instance,

@@ -35,6 +35,8 @@ pub enum Outcome {
 pub enum PropertyKind {
     Invariant,
     Liveness,
+    Terminal,
+    Predicate,
 }
 
 /// The part of a state that a condition reads.

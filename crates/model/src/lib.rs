@@ -10,6 +10,7 @@ pub mod ir;
 mod layout;
 pub mod optimizer;
 mod scalarsets;
+mod temporal;
 
 pub use checksum::*;
 pub use description::*;
@@ -17,3 +18,4 @@ pub use expansion::*;
 pub use interface::*;
 pub use layout::*;
 pub use scalarsets::*;
+pub use temporal::*;

@@ -18,7 +18,7 @@ pub use expr::{Effects, Expr, Kind, Label};
 pub use interval::Interval;
 pub use storage::{Access, Base, Domain, Index, Location};
 
-use crate::{Failure, FailureId, Instance, Layout};
+use crate::{CycleQuery, Failure, FailureId, Fairness, Instance, Layout};
 
 /// Loop iterations plus calls that one outermost loop or call may take, nested ones included.
 pub const MAX_STEP_COUNT: u64 = 10_000_000;
@@ -41,9 +41,15 @@ pub struct Program {
     pub rules: Vec<Command>,
     pub invariants: Vec<Condition>,
     pub liveness: Vec<Condition>,
+    /// A state without successors is no deadlock if one of these holds in it without failing.
+    pub terminals: Vec<Condition>,
+    /// The state predicates that `cycle_queries` refer to.
+    pub predicates: Vec<Condition>,
+    pub fairness: Vec<Fairness>,
+    pub cycle_queries: Vec<CycleQuery>,
     /// Global assumptions, evaluated in order on the result of each rule and start state.
     pub assumptions: Vec<Condition>,
-    /// Instances of `cover` declarations, each with its index into `covers`.
+    /// Each hits its entry of `covers` in the states in which it holds. Several may share an entry.
     pub cover_conditions: Vec<(usize, Condition)>,
     /// Becomes [`Description::covers`](crate::Description::covers).
     pub covers: Vec<Instance>,
@@ -64,7 +70,7 @@ pub struct Command {
     pub body: Expr,
 }
 
-/// An instance of an invariant, liveness property, assumption or cover declaration.
+/// An instance of a property, assumption or state predicate.
 #[derive(Clone, Debug)]
 pub struct Condition {
     pub instance: Instance,

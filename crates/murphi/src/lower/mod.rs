@@ -108,6 +108,7 @@ pub fn lower_program(model: &TypedModel, options: &LowerOptions) -> Result<Progr
             (cover, lowerer.intern_failure(Cause::Witness, span))
         }),
         failures: lowerer.list_failures(),
+        ..Program::default()
     })
 }
 

@@ -7,6 +7,7 @@
 mod backend;
 mod definedness;
 mod emit;
+mod expander;
 mod filter;
 mod model;
 mod native;

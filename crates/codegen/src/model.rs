@@ -1,11 +1,11 @@
 //! The compiled model.
 
-use std::sync::OnceLock;
+use std::sync::{Arc, OnceLock};
 
 use fleetcheck_model::analysis::{Analysis, Footprint};
 use fleetcheck_model::ir::{Command, Effects, Expr, Program};
 use fleetcheck_model::{
-    CompileError, Description, FailureId, Filters, Model, Outcome, Part, PropertyKind,
+    CompileError, Description, Expander, FailureId, Filters, Model, Outcome, PropertyKind,
 };
 use indexmap::IndexMap;
 use rustc_hash::FxBuildHasher;
@@ -14,6 +14,7 @@ use smallvec::SmallVec;
 use crate::backend::create_thread_pool;
 use crate::definedness;
 use crate::emit::Status;
+use crate::expander::NativeExpander;
 use crate::filter::{Predicates, SplitFilters};
 use crate::native::{Compiler, NativeCommand, NativeCondition};
 
@@ -177,6 +178,13 @@ impl CompiledModel {
         Outcome::Fired
     }
 
+    pub(crate) fn get_filters(&self) -> &dyn Filters {
+        &**self.filters.get_or_init(|| {
+            (self.create_filters(&vec![0; self.description.word_count]))
+                .expect("the filters compile")
+        })
+    }
+
     fn get_invariants(&self) -> &[NativeCondition] {
         self.invariants.get_or_init(|| {
             let Self {
@@ -232,12 +240,8 @@ impl Model for CompiledModel {
         self.run_transition(&self.rules[rule], state, successor, covers)
     }
 
-    fn check_state(&self, state: &[u64], covers: &mut [u8]) -> Result<bool, FailureId> {
-        let filters = self.filters.get_or_init(|| {
-            (self.create_filters(&vec![0; self.description.word_count]))
-                .expect("the filters compile")
-        });
-        filters.check_state(Part::Core, state, covers)
+    fn create_expander(self: Arc<Self>) -> Box<dyn Expander> {
+        Box::new(NativeExpander::new(self))
     }
 
     fn evaluate_property(

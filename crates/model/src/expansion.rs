@@ -11,7 +11,7 @@ pub struct Transition {
     pub rule: u32,
 }
 
-/// The result of [`Model::expand_states`](crate::Model::expand_states). No list has a specified
+/// The result of [`Expander::expand_states`](crate::Expander::expand_states). No list has a specified
 /// order.
 #[derive(Debug, Default)]
 pub struct Expansion {

@@ -11,8 +11,10 @@
 //! that it has in some reachable state: generated code omits the undefined checks of fields that
 //! are always defined. Other states give arbitrary results, but never undefined behaviour.
 
+use std::sync::Arc;
+
 use crate::ir::Program;
-use crate::{Description, Expansion, ScalarsetLayout, Transition};
+use crate::{Description, Expansion, ScalarsetLayout};
 
 /// Index into [`Description::failures`].
 pub type FailureId = u32;
@@ -77,40 +79,6 @@ pub trait Model: Send + Sync {
         covers: &mut [u8],
     ) -> Outcome;
 
-    /// Fires the rules in each of the concatenated `states`, and overwrites `expansion`. If given,
-    /// `selected` holds one rule set per state, and other rules are skipped. A rule may have
-    /// several successors in one state.
-    fn expand_states(
-        &self,
-        states: &[u64],
-        selected: Option<&[u64]>,
-        expansion: &mut Expansion,
-        covers: &mut [u8],
-    ) {
-        let description = self.get_description();
-        let set_length = description.rules.len().div_ceil(64);
-        expansion.reset(description.word_count);
-        for (source, state) in states.chunks_exact(description.word_count).enumerate() {
-            for rule in 0..description.rules.len() {
-                if selected.is_none_or(|sets| {
-                    sets[source * set_length + rule / 64] >> (rule % 64) & 1 != 0
-                }) {
-                    let transition = Transition {
-                        source: source as u32,
-                        rule: rule as u32,
-                    };
-                    expansion.record_firing(transition, |successor| {
-                        self.fire_rule(rule, state, successor, covers)
-                    });
-                }
-            }
-        }
-    }
-
-    /// Evaluates the invariants and cover declarations. Returns `Ok(false)` if an invariant is
-    /// false or fails, and `Err` if all hold but a cover declaration fails.
-    fn check_state(&self, state: &[u64], covers: &mut [u8]) -> Result<bool, FailureId>;
-
     fn evaluate_property(
         &self,
         kind: PropertyKind,
@@ -118,8 +86,36 @@ pub trait Model: Send + Sync {
         state: &[u64],
     ) -> Result<bool, FailureId>;
 
+    /// Creates the evaluator of one thread.
+    fn create_expander(self: Arc<Self>) -> Box<dyn Expander>;
+
     /// Compiles the filters for one split of the state.
     fn create_filters(&self, leaf_mask: &[u64]) -> Result<Box<dyn Filters>, CompileError>;
+}
+
+/// Evaluates a model on one thread. It may keep buffers and caches, which never affect a result.
+pub trait Expander: Send {
+    /// Fires the rules in each of the concatenated `states`, and overwrites `expansion`. If given,
+    /// `selected` holds one rule set per state, and other rules are skipped. A rule may have
+    /// several successors in one state.
+    fn expand_states(
+        &mut self,
+        states: &[u64],
+        selected: Option<&[u64]>,
+        expansion: &mut Expansion,
+        covers: &mut [u8],
+    );
+
+    /// Evaluates the invariants and cover declarations. Returns `Ok(false)` if an invariant is
+    /// false or fails, and `Err` if all hold but a cover declaration fails.
+    fn check_state(&mut self, state: &[u64], covers: &mut [u8]) -> Result<bool, FailureId>;
+
+    fn evaluate_property(
+        &mut self,
+        kind: PropertyKind,
+        index: usize,
+        state: &[u64],
+    ) -> Result<bool, FailureId>;
 }
 
 /// Guards and properties, fused by the part of the state that they read.

@@ -103,19 +103,8 @@ impl Model for CachingModel {
         self.model.fire_rule(rule, state, successor, covers)
     }
 
-    fn expand_states(
-        &self,
-        states: &[u64],
-        selected: Option<&[u64]>,
-        expansion: &mut fleetcheck_model::Expansion,
-        covers: &mut [u8],
-    ) {
-        self.model
-            .expand_states(states, selected, expansion, covers);
-    }
-
-    fn check_state(&self, state: &[u64], covers: &mut [u8]) -> Result<bool, FailureId> {
-        self.model.check_state(state, covers)
+    fn create_expander(self: Arc<Self>) -> Box<dyn fleetcheck_model::Expander> {
+        self.model.clone().create_expander()
     }
 
     fn evaluate_property(

@@ -9,10 +9,11 @@ function findElements(selector, root = document) {
   return [...root.querySelectorAll(selector)].filter((element) => element instanceof HTMLElement);
 }
 
-const rows = findElements("#timeline tbody tr");
+const rows = findElements(".step");
 const details = findElements("#schedule article");
-const stateCells = findElements("#state td");
+const stateCells = findElements("#state .value");
 const startValues = stateCells.map((cell) => cell.textContent);
+const [previousButton, nextButton] = findElements("nav button");
 const lastIndex = rows.length - 1;
 
 /** @returns {number} The step that the fragment names, or else the last step. */
@@ -52,6 +53,22 @@ function renderSelection() {
     source.hidden = source.dataset.line !== details[selectedIndex].dataset.line;
   }
   renderState(selectedIndex);
+  findElements("#position")[0].textContent = `Step ${selectedIndex} of ${lastIndex}`;
+  previousButton.toggleAttribute("disabled", selectedIndex === 0);
+  nextButton.toggleAttribute("disabled", selectedIndex === lastIndex);
+  findElements("aside")[0].scrollTop = 0;
+  findElements("#schedule")[0].scrollIntoView({ block: "nearest" });
+  rows[selectedIndex].scrollIntoView({ block: "nearest" });
+}
+
+/**
+ * Selects step `index`, or the nearest one that exists, without adding to the browser's history.
+ * @param {number} index
+ * @returns {void}
+ */
+function selectStep(index) {
+  location.replace(`#step-${Math.max(0, Math.min(index, lastIndex))}`);
+  renderSelection();
 }
 
 /**
@@ -59,8 +76,8 @@ function renderSelection() {
  * @returns {void}
  */
 function handleKey(event) {
-  const previous = Math.max(getSelectedIndex() - 1, 0);
-  const next = Math.min(getSelectedIndex() + 1, lastIndex);
+  const previous = getSelectedIndex() - 1;
+  const next = getSelectedIndex() + 1;
   /** @type {Record<string, number | undefined>} */
   const targets = {
     ArrowUp: previous,
@@ -77,11 +94,13 @@ function handleKey(event) {
     return;
   }
   event.preventDefault();
-  location.replace(`#step-${target}`);
-  renderSelection();
-  rows[target].scrollIntoView({ block: "nearest" });
+  selectStep(target);
 }
 
-addEventListener("hashchange", renderSelection);
-addEventListener("keydown", handleKey);
-renderSelection();
+if (rows.length > 0) {
+  addEventListener("hashchange", renderSelection);
+  addEventListener("keydown", handleKey);
+  previousButton.addEventListener("click", () => selectStep(getSelectedIndex() - 1));
+  nextButton.addEventListener("click", () => selectStep(getSelectedIndex() + 1));
+  renderSelection();
+}

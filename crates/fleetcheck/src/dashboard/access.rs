@@ -1,14 +1,20 @@
 //! Who may read the live page and the metrics.
 
 use std::net::{IpAddr, SocketAddr};
+use std::sync::LazyLock;
 
 use anyhow::{Result, ensure};
-use axum::extract::{Query, Request, State};
+use axum::extract::{Request, State};
 use axum::http::uri::Authority;
 use axum::http::{StatusCode, header};
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
+use base64::prelude::{BASE64_STANDARD, Engine};
+use percent_encoding::percent_decode_str;
+use sha2::{Digest, Sha256};
 use subtle::ConstantTimeEq;
+
+use crate::output::html::{LIVE_ASSETS, REPORT_ASSETS};
 
 const MIN_TOKEN_LENGTH: usize = 16;
 
@@ -28,15 +34,29 @@ pub fn validate_access(address: SocketAddr, token: Option<&str>) -> Result<()> {
     Ok(())
 }
 
-#[derive(serde::Deserialize)]
-pub struct TokenQuery {
-    token: Option<String>,
+/// Allows the embedded scripts by their hashes, and no other.
+static CONTENT_SECURITY_POLICY: LazyLock<String> = LazyLock::new(|| {
+    let [live, report] = [LIVE_ASSETS, REPORT_ASSETS]
+        .map(|assets| BASE64_STANDARD.encode(Sha256::digest(assets.script)));
+    format!(
+        "default-src 'none'; style-src 'unsafe-inline'; img-src data:; connect-src 'self'; \
+         script-src 'sha256-{live}' 'sha256-{report}'"
+    )
+});
+
+/// Returns the readings of `?token=`. A `+` is itself in a pasted token, and a space in a form.
+fn list_query_tokens(query: &str) -> impl Iterator<Item = Vec<u8>> {
+    (query
+        .split('&')
+        .find_map(|pair| pair.strip_prefix("token="))
+        .into_iter())
+    .flat_map(|value| [value.to_owned(), value.replace('+', " ")])
+    .map(|value| percent_decode_str(&value).collect())
 }
 
 /// Middleware that requires the token or, without one, a loopback `Host` header.
 pub async fn authorize_request(
     State(token): State<Option<String>>,
-    Query(query): Query<TokenQuery>,
     request: Request,
     next: Next,
 ) -> Response {
@@ -45,8 +65,9 @@ pub async fn authorize_request(
     if let Some(token) = &token {
         let bearer =
             get_header(header::AUTHORIZATION).and_then(|value| value.strip_prefix("Bearer "));
-        let presented = bearer.or(query.token.as_deref()).unwrap_or_default();
-        if !bool::from(presented.as_bytes().ct_eq(token.as_bytes())) {
+        let query_tokens = list_query_tokens(request.uri().query().unwrap_or_default());
+        let mut presented = bearer.map(Vec::from).into_iter().chain(query_tokens);
+        if !presented.any(|presented| presented.ct_eq(token.as_bytes()).into()) {
             let message = "Pass the token as `Authorization: Bearer TOKEN` or as `?token=TOKEN`.\n";
             let challenge = [(header::WWW_AUTHENTICATE, "Bearer")];
             return (StatusCode::UNAUTHORIZED, challenge, message).into_response();
@@ -59,10 +80,7 @@ pub async fn authorize_request(
     }
     let headers = [
         (header::CACHE_CONTROL, "no-store"),
-        (
-            header::CONTENT_SECURITY_POLICY,
-            "default-src 'none'; style-src 'unsafe-inline'; img-src data:",
-        ),
+        (header::CONTENT_SECURITY_POLICY, &CONTENT_SECURITY_POLICY),
     ];
     (headers, next.run(request).await).into_response()
 }

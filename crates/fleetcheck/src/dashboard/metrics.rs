@@ -35,8 +35,13 @@ const RUN_METRICS: &[Metric<RunStatus>] = &[
 ];
 
 #[rustfmt::skip]
-const WORKER_METRICS: &[Metric<WorkerStatus>] = &[
+const CONNECTION_METRICS: &[Metric<WorkerStatus>] = &[
     ("worker_connected", "1 if connected to the leader", |worker| (worker.state != WorkerState::Disconnected).into()),
+];
+
+/// Only connected workers have these, because the values of any other are out of date.
+#[rustfmt::skip]
+const WORKER_METRICS: &[Metric<WorkerStatus>] = &[
     ("worker_states", "Owned states", |worker| worker.metrics.owned_state_count as f64),
     ("worker_memory_bytes", "Resident memory", |worker| worker.metrics.memory_bytes as f64),
     ("worker_memory_limit_bytes", "Memory limit", |worker| worker.memory_limit as f64),
@@ -62,9 +67,11 @@ pub fn format_metrics(status: &ClusterStatus) -> String {
     let live = &status.live;
     register_gauges(&mut registry, CLUSTER_METRICS, [status], |_| vec![]);
     register_gauges(&mut registry, RUN_METRICS, &live.run, |_| vec![]);
-    register_gauges(&mut registry, WORKER_METRICS, &live.workers, |worker| {
-        vec![("node", worker.node.to_string())]
-    });
+    let get_labels = |worker: &WorkerStatus| vec![("node", worker.node.to_string())];
+    register_gauges(&mut registry, CONNECTION_METRICS, &live.workers, get_labels);
+    let connected =
+        (live.workers.iter()).filter(|worker| worker.state != WorkerState::Disconnected);
+    register_gauges(&mut registry, WORKER_METRICS, connected, get_labels);
     let levels = live.run.as_ref().map_or(&[][..], |run| &run.levels);
     register_gauges(&mut registry, LEVEL_METRICS, levels, |level| {
         vec![
@@ -81,12 +88,12 @@ pub fn format_metrics(status: &ClusterStatus) -> String {
 fn register_gauges<'a, T: 'a>(
     registry: &mut Registry,
     metrics: &[Metric<T>],
-    items: impl IntoIterator<Item = &'a T> + Copy,
+    items: impl IntoIterator<Item = &'a T> + Clone,
     get_labels: fn(&T) -> Labels,
 ) {
     for (name, help, get_value) in metrics {
         let family = Family::<Labels, Gauge<f64, AtomicU64>>::default();
-        for item in items {
+        for item in items.clone() {
             family
                 .get_or_create(&get_labels(item))
                 .inc_by(get_value(item));

@@ -1,7 +1,9 @@
 //! The live read-only page and the Prometheus endpoint.
 
 mod access;
+mod faults;
 mod metrics;
+mod monitor;
 mod page;
 
 use std::net::{SocketAddr, TcpListener};
@@ -11,22 +13,26 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use axum::Router;
-use axum::extract::State;
+use axum::extract::{Path, RawQuery, State};
 use axum::http::{StatusCode, header};
 use axum::middleware::from_fn_with_state;
 use axum::response::{Html, IntoResponse, Response};
 use axum::routing::get;
 use clap::Args;
-use fleetcheck_cluster::api::ClusterStatus;
+use fleetcheck_cluster::RunId;
 use fleetcheck_cluster::client::{Client, ClientError};
 use fleetcheck_cluster::config::ClusterConfig;
 use fleetcheck_cluster::net::Principal;
 
+use self::monitor::Monitor;
 use crate::console::print_stderr;
 use crate::exit::CommandError;
 use crate::files::read_text_file;
+use crate::output::report::render_report;
 
 const STATUS_TIMEOUT: Duration = Duration::from_secs(2);
+/// How often the history is sampled, whether or not a browser shows the page.
+const SAMPLE_INTERVAL: Duration = Duration::from_secs(2);
 
 #[derive(Args, Clone, Debug)]
 pub struct DashboardArguments {
@@ -38,7 +44,7 @@ pub struct DashboardArguments {
     http_token_file: Option<PathBuf>,
 }
 
-type SharedClient = Arc<Mutex<Client>>;
+type SharedMonitor = Arc<Mutex<Monitor>>;
 
 /// Serves the status of the cluster on a background thread, if `--http` was given.
 pub fn start_dashboard(arguments: &DashboardArguments, config: &ClusterConfig) -> Result<()> {
@@ -61,11 +67,13 @@ fn start_server(
     access::validate_access(address, token.as_deref())?;
     let mut client = Client::with_principal(config, Principal::Node)?;
     client.set_timeout(STATUS_TIMEOUT);
+    let monitor = Arc::new(Mutex::new(Monitor::new(client)));
     let router = Router::new()
         .route("/", get(serve_page))
+        .route("/runs/{id}", get(serve_report))
         .route("/metrics", get(serve_metrics))
         .layer(from_fn_with_state(token, access::authorize_request))
-        .with_state(Arc::new(Mutex::new(client)));
+        .with_state(monitor.clone());
 
     let listener = TcpListener::bind(address)?;
     listener.set_nonblocking(true)?;
@@ -74,6 +82,7 @@ fn start_server(
         .enable_all()
         .max_blocking_threads(1)
         .build()?;
+    runtime.spawn(sample_status(monitor));
     std::thread::spawn(move || {
         let serve =
             async { axum::serve(tokio::net::TcpListener::from_std(listener)?, router).await };
@@ -84,24 +93,55 @@ fn start_server(
     Ok(())
 }
 
-async fn fetch_status(client: SharedClient) -> Result<ClusterStatus, ClientError> {
-    let fetch = move || client.lock().expect("no request panics").get_status();
-    tokio::task::spawn_blocking(fetch)
+/// Runs `action` on the thread that may block.
+async fn use_monitor<T: Send + 'static>(
+    monitor: SharedMonitor,
+    action: impl FnOnce(&mut Monitor) -> T + Send + 'static,
+) -> T {
+    tokio::task::spawn_blocking(move || action(&mut monitor.lock().expect("no request panics")))
         .await
         .expect("no request panics")
 }
 
-async fn serve_page(State(client): State<SharedClient>) -> Response {
-    let (status_code, page) = match fetch_status(client).await {
-        Ok(status) => (StatusCode::OK, page::render_status(&status)),
-        Err(error) => (StatusCode::SERVICE_UNAVAILABLE, page::render_error(&error)),
-    };
-    (status_code, Html(page.into_string())).into_response()
+async fn sample_status(monitor: SharedMonitor) {
+    loop {
+        // The monitor records a failure as an outage.
+        _ = use_monitor(monitor.clone(), Monitor::fetch_status).await;
+        tokio::time::sleep(SAMPLE_INTERVAL).await;
+    }
 }
 
-async fn serve_metrics(State(client): State<SharedClient>) -> Response {
+async fn serve_page(State(monitor): State<SharedMonitor>, RawQuery(query): RawQuery) -> Response {
+    let render = move |monitor: &mut Monitor| {
+        let status = (monitor.fetch_status())
+            .and_then(|status| monitor.update_runs(&status).map(|()| status));
+        let status_code = match status {
+            Ok(_) => StatusCode::OK,
+            Err(_) => StatusCode::SERVICE_UNAVAILABLE,
+        };
+        let page = page::render_live_page(monitor, &status, query.as_deref());
+        (status_code, Html(page.into_string()))
+    };
+    use_monitor(monitor, render).await.into_response()
+}
+
+async fn serve_report(State(monitor): State<SharedMonitor>, Path(id): Path<RunId>) -> Response {
+    let fetch = move |monitor: &mut Monitor| monitor.client.wait_for_run(id.into(), Duration::ZERO);
+    let status = use_monitor(monitor, fetch).await;
+    let (status_code, message) = match status.map(|status| status.run.get_result()) {
+        Ok(Ok(result)) => return Html(render_report(&result).into_string()).into_response(),
+        Ok(Err(error)) => (StatusCode::NOT_FOUND, format!("run {id} failed: {error}")),
+        Err(error @ ClientError::Unavailable { .. }) => {
+            (StatusCode::SERVICE_UNAVAILABLE, error.to_string())
+        }
+        Err(error) => (StatusCode::NOT_FOUND, error.to_string()),
+    };
+    (status_code, message).into_response()
+}
+
+async fn serve_metrics(State(monitor): State<SharedMonitor>) -> Response {
     const CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
-    match fetch_status(client).await {
+    match use_monitor(monitor, Monitor::fetch_status).await {
         Ok(status) => (
             [(header::CONTENT_TYPE, CONTENT_TYPE)],
             metrics::format_metrics(&status),

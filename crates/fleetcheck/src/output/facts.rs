@@ -1,6 +1,6 @@
 //! The table of facts about a result, which the text and the HTML report share.
 
-use fleetcheck_job::{PartialOrderReduction, PropertyKind, RunResult, Verdict};
+use fleetcheck_job::{CheckedProperty, PartialOrderReduction, PropertyKind, RunResult, Verdict};
 use indicatif::HumanCount;
 use itertools::Itertools;
 
@@ -69,21 +69,39 @@ fn list_search_facts(result: &RunResult) -> Vec<Fact> {
 fn list_coverage_facts(result: &RunResult) -> Vec<Fact> {
     let rules = quote_names(&result.rules_never_fired);
     let covers = quote_names(&result.covers_never_hit);
+    let violation = (result.violation.as_ref()).filter(|_| result.verdict == Verdict::Violation);
+    let violated = violation.map(|violation| format_property(violation.kind, &violation.property));
     // A search that stopped at a counterexample says nothing about the other properties.
     if result.is_partial() {
         return vec![
+            ("violated", Vec::from_iter(violated)),
             ("rules not yet fired", rules),
             ("covers not yet hit", covers),
         ];
     }
-    let checked =
-        (result.properties_checked.iter()).map(|entry| format_property(entry.kind, &entry.name));
+    let mut violated = Vec::from_iter(violated);
+    let (mut holding, mut undecided) = (Vec::new(), Vec::new());
+    for CheckedProperty { kind, name } in &result.properties_checked {
+        let property = format_property(*kind, name);
+        let group = match kind {
+            _ if violated.contains(&property) => continue,
+            PropertyKind::Cover if result.covers_never_hit.contains(name) => &mut violated,
+            // The search ends at the first liveness property that fails.
+            PropertyKind::Liveness if violation.is_some_and(|other| other.kind == *kind) => {
+                &mut undecided
+            }
+            _ => &mut holding,
+        };
+        group.push(property);
+    }
     let unchecked = result.properties_not_checked.iter().map(|entry| {
         let property = format_property(entry.kind, &entry.name);
         format!("{property}: {}", entry.reason)
     });
     vec![
-        ("checked", checked.collect()),
+        ("violated", violated),
+        ("holds", holding),
+        ("undecided", undecided),
         ("not checked", unchecked.collect()),
         ("rules never fired", rules),
         ("covers never hit", covers),

@@ -7,8 +7,24 @@ use super::facts::Fact;
 
 const STYLE: &str = include_str!("../../web/style.css");
 
+/// The style sheet and the script that one kind of page embeds.
+pub struct PageAssets {
+    style: &'static str,
+    pub script: &'static str,
+}
+
+pub const REPORT_ASSETS: PageAssets = PageAssets {
+    style: include_str!("../../web/report.css"),
+    script: include_str!("../../web/report.js"),
+};
+
+pub const LIVE_ASSETS: PageAssets = PageAssets {
+    style: include_str!("../../web/live.css"),
+    script: include_str!("../../web/live.js"),
+};
+
 /// Renders a document that loads nothing from the network.
-pub fn render_page(title: &str, extra_head: &Markup, body: &Markup) -> Markup {
+pub fn render_page(title: &str, assets: &PageAssets, body: &Markup) -> Markup {
     html! {
         (DOCTYPE)
         html lang="en" {
@@ -17,8 +33,8 @@ pub fn render_page(title: &str, extra_head: &Markup, body: &Markup) -> Markup {
                 meta name="viewport" content="width=device-width, initial-scale=1";
                 title { (title) }
                 link rel="icon" href="data:,";
-                style { (PreEscaped(STYLE)) }
-                (extra_head)
+                style { (PreEscaped(STYLE)) (PreEscaped(assets.style)) }
+                script type="module" { (PreEscaped(assets.script)) }
             }
             body { (body) }
         }
@@ -30,7 +46,7 @@ pub fn render_facts(facts: &[Fact]) -> Markup {
         dl {
             @for (label, values) in facts.iter().filter(|(_, values)| !values.is_empty()) {
                 dt { (label) }
-                dd { @for value in values { div { (value) } } }
+                dd data-fact=(label) { @for value in values { div { (value) } } }
             }
         }
     }

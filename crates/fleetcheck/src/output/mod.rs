@@ -3,7 +3,8 @@
 pub mod facts;
 pub mod html;
 mod itf;
-mod report;
+pub mod report;
+mod schedule_viewer;
 pub mod status;
 pub mod text;
 

@@ -6,7 +6,7 @@ use std::time::{Duration, UNIX_EPOCH};
 use comfy_table::Table;
 use fleetcheck_cluster::api::{ClusterStatus, MemberStatus, RunStatus};
 use fleetcheck_cluster::log::RunSummary;
-use fleetcheck_protocol::status::{LevelTiming, LiveStatus, WorkerStatus};
+use fleetcheck_protocol::status::{LevelTiming, LiveStatus, WorkerState, WorkerStatus};
 use indicatif::{HumanBytes, HumanCount};
 use itertools::Itertools;
 
@@ -119,8 +119,12 @@ pub fn format_cluster_status(status: &ClusterStatus) -> String {
 
 fn format_worker(worker: &WorkerStatus) -> Vec<String> {
     let metrics = &worker.metrics;
+    let state = format!("{:?}", worker.state).to_lowercase();
+    if worker.state == WorkerState::Disconnected {
+        return vec![state];
+    }
     vec![
-        format!("{:?}", worker.state).to_lowercase(),
+        state,
         HumanCount(metrics.owned_state_count).to_string(),
         HumanBytes(metrics.memory_bytes).to_string(),
         HumanBytes(metrics.sent_bytes).to_string(),

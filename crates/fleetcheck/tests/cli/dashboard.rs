@@ -72,14 +72,21 @@ fn metrics_show_the_last_run_and_each_worker() {
 
 #[test]
 fn token_is_required_on_every_path() {
-    const TOKEN: &str = "0123456789abcdef";
+    const TOKEN: &str = "0123456789+/abcdef==";
     let sandbox = Sandbox::new("");
     sandbox.write_file("token", format!("{TOKEN}\r\n"));
     let (_launcher, root) = start_cluster(&sandbox, "--workers 1 --http-token-file token");
+    assert_eq!(fetch_url(&format!("{root}runs/1"), &[]).0, 401);
+    assert_eq!(
+        fetch_url(&format!("{root}runs/1?token={TOKEN}"), &[]).0,
+        404
+    );
     for url in [root.clone(), format!("{root}metrics")] {
         assert_eq!(fetch_url(&url, &[]).0, 401);
         assert_eq!(fetch_url(&format!("{url}?token=0123"), &[]).0, 401);
         assert_eq!(fetch_url(&format!("{url}?token={TOKEN}"), &[]).0, 200);
+        let encoded = "0123456789%2B%2Fabcdef%3D%3D";
+        assert_eq!(fetch_url(&format!("{url}?token={encoded}"), &[]).0, 200);
         assert_eq!(
             fetch_url(&url, &[("Authorization", &format!("Bearer {TOKEN}"))]).0,
             200

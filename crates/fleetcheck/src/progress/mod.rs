@@ -1,5 +1,7 @@
 //! Progress on stderr: one updating line on a terminal, plain periodic lines elsewhere.
 
+mod history;
+
 use std::io::IsTerminal;
 use std::time::{Duration, Instant};
 
@@ -10,6 +12,7 @@ use fleetcheck_job::escape_controls;
 use fleetcheck_protocol::status::{LiveStatus, WorkerState};
 use indicatif::{HumanBytes, HumanCount, ProgressBar, ProgressStyle};
 
+pub use self::history::{ProgressHistory, Sample};
 use crate::console::print_stderr;
 
 const TERMINAL_INTERVAL: Duration = Duration::from_millis(500);
@@ -29,9 +32,7 @@ pub struct ProgressDisplay {
     line: Option<ProgressBar>,
     start_time: Instant,
     last_update_time: Instant,
-    /// The first state count above zero, and its time. The rate excludes these states, which a
-    /// resumed run or one that `wait` joins found earlier.
-    baseline: Option<(u64, Instant)>,
+    history: ProgressHistory,
 }
 
 impl ProgressDisplay {
@@ -45,17 +46,15 @@ impl ProgressDisplay {
             line,
             start_time,
             last_update_time: start_time,
-            baseline: None,
+            history: ProgressHistory::default(),
         }
     }
 
     /// Shows `progress`, unless the previous update is recent. `progress.memory_bytes` is the
     /// total of all nodes.
     pub fn update(&mut self, progress: &Progress, cluster: Option<&ClusterProgress>) {
-        if progress.state_count > 0 {
-            self.baseline
-                .get_or_insert((progress.state_count, Instant::now()));
-        }
+        let elapsed = self.start_time.elapsed();
+        self.history.record_progress(progress, elapsed);
         let interval = if self.line.is_some() {
             TERMINAL_INTERVAL
         } else {
@@ -65,11 +64,7 @@ impl ProgressDisplay {
             return;
         }
         self.last_update_time = Instant::now();
-        let rate = self.baseline.map_or(0, |(state_count, time)| {
-            let new_count = progress.state_count.saturating_sub(state_count);
-            (new_count as f64 / time.elapsed().as_secs_f64()) as u64
-        });
-        let text = format_progress(progress, cluster, self.start_time.elapsed(), rate);
+        let text = format_progress(progress, cluster, elapsed, self.history.compute_rate());
         match &self.line {
             Some(line) => line.set_message(escape_controls(&text)),
             None => print_stderr(&text),
@@ -115,22 +110,32 @@ pub fn summarize_run(run: &Run, live: &LiveStatus) -> (Progress, ClusterProgress
     (progress, cluster)
 }
 
+/// Formats `seconds` in the largest unit of which it has at least two.
+pub fn format_duration(seconds: f64) -> String {
+    let units = [(86_400.0, "days"), (3600.0, "h"), (60.0, "min")];
+    let unit = units.into_iter().find(|(size, _)| seconds >= 2.0 * size);
+    let (size, name) = unit.unwrap_or((1.0, "s"));
+    format!("{:.0} {name}", seconds / size)
+}
+
 fn format_progress(
     progress: &Progress,
     cluster: Option<&ClusterProgress>,
     elapsed: Duration,
-    states_per_second: u64,
+    states_per_second: Option<u64>,
 ) -> String {
     let mut text = format!(
-        "[{} s] {}: depth {}, {} distinct, {} queued, {} states/s, {}",
+        "[{} s] {}: depth {}, {} distinct, {} queued",
         elapsed.as_secs(),
         progress.phase,
         progress.depth,
         HumanCount(progress.state_count),
         HumanCount(progress.queued_count),
-        HumanCount(states_per_second),
-        HumanBytes(progress.memory_bytes),
     );
+    if let Some(rate) = states_per_second {
+        text += &format!(", {} states/s", HumanCount(rate));
+    }
+    text += &format!(", {}", HumanBytes(progress.memory_bytes));
     if let Some(cluster) = cluster {
         if let Some((node, memory_bytes)) = &cluster.fullest_node {
             text += &format!(", fullest node {node} ({})", HumanBytes(*memory_bytes));
@@ -159,7 +164,12 @@ mod tests {
             lost_node_count: 2,
         };
         assert_eq!(
-            format_progress(&progress, Some(&cluster), Duration::from_secs(4), 500_000),
+            format_progress(
+                &progress,
+                Some(&cluster),
+                Duration::from_secs(4),
+                Some(500_000)
+            ),
             "[4 s] exploring: depth 7, 2,000,000 distinct, 1,500 queued, 500,000 states/s, \
              3.00 MiB, fullest node 3 (2.00 MiB), 2 node losses"
         );

@@ -1,0 +1,100 @@
+//! A run in progress on the live page.
+
+use std::time::Duration;
+
+use fleetcheck_protocol::status::{LevelTiming, LiveStatus, RunStatus};
+use indicatif::{HumanBytes, HumanCount};
+use itertools::Itertools;
+use maud::{Markup, html};
+
+use crate::dashboard::monitor::{ListedRun, Monitor};
+use crate::output::facts::Fact;
+use crate::output::html::render_facts;
+use crate::progress::{ProgressHistory, Sample, format_duration};
+
+const SHOWN_LEVEL_COUNT: usize = 12;
+
+/// Renders the figures of `run`, if the leader has any yet.
+pub fn render_progress(run: &ListedRun, monitor: &Monitor, live: &LiveStatus) -> Markup {
+    let id = run.summary.id;
+    let status = live.run.iter().find(|status| status.run == id);
+    let Some((status, history)) = status.zip(monitor.progress.get(&id)) else {
+        return html! { p { "The run waits for workers." } };
+    };
+    html! {
+        div.columns {
+            (render_facts(&list_facts(status, history)))
+            (render_chart(history.get_samples()))
+        }
+        details { summary { "Where the time of the recent levels went" } (render_levels(&status.levels)) }
+    }
+}
+
+fn list_facts(run: &RunStatus, history: &ProgressHistory) -> Vec<Fact> {
+    let progress = &run.progress;
+    let rate = history.compute_rate();
+    let rate = rate.map(|rate| format!("{} states per second", HumanCount(rate)));
+    vec![
+        ("phase", vec![progress.phase.clone()]),
+        ("time", vec![format_duration(run.elapsed.as_secs_f64())]),
+        ("depth", vec![progress.depth.to_string()]),
+        (
+            "distinct states",
+            vec![HumanCount(progress.state_count).to_string()],
+        ),
+        ("rate", Vec::from_iter(rate)),
+        ("workers", vec![run.member_count.to_string()]),
+    ]
+}
+
+/// Renders the distinct states over time. The vertical axis starts at 0.
+fn render_chart(samples: &[Sample]) -> Markup {
+    let [first, .., last] = samples else {
+        return html! {};
+    };
+    let seconds = (last.time - first.time).as_secs_f64();
+    let max_count = samples.iter().map(|sample| sample.state_count).max();
+    let max_count = max_count.unwrap_or(0).max(1);
+    let format_point = |sample: &Sample| {
+        let x = 100.0 * (sample.time - first.time).as_secs_f64() / seconds;
+        let y = 100.0 - 98.0 * sample.state_count as f64 / max_count as f64;
+        format!("{x:.2},{y:.2}")
+    };
+    let points = samples.iter().map(format_point).join(" ");
+    html! {
+        figure {
+            figcaption.muted { "Distinct states, from 0 to " (HumanCount(max_count)) }
+            svg viewBox="0 0 100 100" preserveAspectRatio="none" role="img" aria-label="Distinct states over time" {
+                polygon points={ "0,100 " (points) " 100,100" } {}
+                polyline points=(points) {}
+            }
+            div.axis.muted { span { (format_duration(seconds)) " ago" } span { "now" } }
+        }
+    }
+}
+
+fn render_levels(levels: &[LevelTiming]) -> Markup {
+    let render_time =
+        |time: Duration| html! { td.number { (HumanCount(time.as_millis() as u64)) " ms" } };
+    html! {
+        div.scroll { table.levels {
+            thead { tr {
+                th { "Phase" }
+                @for title in ["Depth", "Wall time", "Computation", "Imbalance", "Communication", "Traffic"] {
+                    th.number { (title) }
+                }
+            } }
+            @for level in levels.iter().rev().take(SHOWN_LEVEL_COUNT) {
+                tr {
+                    td { (level.phase) }
+                    td.number { (level.depth) }
+                    (render_time(level.wall_time))
+                    (render_time(level.mean_compute_time))
+                    (render_time(level.get_imbalance_time()))
+                    (render_time(level.get_communication_time()))
+                    td.number { (HumanBytes(level.batch_bytes)) }
+                }
+            }
+        } }
+    }
+}

@@ -1,0 +1,86 @@
+//! The nodes of the cluster on the live page.
+
+use std::collections::HashMap;
+
+use fleetcheck_cluster::api::{ClusterStatus, MemberStatus};
+use fleetcheck_protocol::status::{WorkerState, WorkerStatus};
+use indicatif::{HumanBytes, HumanCount};
+use itertools::Itertools;
+use maud::{Markup, html};
+
+use crate::output::html::{format_percent, render_bar};
+
+/// Renders the leader, the number of nodes that are up, and the names of the others.
+pub fn render_health(status: &ClusterStatus) -> Markup {
+    let down_members = (status.members.iter()).filter(|member| !member.is_up);
+    let down_names = down_members.map(format_name).collect_vec();
+    let (leader, member_count) = (&status.leader, status.members.len());
+    html! {
+        p #health {
+            (member_count - down_names.len()) " of " (member_count) " nodes are up. Node "
+            (leader.node_id) " at " (leader.address) " leads in term " (leader.term) "."
+            @if !down_names.is_empty() { " " b.failure { "Down: " (down_names.join(", ")) "." } }
+        }
+    }
+}
+
+pub fn render_nodes(status: &ClusterStatus) -> Markup {
+    let workers = status.live.workers.iter();
+    let workers: HashMap<_, _> = workers.map(|worker| (worker.node, worker)).collect();
+    html! {
+        section #nodes {
+            h2 { "Nodes" }
+            p.muted { "Load is the share of its run that a worker spent computing instead of waiting." }
+            div.nodes {
+                @for member in &status.members {
+                    (render_node(member, workers.get(&member.node_id).copied()))
+                }
+            }
+        }
+    }
+}
+
+fn format_name(member: &MemberStatus) -> String {
+    format!("{} {}", member.role, member.node_id)
+}
+
+fn render_node(member: &MemberStatus, worker: Option<&WorkerStatus>) -> Markup {
+    let worker = worker.filter(|_| member.is_up);
+    let (class, state) = match worker.map(|worker| worker.state) {
+        None if member.is_up => ("muted", "up"),
+        None => ("failure", "down"),
+        Some(WorkerState::Idle) => ("muted", "idle"),
+        Some(WorkerState::Active) => ("success", "active"),
+        Some(WorkerState::Quarantined) => ("warning", "quarantined"),
+        Some(WorkerState::Disconnected) => ("failure", "disconnected"),
+    };
+    html! {
+        div.node id={ "node-" (member.node_id) } {
+            b { (format_name(member)) } " " span class=(class) { (state) }
+            div.muted { (member.address) }
+            @if let Some(worker) = worker.filter(|worker| worker.state != WorkerState::Disconnected) {
+                div { "memory " (HumanBytes(worker.metrics.memory_bytes)) }
+                (render_bar(worker.metrics.memory_bytes, worker.memory_limit))
+                // The counters of any other worker belong to a run that it has left.
+                @if worker.state == WorkerState::Active { (render_work(worker)) }
+            }
+        }
+    }
+}
+
+fn render_work(worker: &WorkerStatus) -> Markup {
+    let metrics = &worker.metrics;
+    let compute_ms = metrics.compute_time.as_millis() as u64;
+    let total_ms = compute_ms + metrics.wait_time.as_millis() as u64;
+    let tooltip = format!(
+        "sent {}, received {}, {} chunks stolen",
+        HumanBytes(metrics.sent_bytes),
+        HumanBytes(metrics.received_bytes),
+        metrics.stolen_chunk_count
+    );
+    html! {
+        div { "load " (format_percent(compute_ms, total_ms)) }
+        (render_bar(compute_ms, total_ms))
+        div title=(tooltip) { (HumanCount(metrics.owned_state_count)) " states" }
+    }
+}

@@ -1,0 +1,112 @@
+//! The part of the HTML report that steps through a schedule. `web/report.js` selects the step.
+
+use fleetcheck_job::{TraceStep, Violation};
+use indexmap::IndexSet;
+use maud::{Markup, html};
+
+use super::text::{describe_failed_step, format_bindings, format_violation};
+
+/// With more actors than this, lanes would be too narrow, so the timeline is a plain list.
+const MAX_LANE_COUNT: usize = 7;
+
+/// Renders the viewer. `violation.trace` is not empty.
+pub fn render_schedule(violation: &Violation) -> Markup {
+    html! {
+        section #schedule aria-label="Schedule" {
+            nav {
+                button #previous type="button" { "← Previous" }
+                output #position {}
+                button #next type="button" { "Next →" }
+                span.muted.wide-only {
+                    "Or use the arrow keys, " kbd { "j" } ", " kbd { "k" } ", "
+                    kbd { "Home" } " and " kbd { "End" } "."
+                }
+            }
+            (render_timeline(violation))
+            aside {
+                @for index in 0..violation.trace.len() { (render_step_detail(violation, index)) }
+                @for (line, source) in &violation.sources {
+                    pre.source data-line=(line) hidden { (source) }
+                }
+                (render_state(&violation.trace[0]))
+            }
+        }
+    }
+}
+
+/// Renders one row per step and one lane per actor. A step starts in its lane and is two wide.
+fn render_timeline(violation: &Violation) -> Markup {
+    let trace = &violation.trace;
+    let actors: IndexSet<&str> = trace[1..].iter().map(|step| &*step.actor).collect();
+    let has_lanes = (2..=MAX_LANE_COUNT).contains(&actors.len());
+    html! {
+        div #timeline.lanes[has_lanes] style={ "--column-count:" (actors.len() + 1) } {
+            header { b { "Step" } @for actor in &actors { b { (actor) } } }
+            @for (index, step) in trace.iter().enumerate() {
+                @let lane = actors.get_index_of(&*step.actor).filter(|_| index > 0);
+                a.step href={ "#step-" (index) } {
+                    b { (index) }
+                    span.card style=[lane.map(|lane| format!("--columns:{}/span 2", lane + 2))] {
+                        (step.rule) " " small { (format_bindings(&step.parameters)) }
+                    }
+                }
+            }
+        }
+    }
+}
+
+fn render_step_detail(violation: &Violation, index: usize) -> Markup {
+    let step = &violation.trace[index];
+    let is_last = index + 1 == violation.trace.len();
+    let failure = describe_failed_step(violation).filter(|_| is_last);
+    html! {
+        article data-line=(step.line) {
+            h3 { "Step " (index) ": " (step.rule) }
+            p.muted {
+                "line " (step.line)
+                @if !step.parameters.is_empty() { ", " (format_bindings(&step.parameters)) }
+            }
+            @if let Some(failure) = &failure {
+                p.failure { (failure) }
+            } @else if index == 0 {
+                p { "The start state sets the fields that the full state shows." }
+            } @else if step.changes.is_empty() {
+                p { "No field changes." }
+            } @else {
+                @for change in &step.changes {
+                    div.field {
+                        span { (change.field) }
+                        span.value {
+                            del { (change.before) } span.arrow { " → " }
+                            ins data-field=(change.field) { (change.after) }
+                        }
+                    }
+                }
+            }
+            @if is_last {
+                div.outcome {
+                    @if failure.is_none() { b { (format_violation(violation)) } }
+                    @if let Some(detail) = &violation.detail { p { (detail) } }
+                    @if let Some(source) = violation.line.and_then(|line| violation.sources.get(&line)) {
+                        pre { (source) }
+                    }
+                }
+            }
+        }
+    }
+}
+
+/// Renders the start state; the script applies the changes up to the selected step.
+fn render_state(start: &TraceStep) -> Markup {
+    html! {
+        details #state {
+            summary { "Full state after this step" }
+            @for change in &start.changes {
+                div.field {
+                    span { (change.field) }
+                    span.value data-field=(change.field) { (change.after) }
+                }
+            }
+        }
+    }
+}

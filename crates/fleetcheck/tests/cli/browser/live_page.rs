@@ -1,0 +1,125 @@
+//! The live page of a cluster on loopback, through runs and faults.
+
+use rustix::process::{Pid, Signal, kill_process};
+use serde_json::Value;
+
+use super::{Browser, VIEWPORTS};
+use crate::dashboard::{CLUSTER, start_cluster};
+use crate::support::{COUNTER, Sandbox, assert_contains, wait_until};
+
+/// Has 2^31 states without structure, and each one is slow to expand.
+const LONG_RUNNING: &str = r#"
+const MULTIPLIER: 48271;
+var value: 0 .. 2147483646;
+startstate begin value := 1; end;
+ruleset offset: 1 .. 2 do rule "mix"
+var round: 0 .. 1000;
+begin
+  round := 0;
+  while round < 500 + value % 7 do
+    value := (value * MULTIPLIER + offset) % 2147483647;
+    round := round + 1;
+  end;
+end; end;
+"#;
+
+/// Makes the list of events short enough to scroll, scrolls it and the page, and selects the
+/// headline of run 1.
+const SCROLL_AND_SELECT: &str = "
+    document.styleSheets[0].insertRule('#events .scroll { max-height: 3rem }');
+    document.querySelector('#events .scroll').scrollTop = 10;
+    scrollTo(0, 200);
+    getSelection().selectAllChildren(document.querySelector('#run-1 .failure'));";
+const GET_SCROLL_AND_SELECTION: &str = "
+    const offsets = [scrollY, document.querySelector('#events .scroll').scrollTop];
+    return [offsets.every((offset) => offset > 0), String(getSelection())];";
+
+fn kill_node(sandbox: &Sandbox, node_id: usize) {
+    let nodes: Value = serde_json::from_str(&sandbox.read_file("cluster/nodes.json")).unwrap();
+    let process_id = Pid::from_raw(nodes[node_id]["pid"].as_i64().unwrap() as i32).unwrap();
+    kill_process(process_id, Signal::KILL).unwrap();
+}
+
+fn assert_ended_runs(browser: &Browser) {
+    browser.wait_for_text("#ended #run-2", "cancelled");
+    assert_contains(&browser.get_text("#run-1"), "<b>counter.m");
+    let expected = "Violation: invariant \"count stays small\" fails after 6 steps";
+    assert_eq!(browser.get_text("#run-1 .failure"), expected);
+}
+
+#[test]
+#[ignore = "needs Chromium"]
+fn live_page_keeps_runs_and_faults_through_lost_nodes_and_a_restart() {
+    const OPTIONS: &str = "--workers 4 --http-token-file token";
+    const QUERY: &str = "?token=0123456789+/abcdef==";
+    let sandbox = Sandbox::new(LONG_RUNNING);
+    sandbox.write_file("<b>counter.m", COUNTER);
+    sandbox.write_file("token", &QUERY["?token=".len()..]);
+    let (mut launcher, url) = start_cluster(&sandbox, OPTIONS);
+    let run = |command: &str, code| sandbox.run_command(&format!("{command} {CLUSTER}"), code);
+    run("check '<b>counter.m' --const LIMIT=6", 1);
+    run("submit model.m --full-width", 0);
+    let browser = Browser::start();
+    browser.set_viewport(VIEWPORTS[0]);
+    browser.open_url(&format!("{url}{QUERY}"));
+    browser.wait_for_text("#run-2 [data-fact=rate]", "states per second");
+    run("cancel 2", 0);
+    assert_ended_runs(&browser);
+
+    for options in [
+        "",
+        "--const MULTIPLIER=16807",
+        "--max-depth 99",
+        "--por none",
+    ] {
+        run(&format!("submit model.m --full-width {options}"), 0);
+    }
+    browser.wait_for_text("#run-6", "--por none");
+    assert_contains(&browser.get_text("#run-4"), "MULTIPLIER=16807");
+    assert_contains(&browser.get_text("#run-5"), "--max-depth 99");
+    browser.wait_for_text("#node-6", "load");
+    browser.run_script(SCROLL_AND_SELECT, "");
+    let expected_view = browser.run_script(GET_SCROLL_AND_SELECTION, "");
+    assert_eq!(expected_view[0], true);
+    assert_eq!(expected_view[1], browser.get_text("#run-1 .failure"));
+
+    kill_node(&sandbox, 6);
+    browser.wait_for_text("#events", "worker 6 evicted");
+    browser.wait_for_text("#health", "Down: worker 6");
+    let leader = run("cluster status --json", 0).parse_json()["leader"]["node_id"].take();
+    kill_node(&sandbox, leader.as_u64().unwrap() as usize);
+    browser.wait_for_text("#health", &format!("Down: coordinator {leader}, worker 6"));
+    browser.wait_for_text("#run-3 [data-fact=rate]", "states per second");
+    let events = browser.get_text("#events");
+    assert_contains(&events, "worker 6 evicted");
+    assert_contains(&events, &format!("coordinator {leader} at 127.0.0.1:"));
+    let dead_worker = browser.get_text("#node-6");
+    assert!(
+        !dead_worker.contains("states") && !dead_worker.contains("load"),
+        "{dead_worker}"
+    );
+    assert_eq!(
+        browser.run_script(GET_SCROLL_AND_SELECTION, ""),
+        expected_view
+    );
+
+    browser.open_url(&format!("{url}{QUERY}"));
+    for viewport @ (width, _) in VIEWPORTS {
+        browser.set_viewport(viewport);
+        browser.assert_visible_after_scrolling("#health");
+        browser.save_screenshot(&format!("live-page-{width}.png"));
+        for selector in ["#run-3 svg", "#run-6 h2, #run-6 b", "#run-1", "#node-6"] {
+            browser.assert_visible_after_scrolling(selector);
+        }
+        browser.save_screenshot(&format!("live-page-end-{width}.png"));
+    }
+
+    kill_process(Pid::from_child(&launcher.0), Signal::TERM).unwrap();
+    launcher.0.wait().unwrap();
+    wait_until(|| !browser.get_text("#offline:not([hidden])").is_empty());
+    let (_launcher, url) = start_cluster(&sandbox, OPTIONS);
+    browser.open_url(&format!("{url}{QUERY}"));
+    assert_ended_runs(&browser);
+    browser.click_element("#run-1 a");
+    browser.wait_for_text("#position", "Step 6 of 6");
+}

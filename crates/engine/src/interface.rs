@@ -13,15 +13,7 @@ use std::sync::Arc;
 use fleetcheck_model::{CompileError, FailureId, Model, StubbornSets, Symmetry};
 use serde::{Deserialize, Serialize};
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "kebab-case")]
-pub enum DeadlockMode {
-    Off,
-    /// No rule is enabled.
-    Stuck,
-    /// No enabled rule leads to a different state.
-    Stuttering,
-}
+pub use fleetcheck_model::DeadlockMode;
 
 /// The transition-level reduction of a search.
 #[derive(Clone)]

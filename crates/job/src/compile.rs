@@ -40,7 +40,7 @@ pub fn compile_model(
         Ok::<_, JobError>(compiled)
     };
     let mut compiled = match (options.symmetry, options.por) {
-        _ if spec.is_symmetry_undecided => disable_symmetry(
+        _ if spec.adjustments.is_symmetry_undecided => disable_symmetry(
             "a quantifier or loop over a scalarset fails for a value that it may skip",
         )?,
         (Some(false), _) => disable_symmetry("--symmetry off was given")?,

@@ -6,9 +6,10 @@ use itertools::Either::{Left, Right};
 use itertools::Itertools;
 
 use crate::result::{compute_depth, format_digest};
-use crate::symmetry::HIDDEN_FAILURE_REASON;
 use crate::trace::describe_missed_cover;
-use crate::{Job, JobError, PropertyKind, RuleCoverage, RunResult, Verdict, Violation};
+use crate::{
+    Adjustments, Job, JobError, PropertyKind, RuleCoverage, RunResult, Verdict, Violation,
+};
 
 impl Job {
     /// Creates the result of a finished search. Replays its counterexample with the interpreter.
@@ -16,14 +17,38 @@ impl Job {
         self.check_summary_shape(&summary)?;
         self.refuse_empty_search(&summary)?;
         let violation = match &summary.counterexample {
-            Some(counterexample) => match self.confirm_in_any_order(counterexample)? {
-                None => return Ok(self.create_incomplete(&[], HIDDEN_FAILURE_REASON)),
-                violation => violation,
-            },
+            Some(counterexample) => {
+                match self.confirm_in_any_order(counterexample)? {
+                    None => {
+                        let adjustments = Adjustments {
+                            is_symmetry_undecided: true,
+                            ..self.spec.adjustments.clone()
+                        };
+                        return self.request_restart(adjustments, "symmetry reduction cannot decide a failure; the run needs --symmetry off");
+                    }
+                    violation => violation,
+                }
+            }
             None => (self.settings.find_missed_cover(&summary.covers_hit))
                 .map(|cover| describe_missed_cover(&self.typed_model, cover)),
         };
         Ok(self.create_result(summary, violation))
+    }
+
+    fn request_restart(
+        &self,
+        adjustments: Adjustments,
+        reason: &str,
+    ) -> Result<RunResult, JobError> {
+        if adjustments == self.spec.adjustments {
+            return Err(JobError::Internal(format!(
+                "a restart would change nothing: {reason}"
+            )));
+        }
+        Ok(RunResult {
+            restart: Some(adjustments),
+            ..self.create_incomplete(&[], reason)
+        })
     }
 
     fn create_result(&self, summary: Summary, violation: Option<Violation>) -> RunResult {

@@ -1,11 +1,11 @@
 //! One run, from its specification to its result.
 //!
 //! [`RunSpec`], [`RunResult`] and [`JobError`] are stored in the replicated log and sent between
-//! nodes. They round-trip through both JSON and postcard, so they use no serde attribute that
-//! needs a self-describing format.
+//! nodes. The first two are JSON within postcard, so a new field needs only `#[serde(default)]`.
 
 mod compile;
 mod counterexample;
+mod envelope;
 mod error;
 mod finish;
 mod job;
@@ -16,8 +16,10 @@ mod settings;
 mod spec;
 mod symmetry;
 mod trace;
+mod version1;
 
 pub use error::*;
+pub use fleetcheck_frontend::{SourceFile, StopFlag, Value};
 pub use fleetcheck_murphi::escape_controls;
 pub use fleetcheck_murphi::schedule::Schedule;
 pub use job::{Job, prepare, validate_spec};

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use fleetcheck_engine::{DeadlockMode, Tally};
 use serde::{Deserialize, Serialize};
 
-use crate::{CHECKER_VERSION, FORMAT_VERSION, PartialOrderReduction, RunSpec};
+use crate::{Adjustments, CHECKER_VERSION, FORMAT_VERSION, PartialOrderReduction, RunSpec};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]
@@ -18,6 +18,7 @@ pub enum Verdict {
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(remote = "Self")]
 pub struct RunResult {
     pub format_version: u32,
     pub verdict: Verdict,
@@ -26,6 +27,9 @@ pub struct RunResult {
     /// The id of the run in the log. The reader of the log sets it.
     pub run_id: Option<u64>,
     pub incomplete_reason: Option<String>,
+    /// The search cannot decide the run, which must start again with these adjustments.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub restart: Option<Adjustments>,
     /// Distinct states, which are orbits under symmetry.
     pub states: u64,
     /// The sum of the orbit sizes; equal to `states` without symmetry.
@@ -197,6 +201,7 @@ impl RunResult {
             saved: false,
             run_id: None,
             incomplete_reason: Some(reason.into()),
+            restart: None,
             states: level_counts.iter().sum(),
             concrete_states: 0,
             transitions: 0,

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use fleetcheck_engine::{DeadlockMode, Tuning};
+use fleetcheck_frontend::SourceFile;
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 
@@ -10,20 +11,37 @@ use crate::{CHECKER_VERSION, FORMAT_VERSION};
 
 /// Everything that determines a run. Nodes need no other input.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(remote = "Self")]
 pub struct RunSpec {
     pub format_version: u32,
     /// The path as the user typed it. It appears in diagnostics and is never opened.
     pub file_name: String,
     pub model_text: String,
+    /// The configuration file of a TLA+ specification.
+    #[serde(default)]
+    pub config: Option<SourceFile>,
+    /// The files that the model imports, directly or not.
+    #[serde(default)]
+    pub modules: Vec<SourceFile>,
     /// Overrides of `const` declarations; the values are source text.
     pub constants: BTreeMap<String, String>,
     pub options: RunOptions,
-    /// Set by [`Self::disable_undecided_symmetry`], so that the result states the right reason.
+    pub adjustments: Adjustments,
+}
+
+/// What earlier searches of a run found out about it. See [`crate::RunResult::restart`].
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct Adjustments {
+    /// Symmetry reduction met a failure that it cannot decide, so it is off.
     pub is_symmetry_undecided: bool,
+    /// The front end's description of a layout that holds the values which overflowed.
+    pub layout_hint: Option<String>,
 }
 
 /// The options of a run. `None` selects a default that depends on the model or the node.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default)]
 pub struct RunOptions {
     pub por: PartialOrderReduction,
     pub symmetry: Option<bool>,
@@ -59,24 +77,36 @@ impl RunSpec {
             format_version: FORMAT_VERSION,
             file_name: file_name.into(),
             model_text: model_text.into(),
+            config: None,
+            modules: Vec::new(),
             constants: BTreeMap::new(),
             options: RunOptions::default(),
-            is_symmetry_undecided: false,
+            adjustments: Adjustments::default(),
         }
     }
 
-    /// Returns the specification that decides a run whose result
-    /// [needs a run without symmetry](crate::RunResult::needs_run_without_symmetry).
-    pub fn disable_undecided_symmetry(&self) -> Self {
-        let mut spec = self.clone();
-        spec.options.symmetry = Some(false);
-        spec.is_symmetry_undecided = true;
-        spec
+    /// Returns the same request with other `adjustments`.
+    pub fn replace_adjustments(&self, adjustments: Adjustments) -> Self {
+        Self {
+            adjustments,
+            ..self.clone()
+        }
     }
 
-    /// Returns the SHA-256 hash of the model text, in hexadecimal.
+    /// Whether both specifications are equal except for their adjustments.
+    pub fn is_same_request(&self, other: &Self) -> bool {
+        *self == other.replace_adjustments(self.adjustments.clone())
+    }
+
+    /// Lists the texts of the model file, the configuration and the modules.
+    pub fn list_texts(&self) -> impl Iterator<Item = &str> {
+        let others = self.config.iter().chain(&self.modules);
+        std::iter::once(self.model_text.as_str()).chain(others.map(|file| file.text.as_str()))
+    }
+
+    /// Returns the SHA-256 hash of all source texts, separated by NUL, in hexadecimal.
     pub fn compute_model_hash(&self) -> String {
-        hex::encode(Sha256::digest(&self.model_text))
+        hex::encode(Sha256::digest(itertools::join(self.list_texts(), "\0")))
     }
 
     /// Returns the value for `Resources::identity`: a hash of `run_id`, the checker version and
@@ -90,8 +120,9 @@ impl RunSpec {
         let input = (
             run_id,
             CHECKER_VERSION,
-            &self.model_text,
+            self.compute_model_hash(),
             &self.constants,
+            &self.adjustments,
             options,
         );
         let encoded = postcard::to_stdvec(&input).expect("every field has a postcard encoding");

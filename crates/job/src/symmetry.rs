@@ -14,23 +14,11 @@ use fleetcheck_reduction::{Permutation, ScalarsetGroup};
 use itertools::Itertools;
 
 use crate::compile::Compiled;
-use crate::{Job, JobError, RunResult, Violation};
+use crate::{Job, JobError, Violation};
 
 /// The permutations drawn to expose a failure. One behind `d` nested quantifiers over `n` values
 /// needs about `n^d` draws.
 const DRAW_COUNT: usize = 4096;
-
-/// Why a run is incomplete if no permutation exposes its failure.
-pub(crate) const HIDDEN_FAILURE_REASON: &str = "a quantifier or loop over a scalarset fails for a \
-    value that its short circuit may always skip, which symmetry reduction cannot decide; \
-    run again with --symmetry off";
-
-impl RunResult {
-    /// Whether the run is incomplete only because of symmetry, so that one without it can decide.
-    pub fn needs_run_without_symmetry(&self) -> bool {
-        self.incomplete_reason.as_deref() == Some(HIDDEN_FAILURE_REASON)
-    }
-}
 
 /// Compiles `model` with the symmetry of all scalarsets for which that is sound.
 pub(crate) fn compile_symmetric_model(

@@ -36,6 +36,16 @@ pub struct Description {
     pub failures: Vec<Failure>,
 }
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum DeadlockMode {
+    Off,
+    /// No rule is enabled.
+    Stuck,
+    /// No enabled rule leads to a different state.
+    Stuttering,
+}
+
 /// One scalar of the state.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Field {

@@ -55,7 +55,7 @@ pub struct Run {
     pub submission: Arc<Submission>,
     /// 0 while the run is queued.
     pub epoch: u64,
-    /// The last epoch of a search that symmetry left undecided. The run then starts again without it.
+    /// The last epoch of a search that asked for a restart.
     pub undecided_epoch: Option<u64>,
     /// The members of `epoch`.
     pub members: Vec<NodeId>,

@@ -33,7 +33,7 @@ pub enum Command {
         epoch: u64,
         update: LedgerUpdate,
     },
-    /// A result that needs a run without symmetry restarts the run instead.
+    /// A result that asks for a restart adjusts the specification and restarts the run instead.
     FinishRun {
         run: RunId,
         epoch: u64,
@@ -110,7 +110,9 @@ impl LogState {
             } => {
                 let active_run = self.get_fenced_run(run, epoch, u64::eq)?;
                 match outcome {
-                    Outcome::Result(result) if result.needs_run_without_symmetry() => {
+                    Outcome::Result(ref result) if let Some(adjustments) = &result.restart => {
+                        Arc::make_mut(&mut active_run.submission).spec.adjustments =
+                            adjustments.clone();
                         active_run.undecided_epoch = Some(std::mem::take(&mut active_run.epoch));
                         active_run.members.clear();
                         active_run.ledger.clear();
@@ -131,7 +133,7 @@ impl LogState {
         let queued = self.queue.iter().map(|run| &run.submission);
         let model_bytes: usize = queued
             .chain([&submission])
-            .map(|submission| submission.spec.model_text.len())
+            .flat_map(|submission| submission.spec.list_texts().map(str::len))
             .sum();
         if self.queue.len() >= MAX_QUEUE_LENGTH || model_bytes > MAX_QUEUE_MIB << 20 {
             return Err(Rejection::QueueFull);

@@ -40,11 +40,7 @@ pub(super) fn create_record(run: &Run, previous: Option<&RunRecord>) -> RunRecor
     let spec = &run.submission.spec;
     RunRecord {
         run: run.id,
-        spec: match (previous, run.undecided_epoch) {
-            (Some(previous), _) => previous.spec.clone(),
-            (None, None) => encode_spec(spec),
-            (None, Some(_)) => encode_spec(&spec.disable_undecided_symmetry()),
-        },
+        spec: previous.map_or_else(|| encode_spec(spec), |previous| previous.spec.clone()),
         options: run.submission.options,
         epoch: run.epoch,
         members: run.members.clone(),

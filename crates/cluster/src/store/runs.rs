@@ -104,7 +104,7 @@ impl Store {
         if let Command::Submit(submission) = &command
             && let Some(run) = self.find_run_by_key(state, &submission.key)?
         {
-            let is_retry = run.submission.spec == submission.spec;
+            let is_retry = run.submission.spec.is_same_request(&submission.spec);
             let conflict = Rejection::KeyConflict(submission.key.clone());
             return Ok(is_retry.then_some(run.id).ok_or(conflict));
         }

@@ -59,15 +59,15 @@ impl Runner {
         })
     }
 
-    /// Executes a run, and repeats it without symmetry if only that can decide it. The result is
-    /// saved unless it is incomplete.
+    /// Executes a run, and restarts it as long as its search asks for that. The result is saved
+    /// unless it is incomplete.
     pub fn execute_run(&mut self, spec: &RunSpec, stop: &StopCondition) -> Result<RunResult> {
-        let result = self.execute_attempt(spec, stop)?;
-        if !result.needs_run_without_symmetry() {
-            return Ok(result);
-        }
+        let mut result = self.execute_attempt(spec, stop)?;
         // Only a search in this process gets here. The log of a cluster restarts the run itself.
-        self.execute_attempt(&spec.disable_undecided_symmetry(), stop)
+        while let Some(adjustments) = result.restart {
+            result = self.execute_attempt(&spec.replace_adjustments(adjustments), stop)?;
+        }
+        Ok(result)
     }
 
     fn execute_attempt(&mut self, spec: &RunSpec, stop: &StopCondition) -> Result<RunResult> {

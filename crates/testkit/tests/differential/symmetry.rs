@@ -86,7 +86,7 @@ fn gives_no_verdict_on_a_failure_that_every_order_hides() {
     );
     let result = run_model(&text, None, PartialOrderReduction::EdgeLean).unwrap();
     assert_eq!(result.verdict, Verdict::Incomplete);
-    assert!(result.needs_run_without_symmetry());
+    assert!(result.restart.as_ref().unwrap().is_symmetry_undecided);
     assert!(result.incomplete_reason.unwrap().contains("--symmetry off"));
 }
 

@@ -1,0 +1,176 @@
+//! The reference semantics of a model. It shares no code with lowering.
+
+use std::hash::Hash;
+
+use crate::{Location, Outline, Value};
+
+/// Names a predicate of a state, or of a step. Its meaning is private to the interpreter.
+pub type ConditionId = usize;
+
+/// A reference interpreter. Every method is a pure function of its arguments.
+pub trait Interpreter: Sync {
+    type State: Clone + Eq + Hash + Send + Sync;
+
+    fn get_outline(&self) -> &Outline;
+
+    /// Lists the instances of all properties, in source order within each kind.
+    fn get_properties(&self) -> &[Property];
+
+    /// Lists the fairness conditions that temporal properties assume.
+    fn get_fairness(&self) -> &[Fairness];
+
+    /// Runs the instances of `Outline::rules[declaration]` in `state` or, if `state` is `None`,
+    /// those of `Outline::start_states[declaration]`. Returns, in a fixed order, one firing per
+    /// instance and successor, and an [`Effect::Disabled`] for each instance without one.
+    ///
+    /// `selection` holds, for a prefix of the parameters, an optional index into
+    /// [`Parameter::domain`](crate::Parameter::domain). Other instances may be left out.
+    fn fire_declaration(
+        &self,
+        declaration: usize,
+        selection: &[Option<usize>],
+        state: Option<&Self::State>,
+    ) -> Vec<Firing<Self::State>>;
+
+    /// Evaluates `condition` on the step from `state` to `next`. A state predicate ignores `next`.
+    fn evaluate_condition(
+        &self,
+        condition: ConditionId,
+        state: &Self::State,
+        next: &Self::State,
+    ) -> Result<bool, EvaluationError>;
+
+    /// Returns the first conjunct that disables an instance of `Outline::rules[declaration]` in
+    /// `state`, if one conjunct does.
+    fn find_false_conjunct(
+        &self,
+        declaration: usize,
+        arguments: &[Value],
+        state: &Self::State,
+    ) -> Option<Conjunct>;
+
+    /// Returns the value of `Outline::variables[variable]`.
+    fn read_variable(&self, state: &Self::State, variable: usize) -> Value;
+
+    /// Returns the values of all variables. Equal states give equal values, and conversely.
+    fn describe_state(&self, state: &Self::State) -> Vec<Value> {
+        (0..self.get_outline().variables.len())
+            .map(|variable| self.read_variable(state, variable))
+            .collect()
+    }
+
+    /// The inverse of `describe_state`. `None` if `values` is no state of the model.
+    fn create_state(&self, values: &[Value]) -> Option<Self::State>;
+
+    /// Returns the names and values that a trace shows in place of the variables, if the model
+    /// defines such an alias.
+    fn describe_alias(
+        &self,
+        _state: &Self::State,
+        _next: &Self::State,
+    ) -> Option<Vec<(String, Value)>> {
+        None
+    }
+}
+
+/// One outcome of an instance of a rule or start state.
+#[derive(Clone, Debug)]
+pub struct Firing<State> {
+    /// One value per parameter of the declaration. A failure that precedes the binding of a
+    /// parameter has fewer.
+    pub arguments: std::sync::Arc<[Value]>,
+    pub effect: Effect<State>,
+    /// Indexes into [`Outline::covers`] of the cover statements that the firing hit.
+    pub covers_hit: Vec<usize>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Effect<State> {
+    Disabled,
+    Fired(State),
+    /// An assumption or constraint discards the successor, which still prevents a deadlock. It is
+    /// given if safety properties are checked in it nevertheless.
+    Pruned(Option<State>),
+    Failed(EvaluationError),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct EvaluationError {
+    /// Schedules hold it, so it has no file name or line number.
+    pub message: String,
+    pub location: Location,
+    /// A limit was reached or the stop flag was set. That is never a violation.
+    pub is_limit: bool,
+}
+
+/// A conjunct of a guard.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Conjunct {
+    /// Grows with the order of evaluation within the guard.
+    pub index: usize,
+    /// The source text on one line.
+    pub text: String,
+    pub location: Location,
+}
+
+/// An instance of a property.
+#[derive(Clone, Debug)]
+pub struct Property {
+    /// Index into the list of the [`Outline`] that `form` selects.
+    pub declaration: usize,
+    pub arguments: Vec<Value>,
+    pub form: Form,
+}
+
+#[derive(Clone, Debug)]
+pub enum Form {
+    /// Of `invariants`: holds in every state.
+    Invariant(ConditionId),
+    /// Of `invariants`: holds in every start state.
+    Initial(ConditionId),
+    /// Of `invariants`: holds on every step.
+    Step(ConditionId),
+    /// Of `liveness`: a state that satisfies the condition is reachable from every state.
+    StaysPossible(ConditionId),
+    /// Of `liveness`: holds on every fair behaviour.
+    Temporal(Formula),
+    /// Of `covers`: holds in some state.
+    Cover(ConditionId),
+    /// Of no list: a state that satisfies the condition is no deadlock.
+    Terminal(ConditionId),
+}
+
+/// A formula of linear temporal logic over behaviours that may stutter.
+#[derive(Clone, Debug)]
+pub enum Formula {
+    /// Holds on the first step of the behaviour.
+    Condition(ConditionId),
+    Not(Box<Formula>),
+    And(Vec<Formula>),
+    Or(Vec<Formula>),
+    Always(Box<Formula>),
+    Eventually(Box<Formula>),
+}
+
+/// Weak fairness excludes the behaviours in which `enabled` holds forever from some point on and
+/// `taken` holds finitely often. Strong fairness needs `enabled` only infinitely often.
+#[derive(Clone, Debug)]
+pub struct Fairness {
+    /// The action without its arguments, as results name it.
+    pub name: String,
+    /// Parameter names and values as source text.
+    pub parameters: Vec<(String, String)>,
+    pub is_strong: bool,
+    /// A state predicate: a step that satisfies `taken` is possible.
+    pub enabled: ConditionId,
+    /// A step predicate: the step is one of the action, and changes the state.
+    pub taken: ConditionId,
+}
+
+impl Formula {
+    /// Returns the formula: whenever `trigger` holds, `goal` holds then or later.
+    pub fn create_leads_to(trigger: Self, goal: Self) -> Self {
+        let cases = vec![Self::Not(trigger.into()), Self::Eventually(goal.into())];
+        Self::Always(Self::Or(cases).into())
+    }
+}

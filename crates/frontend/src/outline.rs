@@ -1,0 +1,53 @@
+//! The declarations of a model, as results and schedules name them.
+
+use fleetcheck_model::DeadlockMode;
+
+use crate::{Notation, Value};
+
+/// Every list is in source order.
+#[derive(Clone, Debug)]
+pub struct Outline {
+    pub notation: Notation,
+    pub variables: Vec<String>,
+    /// Every top-level constant with its value as source text.
+    pub constants: Vec<(String, String)>,
+    /// The names of the assumptions and constraints that discard states.
+    pub assumptions: Vec<String>,
+    pub start_states: Vec<Declaration>,
+    pub rules: Vec<Declaration>,
+    /// Safety properties of states, of start states and of steps.
+    pub invariants: Vec<Declaration>,
+    pub liveness: Vec<Declaration>,
+    pub covers: Vec<Declaration>,
+    /// The deadlock detection without `--deadlock`.
+    pub default_deadlock: DeadlockMode,
+    /// Why the liveness properties cannot be checked soundly, if they cannot.
+    pub liveness_off_reason: Option<String>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Location {
+    /// The name of an imported file; `None` is the main file.
+    pub file: Option<String>,
+    /// 1-based.
+    pub line: u32,
+}
+
+/// A start state, rule or property.
+#[derive(Clone, Debug, Default)]
+pub struct Declaration {
+    pub name: String,
+    pub location: Location,
+    /// The source text, which starts on the line of `location`.
+    pub text: String,
+    pub parameters: Vec<Parameter>,
+}
+
+#[derive(Clone, Debug, Default)]
+pub struct Parameter {
+    pub name: String,
+    /// All values of the parameter, unless they depend on the state.
+    pub domain: Option<Vec<Value>>,
+    /// Whether the value names a process. The first such parameter selects the lane of a step.
+    pub is_actor: bool,
+}

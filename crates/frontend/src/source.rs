@@ -1,0 +1,131 @@
+//! What a front end reads, and what it offers for a model that it has checked.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+
+use fleetcheck_model::ir::Program;
+use fleetcheck_model::{FailureId, Model, ScalarsetLayout, Symmetry};
+use serde::{Deserialize, Serialize};
+
+use crate::{Oracle, Outline, Value};
+
+/// Set to true to end compilation, interpretation and replay early.
+pub type StopFlag = Arc<AtomicBool>;
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SourceFile {
+    /// The path as the user would type it. It appears in diagnostics and is never opened.
+    pub name: String,
+    pub text: String,
+}
+
+/// All input of a front end.
+#[derive(Clone, Copy, Debug)]
+pub struct Sources<'a> {
+    pub file_name: &'a str,
+    pub text: &'a str,
+    /// The configuration file of a TLA+ specification.
+    pub config: Option<&'a SourceFile>,
+    /// The files that the main file imports, directly or not.
+    pub modules: &'a [SourceFile],
+    /// The `--const` overrides, as source text.
+    pub constants: &'a BTreeMap<String, String>,
+}
+
+/// A complete diagnostic about an invalid or unsupported model.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("{0}")]
+pub struct SourceError(pub String);
+
+/// A model that was parsed and checked.
+pub trait SourceModel: Send + Sync {
+    fn get_outline(&self) -> &Outline;
+
+    /// Maps a label, such as `rule "worker crashes"`, to the text of that declaration without
+    /// comments and layout.
+    fn normalize_declarations(&self) -> BTreeMap<String, String>;
+
+    /// Returns a boxed [`Interpreter`](crate::Interpreter). Once `stop` is set, its evaluations
+    /// fail promptly with [`EvaluationError::is_limit`](crate::EvaluationError::is_limit).
+    fn create_interpreter(&self, stop: &StopFlag) -> Box<dyn Oracle + '_>;
+
+    /// The result must be a function of the sources and `request` alone, because every member of a
+    /// search computes it.
+    fn lower_model(&self, request: &LowerRequest, stop: &StopFlag) -> Result<Lowered, SourceError>;
+}
+
+#[derive(Clone, Debug, Default)]
+pub struct LowerRequest {
+    /// An index into [`Outline::covers`]. Hitting that cover must become a violation.
+    pub witness: Option<usize>,
+    pub checks_liveness: bool,
+    pub uses_symmetry: bool,
+    /// Names from [`LoweredSymmetry::Scalarsets`] that must not be permuted, each with the reason.
+    pub rejected_scalarsets: BTreeMap<String, String>,
+    /// The last result of [`Encoding::widen_layout`] in this run.
+    pub layout_hint: Option<String>,
+}
+
+/// A model in the form that the engine searches. The `declaration` of each instance in it indexes
+/// the corresponding list of the [`Outline`].
+pub struct Lowered {
+    pub executable: Executable,
+    pub encoding: Box<dyn Encoding>,
+    pub symmetry: LoweredSymmetry,
+    /// Why some or all of the model's symmetry is not used.
+    pub symmetry_off_reason: Option<String>,
+}
+
+pub enum Executable {
+    /// Is compiled to native code.
+    Program(Box<Program>),
+    /// Runs as it is. Stubborn sets are not available.
+    Model(Arc<dyn Model>),
+}
+
+pub enum LoweredSymmetry {
+    None,
+    /// The caller rejects each scalarset under which the start states are not closed.
+    Scalarsets {
+        layout: ScalarsetLayout,
+        names: Vec<String>,
+    },
+    Custom(Arc<dyn Symmetry>),
+}
+
+/// Relates the states of a lowered model to the values of its variables.
+pub trait Encoding: Send + Sync {
+    /// Returns the same values as [`Interpreter::describe_state`](crate::Interpreter).
+    fn decode_state(&self, state: &[u64]) -> Vec<Value>;
+
+    /// The inverse of `decode_state`. Only a language with
+    /// [`Form::StaysPossible`](crate::Form::StaysPossible) needs it.
+    fn encode_state(&self, _values: &[Value]) -> Option<Vec<u64>> {
+        None
+    }
+
+    /// Whether each rule and start state instance has the declaration and the parameters of one
+    /// [`Firing`](crate::Firing) of the interpreter. If not, a step of a schedule is the
+    /// interpreter's first firing that leads to the same state.
+    fn has_source_instances(&self) -> bool {
+        false
+    }
+
+    /// Whether `failure` only means that a value lies outside the layout.
+    fn is_overflow(&self, _failure: FailureId) -> bool {
+        false
+    }
+
+    /// Returns a [`LowerRequest::layout_hint`] that holds the value which overflowed. The run then
+    /// restarts with it. `path` holds the states before the overflow, and is empty if a start
+    /// state overflowed. One member calls this, and the log carries the hint to the others.
+    fn widen_layout(
+        &self,
+        _failure: FailureId,
+        _path: &[Vec<u64>],
+        _stop: &StopFlag,
+    ) -> Result<String, SourceError> {
+        Err(SourceError("the layout cannot be widened".to_owned()))
+    }
+}

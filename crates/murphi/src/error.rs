@@ -12,15 +12,18 @@ const EXCERPT_CHARACTERS: usize = 100;
 /// Characters of a message that are shown. Messages quote names of unbounded length.
 const MESSAGE_CHARACTERS: usize = 500;
 
+/// Errors that one report shows at most.
+pub(crate) const MAX_ERROR_COUNT: usize = 10;
+
 /// An invalid model or constant override. `Display` gives the whole report.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("{report}")]
 pub struct ModelError {
-    /// The cause, without a location. Control characters are escaped.
+    /// The first cause, without a location. Control characters are escaped.
     pub message: String,
     /// 1-based line and column, if the error has a source location.
     pub position: Option<(u32, u32)>,
-    /// The message with the file name, line, column and source line.
+    /// Each message with the file name, line, column and source line.
     pub report: String,
 }
 
@@ -29,6 +32,8 @@ pub struct ModelError {
 pub(crate) struct Diagnostic {
     pub message: String,
     pub span: Option<Span>,
+    /// An earlier error caused this one, so it is not reported.
+    pub is_consequence: bool,
 }
 
 pub(crate) type Result<T> = std::result::Result<T, Diagnostic>;
@@ -38,6 +43,7 @@ impl Diagnostic {
         Self {
             message: message.into(),
             span: Some(span),
+            is_consequence: false,
         }
     }
 
@@ -45,6 +51,7 @@ impl Diagnostic {
         Self {
             message: message.into(),
             span: None,
+            is_consequence: false,
         }
     }
 
@@ -71,6 +78,20 @@ impl Diagnostic {
             report: report.trim_end().to_owned(),
         }
     }
+}
+
+/// Renders `diagnostics`, which are not empty, as one error.
+pub(crate) fn render_diagnostics(
+    diagnostics: &[Diagnostic],
+    file_name: &str,
+    source: &str,
+) -> ModelError {
+    let errors = (diagnostics.iter()).map(|diagnostic| diagnostic.render(file_name, source));
+    let combined = errors.reduce(|first, next| ModelError {
+        report: format!("{}\n\n{}", first.report, next.report),
+        ..first
+    });
+    combined.expect("a failure has a diagnostic")
 }
 
 /// Escapes `text` for one line of a report, in which a tab takes one column.

@@ -31,7 +31,7 @@ pub fn parse_model(
     let model = stacker::grow(RECURSION_STACK_BYTES, || {
         check::check_model(&syntax::parse_items(&source)?, constants)
     })
-    .map_err(|diagnostic| diagnostic.render(file_name, &source))?;
+    .map_err(|diagnostics| error::render_diagnostics(&diagnostics, file_name, &source))?;
     Ok(TypedModel {
         file_name: file_name.to_owned(),
         source,

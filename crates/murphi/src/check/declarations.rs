@@ -24,7 +24,9 @@ impl Checker<'_> {
                 .try_for_each(|binding| self.declare_types(binding))?,
             ast::Section::Variables(bindings) => {
                 for binding in bindings {
-                    let type_id = self.check_type(&binding.value)?;
+                    let Some(type_id) = self.check_bound_value(binding, Self::check_type)? else {
+                        continue;
+                    };
                     for name in &binding.names {
                         let kind = self.allocate_storage(name, type_id)?;
                         variables.push(self.declare_variable(name, type_id, kind)?);
@@ -36,7 +38,9 @@ impl Checker<'_> {
     }
 
     fn declare_constants(&mut self, binding: &ast::Binding<ast::Expression>) -> Result<()> {
-        let declared = self.check_expression(&binding.value)?;
+        let Some(declared) = self.check_bound_value(binding, Self::check_expression)? else {
+            return Ok(());
+        };
         for name in &binding.names {
             let (type_id, value) = (declared.type_id, self.resolve_constant(name, &declared)?);
             self.scopes
@@ -53,7 +57,9 @@ impl Checker<'_> {
     }
 
     fn declare_types(&mut self, binding: &ast::Binding<ast::Type>) -> Result<()> {
-        let type_id = self.check_type(&binding.value)?;
+        let Some(type_id) = self.check_bound_value(binding, Self::check_type)? else {
+            return Ok(());
+        };
         for name in &binding.names {
             self.model.types.0[type_id.0]
                 .name

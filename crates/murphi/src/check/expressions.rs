@@ -50,8 +50,16 @@ impl Checker<'_> {
         Ok(expression)
     }
 
-    /// Checks a guard or the condition of a property. Rumur takes a non-zero integer there as true.
+    /// Checks a guard or the condition of a property. One with an error is replaced by `false`.
     pub(super) fn check_predicate(&mut self, syntax: &ast::Expression) -> Result<Expression> {
+        let result = self.check_truth_value(syntax);
+        let placeholder =
+            Expression::new(ExpressionKind::Constant(0), TypeId::BOOLEAN, syntax.span);
+        Ok(self.recover_from_error(result)?.unwrap_or(placeholder))
+    }
+
+    /// Rumur takes a non-zero integer as true.
+    fn check_truth_value(&mut self, syntax: &ast::Expression) -> Result<Expression> {
         let expression = self.check_expression(syntax)?;
         if self.model.types.is_integer(expression.type_id) {
             let zero = Expression::new(ExpressionKind::Constant(0), TypeId::INTEGER, syntax.span);

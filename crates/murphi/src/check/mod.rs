@@ -5,6 +5,7 @@ mod constants;
 mod declarations;
 mod expressions;
 mod operators;
+mod recovery;
 mod rules;
 mod scope;
 mod statements;
@@ -31,14 +32,24 @@ struct Checker<'a> {
     alias_roots: HashMap<VariableId, VariableId>,
     /// Number of calls checked so far.
     call_count: usize,
+    /// The errors after which checking continued.
+    diagnostics: Vec<Diagnostic>,
 }
 
-pub fn check_model(items: &[ast::Item], overrides: &[(String, String)]) -> Result<TypedModel> {
+pub fn check_model(
+    items: &[ast::Item],
+    overrides: &[(String, String)],
+) -> std::result::Result<TypedModel, Vec<Diagnostic>> {
     let mut checker = Checker {
         overrides,
         ..Checker::default()
     };
-    checker.check_items(items)?;
+    if let Err(diagnostic) = checker.check_items(items) {
+        checker.record_error(diagnostic);
+    }
+    if !checker.diagnostics.is_empty() {
+        return Err(checker.diagnostics);
+    }
     let model = checker.model;
     let names: Vec<_> = model
         .constants
@@ -55,9 +66,9 @@ pub fn check_model(items: &[ast::Item], overrides: &[(String, String)]) -> Resul
             names.join(", ")
         };
         let suggestion = scope::suggest_name(name, names.iter().copied());
-        return Err(Diagnostic::without_span(format!(
+        return Err(vec![Diagnostic::without_span(format!(
             "cannot override `{name}`: the model has no such top-level constant (declared: {declared}){suggestion}"
-        )));
+        ))]);
     }
     Ok(model)
 }

@@ -1,9 +1,10 @@
 //! The symbol table.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 
 use crate::error::{Diagnostic, Result};
 use crate::syntax::ast::Name;
+use crate::syntax::explain_operator_word;
 use crate::typed::{FunctionId, TypeId, VariableId};
 
 const MAX_SUGGESTION_DISTANCE: usize = 3;
@@ -30,6 +31,8 @@ pub struct Scopes {
     declarations: HashMap<String, Vec<Declaration>>,
     /// The names of each open scope other than the global one.
     local_names: Vec<Vec<String>>,
+    /// The names whose declaration has an error.
+    invalid_names: HashSet<String>,
 }
 
 impl Scopes {
@@ -45,6 +48,10 @@ impl Scopes {
 
     pub fn is_global(&self) -> bool {
         self.local_names.is_empty()
+    }
+
+    pub fn invalidate_names(&mut self, names: &[Name]) {
+        (self.invalid_names).extend(names.iter().map(|name| name.node.clone()));
     }
 
     pub fn declare_symbol(&mut self, name: &Name, symbol: Symbol) -> Result<()> {
@@ -79,6 +86,12 @@ impl Scopes {
         role: &str,
         select: impl Fn(Symbol) -> Option<T>,
     ) -> Result<T> {
+        if self.invalid_names.contains(&name.node) {
+            return Err(Diagnostic {
+                is_consequence: true,
+                ..Diagnostic::new(name.span, String::new())
+            });
+        }
         let declarations = self
             .declarations
             .get(&name.node)
@@ -102,6 +115,12 @@ impl Scopes {
     fn suggest_correction(&self, name: &str) -> String {
         if name.eq_ignore_ascii_case("undefined") {
             return "; use the `undefine` statement or `isundefined(...)`".to_owned();
+        }
+        if let Some((message, _)) = explain_operator_word(name) {
+            return format!("; {message}");
+        }
+        if name.to_ascii_lowercase().starts_with("multiset") {
+            return "; multisets are not supported, so count each element in an array".to_owned();
         }
         let visible = (self.declarations.iter())
             .filter(|(_, declarations)| !declarations.is_empty())

@@ -10,10 +10,9 @@ impl Checker<'_> {
         let mut statements = Vec::with_capacity(syntax.len());
         for statement in syntax {
             let span = statement.span;
-            statements.extend(
-                self.check_statement(statement)?
-                    .map(|kind| Statement { kind, span }),
-            );
+            let kind = self.check_statement(statement);
+            let kind = self.recover_from_error(kind)?.flatten();
+            statements.extend(kind.map(|kind| Statement { kind, span }));
         }
         Ok(statements)
     }

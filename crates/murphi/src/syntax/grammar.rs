@@ -2,15 +2,16 @@
 //! recursion, and no two alternatives parse the same nested input, which keeps parsing linear.
 
 use super::ast::*;
-use super::lexer::{Token, TokenKind, parse_integer, tokenize_source};
-use super::tokens::TokenStream;
+use super::lexer::{Token, TokenKind, parse_integer};
+use super::tokens::{SyntaxError, TokenStream};
 use crate::typed::{BinaryOperator, UnaryOperator};
 
-pub fn parse_items(source: &str) -> crate::error::Result<Vec<Item>> {
-    let stream = TokenStream::new(tokenize_source(source)?);
+/// `tokens` ends with [`TokenKind::End`].
+pub fn parse_tokens(tokens: &[Token]) -> Result<Vec<Item>, SyntaxError> {
+    let stream = TokenStream::new(tokens);
     let result = murphi::model(&stream, &stream);
     match stream.get_fatal_error() {
-        Some(diagnostic) => Err(diagnostic.clone()),
+        Some(error) => Err(error),
         None => result.map_err(|error| stream.describe_error(&error)),
     }
 }

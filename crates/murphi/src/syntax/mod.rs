@@ -3,7 +3,10 @@
 pub mod ast;
 mod grammar;
 mod lexer;
+mod mistakes;
+mod recovery;
 mod tokens;
 
-pub use grammar::parse_items;
 pub use lexer::{decode_source, parse_integer, tokenize_source};
+pub use mistakes::explain_operator_word;
+pub use recovery::parse_items;

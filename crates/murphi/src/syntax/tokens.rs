@@ -9,8 +9,16 @@ use crate::error::Diagnostic;
 use crate::limits::MAX_NESTING_DEPTH;
 use crate::typed::Span;
 
+/// The first error in a sequence of tokens.
+pub struct SyntaxError {
+    pub diagnostic: Diagnostic,
+    pub token_index: usize,
+    /// The error is between two top-level items.
+    pub is_top_level: bool,
+}
+
 pub struct TokenStream<'a> {
-    tokens: Vec<Token<'a>>,
+    tokens: &'a [Token<'a>],
     depth: Cell<usize>,
     /// Once it is set, no token matches, so the parser unwinds without trying alternatives.
     fatal_error: OnceCell<Diagnostic>,
@@ -18,7 +26,7 @@ pub struct TokenStream<'a> {
 
 impl<'a> TokenStream<'a> {
     /// `tokens` ends with [`TokenKind::End`].
-    pub fn new(tokens: Vec<Token<'a>>) -> Self {
+    pub fn new(tokens: &'a [Token<'a>]) -> Self {
         Self {
             tokens,
             depth: Cell::new(0),
@@ -43,8 +51,14 @@ impl<'a> TokenStream<'a> {
         "valid input"
     }
 
-    pub fn get_fatal_error(&self) -> Option<&Diagnostic> {
-        self.fatal_error.get()
+    pub fn get_fatal_error(&self) -> Option<SyntaxError> {
+        let diagnostic = self.fatal_error.get()?.clone();
+        let offset = diagnostic.span.map_or(0, |span| span.start);
+        Some(SyntaxError {
+            diagnostic,
+            token_index: (self.tokens).partition_point(|token| token.span.start < offset),
+            is_top_level: false,
+        })
     }
 
     pub fn enter_nesting(&self, index: usize) -> Result<(), &'static str> {
@@ -60,8 +74,9 @@ impl<'a> TokenStream<'a> {
         self.depth.set(self.depth.get() - 1);
     }
 
-    pub fn describe_error(&self, error: &peg::error::ParseError<usize>) -> Diagnostic {
-        let token = self.tokens[error.location.min(self.tokens.len() - 1)];
+    pub fn describe_error(&self, error: &peg::error::ParseError<usize>) -> SyntaxError {
+        let token_index = error.location.min(self.tokens.len() - 1);
+        let token = self.tokens[token_index];
         let found = match token.kind {
             TokenKind::End => "the end of the file".to_owned(),
             TokenKind::String => "a string".to_owned(),
@@ -76,10 +91,12 @@ impl<'a> TokenStream<'a> {
         let last = expected.pop().unwrap_or_default();
         let separator = if expected.is_empty() { "" } else { " or " };
         let others = expected.join(", ");
-        Diagnostic::new(
-            token.span,
-            format!("expected {others}{separator}{last}, found {found}"),
-        )
+        let message = format!("expected {others}{separator}{last}, found {found}");
+        SyntaxError {
+            diagnostic: Diagnostic::new(token.span, message),
+            token_index,
+            is_top_level: error.expected.tokens().any(|text| text == "a declaration"),
+        }
     }
 }
 

@@ -55,6 +55,60 @@ fn reports_unsupported_features() {
 }
 
 #[test]
+fn explains_the_habits_of_other_languages() {
+    let reports = render_reports(&[
+        "rule b and x = 1 ==> end",
+        "invariant not b",
+        "invariant not (b)",
+        "var s: set of P;",
+        "var s: multiset of E;",
+        "var s: array [P] of queue of E;",
+        "rule MultiSetAdd(A, a) end",
+        "var m: record from: P; to: P end; rule m.to := p; p := m.to end",
+        "var m: record type: E end; invariant m.type = A",
+        "type F: enum { Pending, Error };",
+    ]);
+    insta::assert_snapshot!(reports);
+}
+
+/// Returns the line of each error in `source`, which follows the declarations.
+fn list_error_lines(source: &str) -> Vec<usize> {
+    let report = compile_source(format!("{DECLARATIONS}{source}"))
+        .unwrap_err()
+        .report;
+    let locations = report.split("[model.m:").skip(1);
+    locations
+        .map(|rest| rest.split(':').next().unwrap().parse().unwrap())
+        .collect()
+}
+
+#[test]
+fn reports_several_errors_but_not_their_consequences() {
+    let syntax_errors = "var s: set of P; m: record to: P end;
+        ruleset i: P do
+          rule a[i] or b ==> m.to := i; x = 1 end;
+          rule x := 2 end;
+        end;
+        rule x := 1
+        invariant b; invariant (b";
+    assert_eq!(list_error_lines(syntax_errors), [2, 2, 4, 4, 8, 8]);
+    let type_errors = "type T: 0 .. M; var t: T; u: Unknown;
+        rule y > 0 ==> t := 1;
+          if b then x := b end;
+          x := 1; u := p; p := 0;
+        end;
+        invariant t = 1; invariant r.g = A;";
+    assert_eq!(list_error_lines(type_errors), [2, 2, 3, 4, 5, 7]);
+    for error in [
+        "rule x := b end;\n",
+        "rule x = b end;\n",
+        "invariant b and b;\n",
+    ] {
+        assert_eq!(list_error_lines(&error.repeat(30)), Vec::from_iter(2..12));
+    }
+}
+
+#[test]
 fn reports_type_errors() {
     let reports = render_reports(&[
         "invariant X = 1",

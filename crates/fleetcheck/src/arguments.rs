@@ -6,6 +6,7 @@ use anyhow::{Context, Result};
 use bytesize::ByteSize;
 use clap::builder::{PossibleValuesParser, RangedU64ValueParser, TypedValueParser};
 use clap::{Args, ValueEnum};
+use fleetcheck_cluster::config::ClusterConfig;
 use fleetcheck_cluster::local::LocalLog;
 use fleetcheck_cluster::log::Submission;
 use fleetcheck_cluster::net::list_credential_paths;
@@ -14,9 +15,8 @@ use fleetcheck_job::{PartialOrderReduction, RunOptions, RunSpec};
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
 
-use crate::exit::CommandError;
+use crate::exit::{CommandError, mark_invalid};
 use crate::files::read_text_file;
-use crate::runner::load_config;
 
 pub const MAX_LOCAL_WORKER_COUNT: u64 = 10_000;
 
@@ -160,6 +160,10 @@ impl LogArguments {
         }
         Ok(inputs)
     }
+}
+
+pub fn load_config(cluster_file: &Path) -> Result<ClusterConfig> {
+    ClusterConfig::load(cluster_file).map_err(mark_invalid)
 }
 
 /// Returns `FLEETCHECK_DATA_DIR`, or `fleetcheck` in the user's state directory.

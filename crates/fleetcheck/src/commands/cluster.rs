@@ -14,12 +14,11 @@ use super::cluster_arguments::ClientArguments;
 use super::cluster_shape::{
     ShapeArguments, add_default_port, create_cluster, load_or_create_cluster,
 };
-use crate::arguments::{NodeResourceArguments, get_default_data_directory};
+use crate::arguments::{NodeResourceArguments, get_default_data_directory, load_config};
 use crate::console::{print_stdout, print_value};
 use crate::dashboard::{DashboardArguments, start_dashboard};
 use crate::exit::{ExitStatus, mark_invalid};
 use crate::output::status::format_cluster_status;
-use crate::runner::load_config;
 
 #[derive(Debug, Subcommand)]
 #[command(after_help = "\

@@ -8,7 +8,8 @@ use clap::Args;
 use fleetcheck_cluster::client::Client;
 use fleetcheck_cluster::config::ClusterConfig;
 
-use crate::runner::{connect_client, load_config};
+use crate::arguments::load_config;
+use crate::runner::connect_client;
 
 #[derive(Args, Debug)]
 pub struct ClusterFileArgument {

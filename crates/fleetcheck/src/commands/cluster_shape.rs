@@ -8,10 +8,10 @@ use clap::Args;
 use fleetcheck_cluster::config::{CLUSTER_FILE_NAME, ClusterConfig, NodeConfig, Role, VoterPolicy};
 use fleetcheck_cluster::launcher::{DEFAULT_COORDINATOR_COUNT, list_roles};
 
+use crate::arguments::load_config;
 use crate::arguments::{MAX_LOCAL_WORKER_COUNT, create_count_parser, create_enum_parser};
 use crate::exit::{CommandError, mark_invalid};
 use crate::files::read_text_file;
-use crate::runner::load_config;
 
 const DEFAULT_PORT: u16 = 7400;
 const DEFAULT_WORKER_COUNT: usize = 4;

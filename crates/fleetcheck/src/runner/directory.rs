@@ -4,10 +4,17 @@ use std::fs::{self, File, TryLockError};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
-use fleetcheck_job::RunSpec;
+use fleetcheck_job::{RunResult, RunSpec};
 
 use crate::console::print_stderr;
 use crate::exit::CommandError;
+
+/// How a search on this machine stopped.
+pub enum Attempt {
+    Ended(RunResult),
+    /// The same command can continue from the run's directory.
+    Resumable(RunResult),
+}
 
 /// The directory of one run's segments. Its name depends only on the command, so the same command
 /// finds it again. It is locked while the run is alive.

@@ -9,9 +9,8 @@ use fleetcheck_job::{
     MODEL_STACK_BYTES, RunSpec, get_default_memory_limit, get_default_thread_count,
 };
 
-use super::StopCondition;
-use super::directory::RunDirectory;
-use super::machine::Attempt;
+use super::directory::{Attempt, RunDirectory};
+use super::stop::StopCondition;
 use crate::progress::ProgressDisplay;
 
 /// How often the search updates its progress and tests its [`StopCondition`].

@@ -9,9 +9,9 @@ use fleetcheck_cluster::launcher::{LaunchOptions, LocalCluster};
 use fleetcheck_cluster::log::Submission;
 use fleetcheck_job::{RunResult, Verdict};
 
-use super::directory::RunDirectory;
-use super::machine::Attempt;
-use super::{RunFollower, StopCondition};
+use super::directory::{Attempt, RunDirectory};
+use super::remote::RunFollower;
+use super::stop::StopCondition;
 use crate::console::print_stderr;
 use crate::exit::CommandError;
 

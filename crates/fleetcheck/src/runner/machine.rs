@@ -9,19 +9,12 @@ use fleetcheck_cluster::local::LocalLog;
 use fleetcheck_cluster::log::{Outcome, Submission};
 use fleetcheck_job::{RunResult, Verdict};
 
-use super::StopCondition;
-use super::directory::RunDirectory;
+use super::directory::{Attempt, RunDirectory};
 use super::local::search_locally;
 use super::local_cluster::search_on_local_cluster;
+use super::stop::StopCondition;
 use crate::console::print_stderr;
 use crate::exit::CommandError;
-
-/// How a search on this machine stopped.
-pub enum Attempt {
-    Ended(RunResult),
-    /// The same command can continue from the run's directory.
-    Resumable(RunResult),
-}
 
 /// Searches in this process, or on `worker_count` local workers. The run's directory remains only
 /// if the run can resume or cannot be saved.

@@ -17,10 +17,9 @@ use fleetcheck_cluster::local::LocalLog;
 use fleetcheck_job::{RunResult, RunSpec};
 
 use self::machine::execute_on_machine;
-pub use self::remote::{RunFollower, connect_client, load_config};
+pub use self::remote::{RunFollower, connect_client};
 pub use self::saved::{RunReference, load_run};
 pub use self::stop::StopCondition;
-use self::stop::StopReason;
 use crate::arguments::{LogArguments, ResourceArguments, TargetArguments};
 use crate::exit::{CommandError, mark_invalid};
 

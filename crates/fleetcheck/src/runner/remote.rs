@@ -5,12 +5,12 @@ use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use fleetcheck_cluster::client::{Client, ClientError, DEFAULT_TIMEOUT};
-use fleetcheck_cluster::config::ClusterConfig;
 use fleetcheck_cluster::launcher::LocalCluster;
 use fleetcheck_cluster::log::{Run, RunHandle, Submission};
 use fleetcheck_job::RunResult;
 
-use super::{StopCondition, StopReason};
+use super::stop::{StopCondition, StopReason};
+use crate::arguments::load_config;
 use crate::console::print_stderr;
 use crate::exit::{CommandError, mark_invalid};
 use crate::output::text::format_command;
@@ -21,10 +21,6 @@ use crate::progress::{ProgressDisplay, summarize_run};
 const STATUS_WAIT: Duration = Duration::from_millis(500);
 /// The timeout of a first attempt. It is short, so that a signal takes effect soon.
 const FIRST_TIMEOUT: Duration = Duration::from_secs(2);
-
-pub fn load_config(cluster_file: &Path) -> Result<ClusterConfig> {
-    ClusterConfig::load(cluster_file).map_err(mark_invalid)
-}
 
 /// Creates a client whose requests wait at most `timeout` for a leader.
 pub fn connect_client(cluster_file: &Path, timeout: Duration) -> Result<Client> {

@@ -11,7 +11,7 @@ use fleetcheck_cluster::local::LocalLog;
 use fleetcheck_cluster::log::RunHandle;
 use fleetcheck_job::{RunResult, check_format_version};
 
-use super::connect_client;
+use super::remote::connect_client;
 use crate::arguments::LogArguments;
 use crate::exit::CommandError;
 use crate::files::read_text_file;

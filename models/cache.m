@@ -173,3 +173,6 @@ ruleset w: WriteId do
   liveness "write can still finish"
     statuses[w] = Acknowledged | statuses[w] = Failed;
 end;
+
+terminal "every write has finished"
+  forall w: WriteId do statuses[w] = Acknowledged | statuses[w] = Failed end;

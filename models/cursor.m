@@ -169,3 +169,5 @@ ruleset u: UpdateId do
   liveness "update can still be applied"
     apply_count[u] = 1;
 end;
+
+terminal "every update is committed" forall u: UpdateId do has_row(u, 0) end;

@@ -180,3 +180,5 @@ ruleset u: UpdateId do
   liveness "update can still be delivered"
     delivery_count[u] = 1 & !outbox[u];
 end;
+
+terminal "outbox is empty" forall u: UpdateId do !outbox[u] end;

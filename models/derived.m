@@ -213,3 +213,5 @@ invariant "invoice matches its total unless it is stale"
 
 liveness "derived documents can still catch up"
   !total.is_stale & !invoice.is_stale & forall u: UpdateId do updates[u].status = Committed end;
+
+terminal "every update is committed" forall u: UpdateId do updates[u].status = Committed end;

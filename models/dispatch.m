@@ -164,3 +164,6 @@ ruleset j: JobId do
   liveness "job can still finish"
     jobs[j].status = Done | jobs[j].status = Rejected;
 end;
+
+terminal "every job is inserted and no worker is busy"
+  forall j: JobId do jobs[j].status != Absent end & forall p: Process do workers[p].phase = Idle end;

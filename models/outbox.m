@@ -476,6 +476,9 @@ ruleset d: DocumentId do
     documents[d].value <= get_expected_value(d);
 end;
 
+-- The bounds end every run. Whether the updates were delivered by then is for liveness to judge.
+terminal "every update is committed" forall u: UpdateId do updates[u].status = Committed end;
+
 cover "full delivery" forall u: UpdateId do delivery_count[u] = 1 & !outbox[u] end;
 
 ruleset u: UpdateId do

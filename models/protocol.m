@@ -278,3 +278,5 @@ invariant "a closed level lacks no batch"
   end end end;
 
 liveness "the result is saved" is_saved;
+
+terminal "the run has ended" is_saved;

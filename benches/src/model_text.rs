@@ -22,12 +22,17 @@ pub fn override_constants(source: &str, constants: &[String]) -> Result<String> 
         })
 }
 
-/// Removes the named `liveness` and `cover` properties that start a line.
+/// Removes the named `liveness`, `cover` and `terminal` properties that start a line, and fairness.
 pub fn remove_reachability_properties(source: &str) -> String {
-    let property = Regex::new(r#"(?m)^\s*(liveness|cover) "[^;]*;"#).expect("pattern is valid");
+    let property =
+        Regex::new(r#"(?m)^\s*(liveness|cover|terminal) "[^;]*;"#).expect("pattern is valid");
     let empty_ruleset = Regex::new(r"ruleset [^\n]* do\s*end;").expect("pattern is valid");
+    let fairness = Regex::new(r"(strong )?fair rule").expect("pattern is valid");
     empty_ruleset
-        .replace_all(&property.replace_all(source, ""), "")
+        .replace_all(
+            &property.replace_all(&fairness.replace_all(source, "rule"), ""),
+            "",
+        )
         .into_owned()
 }
 

@@ -3,7 +3,7 @@
 use std::fs;
 use std::path::Path;
 
-use fleetcheck_benchmark::model_text::override_constants;
+use fleetcheck_murphi::{export_model, parse_model};
 use fleetcheck_testkit::rumur::{DeadlockMode, run_rumur};
 use rayon::prelude::*;
 use regex::Regex;
@@ -38,12 +38,11 @@ fn read_library_file(name: &str) -> String {
 /// Applies the constants of `run`. Rumur has no witnesses, so their cover becomes an assertion
 /// of its negation.
 fn create_model_text(run: &Run) -> String {
-    let constants: Vec<String> = run
-        .constants
-        .iter()
-        .map(|(name, value)| format!("{name}={value}"))
+    let constants: Vec<_> = (run.constants.iter())
+        .map(|(name, value)| (name.clone(), value.to_string()))
         .collect();
-    let text = override_constants(&read_library_file(&run.model), &constants).unwrap();
+    let text =
+        export_model(&parse_model(&run.model, read_library_file(&run.model), &constants).unwrap());
     let Some(name) = &run.witness else {
         return text;
     };
@@ -52,7 +51,7 @@ fn create_model_text(run: &Run) -> String {
 }
 
 fn confirm_run(run: &Run) {
-    let result = run_rumur(&create_model_text(run), DeadlockMode::Off);
+    let result = run_rumur(&create_model_text(run), DeadlockMode::Stuck);
     let context = format!("{}: {result:?}", run.name);
     let Some(property) = run.property.as_ref().or(run.witness.as_ref()) else {
         assert!(

@@ -43,7 +43,7 @@ pub struct RunArguments {
     /// Symmetry reduction [default: on where it is sound]
     #[arg(long, value_enum)]
     pub symmetry: Option<Switch>,
-    /// Deadlock detection [default: stuttering, or off if the model declares liveness]
+    /// Deadlock detection [default: stuttering]
     #[arg(long, value_parser = create_enum_parser::<DeadlockMode>(&["off", "stuck", "stuttering"]))]
     pub deadlock: Option<DeadlockMode>,
     /// Check safety only
@@ -189,7 +189,7 @@ pub fn create_enum_parser<T: DeserializeOwned + Clone + Send + Sync + 'static>(
     PossibleValuesParser::new(names).try_map(|name| serde_json::from_value(name.into()))
 }
 
-fn parse_assignment(text: &str) -> Result<(String, String), String> {
+pub fn parse_assignment(text: &str) -> Result<(String, String), String> {
     match text
         .split_once('=')
         .map(|(name, value)| (name.trim(), value.trim()))

@@ -46,7 +46,8 @@ impl Job {
                 declaration as usize == self.typed_model.invariants.len()
             }
             ViolationKind::StepFailed(id) => {
-                self.compiled.model.get_program().witness == Some((cover, id))
+                self.compiled.model.get_program().witness
+                    == Some((self.typed_model.covers[cover].instances.start, id))
             }
             _ => false,
         }

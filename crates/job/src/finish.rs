@@ -1,7 +1,7 @@
 //! Converts the engine's summary into the result of a run.
 
 use fleetcheck_engine::Summary;
-use fleetcheck_model::Model;
+use fleetcheck_model::{Model, Symmetry};
 use itertools::Either::{Left, Right};
 use itertools::Itertools;
 
@@ -13,8 +13,11 @@ use crate::{
 
 impl Job {
     /// Creates the result of a finished search. Replays its counterexample with the interpreter.
-    pub fn finish(&self, summary: Summary) -> Result<RunResult, JobError> {
+    pub fn finish(&self, mut summary: Summary) -> Result<RunResult, JobError> {
         self.check_summary_shape(&summary)?;
+        if let Some(group) = &self.compiled.symmetry {
+            group.get_layout().close_covers(&mut summary.covers_hit);
+        }
         self.refuse_empty_search(&summary)?;
         let violation = match &summary.counterexample {
             Some(counterexample) => {
@@ -29,8 +32,10 @@ impl Job {
                     violation => violation,
                 }
             }
-            None => (self.settings.find_missed_cover(&summary.covers_hit))
-                .map(|cover| describe_missed_cover(&self.typed_model, cover)),
+            None => (self
+                .settings
+                .find_missed_cover(&self.typed_model, &summary.covers_hit))
+            .map(|cover| describe_missed_cover(&self.typed_model, cover)),
         };
         Ok(self.create_result(summary, violation))
     }
@@ -58,7 +63,9 @@ impl Job {
             Some(violation) if violation.kind == PropertyKind::Witness => Verdict::Witness,
             Some(_) => Verdict::Violation,
         };
-        let mut covers_hit = summary.covers_hit;
+        let mut covers_hit = (model.covers.iter())
+            .map(|cover| !summary.covers_hit[cover.instances.clone()].contains(&false))
+            .collect_vec();
         if let (Verdict::Witness, Some(cover)) = (verdict, self.settings.witness) {
             covers_hit[cover] = true;
         }
@@ -102,7 +109,7 @@ impl Job {
         let rule_count = self.compiled.model.get_description().rules.len();
         let expected = (
             rule_count,
-            self.typed_model.covers.len(),
+            self.compiled.model.get_description().covers.len(),
             summary.states.count,
         );
         let level_total = summary.level_counts.iter().sum();

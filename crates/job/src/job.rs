@@ -40,10 +40,11 @@ pub fn validate_spec(spec: &RunSpec) -> Result<usize, JobError> {
 fn parse_spec(spec: &RunSpec) -> Result<(TypedModel, Settings), JobError> {
     check_format_version("run specification", spec.format_version)?;
     let model = parse_model(&spec.file_name, &spec.model_text, &spec.constants)?;
-    // An empty or truncated file must not verify. Rumur's tests require that rules alone do, which
-    // claims nothing.
-    if model.start_states.is_empty() && (model.rules.is_empty() || model.has_property) {
-        let message = format!("{}: the model has no start state", spec.file_name);
+    if model.start_states.is_empty() {
+        let message = format!(
+            "{}: the model has no start state; declare one with `startstate begin ... end`",
+            spec.file_name
+        );
         return Err(JobError::Invalid(message));
     }
     let settings = Settings::resolve(&model, &spec.options)?;

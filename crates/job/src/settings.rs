@@ -12,8 +12,6 @@ use crate::{
 #[derive(Clone, Debug)]
 pub struct Settings {
     pub deadlock: DeadlockMode,
-    /// Why `deadlock` is off, if it is.
-    deadlock_off_reason: &'static str,
     /// Why liveness properties are not checked, if they are not.
     liveness_off_reason: Option<&'static str>,
     has_liveness: bool,
@@ -24,7 +22,7 @@ pub struct Settings {
 impl Settings {
     pub fn resolve(model: &TypedModel, options: &RunOptions) -> Result<Self, JobError> {
         refuse_unsound_options(options)?;
-        let has_liveness = !model.liveness.is_empty();
+        let has_liveness = !model.liveness.is_empty() || !model.leadsto.is_empty();
         let liveness_off_reason = [
             (options.skip_liveness, "--skip-liveness was given"),
             (
@@ -35,17 +33,13 @@ impl Settings {
         ]
         .into_iter()
         .find_map(|(applies, reason)| applies.then_some(reason));
-        let default_deadlock = if has_liveness {
-            DeadlockMode::Off
-        } else {
-            DeadlockMode::Stuttering
-        };
+        if !model.leadsto.is_empty() && liveness_off_reason.is_none() {
+            return Err(JobError::Invalid(
+                "this build cannot check `leadsto`; give --skip-liveness".to_owned(),
+            ));
+        }
         Ok(Self {
-            deadlock: options.deadlock.unwrap_or(default_deadlock),
-            deadlock_off_reason: match options.deadlock {
-                Some(_) => "--deadlock off was given",
-                None => "it is off by default in a model that declares liveness",
-            },
+            deadlock: options.deadlock.unwrap_or(DeadlockMode::Stuttering),
             liveness_off_reason,
             has_liveness,
             has_depth_bound: options.max_depth.is_some(),
@@ -63,11 +57,13 @@ impl Settings {
         self.has_liveness && !self.checks_liveness()
     }
 
-    /// Returns the cover that makes a finished search a violation because it was never hit.
-    pub fn find_missed_cover(&self, covers_hit: &[bool]) -> Option<CoverId> {
-        let first_missed = covers_hit.iter().position(|is_hit| !is_hit);
-        self.witness
-            .or(first_missed.filter(|_| !self.has_depth_bound))
+    /// Returns the cover instance that makes a finished search a violation because it was never hit.
+    pub fn find_missed_cover(&self, model: &TypedModel, instances_hit: &[bool]) -> Option<usize> {
+        let first_missed = instances_hit.iter().position(|is_hit| !is_hit);
+        (self
+            .witness
+            .map(|cover| model.covers[cover].instances.start))
+        .or(first_missed.filter(|_| !self.has_depth_bound))
     }
 
     /// Lists the properties that the run checks, and the others with the reason.
@@ -84,7 +80,8 @@ impl Settings {
             .then_some("it was not hit within --max-depth");
         let invariants = (model.invariants.iter())
             .map(|property| (PropertyKind::Invariant, property.header.name.as_str(), None));
-        let liveness = model.liveness.iter().map(|property| {
+        let premises = model.leadsto.iter().map(|leadsto| &leadsto.premise);
+        let liveness = model.liveness.iter().chain(premises).map(|property| {
             (
                 PropertyKind::Liveness,
                 property.header.name.as_str(),
@@ -96,7 +93,7 @@ impl Settings {
             (PropertyKind::Cover, cover.name.as_str(), reason)
         });
         let deadlock_reason =
-            (self.deadlock == DeadlockMode::Off).then_some(self.deadlock_off_reason);
+            (self.deadlock == DeadlockMode::Off).then_some("--deadlock off was given");
         let implicit = [
             (
                 PropertyKind::Assertion,

@@ -92,8 +92,10 @@ impl Job {
             _ => return result.map(Some),
         };
         let start_states = list_start_states(&self.compiled.model);
-        let (Some(start_states), Some(_)) = (start_states, self.find_failure(counterexample))
-        else {
+        // A `terminal` condition that fails does not hold, which makes its state a deadlock.
+        let may_be_failure = counterexample.kind == ViolationKind::Deadlock
+            || self.find_failure(counterexample).is_some();
+        let Some(start_states) = start_states.filter(|_| may_be_failure) else {
             return result.map(Some);
         };
         let start_state = self.compiled.run_path(counterexample.start_state, &[]);

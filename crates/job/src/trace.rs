@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use fleetcheck_murphi::TypedModel;
 use fleetcheck_murphi::replay::{self, Replay, ReplayStep, Scalar, ViolationKind};
-use fleetcheck_murphi::typed::{CoverId, Header, Span};
+use fleetcheck_murphi::typed::{Header, Span};
 
 use crate::{Binding, Change, PropertyKind, TraceStep, Violation};
 
@@ -36,17 +36,17 @@ pub fn describe_violation(
     }
 }
 
-pub fn describe_missed_cover(model: &TypedModel, cover: CoverId) -> Violation {
-    let cover = &model.covers[cover];
+pub fn describe_missed_cover(model: &TypedModel, instance: usize) -> Violation {
+    let cover = &model.list_cover_instances()[instance];
     Violation {
         kind: PropertyKind::Cover,
         property: cover.name.clone(),
-        parameters: Vec::new(),
-        line: Some(cover.span.line),
+        parameters: create_bindings(&cover.parameters),
+        line: Some(cover.line),
         detail: None,
         length: None,
         schedule: None,
-        sources: collect_sources(model, [cover.span.line]),
+        sources: collect_sources(model, [cover.line]),
         trace: Vec::new(),
     }
 }

@@ -11,6 +11,8 @@ pub struct ScalarsetLayout {
     pub field_scalarsets: Vec<Option<usize>>,
     /// Per rule instance, its ruleset parameters of scalarset type.
     pub rule_coordinates: Vec<Vec<Coordinate>>,
+    /// The same per cover.
+    pub cover_coordinates: Vec<Vec<Coordinate>>,
 }
 
 /// A scalarset value that contributes `value * stride` to the index of a field or rule instance.
@@ -62,6 +64,35 @@ impl ScalarsetLayout {
                 .iter()
                 .map(select_coordinates)
                 .collect(),
+            cover_coordinates: self
+                .cover_coordinates
+                .iter()
+                .map(select_coordinates)
+                .collect(),
+        }
+    }
+
+    /// Returns an index that `cover` shares exactly with the covers that a permutation maps it to:
+    /// that of the one whose values are numbered in the order of their first use.
+    pub fn get_cover_orbit(&self, cover: usize) -> usize {
+        let mut used_values = vec![Vec::new(); self.sizes.len()];
+        let renumber = |index: usize, coordinate: &Coordinate| {
+            let values = &mut used_values[coordinate.scalarset];
+            let position = values.iter().position(|&value| value == coordinate.value);
+            let number = position.unwrap_or(values.len());
+            values.extend(position.is_none().then_some(coordinate.value));
+            index - coordinate.value * coordinate.stride + number * coordinate.stride
+        };
+        self.cover_coordinates[cover].iter().fold(cover, renumber)
+    }
+
+    /// Marks every cover whose orbit has a marked one.
+    pub fn close_covers(&self, covers_hit: &mut [bool]) {
+        for cover in 0..covers_hit.len() {
+            covers_hit[self.get_cover_orbit(cover)] |= covers_hit[cover];
+        }
+        for cover in 0..covers_hit.len() {
+            covers_hit[cover] = covers_hit[self.get_cover_orbit(cover)];
         }
     }
 }

@@ -2,6 +2,7 @@
 
 mod check;
 mod error;
+mod export;
 pub mod interpreter;
 pub mod limits;
 mod lower;
@@ -15,6 +16,7 @@ pub mod typed;
 use fleetcheck_model::ir::{Program, RECURSION_STACK_BYTES};
 
 pub use error::{ModelError, escape_controls};
+pub use export::export_model;
 pub use lower::LowerOptions;
 pub use outline::outline_model;
 pub use typed::TypedModel;

@@ -60,7 +60,7 @@ fn list_headers(model: &TypedModel) -> impl Iterator<Item = (&'static str, &Head
     start_states.chain(rules).chain(properties)
 }
 
-fn normalize_text(model: &TypedModel, span: Span) -> String {
+pub(crate) fn normalize_text(model: &TypedModel, span: Span) -> String {
     let tokens = tokenize_source(model.get_text(span)).expect("a span holds whole tokens");
     tokens.iter().flat_map(|token| [token.text, " "]).collect()
 }

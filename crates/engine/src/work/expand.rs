@@ -142,7 +142,15 @@ impl Expander {
                     }
                 }
             });
-            if !can_move {
+            let model = &space.problem.model;
+            let is_terminal = |index| {
+                model.evaluate_property(
+                    fleetcheck_model::PropertyKind::Terminal,
+                    index,
+                    &self.state,
+                ) == Ok(true)
+            };
+            if !can_move && !(0..space.get_description().terminals.len()).any(is_terminal) {
                 report.record_violation(Priority::Deadlock, ViolationKind::Deadlock, &self.state);
             }
         }

@@ -5,6 +5,7 @@ mod cluster;
 mod cluster_arguments;
 mod cluster_shape;
 mod diff;
+mod export;
 mod init;
 mod node;
 mod replay;
@@ -49,6 +50,8 @@ pub enum Command {
     Report(report::ReportArguments),
     /// Compare two saved runs
     Diff(diff::DiffArguments),
+    /// Print a Murphi model in the plain dialect of Rumur
+    Export(export::ExportArguments),
     /// Write the outbox model and a suite file
     Init(init::InitArguments),
     /// Create, start, inspect or resize a cluster
@@ -80,6 +83,7 @@ pub fn run_command(command: Command) -> Result<ExitStatus> {
         Command::Suite(arguments) => suite::run_suite(&arguments),
         Command::Report(arguments) => report::run_report(&arguments),
         Command::Diff(arguments) => diff::run_diff(&arguments),
+        Command::Export(arguments) => export::run_export(&arguments),
         Command::Init(arguments) => init::run_init(&arguments),
         Command::Cluster(command) => cluster::run_cluster(&command),
         Command::Coordinator(arguments) => node::run_node(Role::Coordinator, &arguments),

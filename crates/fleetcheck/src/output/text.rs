@@ -61,11 +61,6 @@ pub fn format_headline(result: &RunResult) -> String {
     if result.bounds.safety_only {
         qualifiers += ", safety only";
     }
-    if result.states == 0 {
-        return format!(
-            "Verified{qualifiers}, but vacuously: the model has no start state and no property"
-        );
-    }
     format!("Verified{qualifiers}: {extent}, depth {}", result.depth)
 }
 
@@ -88,7 +83,7 @@ pub fn format_violation(violation: &Violation) -> String {
         PropertyKind::Liveness => format!(
             "Violation: liveness {name:?} fails{parameters}: stranded{steps}, no continuation satisfies it"
         ),
-        PropertyKind::Cover => format!("Violation: cover {name:?} is never hit"),
+        PropertyKind::Cover => format!("Violation: cover {name:?} is never hit{parameters}"),
         PropertyKind::Deadlock => format!("Violation: deadlock{steps}"),
         PropertyKind::Assertion => {
             let location = violation.line.map(|line| format!(" at line {line}"));

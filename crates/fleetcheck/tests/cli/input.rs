@@ -36,6 +36,7 @@ fn invalid_usage_exits_with_2_and_names_the_cause() {
 fn model_without_a_state_proves_no_property() {
     for (items, cause) in [
         ("rule x := 0 end; invariant false;", "no start state"),
+        ("rule x := x + 5 end;", "no start state"),
         ("rule assert false end;", "no start state"),
         (
             "startstate x := 0 end; assume x = 1;",

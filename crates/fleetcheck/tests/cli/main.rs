@@ -8,6 +8,7 @@ mod dashboard;
 mod distributed_results;
 mod documentation;
 mod input;
+mod language;
 mod local_cluster;
 mod model_library;
 mod node_changes;

@@ -61,7 +61,7 @@ fn liveness_is_not_checked_after_a_safety_violation() {
     let sandbox = Sandbox::new(format!("{COUNTER} liveness \"resets\" count = 0;"));
     assert_eq!(
         list_unchecked_kinds(&sandbox.check_model("--const LIMIT=9", 1)),
-        ["liveness", "deadlock"]
+        ["liveness"]
     );
 }
 
@@ -87,7 +87,7 @@ fn depth_bound_is_exact_and_stated() {
 }
 
 #[test]
-fn deadlock_is_checked_unless_the_model_declares_liveness() {
+fn deadlock_is_checked_unless_the_state_is_terminal() {
     let sandbox = Sandbox::new(TERMINATING);
     assert_eq!(sandbox.check_model("", 1)["violation"]["kind"], "deadlock");
     assert_eq!(
@@ -95,21 +95,19 @@ fn deadlock_is_checked_unless_the_model_declares_liveness() {
         ["deadlock"]
     );
 
-    sandbox.write_file("model.m", format!("{TERMINATING} liveness \"ends\" done;"));
-    assert_eq!(sandbox.check_model("", 0)["deadlock"], "off");
-    assert_eq!(
-        sandbox.check_model("--deadlock stuck", 1)["violation"]["kind"],
-        "deadlock"
-    );
+    sandbox.write_file("model.m", format!("{TERMINATING} terminal \"ends\" done;"));
+    assert_eq!(sandbox.check_model("", 0)["deadlock"], "stuttering");
 }
 
 #[test]
 fn unchecked_liveness_is_never_reported_as_verified() {
-    let sandbox = Sandbox::new(format!("{TERMINATING} liveness \"restarts\" !done;"));
+    let sandbox = Sandbox::new(format!(
+        "{TERMINATING} terminal done; liveness \"restarts\" !done;"
+    ));
     assert_eq!(sandbox.check_model("", 1)["violation"]["kind"], "liveness");
     for option in ["--skip-liveness", "--max-depth 9"] {
         let result = sandbox.check_model(option, 0);
-        assert_eq!(list_unchecked_kinds(&result), ["liveness", "deadlock"]);
+        assert_eq!(list_unchecked_kinds(&result), ["liveness"]);
         let output = sandbox.run_command(&format!("check model.m {option}"), 0);
         assert_contains(output.get_first_line(), "safety only");
     }

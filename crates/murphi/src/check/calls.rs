@@ -1,11 +1,13 @@
 //! Calls and writable designators.
 
+use std::collections::BTreeSet;
+
 use super::Checker;
 use super::scope::Symbol;
 use crate::error::{Diagnostic, Result};
 use crate::syntax::ast;
 use crate::typed::{
-    Call, Expression, ExpressionKind, Function, FunctionId, VariableId, VariableKind,
+    Call, CoverId, Expression, ExpressionKind, Function, FunctionId, VariableId, VariableKind,
 };
 
 impl Checker<'_> {
@@ -37,6 +39,7 @@ impl Checker<'_> {
         self.model.functions[function].is_recursive |= is_recursive;
         self.call_count += 1;
         self.record_assumption(self.model.functions[function].assumption_line);
+        self.record_covers(self.model.functions[function].covers.clone());
         let arguments = parameters
             .into_iter()
             .zip(&syntax.arguments)
@@ -56,9 +59,24 @@ impl Checker<'_> {
         }
     }
 
-    /// Refuses a call in `expression`, a part of a property, that can reach an `assume` statement.
-    /// A property has no step to discard, and no value if the assumption is false.
-    pub(super) fn refuse_assumptions(&self, expression: &Expression) -> Result<()> {
+    /// Records that the current function, if there is one, can reach the statements `covers`.
+    pub(super) fn record_covers(&mut self, covers: impl IntoIterator<Item = CoverId>) {
+        if let Some(function) = self.current_function {
+            self.model.functions[function].covers.extend(covers);
+        }
+    }
+
+    /// Adds to `covers` the statements that `expression`, a part of a property, can reach. Refuses
+    /// a call that can reach an `assume` statement: a property has no step to discard, and no value
+    /// if the assumption is false.
+    pub(super) fn check_property_calls(
+        &self,
+        expression: &Expression,
+        covers: &mut BTreeSet<CoverId>,
+    ) -> Result<()> {
+        if let ExpressionKind::Call(call) = &expression.kind {
+            covers.extend(&self.model.functions[call.function].covers);
+        }
         if let ExpressionKind::Call(call) = &expression.kind
             && let Function {
                 name,
@@ -72,7 +90,7 @@ impl Checker<'_> {
             return Err(Diagnostic::new(expression.span, message));
         }
         let mut operands = expression.kind.list_operands().into_iter();
-        operands.try_for_each(|operand| self.refuse_assumptions(operand))
+        operands.try_for_each(|operand| self.check_property_calls(operand, covers))
     }
 
     fn check_argument(

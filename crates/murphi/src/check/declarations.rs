@@ -180,6 +180,7 @@ impl Checker<'_> {
                 body: Vec::new(),
                 is_recursive: false,
                 assumption_line: None,
+                covers: Default::default(),
                 span,
             });
             checker.current_function = Some(function);

@@ -234,7 +234,12 @@ impl Checker<'_> {
                 let mut check_integer = |syntax| self.check_expression_as(TypeId::INTEGER, syntax);
                 let (from, to) = (check_integer(from)?, check_integer(to)?);
                 let step = step.as_deref().map(check_integer).transpose()?;
-                if [&from, &to].into_iter().chain(&step).all(is_constant) {
+                // With `by`, a loop may be empty, so only a step of 0 is invalid.
+                let can_be_invalid = match &step {
+                    Some(step) => is_constant(step) && evaluate_constant(step)? == 0,
+                    None => true,
+                };
+                if can_be_invalid && is_constant(&from) && is_constant(&to) {
                     evaluate_interval(&from, &to, step.as_ref(), span)?;
                 }
                 (Domain::Interval { from, to, step }, TypeId::INTEGER)

@@ -1,11 +1,15 @@
 //! Rules, start states, properties, and the rulesets and aliases around them.
 
+use std::collections::BTreeSet;
+
 use super::Checker;
 use super::expressions::evaluate_interval;
 use crate::error::{Diagnostic, Result};
 use crate::limits::{MAX_HEADER_BYTES, MAX_INSTANCE_COUNT};
 use crate::syntax::ast;
-use crate::typed::{Alias, Domain, Header, Property, Rule, RulesetParameter, Span};
+use crate::typed::{
+    Alias, Domain, Expression, Header, Leadsto, Property, Rule, RulesetParameter, Span,
+};
 
 /// The rulesets and aliases that enclose the current item.
 #[derive(Default)]
@@ -36,10 +40,16 @@ impl Checker<'_> {
                 let start_state = self.check_rule(header, None, body)?;
                 self.model.start_states.push(start_state);
             }
-            ast::ItemKind::Rule { name, guard, body } => {
+            ast::ItemKind::Rule {
+                fairness,
+                name,
+                guard,
+                body,
+            } => {
                 let header = self.create_header(name, "rule", self.model.rules.len(), item.span)?;
                 let rule = self.check_rule(header, guard.as_ref(), body)?;
-                self.model.rules.push(rule);
+                let fairness = fairness.as_ref().map(|fairness| fairness.node);
+                self.model.rules.push(Rule { fairness, ..rule });
             }
             ast::ItemKind::Property(property) => self.check_property(property, item.span)?,
             ast::ItemKind::Ruleset(quantifiers, items) => {
@@ -146,6 +156,7 @@ impl Checker<'_> {
         let (locals, body) = self.with_scope(|checker| checker.check_body(body))?;
         Ok(Rule {
             header,
+            fairness: None,
             guard,
             locals,
             body,
@@ -154,25 +165,46 @@ impl Checker<'_> {
 
     fn check_property(&mut self, syntax: &ast::Property, span: Span) -> Result<()> {
         let condition = self.check_predicate(&syntax.condition)?;
+        let model = &self.model;
         let (kind, index) = match syntax.kind {
-            ast::PropertyKind::Assertion => ("invariant", self.model.invariants.len()),
-            ast::PropertyKind::Assumption => ("assume", self.model.assumptions.len()),
-            ast::PropertyKind::Liveness => ("liveness", self.model.liveness.len()),
-            ast::PropertyKind::Cover => ("cover", self.add_cover(syntax, span)),
+            ast::PropertyKind::Assertion => ("invariant", model.invariants.len()),
+            ast::PropertyKind::Assumption => ("assume", model.assumptions.len()),
+            ast::PropertyKind::Liveness => ("liveness", model.liveness.len() + model.leadsto.len()),
+            ast::PropertyKind::Terminal => ("terminal", model.terminals.len()),
+            ast::PropertyKind::Cover => ("cover", model.covers.len()),
         };
         let header = self.create_header(&syntax.name, kind, index, span)?;
-        let aliases = header.aliases.iter().map(|alias| &alias.value);
-        for expression in aliases.chain([&condition]) {
-            self.refuse_assumptions(expression)?;
-        }
-        self.model.has_property = true;
-        let property = Property { header, condition };
-        match syntax.kind {
-            ast::PropertyKind::Assertion => self.model.invariants.push(property),
-            ast::PropertyKind::Assumption => self.model.assumptions.push(property),
-            ast::PropertyKind::Liveness => self.model.liveness.push(property),
-            ast::PropertyKind::Cover => self.model.cover_properties.push((index, property)),
+        let property = self.create_property(header, condition)?;
+        match (syntax.kind, &syntax.goal) {
+            (_, Some(goal)) => {
+                let condition = self.check_predicate(goal)?;
+                let goal = self.create_property(property.header.clone(), condition)?;
+                let premise = property;
+                self.model.leadsto.push(Leadsto { premise, goal });
+            }
+            (ast::PropertyKind::Assertion, _) => self.model.invariants.push(property),
+            (ast::PropertyKind::Assumption, _) => self.model.assumptions.push(property),
+            (ast::PropertyKind::Liveness, _) => self.model.liveness.push(property),
+            (ast::PropertyKind::Terminal, _) => self.model.terminals.push(property),
+            (ast::PropertyKind::Cover, _) => {
+                let cover =
+                    self.add_cover(syntax, span, property.header.count_instances() as usize);
+                self.model.cover_properties.push((cover, property));
+            }
         }
         Ok(())
+    }
+
+    fn create_property(&self, header: Header, condition: Expression) -> Result<Property> {
+        let mut covers = BTreeSet::new();
+        let aliases = header.aliases.iter().map(|alias| &alias.value);
+        for expression in aliases.chain([&condition]) {
+            self.check_property_calls(expression, &mut covers)?;
+        }
+        Ok(Property {
+            header,
+            condition,
+            covers,
+        })
     }
 }

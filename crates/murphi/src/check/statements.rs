@@ -62,10 +62,7 @@ impl Checker<'_> {
             ast::StatementKind::Property(property) => {
                 self.check_property_statement(property, syntax.span)?
             }
-            ast::StatementKind::Error(message) => {
-                self.model.has_property = true;
-                StatementKind::Error(message.clone())
-            }
+            ast::StatementKind::Error(message) => StatementKind::Error(message.clone()),
             ast::StatementKind::Put(None) => return Ok(None),
             ast::StatementKind::Put(Some(value)) => return self.check_put(value),
         }))
@@ -133,7 +130,6 @@ impl Checker<'_> {
         span: Span,
     ) -> Result<StatementKind> {
         let condition = self.check_predicate(&syntax.condition)?;
-        self.model.has_property = true;
         match syntax.kind {
             ast::PropertyKind::Assertion => Ok(StatementKind::Assert {
                 condition,
@@ -143,24 +139,36 @@ impl Checker<'_> {
                 self.record_assumption(Some(span.line));
                 Ok(StatementKind::Assume(condition))
             }
-            ast::PropertyKind::Cover => Ok(StatementKind::Cover {
-                cover: self.add_cover(syntax, span),
-                condition,
-            }),
-            ast::PropertyKind::Liveness => Err(Diagnostic::new(
+            ast::PropertyKind::Cover => {
+                let cover = self.add_cover(syntax, span, 1);
+                self.record_covers([cover]);
+                Ok(StatementKind::Cover { cover, condition })
+            }
+            ast::PropertyKind::Liveness | ast::PropertyKind::Terminal => Err(Diagnostic::new(
                 span,
                 "`liveness` is allowed only at top level or in a ruleset",
             )),
         }
     }
 
-    pub(super) fn add_cover(&mut self, syntax: &ast::Property, span: Span) -> CoverId {
+    pub(super) fn add_cover(
+        &mut self,
+        syntax: &ast::Property,
+        span: Span,
+        instance_count: usize,
+    ) -> CoverId {
         let cover = self.model.covers.len();
         let name = syntax
             .name
             .clone()
             .unwrap_or_else(|| format!("cover {}", cover + 1));
-        self.model.covers.push(Cover { name, span });
+        let first = (self.model.covers.last()).map_or(0, |last| last.instances.end);
+        let instances = first..first + instance_count;
+        self.model.covers.push(Cover {
+            name,
+            instances,
+            span,
+        });
         cover
     }
 

@@ -7,6 +7,8 @@ mod evaluation;
 mod expressions;
 mod statements;
 
+use std::collections::BTreeSet;
+
 use fleetcheck_model::{Failure, Instance, Layout};
 
 use crate::TypedModel;
@@ -76,7 +78,12 @@ pub struct Interpreter<'m> {
     pub rules: Vec<Instantiation<'m, Rule>>,
     pub invariants: Vec<Instantiation<'m, Property>>,
     pub liveness: Vec<Instantiation<'m, Property>>,
+    /// The premise and the goal of each `leadsto` instance.
+    pub leadsto: Vec<(Instantiation<'m, Property>, Instantiation<'m, Property>)>,
+    pub terminals: Vec<Instantiation<'m, Property>>,
     pub cover_properties: Vec<Instantiation<'m, Property>>,
+    /// The properties of any kind that can reach a `cover` statement.
+    covering_properties: Vec<Instantiation<'m, Property>>,
     assumptions: Vec<Instantiation<'m, Property>>,
     /// The canonical encoding, for callers that store many states. Evaluation does not use it.
     pub layout: Layout,
@@ -88,13 +95,23 @@ impl<'m> Interpreter<'m> {
             .cover_properties
             .iter()
             .map(|(cover, property)| (*cover, property));
+        let premises = model.leadsto.iter().map(|leadsto| &leadsto.premise);
+        let goals = model.leadsto.iter().map(|leadsto| &leadsto.goal);
+        let covering_properties = (model.list_properties())
+            .map(|(_, property)| property)
+            .filter(|property| !property.covers.is_empty());
         Self {
             model,
             start_states: instantiate_all(model.start_states.iter().enumerate()),
             rules: instantiate_all(model.rules.iter().enumerate()),
             invariants: instantiate_all(model.invariants.iter().enumerate()),
             liveness: instantiate_all(model.liveness.iter().enumerate()),
+            leadsto: (instantiate_all(premises.enumerate()).into_iter())
+                .zip(instantiate_all(goals.enumerate()))
+                .collect(),
+            terminals: instantiate_all(model.terminals.iter().enumerate()),
             cover_properties: instantiate_all(covers),
+            covering_properties: instantiate_all(covering_properties.enumerate()),
             assumptions: instantiate_all(model.assumptions.iter().enumerate()),
             layout: model.create_layout(),
         }
@@ -119,40 +136,84 @@ impl<'m> Interpreter<'m> {
         Firing { effect, covers_hit }
     }
 
-    /// Evaluates a property. Its writes and `cover` statements have no lasting effect.
+    /// Evaluates a property. Its writes have no lasting effect.
     pub fn evaluate_property(
         &self,
         property: &Instantiation<Property>,
         state: &[Slot],
     ) -> Result<bool, Failure> {
+        Ok(self.run_property(property, state)?.0)
+    }
+
+    /// Returns the value of `property`, and the `cover` statements that its functions hit.
+    fn run_property(
+        &self,
+        property: &Instantiation<Property>,
+        state: &[Slot],
+    ) -> Result<(bool, Vec<CoverId>), Failure> {
         let mut evaluation = Evaluation::new(self.model, state);
-        let Property { header, condition } = property.declaration;
+        let Property {
+            header, condition, ..
+        } = property.declaration;
         let result = evaluation.bind_header(header, &property.arguments);
         match result.and_then(|()| evaluation.evaluate_condition(condition)) {
-            Ok(holds) => Ok(holds),
+            Ok(holds) => Ok((holds, evaluation.covers_hit)),
             Err(Interrupt::Abandoned) => unreachable!("no property reaches an `assume` statement"),
             Err(Interrupt::Failed(failure)) => Err(*failure),
         }
     }
 
-    /// Lists the cover and liveness instances whose evaluation fails in `state`.
+    /// Lists the `cover` statements that the functions of any property hit in `state`.
+    pub fn list_property_covers(&self, state: &[Slot]) -> impl Iterator<Item = CoverId> {
+        (self.covering_properties.iter())
+            .filter_map(|property| self.run_property(property, state).ok())
+            .flat_map(|(_, covers)| covers)
+    }
+
+    /// Lists the entries of [`TypedModel::list_cover_instances`] that `state` hits, or returns the
+    /// first failure of a cover declaration or of a property that can reach a `cover` statement.
+    pub fn list_state_covers(&self, state: &[Slot]) -> Result<BTreeSet<usize>, Failure> {
+        let covers = &self.model.covers;
+        let mut hits = BTreeSet::new();
+        let entries = (self.model.cover_properties.iter())
+            .flat_map(|(cover, _)| covers[*cover].instances.clone());
+        for (entry, property) in entries.zip(&self.cover_properties) {
+            hits.extend(self.evaluate_property(property, state)?.then_some(entry));
+        }
+        for property in &self.covering_properties {
+            let (_, statements) = self.run_property(property, state)?;
+            hits.extend(statements.iter().map(|&id| covers[id].instances.start));
+        }
+        Ok(hits)
+    }
+
+    /// Lists the instances, other than invariants, whose failure in `state` is a violation.
     pub fn list_failing_goals(
         &self,
         state: &[Slot],
     ) -> impl Iterator<Item = (&Instantiation<'m, Property>, Failure)> {
-        let goals = self.cover_properties.iter().chain(&self.liveness);
+        let leadsto = (self.leadsto.iter()).flat_map(|(premise, goal)| [premise, goal]);
+        let goals = (self.cover_properties.iter())
+            .chain(&self.covering_properties)
+            .chain(&self.liveness)
+            .chain(leadsto);
         goals.filter_map(|goal| Some((goal, self.evaluate_property(goal, state).err()?)))
     }
 
-    /// Whether no rule fires in `state`; with `is_stuttering`, whether none leaves `state`.
+    /// Whether a `terminal` instance holds in `state`. One that fails does not hold.
+    pub fn is_terminal(&self, state: &[Slot]) -> bool {
+        (self.terminals.iter()).any(|terminal| self.evaluate_property(terminal, state) == Ok(true))
+    }
+
+    /// Whether `state` is not terminal and no rule fires in it; with `is_stuttering`, whether none
+    /// leaves it.
     pub fn is_deadlocked(&self, state: &[Slot], is_stuttering: bool) -> bool {
-        self.rules
-            .iter()
-            .all(|rule| match self.fire_rule(rule, state).effect {
-                Effect::Disabled => true,
-                Effect::Fired(successor) => is_stuttering && successor == state,
-                Effect::Pruned | Effect::Failed(_) => false,
-            })
+        let is_blocked = |rule| match self.fire_rule(rule, state).effect {
+            Effect::Disabled => true,
+            Effect::Fired(successor) => is_stuttering && successor == state,
+            Effect::Pruned | Effect::Failed(_) => false,
+        };
+        self.rules.iter().all(is_blocked) && !self.is_terminal(state)
     }
 
     fn apply_assumptions(&self, successor: State) -> Effect {

@@ -188,14 +188,17 @@ impl Evaluation<'_> {
         let (first, last) = (self.evaluate_scalar(from)?, self.evaluate_scalar(to)?);
         let step = match step {
             Some(step) => self.evaluate_scalar(step)?,
-            None if last < first => -1,
+            None if last < first => {
+                let message = format!(
+                    "the loop from {first} to {last} has no `by`; write `by 1` to make it empty, or `by -1` to count down"
+                );
+                return fail_at(quantifier.span, message);
+            }
             None => 1,
         };
-        if step == 0 || (step > 0 && last < first) || (step < 0 && last > first) {
-            return fail_at(
-                quantifier.span,
-                format!("loop step {step} does not lead from {first} to {last}"),
-            );
+        if step == 0 {
+            let message = format!("loop step 0 does not lead from {first} to {last}");
+            return fail_at(quantifier.span, message);
         }
         Ok((first, last, step))
     }

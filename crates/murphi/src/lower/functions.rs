@@ -1,15 +1,16 @@
 //! Functions that are called at run time.
 //!
 //! Such a function takes the code of each scalar value parameter, the address of every other
-//! parameter, and last the address for a record or array result.
+//! parameter, the address for a record or array result, and last that of the flag of a probe.
 
 use fleetcheck_model::ir::{self, Base, Expr, Interval, Location};
 
 use super::failures::Cause;
+use super::properties::Probe;
 use super::storage::Binding;
 use super::{Lowerer, ROUTINE_BUDGET};
 use crate::error::Result;
-use crate::typed::{FunctionId, Span, TypeId, VariableKind};
+use crate::typed::{CoverId, FunctionId, Span, TypeId, VariableKind};
 
 impl Lowerer<'_> {
     pub(super) fn create_call(
@@ -51,10 +52,15 @@ impl Lowerer<'_> {
             .return_type
             .and_then(|type_id| types.get_bounds(type_id))
             .unwrap_or((0, 0));
-        let (index, _) = self.called_functions.insert_full(id);
+        let probe =
+            (self.routine.probe.clone()).filter(|probe| function.covers.contains(&probe.cover));
+        let (cover, flag) = probe
+            .map(|probe| (probe.cover, Expr::address(probe.flag, 1, true)))
+            .unzip();
+        let (index, _) = self.called_functions.insert_full((id, cover));
         Expr::call(
             index,
-            arguments.chain(result).collect(),
+            arguments.chain(result).chain(flag).collect(),
             Interval::new(low, high),
             limit,
         )
@@ -63,10 +69,10 @@ impl Lowerer<'_> {
     /// Lowers the functions that are called at run time, and those that they call.
     pub(super) fn lower_called_functions(&mut self) -> Result<Vec<ir::Function>> {
         let mut functions = Vec::new();
-        while let Some(&id) = self.called_functions.get_index(functions.len()) {
+        while let Some(&(id, cover)) = self.called_functions.get_index(functions.len()) {
             let span = self.model.functions[id].span;
             let (parameter_count, body) = self.lower_routine(span, ROUTINE_BUDGET, |lowerer| {
-                lowerer.lower_called_function(id)
+                lowerer.lower_called_function(id, cover)
             })?;
             functions.push(ir::Function {
                 parameter_count,
@@ -77,7 +83,11 @@ impl Lowerer<'_> {
     }
 
     /// Returns the number of parameters and the body.
-    fn lower_called_function(&mut self, id: FunctionId) -> (usize, Expr) {
+    fn lower_called_function(
+        &mut self,
+        id: FunctionId,
+        probed_cover: Option<CoverId>,
+    ) -> (usize, Expr) {
         let (function, types) = (&self.model.functions[id], &self.model.types);
         let mut arguments = Vec::new();
         for &parameter in &function.parameters {
@@ -97,6 +107,10 @@ impl Lowerer<'_> {
             .filter(|&type_id| !types.is_scalar(type_id));
         let result =
             aggregate.map(|_| Location::new(Base::Reference(self.allocate_locals(1).offset), 0));
+        self.routine.probe = probed_cover.map(|cover| Probe {
+            cover,
+            flag: Location::new(Base::Reference(self.allocate_locals(1).offset), 0),
+        });
         (
             self.routine.local_count,
             self.lower_function(id, arguments, result),

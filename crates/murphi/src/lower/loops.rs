@@ -5,7 +5,7 @@ use fleetcheck_model::ir::{Expr, Operator};
 use super::Lowerer;
 use super::expressions::{attach_prelude, compare_constant};
 use super::failures::Cause;
-use super::storage::{Binding, Capture};
+use super::storage::Binding;
 use crate::typed::{Domain, Quantifier, Span, count_interval};
 
 /// Beyond this many locals, the iterations of an unrolled loop reuse theirs. Below it they do not,
@@ -27,6 +27,16 @@ struct Bounds {
 }
 
 impl Bounds {
+    /// Returns whether the step, which is not 0, leads away from the bound.
+    fn test_emptiness(&self) -> Expr {
+        let compare_bounds = |operator| Expr::binary(operator, self.from.clone(), self.to.clone());
+        Expr::branch(
+            compare_constant(Operator::Greater, &self.step, 0),
+            compare_bounds(Operator::Greater),
+            compare_bounds(Operator::Less),
+        )
+    }
+
     /// Returns the first value, the step and the number of iterations, if they are known.
     fn get_constants(&self) -> Option<(i64, i64, u64)> {
         let (from, step) = (self.from.get_constant()?, self.step.get_constant()?);
@@ -52,7 +62,13 @@ impl Lowerer<'_> {
         if prelude.iter().any(Expr::is_divergent) {
             return Expr::sequence(prelude);
         }
+        // `lower_bounds` has rejected an empty interval without `by`.
+        let is_empty = match &quantifier.domain {
+            Domain::Interval { step: Some(_), .. } => bounds.test_emptiness(),
+            _ => Expr::boolean(false),
+        };
         let value = match bounds.get_constants() {
+            _ if is_empty.get_constant() == Some(1) => Expr::skip(),
             Some((from, step, count)) if self.reserve_unrolling(count, body_size) => {
                 let iterations = (0..count as i64).map(|index| {
                     let value = from.wrapping_add(index.wrapping_mul(step));
@@ -72,7 +88,8 @@ impl Lowerer<'_> {
             }
             _ => self.create_loop(kind, quantifier, &bounds, lower_iteration),
         };
-        attach_prelude(prelude, value)
+        let empty_value = Expr::boolean(kind == LoopKind::Forall);
+        attach_prelude(prelude, Expr::branch(is_empty, empty_value, value))
     }
 
     fn reserve_unrolling(&mut self, count: u64, body_size: usize) -> bool {
@@ -94,36 +111,20 @@ impl Lowerer<'_> {
             self.store_scalar(from, prelude),
             self.store_scalar(to, prelude),
         );
-        let compare_bounds = |operator| Expr::binary(operator, from.clone(), to.clone());
-        let Some(step) = step else {
-            let step = Expr::branch(
-                compare_bounds(Operator::Greater),
-                Expr::constant(-1),
-                Expr::constant(1),
-            );
-            return Bounds {
-                step: self.capture_value(step, Capture::Store, prelude),
-                from,
-                to,
-            };
+        let is_ascending = Expr::binary(Operator::LessEqual, from.clone(), to.clone());
+        let (step, is_valid) = match step {
+            Some(step) => {
+                let step = self.store_scalar(step, prelude);
+                (step.clone(), compare_constant(Operator::NotEqual, &step, 0))
+            }
+            None => (Expr::constant(1), is_ascending),
         };
-        let step = self.store_scalar(step, prelude);
-        let is_valid = Expr::any([
-            Expr::all([
-                compare_constant(Operator::Greater, &step, 0),
-                compare_bounds(Operator::LessEqual),
-            ]),
-            Expr::all([
-                compare_constant(Operator::Less, &step, 0),
-                compare_bounds(Operator::GreaterEqual),
-            ]),
-        ]);
         let failure = self.intern_violation(quantifier.span);
         prelude.push(Expr::branch(is_valid, Expr::skip(), Expr::fail(failure)));
         Bounds { from, to, step }
     }
 
-    /// A valid interval is never empty, so the loop tests its bound after the body.
+    /// The interval is not empty, so the loop tests its bound after the body.
     fn create_loop(
         &mut self,
         kind: LoopKind,

@@ -8,12 +8,12 @@ mod expressions;
 mod failures;
 mod functions;
 mod loops;
+mod properties;
 mod statements;
 mod storage;
 mod summary;
 
-use fleetcheck_model::Instance;
-use fleetcheck_model::ir::{Base, Command, Condition, Expr, Label, Location, Program};
+use fleetcheck_model::ir::{Base, Command, Expr, Label, Location, Program};
 use indexmap::IndexSet;
 
 use self::failures::Cause;
@@ -22,7 +22,7 @@ use self::summary::Summaries;
 use crate::error::{Diagnostic, Result};
 use crate::limits::MAX_LOCAL_COUNT;
 use crate::typed::{
-    CoverId, Expression, FunctionId, Header, Property, Rule, Span, TypedModel, VariableKind,
+    Cover, CoverId, Expression, FunctionId, Header, Rule, Span, TypedModel, VariableKind,
 };
 
 /// Syntax nodes that inlining, and separately unrolling, may add to all routines together.
@@ -35,7 +35,8 @@ const START_STATE_BUDGET: usize = 1 << 9;
 #[derive(Clone, Copy, Debug, Default)]
 pub struct LowerOptions {
     /// A cover whose hits become violations, so that the search returns a witness schedule. A
-    /// declaration becomes the last invariants, of its negation. A statement makes its step fail.
+    /// declaration becomes the last invariants, of its negation, and so does a hit by a property.
+    /// A statement makes its step fail.
     pub witness: Option<CoverId>,
 }
 
@@ -46,8 +47,9 @@ struct Lowerer<'m> {
     failures: IndexSet<(Cause, u32)>,
     /// Indexed by variable. An entry is meaningful while its variable is in scope.
     bindings: Vec<Binding>,
-    /// The functions that are called at run time, in the order of `Program::functions`.
-    called_functions: IndexSet<FunctionId>,
+    /// The functions that are called at run time, in the order of `Program::functions`, each with
+    /// the cover of the probe that calls it.
+    called_functions: IndexSet<(FunctionId, Option<CoverId>)>,
     routine_budget: usize,
     routine: Routine,
 }
@@ -63,52 +65,48 @@ struct Routine {
     unroll_budget: usize,
     /// What `return` statements do, innermost inlined call last.
     return_targets: Vec<calls::ReturnTarget>,
+    probe: Option<properties::Probe>,
 }
 
 pub fn lower_program(model: &TypedModel, options: &LowerOptions) -> Result<Program> {
     let mut lowerer = Lowerer::new(model)?;
-    let covers = model
-        .covers
-        .iter()
-        .zip(0..)
-        .map(|(cover, declaration)| Instance {
-            name: cover.name.clone(),
-            declaration,
-            parameters: Vec::new(),
-            line: cover.span.line,
-        });
-    let cover_properties = model
-        .cover_properties
-        .iter()
-        .map(|(cover, property)| (*cover, property));
     let mut invariants = lowerer.lower_properties(model.invariants.iter().enumerate())?;
     let mut cover_conditions = Vec::new();
-    for mut condition in lowerer.lower_properties(cover_properties)? {
-        let cover = condition.instance.declaration as CoverId;
-        if options.witness == Some(cover) {
+    for (entry, mut condition) in lowerer.lower_cover_conditions()? {
+        if options.witness == Some(condition.instance.declaration as CoverId) {
             condition.instance.declaration = model.invariants.len() as u32;
             condition.value = !condition.value;
             invariants.push(condition);
         } else {
-            cover_conditions.push((cover, condition));
+            cover_conditions.push((entry, condition));
         }
     }
+    let rules = lowerer.lower_rules(&model.rules, ROUTINE_BUDGET)?;
+    let (predicates, cycle_queries) = lowerer.lower_leadsto()?;
     Ok(Program {
         layout: model.create_layout(),
         start_states: lowerer.lower_rules(&model.start_states, START_STATE_BUDGET)?,
-        rules: lowerer.lower_rules(&model.rules, ROUTINE_BUDGET)?,
+        fairness: properties::list_fairness(model, &rules),
+        rules,
         invariants,
         liveness: lowerer.lower_properties(model.liveness.iter().enumerate())?,
+        terminals: lowerer.lower_properties(model.terminals.iter().enumerate())?,
+        predicates,
+        cycle_queries,
         assumptions: lowerer.lower_properties(model.assumptions.iter().enumerate())?,
         cover_conditions,
-        covers: covers.collect(),
+        covers: model.list_cover_instances(),
         functions: lowerer.lower_called_functions()?,
         witness: options.witness.map(|cover| {
-            let span = model.covers[cover].span;
-            (cover, lowerer.intern_failure(Cause::Witness, span))
+            let Cover {
+                instances, span, ..
+            } = &model.covers[cover];
+            (
+                instances.start,
+                lowerer.intern_failure(Cause::Witness, *span),
+            )
         }),
         failures: lowerer.list_failures(),
-        ..Program::default()
     })
 }
 
@@ -195,25 +193,6 @@ impl<'m> Lowerer<'m> {
         statements.push(self.lower_body(&rule.locals, &rule.body, None, Expr::skip()));
 
         (guard, Expr::sequence(statements))
-    }
-
-    fn lower_properties<'p>(
-        &mut self,
-        properties: impl Iterator<Item = (usize, &'p Property)>,
-    ) -> Result<Vec<Condition>> {
-        let mut conditions = Vec::new();
-        for (declaration, Property { header, condition }) in properties {
-            for arguments in header.list_arguments() {
-                let (value, _) = self.lower_routine(header.span, ROUTINE_BUDGET, |lowerer| {
-                    lowerer.lower_entry(header, &arguments, Some(condition))
-                })?;
-                let instance = self
-                    .model
-                    .describe_instance(declaration, header, &arguments);
-                conditions.push(Condition { instance, value });
-            }
-        }
-        Ok(conditions)
     }
 
     /// Binds the parameters and aliases of `header` and lowers a guard or a property. Also returns

@@ -77,7 +77,7 @@ impl Lowerer<'_> {
             }
             StatementKind::Cover { cover, condition } => Expr::branch(
                 self.lower_scalar(condition),
-                Expr::cover(*cover),
+                self.lower_cover_hit(*cover),
                 Expr::skip(),
             ),
             StatementKind::Error(_) => Expr::fail(self.intern_violation(span)),

@@ -70,18 +70,35 @@ impl<'m> Summaries<'m> {
         let model = self.model;
         let rules = model.start_states.iter().chain(&model.rules).map(|rule| {
             let entry = self.summarize_entry(&rule.header, rule.guard.as_ref());
-            (&rule.header, entry + self.summarize_block(&rule.body))
+            (&rule.header, 1, entry + self.summarize_block(&rule.body))
         });
-        let properties = model
-            .list_properties()
-            .map(|(_, Property { header, condition })| {
-                (header, self.summarize_entry(header, Some(condition)))
-            });
+        let properties = model.list_properties().map(
+            |(
+                _,
+                Property {
+                    header,
+                    condition,
+                    covers,
+                },
+            )| {
+                (
+                    header,
+                    1 + covers.len(),
+                    self.summarize_entry(header, Some(condition)),
+                )
+            },
+        );
         let functions = (model.functions.iter().zip(&self.functions))
             .map(|(function, summary)| (function.span, 1, *summary));
         let instances = rules
             .chain(properties)
-            .map(|(header, summary)| (header.span, header.count_instances() as usize, summary));
+            .map(|(header, copy_count, summary)| {
+                (
+                    header.span,
+                    copy_count * header.count_instances() as usize,
+                    summary,
+                )
+            });
         let (mut routine_count, mut total_size) = (0, 0);
         let word_count = model.create_layout().get_word_count();
         for (span, count, Summary { size, .. }) in functions.chain(instances) {

@@ -121,8 +121,12 @@ impl Replayer<'_> {
             Effect::Fired(successor) => self.trace.record_step(instance.clone(), successor),
         }
         let violation = match goal {
-            Goal::Cover(cover) if firing.covers_hit.contains(cover) => {
-                let Cover { name, span } = model.covers[*cover].clone();
+            Goal::Cover(cover)
+                if firing.covers_hit.contains(cover)
+                    || (self.interpreter.list_property_covers(&self.trace.state))
+                        .any(|hit| hit == *cover) =>
+            {
+                let Cover { name, span, .. } = model.covers[*cover].clone();
                 let instance = Instance {
                     name,
                     line: span.line,

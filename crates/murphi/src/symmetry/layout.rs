@@ -27,6 +27,11 @@ pub(super) fn list_state_scalarsets(model: &TypedModel) -> BTreeMap<TypeId, usiz
 pub fn describe_scalarsets(model: &TypedModel, scalarsets: &[TypeId]) -> ScalarsetLayout {
     let scalars = model.list_state_scalars();
     let headers = model.rules.iter().map(|rule| &rule.header);
+    let list_instance_coordinates = |header: &Header| -> Vec<_> {
+        (header.list_arguments())
+            .map(|arguments| list_rule_coordinates(model, header, &arguments, scalarsets))
+            .collect()
+    };
     ScalarsetLayout {
         sizes: scalarsets.iter().map(|&id| get_size(model, id)).collect(),
         field_coordinates: (scalars.iter())
@@ -35,11 +40,11 @@ pub fn describe_scalarsets(model: &TypedModel, scalarsets: &[TypeId]) -> Scalars
         field_scalarsets: (scalars.iter())
             .map(|scalar| find_scalarset(scalarsets, scalar.type_id))
             .collect(),
-        rule_coordinates: headers
-            .flat_map(|header| {
-                header
-                    .list_arguments()
-                    .map(|arguments| list_rule_coordinates(model, header, &arguments, scalarsets))
+        rule_coordinates: headers.flat_map(list_instance_coordinates).collect(),
+        cover_coordinates: (0..model.covers.len())
+            .flat_map(|cover| match model.find_cover_property(cover) {
+                Some(property) => list_instance_coordinates(&property.header),
+                None => vec![Vec::new()],
             })
             .collect(),
     }

@@ -36,8 +36,16 @@ pub fn make_iteration_strict(model: &TypedModel, analysis: &SymmetryAnalysis) ->
         &mut strict.invariants,
         &mut strict.assumptions,
         &mut strict.liveness,
+        &mut strict.terminals,
     ];
-    for property in properties.into_iter().flatten().chain(covers) {
+    let leadsto =
+        (strict.leadsto.iter_mut()).flat_map(|leadsto| [&mut leadsto.premise, &mut leadsto.goal]);
+    for property in properties
+        .into_iter()
+        .flatten()
+        .chain(covers)
+        .chain(leadsto)
+    {
         rewriter.rewrite_header(&mut property.header);
         rewriter.rewrite_expression(&mut property.condition);
     }

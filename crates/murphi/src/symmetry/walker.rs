@@ -72,7 +72,12 @@ pub(super) fn walk_model(model: &TypedModel, check_liveness: bool) -> Walker<'_>
         walker.visit_statements(&rule.body);
     }
     let covers = model.cover_properties.iter().map(|(_, property)| property);
-    for property in model.invariants.iter().chain(covers) {
+    for property in model
+        .invariants
+        .iter()
+        .chain(&model.terminals)
+        .chain(covers)
+    {
         walker.visit_property(property);
     }
     for property in &model.assumptions {
@@ -88,6 +93,18 @@ pub(super) fn walk_model(model: &TypedModel, check_liveness: bool) -> Walker<'_>
             &property.header,
             "a liveness property in a ruleset over it singles out one value",
         );
+    }
+    for leadsto in model.leadsto.iter().filter(|_| check_liveness) {
+        walker.reject_all(
+            leadsto.premise.header.span,
+            "a cycle of orbits does not show whether each rule instance is treated fairly, which `leadsto` needs",
+        );
+    }
+    // These are evaluated for their `cover` statements even if liveness is not checked.
+    for (_, property) in model.list_properties() {
+        if !property.covers.is_empty() {
+            walker.visit_property(property);
+        }
     }
     walker
 }

@@ -1,6 +1,8 @@
 //! The untyped syntax tree. Left-associative constructs are lists, so the parser's nesting limit
 //! bounds the depth of the tree.
 
+use fleetcheck_model::FairnessKind;
+
 use crate::typed::{BinaryOperator, Span, UnaryOperator};
 
 #[derive(Debug)]
@@ -133,6 +135,7 @@ pub enum PropertyKind {
     Assumption,
     Cover,
     Liveness,
+    Terminal,
 }
 
 #[derive(Debug)]
@@ -140,6 +143,8 @@ pub struct Property {
     pub kind: PropertyKind,
     pub name: Option<String>,
     pub condition: Expression,
+    /// The expression after `leadsto`, only in a `liveness` property.
+    pub goal: Option<Expression>,
 }
 
 /// A `const`, `type` or `var` section.
@@ -179,6 +184,7 @@ pub enum ItemKind {
         body: Body,
     },
     Rule {
+        fairness: Option<Spanned<FairnessKind>>,
         name: Option<String>,
         guard: Option<Expression>,
         body: Body,

@@ -1,6 +1,8 @@
 //! The grammar of Rumur's dialect. Every cycle of rules passes through `nested`, which bounds the
 //! recursion, and no two alternatives parse the same nested input, which keeps parsing linear.
 
+use fleetcheck_model::FairnessKind;
+
 use super::ast::*;
 use super::lexer::{Token, TokenKind, parse_integer};
 use super::tokens::{SyntaxError, TokenStream};
@@ -49,7 +51,7 @@ peg::parser! {
 
         rule token(kind: TokenKind) -> Token<'a> = quiet!{[token if token.kind == kind]}
 
-        /// An identifier that is a keyword only in CMurphi.
+        /// An identifier that is a keyword only in some contexts, or only in CMurphi.
         rule word(text: &str) = [token if token.kind == TokenKind::Identifier && token.text.eq_ignore_ascii_case(text)]
 
         rule name() -> Name
@@ -198,8 +200,12 @@ peg::parser! {
             }
             / reject(<word("union") &"{">, "union types are not supported")?
                 reject(<word("multiset") &"[">, "multiset types are not supported")?
+                reject(<word("real") &real_arguments()>, "real types are not supported; use an integer range of scaled values")?
                 low:expression() ".." high:expression() { TypeKind::Range(Box::new([low, high])) }
             / name:name() { TypeKind::Named(name) }
+
+        /// A call that is not the lower bound of a range.
+        rule real_arguments() = "(" (!")" [_])* ")" !".."
 
         rule section() -> Section
             = quiet!{"const"} bindings:binding(<expression()>)* { Section::Constants(bindings) }
@@ -238,7 +244,7 @@ peg::parser! {
             / quiet!{"return"} value:expression()? { StatementKind::Return(value) }
             / quiet!{"error"} message:string() { StatementKind::Error(message) }
             / quiet!{"put"} value:(string() { None } / value:expression() { Some(value) }) { StatementKind::Put(value) }
-            / property:property() { StatementKind::Property(property) }
+            / property:property(<property_kind()>) { StatementKind::Property(property) }
 
         rule branch() -> (Expression, Vec<Statement>)
             = condition:expression() "then" body:statements() { (condition, body) }
@@ -253,9 +259,24 @@ peg::parser! {
             / "cover" { PropertyKind::Cover } / "liveness" { PropertyKind::Liveness }
         }
 
-        rule property() -> Property
-            = kind:property_kind() name:string() condition:expression() { Property { kind, name: Some(name), condition } }
-            / kind:property_kind() condition:expression() name:string()? { Property { kind, name, condition } }
+        rule terminal() -> PropertyKind = quiet!{word("terminal") { PropertyKind::Terminal }}
+
+        rule goal(kind: PropertyKind) -> Expression
+            = keyword:quiet!{spanned(<word("leadsto") {}>)} goal:expression() {?
+                let message = "`leadsto` is allowed only in a `liveness` property";
+                match kind {
+                    PropertyKind::Liveness => Ok(goal),
+                    _ => Err(stream.abort_parse(keyword.span, message.to_owned())),
+                }
+            }
+
+        rule property(keyword: rule<PropertyKind>) -> Property
+            = kind:keyword() name:string() condition:expression() goal:goal(kind)? {
+                Property { kind, name: Some(name), condition, goal }
+            }
+            / kind:keyword() condition:expression() goal:goal(kind)? name:string()? {
+                Property { kind, name, condition, goal }
+            }
 
         // Functions and rules.
 
@@ -271,16 +292,23 @@ peg::parser! {
                 Function { name, parameters, return_type, body }
             }
 
+        rule fairness() -> Spanned<FairnessKind>
+            = fairness:quiet!{spanned(<word("strong") word("fair") { FairnessKind::Strong } / word("fair") { FairnessKind::Weak }>)}
+                reject(<"ruleset">, "fairness belongs to a rule; write `fair rule` within the ruleset")? { fairness }
+
         rule rule_item() -> ItemKind
-            = quiet!{"rule"} name:string()? guard:(guard:expression() "==>" { guard })? body:body() end(<"endrule">) {
-                ItemKind::Rule { name, guard, body }
+            = fairness:fairness()? quiet!{"rule"} name:string()? guard:(guard:expression() "==>" { guard })?
+                body:body() end(<"endrule">) {
+                ItemKind::Rule { fairness, name, guard, body }
             }
             / quiet!{"startstate"} name:string()? body:body() end(<"endstartstate">) { ItemKind::StartState { name, body } }
             / quiet!{"ruleset"} quantifiers:spanned(<quantifier() ++ (";"+)>) ";"* "do"
                 items:nested(<items(<rule_item()>)>) end(<"endruleset">) { ItemKind::Ruleset(quantifiers, items) }
             / aliases:spanned(<quiet!{"alias"} aliases:binding(<expression()>)* { aliases }>) "do"
                 items:nested(<items(<rule_item()>)>) end(<"endalias">) { ItemKind::Alias(aliases, items) }
-            / property:property() { ItemKind::Property(property) }
+            / property:property(<property_kind() / terminal()>) {
+                ItemKind::Property(property)
+            }
             / expected!("a rule")
 
         rule top_level_item() -> ItemKind

@@ -81,9 +81,13 @@ fn classify_word(word: &str) -> (TokenKind, &str) {
 
 peg::parser! {
     grammar scanner() for str {
+        /// The mandatory line breaks of Unicode, except CR, which `decode_source` replaces.
+        rule line_end() = ['\n' | '\x0b' | '\x0c' | '\u{85}' | '\u{2028}' | '\u{2029}']
+
         rule skip() = (
-            [' ' | '\t' | '\n' | '\x0b' | '\x0c' | '\u{a0}' | '\u{feff}']
-            / "--" [^ '\n']*
+            [' ' | '\t' | '\u{a0}' | '\u{feff}']
+            / line_end()
+            / "--" (!line_end() [_])*
             / "/*" (!"*/" [_])* "*/"
         )*
 

@@ -2,7 +2,7 @@
 
 use fleetcheck_model::{Instance, Layout};
 
-use super::{Header, Scalar, TypedModel, VariableKind};
+use super::{CoverId, Header, Property, Scalar, TypedModel, VariableKind};
 
 /// Returns the number of values from `from` to `to`, saturating, or `None` if `step` is 0 or leads
 /// away from `to`.
@@ -51,6 +51,32 @@ impl TypedModel {
             layout.add_field(scalar.name, self.types.get_domain(scalar.type_id));
         }
         layout
+    }
+
+    /// Returns the declaration of `cover`, or `None` if it is a statement.
+    pub fn find_cover_property(&self, cover: CoverId) -> Option<&Property> {
+        let index = (self.cover_properties).binary_search_by_key(&cover, |entry| entry.0);
+        index.ok().map(|index| &self.cover_properties[index].1)
+    }
+
+    /// Lists each `cover` statement once, and each `cover` declaration once per instance.
+    pub fn list_cover_instances(&self) -> Vec<Instance> {
+        let mut instances = Vec::new();
+        for (id, cover) in self.covers.iter().enumerate() {
+            match self.find_cover_property(id) {
+                Some(Property { header, .. }) => instances.extend(
+                    (header.list_arguments())
+                        .map(|arguments| self.describe_instance(id, header, &arguments)),
+                ),
+                None => instances.push(Instance {
+                    name: cover.name.clone(),
+                    declaration: id as u32,
+                    parameters: Vec::new(),
+                    line: cover.span.line,
+                }),
+            }
+        }
+        instances
     }
 
     /// Describes an instance of `header`, which has index `declaration` among those of its kind.

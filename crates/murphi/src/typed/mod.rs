@@ -9,6 +9,11 @@ mod code;
 mod instances;
 mod types;
 
+use std::collections::BTreeSet;
+use std::ops::Range;
+
+use fleetcheck_model::FairnessKind;
+
 pub use code::*;
 pub use instances::count_interval;
 pub use types::*;
@@ -55,7 +60,10 @@ pub struct TypedModel {
     pub rules: Vec<Rule>,
     pub invariants: Vec<Property>,
     pub assumptions: Vec<Property>,
+    /// The `liveness` declarations without `leadsto`.
     pub liveness: Vec<Property>,
+    pub leadsto: Vec<Leadsto>,
+    pub terminals: Vec<Property>,
     /// Top-level `cover` declarations, each with its entry in `covers`.
     pub cover_properties: Vec<(CoverId, Property)>,
     /// One entry per `cover` declaration or statement.
@@ -63,19 +71,18 @@ pub struct TypedModel {
     /// The first expression that uses a value of one scalarset as a value of another of the same
     /// size. Rumur allows that, and the two are then not independently symmetric.
     pub scalarset_conversion: Option<Span>,
-    /// Whether the model has a property declaration, or an `assert`, `assume`, `cover` or `error`
-    /// statement.
-    pub has_property: bool,
 }
 
 impl TypedModel {
-    /// Lists the property declarations, each with its keyword.
+    /// Lists the property declarations, each with its keyword. A `leadsto` has two entries.
     pub fn list_properties(&self) -> impl Iterator<Item = (&'static str, &Property)> {
         let lists = [
             ("invariant", &self.invariants),
             ("assume", &self.assumptions),
             ("liveness", &self.liveness),
+            ("terminal", &self.terminals),
         ];
+        let leadsto = self.leadsto.iter().flat_map(Leadsto::list_operands);
         let covers = self
             .cover_properties
             .iter()
@@ -83,6 +90,7 @@ impl TypedModel {
         lists
             .into_iter()
             .flat_map(|(keyword, list)| std::iter::repeat(keyword).zip(list))
+            .chain(std::iter::repeat("liveness").zip(leadsto))
             .chain(covers)
     }
 
@@ -136,6 +144,8 @@ pub struct Function {
     pub is_recursive: bool,
     /// The line of an `assume` statement in the function or in one that it calls.
     pub assumption_line: Option<u32>,
+    /// The `cover` statements in the function and in those that it calls.
+    pub covers: BTreeSet<CoverId>,
     pub span: Span,
 }
 
@@ -164,6 +174,8 @@ pub struct RulesetParameter {
 #[derive(Clone, Debug)]
 pub struct Rule {
     pub header: Header,
+    /// Applies to each instance separately.
+    pub fairness: Option<FairnessKind>,
     pub guard: Option<Expression>,
     pub locals: Vec<VariableId>,
     pub body: Vec<Statement>,
@@ -173,11 +185,28 @@ pub struct Rule {
 pub struct Property {
     pub header: Header,
     pub condition: Expression,
+    /// The `cover` statements in the functions that the aliases and the condition call.
+    pub covers: BTreeSet<CoverId>,
+}
+
+/// `liveness premise leadsto goal`. Both operands have the same header.
+#[derive(Clone, Debug)]
+pub struct Leadsto {
+    pub premise: Property,
+    pub goal: Property,
+}
+
+impl Leadsto {
+    pub fn list_operands(&self) -> [&Property; 2] {
+        [&self.premise, &self.goal]
+    }
 }
 
 #[derive(Clone, Debug)]
 pub struct Cover {
     /// The quoted name, or else `cover` and the 1-based index.
     pub name: String,
+    /// Its indexes in [`TypedModel::list_cover_instances`]. A statement has one.
+    pub instances: Range<usize>,
     pub span: Span,
 }

@@ -64,25 +64,19 @@ impl Comparison<'_> {
             "invariants in {state:?}"
         );
         if holds {
-            let has_failure = interpreter
-                .cover_properties
-                .iter()
-                .any(|cover| evaluate(cover).is_err());
+            let expected_hits = interpreter.list_state_covers(state);
+            let has_failure = expected_hits.is_err();
             assert_eq!(
                 results.iter().any(Result::is_err),
                 has_failure,
                 "covers in {state:?}"
             );
-            let expected_hits = interpreter
-                .cover_properties
-                .iter()
-                .filter(|cover| evaluate(cover) == Ok(true));
             let hits: BTreeSet<_> = [core.1, leaf.1, mixed.1]
                 .iter()
                 .flat_map(|covers| list_hits(covers))
                 .collect();
             assert!(
-                has_failure || hits == expected_hits.map(|cover| cover.index).collect(),
+                has_failure || Ok(hits) == expected_hits,
                 "covers in {state:?}"
             );
         }

@@ -151,7 +151,9 @@ impl<'a> Comparison<'a> {
             "{context:?}: {outcome:?} {:?}, expected {expected:?}",
             self.describe_result(outcome, &successor)
         );
-        let expected_hits = expected.covers_hit.iter().copied().collect();
+        let expected_hits = (expected.covers_hit.iter())
+            .map(|&cover| self.interpreter.model.covers[cover].instances.start)
+            .collect();
         assert_eq!(list_hits(&covers), expected_hits, "{context:?}");
         (outcome, successor)
     }
@@ -258,6 +260,11 @@ impl<'a> Comparison<'a> {
                 PropertyKind::Liveness,
                 &self.interpreter.liveness,
                 &self.description.liveness,
+            ),
+            (
+                PropertyKind::Terminal,
+                &self.interpreter.terminals,
+                &self.description.terminals,
             ),
         ];
         let packed = self.pack_state(state);

@@ -123,7 +123,8 @@ impl Generator {
             ("liveness", 0.25),
             ("liveness", 0.05),
         ];
-        for (keyword, probability) in kinds {
+        let terminal = (self.profile == Profile::Full).then_some(("terminal", 0.2));
+        for (keyword, probability) in kinds.into_iter().chain(terminal) {
             if self.draw_flag(probability) {
                 let text = self
                     .generate_in_ruleset(0.05, |generator| generator.generate_property(keyword));
@@ -135,7 +136,7 @@ impl Generator {
 
     fn generate_property(&mut self, keyword: &str) -> String {
         let condition = match keyword {
-            "liveness" => format!(
+            "liveness" | "terminal" => format!(
                 "{} | {}",
                 self.generate_condition(1),
                 self.generate_comparison(0)

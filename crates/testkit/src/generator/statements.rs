@@ -163,7 +163,10 @@ impl Generator {
         let bounds = match (self.random.u8(..6), dynamic_end) {
             // A loop with constant bounds may not count down by default.
             (4, Some(end)) if let Some(atom) = self.generate_atom("=", 0) => {
-                format!("({atom} ? {high} : {low}) to {end}")
+                format!(
+                    "({atom} ? {high} : {low}) to {end} by {}",
+                    self.choose(&[1, -1])
+                )
             }
             (5, _) => {
                 let step = self.generate_value(&Type::create_range(1, 3), 1);

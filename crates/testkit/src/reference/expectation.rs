@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use fleetcheck_engine::DeadlockMode;
-use fleetcheck_murphi::typed::{CoverId, TypeId};
+use fleetcheck_murphi::typed::{Cover, CoverId, TypeId};
 use itertools::Itertools;
 
 use super::{Node, StateGraph};
@@ -57,7 +57,10 @@ pub struct Expectation {
     pub concrete_state_count: u64,
     /// Firings from one state per orbit.
     pub transition_count: u64,
+    /// The covers of which every instance is hit.
     pub covers_hit: BTreeSet<CoverId>,
+    /// The covers of which some instance is hit.
+    pub covers_partly_hit: BTreeSet<CoverId>,
     pub reached_depth_bound: bool,
 }
 
@@ -84,6 +87,13 @@ impl StateGraph<'_> {
             .iter()
             .map(|node| &node.expansion)
             .chain([&self.origin]);
+        let covers = &self.interpreter.model.covers;
+        let instances_hit: BTreeSet<_> = statement_covers
+            .flat_map(|expansion| &expansion.covers_hit)
+            .map(|&cover| covers[cover].instances.start)
+            .chain(checked.iter().flat_map(|node| &node.covers_hit).copied())
+            .collect();
+        let count_hits = |cover: &Cover| instances_hit.range(cover.instances.clone()).count();
         Expectation {
             violation,
             level_counts: levels
@@ -94,9 +104,13 @@ impl StateGraph<'_> {
             transition_count: expansions
                 .map(|expansion| (expansion.successors.len() + expansion.pruned_count) as u64)
                 .sum(),
-            covers_hit: (checked.iter().flat_map(|node| &node.covers_hit))
-                .chain(statement_covers.flat_map(|expansion| &expansion.covers_hit))
-                .copied()
+            covers_hit: covers
+                .iter()
+                .positions(|cover| count_hits(cover) == cover.instances.len())
+                .collect(),
+            covers_partly_hit: covers
+                .iter()
+                .positions(|cover| count_hits(cover) > 0)
                 .collect(),
             reached_depth_bound: expanded.len() < checked.len(),
         }
@@ -133,7 +147,7 @@ impl StateGraph<'_> {
             };
             if expansion.has_failure {
                 violations.push((level + 1, Cause::Failure));
-            } else if has_no_exit && expansion.pruned_count == 0 {
+            } else if has_no_exit && expansion.pruned_count == 0 && !node.is_terminal {
                 violations.push((level, Cause::Deadlock));
             }
         }

@@ -30,8 +30,9 @@ struct Node {
     /// The first invariant instance that is false or fails.
     violated_invariant: Option<usize>,
     has_failing_cover: bool,
-    /// The cover declarations that hold.
-    covers_hit: BTreeSet<CoverId>,
+    /// The cover instances that the properties hit.
+    covers_hit: BTreeSet<usize>,
+    is_terminal: bool,
     liveness: Vec<Result<bool, Failure>>,
     expansion: Expansion,
 }
@@ -92,23 +93,16 @@ impl<'m> StateGraph<'m> {
 
 fn evaluate_state(interpreter: &Interpreter, state: &[Slot], level: usize) -> Node {
     let evaluate = |property| interpreter.evaluate_property(property, state);
-    let covers: Vec<_> = interpreter
-        .cover_properties
-        .iter()
-        .map(|cover| (cover.index, evaluate(cover)))
-        .collect();
+    let covers = interpreter.list_state_covers(state);
     Node {
         level,
         violated_invariant: interpreter
             .invariants
             .iter()
             .position(|invariant| evaluate(invariant) != Ok(true)),
-        has_failing_cover: covers.iter().any(|(_, result)| result.is_err()),
-        covers_hit: covers
-            .iter()
-            .filter(|(_, result)| *result == Ok(true))
-            .map(|(cover, _)| *cover)
-            .collect(),
+        has_failing_cover: covers.is_err(),
+        covers_hit: covers.unwrap_or_default(),
+        is_terminal: interpreter.is_terminal(state),
         liveness: interpreter.liveness.iter().map(evaluate).collect(),
         expansion: Expansion::default(),
     }

@@ -127,7 +127,7 @@ fn check_witnesses(graph: &StateGraph, statistics: &Statistics) {
         graph.compute_expectation(&Options::default()),
     );
     for &cover in expected
-        .covers_hit
+        .covers_partly_hit
         .iter()
         .filter(|_| expected.violation.is_none())
     {

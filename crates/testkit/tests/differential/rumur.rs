@@ -30,7 +30,7 @@ fn compare_with_rumur(
             assert!(actual.errors.is_empty(), "{context}");
             for (index, cover) in model.covers.iter().enumerate() {
                 let is_hit = !actual.missed_covers.contains(&cover.name);
-                let is_expected = expected.covers_hit.contains(&index);
+                let is_expected = expected.covers_partly_hit.contains(&index);
                 // Rumur 2022 also counts statements in firings that are then discarded.
                 let may_differ = is_hit
                     && model.source.contains("assume")

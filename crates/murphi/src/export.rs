@@ -1,0 +1,221 @@
+//! Rewrites a model in the plain dialect of Rumur. Every line keeps its number.
+
+use std::collections::HashSet;
+
+use fleetcheck_model::ir::RECURSION_STACK_BYTES;
+use itertools::Itertools;
+
+use crate::TypedModel;
+use crate::outline::normalize_text;
+use crate::syntax::{ast, parse_items};
+use crate::typed::{
+    Domain, Expression, ExpressionKind, Quantifier, Span, Statement, StatementKind,
+};
+
+/// Returns the text of `model` with its constant overrides applied, without fairness and `leadsto`,
+/// and with each `terminal` as a rule that changes nothing. It has the same states.
+pub fn export_model(model: &TypedModel) -> String {
+    stacker::grow(RECURSION_STACK_BYTES, || {
+        let mut exporter = Exporter {
+            model,
+            edits: Vec::new(),
+            visited_spans: HashSet::new(),
+        };
+        exporter.rewrite_code();
+        exporter.rewrite_items(&parse_items(&model.source).expect("the model was parsed before"));
+        exporter.apply_edits()
+    })
+}
+
+/// Replaces the bytes `start..end` of the source.
+struct Edit {
+    start: u32,
+    end: u32,
+    text: String,
+}
+
+struct Exporter<'m> {
+    model: &'m TypedModel,
+    /// Edits at one position apply in the order of this list.
+    edits: Vec<Edit>,
+    /// The aliases of a header occur once per enclosed item, but are rewritten once.
+    visited_spans: HashSet<Span>,
+}
+
+impl Exporter<'_> {
+    fn replace_text(&mut self, start: u32, end: u32, text: impl Into<String>) {
+        let text = text.into();
+        self.edits.push(Edit { start, end, text });
+    }
+
+    fn insert_text(&mut self, position: u32, text: impl Into<String>) {
+        self.replace_text(position, position, text);
+    }
+
+    /// Drops the edits within replaced text, and keeps the line ends of that text.
+    fn apply_edits(mut self) -> String {
+        self.edits.sort_by_key(|edit| edit.start);
+        let source = &self.model.source;
+        let (mut output, mut position) = (String::new(), 0);
+        for edit in &self.edits {
+            let (start, end) = (edit.start as usize, edit.end as usize);
+            if start >= position {
+                output += &source[position..start];
+                output += &edit.text;
+                output.extend(source[start..end].matches('\n'));
+                position = end;
+            }
+        }
+        output += &source[position..];
+        output.replace(['\u{85}', '\u{2028}', '\u{2029}', '\x0b', '\x0c'], "\n")
+    }
+
+    fn rewrite_items(&mut self, items: &[ast::Item]) {
+        for ast::Spanned { node, span } in items {
+            match node {
+                ast::ItemKind::Section(ast::Section::Constants(bindings)) => {
+                    bindings
+                        .iter()
+                        .for_each(|binding| self.rewrite_constants(binding));
+                }
+                ast::ItemKind::Rule {
+                    fairness: Some(fairness),
+                    ..
+                } => {
+                    self.replace_text(fairness.span.start, fairness.span.end, "");
+                }
+                ast::ItemKind::Property(ast::Property { goal: Some(_), .. }) => {
+                    let has_semicolon = self.model.source[span.end as usize..].starts_with(';');
+                    let end = span.end + u32::from(has_semicolon);
+                    self.replace_text(span.start, end, "/* Rumur cannot check `leadsto`. */");
+                }
+                ast::ItemKind::Property(property)
+                    if property.kind == ast::PropertyKind::Terminal =>
+                {
+                    let condition = property.condition.span;
+                    let name = property.name.as_deref().unwrap_or_default();
+                    let name = name.replace(['"', '”', '\\', '\n'], " ");
+                    self.replace_text(
+                        span.start,
+                        condition.start,
+                        format!("rule \"terminal: {name}\" "),
+                    );
+                    self.replace_text(condition.end, span.end, " ==> begin end");
+                }
+                ast::ItemKind::Ruleset(_, items) | ast::ItemKind::Alias(_, items) => {
+                    self.rewrite_items(items)
+                }
+                _ => {}
+            }
+        }
+    }
+
+    /// Replaces the expression of top-level constants by their values.
+    fn rewrite_constants(&mut self, binding: &ast::Binding<ast::Expression>) {
+        let model = self.model;
+        let format_constant = |name: &ast::Name| {
+            let constant = (model.constants.iter()).find(|constant| constant.name == name.node);
+            let constant = constant.expect("the type checker lists every top-level constant");
+            let value = model.types.format_value(constant.type_id, constant.value);
+            format!("{}: {value}", name.node)
+        };
+        let text = binding.names.iter().map(format_constant).join("; ");
+        self.replace_text(binding.names[0].span.start, binding.value.span.end, text);
+    }
+
+    fn rewrite_code(&mut self) {
+        let model = self.model;
+        for function in &model.functions {
+            self.rewrite_block(&function.body);
+        }
+        let rules = model.start_states.iter().chain(&model.rules);
+        rules
+            .clone()
+            .for_each(|rule| self.rewrite_block(&rule.body));
+        let properties = (model.list_properties())
+            .map(|(_, property)| (&property.header, Some(&property.condition)));
+        for (header, condition) in rules
+            .map(|rule| (&rule.header, rule.guard.as_ref()))
+            .chain(properties)
+        {
+            for expression in header
+                .aliases
+                .iter()
+                .map(|alias| &alias.value)
+                .chain(condition)
+            {
+                if self.visited_spans.insert(expression.span) {
+                    self.rewrite_expression(expression);
+                }
+            }
+        }
+    }
+
+    fn rewrite_block(&mut self, block: &[Statement]) {
+        for Statement { kind, span } in block {
+            let test = match kind {
+                StatementKind::For { quantifier, .. } => self.guard_interval(quantifier),
+                _ => None,
+            };
+            if let Some(test) = &test {
+                self.insert_text(span.start, format!("if {test} then "));
+            }
+            let (expressions, blocks) = kind.list_parts();
+            expressions
+                .into_iter()
+                .for_each(|expression| self.rewrite_expression(expression));
+            blocks
+                .into_iter()
+                .for_each(|block| self.rewrite_block(block));
+            if test.is_some() {
+                self.insert_text(span.end, "; end");
+            }
+        }
+    }
+
+    fn rewrite_expression(&mut self, expression: &Expression) {
+        let opening = match &expression.kind {
+            ExpressionKind::Forall(quantifier, _) => self
+                .guard_interval(quantifier)
+                .map(|test| format!("({test} -> ")),
+            ExpressionKind::Exists(quantifier, _) => self
+                .guard_interval(quantifier)
+                .map(|test| format!("({test} & ")),
+            // Rumur does not chain `? :`.
+            ExpressionKind::Conditional(_) => Some("(".to_owned()),
+            _ => None,
+        };
+        if let Some(opening) = &opening {
+            self.insert_text(expression.span.start, opening);
+        }
+        for operand in expression.kind.list_operands() {
+            self.rewrite_expression(operand);
+        }
+        if opening.is_some() {
+            self.insert_text(expression.span.end, ")");
+        }
+    }
+
+    /// Rumur rejects an empty interval, even in code that never runs. Gives one that has a step a
+    /// valid bound, and returns the condition under which it is not empty.
+    fn guard_interval(&mut self, quantifier: &Quantifier) -> Option<String> {
+        let Domain::Interval {
+            from,
+            to,
+            step: Some(step),
+        } = &quantifier.domain
+        else {
+            return None;
+        };
+        let [first, last, step] = [from, to, step]
+            .map(|bound| format!("({})", normalize_text(self.model, bound.span).trim_end()));
+        let test =
+            format!("(({step} >= 0 & {first} <= {last}) | ({step} <= 0 & {first} >= {last}))");
+        self.replace_text(
+            to.span.start,
+            to.span.end,
+            format!("({test} ? {last} : {first})"),
+        );
+        Some(test)
+    }
+}

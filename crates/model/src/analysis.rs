@@ -143,6 +143,8 @@ impl<'a> Analysis<'a> {
                 .collect()
         };
         Description {
+            step_predicate_count: 0,
+            key_word_count: None,
             word_count: program.layout.get_word_count(),
             fields: program.layout.get_fields().to_vec(),
             start_states: program

@@ -27,6 +27,12 @@ pub struct Description {
     pub terminals: Vec<Property>,
     /// The state predicates that `cycle_queries` refer to.
     pub predicates: Vec<Property>,
+    /// The number of labels of [`Expander::label_step`](crate::Expander::label_step). It is 0 in a
+    /// model with IR.
+    pub step_predicate_count: usize,
+    /// If given, states that agree in this many leading words are duplicates. Of the duplicates
+    /// that are new in one level, the search keeps the least.
+    pub key_word_count: Option<usize>,
     pub fairness: Vec<Fairness>,
     /// The negations of the temporal properties, in source order.
     pub cycle_queries: Vec<CycleQuery>,

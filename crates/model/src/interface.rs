@@ -116,6 +116,17 @@ pub trait Expander: Send {
         index: usize,
         state: &[u64],
     ) -> Result<bool, FailureId>;
+
+    /// Overwrites the bit set `labels` with the step predicates that hold from `state` to a
+    /// different `successor`. None holds on a step that stutters.
+    fn label_step(
+        &mut self,
+        _state: &[u64],
+        _successor: &[u64],
+        _labels: &mut [u64],
+    ) -> Result<(), FailureId> {
+        Ok(())
+    }
 }
 
 /// Guards and properties, fused by the part of the state that they read.

@@ -10,6 +10,9 @@ use crate::Instance;
 /// Index into [`Description::predicates`](crate::Description::predicates).
 pub type PredicateId = usize;
 
+/// Index of a label of [`Expander::label_step`](crate::Expander::label_step).
+pub type StepPredicateId = usize;
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum FairnessKind {
     /// A constraint that stays enabled forever is taken infinitely often.
@@ -25,6 +28,9 @@ pub struct Fairness {
     pub kind: FairnessKind,
     /// Indexes of rule instances, ascending.
     pub rules: Vec<usize>,
+    /// Replaces `rules` in a model without IR: the state predicate *enabled*, and the step
+    /// predicate *taken*.
+    pub predicates: Option<(PredicateId, StepPredicateId)>,
 }
 
 /// The behaviours that violate one temporal property. The property holds if no fair behaviour
@@ -50,4 +56,8 @@ pub struct CycleQuery {
     pub loop_invariant: Option<PredicateId>,
     /// Each holds in infinitely many states.
     pub recurring: Vec<PredicateId>,
+    /// Holds on finitely many steps.
+    pub forbidden_step: Option<StepPredicateId>,
+    /// Each holds on infinitely many steps.
+    pub recurring_steps: Vec<StepPredicateId>,
 }

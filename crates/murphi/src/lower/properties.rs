@@ -20,6 +20,7 @@ pub struct Probe {
 pub fn list_fairness(model: &TypedModel, rules: &[Command]) -> Vec<Fairness> {
     let create_constraint = |(index, Command { instance, .. }): (usize, &Command)| {
         Some(Fairness {
+            predicates: None,
             kind: model.rules[instance.declaration as usize].fairness?,
             instance: instance.clone(),
             rules: vec![index],

@@ -33,7 +33,7 @@ pub enum Outcome {
 }
 
 /// Selects the property list of [`Description`] that an index refers to.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum PropertyKind {
     Invariant,
     Liveness,

@@ -65,7 +65,7 @@ impl Operator {
     }
 
     /// Returns the operator that gives the same result with the operands exchanged, if there is one.
-    fn swap_operands(self) -> Option<Self> {
+    pub fn swap_operands(self) -> Option<Self> {
         Some(match self {
             Self::Add | Self::Multiply | Self::Equal | Self::NotEqual => self,
             Self::Less => Self::Greater,

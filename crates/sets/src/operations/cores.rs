@@ -1,0 +1,99 @@
+//! Passes actions through the layers of one core, which are a single path and have no nodes.
+
+use smallvec::SmallVec;
+
+use super::Scope;
+use super::action::{Step, create_query, get_step, list_values, resolve_step};
+use super::events::{Source, get_dispatch, get_top_events};
+use crate::term::TermId;
+use crate::{SetId, SetResult};
+
+/// The labels of the core's layers.
+pub type Labels = SmallVec<[u32; 16]>;
+
+pub fn read_labels(scope: &Scope, core: &[u64]) -> Labels {
+    let layers = &scope.tables.layers[..scope.tables.plan.core_layer_count];
+    layers.iter().map(|layer| layer.read_label(core)).collect()
+}
+
+/// Returns the event set of the actions that leave the core with `labels` unchanged.
+pub fn get_lower_events(scope: &mut Scope, source: Source, labels: &[u32]) -> u32 {
+    let top = get_top_events(scope, source);
+    (labels.iter()).fold(top, |events, &label| {
+        get_dispatch(scope, events, label).lower
+    })
+}
+
+/// Returns what remains of a `term` without writes below the core's layers from `layer` on.
+pub fn get_lower_term(scope: &mut Scope, term: TermId, labels: &[u32], layer: usize) -> TermId {
+    (layer..labels.len()).fold(term, |term, layer| {
+        get_step(scope, term, layer, labels[layer]).residual
+    })
+}
+
+/// Lists the steps that change the core with `labels` in some state of `set`, and perhaps others.
+/// Each is the new labels, and the residual action for `set`.
+pub fn list_core_steps(
+    scope: &mut Scope,
+    source: Source,
+    labels: &[u32],
+    set: SetId,
+) -> SetResult<Vec<(Labels, TermId)>> {
+    let mut walk = CoreWalk {
+        labels,
+        set,
+        new_labels: labels.into(),
+        steps: Vec::new(),
+    };
+    let mut events = get_top_events(scope, source);
+    for (layer, &label) in labels.iter().enumerate() {
+        let dispatch = get_dispatch(scope, events, label);
+        for &step in &dispatch.changes {
+            walk.take_step(scope, step, layer, true)?;
+        }
+        walk.new_labels[layer] = label;
+        events = dispatch.lower;
+    }
+    Ok(walk.steps)
+}
+
+struct CoreWalk<'a> {
+    labels: &'a [u32],
+    set: SetId,
+    new_labels: Labels,
+    steps: Vec<(Labels, TermId)>,
+}
+
+impl CoreWalk<'_> {
+    fn take_step(
+        &mut self,
+        scope: &mut Scope,
+        step: Step,
+        layer: usize,
+        must_change: bool,
+    ) -> SetResult<()> {
+        let label = self.labels[layer];
+        if step.is_pending() {
+            let query = create_query(scope, step, layer);
+            let query = get_lower_term(scope, query, self.labels, layer + 1);
+            let values = list_values(scope, query, self.set, self.labels.len())?;
+            if !values.is_empty() {
+                for (value, _) in scope.get_edges(values) {
+                    let step = resolve_step(scope, step, layer, label, value);
+                    self.take_step(scope, step, layer, must_change)?;
+                }
+            }
+            return Ok(());
+        }
+        if step.residual == TermId::FALSE || must_change && step.get_change() == 0 {
+            return Ok(());
+        }
+        self.new_labels[layer] = label ^ step.get_change();
+        let Some(&next_label) = self.labels.get(layer + 1) else {
+            self.steps.push((self.new_labels.clone(), step.residual));
+            return Ok(());
+        };
+        let next_step = get_step(scope, step.residual, layer + 1, next_label);
+        self.take_step(scope, next_step, layer + 1, false)
+    }
+}

@@ -1,0 +1,303 @@
+//! Many actions that pass through the layers together.
+//!
+//! An *event set* holds the actions that have changed no label so far: the residuals of those that
+//! began in higher layers, and implicitly all that begin lower. A *dispatch* splits it for one label
+//! into the event set for the child and the steps that change the label. A rule that only reads the
+//! upper layers thus becomes local to the lower ones.
+
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
+
+use parking_lot::Mutex;
+use rustc_hash::FxHashMap;
+
+use super::action::{Step, get_step, resolve_step};
+use super::scope::create_key;
+use super::{Scope, Tables};
+use crate::store::{Interner, Operation};
+use crate::term::{NO_LAYER, Shape, TermId, Terms};
+use crate::{Predicate, RuleSelection, SymbolicModel};
+
+/// The actions from which event sets derive.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Source {
+    /// Steps that leave the state unchanged are dropped.
+    Rules(RuleSelection),
+    Disjuncts(Predicate),
+}
+
+/// The actions of a source by the layer in which they begin.
+struct SourceTable {
+    source: Source,
+    /// No layer past the last one with an action has an entry.
+    layers: Vec<Vec<TermId>>,
+    is_always_true: bool,
+}
+
+pub struct Events {
+    table: u32,
+    pub layer: usize,
+    /// Sorted.
+    residuals: Box<[TermId]>,
+    /// The bits of the label that the actions touch.
+    mask: u32,
+    /// There is no action.
+    pub is_empty: bool,
+    /// One action is [`TermId::TRUE`].
+    pub is_always_true: bool,
+}
+
+pub struct Dispatch {
+    key: u64,
+    pub lower: u32,
+    /// A pending step may also keep the label. `lower` has that case.
+    pub changes: Box<[Step]>,
+}
+
+pub struct EventStore {
+    tables: Interner<SourceTable>,
+    events: Interner<Events>,
+    dispatches: Interner<Dispatch>,
+    /// The terms of this space for the terms of the model.
+    imported: Mutex<FxHashMap<TermId, TermId>>,
+    heap_bytes: AtomicU64,
+}
+
+impl EventStore {
+    pub fn new(shard_count: usize) -> Self {
+        Self {
+            tables: Interner::new(1),
+            events: Interner::new(shard_count),
+            dispatches: Interner::new(shard_count),
+            imported: Mutex::default(),
+            heap_bytes: 0.into(),
+        }
+    }
+
+    pub fn get_used_bytes(&self) -> u64 {
+        self.events.get_used_bytes()
+            + self.dispatches.get_used_bytes()
+            + self.heap_bytes.load(Relaxed)
+    }
+
+    #[inline(always)]
+    pub fn get_events(&self, id: u32) -> &Events {
+        self.events.get_value(id)
+    }
+
+    /// Returns the term of this space that equals `term` of `model`.
+    pub fn import_term(&self, model: &SymbolicModel, terms: &Terms, term: TermId) -> TermId {
+        import_term(&model.terms, terms, &mut self.imported.lock(), term)
+    }
+
+    /// Returns the event set of the top layer.
+    pub fn get_top_events(&self, model: &SymbolicModel, terms: &Terms, source: Source) -> u32 {
+        let create_table = || self.create_table(model, terms, source);
+        let table =
+            (self.tables).intern_value(source, |table| table.source == source, create_table);
+        let is_always_true = self.tables.get_value(table).is_always_true;
+        self.intern_events(
+            terms,
+            table,
+            0,
+            is_always_true.then_some(TermId::TRUE).as_slice(),
+        )
+    }
+
+    fn create_table(&self, model: &SymbolicModel, terms: &Terms, source: Source) -> SourceTable {
+        let import = |term| self.import_term(model, terms, term);
+        let mut actions = Vec::new();
+        match source {
+            Source::Disjuncts(predicate) => {
+                for disjunct in model.list_disjuncts(predicate) {
+                    split_disjunction(terms, import(disjunct), &mut actions);
+                }
+            }
+            Source::Rules(selection) => {
+                for rule in model.select_rules(selection) {
+                    let mut writes = rule.writes.clone();
+                    writes.sort_by_key(|write| terms.get_position(write.0).layer);
+                    let writes = writes.iter().rfold(TermId::TRUE, |rest, &(field, value)| {
+                        terms.create_term(Shape::Write(field, import(value), rest))
+                    });
+                    actions.push(terms.create_term(Shape::Guarded(import(rule.fires), writes)));
+                }
+                actions.retain(|&action| has_writes(terms, action));
+            }
+        }
+        actions.sort_unstable();
+        actions.dedup();
+        let mut layers: Vec<Vec<TermId>> = Vec::new();
+        for &action in &actions {
+            let layer = usize::from(terms.get_support(action).layer);
+            if layer != NO_LAYER {
+                layers.resize(layers.len().max(layer + 1), Vec::new());
+                layers[layer].push(action);
+            }
+        }
+        SourceTable {
+            source,
+            layers,
+            is_always_true: actions.contains(&TermId::TRUE),
+        }
+    }
+
+    fn list_actions<'a>(
+        &'a self,
+        table: u32,
+        layer: usize,
+        residuals: &'a [TermId],
+    ) -> impl Iterator<Item = TermId> {
+        let beginning = self.tables.get_value(table).layers.get(layer);
+        residuals
+            .iter()
+            .chain(beginning.into_iter().flatten())
+            .copied()
+    }
+
+    fn intern_events(&self, terms: &Terms, table: u32, layer: usize, residuals: &[TermId]) -> u32 {
+        let key = (table, layer, residuals);
+        let create_events = || {
+            self.heap_bytes
+                .fetch_add(size_of_val(residuals) as u64, Relaxed);
+            let supports = (self.list_actions(table, layer, residuals))
+                .map(|action| terms.get_support(action))
+                .filter(|support| usize::from(support.layer) == layer);
+            Events {
+                table,
+                layer,
+                residuals: residuals.into(),
+                mask: supports.fold(0, |mask, support| {
+                    mask | support.read_mask | support.write_mask
+                }),
+                is_empty: residuals.is_empty()
+                    && layer >= self.tables.get_value(table).layers.len(),
+                is_always_true: residuals.last() == Some(&TermId::TRUE),
+            }
+        };
+        let has_key = |events: &Events| (events.table, events.layer, &*events.residuals) == key;
+        self.events.intern_value(key, has_key, create_events)
+    }
+}
+
+fn import_term(
+    source: &Terms,
+    target: &Terms,
+    memo: &mut FxHashMap<TermId, TermId>,
+    term: TermId,
+) -> TermId {
+    if term.is_immediate() {
+        return term;
+    }
+    if let Some(&imported) = memo.get(&term) {
+        return imported;
+    }
+    let shape =
+        (source.get_shape(term)).map_operands(|operand| import_term(source, target, memo, operand));
+    let imported = target.create_term(shape);
+    memo.insert(term, imported);
+    imported
+}
+
+/// Appends conditions whose disjunction is `term`, so that each touches few layers.
+fn split_disjunction(terms: &Terms, term: TermId, disjuncts: &mut Vec<TermId>) {
+    let mut pending = vec![term];
+    let mut seen = rustc_hash::FxHashSet::default();
+    while let Some(term) = pending.pop() {
+        match terms.get_shape(term) {
+            _ if !seen.insert(term) => {}
+            Shape::Or(left, right) => pending.extend([left, right]),
+            Shape::Not(operand) if let Shape::And(left, right) = terms.get_shape(operand) => {
+                pending.extend([left, right].map(|conjunct| terms.negate_term(conjunct)));
+            }
+            _ => disjuncts.push(term),
+        }
+    }
+}
+
+fn has_writes(terms: &Terms, action: TermId) -> bool {
+    matches!(terms.get_shape(action), Shape::Guarded(..))
+}
+
+pub fn get_top_events(scope: &mut Scope, source: Source) -> u32 {
+    let Tables { model, memos, .. } = scope.tables;
+    let find_events = || memos.events.get_top_events(model, &memos.terms, source);
+    *scope
+        .local
+        .top_events
+        .entry(source)
+        .or_insert_with(find_events)
+}
+
+#[inline(always)]
+pub fn get_events<'a>(scope: &Scope<'a>, id: u32) -> &'a Events {
+    scope.tables.memos.events.get_events(id)
+}
+
+#[inline(always)]
+pub fn get_dispatch<'a>(scope: &mut Scope<'a>, events: u32, label: u32) -> &'a Dispatch {
+    let label = label & get_events(scope, events).mask;
+    let id = match scope.local.dispatches.get_value(create_key(events, label)) {
+        Some(id) => id,
+        None => find_dispatch(scope, events, label),
+    };
+    scope.tables.memos.events.dispatches.get_value(id as u32)
+}
+
+#[inline(never)]
+fn find_dispatch(scope: &mut Scope, events: u32, label: u32) -> u64 {
+    let (store, key) = (&scope.tables.memos.events, create_key(events, label));
+    let id = scope
+        .get_result(Operation::Dispatch, key)
+        .unwrap_or_else(|| {
+            let create = || create_dispatch(scope, events, label);
+            let id = (store.dispatches).intern_value(key, |dispatch| dispatch.key == key, create);
+            scope.insert_result(Operation::Dispatch, key, id);
+            id
+        });
+    scope.local.dispatches.insert_value(key, id.into())
+}
+
+fn create_dispatch(scope: &mut Scope, id: u32, label: u32) -> Dispatch {
+    let (store, terms) = (&scope.tables.memos.events, scope.get_terms());
+    let Events {
+        table,
+        layer,
+        ref residuals,
+        ..
+    } = *store.get_events(id);
+    let keeps_conditions = matches!(store.tables.get_value(table).source, Source::Disjuncts(_));
+    let (mut lower, mut changes) = (Vec::with_capacity(residuals.len()), Vec::new());
+    for action in store.list_actions(table, layer, residuals) {
+        scope.add_work(1);
+        let mut step = get_step(scope, action, layer, label);
+        if step.residual == TermId::FALSE {
+            continue;
+        }
+        if step.is_pending() || step.get_change() != 0 {
+            changes.push(step);
+        }
+        if step.get_change() != 0 {
+            continue;
+        }
+        if step.is_pending() {
+            step = resolve_step(scope, step, layer, label, label);
+        }
+        if keeps_conditions || has_writes(terms, step.residual) {
+            lower.push(step.residual);
+        }
+    }
+    lower.sort_unstable();
+    lower.dedup();
+    if lower.last() == Some(&TermId::TRUE) {
+        lower = vec![TermId::TRUE];
+    }
+    store
+        .heap_bytes
+        .fetch_add(size_of_val(&*changes) as u64, Relaxed);
+    Dispatch {
+        key: create_key(id, label),
+        lower: store.intern_events(terms, table, layer + 1, &lower),
+        changes: changes.into(),
+    }
+}

@@ -1,0 +1,309 @@
+//! The shared and the private data of a running operation.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU64};
+
+use rustc_hash::FxHashMap;
+
+use super::algebra::unite_sets;
+use super::events::{EventStore, Source};
+use crate::plan::Layer;
+use crate::store::{Cache, Edge, Edges, NodeStore, Operation, Span, mix_bits};
+use crate::term::{Position, Substitution, Terms};
+use crate::{Plan, SetError, SetId, SetResult, SymbolicModel};
+
+/// The work between two checks of the stop flag, the memory and the size of the caches.
+const POLL_INTERVAL: u64 = 4096;
+/// The work of rebuilding one term, or of one memoized result, relative to that of one edge.
+const TERM_WORK: u64 = 4;
+const RESULT_WORK: u64 = 4;
+const FRONT_CACHE_LENGTH: usize = 1 << 14;
+
+pub struct Tables {
+    pub model: Arc<SymbolicModel>,
+    pub plan: Plan,
+    pub layers: Vec<Layer>,
+    pub nodes: NodeStore,
+    pub memos: Memos,
+    pub memory_limit: u64,
+    pub shard_count: usize,
+    pub stop: Arc<AtomicBool>,
+    pub collection_count: u64,
+}
+
+impl Tables {
+    pub fn get_used_bytes(&self) -> u64 {
+        let memos = &self.memos;
+        self.nodes.get_used_bytes()
+            + memos.terms.get_used_bytes()
+            + memos.events.get_used_bytes()
+            + memos.results.get_used_bytes()
+            + memos.wide_results.get_used_bytes()
+    }
+}
+
+/// Everything that a garbage collection discards.
+pub struct Memos {
+    pub terms: Terms,
+    pub events: EventStore,
+    results: Cache<0>,
+    wide_results: Cache<2>,
+    /// Into `results` and `wide_results`.
+    insertion_counts: [AtomicU64; 2],
+}
+
+impl Memos {
+    pub fn new(positions: Vec<Position>, memory_limit: u64, shard_count: usize) -> Self {
+        Self {
+            terms: Terms::new(positions, shard_count),
+            events: EventStore::new(shard_count),
+            results: Cache::new(memory_limit / 5),
+            wide_results: Cache::new(memory_limit / 10),
+            insertion_counts: Default::default(),
+        }
+    }
+}
+
+/// A small private memo, in front of a shared one.
+pub struct FrontCache(Box<[(u64, u64); FRONT_CACHE_LENGTH]>);
+
+impl Default for FrontCache {
+    fn default() -> Self {
+        let entries = vec![(u64::MAX, 0); FRONT_CACHE_LENGTH];
+        Self(entries.try_into().expect("the length matches"))
+    }
+}
+
+impl FrontCache {
+    #[inline(always)]
+    pub fn get_value(&self, key: u64) -> Option<u64> {
+        let (stored, value) = self.0[mix_bits(key) as usize % FRONT_CACHE_LENGTH];
+        (stored == key).then_some(value)
+    }
+
+    pub fn insert_value(&mut self, key: u64, value: u64) -> u64 {
+        self.0[mix_bits(key) as usize % FRONT_CACHE_LENGTH] = (key, value);
+        value
+    }
+}
+
+/// What one thread keeps between operations. It is valid until the next garbage collection.
+#[derive(Default)]
+pub struct Local {
+    pub collection_count: u64,
+    /// The edges of the nodes that are being built, the innermost last.
+    pub stack: Vec<Edge>,
+    pub substitution: Substitution,
+    pub steps: FrontCache,
+    pub dispatches: FrontCache,
+    pub top_events: FxHashMap<Source, u32>,
+    span: Span,
+    work: u64,
+    next_poll: u64,
+    insertion_counts: [u64; 2],
+    /// Once the work exceeds this, saturation returns what it has found so far.
+    pub work_limit: Option<u64>,
+}
+
+impl Local {
+    /// Returns a deterministic measure of the time spent.
+    pub fn get_work(&self) -> u64 {
+        self.work + TERM_WORK * self.substitution.work
+    }
+
+    pub fn is_over_budget(&self) -> bool {
+        self.work_limit.is_some_and(|limit| self.get_work() > limit)
+    }
+}
+
+pub struct Scope<'a> {
+    pub tables: &'a Tables,
+    pub local: &'a mut Local,
+}
+
+#[inline(always)]
+pub fn create_key(high: u32, low: u32) -> u64 {
+    u64::from(high) << 32 | u64::from(low)
+}
+
+impl<'a> Scope<'a> {
+    #[inline(always)]
+    pub fn get_terms(&self) -> &'a Terms {
+        &self.tables.memos.terms
+    }
+
+    #[inline(always)]
+    pub fn get_edges(&mut self, node: SetId) -> Edges<'a> {
+        let edges = self.tables.nodes.get_edges(node);
+        self.local.work += edges.len() as u64;
+        edges
+    }
+
+    #[inline(always)]
+    pub fn add_work(&mut self, amount: usize) {
+        self.local.work += amount as u64;
+    }
+
+    #[inline(always)]
+    pub fn get_result(&self, operation: Operation, key: u64) -> Option<u32> {
+        Some(self.tables.memos.results.get_result(operation, key)?.0)
+    }
+
+    #[inline(always)]
+    pub fn insert_result(&mut self, operation: Operation, key: u64, result: u32) {
+        self.tables
+            .memos
+            .results
+            .insert_result(operation, key, result, []);
+        self.local.insertion_counts[0] += 1;
+        self.local.work += RESULT_WORK;
+    }
+
+    #[inline(always)]
+    pub fn get_wide_result(&self, operation: Operation, key: u64) -> Option<(u32, [u64; 2])> {
+        self.tables.memos.wide_results.get_result(operation, key)
+    }
+
+    #[inline(always)]
+    pub fn insert_wide_result(
+        &mut self,
+        operation: Operation,
+        key: u64,
+        result: u32,
+        words: [u64; 2],
+    ) {
+        self.tables
+            .memos
+            .wide_results
+            .insert_result(operation, key, result, words);
+        self.local.insertion_counts[1] += 1;
+        self.local.work += RESULT_WORK;
+    }
+
+    #[inline(always)]
+    pub fn memoize_set(
+        &mut self,
+        operation: Operation,
+        key: u64,
+        compute: impl FnOnce(&mut Self) -> SetResult,
+    ) -> SetResult {
+        if let Some(result) = self.get_result(operation, key) {
+            return Ok(SetId(result));
+        }
+        let result = compute(self)?;
+        self.insert_result(operation, key, result.0);
+        self.poll_limits()?;
+        Ok(result)
+    }
+
+    #[inline(always)]
+    pub fn memoize_number(
+        &mut self,
+        operation: Operation,
+        key: u64,
+        compute: impl FnOnce(&mut Self) -> SetResult<u128>,
+    ) -> SetResult<u128> {
+        if let Some((_, [low, high])) = self.get_wide_result(operation, key) {
+            return Ok(u128::from(low) | u128::from(high) << 64);
+        }
+        let number = compute(self)?;
+        self.insert_wide_result(operation, key, 0, [number as u64, (number >> 64) as u64]);
+        self.poll_limits()?;
+        Ok(number)
+    }
+
+    #[inline(always)]
+    pub fn poll_limits(&mut self) -> SetResult<()> {
+        match self.local.work < self.local.next_poll {
+            true => Ok(()),
+            false => self.check_limits(),
+        }
+    }
+
+    #[cold]
+    fn check_limits(&mut self) -> SetResult<()> {
+        let (tables, memos) = (self.tables, &self.tables.memos);
+        self.local.next_poll = self.local.work + POLL_INTERVAL;
+        let [narrow_count, wide_count] = [0, 1].map(|index| {
+            let count = std::mem::take(&mut self.local.insertion_counts[index]);
+            memos.insertion_counts[index].fetch_add(count, Relaxed) + count
+        });
+        memos.results.grow_table(narrow_count);
+        memos.wide_results.grow_table(wide_count);
+        if tables.stop.load(Relaxed) {
+            return Err(SetError::Stopped);
+        }
+        match tables.get_used_bytes() > tables.memory_limit {
+            true => Err(SetError::OutOfMemory),
+            false => Ok(()),
+        }
+    }
+
+    /// Begins a node, and returns the index of its first edge.
+    #[inline(always)]
+    pub fn begin_node(&self) -> usize {
+        self.local.stack.len()
+    }
+
+    #[inline(always)]
+    pub fn push_edge(&mut self, label: u32, child: SetId) {
+        if !child.is_empty() {
+            self.local.stack.push(Edge::new(label, child));
+        }
+    }
+
+    /// Ends the node that began at `start`, whose labels ascend.
+    #[inline(always)]
+    pub fn finish_node(&mut self, start: usize) -> SetResult {
+        let Local { stack, span, .. } = &mut *self.local;
+        let node = self.tables.nodes.intern_node(&stack[start..], span);
+        stack.truncate(start);
+        node
+    }
+
+    /// Ends the node that began at `start`. Edges with equal labels are united.
+    pub fn finish_unsorted_node(&mut self, start: usize) -> SetResult {
+        self.local.stack[start..].sort_unstable();
+        let mut end = start;
+        for index in start..self.local.stack.len() {
+            let mut edge = self.local.stack[index];
+            if end > start && self.local.stack[end - 1].get_label() == edge.get_label() {
+                end -= 1;
+                let child = unite_sets(self, self.local.stack[end].get_child(), edge.get_child())?;
+                edge = Edge::new(edge.get_label(), child);
+            }
+            self.local.stack[end] = edge;
+            end += 1;
+        }
+        self.local.stack.truncate(end);
+        self.finish_node(start)
+    }
+
+    /// Returns the node whose edges have the labels of `node` and the children that `map` gives.
+    #[inline(always)]
+    pub fn map_children(
+        &mut self,
+        node: SetId,
+        mut map: impl FnMut(&mut Self, u32, SetId) -> SetResult,
+    ) -> SetResult {
+        let start = self.begin_node();
+        let mut is_unchanged = true;
+        for (label, child) in self.get_edges(node) {
+            let mapped = map(self, label, child)?;
+            is_unchanged &= mapped == child;
+            self.push_edge(label, mapped);
+        }
+        if is_unchanged {
+            self.local.stack.truncate(start);
+            return Ok(node);
+        }
+        self.finish_node(start)
+    }
+
+    pub fn create_single_edge(&mut self, label: u32, child: SetId) -> SetResult {
+        let start = self.begin_node();
+        self.push_edge(label, child);
+        self.finish_node(start)
+    }
+}

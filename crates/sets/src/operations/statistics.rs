@@ -1,0 +1,152 @@
+//! Firings per rule, covers and orbits of many sets at once.
+
+use rustc_hash::FxHashMap;
+
+use super::Scope;
+use super::action::apply_action;
+use super::cores::{Labels, get_lower_events, get_lower_term};
+use super::counting::count_states;
+use super::events::Source;
+use super::selection::select_states;
+use crate::term::TermId;
+use crate::{Predicate, SetError, SetId, SetResult};
+
+/// Sums over states. Each state has the weight of Burnside's lemma, so that over a set that is
+/// closed under the symmetry group, a sum is the group's order times that over the orbits. For
+/// `rule_counts` this holds of the sum over each orbit of rules. Without symmetry, weights are 1.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct SetStatistics {
+    /// The sum of the weights.
+    pub stabilizer_sum: u128,
+    /// Per rule, the weights of the states in which it fires or is pruned.
+    pub rule_counts: Vec<u128>,
+    /// 1 for each cover that was hit.
+    pub covers: Vec<u8>,
+}
+
+/// Rules are counted, and their covers hit, only if `is_expanded`.
+pub fn compute_statistics(
+    scope: &mut Scope,
+    entries: &[(Labels, SetId)],
+    is_expanded: bool,
+) -> SetResult<SetStatistics> {
+    let tables = scope.tables;
+    let (model, set_layer) = (&*tables.model, tables.plan.core_layer_count);
+    let import = |term| {
+        tables
+            .memos
+            .events
+            .import_term(model, &tables.memos.terms, term)
+    };
+    let rules = if is_expanded { &model.rules[..] } else { &[] };
+
+    let mut has_failure = false;
+    for (labels, set) in entries.iter().filter(|_| is_expanded) {
+        let events = get_lower_events(scope, Source::Disjuncts(Predicate::RuleFailed), labels);
+        has_failure |= !select_states(scope, events, *set, false)?.is_empty();
+    }
+    let mut conditions = vec![TermId::TRUE];
+    conditions.extend(rules.iter().map(|rule| match has_failure {
+        true => import(rule.is_transition),
+        false => import(rule.is_enabled),
+    }));
+    let mut weighted = Vec::new();
+    for class in &model.classes {
+        let is_fixed = import(class.is_fixed);
+        for (labels, set) in entries {
+            let is_fixed = get_lower_term(scope, is_fixed, labels, 0);
+            let fixed = apply_action(scope, is_fixed, *set, set_layer)?;
+            weighted.extend((!fixed.is_empty()).then_some((labels, fixed, class.size)));
+        }
+    }
+    let sums = sum_weights(scope, &weighted, &conditions)?;
+
+    let state_covers = model
+        .cover_conditions
+        .iter()
+        .map(|cover| (cover.0, cover.1.holds));
+    let step_covers = rules.iter().flat_map(|rule| rule.covers.iter().copied());
+    let mut covers = vec![0; model.cover_count];
+    for (cover, condition) in state_covers.chain(step_covers) {
+        let condition = import(condition);
+        for (labels, set) in entries {
+            if covers[cover] != 0 {
+                break;
+            }
+            let condition = get_lower_term(scope, condition, labels, 0);
+            covers[cover] = (count_states(scope, condition, *set, set_layer)? > 0).into();
+        }
+    }
+    let mut rule_counts = sums[1..].to_vec();
+    rule_counts.resize(model.rules.len(), 0);
+    Ok(SetStatistics {
+        stabilizer_sum: sums[0],
+        rule_counts,
+        covers,
+    })
+}
+
+/// Returns, per condition, the total weight of the states in which it holds. Weights flow down the
+/// layers, so that each condition is evaluated only from the first layer that it reads.
+fn sum_weights(
+    scope: &mut Scope,
+    entries: &[(&Labels, SetId, u128)],
+    conditions: &[TermId],
+) -> SetResult<Vec<u128>> {
+    let (set_layer, layer_count) = (
+        scope.tables.plan.core_layer_count,
+        scope.tables.layers.len(),
+    );
+    let mut by_layer = vec![Vec::new(); layer_count];
+    for (index, &condition) in conditions.iter().enumerate() {
+        let layer = usize::from(scope.get_terms().get_support(condition).layer);
+        by_layer[if layer < layer_count {
+            layer
+        } else {
+            set_layer
+        }]
+        .push((index, condition));
+    }
+    let mut sums = vec![0; conditions.len()];
+    let mut weights = FxHashMap::<SetId, u128>::default();
+    for &(labels, set, weight) in entries {
+        add_product(weights.entry(set).or_default(), weight, 1)?;
+        for (layer, conditions) in by_layer[..set_layer].iter().enumerate() {
+            for &(index, condition) in conditions {
+                let condition = get_lower_term(scope, condition, labels, layer);
+                add_product(
+                    &mut sums[index],
+                    weight,
+                    count_states(scope, condition, set, set_layer)?,
+                )?;
+            }
+        }
+    }
+    while by_layer
+        .pop_if(|conditions| conditions.is_empty())
+        .is_some()
+    {}
+    for (layer, conditions) in by_layer.iter().enumerate().skip(set_layer) {
+        for (node, weight) in std::mem::take(&mut weights) {
+            for &(index, condition) in conditions {
+                add_product(
+                    &mut sums[index],
+                    weight,
+                    count_states(scope, condition, node, layer)?,
+                )?;
+            }
+            for (_, child) in scope.get_edges(node) {
+                add_product(weights.entry(child).or_default(), weight, 1)?;
+            }
+        }
+    }
+    Ok(sums)
+}
+
+fn add_product(sum: &mut u128, left: u128, right: u128) -> SetResult<()> {
+    let total = left
+        .checked_mul(right)
+        .and_then(|product| sum.checked_add(product));
+    *sum = total.ok_or(SetError::CountOverflow)?;
+    Ok(())
+}

@@ -1,0 +1,91 @@
+//! What the threads of a member share for one plan.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU64};
+
+use crossbeam_utils::sync::{ShardedLock, ShardedLockReadGuard};
+
+use crate::operations::{Memos, Tables};
+use crate::plan::Layer;
+use crate::store::NodeStore;
+use crate::{Plan, SetContext, SetId, SymbolicModel};
+
+/// Enough that the threads of a large machine rarely meet at one lock.
+const SHARED_SHARD_COUNT: usize = 1024;
+
+/// The sets of one model under one plan.
+pub struct SetSpace {
+    /// Locked exclusively only to collect garbage.
+    tables: ShardedLock<Tables>,
+    /// The bytes that the last collection left.
+    live_bytes: AtomicU64,
+}
+
+impl SetSpace {
+    /// `plan` must be valid for `model`. Once `stop` is set, operations end soon with an error.
+    pub fn new(
+        model: Arc<SymbolicModel>,
+        plan: &Plan,
+        memory_limit: u64,
+        stop: Arc<AtomicBool>,
+    ) -> Self {
+        let tables = Self::create_tables(model, plan, memory_limit, stop, SHARED_SHARD_COUNT);
+        Self {
+            tables: ShardedLock::new(tables),
+            live_bytes: 0.into(),
+        }
+    }
+
+    pub(crate) fn create_tables(
+        model: Arc<SymbolicModel>,
+        plan: &Plan,
+        memory_limit: u64,
+        stop: Arc<AtomicBool>,
+        shard_count: usize,
+    ) -> Tables {
+        assert!(plan.is_valid(&model), "the plan does not fit the model");
+        let positions = plan.list_positions(&model);
+        Tables {
+            layers: Layer::list_layers(&model, plan, &positions),
+            nodes: NodeStore::new(memory_limit, shard_count),
+            memos: Memos::new(positions, memory_limit, shard_count),
+            plan: plan.clone(),
+            model,
+            memory_limit,
+            shard_count,
+            stop,
+            collection_count: 0,
+        }
+    }
+
+    /// Creates what one thread needs to operate on the sets.
+    pub fn create_context(self: &Arc<Self>) -> SetContext {
+        SetContext::new(Arc::clone(self))
+    }
+
+    pub(crate) fn lock_tables(&self) -> ShardedLockReadGuard<'_, Tables> {
+        self.tables.read().expect("no garbage collection panicked")
+    }
+
+    pub fn get_used_bytes(&self) -> u64 {
+        self.lock_tables().get_used_bytes()
+    }
+
+    /// Whether half of the memory that the last collection left free is in use.
+    pub fn should_collect_garbage(&self) -> bool {
+        let tables = self.lock_tables();
+        tables.get_used_bytes() > tables.memory_limit.midpoint(self.live_bytes.load(Relaxed))
+    }
+
+    /// Frees all memos, and every set that is not part of `roots`. Their ids stay valid, and all
+    /// others become invalid. It waits for the calls that contexts are in.
+    pub fn collect_garbage(&self, roots: impl Iterator<Item = SetId>) {
+        let mut tables = self.tables.write().expect("no garbage collection panicked");
+        let positions = tables.plan.list_positions(&tables.model);
+        tables.memos = Memos::new(positions, tables.memory_limit, tables.shard_count);
+        tables.nodes.retain_nodes(roots);
+        tables.collection_count += 1;
+        self.live_bytes.store(tables.get_used_bytes(), Relaxed);
+    }
+}

@@ -1,0 +1,162 @@
+//! The terms of rules and properties.
+
+use std::sync::atomic::AtomicBool;
+
+use fleetcheck_model::analysis::Analysis;
+use fleetcheck_model::ir::{Command, Condition, Expr, Operator, Program};
+
+use super::execution::{Executor, disjoin_all};
+use super::flow::Slots;
+use crate::term::{Shape, TermId, Terms};
+
+/// The outcomes of a rule, each as the condition on the state under which it occurs.
+pub struct RuleTerms {
+    pub fires: TermId,
+    pub is_pruned: TermId,
+    pub fails: TermId,
+    /// It fires or is pruned.
+    pub is_transition: TermId,
+    /// A simpler term that equals `is_transition` where the rule does not fail.
+    pub is_enabled: TermId,
+    /// It fires, and the successor differs from the state.
+    pub changes_state: TermId,
+    /// The fields that may change, each with its new code.
+    pub writes: Vec<(u32, TermId)>,
+    pub covers: Vec<(usize, TermId)>,
+}
+
+pub struct ConditionTerms {
+    /// It is true and does not fail.
+    pub holds: TermId,
+    pub fails: TermId,
+}
+
+pub struct Translator<'a> {
+    program: &'a Program,
+    terms: &'a Terms,
+    analysis: Analysis<'a>,
+    executor: Executor<'a>,
+}
+
+impl<'a> Translator<'a> {
+    pub fn new(program: &'a Program, terms: &'a Terms, stop: &'a AtomicBool) -> Self {
+        Self {
+            program,
+            terms,
+            analysis: Analysis::new(program),
+            executor: Executor::new(program, terms, stop),
+        }
+    }
+
+    pub fn translate_rules(&mut self) -> Option<Vec<RuleTerms>> {
+        (self
+            .program
+            .rules
+            .iter()
+            .map(|rule| self.translate_rule(rule)))
+        .collect()
+    }
+
+    fn translate_rule(&mut self, rule: &Command) -> Option<RuleTerms> {
+        let terms = self.terms;
+        self.executor.begin_routine(Slots::default());
+        let guard = self.executor.execute_condition(&rule.guard)?;
+        self.executor.flow.assume_condition(guard);
+        self.executor.execute_expr(&rule.body)?;
+        let completes = self.executor.flow.get_condition();
+        let written = self.executor.flow.get_written_fields();
+        let hits = std::mem::take(&mut self.executor.covers);
+        let mut fails = self.take_failure();
+
+        let mut is_kept = TermId::TRUE;
+        let write_mask = self.analysis.get_command_footprint(rule).write_mask;
+        for index in self.analysis.list_affected_assumptions(&write_mask) {
+            let assumption =
+                self.execute_property(&self.program.assumptions[index].value, written.clone())?;
+            let is_evaluated = terms.conjoin_terms(completes, is_kept);
+            fails = terms.disjoin_terms(fails, terms.conjoin_terms(is_evaluated, assumption.fails));
+            is_kept = terms.conjoin_terms(is_kept, assumption.holds);
+        }
+        for &(cover, is_hit) in &hits {
+            if self
+                .program
+                .witness
+                .is_some_and(|witness| witness.0 == cover)
+            {
+                let is_witness =
+                    terms.conjoin_terms(terms.conjoin_terms(completes, is_kept), is_hit);
+                fails = terms.disjoin_terms(fails, is_witness);
+            }
+        }
+
+        let is_transition = terms.conjoin_terms(completes, terms.negate_term(fails));
+        let fires = terms.conjoin_terms(is_transition, is_kept);
+        let mut writes =
+            Vec::from_iter(written.into_iter().map(|(slot, code)| (slot as u32, code)));
+        writes.sort_unstable();
+        let differences = writes.iter().map(|&(field, code)| {
+            terms.create_binary(
+                Operator::NotEqual,
+                code,
+                terms.create_term(Shape::Field(field)),
+            )
+        });
+        let covers = hits
+            .into_iter()
+            .map(|(cover, is_hit)| (cover, terms.conjoin_terms(is_hit, fires)));
+        Some(RuleTerms {
+            fires,
+            is_pruned: terms.conjoin_terms(is_transition, terms.negate_term(is_kept)),
+            fails,
+            is_transition,
+            is_enabled: completes,
+            changes_state: terms.conjoin_terms(fires, disjoin_all(terms, differences)),
+            covers: covers.collect(),
+            writes,
+        })
+    }
+
+    /// Returns, per invariant, the condition under which each of its clauses is false or fails.
+    pub fn translate_invariants(&mut self) -> Option<Vec<Vec<TermId>>> {
+        let invariants = &self.program.invariants;
+        let translate_invariant = |invariant: &Condition| {
+            let clauses = self.analysis.list_clauses(&invariant.value).iter();
+            let violations = clauses.map(|clause| {
+                let holds = self.execute_property(clause, Slots::default())?.holds;
+                Some(self.terms.negate_term(holds))
+            });
+            violations.collect()
+        };
+        invariants.iter().map(translate_invariant).collect()
+    }
+
+    pub fn translate_conditions(
+        &mut self,
+        conditions: &[Condition],
+    ) -> Option<Vec<ConditionTerms>> {
+        (conditions
+            .iter()
+            .map(|condition| self.translate_condition(condition)))
+        .collect()
+    }
+
+    pub fn translate_condition(&mut self, condition: &Condition) -> Option<ConditionTerms> {
+        self.execute_property(&condition.value, Slots::default())
+    }
+
+    fn execute_property(&mut self, expr: &Expr, state: Slots) -> Option<ConditionTerms> {
+        self.executor.begin_routine(state);
+        let value = self.executor.execute_condition(expr)?;
+        let fails = self.take_failure();
+        Some(ConditionTerms {
+            holds: self
+                .terms
+                .conjoin_terms(value, self.terms.negate_term(fails)),
+            fails,
+        })
+    }
+
+    fn take_failure(&mut self) -> TermId {
+        disjoin_all(self.terms, self.executor.failures.drain(..))
+    }
+}

@@ -1,0 +1,198 @@
+//! A model as terms, independent of any plan.
+
+mod commands;
+mod execution;
+mod flow;
+mod symmetry;
+
+use std::sync::atomic::AtomicBool;
+
+use fleetcheck_model::ir::Program;
+use fleetcheck_model::{Field, PropertyKind, ScalarsetLayout, StateChecksum};
+
+use self::commands::{ConditionTerms, RuleTerms, Translator};
+pub use self::symmetry::ConjugacyClass;
+use crate::term::{MAX_LAYER_WIDTH, Position, TermId, Terms};
+
+/// Operations on terms recurse as deep as terms nest, and as deep as there are layers.
+const MAX_TERM_DEPTH: u32 = 8192;
+const MAX_FIELD_COUNT: usize = 4096;
+
+/// Some of a model's rules.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum RuleSelection {
+    All,
+    Rule(usize),
+    /// The rules of one fairness constraint.
+    Fairness(usize),
+}
+
+/// A condition on one state.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Predicate {
+    /// `AnyInvariantViolated` or `PropertyFailed`, or with `is_expanded` also `RuleFailed`.
+    Violation {
+        checks_liveness: bool,
+        is_expanded: bool,
+    },
+    AnyInvariantViolated,
+    /// The invariant instance is false or fails.
+    InvariantViolated(usize),
+    /// A cover condition fails, or with `checks_liveness` a liveness instance or a state predicate.
+    PropertyFailed {
+        checks_liveness: bool,
+    },
+    RuleFailed,
+    /// No rule is enabled, or with `is_stuttering` none changes the state, and no terminal holds.
+    Deadlock {
+        is_stuttering: bool,
+    },
+    /// The property holds without failing.
+    Property(PropertyKind, usize),
+    /// One of the rules has a successor that differs from the state.
+    RuleChangesState(RuleSelection),
+}
+
+/// The rules and properties of a model, in the form that operations on sets need.
+pub struct SymbolicModel {
+    pub(crate) terms: Terms,
+    pub(crate) fields: Vec<Field>,
+    pub(crate) word_count: usize,
+    pub(crate) rules: Vec<RuleTerms>,
+    /// Per invariant instance, the conditions under which it is violated.
+    invariants: Vec<Vec<TermId>>,
+    liveness: Vec<ConditionTerms>,
+    terminals: Vec<ConditionTerms>,
+    predicates: Vec<ConditionTerms>,
+    pub(crate) cover_conditions: Vec<(usize, ConditionTerms)>,
+    pub(crate) cover_count: usize,
+    fairness_rules: Vec<Vec<usize>>,
+    /// The classes of the symmetry group, the identity first.
+    pub(crate) classes: Vec<ConjugacyClass>,
+    pub(crate) checksum: StateChecksum,
+}
+
+impl SymbolicModel {
+    /// Returns `None` if `stop` is set, or if the model is unsuitable for sets: it has an unbounded
+    /// loop, deep recursion, a field of over 31 bits, or too large a symmetry group.
+    pub fn new(
+        program: &Program,
+        scalarsets: Option<&ScalarsetLayout>,
+        stop: &AtomicBool,
+    ) -> Option<Self> {
+        let fields = program.layout.get_fields();
+        if !(2..=MAX_FIELD_COUNT).contains(&fields.len())
+            || fields.iter().any(|field| field.width > MAX_LAYER_WIDTH)
+        {
+            return None;
+        }
+        let positions = (0..fields.len()).map(|field| Position {
+            max_code: program.layout.get_domain(field).get_codes().high as u32,
+            ..Position::default()
+        });
+        let terms = Terms::new(positions.collect(), 1);
+        let mut translator = Translator::new(program, &terms, stop);
+        let covers = (program.cover_conditions.iter())
+            .map(|(cover, condition)| Some((*cover, translator.translate_condition(condition)?)));
+        let model = Self {
+            cover_conditions: covers.collect::<Option<_>>()?,
+            rules: translator.translate_rules()?,
+            invariants: translator.translate_invariants()?,
+            liveness: translator.translate_conditions(&program.liveness)?,
+            terminals: translator.translate_conditions(&program.terminals)?,
+            predicates: translator.translate_conditions(&program.predicates)?,
+            classes: symmetry::list_classes(&terms, scalarsets)?,
+            fields: fields.to_vec(),
+            word_count: program.layout.get_word_count(),
+            cover_count: program.covers.len(),
+            fairness_rules: (program.fairness.iter().map(|entry| entry.rules.clone())).collect(),
+            checksum: StateChecksum::new(fields, scalarsets),
+            terms,
+        };
+        (model.compute_term_depth() <= MAX_TERM_DEPTH).then_some(model)
+    }
+
+    fn compute_term_depth(&self) -> u32 {
+        let mut depths: Vec<u32> = Vec::new();
+        for term in (0..self.terms.count_terms() as u32).map(TermId) {
+            let mut depth = 0;
+            self.terms.get_shape(term).visit_operands(|operand| {
+                depth = depth.max(depths.get(operand.0 as usize).copied().unwrap_or(0));
+            });
+            depths.push(depth + 1);
+        }
+        depths.into_iter().max().unwrap_or(0)
+    }
+
+    /// Returns the number of permutations in the symmetry group; 1 without symmetry.
+    pub fn get_group_order(&self) -> u128 {
+        self.classes.iter().map(|class| class.size).sum()
+    }
+
+    pub(crate) fn select_rules(&self, selection: RuleSelection) -> Vec<&RuleTerms> {
+        match selection {
+            RuleSelection::All => self.rules.iter().collect(),
+            RuleSelection::Rule(rule) => vec![&self.rules[rule]],
+            RuleSelection::Fairness(index) => (self.fairness_rules[index]
+                .iter()
+                .map(|&rule| &self.rules[rule]))
+            .collect(),
+        }
+    }
+
+    /// Returns terms of which one holds exactly where `predicate` does, or, if
+    /// [`Predicate::is_negative`], exactly where it does not.
+    pub(crate) fn list_disjuncts(&self, predicate: Predicate) -> Vec<TermId> {
+        match predicate {
+            Predicate::Violation {
+                checks_liveness,
+                is_expanded,
+            } => {
+                let parts = [
+                    Predicate::AnyInvariantViolated,
+                    Predicate::PropertyFailed { checks_liveness },
+                ];
+                let parts = parts
+                    .into_iter()
+                    .chain(is_expanded.then_some(Predicate::RuleFailed));
+                parts.flat_map(|part| self.list_disjuncts(part)).collect()
+            }
+            Predicate::AnyInvariantViolated => self.invariants.concat(),
+            Predicate::InvariantViolated(index)
+            | Predicate::Property(PropertyKind::Invariant, index) => self.invariants[index].clone(),
+            Predicate::PropertyFailed { checks_liveness } => {
+                let temporal = self.liveness.iter().chain(&self.predicates);
+                let covers = self.cover_conditions.iter().map(|cover| &cover.1);
+                let conditions = covers.chain(temporal.filter(|_| checks_liveness));
+                conditions.map(|condition| condition.fails).collect()
+            }
+            Predicate::RuleFailed => self.rules.iter().map(|rule| rule.fails).collect(),
+            Predicate::Deadlock { is_stuttering } => {
+                let steps = self.rules.iter().flat_map(|rule| match is_stuttering {
+                    true => [rule.changes_state, rule.is_pruned],
+                    false => [rule.is_transition, TermId::FALSE],
+                });
+                (steps.chain(self.terminals.iter().map(|terminal| terminal.holds))).collect()
+            }
+            Predicate::Property(PropertyKind::Liveness, index) => vec![self.liveness[index].holds],
+            Predicate::Property(PropertyKind::Terminal, index) => vec![self.terminals[index].holds],
+            Predicate::Property(PropertyKind::Predicate, index) => {
+                vec![self.predicates[index].holds]
+            }
+            Predicate::RuleChangesState(selection) => (self
+                .select_rules(selection)
+                .iter()
+                .map(|rule| rule.changes_state))
+            .collect(),
+        }
+    }
+}
+
+impl Predicate {
+    pub(crate) fn is_negative(self) -> bool {
+        matches!(
+            self,
+            Self::Deadlock { .. } | Self::Property(PropertyKind::Invariant, _)
+        )
+    }
+}

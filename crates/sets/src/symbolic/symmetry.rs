@@ -1,0 +1,110 @@
+//! What Burnside's lemma needs to count the orbits of a set that is closed under a group.
+//!
+//! The number of orbits is the mean, over the permutations, of the states that each one fixes.
+//! Conjugate permutations fix equally many, so one of each class is enough.
+
+use fleetcheck_model::ScalarsetLayout;
+use fleetcheck_model::ir::Operator;
+use itertools::Itertools;
+
+use super::execution::conjoin_all;
+use crate::term::{Shape, TermId, Terms};
+
+const MAX_CLASS_COUNT: usize = 1024;
+/// The number of classes of a larger scalarset exceeds `MAX_CLASS_COUNT`.
+const MAX_SCALARSET_SIZE: usize = 22;
+
+pub struct ConjugacyClass {
+    /// The number of permutations in the class.
+    pub size: u128,
+    /// Holds in the states that one of them leaves unchanged.
+    pub is_fixed: TermId,
+}
+
+/// Lists the classes, the identity first. Returns `None` if there are too many.
+pub fn list_classes(
+    terms: &Terms,
+    scalarsets: Option<&ScalarsetLayout>,
+) -> Option<Vec<ConjugacyClass>> {
+    let no_scalarsets = ScalarsetLayout::default();
+    let layout = scalarsets.unwrap_or(&no_scalarsets);
+    if layout.sizes.iter().any(|&size| size > MAX_SCALARSET_SIZE) {
+        return None;
+    }
+    let cycle_types = (layout.sizes.iter().map(|&size| list_partitions(size, size)))
+        .multi_cartesian_product()
+        .take(MAX_CLASS_COUNT + 1)
+        .collect_vec();
+    let group_order = (layout.sizes.iter()).try_fold(1_u128, |order, &size| {
+        order.checked_mul(compute_factorial(size))
+    })?;
+    let create_class = |cycle_types: &Vec<Vec<usize>>| {
+        let permutations = cycle_types
+            .iter()
+            .map(|lengths| create_permutation(lengths));
+        let centralizers = cycle_types.iter().map(|lengths| count_centralizer(lengths));
+        ConjugacyClass {
+            size: group_order / centralizers.product::<u128>(),
+            is_fixed: create_fixed_condition(terms, layout, &permutations.collect_vec()),
+        }
+    };
+    (cycle_types.len() <= MAX_CLASS_COUNT).then(|| cycle_types.iter().map(create_class).collect())
+}
+
+/// Lists the descending sequences of parts up to `max_part` that sum to `total`, all ones first.
+fn list_partitions(total: usize, max_part: usize) -> Vec<Vec<usize>> {
+    if total == 0 {
+        return vec![Vec::new()];
+    }
+    let partitions = (1..=max_part.min(total)).flat_map(|part| {
+        let rests = list_partitions(total - part, part).into_iter();
+        rests.map(move |rest| [vec![part], rest].concat())
+    });
+    partitions.collect()
+}
+
+fn compute_factorial(count: usize) -> u128 {
+    (1..=count as u128).product()
+}
+
+/// Counts the permutations that commute with one whose cycles have the sorted `lengths`.
+fn count_centralizer(lengths: &[usize]) -> u128 {
+    let factors = (lengths.iter().dedup_with_count())
+        .map(|(count, &length)| (length as u128).pow(count as u32) * compute_factorial(count));
+    factors.product()
+}
+
+/// Each cycle consists of consecutive values, whose fields tend to lie in nearby layers.
+fn create_permutation(cycle_lengths: &[usize]) -> Vec<usize> {
+    let mut images = Vec::new();
+    for &length in cycle_lengths {
+        let start = images.len();
+        images.extend((1..=length).map(|offset| start + offset % length));
+    }
+    images
+}
+
+fn create_fixed_condition(
+    terms: &Terms,
+    layout: &ScalarsetLayout,
+    permutations: &[Vec<usize>],
+) -> TermId {
+    let read_field = |field: usize| terms.create_term(Shape::Field(field as u32));
+    let create_code = |value: usize| TermId::from_code(value as u32 + 1);
+    let equalities = (layout.field_coordinates.iter().enumerate()).map(|(field, coordinates)| {
+        let offsets = (coordinates.iter())
+            .map(|entry| permutations[entry.scalarset][entry.value] * entry.stride);
+        let target = layout.get_field_orbit(field) + offsets.sum::<usize>();
+        let images = layout.field_scalarsets[field].map_or(&[][..], |set| &permutations[set]);
+        let moved = images
+            .iter()
+            .enumerate()
+            .filter(|(value, image)| value != *image);
+        let image = moved.fold(read_field(field), |other, (value, &image)| {
+            let test = terms.create_binary(Operator::Equal, read_field(field), create_code(value));
+            terms.create_select(test, create_code(image), other)
+        });
+        terms.create_binary(Operator::Equal, read_field(target), image)
+    });
+    conjoin_all(terms, equalities)
+}

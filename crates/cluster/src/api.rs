@@ -69,6 +69,8 @@ pub struct RunStatus {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ClusterStatus {
     pub leader: Leader,
+    /// The build of the leader, and so of every node that is up.
+    pub build_id: String,
     pub voters: VoterPolicy,
     pub members: Vec<MemberStatus>,
     /// The runs that have not ended, oldest first.
@@ -88,6 +90,8 @@ pub struct MemberStatus {
     pub is_caught_up: bool,
     /// Time since the node last answered, if it has answered this leader.
     pub silence: Option<Duration>,
+    /// The node's build, if the leader refuses the node for it.
+    pub other_build: Option<String>,
 }
 
 impl MemberStatus {

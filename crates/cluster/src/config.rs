@@ -4,6 +4,7 @@ use std::collections::{BTreeSet, HashSet};
 use std::fmt;
 use std::fs::File;
 use std::io::Write;
+use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
@@ -131,8 +132,7 @@ impl ClusterConfig {
         struct Header {
             version: u32,
         }
-        let bytes = std::fs::read(path)?;
-        let text = encoding_rs::UTF_8.decode(&bytes).0;
+        let text = crate::text::decode_text(&std::fs::read(path)?);
         let Header { version } = toml::from_str(&text)?;
         ensure!(
             version == FORMAT_VERSION,
@@ -187,10 +187,7 @@ impl ClusterConfig {
         );
         let mut addresses = HashSet::new();
         for NodeConfig { address, .. } in &self.nodes {
-            let is_valid = address.rsplit_once(':').is_some_and(|(host, port)| {
-                !host.is_empty() && port.parse::<u16>().is_ok_and(|port| port != 0)
-            });
-            ensure!(is_valid, "the address {address:?} is not HOST:PORT");
+            validate_address(address)?;
             ensure!(
                 addresses.insert(address),
                 "the address {address:?} is listed twice"
@@ -198,6 +195,28 @@ impl ClusterConfig {
         }
         Ok(())
     }
+}
+
+/// Accepts a host name or an IP address, followed by a port.
+pub fn validate_address(address: &str) -> Result<()> {
+    let is_label = |label: &str| {
+        let is_allowed = |byte: u8| byte.is_ascii_alphanumeric() || b"-_".contains(&byte);
+        !label.is_empty() && label.bytes().all(is_allowed)
+    };
+    let is_name = |host: &str| {
+        let mut labels = host.strip_suffix('.').unwrap_or(host).split('.');
+        // A resolver would read a number as an IP address.
+        labels.clone().all(is_label) && !labels.all(|label| label.parse::<u64>().is_ok())
+    };
+    let is_valid = address.rsplit_once(':').is_some_and(|(host, port)| {
+        port.parse::<u16>().is_ok_and(|port| port != 0)
+            && (address.parse::<SocketAddr>().is_ok() || is_name(host))
+    });
+    ensure!(
+        is_valid,
+        "the address {address:?} is not HOST:PORT; write an IPv6 address in brackets"
+    );
+    Ok(())
 }
 
 /// Replaces `path` with a file that holds `content` and that only its owner can read.

@@ -13,6 +13,7 @@ mod raft;
 mod scheduler;
 mod server;
 mod store;
+pub mod text;
 mod worker;
 
 pub use fleetcheck_protocol::{NodeId, RunId};

@@ -17,7 +17,7 @@ use tokio::time::{sleep, timeout};
 use crate::NodeId;
 use crate::config::{ClusterConfig, Role};
 use crate::log::get_unix_time_ms;
-use crate::net::{Acceptor, Network, Principal, Service};
+use crate::net::{Acceptor, BuildCheck, Network, Principal, Service};
 use crate::raft::{Member, OutdatedLog};
 use crate::scheduler::Scheduler;
 use crate::server::Server;
@@ -30,6 +30,8 @@ const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(50);
 pub struct NodeOptions {
     pub config: ClusterConfig,
     pub node_id: NodeId,
+    /// Identifies the sources of this binary. Nodes connect only to nodes of the same build.
+    pub build_id: &'static str,
     pub data_directory: PathBuf,
     pub listener: std::net::TcpListener,
     pub thread_count: usize,
@@ -98,11 +100,12 @@ async fn start_services(options: NodeOptions, log_path: &Path) -> Result<Arc<Mem
         .with_context(|| format!("the cluster file has no node {node_id}"))?;
     let owner = format!("node {node_id} of cluster {}", config.cluster_id);
     let store = Store::open(log_path, &owner)?;
-    let acceptor = Acceptor::load(config.get_directory())?;
-    let network = Network::load(config.get_directory(), Principal::Node)?;
+    let mut network = Network::load(config.get_directory(), Principal::Node)?;
+    network.builds = Arc::new(BuildCheck::new(options.build_id));
+    let acceptor = Acceptor::load(config.get_directory(), network.builds.clone())?;
     let cluster_id = config.cluster_id.clone();
     let member = Member::load(node_id, config, store, network.clone()).await?;
-    tracing::info!(node_id, role = %node.role, address = node.address, "started");
+    tracing::info!(node_id, role = %node.role, address = node.address, build = options.build_id, "started");
 
     let context = WorkerContext {
         node_id,

@@ -82,10 +82,10 @@ impl Server {
                 })
             }
             Request::Submit(submission) => {
-                let command = Command::Submit(Arc::new(Submission {
+                let command = Command::create_submit(Submission {
                     submitted_at_ms: get_unix_time_ms(),
                     ..Arc::unwrap_or_clone(submission)
-                }));
+                });
                 Ok(Response::Submitted(
                     self.member.propose_command(command).await?,
                 ))
@@ -166,6 +166,7 @@ impl Server {
         let leader = self.member.watch_leader().borrow().clone();
         Ok(Response::Status(Box::new(ClusterStatus {
             leader: leader.ok_or(ProposeError::NotLeader)?,
+            build_id: self.member.get_build_id().to_owned(),
             voters: self.member.get_cluster_config().voters,
             members: self.member.list_members(),
             queue: self

@@ -5,14 +5,15 @@ use std::io::Read;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
+use fleetcheck_cluster::text::decode_text;
 use same_file::is_same_file;
 
 use crate::exit::CommandError;
+use crate::kept_files::refuse_kept_file;
 
 const MAX_INPUT_BYTES: u64 = 256 << 20;
 
-/// Reads a file that the user named. A byte order mark selects the encoding, invalid sequences are
-/// replaced, and CRLF becomes LF.
+/// Reads a file that the user named. See [`decode_text`].
 pub fn read_text_file(path: &Path) -> Result<String> {
     let read_bytes = || {
         let mut bytes = Vec::new();
@@ -28,11 +29,12 @@ pub fn read_text_file(path: &Path) -> Result<String> {
     };
     let bytes = read_bytes()
         .with_context(|| CommandError::Invalid(format!("cannot read {}", path.display())))?;
-    Ok(encoding_rs::UTF_8.decode(&bytes).0.replace("\r\n", "\n"))
+    Ok(decode_text(&bytes))
 }
 
 /// Writes `content` to `path` and creates missing parent directories.
 pub fn write_file(path: &Path, content: &str) -> Result<()> {
+    refuse_kept_file(path).with_context(|| create_write_error(path))?;
     create_parent_directory(path)
         .and_then(|()| fs::write(path, content))
         .with_context(|| create_write_error(path))
@@ -73,15 +75,18 @@ pub fn validate_outputs<'a>(
 /// Opens `path` for writing without truncating it, and returns its canonical form. Fails if it is
 /// one of `inputs`.
 fn probe_output(path: &Path, inputs: &[PathBuf]) -> Result<PathBuf> {
+    refuse_kept_file(path)?;
     let is_new = !path.exists();
     create_parent_directory(path)?;
     File::options().append(true).create(true).open(path)?;
     let resolved = path.canonicalize()?;
-    // Compared before the removal, because the log does not exist before the first run.
+    // A link whose target was missing resolves only now.
+    let refusal = refuse_kept_file(path);
     let is_input = (inputs.iter()).any(|input| is_same_file(path, input).unwrap_or(false));
     if is_new {
         fs::remove_file(&resolved)?;
     }
+    refusal?;
     ensure!(!is_input, "it is an input of this command");
     Ok(resolved)
 }

@@ -6,6 +6,7 @@ mod console;
 mod dashboard;
 mod exit;
 mod files;
+mod kept_files;
 mod output;
 mod progress;
 mod runner;
@@ -14,6 +15,9 @@ mod suite;
 use std::process::ExitCode;
 
 use clap::Parser;
+
+/// Identifies the sources of this binary. See `build.rs`.
+const BUILD_ID: &str = env!("FLEETCHECK_BUILD_ID");
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;

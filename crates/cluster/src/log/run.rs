@@ -62,6 +62,12 @@ pub struct Run {
     /// The states of each complete level.
     pub ledger: Vec<Tally>,
     pub outcome: Option<Outcome>,
+    /// The build that computed `ledger`.
+    #[serde(default)]
+    pub build_id: String,
+    /// When the first epoch started, on the leader's clock.
+    #[serde(default)]
+    pub started_at_ms: Option<u64>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -107,6 +113,8 @@ impl Run {
             members: Vec::new(),
             ledger: Vec::new(),
             outcome: None,
+            build_id: String::new(),
+            started_at_ms: None,
         }
     }
 

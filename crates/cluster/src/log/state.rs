@@ -11,13 +11,18 @@ use super::{Outcome, Run, Submission};
 use crate::{NodeId, RunId};
 
 /// The limit on runs that are queued or running.
-pub const MAX_QUEUE_LENGTH: usize = 256;
+pub const MAX_QUEUE_LENGTH: usize = 4096;
 /// The limit on the total model text of those runs. Every node holds them in memory.
 pub const MAX_QUEUE_MIB: usize = 64;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Command {
-    Submit(Arc<Submission>),
+    Submit {
+        submission: Arc<Submission>,
+        /// In the command, so that a change of the limit never changes how a log replays.
+        #[serde(default = "get_version_1_queue_length")]
+        max_queue_length: usize,
+    },
     Cancel {
         run: RunId,
     },
@@ -26,6 +31,11 @@ pub enum Command {
         run: RunId,
         epoch: u64,
         members: Vec<NodeId>,
+        /// The build of the members. The ledger of another build is discarded.
+        #[serde(default)]
+        build_id: String,
+        #[serde(default)]
+        started_at_ms: Option<u64>,
     },
     /// Levels that the ledger already has must be equal; otherwise the run ends with an error.
     AppendLedger {
@@ -39,6 +49,19 @@ pub enum Command {
         epoch: u64,
         outcome: Outcome,
     },
+}
+
+fn get_version_1_queue_length() -> usize {
+    256
+}
+
+impl Command {
+    pub fn create_submit(submission: Submission) -> Self {
+        Self::Submit {
+            submission: Arc::new(submission),
+            max_queue_length: MAX_QUEUE_LENGTH,
+        }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
@@ -87,16 +110,25 @@ impl LogState {
     /// Applies `command`. A rejected command changes nothing.
     pub fn apply_command(&mut self, command: Command) -> Result<Effect, Rejection> {
         let (run_id, outcome) = match command {
-            Command::Submit(submission) => (self.enqueue_run(submission)?, None),
+            Command::Submit {
+                submission,
+                max_queue_length,
+            } => (self.enqueue_run(submission, max_queue_length)?, None),
             Command::Cancel { run } => (run, Some(Outcome::Cancelled)),
             Command::StartEpoch {
                 run,
                 epoch,
                 members,
+                build_id,
+                started_at_ms,
             } => {
                 let active_run = self.get_fenced_run(run, epoch, u64::gt)?;
                 active_run.epoch = epoch;
                 active_run.members = members;
+                active_run.started_at_ms = active_run.started_at_ms.or(started_at_ms);
+                if active_run.build_id != build_id {
+                    (active_run.build_id, active_run.ledger) = (build_id, Vec::new());
+                }
                 (run, None)
             }
             Command::AppendLedger { run, epoch, update } => {
@@ -129,13 +161,17 @@ impl LogState {
         })
     }
 
-    fn enqueue_run(&mut self, submission: Arc<Submission>) -> Result<RunId, Rejection> {
+    fn enqueue_run(
+        &mut self,
+        submission: Arc<Submission>,
+        max_queue_length: usize,
+    ) -> Result<RunId, Rejection> {
         let queued = self.queue.iter().map(|run| &run.submission);
         let model_bytes: usize = queued
             .chain([&submission])
             .flat_map(|submission| submission.spec.list_texts().map(str::len))
             .sum();
-        if self.queue.len() >= MAX_QUEUE_LENGTH || model_bytes > MAX_QUEUE_MIB << 20 {
+        if self.queue.len() >= max_queue_length || model_bytes > MAX_QUEUE_MIB << 20 {
             return Err(Rejection::QueueFull);
         }
         self.last_run_id += 1;
@@ -196,7 +232,7 @@ mod tests {
 
     fn submit_run(state: &mut LogState) -> Result<Effect, Rejection> {
         let submission = Submission::new(RunSpec::new("model.m", ""));
-        state.apply_command(Command::Submit(Arc::new(submission)))
+        state.apply_command(Command::create_submit(submission))
     }
 
     fn start_epoch(run: RunId, epoch: u64) -> Command {
@@ -204,6 +240,8 @@ mod tests {
             run,
             epoch,
             members: vec![3],
+            build_id: String::new(),
+            started_at_ms: None,
         }
     }
 
@@ -282,6 +320,19 @@ mod tests {
         assert!(state.apply_command(start_epoch(1, 5)).is_err());
         assert!(state.apply_command(append_levels(5, 0, &[1])).is_err());
         state.apply_command(start_epoch(1, 6)).unwrap();
+    }
+
+    #[test]
+    fn an_epoch_of_another_build_discards_the_ledger() {
+        let mut state = create_state();
+        state.apply_command(start_epoch(1, 6)).unwrap();
+        assert_eq!(state.queue[0].ledger.len(), 2);
+        let mut command = start_epoch(1, 7);
+        if let Command::StartEpoch { build_id, .. } = &mut command {
+            *build_id = "fixed".to_owned();
+        }
+        state.apply_command(command).unwrap();
+        assert_eq!(state.queue[0].ledger, []);
     }
 
     #[test]

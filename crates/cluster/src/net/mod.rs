@@ -1,11 +1,13 @@
 //! Mutually authenticated, encrypted connections between nodes and clients.
 
+mod builds;
 mod duplex;
 mod frames;
 mod tls;
 
 use tokio::io::{AsyncRead, AsyncWrite};
 
+pub use builds::BuildCheck;
 pub use duplex::{MessageQueue, MessageSender, create_message_queue};
 pub use frames::{FrameReader, FrameWriter, split_into_frames};
 pub use tls::{Acceptor, Network, Principal, generate_credentials, list_credential_paths};

@@ -20,7 +20,7 @@ use rustls::{ClientConfig, RootCertStore, ServerConfig};
 use tokio::net::TcpStream;
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 
-use super::{Service, Stream};
+use super::{BuildCheck, Service, Stream};
 use crate::config::write_file_atomically;
 
 const AUTHORITY_FILE_NAME: &str = "ca.pem";
@@ -54,9 +54,10 @@ impl Principal {
     }
 }
 
-/// Returns the ALPN name of `service`. It holds the version, so different versions never connect.
+/// Returns the ALPN name of `service`. Its number changes with the messages of clients, which may
+/// be of any build.
 fn get_protocol_name(service: Service) -> Vec<u8> {
-    format!("fleetcheck/{}/{service:?}", fleetcheck_job::CHECKER_VERSION).into_bytes()
+    format!("fleetcheck/2/{service:?}").into_bytes()
 }
 
 /// rcgen's default is P-384, for which ring has no assembly code. A handshake then costs milliseconds.
@@ -132,6 +133,8 @@ fn read_pem<T: PemObject>(path: &Path) -> Result<T> {
 #[derive(Clone)]
 pub struct Network {
     connector: TlsConnector,
+    /// A node must set this. A client does not use it.
+    pub builds: Arc<BuildCheck>,
 }
 
 impl Network {
@@ -144,7 +147,10 @@ impl Network {
             .with_client_auth_cert(vec![credential.certificate], credential.key)?;
         config.resumption = rustls::client::Resumption::disabled();
         let connector = TlsConnector::from(Arc::new(config));
-        Ok(Self { connector })
+        Ok(Self {
+            connector,
+            builds: Arc::default(),
+        })
     }
 
     /// Connects to `service` at `address`. The caller sets the timeout.
@@ -154,19 +160,35 @@ impl Network {
         let name =
             ServerName::try_from(Principal::Node.get_dns_name()).map_err(io::Error::other)?;
         let connector = self.connector.with_alpn(vec![get_protocol_name(service)]);
-        Ok(Box::new(connector.connect(name, socket).await?))
+        let stream = connector.connect(name, socket).await;
+        let mut stream: Stream = Box::new(stream.map_err(|error| {
+            if !is_protocol_mismatch(&error) {
+                return error;
+            }
+            (self.builds).record_mismatch(address, "another version of fleetcheck".to_owned())
+        })?);
+        if service != Service::Client {
+            self.builds.compare_builds(&mut stream, address).await?;
+        }
+        Ok(stream)
     }
+}
+
+fn is_protocol_mismatch(error: &io::Error) -> bool {
+    let expected = rustls::Error::AlertReceived(rustls::AlertDescription::NoApplicationProtocol);
+    error.get_ref().and_then(|error| error.downcast_ref()) == Some(&expected)
 }
 
 /// Authenticates incoming connections.
 pub struct Acceptor {
     acceptor: TlsAcceptor,
     node_certificate: CertificateDer<'static>,
+    builds: Arc<BuildCheck>,
 }
 
 impl Acceptor {
     /// Uses the node credential in `directory`.
-    pub fn load(directory: &Path) -> Result<Self> {
+    pub fn load(directory: &Path, builds: Arc<BuildCheck>) -> Result<Self> {
         let credential = Credential::load(directory, Principal::Node)?;
         let verifier =
             WebPkiClientVerifier::builder_with_provider(credential.roots, create_provider())
@@ -180,12 +202,14 @@ impl Acceptor {
         Ok(Self {
             acceptor: TlsAcceptor::from(Arc::new(config)),
             node_certificate: credential.certificate,
+            builds,
         })
     }
 
     /// Completes the handshake on `socket`. The caller sets the timeout.
     pub async fn accept_connection(&self, socket: TcpStream) -> io::Result<(Service, Stream)> {
         socket.set_nodelay(true)?;
+        let peer = socket.peer_addr()?.ip().to_string();
         let stream = self.acceptor.accept(socket).await?;
         let session = stream.get_ref().1;
         let is_node =
@@ -195,6 +219,12 @@ impl Acceptor {
             .find(|&service| session.alpn_protocol() == Some(&get_protocol_name(service)))
             .filter(|&service| is_node || service == Service::Client)
             .ok_or(io::ErrorKind::PermissionDenied)?;
-        Ok((service, Box::new(stream)))
+        let mut stream: Stream = Box::new(stream);
+        if service != Service::Client {
+            self.builds
+                .compare_builds(&mut stream, &format!("a node at {peer}"))
+                .await?;
+        }
+        Ok((service, stream))
     }
 }

@@ -104,11 +104,13 @@ fn create_append(submission: Arc<Submission>) -> CallFrame {
     };
     let outcome = Outcome::Result(Arc::new(result));
     let commands = [
-        Command::Submit(submission),
+        Command::create_submit(Arc::unwrap_or_clone(submission)),
         Command::StartEpoch {
             run,
             epoch,
             members,
+            build_id: String::new(),
+            started_at_ms: None,
         },
         Command::AppendLedger { run, epoch, update },
         Command::FinishRun {

@@ -44,6 +44,7 @@ impl Member {
                 is_caught_up: is_confirmed
                     && matched.is_some_and(|id| id.index + MAX_LAG >= committed_index),
                 silence,
+                other_build: self.builds.find_mismatch(&node.address),
             }
         };
         let nodes = metrics.membership_config.membership().nodes();
@@ -145,6 +146,7 @@ mod tests {
                 is_up,
                 is_caught_up: is_up,
                 silence: is_up.then_some(Duration::ZERO),
+                other_build: None,
             })
             .collect();
         let members: Vec<_> = members.iter().collect();

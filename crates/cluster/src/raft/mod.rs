@@ -47,7 +47,7 @@ use self::transport::Transport;
 use self::types::{LogId, Payload, Raft, StoredMembership};
 use crate::config::{ClusterConfig, NodeConfig};
 use crate::log::{Command, Leader, LogState, ProposeError};
-use crate::net::Network;
+use crate::net::{BuildCheck, Network};
 use crate::store::Store;
 use crate::{Generation, NodeId, RunId};
 
@@ -78,6 +78,7 @@ fn create_raft_config(timing: &Timing) -> Result<openraft::Config> {
 pub struct Member {
     node_id: NodeId,
     config: ClusterConfig,
+    builds: Arc<BuildCheck>,
     timing: Arc<Timing>,
     raft: Raft,
     disk: Disk,
@@ -106,6 +107,7 @@ impl Member {
         let nodes_per_core = local_nodes.count() / fleetcheck_job::get_default_thread_count();
         let timing = Arc::new(Timing::new(config.nodes.len(), nodes_per_core));
         let disk = Disk::start(store)?;
+        let builds = network.builds.clone();
         let transport = Arc::new(Transport {
             own_address: config.nodes[node_id as usize].address.clone(),
             router: Router::start(Links::new(network)),
@@ -134,6 +136,7 @@ impl Member {
         Ok(Arc::new(Self {
             node_id,
             config,
+            builds,
             raft,
             disk,
             transport,
@@ -166,6 +169,10 @@ impl Member {
     /// Calls `read` on this thread. An error stops the node.
     pub fn read_store<T>(&self, read: impl FnOnce(&Store) -> Result<T>) -> io::Result<T> {
         read(&self.disk.store).map_err(|error| self.disk.report_failure(error))
+    }
+
+    pub fn get_build_id(&self) -> &str {
+        self.builds.get_build_id()
     }
 
     pub fn get_cluster_config(&self) -> &ClusterConfig {

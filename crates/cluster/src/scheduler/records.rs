@@ -34,7 +34,7 @@ pub(crate) fn convert_job_error(error: JobError) -> message::Outcome {
 
 /// Reuses the encoded specification of `previous` if it is a record of the same run and the run
 /// has not restarted.
-pub(super) fn create_record(run: &Run, previous: Option<&RunRecord>) -> RunRecord {
+pub(super) fn create_record(run: &Run, previous: Option<&RunRecord>, build_id: &str) -> RunRecord {
     let previous =
         previous.filter(|previous| previous.run == run.id && run.undecided_epoch.is_none());
     let spec = &run.submission.spec;
@@ -44,11 +44,15 @@ pub(super) fn create_record(run: &Run, previous: Option<&RunRecord>) -> RunRecor
         options: run.submission.options,
         epoch: run.epoch,
         members: run.members.clone(),
-        ledger: run.ledger.clone(),
+        ledger: if run.build_id == build_id {
+            run.ledger.clone()
+        } else {
+            Vec::new()
+        },
     }
 }
 
-pub(super) fn create_command(proposal: Proposal, state: &LogState) -> Command {
+pub(super) fn create_command(proposal: Proposal, state: &LogState, build_id: &str) -> Command {
     match proposal {
         Proposal::StartEpoch {
             run_epoch: RunEpoch { run, epoch },
@@ -57,6 +61,8 @@ pub(super) fn create_command(proposal: Proposal, state: &LogState) -> Command {
             run,
             epoch,
             members,
+            build_id: build_id.to_owned(),
+            started_at_ms: Some(get_unix_time_ms()),
         },
         Proposal::AppendLedger {
             run_epoch: RunEpoch { run, epoch },

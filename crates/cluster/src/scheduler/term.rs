@@ -50,7 +50,7 @@ impl Term {
             .watch_state()
             .borrow()
             .get_active_run()
-            .map(|run| create_record(run, None));
+            .map(|run| create_record(run, None, log.get_build_id()));
         let state = State {
             machine: protocol::Scheduler::new(Duration::ZERO, term, record),
             clock: StallFreeClock::default(),
@@ -91,7 +91,7 @@ impl Term {
                 _ = ticks.tick() => self.handle_input(|state, now| state.machine.handle_tick(now)),
                 Ok(()) = log_states.changed() => {
                     let log_state = log_states.borrow_and_update().clone();
-                    record = log_state.get_active_run().map(|run| create_record(run, record.as_ref()));
+                    record = log_state.get_active_run().map(|run| create_record(run, record.as_ref(), self.log.get_build_id()));
                     self.handle_input(|state, now| state.machine.handle_log_change(now, record.clone()));
                 }
                 Ok(()) = leaders.changed() => {
@@ -204,7 +204,7 @@ impl Term {
         let task = tokio::spawn(async move {
             let log_state = log.watch_state().borrow().clone();
             let result = log
-                .propose_command(create_command(proposal, &log_state))
+                .propose_command(create_command(proposal, &log_state, log.get_build_id()))
                 .await;
             tracing::debug!(?result, "proposed a command");
         });

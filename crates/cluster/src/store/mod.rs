@@ -1,25 +1,27 @@
 //! A node's database: the entries of the log, its latest snapshot and the runs that have ended.
 
+mod row;
 mod runs;
+mod tables;
+mod version1;
 
 use std::fs::File;
 use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
 use redb::{
-    Database, Durability, ReadTransaction, ReadableDatabase, ReadableTable, TableDefinition,
-    WriteTransaction,
+    Database, Durability, ReadTransaction, ReadableDatabase, ReadableTable, WriteTransaction,
 };
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-const FORMAT_VERSION: u32 = 1;
-const CACHE_BYTES: usize = 1 << 20;
+use self::row::{decode_postcard_row, encode_postcard_row};
+pub use self::row::{decode_row, encode_row};
+pub use self::tables::ENTRIES;
+use self::tables::RECORDS;
 
-/// Single values by name.
-const RECORDS: TableDefinition<&str, &[u8]> = TableDefinition::new("records");
-/// Log entries by index.
-pub const ENTRIES: TableDefinition<u64, &[u8]> = TableDefinition::new("entries");
+const FORMAT_VERSION: u32 = 2;
+const CACHE_BYTES: usize = 1 << 20;
 
 pub struct Store {
     database: Database,
@@ -44,10 +46,9 @@ impl Store {
         let database = create_builder().create(file.path())?;
         let store = Self { database };
         store.write(Durability::Immediate, |transaction| {
-            transaction.open_table(ENTRIES)?;
-            runs::create_tables(transaction)?;
-            write_record(transaction, "version", &FORMAT_VERSION)?;
-            write_record(transaction, "owner", &owner)
+            tables::create_tables(transaction)?;
+            write_header(transaction, "version", &FORMAT_VERSION)?;
+            write_header(transaction, "owner", &owner)
         })?;
         file.persist_noclobber(path)?;
         File::open(directory)?.sync_all()?;
@@ -59,17 +60,29 @@ impl Store {
         let store = Self { database };
         // After a process crash, the page cache can hold a commit that the disk lacks.
         File::open(path)?.sync_data()?;
-        let version: u32 = store.read_record("version")?.unwrap_or_default();
+        let version: u32 = store.read_header("version")?;
         ensure!(
-            version == FORMAT_VERSION,
-            "it has format version {version}, but this checker reads only version {FORMAT_VERSION}"
+            (1..=FORMAT_VERSION).contains(&version),
+            "it has format version {version}, but this checker reads only versions 1 to {FORMAT_VERSION}"
         );
-        let actual_owner: String = store.read_record("owner")?.unwrap_or_default();
+        let actual_owner: String = store.read_header("owner")?;
         ensure!(
             actual_owner == owner,
             "it belongs to {actual_owner}, not to {owner}"
         );
+        if version == 1 {
+            store.write(Durability::Immediate, |transaction| {
+                version1::migrate_rows(transaction)?;
+                write_header(transaction, "version", &FORMAT_VERSION)
+            })?;
+        }
         Ok(store)
+    }
+
+    fn read_header<T: DeserializeOwned>(&self, name: &str) -> Result<T> {
+        let table = self.begin_read()?.open_table(RECORDS)?;
+        let row = table.get(name)?;
+        decode_postcard_row(row.with_context(|| format!("it has no {name}"))?.value())
     }
 
     pub fn begin_read(&self) -> Result<ReadTransaction> {
@@ -103,18 +116,10 @@ fn create_builder() -> redb::Builder {
     builder
 }
 
-/// Appends a checksum, because redb verifies its own only when it opens the file.
-pub fn encode_row(value: &impl Serialize) -> Result<Vec<u8>> {
-    let mut row = postcard::to_stdvec(value)?;
-    row.extend(crc32fast::hash(&row).to_le_bytes());
-    Ok(row)
-}
-
-pub fn decode_row<T: DeserializeOwned>(row: &[u8]) -> Result<T> {
-    let (bytes, _) = (row.split_last_chunk())
-        .filter(|(bytes, checksum)| crc32fast::hash(bytes).to_le_bytes() == **checksum)
-        .context("a record fails its checksum")?;
-    Ok(postcard::from_bytes(bytes)?)
+fn write_header(transaction: &WriteTransaction, name: &str, value: &impl Serialize) -> Result<()> {
+    let mut table = transaction.open_table(RECORDS)?;
+    table.insert(name, encode_postcard_row(value)?.as_slice())?;
+    Ok(())
 }
 
 pub fn write_record(
@@ -151,7 +156,7 @@ mod tests {
         Store::open(&path, "node 1")
             .unwrap()
             .write(Durability::Immediate, |transaction| {
-                write_record(transaction, "value", &VALUE)
+                write_header(transaction, "value", &VALUE)
             })
             .unwrap();
         let mut bytes = std::fs::read(&path).unwrap();
@@ -181,7 +186,7 @@ mod tests {
         Store::open(&path, "node 1")
             .unwrap()
             .write(Durability::Immediate, |transaction| {
-                write_record(transaction, "version", &99u32)
+                write_header(transaction, "version", &99u32)
             })
             .unwrap();
         assert!(get_open_error(&path, "node 1").contains("format version 99"));

@@ -6,24 +6,13 @@
 use std::ops::RangeInclusive;
 
 use anyhow::{Context, Result};
-use redb::{Durability, ReadableTable, TableDefinition, WriteTransaction};
+use redb::{Durability, ReadableMultimapTable, ReadableTable};
 use serde::de::DeserializeOwned;
 
+use super::tables::{KEYS, RUNS, SUMMARIES};
 use super::{Store, decode_row, encode_row};
 use crate::RunId;
 use crate::log::{Command, LogState, Rejection, Run, RunSummary};
-
-const RUNS: TableDefinition<RunId, &[u8]> = TableDefinition::new("runs");
-const SUMMARIES: TableDefinition<RunId, &[u8]> = TableDefinition::new("summaries");
-/// Run ids by submission key.
-const KEYS: TableDefinition<&str, RunId> = TableDefinition::new("keys");
-
-pub(super) fn create_tables(transaction: &WriteTransaction) -> Result<()> {
-    transaction.open_table(RUNS)?;
-    transaction.open_table(SUMMARIES)?;
-    transaction.open_table(KEYS)?;
-    Ok(())
-}
 
 fn decode_run_row<T: DeserializeOwned>(id: RunId, row: &[u8]) -> Result<T> {
     decode_row(row).with_context(|| format!("cannot read run {id}"))
@@ -40,7 +29,7 @@ impl Store {
                 transaction
                     .open_table(SUMMARIES)?
                     .insert(run.id, &*summary)?;
-                transaction.open_table(KEYS)?.insert(key, run.id)?;
+                transaction.open_multimap_table(KEYS)?.insert(key, run.id)?;
             }
             Ok(())
         })
@@ -90,9 +79,12 @@ impl Store {
         if let Some(run) = state.queue.iter().find(|run| run.submission.key == key) {
             return Ok(Some(run.clone()));
         }
-        let table = self.begin_read()?.open_table(KEYS)?;
-        let id = table.get(key)?.map(|row| row.value());
-        id.map_or(Ok(None), |id| self.find_run(state, id))
+        for id in self.begin_read()?.open_multimap_table(KEYS)?.get(key)? {
+            if let Some(run) = self.find_run(state, id?.value())? {
+                return Ok(Some(run));
+            }
+        }
+        Ok(None)
     }
 
     /// Applies `command` to `state`, deduplicates submissions and stores a run that ends.
@@ -101,7 +93,7 @@ impl Store {
         state: &mut LogState,
         command: Command,
     ) -> Result<Result<RunId, Rejection>> {
-        if let Command::Submit(submission) = &command
+        if let Command::Submit { submission, .. } = &command
             && let Some(run) = self.find_run_by_key(state, &submission.key)?
         {
             let is_retry = run.submission.spec.is_same_request(&submission.spec);
@@ -123,8 +115,6 @@ impl Store {
 
 #[cfg(test)]
 mod tests {
-    use std::sync::Arc;
-
     use fleetcheck_job::RunSpec;
 
     use super::*;
@@ -134,7 +124,7 @@ mod tests {
     fn a_replay_ignores_the_rows_that_it_has_not_reached() {
         let directory = tempfile::tempdir().unwrap();
         let store = Store::open(&directory.path().join("log.redb"), "test").unwrap();
-        let submit = Command::Submit(Arc::new(Submission::new(RunSpec::new("model.m", ""))));
+        let submit = Command::create_submit(Submission::new(RunSpec::new("model.m", "")));
         let commands = [
             submit.clone(),
             submit.clone(),

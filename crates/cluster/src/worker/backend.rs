@@ -43,7 +43,7 @@ impl Backend for EngineBackend {
                 .options
                 .memory_limit
                 .unwrap_or(self.context.memory_limit),
-            identity: spec.compute_identity(&name),
+            identity: spec.compute_identity(&format!("{name} {}", self.context.log.get_build_id())),
             directory: Some(self.context.segment_directory.join(name)),
         };
         let node = Node::new(job.get_problem(), resources)?;

@@ -3,9 +3,11 @@
 use std::net::TcpListener;
 use std::path::Path;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use clap::Args;
-use fleetcheck_cluster::config::{CLUSTER_FILE_NAME, ClusterConfig, NodeConfig, Role, VoterPolicy};
+use fleetcheck_cluster::config::{
+    CLUSTER_FILE_NAME, ClusterConfig, NodeConfig, Role, VoterPolicy, validate_address,
+};
 use fleetcheck_cluster::launcher::{DEFAULT_COORDINATOR_COUNT, list_roles};
 
 use crate::arguments::load_config;
@@ -75,9 +77,23 @@ pub fn create_cluster(
 
 fn read_hosts(path: &Path, coordinator_count: usize) -> Result<Vec<String>> {
     let text = read_text_file(path)?;
-    let lines = text.lines().filter_map(|line| line.split('#').next());
-    let hosts = lines.flat_map(str::split_whitespace);
-    let addresses: Vec<String> = hosts.map(add_default_port).collect();
+    let mut addresses = Vec::new();
+    for (line, number) in text.lines().zip(1..) {
+        let host = line.split('#').next().unwrap_or_default().trim();
+        if host.is_empty() {
+            continue;
+        }
+        let address = add_default_port(host);
+        let location = format!("{}:{number}", path.display());
+        validate_address(&address).with_context(|| {
+            format!("{location}: expected one HOST or HOST:PORT, found {host:?}")
+        })?;
+        ensure!(
+            !addresses.contains(&address),
+            "{location}: {address} is listed twice"
+        );
+        addresses.push(address);
+    }
     ensure!(
         addresses.len() > coordinator_count,
         "{} lists {} hosts, but {coordinator_count} coordinators and a worker need more",

@@ -27,6 +27,7 @@ use crate::exit::ExitStatus;
 #[command(
     name = "fleetcheck",
     version,
+    long_version = concat!(env!("CARGO_PKG_VERSION"), "\nbuild ", env!("FLEETCHECK_BUILD_ID")),
     after_help = "\
 Examples:
   fleetcheck init

@@ -89,6 +89,14 @@ pub fn format_cluster_status(status: &ClusterStatus) -> String {
         count(|member| member.is_up && member.is_voter),
         count(|member| member.is_voter),
     )];
+    sections.extend(members.iter().filter_map(|member| {
+        Some(format!(
+            "node {} is refused: it runs {}, but the leader runs build {}",
+            member.node_id,
+            member.other_build.as_ref()?,
+            status.build_id
+        ))
+    }));
     if !status.queue.is_empty() {
         sections.push(format_run_table(&status.queue));
     }

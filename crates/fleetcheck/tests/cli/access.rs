@@ -1,6 +1,8 @@
 //! Authentication, and input that must close only its own connection.
 
-use fleetcheck_cluster::net::{Network, Principal, Service, Stream};
+use std::sync::Arc;
+
+use fleetcheck_cluster::net::{BuildCheck, Network, Principal, Service, Stream};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
 use crate::local_cluster::TestCluster;
@@ -42,7 +44,11 @@ fn the_credential_of_another_cluster_is_refused() {
 async fn invalid_frames_close_only_their_connection() {
     let sandbox = Sandbox::new(COUNTER);
     let cluster = TestCluster::start(&sandbox, 1);
-    let load = |principal| Network::load(&sandbox.get_path("cluster"), principal).unwrap();
+    let load = |principal| {
+        let mut network = Network::load(&sandbox.get_path("cluster"), principal).unwrap();
+        network.builds = Arc::new(BuildCheck::new(env!("FLEETCHECK_BUILD_ID")));
+        network
+    };
     let (node_network, client_network) = (load(Principal::Node), load(Principal::Client));
     let oversized: &[u8] = &[0xff; 4];
     let malformed: &[u8] = &[0, 0, 0, 3, 0xff, 0xff, 0xff];
@@ -60,10 +66,9 @@ async fn invalid_frames_close_only_their_connection() {
     }
 
     // The log answers a valid frame only for the node credential.
-    let connect =
-        async |network: &Network| network.connect(coordinator, Service::Log).await.unwrap();
-    assert_closed(connect(&client_network).await, &SURVEY_FRAME).await;
-    let mut stream = connect(&node_network).await;
+    let connect = async |network: &Network| network.connect(coordinator, Service::Log).await;
+    assert!(connect(&client_network).await.is_err());
+    let mut stream = connect(&node_network).await.unwrap();
     stream.write_all(&SURVEY_FRAME).await.unwrap();
     stream.flush().await.unwrap();
     assert!(stream.read_u32().await.unwrap() > 0);

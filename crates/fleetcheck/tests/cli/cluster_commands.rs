@@ -46,12 +46,13 @@ fn init_reads_a_hosts_file_and_never_overwrites_a_cluster() {
 fn invalid_clusters_and_nodes_are_refused_with_their_cause() {
     let sandbox = Sandbox::new("");
     sandbox.run_command("cluster init cluster --workers 2", 0);
-    sandbox.write_file("twice.txt", "a b c a");
+    sandbox.write_file("twice.txt", "a\nb\nc\na");
+    sandbox.write_file("few.txt", "a\nb\nc\nd");
     sandbox.write_file("future.toml", "version = 2");
     for (command, cause) in [
         ("cluster init new --hosts twice.txt", "listed twice"),
         (
-            "cluster init new --hosts twice.txt --coordinators 4",
+            "cluster init new --hosts few.txt --coordinators 4",
             "lists 4 hosts",
         ),
         (
@@ -139,4 +140,54 @@ fn elapsed_time_includes_a_restart_of_every_node() {
     let result = TestCluster::start(&sandbox, 1).wait_for_result(run, 0);
     let elapsed_seconds = result["elapsed_seconds"].as_f64().unwrap();
     assert!(elapsed_seconds >= lower_bound, "{elapsed_seconds}");
+}
+
+#[test]
+fn init_refuses_a_line_that_is_not_one_address() {
+    let sandbox = Sandbox::new("");
+    for line in [
+        "b.example 7401",
+        "b.example,c.example",
+        "7401",
+        "::1",
+        "b:0",
+        "b:",
+        "http://b:1",
+        "10.0.0.256",
+        "a.example",
+    ] {
+        sandbox.write_file("hosts.txt", format!("a.example\n\n{line}\nc.example\n"));
+        let output =
+            sandbox.run_command("cluster init fleet --hosts hosts.txt --coordinators 1", 2);
+        assert_contains(&output.stderr, "hosts.txt:3: ");
+        assert!(!sandbox.get_path("fleet").exists());
+    }
+}
+
+#[test]
+fn no_line_end_hides_the_text_after_a_comment() {
+    for line_end in ["\r", "\r\n", "\u{85}", "\u{2028}", "\u{2029}"] {
+        let model = format!("{COUNTER}-- comment{line_end}invariant \"fails\" count < 2;");
+        let sandbox = Sandbox::new(model);
+        sandbox.check_model("", 1);
+
+        let suite = "version = 1 # comment\n[[run]]\nname = 'a'\nmodel = 'model.m'\nverdict = 'violation' # comment\nlength = 99";
+        sandbox.write_file("suite.toml", suite.replace('\n', line_end));
+        sandbox.run_command("suite suite.toml", 1);
+
+        sandbox.write_file(
+            "hosts.txt",
+            "a # comment\nb # comment\nc".replace('\n', line_end),
+        );
+        sandbox.run_command("cluster init fleet --hosts hosts.txt --coordinators 1", 0);
+        let config = format!("# comment\n{}", sandbox.read_file("fleet/cluster.toml"));
+        sandbox.write_file("fleet/cluster.toml", config.replace('\n', line_end));
+        assert_eq!(
+            ClusterConfig::load(&sandbox.get_path("fleet"))
+                .unwrap()
+                .nodes
+                .len(),
+            3
+        );
+    }
 }

@@ -2,7 +2,9 @@
 
 mod access;
 mod browser;
+mod builds;
 mod cluster_commands;
+mod compatibility;
 mod counterexamples;
 mod dashboard;
 mod distributed_results;

@@ -2,6 +2,7 @@
 
 use std::process::Stdio;
 
+use crate::local_cluster::TestCluster;
 use crate::support::{COUNTER, Sandbox, assert_contains};
 
 const SUITE: &str = r#"
@@ -65,7 +66,7 @@ fn output_cannot_replace_the_local_log() {
     // The log does not exist in the first iteration.
     for expected_run_count in 1..=2 {
         let output = sandbox.run_command("check model.m --report data/runs.redb", 2);
-        assert_contains(&output.stderr, "an input");
+        assert_contains(&output.stderr, "keeps a log");
         sandbox.check_model("", 0);
         let runs = sandbox.run_command("runs --json", 0).parse_json();
         assert_eq!(runs.as_array().unwrap().len(), expected_run_count);
@@ -73,19 +74,58 @@ fn output_cannot_replace_the_local_log() {
 }
 
 #[test]
-fn output_cannot_replace_the_cluster_file_or_a_credential() {
+fn output_cannot_replace_a_kept_file_of_any_directory() {
     let sandbox = Sandbox::new(COUNTER);
-    sandbox.write_file("result.json", sandbox.check_model("", 0).to_string());
-    sandbox.run_command("cluster init fleet", 0);
-    for name in ["cluster.toml", "ca.pem", "node.pem", "client.pem"] {
-        let path = format!("fleet/{name}");
-        let expected_content = sandbox.read_file(&path);
-        for cluster in ["fleet", "fleet/cluster.toml"] {
-            let arguments = format!("report result.json --cluster {cluster} --report {path}");
-            assert_contains(&sandbox.run_command(&arguments, 2).stderr, "an input");
-            assert_eq!(sandbox.read_file(&path), expected_content);
+    sandbox.write_file("suite.toml", SUITE);
+    sandbox.write_file(
+        "result.json",
+        sandbox.check_model("--data-dir other", 0).to_string(),
+    );
+    // The nodes end with the cluster, so that their files no longer change.
+    drop(TestCluster::start(&sandbox, 1));
+    let segment = "other/segments/0123456789abcdef01234567-0/engine/manifest";
+    std::fs::create_dir_all(sandbox.get_path(segment).parent().unwrap()).unwrap();
+    sandbox.write_file(segment, "levels");
+    let paths = [
+        "cluster/cluster.toml",
+        "cluster/ca.pem",
+        "cluster/node.pem",
+        "cluster/client.pem",
+        "cluster/nodes.json",
+        "cluster/node-1/log.redb",
+        "cluster/node-1/node.log",
+        "other/runs.redb",
+        "other/runs.lock",
+        segment,
+    ];
+    for (index, path) in paths.into_iter().enumerate() {
+        let link = format!("link-{index}");
+        std::os::unix::fs::symlink(path, sandbox.get_path(&link)).unwrap();
+        for command in [
+            "check model.m --report",
+            "report result.json --itf-out",
+            "suite suite.toml --junit",
+        ] {
+            for output in [path, &link] {
+                let output = sandbox.run_command(&format!("{command} {output}"), 2);
+                assert_contains(&output.stderr, "fleetcheck keeps");
+            }
         }
+        assert!(
+            !std::fs::read(sandbox.get_path(path))
+                .unwrap()
+                .starts_with(b"<")
+        );
     }
+    for path in [
+        "cluster/cluster.toml",
+        "cluster/node.pem",
+        "other/runs.redb",
+    ] {
+        std::fs::copy(sandbox.get_path(path), sandbox.get_path("backup")).unwrap();
+        sandbox.run_command("report result.json --report backup", 2);
+    }
+    sandbox.run_command("report 1 --data-dir other --report other/run.html", 0);
 }
 
 #[test]

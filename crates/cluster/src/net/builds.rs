@@ -1,0 +1,60 @@
+//! Keeps nodes of different builds apart. One build may have a defect that another has fixed, and
+//! their messages need not have the same encoding.
+
+use std::collections::HashMap;
+use std::io;
+
+use parking_lot::Mutex;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+
+use super::Stream;
+
+/// The build of this process, and the peers whose last handshake showed another.
+#[derive(Default)]
+pub struct BuildCheck {
+    build_id: String,
+    /// The build of each such peer, by address.
+    mismatches: Mutex<HashMap<String, String>>,
+}
+
+impl BuildCheck {
+    pub fn new(build_id: &str) -> Self {
+        Self {
+            build_id: build_id.to_owned(),
+            ..Self::default()
+        }
+    }
+
+    /// Sends this build's id and reads the peer's. Fails if they differ.
+    pub(super) async fn compare_builds(&self, stream: &mut Stream, peer: &str) -> io::Result<()> {
+        let id = self.build_id.as_bytes();
+        stream.write_all(&[&[id.len() as u8], id].concat()).await?;
+        stream.flush().await?;
+        let mut peer_id = vec![0; stream.read_u8().await?.into()];
+        stream.read_exact(&mut peer_id).await?;
+        if peer_id != id {
+            let build = format!("build {}", peer_id.escape_ascii());
+            return Err(self.record_mismatch(peer, build));
+        }
+        self.mismatches.lock().remove(peer);
+        Ok(())
+    }
+
+    pub(super) fn record_mismatch(&self, peer: &str, build: String) -> io::Error {
+        let previous = self.mismatches.lock().insert(peer.into(), build.clone());
+        let own = &self.build_id;
+        if previous.as_ref() != Some(&build) && !own.is_empty() {
+            tracing::warn!("refused {peer}: it runs {build}, but this node runs build {own}");
+        }
+        io::Error::other(format!("it runs {build}"))
+    }
+
+    pub fn get_build_id(&self) -> &str {
+        &self.build_id
+    }
+
+    /// Describes the build of the node at `address`, if that is not this one.
+    pub fn find_mismatch(&self, address: &str) -> Option<String> {
+        self.mismatches.lock().get(address).cloned()
+    }
+}

@@ -1,0 +1,49 @@
+//! Nodes of different builds do not form one cluster.
+
+use std::os::unix::fs::PermissionsExt;
+use std::process::Command;
+
+use crate::local_cluster::{CLUSTER, TestCluster};
+use crate::support::{COUNTER, ChildGuard, Sandbox, assert_contains, wait_until};
+
+const OTHER_BUILD_ID: &str = "0123456789abcdef";
+
+/// Copies the binary to `other-build`, with another build id.
+fn create_other_build(sandbox: &Sandbox) {
+    let mut bytes = std::fs::read(env!("CARGO_BIN_EXE_fleetcheck")).unwrap();
+    let own_id = env!("FLEETCHECK_BUILD_ID");
+    for offset in Vec::from_iter(memchr::memmem::find_iter(&bytes, own_id)) {
+        bytes[offset..][..own_id.len()].copy_from_slice(OTHER_BUILD_ID.as_bytes());
+    }
+    sandbox.write_file("other-build", bytes);
+    let permissions = PermissionsExt::from_mode(0o700);
+    std::fs::set_permissions(sandbox.get_path("other-build"), permissions).unwrap();
+}
+
+#[test]
+fn a_node_of_another_build_is_refused_and_both_sides_name_the_mismatch() {
+    let sandbox = Sandbox::new(COUNTER);
+    create_other_build(&sandbox);
+    let mut cluster = TestCluster::start(&sandbox, 2);
+    cluster.kill_node(4);
+    let mut command = Command::new(sandbox.get_path("other-build"));
+    command
+        .args("worker --node 4 --cluster cluster --data-dir cluster/node-4".split(' '))
+        .current_dir(sandbox.get_path(""))
+        .stderr(std::fs::File::create(sandbox.get_path("other.log")).unwrap());
+    let other_node = ChildGuard(command.spawn().unwrap());
+
+    let own_id = env!("FLEETCHECK_BUILD_ID");
+    let warning = format!("it runs build {own_id}, but this node runs build {OTHER_BUILD_ID}");
+    wait_until(|| sandbox.read_file("other.log").contains(&warning));
+    wait_until(|| cluster.get_status().members[4].other_build.is_some());
+    let status = sandbox.run_command(&format!("cluster status {CLUSTER}"), 0);
+    assert_contains(&status.stdout, &format!("runs build {OTHER_BUILD_ID}"));
+    let result = cluster.run_command("check model.m --full-width", 0);
+    assert_eq!(result["worker_states"].as_array().unwrap().len(), 1);
+
+    drop(other_node);
+    cluster.restart_node(4);
+    wait_until(|| cluster.get_status().members[4].is_current());
+    assert_eq!(cluster.get_status().members[4].other_build, None);
+}

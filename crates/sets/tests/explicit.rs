@@ -20,8 +20,9 @@ type State = Vec<u64>;
 type States = BTreeSet<State>;
 /// The set of each core.
 type Sets = BTreeMap<State, SetId>;
-/// Per state, the outcome and the successor of each rule.
-type Graph = BTreeMap<State, Vec<(Outcome, State)>>;
+/// The outcome and the successor of a rule.
+type Step = (Outcome, State);
+type Graph = BTreeMap<State, Vec<Step>>;
 
 fn explore_model(model: &CompiledModel, covers: &mut [u8]) -> Option<(States, Graph)> {
     let description = model.get_description();
@@ -53,7 +54,7 @@ fn explore_model(model: &CompiledModel, covers: &mut [u8]) -> Option<(States, Gr
     Some((start_states, graph))
 }
 
-fn list_successors(steps: &[(Outcome, State)]) -> impl Iterator<Item = &State> {
+fn list_successors(steps: &[Step]) -> impl Iterator<Item = &State> {
     (steps.iter().filter(|step| step.0 == Outcome::Fired)).map(|step| &step.1)
 }
 
@@ -123,7 +124,7 @@ impl Harness {
 
 fn check_predicates(harness: &mut Harness, model: &CompiledModel, graph: &Graph, all: &Sets) {
     let description = model.get_description();
-    let mut check_predicate = |predicate, holds: &dyn Fn(&State, &[(Outcome, State)]) -> bool| {
+    let mut check_predicate = |predicate, holds: &dyn Fn(&State, &[Step]) -> bool| {
         let expected =
             harness.create_sets(graph.keys().filter(|state| holds(state, &graph[*state])));
         let selected = harness.map_sets(all, |context, core, set| {

@@ -1,7 +1,7 @@
 //! Models and schedule files.
 
 use fleetcheck_engine::DeadlockMode;
-use fleetcheck_job::{JobError, RunOptions, Schedule, replay_schedule};
+use fleetcheck_job::{JobError, ReplayLimits, RunOptions, RunSpec, Schedule, replay_schedule};
 use fleetcheck_murphi::symmetry::analyze_symmetry;
 use fleetcheck_murphi::{LowerOptions, ModelError, lower_model, outline_model, parse_model};
 use fleetcheck_testkit::comparison::compare_with_interpreter;
@@ -125,7 +125,11 @@ fn check_schedule(input: &[u8]) -> String {
         return "Malformed".to_owned();
     };
     let text = String::from_utf8_lossy(parts.next().unwrap_or_default());
-    match replay_schedule("model.m", &text, &schedule, STATE_LIMIT) {
+    let limits = ReplayLimits {
+        state_limit: Some(STATE_LIMIT),
+        ..ReplayLimits::default()
+    };
+    match replay_schedule(&RunSpec::new("model.m", text), &schedule, &limits) {
         Ok(report) => format!("{:?}", report.outcome),
         Err(JobError::Invalid(_)) => "Invalid".to_owned(),
         Err(error) => panic!("{error}"),

@@ -27,12 +27,19 @@ pub enum Switch {
     On,
 }
 
+/// The files of a model.
+#[derive(Args, Clone, Debug, Default)]
+pub struct ModelArguments {
+    /// The Murphi file
+    #[arg(value_name = "MODEL.m")]
+    pub path: PathBuf,
+}
+
 /// A model and everything that goes into its `RunSpec`.
 #[derive(Args, Clone, Debug, Default)]
 pub struct RunArguments {
-    /// The Murphi file
-    #[arg(value_name = "MODEL.m")]
-    pub model: PathBuf,
+    #[command(flatten)]
+    pub model: ModelArguments,
     /// Override a const declaration (repeatable)
     #[arg(long = "const", value_name = "NAME=VALUE", value_parser = parse_assignment)]
     pub constants: Vec<(String, String)>,
@@ -106,13 +113,20 @@ pub struct LogArguments {
     pub data_dir: Option<PathBuf>,
 }
 
+impl ModelArguments {
+    /// Reads the files into a specification with default options.
+    pub fn create_spec(&self) -> Result<RunSpec> {
+        Ok(RunSpec::new(
+            self.path.display().to_string(),
+            read_text_file(&self.path)?,
+        ))
+    }
+}
+
 impl RunArguments {
     /// Reads the model file and creates the specification of the run.
     pub fn create_spec(&self) -> Result<RunSpec> {
-        let mut spec = RunSpec::new(
-            self.model.display().to_string(),
-            read_text_file(&self.model)?,
-        );
+        let mut spec = self.model.create_spec()?;
         spec.constants = self.constants.iter().cloned().collect();
         spec.options = RunOptions {
             por: self.por,

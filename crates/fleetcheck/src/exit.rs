@@ -61,7 +61,9 @@ pub fn classify_error(error: &anyhow::Error) -> ExitStatus {
         None => {}
     }
     match (error.downcast_ref(), error.downcast_ref()) {
-        (Some(CommandError::Incomplete(_)), _) => ExitStatus::Incomplete,
+        (Some(CommandError::Incomplete(_)), _) | (_, Some(JobError::Stopped)) => {
+            ExitStatus::Incomplete
+        }
         (Some(CommandError::Invalid(_)), _) | (_, Some(JobError::Invalid(_))) => {
             ExitStatus::Invalid
         }

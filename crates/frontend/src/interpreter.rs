@@ -8,7 +8,7 @@ use crate::{Location, Outline, Value};
 pub type ConditionId = usize;
 
 /// A reference interpreter. Every method is a pure function of its arguments.
-pub trait Interpreter: Sync {
+pub trait Interpreter: Send + Sync {
     type State: Clone + Eq + Hash + Send + Sync;
 
     fn get_outline(&self) -> &Outline;

@@ -1,14 +1,25 @@
 //! The interface between an input language and a run, and everything that is written once for all
 //! languages: values, schedules, replay and the validation of logs.
 
+mod catalog;
+mod fields;
 mod interpreter;
 mod oracle;
 mod outline;
+mod replay;
+mod schedule;
 mod source;
 mod value;
+mod violation;
 
+pub use fields::{Selector, format_path};
 pub use interpreter::*;
 pub use oracle::*;
 pub use outline::*;
+pub use replay::{
+    RegionAnswer, RegionQuery, ReplayOptions, ReplayReport, ReplayStatus, SearchStep, Target,
+};
+pub use schedule::{Claim, Reference, Schedule, ScheduleError};
 pub use source::*;
 pub use value::*;
+pub use violation::*;

@@ -1,8 +1,52 @@
 //! The operations on a reference interpreter, with its state type erased.
 
-use crate::Interpreter;
+use crate::replay::{self, ReplayOptions, ReplayReport, SearchStep, Target};
+use crate::{Fairness, Interpreter, Property, Schedule, TraceStep};
 
 /// Implemented by every [`Interpreter`].
-pub trait Oracle: Sync {}
+pub trait Oracle: Send + Sync {
+    fn list_properties(&self) -> &[Property];
 
-impl<I: Interpreter> Oracle for I {}
+    fn list_fairness(&self) -> &[Fairness];
+
+    /// Returns the schedule of a search's path, without constants. An error says where the
+    /// interpreter disagrees with the search.
+    fn name_path(
+        &self,
+        steps: &mut dyn Iterator<Item = SearchStep>,
+        target: Target,
+    ) -> Result<Schedule, String>;
+
+    /// Runs `schedule` on a model that may have been edited since the schedule was written. The
+    /// violation of the report has no sources.
+    fn replay_schedule(&self, schedule: &Schedule, options: &ReplayOptions) -> ReplayReport;
+
+    /// Returns the trace of `schedule` on the model that it was written for.
+    fn create_trace(&self, schedule: &Schedule) -> Result<Vec<TraceStep>, String>;
+}
+
+impl<I: Interpreter> Oracle for I {
+    fn list_properties(&self) -> &[Property] {
+        self.get_properties()
+    }
+
+    fn list_fairness(&self) -> &[Fairness] {
+        self.get_fairness()
+    }
+
+    fn name_path(
+        &self,
+        steps: &mut dyn Iterator<Item = SearchStep>,
+        target: Target,
+    ) -> Result<Schedule, String> {
+        replay::name_path(self, steps, target)
+    }
+
+    fn replay_schedule(&self, schedule: &Schedule, options: &ReplayOptions) -> ReplayReport {
+        replay::replay_schedule(self, schedule, options)
+    }
+
+    fn create_trace(&self, schedule: &Schedule) -> Result<Vec<TraceStep>, String> {
+        replay::create_trace(self, schedule)
+    }
+}

@@ -2,7 +2,7 @@
 
 use fleetcheck_model::DeadlockMode;
 
-use crate::{Notation, Value};
+use crate::{Binding, Notation, Value};
 
 /// Every list is in source order.
 #[derive(Clone, Debug)]
@@ -50,4 +50,15 @@ pub struct Parameter {
     pub domain: Option<Vec<Value>>,
     /// Whether the value names a process. The first such parameter selects the lane of a step.
     pub is_actor: bool,
+}
+
+impl Declaration {
+    /// Pairs the names of the parameters with `arguments`.
+    pub fn bind_parameters(&self, arguments: &[Value], notation: Notation) -> Vec<Binding> {
+        let bind = |(parameter, argument): (&Parameter, &Value)| Binding {
+            name: parameter.name.clone(),
+            value: argument.format_text(notation),
+        };
+        self.parameters.iter().zip(arguments).map(bind).collect()
+    }
 }

@@ -42,6 +42,16 @@ pub struct SourceError(pub String);
 pub trait SourceModel: Send + Sync {
     fn get_outline(&self) -> &Outline;
 
+    /// Returns the number of fields of a state, as an estimate of its size.
+    fn count_fields(&self) -> usize {
+        self.get_outline().variables.len()
+    }
+
+    /// Whether the model declares a symmetry that a search could use.
+    fn has_symmetry(&self) -> bool {
+        false
+    }
+
     /// Maps a label, such as `rule "worker crashes"`, to the text of that declaration without
     /// comments and layout.
     fn normalize_declarations(&self) -> BTreeMap<String, String>;
@@ -99,10 +109,12 @@ pub trait Encoding: Send + Sync {
     /// Returns the same values as [`Interpreter::describe_state`](crate::Interpreter).
     fn decode_state(&self, state: &[u64]) -> Vec<Value>;
 
-    /// The inverse of `decode_state`. Only a language with
-    /// [`Form::StaysPossible`](crate::Form::StaysPossible) needs it.
-    fn encode_state(&self, _values: &[Value]) -> Option<Vec<u64>> {
-        None
+    /// Returns the state that the search stores for `values`, or `None` if the layout has none.
+    fn encode_state(&self, values: &[Value]) -> Option<Vec<u64>>;
+
+    /// Whether the lowered model itself replaces each state by a representative of its orbit.
+    fn is_symmetric(&self) -> bool {
+        false
     }
 
     /// Whether each rule and start state instance has the declaration and the parameters of one

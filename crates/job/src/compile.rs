@@ -1,95 +1,198 @@
-//! From a typed model to native code and its reductions.
+//! From a checked model to native code and its reductions.
 
+use std::collections::HashMap;
 use std::sync::Arc;
 
 use fleetcheck_codegen::{CompiledModel, compile_program};
-use fleetcheck_engine::Reduction;
-use fleetcheck_model::Model;
-use fleetcheck_murphi::{LowerOptions, TypedModel, lower_model};
+use fleetcheck_engine::{Counterexample, DeadlockMode, Problem, Reduction, ViolationKind};
+use fleetcheck_frontend::{
+    Encoding, Executable, LowerRequest, Lowered, LoweredSymmetry, SourceModel, StopFlag,
+};
+use fleetcheck_model::{FailureId, Model, Outcome, PropertyKind, Symmetry};
 use fleetcheck_reduction::{GuardedStubbornSets, ScalarsetGroup, StubbornError};
 
 use crate::settings::Settings;
-use crate::symmetry::compile_symmetric_model;
-use crate::{JobError, PartialOrderReduction, RunSpec, get_default_thread_count};
+use crate::{JobError, PartialOrderReduction, RunOptions, RunSpec, get_default_thread_count};
 
 pub struct Compiled {
-    /// Under symmetry, this is the model with strict iteration over the permuted scalarsets.
-    pub model: Arc<CompiledModel>,
-    pub reduction: Reduction,
-    pub symmetry: Option<Arc<ScalarsetGroup>>,
-    /// Why some or all of the model's scalarsets are not permuted.
+    pub model: Arc<dyn Model>,
+    /// The same model, if it is native code.
+    native: Option<Arc<CompiledModel>>,
+    pub encoding: Box<dyn Encoding>,
+    reduction: Reduction,
+    pub symmetry: Option<Arc<dyn Symmetry>>,
+    /// The same symmetry, if it permutes scalarsets.
+    pub group: Option<Arc<ScalarsetGroup>>,
+    scalarset_names: Vec<String>,
+    /// Why some or all of the model's symmetry is not used.
     pub symmetry_off_reason: Option<String>,
 }
 
+/// Compiles `model` with as much of its symmetry as is sound.
 pub fn compile_model(
-    model: &TypedModel,
+    model: &dyn SourceModel,
     settings: &Settings,
     spec: &RunSpec,
+    stop: &StopFlag,
 ) -> Result<Compiled, JobError> {
-    let (options, witness) = (&spec.options, settings.witness);
-    let thread_count = (options.thread_count).unwrap_or_else(get_default_thread_count);
-    let generate_code = |model: &TypedModel| {
-        let program = lower_model(model, &LowerOptions { witness })?;
-        let compiled = compile_program(program, thread_count);
-        Ok(Arc::new(
-            compiled.map_err(|error| JobError::Internal(error.to_string()))?,
-        ))
+    let thread_count = (spec.options.thread_count).unwrap_or_else(get_default_thread_count);
+    let mut request = LowerRequest {
+        witness: settings.witness,
+        checks_liveness: settings.checks_liveness(),
+        uses_symmetry: settings.symmetry_off_reason.is_none(),
+        layout_hint: spec.adjustments.layout_hint.clone(),
+        ..LowerRequest::default()
     };
-    let disable_symmetry = |reason: &str| {
-        let compiled = Compiled::create_unreduced(generate_code(model)?, Some(reason.to_owned()));
-        Ok::<_, JobError>(compiled)
-    };
-    let mut compiled = match (options.symmetry, options.por) {
-        _ if spec.adjustments.is_symmetry_undecided => disable_symmetry(
-            "a quantifier or loop over a scalarset fails for a value that it may skip",
-        )?,
-        (Some(false), _) => disable_symmetry("--symmetry off was given")?,
-        (None, PartialOrderReduction::Stubborn) => disable_symmetry("--por stubborn was given")?,
-        (Some(true), PartialOrderReduction::Stubborn) => {
-            return Err(JobError::Invalid(
-                "--symmetry on cannot be combined with --por stubborn: \
-                 a cycle of orbits could postpone a rule forever"
-                    .to_owned(),
-            ));
+    let mut compiled = loop {
+        let compiled = Compiled::new(model.lower_model(&request, stop)?, thread_count)?;
+        match compiled.list_unsound_scalarsets() {
+            rejected if rejected.is_empty() => break compiled,
+            rejected => request.rejected_scalarsets.extend(rejected),
         }
-        _ => compile_symmetric_model(model, settings.checks_liveness(), generate_code)?,
     };
-    compiled.reduction = match options.por {
+    if let Some(reason) = settings.symmetry_off_reason {
+        compiled.symmetry_off_reason = Some(reason.to_owned());
+    }
+    compiled.reduction = match settings.por {
         PartialOrderReduction::None => Reduction::None,
         PartialOrderReduction::EdgeLean => Reduction::EdgeLean,
         PartialOrderReduction::Stubborn => {
-            let sets = GuardedStubbornSets::new(compiled.model.clone(), settings.checks_liveness());
-            Reduction::Stubborn(Arc::new(sets.map_err(|error| match error {
-                StubbornError::TooLarge(_) => JobError::Invalid(error.to_string()),
-                StubbornError::Compile(_) => JobError::Internal(error.to_string()),
-            })?))
+            compiled.create_stubborn_sets(settings.checks_liveness())?
         }
     };
     Ok(compiled)
 }
 
 impl Compiled {
-    pub fn create_unreduced(
-        model: Arc<CompiledModel>,
-        symmetry_off_reason: Option<String>,
-    ) -> Self {
-        Self {
+    pub fn new(lowered: Lowered, thread_count: usize) -> Result<Self, JobError> {
+        let (model, native): (Arc<dyn Model>, _) = match lowered.executable {
+            Executable::Model(model) => (model, None),
+            Executable::Program(program) => {
+                let native = compile_program(*program, thread_count);
+                let native =
+                    Arc::new(native.map_err(|error| JobError::Internal(error.to_string()))?);
+                (native.clone(), Some(native))
+            }
+        };
+        let (symmetry, group, scalarset_names) = match lowered.symmetry {
+            LoweredSymmetry::None => (None, None, Vec::new()),
+            LoweredSymmetry::Custom(symmetry) => (Some(symmetry), None, Vec::new()),
+            LoweredSymmetry::Scalarsets { layout, names } => {
+                let group = Arc::new(ScalarsetGroup::new(layout, model.get_description()));
+                (Some(group.clone() as _), Some(group), names)
+            }
+        };
+        Ok(Self {
             model,
+            native,
+            encoding: lowered.encoding,
             reduction: Reduction::None,
-            symmetry: None,
-            symmetry_off_reason,
+            symmetry,
+            group,
+            scalarset_names,
+            symmetry_off_reason: lowered.symmetry_off_reason,
+        })
+    }
+
+    pub fn create_problem(
+        &self,
+        deadlock: DeadlockMode,
+        check_liveness: bool,
+        options: &RunOptions,
+    ) -> Problem {
+        Problem {
+            model: self.model.clone(),
+            reduction: self.reduction.clone(),
+            symmetry: self.symmetry.clone(),
+            deadlock,
+            check_liveness,
+            max_depth: options.max_depth,
+            full_width: options.full_width,
+            tuning: options.tuning.clone(),
         }
     }
 
-    /// Returns the state after `start_state` and `rules`, all of which must fire.
-    pub fn run_path(&self, start_state: u32, rules: &[u32]) -> Vec<u64> {
+    fn create_stubborn_sets(&self, checks_liveness: bool) -> Result<Reduction, JobError> {
+        let message = "--por stubborn is not available for this model";
+        let native = (self.native.clone()).ok_or_else(|| JobError::Invalid(message.to_owned()))?;
+        match GuardedStubbornSets::new(native, checks_liveness) {
+            Ok(sets) => Ok(Reduction::Stubborn(Arc::new(sets))),
+            Err(error @ StubbornError::TooLarge(_)) => Err(JobError::Invalid(error.to_string())),
+            Err(error @ StubbornError::Compile(_)) => Err(JobError::Internal(error.to_string())),
+        }
+    }
+
+    /// Lists the scalarsets under which the start states are not closed, each with the reason.
+    fn list_unsound_scalarsets(&self) -> Vec<(String, String)> {
+        let Some(group) = &self.group else {
+            return Vec::new();
+        };
+        let states = (self.list_start_states()).map(|states| states.into_keys().collect());
+        let names = self.scalarset_names.iter().enumerate();
+        let rejected = names.filter_map(|(scalarset, name)| {
+            let reason = match &states {
+                Some(states) if group.is_closed(scalarset, states) => return None,
+                Some(_) => "the start states single out some values",
+                None => "a start state may fail",
+            };
+            Some((name.clone(), reason.to_owned()))
+        });
+        rejected.collect()
+    }
+
+    /// Maps each start state to the least instance that produces it. `None` if an instance fails.
+    pub fn list_start_states(&self) -> Option<HashMap<Vec<u64>, u32>> {
+        let description = self.model.get_description();
+        let mut covers = vec![0; description.covers.len()];
+        let mut states = HashMap::new();
+        for index in (0..description.start_states.len()).rev() {
+            let mut state = vec![0; description.word_count];
+            match self.model.run_start_state(index, &mut state, &mut covers) {
+                Outcome::Fired => _ = states.insert(state, index as u32),
+                Outcome::Failed(_) => return None,
+                Outcome::Disabled | Outcome::Pruned => {}
+            }
+        }
+        Some(states)
+    }
+
+    /// Returns the state after each step of `counterexample`, up to the first that does not fire.
+    pub fn list_path_states(&self, counterexample: &Counterexample) -> Vec<Vec<u64>> {
         let description = self.model.get_description();
         let mut covers = vec![0; description.covers.len()];
         let mut state = vec![0; description.word_count];
-        (self.model).run_start_state(start_state as usize, &mut state, &mut covers);
-        for &rule in rules {
-            (self.model).fire_rule(rule as usize, &state.clone(), &mut state, &mut covers);
+        let mut outcome = (self.model).run_start_state(
+            counterexample.start_state as usize,
+            &mut state,
+            &mut covers,
+        );
+        let (mut states, mut rules) = (Vec::new(), counterexample.rules.iter());
+        while outcome == Outcome::Fired {
+            states.push(state.clone());
+            outcome = rules.next().map_or(Outcome::Disabled, |&rule| {
+                (self.model).fire_rule(
+                    rule as usize,
+                    &states[states.len() - 1],
+                    &mut state,
+                    &mut covers,
+                )
+            });
         }
-        state
+        states
+    }
+
+    /// Returns the run-time failure that ends `counterexample`, if one does.
+    pub fn find_failure(&self, counterexample: &Counterexample) -> Option<FailureId> {
+        match counterexample.kind {
+            ViolationKind::StepFailed(id) | ViolationKind::PropertyFailed(id) => Some(id),
+            ViolationKind::Invariant(index) => {
+                let state = self.list_path_states(counterexample).pop()?;
+                (self
+                    .model
+                    .evaluate_property(PropertyKind::Invariant, index as usize, &state))
+                .err()
+            }
+            _ => None,
+        }
     }
 }

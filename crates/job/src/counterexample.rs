@@ -1,66 +1,153 @@
 //! Confirms the engine's counterexample with the reference interpreter.
 
-use fleetcheck_engine::{Counterexample, DeadlockMode, ViolationKind};
-use fleetcheck_model::{FailureId, Model, PropertyKind};
-use fleetcheck_murphi::replay::{self, Replay, ReplayOutcome, replay_schedule};
-use fleetcheck_murphi::schedule::{Schedule, Target};
-use fleetcheck_murphi::typed::CoverId;
+use std::sync::atomic::Ordering::Relaxed;
 
-use crate::trace::describe_violation;
+use fleetcheck_engine::{Counterexample, DeadlockMode, ViolationKind};
+use fleetcheck_frontend::{
+    Oracle, RegionAnswer, ReplayOptions, ReplayStatus, Schedule, SearchStep, Target, Value,
+};
+use fleetcheck_model::PropertyKind;
+use fleetcheck_reduction::{Permutation, ScalarsetGroup};
+
+use crate::replay::get_interpreter_limit;
+use crate::sources::add_sources;
 use crate::{Job, JobError, Violation};
 
-/// The states that the interpreter explores to cross-check a liveness violation before the result
-/// is saved. It bounds the delay; `replay` explores more.
-const LIVENESS_STATE_LIMIT: usize = 10_000;
+/// The permutations drawn to expose a failure. One behind `d` nested quantifiers over `n` values
+/// needs about `n^d` draws.
+const DRAW_COUNT: usize = 4096;
 
-impl Job {
-    /// Returns the violation that `counterexample` shows. It is an internal error if the
-    /// interpreter disagrees.
-    pub(crate) fn confirm_counterexample(
+/// Confirms counterexamples of one job.
+pub(crate) struct Confirmation<'a> {
+    job: &'a Job,
+    oracle: &'a dyn Oracle,
+}
+
+impl<'a> Confirmation<'a> {
+    pub fn new(job: &'a Job) -> Self {
+        let oracle = job.model.get_oracle();
+        Self { job, oracle }
+    }
+
+    /// Confirms `counterexample` or, if it ends in a failure that only strict iteration over a
+    /// scalarset meets, an image of it in which the model as written fails too. Returns `None` if
+    /// it finds no image. Any other disagreement with the interpreter is an internal error.
+    pub fn confirm_in_any_order(
+        &self,
+        counterexample: &Counterexample,
+    ) -> Result<Option<Violation>, JobError> {
+        let compiled = &self.job.compiled;
+        // A `terminal` condition that fails does not hold, which makes its state a deadlock.
+        let may_be_failure = || {
+            counterexample.kind == ViolationKind::Deadlock
+                || compiled.find_failure(counterexample).is_some()
+        };
+        let result = match (self.confirm_counterexample(counterexample), &compiled.group) {
+            (Err(JobError::Internal(_)), Some(group)) if may_be_failure() => {
+                Ok(self.confirm_image(group, counterexample))
+            }
+            // Strict iteration can also reach an evaluation limit that the model does not.
+            (Err(JobError::Invalid(_)), Some(_)) => Ok(None),
+            (result, _) => result.map(Some),
+        };
+        if self.job.stop.load(Relaxed) {
+            return Err(JobError::Stopped);
+        }
+        result
+    }
+
+    fn confirm_image(
+        &self,
+        group: &ScalarsetGroup,
+        counterexample: &Counterexample,
+    ) -> Option<Violation> {
+        let compiled = &self.job.compiled;
+        let start_states = compiled.list_start_states()?;
+        let start_state = compiled
+            .list_path_states(counterexample)
+            .into_iter()
+            .next()?;
+        let permute_path = |permutation: Permutation| Counterexample {
+            start_state: start_states[&group.permute_state(&permutation, &start_state)],
+            rules: (counterexample.rules.iter())
+                .map(|&rule| group.permute_rule(&permutation, rule as usize) as u32)
+                .collect(),
+            ..counterexample.clone()
+        };
+        let images = group.sample_permutations(DRAW_COUNT).map(permute_path);
+        (images.take_while(|_| !self.job.stop.load(Relaxed))).find_map(|image| {
+            (self.list_candidate_kinds(&image).into_iter()).find_map(|kind| {
+                self.confirm_counterexample(&Counterexample {
+                    kind,
+                    ..image.clone()
+                })
+                .ok()
+            })
+        })
+    }
+
+    /// A permutation also renames invariant instances, so any violated one may end `image`.
+    fn list_candidate_kinds(&self, image: &Counterexample) -> Vec<ViolationKind> {
+        let compiled = &self.job.compiled;
+        let (ViolationKind::Invariant(_), Some(state)) =
+            (image.kind, compiled.list_path_states(image).pop())
+        else {
+            return vec![image.kind];
+        };
+        (0..compiled.model.get_description().invariants.len())
+            .filter(|&index| {
+                compiled
+                    .model
+                    .evaluate_property(PropertyKind::Invariant, index, &state)
+                    != Ok(true)
+            })
+            .map(|index| ViolationKind::Invariant(index as u32))
+            .collect()
+    }
+
+    fn confirm_counterexample(
         &self,
         counterexample: &Counterexample,
     ) -> Result<Violation, JobError> {
         self.refuse_limit_failure(counterexample)?;
+        let description = self.job.compiled.model.get_description();
         let target = match counterexample.kind {
             ViolationKind::StepFailed(_) | ViolationKind::PropertyFailed(_) => Target::Failure,
-            ViolationKind::Invariant(index) => Target::Invariant(index),
-            ViolationKind::Liveness(index) => Target::Liveness(index),
+            ViolationKind::Invariant(index) => {
+                Target::Invariant(&description.invariants[index as usize].instance)
+            }
+            ViolationKind::Liveness(index) => {
+                Target::Liveness(&description.liveness[index as usize].instance)
+            }
             ViolationKind::Deadlock => Target::Deadlock {
-                stuttering: self.settings.deadlock == DeadlockMode::Stuttering,
+                stuttering: self.job.settings.deadlock == DeadlockMode::Stuttering,
             },
         };
-        match self.settings.witness {
-            Some(cover) if self.is_witness_hit(counterexample.kind, cover) => {
-                self.confirm_witness(counterexample, cover)
-            }
+        match self.job.settings.witness {
+            // The condition of the cover declaration may fail instead.
+            Some(cover) if self.is_witness_hit(counterexample.kind) => (self
+                .confirm_target(counterexample, Target::Cover(cover)))
+            .or_else(|_| self.confirm_target(counterexample, Target::Failure)),
             _ => self.confirm_target(counterexample, target),
         }
     }
 
     /// Lowering turns a witness cover into the last invariants, or into a failure of its own.
-    fn is_witness_hit(&self, kind: ViolationKind, cover: CoverId) -> bool {
-        let description = self.compiled.model.get_description();
+    fn is_witness_hit(&self, kind: ViolationKind) -> bool {
+        let model = &self.job.compiled.model;
         match kind {
             ViolationKind::Invariant(index) => {
-                let declaration = description.invariants[index as usize].instance.declaration;
-                declaration as usize == self.typed_model.invariants.len()
+                let declaration = model.get_description().invariants[index as usize]
+                    .instance
+                    .declaration;
+                declaration as usize == self.job.model.get_outline().invariants.len()
             }
             ViolationKind::StepFailed(id) => {
-                self.compiled.model.get_program().witness
-                    == Some((self.typed_model.covers[cover].instances.start, id))
+                (model.get_program().and_then(|program| program.witness))
+                    .is_some_and(|(_, failure)| failure == id)
             }
             _ => false,
         }
-    }
-
-    fn confirm_witness(
-        &self,
-        counterexample: &Counterexample,
-        cover: CoverId,
-    ) -> Result<Violation, JobError> {
-        let witness = self.confirm_target(counterexample, Target::Cover(cover as u32));
-        // The condition of the cover declaration may fail instead.
-        witness.or_else(|_| self.confirm_target(counterexample, Target::Failure))
     }
 
     fn confirm_target(
@@ -68,80 +155,71 @@ impl Job {
         counterexample: &Counterexample,
         target: Target,
     ) -> Result<Violation, JobError> {
-        let create_error = |cause: &dyn std::fmt::Display| {
+        let create_error = |cause: String| {
             JobError::Internal(format!(
                 "the counterexample {counterexample:?} does not replay: {cause}"
             ))
         };
-        let (model, rules) = (&self.typed_model, &counterexample.rules);
-        let constants = self.spec.constants.clone();
-        let schedule =
-            Schedule::from_indexes(model, constants, target, counterexample.start_state, rules)
-                .map_err(|error| create_error(&error))?;
-        let replay = replay_schedule(model, &schedule, LIVENESS_STATE_LIMIT);
-        let confirmed = (self.get_confirmed_violation(&replay, target))
-            .filter(|violation| violation.length == rules.len())
-            .ok_or_else(|| create_error(&replay.outcome))?;
-        Ok(Violation {
-            schedule: Some(schedule.to_json()),
-            ..describe_violation(model, &replay, &confirmed)
-        })
+        let schedule = self
+            .create_schedule(counterexample, target)
+            .map_err(create_error)?;
+        let options = ReplayOptions {
+            deadlock: DeadlockMode::Off,
+            checks_liveness: false,
+            state_limit: get_interpreter_limit(self.job.model.get_source()),
+            search_region: &|_| Ok(RegionAnswer::KnownUnreachable),
+        };
+        let report = self.oracle.replay_schedule(&schedule, &options);
+        let is_confirmed = |violation: &Violation| {
+            report.outcome == ReplayStatus::Reproduced
+                && violation.length == Some(counterexample.rules.len())
+        };
+        let mut violation =
+            (report.violation.filter(is_confirmed)).ok_or_else(|| create_error(report.message))?;
+        violation.schedule = Some(schedule.to_json());
+        add_sources(&mut violation, &self.job.spec, self.job.model.get_outline());
+        Ok(violation)
     }
 
-    fn get_confirmed_violation(
+    fn create_schedule(
         &self,
-        replay: &Replay,
+        counterexample: &Counterexample,
         target: Target,
-    ) -> Option<replay::Violation> {
-        match (&replay.outcome, target) {
-            (ReplayOutcome::Reproduced(violation), _) => Some(violation.clone()),
-            (ReplayOutcome::Undecided { reason }, Target::Liveness(index)) => {
-                let description = self.compiled.model.get_description();
-                let instance = description.liveness[index as usize].instance.clone();
-                Some(replay::Violation {
-                    kind: replay::ViolationKind::Liveness,
-                    property: instance.name,
-                    parameters: instance.parameters,
-                    line: Some(instance.line),
-                    length: replay.steps.len().checked_sub(1)?,
-                    detail: Some(format!(
-                        "the interpreter replayed every step, but cut its cross-check of the last state short ({reason}); `replay` explores further"
-                    )),
-                })
-            }
-            _ => None,
-        }
+    ) -> Result<Schedule, String> {
+        let compiled = &self.job.compiled;
+        let (description, encoding) = (compiled.model.get_description(), &compiled.encoding);
+        let states = compiled.list_path_states(counterexample);
+        let rules =
+            (counterexample.rules.iter()).map(|&rule| &description.rules[rule as usize].instance);
+        let instances =
+            std::iter::once(&description.start_states[counterexample.start_state as usize])
+                .chain(rules);
+        let mut steps = instances.enumerate().map(|(index, instance)| SearchStep {
+            instance: encoding.has_source_instances().then_some(instance),
+            is_result: states.get(index).map(|state| {
+                Box::new(move |values: &[Value]| {
+                    encoding.encode_state(values).as_ref() == Some(state)
+                }) as _
+            }),
+        });
+        Ok(Schedule {
+            constants: self.job.spec.constants.clone(),
+            ..self.oracle.name_path(&mut steps, target)?
+        })
     }
 
     /// Reports a loop or recursion limit as an invalid model.
     fn refuse_limit_failure(&self, counterexample: &Counterexample) -> Result<(), JobError> {
-        let failures = &self.compiled.model.get_description().failures;
-        match self
-            .find_failure(counterexample)
-            .map(|id| &failures[id as usize])
-        {
+        let failures = &self.job.compiled.model.get_description().failures;
+        match (self.job.compiled.find_failure(counterexample)).map(|id| &failures[id as usize]) {
             Some(failure) if failure.is_limit => Err(JobError::Invalid(format!(
                 "{}:{}: {} (in step {})",
-                self.spec.file_name,
+                self.job.spec.file_name,
                 failure.line,
                 failure.message,
                 counterexample.rules.len()
             ))),
             _ => Ok(()),
         }
-    }
-
-    /// Returns the run-time failure that ends `counterexample`, if one does.
-    pub(crate) fn find_failure(&self, counterexample: &Counterexample) -> Option<FailureId> {
-        let invariant = match counterexample.kind {
-            ViolationKind::StepFailed(id) | ViolationKind::PropertyFailed(id) => return Some(id),
-            ViolationKind::Invariant(index) => index as usize,
-            ViolationKind::Deadlock | ViolationKind::Liveness(_) => return None,
-        };
-        let state = (self.compiled).run_path(counterexample.start_state, &counterexample.rules);
-        self.compiled
-            .model
-            .evaluate_property(PropertyKind::Invariant, invariant, &state)
-            .err()
     }
 }

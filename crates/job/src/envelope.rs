@@ -7,7 +7,7 @@ use std::marker::PhantomData;
 use serde::de::{DeserializeOwned, Error, SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer, Serialize, Serializer, ser};
 
-use crate::{Adjustments, RunResult, RunSpec, version1};
+use crate::{Adjustments, LivenessKind, PropertyKind, RunResult, RunSpec, version1};
 
 /// Version 1 began with its `format_version`, which was 1.
 const JSON_TAG: u32 = 2;
@@ -54,6 +54,18 @@ impl RunResult {
                 ..Adjustments::default()
             });
         }
+        for property in &mut self.properties_checked {
+            if property.kind == PropertyKind::Liveness {
+                property
+                    .liveness_kind
+                    .get_or_insert(LivenessKind::StaysPossible);
+            }
+        }
+        let steps = self
+            .violation
+            .iter_mut()
+            .flat_map(|violation| &mut violation.trace);
+        steps.for_each(version1::add_structured_values);
         self
     }
 }

@@ -12,12 +12,14 @@ pub enum JobError {
     /// A broken invariant of the checker.
     #[error("internal error: {0}")]
     Internal(String),
+    /// The stop flag was set.
+    #[error("interrupted")]
+    Stopped,
 }
 
-impl From<fleetcheck_murphi::ModelError> for JobError {
-    fn from(error: fleetcheck_murphi::ModelError) -> Self {
-        // The caller puts its own prefix in place of the report's severity mark.
-        Self::Invalid(error.report.trim_start_matches([' ', '×']).to_owned())
+impl From<fleetcheck_frontend::SourceError> for JobError {
+    fn from(error: fleetcheck_frontend::SourceError) -> Self {
+        Self::Invalid(error.0)
     }
 }
 

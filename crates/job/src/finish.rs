@@ -1,43 +1,87 @@
 //! Converts the engine's summary into the result of a run.
 
-use fleetcheck_engine::Summary;
-use fleetcheck_model::{Model, Symmetry};
+use fleetcheck_engine::{Counterexample, Summary};
+use fleetcheck_model::{Instance, Symmetry};
 use itertools::Either::{Left, Right};
 use itertools::Itertools;
 
+use crate::counterexample::Confirmation;
 use crate::result::{compute_depth, format_digest};
-use crate::trace::describe_missed_cover;
+use crate::sources::add_sources;
 use crate::{
-    Adjustments, Job, JobError, PropertyKind, RuleCoverage, RunResult, Verdict, Violation,
+    Adjustments, Binding, Job, JobError, PropertyKind, RuleCoverage, RunResult, Verdict, Violation,
 };
 
 impl Job {
     /// Creates the result of a finished search. Replays its counterexample with the interpreter.
     pub fn finish(&self, mut summary: Summary) -> Result<RunResult, JobError> {
         self.check_summary_shape(&summary)?;
-        if let Some(group) = &self.compiled.symmetry {
+        if let Some(group) = &self.compiled.group {
             group.get_layout().close_covers(&mut summary.covers_hit);
         }
         self.refuse_empty_search(&summary)?;
-        let violation = match &summary.counterexample {
-            Some(counterexample) => {
-                match self.confirm_in_any_order(counterexample)? {
-                    None => {
-                        let adjustments = Adjustments {
-                            is_symmetry_undecided: true,
-                            ..self.spec.adjustments.clone()
-                        };
-                        return self.request_restart(adjustments, "symmetry reduction cannot decide a failure; the run needs --symmetry off");
-                    }
-                    violation => violation,
-                }
-            }
-            None => (self
-                .settings
-                .find_missed_cover(&self.typed_model, &summary.covers_hit))
-            .map(|cover| describe_missed_cover(&self.typed_model, cover)),
+        let Some(counterexample) = &summary.counterexample else {
+            let violation = (self.find_missed_cover(&summary.covers_hit))
+                .map(|cover| self.describe_missed_cover(cover));
+            return Ok(self.create_result(summary, violation));
         };
-        Ok(self.create_result(summary, violation))
+        let mut adjustments = self.spec.adjustments.clone();
+        if let Some(hint) = self.widen_layout(counterexample)? {
+            adjustments.layout_hint = Some(hint);
+            return self.request_restart(adjustments, "a value lies outside the state layout");
+        }
+        match Confirmation::new(self).confirm_in_any_order(counterexample)? {
+            Some(violation) => Ok(self.create_result(summary, Some(violation))),
+            None => {
+                adjustments.is_symmetry_undecided = true;
+                let reason =
+                    "symmetry reduction cannot decide a failure; the run needs --symmetry off";
+                self.request_restart(adjustments, reason)
+            }
+        }
+    }
+
+    /// Returns the hint for a wider layout, if `counterexample` only ends in an overflow.
+    fn widen_layout(&self, counterexample: &Counterexample) -> Result<Option<String>, JobError> {
+        let compiled = &self.compiled;
+        let overflow = (compiled.find_failure(counterexample))
+            .filter(|&failure| compiled.encoding.is_overflow(failure));
+        let widen = |failure| {
+            (compiled.encoding).widen_layout(
+                failure,
+                &compiled.list_path_states(counterexample),
+                &self.stop,
+            )
+        };
+        Ok(overflow.map(widen).transpose()?)
+    }
+
+    /// Returns the cover instance that makes a finished search a violation because it was never hit.
+    fn find_missed_cover(&self, instances_hit: &[bool]) -> Option<&Instance> {
+        let mut instances =
+            (self.compiled.model.get_description().covers.iter()).zip(instances_hit);
+        let missed = instances.find(|(instance, is_hit)| match self.settings.witness {
+            Some(cover) => instance.declaration as usize == cover,
+            None => !**is_hit && !self.settings.has_depth_bound,
+        });
+        missed.map(|(instance, _)| instance)
+    }
+
+    fn describe_missed_cover(&self, cover: &Instance) -> Violation {
+        let mut violation = Violation {
+            kind: PropertyKind::Cover,
+            property: cover.name.clone(),
+            parameters: cover
+                .parameters
+                .iter()
+                .cloned()
+                .map(Binding::from)
+                .collect(),
+            line: Some(cover.line),
+            ..Violation::default()
+        };
+        add_sources(&mut violation, &self.spec, self.model.get_outline());
+        violation
     }
 
     fn request_restart(
@@ -57,19 +101,22 @@ impl Job {
     }
 
     fn create_result(&self, summary: Summary, violation: Option<Violation>) -> RunResult {
-        let model = &self.typed_model;
+        let outline = self.model.get_outline();
         let verdict = match &violation {
             None => Verdict::Verified,
             Some(violation) if violation.kind == PropertyKind::Witness => Verdict::Witness,
             Some(_) => Verdict::Violation,
         };
-        let mut covers_hit = (model.covers.iter())
-            .map(|cover| !summary.covers_hit[cover.instances.clone()].contains(&false))
-            .collect_vec();
+        let mut covers_hit = vec![true; outline.covers.len()];
+        for (instance, is_hit) in
+            (self.compiled.model.get_description().covers.iter()).zip(summary.covers_hit)
+        {
+            covers_hit[instance.declaration as usize] &= is_hit;
+        }
         if let (Verdict::Witness, Some(cover)) = (verdict, self.settings.witness) {
             covers_hit[cover] = true;
         }
-        let (hit_names, missed_names) = (model.covers.iter().zip(&covers_hit))
+        let (hit_names, missed_names) = (outline.covers.iter().zip(&covers_hit))
             .map(|(cover, &is_hit)| (cover.name.clone(), is_hit))
             .partition_map(|(name, is_hit)| if is_hit { Left(name) } else { Right(name) });
         let has_stopped = violation
@@ -77,7 +124,7 @@ impl Job {
             .is_some_and(Violation::has_stopped_search);
         let (properties_checked, properties_not_checked) =
             self.settings
-                .classify_properties(model, &covers_hit, has_stopped);
+                .classify_properties(outline, &covers_hit, has_stopped);
         let rule_coverage = self.sum_rule_counts(&summary.rule_counts);
         let unfired_rules = rule_coverage.iter().filter(|rule| rule.fired == 0);
         let mut common = self.create_incomplete(&[], "");
@@ -128,11 +175,11 @@ impl Job {
 
     /// Refuses a model whose start states are all discarded, in which every invariant would hold.
     fn refuse_empty_search(&self, summary: &Summary) -> Result<(), JobError> {
-        match self.typed_model.start_states.first() {
+        match self.model.get_outline().start_states.first() {
             Some(start_state) if summary.states.count == 0 && summary.counterexample.is_none() => {
                 Err(JobError::Invalid(format!(
                     "{}:{}: `assume` discards every start state, so the model has no state to check",
-                    self.spec.file_name, start_state.header.span.line
+                    self.spec.file_name, start_state.location.line
                 )))
             }
             _ => Ok(()),
@@ -141,10 +188,10 @@ impl Job {
 
     /// Sums the firings of rule instances by declaration.
     fn sum_rule_counts(&self, instance_counts: &[u64]) -> Vec<RuleCoverage> {
-        let mut coverage = (self.typed_model.rules.iter())
+        let mut coverage = (self.model.get_outline().rules.iter())
             .map(|rule| RuleCoverage {
-                name: rule.header.name.clone(),
-                line: rule.header.span.line,
+                name: rule.name.clone(),
+                line: rule.location.line,
                 fired: 0,
             })
             .collect_vec();

@@ -9,21 +9,25 @@ mod envelope;
 mod error;
 mod finish;
 mod job;
+mod language;
+mod region;
 mod replay;
 mod resources;
 mod result;
 mod settings;
+mod sources;
 mod spec;
-mod symmetry;
-mod trace;
+mod stop;
 mod version1;
 
 pub use error::*;
-pub use fleetcheck_frontend::{SourceFile, StopFlag, Value};
+pub use fleetcheck_frontend::{
+    Binding, Change, Explanation, PropertyKind, ReplayReport, ReplayStatus, RuleGroup, Schedule,
+    Selector, SourceError, SourceFile, StopFlag, TraceStep, Value, Violation, list_states,
+};
 pub use fleetcheck_murphi::escape_controls;
-pub use fleetcheck_murphi::schedule::Schedule;
-pub use job::{Job, prepare, validate_spec};
-pub use replay::{ReplayReport, ReplayStatus, replay_schedule};
+pub use job::{Job, prepare, prepare_until, validate_spec};
+pub use replay::{ReplayLimits, replay_schedule};
 pub use resources::*;
 pub use result::*;
 pub use spec::*;

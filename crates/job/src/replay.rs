@@ -1,61 +1,59 @@
 //! Replays a schedule file on a model, which may have been edited since.
 
-use fleetcheck_murphi::replay::{self, ReplayOutcome};
-use fleetcheck_murphi::schedule::Schedule;
-use serde::Serialize;
+use std::path::PathBuf;
 
-use crate::job::parse_model;
-use crate::trace::{create_trace, describe_violation};
-use crate::{JobError, TraceStep, Violation};
+use fleetcheck_frontend::{ReplayOptions, ReplayReport, Schedule, SourceModel, StopFlag};
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
-#[serde(rename_all = "kebab-case")]
-pub enum ReplayStatus {
-    Reproduced,
-    OtherViolation,
-    NotApplicable,
-    Gone,
-    Undecided,
+use crate::language::LoadedModel;
+use crate::region::RegionSearch;
+use crate::settings::Settings;
+use crate::sources::add_sources;
+use crate::{JobError, RunSpec};
+
+/// The states that the interpreter explores for a "stays possible" property.
+const MAX_INTERPRETED_STATES: usize = 10_000;
+/// The fields of all of those states together, which bounds their memory.
+const MAX_INTERPRETED_FIELDS: usize = 1 << 22;
+
+/// The bounds of the search that decides a "stays possible" property.
+#[derive(Clone, Debug, Default)]
+pub struct ReplayLimits {
+    pub state_limit: Option<usize>,
+    /// Where states that exceed the memory go. If it is unusable, they all stay in memory.
+    pub data_directory: Option<PathBuf>,
+    pub stop: StopFlag,
 }
 
-/// Its JSON form is the output of `replay --json`.
-#[derive(Clone, Debug, Serialize)]
-pub struct ReplayReport {
-    pub outcome: ReplayStatus,
-    pub message: String,
-    /// The first step that no longer applies; 0 is the start state.
-    pub inapplicable_step: Option<usize>,
-    pub violation: Option<Violation>,
-    /// The steps that applied.
-    pub trace: Vec<TraceStep>,
-}
-
-/// Replays `schedule` with its own constants. Confirming a liveness violation explores at most
-/// about `state_limit` states.
+/// Replays `schedule` on the model of `spec`, with the constants of the schedule.
 pub fn replay_schedule(
-    file_name: &str,
-    model_text: &str,
+    spec: &RunSpec,
     schedule: &Schedule,
-    state_limit: usize,
+    limits: &ReplayLimits,
 ) -> Result<ReplayReport, JobError> {
-    let model = parse_model(file_name, model_text, &schedule.constants)?;
-    let replay = replay::replay_schedule(&model, schedule, state_limit);
-    let (outcome, violation, inapplicable_step) = match &replay.outcome {
-        ReplayOutcome::Reproduced(violation) => (ReplayStatus::Reproduced, Some(violation), None),
-        ReplayOutcome::OtherViolation(violation) => {
-            (ReplayStatus::OtherViolation, Some(violation), None)
-        }
-        ReplayOutcome::NotApplicable { step, .. } => {
-            (ReplayStatus::NotApplicable, None, Some(*step))
-        }
-        ReplayOutcome::Gone => (ReplayStatus::Gone, None, None),
-        ReplayOutcome::Undecided { .. } => (ReplayStatus::Undecided, None, None),
+    let spec = &RunSpec {
+        constants: schedule.constants.clone(),
+        ..spec.clone()
     };
-    Ok(ReplayReport {
-        outcome,
-        message: replay.outcome.to_string(),
-        inapplicable_step,
-        violation: violation.map(|violation| describe_violation(&model, &replay, violation)),
-        trace: create_trace(&model, &replay),
-    })
+    let loaded = LoadedModel::load(spec, &limits.stop)?;
+    let (model, settings) = (loaded.get_source(), Settings::resolve(&loaded, spec)?);
+    let search = RegionSearch {
+        spec,
+        model,
+        limits,
+    };
+    let options = ReplayOptions {
+        deadlock: settings.deadlock,
+        checks_liveness: settings.checks_liveness(),
+        state_limit: get_interpreter_limit(model).min(limits.state_limit.unwrap_or(usize::MAX)),
+        search_region: &|query| search.answer_query(query),
+    };
+    let mut report = loaded.get_oracle().replay_schedule(schedule, &options);
+    if let Some(violation) = &mut report.violation {
+        add_sources(violation, spec, model.get_outline());
+    }
+    Ok(report)
+}
+
+pub(crate) fn get_interpreter_limit(model: &dyn SourceModel) -> usize {
+    MAX_INTERPRETED_STATES.min(MAX_INTERPRETED_FIELDS / model.count_fields().max(1))
 }

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use fleetcheck_engine::{DeadlockMode, Tally};
+use fleetcheck_frontend::{Binding, PropertyKind, Violation};
 use serde::{Deserialize, Serialize};
 
 use crate::{Adjustments, CHECKER_VERSION, FORMAT_VERSION, PartialOrderReduction, RunSpec};
@@ -77,33 +78,45 @@ pub struct Bounds {
     pub constants: Vec<Binding>,
     /// The names of the top-level `assume` declarations.
     pub assumptions: Vec<String>,
+    /// The fairness that the checked temporal properties assume.
+    #[serde(default)]
+    pub fairness: Vec<AssumedFairness>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Reductions {
     pub por: PartialOrderReduction,
+    /// Why `por` is not the reduction that was asked for.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub por_off_reason: Option<String>,
     pub symmetry: bool,
     /// Why some or all of the model's scalarsets are not permuted.
     pub symmetry_off_reason: Option<String>,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "kebab-case")]
-pub enum PropertyKind {
-    Invariant,
-    Liveness,
-    Cover,
-    Deadlock,
-    /// An `assert` or `error` statement, an undefined read or a range error.
-    Assertion,
-    /// The cover of `--witness` was hit.
-    Witness,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct CheckedProperty {
     pub kind: PropertyKind,
     pub name: String,
+    /// What a liveness property claims.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub liveness_kind: Option<LivenessKind>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum LivenessKind {
+    /// Every reachable state has a path to the goal.
+    StaysPossible,
+    /// The property holds on every behaviour that satisfies [`Bounds::fairness`].
+    EventuallyHappens,
+}
+
+/// The fairness of every instance of one action.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct AssumedFairness {
+    pub name: String,
+    pub is_strong: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -119,59 +132,6 @@ pub struct RuleCoverage {
     pub line: u32,
     /// Firings of all instances, after reduction.
     pub fired: u64,
-}
-
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Violation {
-    pub kind: PropertyKind,
-    /// The name of the property, or the message of the run-time error.
-    pub property: String,
-    pub parameters: Vec<Binding>,
-    pub line: Option<u32>,
-    /// The run-time error in an invariant, or how far the interpreter confirmed a liveness
-    /// violation.
-    pub detail: Option<String>,
-    /// Rule firings. `None` for a cover that was never hit, which has no schedule.
-    pub length: Option<usize>,
-    /// The content of the schedule file.
-    pub schedule: Option<String>,
-    /// The start state, then one step per rule firing.
-    pub trace: Vec<TraceStep>,
-    /// The source text of the property and of the rules in `trace`, by first line.
-    pub sources: BTreeMap<u32, String>,
-}
-
-/// A ruleset parameter or a constant, and its value as source text.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Binding {
-    pub name: String,
-    pub value: String,
-}
-
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct TraceStep {
-    pub rule: String,
-    pub parameters: Vec<Binding>,
-    pub line: u32,
-    /// The value of the rule's first scalarset parameter, or else the first word of its name.
-    pub actor: String,
-    /// The fields that the step changed. The start state lists every field.
-    pub changes: Vec<Change>,
-}
-
-/// A state field, such as `workers[1].phase`, and its values as source text.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Change {
-    pub field: String,
-    pub before: String,
-    pub after: String,
-}
-
-impl Violation {
-    /// Whether the search stopped at this violation, before it had expanded every state.
-    pub fn has_stopped_search(&self) -> bool {
-        !matches!(self.kind, PropertyKind::Liveness | PropertyKind::Cover)
-    }
 }
 
 impl RunResult {

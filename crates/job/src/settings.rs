@@ -1,28 +1,40 @@
 //! Resolves options against a model: defaults, refusals, and which properties a run checks.
 
 use fleetcheck_engine::DeadlockMode;
-use fleetcheck_murphi::TypedModel;
-use fleetcheck_murphi::typed::CoverId;
+use fleetcheck_frontend::{Form, Outline};
+use itertools::Either::{Left, Right};
 use itertools::Itertools;
 
+use crate::language::LoadedModel;
 use crate::{
-    CheckedProperty, JobError, PartialOrderReduction, PropertyKind, RunOptions, UncheckedProperty,
+    AssumedFairness, CheckedProperty, JobError, LivenessKind, PartialOrderReduction, PropertyKind,
+    RunOptions, RunSpec, UncheckedProperty,
 };
+
+const CYCLE_REASON: &str = "it is not sound for a property that must eventually hold";
 
 #[derive(Clone, Debug)]
 pub struct Settings {
     pub deadlock: DeadlockMode,
+    /// Why `deadlock` is off, if it is.
+    deadlock_off_reason: &'static str,
     /// Why liveness properties are not checked, if they are not.
-    liveness_off_reason: Option<&'static str>,
-    has_liveness: bool,
-    has_depth_bound: bool,
-    pub witness: Option<CoverId>,
+    liveness_off_reason: Option<String>,
+    /// One entry per liveness declaration.
+    liveness_kinds: Vec<LivenessKind>,
+    pub has_depth_bound: bool,
+    /// An index into the covers of the outline.
+    pub witness: Option<usize>,
+    pub por: PartialOrderReduction,
+    /// Why `por` is not the reduction that was asked for.
+    pub por_off_reason: Option<&'static str>,
+    pub symmetry_off_reason: Option<&'static str>,
 }
 
 impl Settings {
-    pub fn resolve(model: &TypedModel, options: &RunOptions) -> Result<Self, JobError> {
+    pub fn resolve(model: &LoadedModel, spec: &RunSpec) -> Result<Self, JobError> {
+        let (outline, options) = (model.get_outline(), &spec.options);
         refuse_unsound_options(options)?;
-        let has_liveness = !model.liveness.is_empty() || !model.leadsto.is_empty();
         let liveness_off_reason = [
             (options.skip_liveness, "--skip-liveness was given"),
             (
@@ -32,44 +44,85 @@ impl Settings {
             (options.witness.is_some(), "--witness was given"),
         ]
         .into_iter()
-        .find_map(|(applies, reason)| applies.then_some(reason));
-        if !model.leadsto.is_empty() && liveness_off_reason.is_none() {
-            return Err(JobError::Invalid(
-                "this build cannot check `leadsto`; give --skip-liveness".to_owned(),
-            ));
+        .find_map(|(applies, reason)| applies.then(|| reason.to_owned()));
+        let mut liveness_kinds = vec![LivenessKind::StaysPossible; outline.liveness.len()];
+        for property in model.get_oracle().list_properties() {
+            if let Form::Temporal(_) = property.form {
+                liveness_kinds[property.declaration] = LivenessKind::EventuallyHappens;
+            }
         }
-        Ok(Self {
-            deadlock: options.deadlock.unwrap_or(DeadlockMode::Stuttering),
-            liveness_off_reason,
-            has_liveness,
+        let mut settings = Self {
+            deadlock: options.deadlock.unwrap_or(outline.default_deadlock),
+            deadlock_off_reason: match options.deadlock {
+                Some(_) => "--deadlock off was given",
+                None => "the configuration turns it off",
+            },
+            liveness_off_reason: liveness_off_reason
+                .or_else(|| outline.liveness_off_reason.clone()),
+            liveness_kinds,
             has_depth_bound: options.max_depth.is_some(),
             witness: (options.witness.as_deref())
-                .map(|name| find_cover(model, name))
+                .map(|name| find_cover(outline, name))
                 .transpose()?,
-        })
+            por: options.por,
+            por_off_reason: None,
+            symmetry_off_reason: None,
+        };
+        if settings.checks_cycles() && options.por == PartialOrderReduction::Stubborn {
+            (settings.por, settings.por_off_reason) =
+                (PartialOrderReduction::default(), Some(CYCLE_REASON));
+        }
+        settings.symmetry_off_reason = match (options.symmetry, settings.por) {
+            _ if spec.adjustments.is_symmetry_undecided => {
+                Some("a quantifier or loop over a scalarset fails for a value that it may skip")
+            }
+            (Some(false), _) => Some("--symmetry off was given"),
+            (_, PartialOrderReduction::Stubborn) => Some("--por stubborn was given"),
+            _ => (settings.checks_cycles() && model.get_source().has_symmetry())
+                .then_some(CYCLE_REASON),
+        };
+        Ok(settings)
     }
 
     pub fn checks_liveness(&self) -> bool {
-        self.has_liveness && self.liveness_off_reason.is_none()
+        !self.liveness_kinds.is_empty() && self.liveness_off_reason.is_none()
+    }
+
+    /// Whether the run searches for fair cycles.
+    pub fn checks_cycles(&self) -> bool {
+        self.checks_liveness()
+            && self
+                .liveness_kinds
+                .contains(&LivenessKind::EventuallyHappens)
     }
 
     pub fn is_safety_only(&self) -> bool {
-        self.has_liveness && !self.checks_liveness()
+        !self.liveness_kinds.is_empty() && !self.checks_liveness()
     }
 
-    /// Returns the cover instance that makes a finished search a violation because it was never hit.
-    pub fn find_missed_cover(&self, model: &TypedModel, instances_hit: &[bool]) -> Option<usize> {
-        let first_missed = instances_hit.iter().position(|is_hit| !is_hit);
-        (self
-            .witness
-            .map(|cover| model.covers[cover].instances.start))
-        .or(first_missed.filter(|_| !self.has_depth_bound))
+    /// Lists the fairness that the run assumes, once per action.
+    pub fn list_fairness(&self, model: &LoadedModel) -> Vec<AssumedFairness> {
+        let conditions = model
+            .get_oracle()
+            .list_fairness()
+            .iter()
+            .filter(|_| self.checks_cycles());
+        let actions = conditions
+            .map(|fairness| (&fairness.name, fairness.is_strong))
+            .unique();
+        actions
+            .map(|(name, is_strong)| AssumedFairness {
+                name: name.clone(),
+                is_strong,
+            })
+            .collect()
     }
 
-    /// Lists the properties that the run checks, and the others with the reason.
+    /// Lists the properties that the run checks, and the others with the reason. `covers_hit` has
+    /// one entry per cover of `outline`.
     pub fn classify_properties(
         &self,
-        model: &TypedModel,
+        outline: &Outline,
         covers_hit: &[bool],
         has_stopped_at_counterexample: bool,
     ) -> (Vec<CheckedProperty>, Vec<UncheckedProperty>) {
@@ -78,42 +131,68 @@ impl Settings {
         let bound_reason = self
             .has_depth_bound
             .then_some("it was not hit within --max-depth");
-        let invariants = (model.invariants.iter())
-            .map(|property| (PropertyKind::Invariant, property.header.name.as_str(), None));
-        let premises = model.leadsto.iter().map(|leadsto| &leadsto.premise);
-        let liveness = model.liveness.iter().chain(premises).map(|property| {
+        let create_property = |kind, name: &str| CheckedProperty {
+            kind,
+            name: name.to_owned(),
+            liveness_kind: None,
+        };
+        let invariants = (outline.invariants.iter()).map(|declaration| {
             (
-                PropertyKind::Liveness,
-                property.header.name.as_str(),
-                self.liveness_off_reason.or(stop_reason),
+                create_property(PropertyKind::Invariant, &declaration.name),
+                None,
             )
         });
-        let covers = model.covers.iter().zip(covers_hit).map(|(cover, is_hit)| {
-            let reason = stop_reason.or(bound_reason).filter(|_| !is_hit);
-            (PropertyKind::Cover, cover.name.as_str(), reason)
-        });
+        let liveness =
+            (outline.liveness.iter().zip(&self.liveness_kinds)).map(|(declaration, &kind)| {
+                let property = CheckedProperty {
+                    liveness_kind: Some(kind),
+                    ..create_property(PropertyKind::Liveness, &declaration.name)
+                };
+                (
+                    property,
+                    self.liveness_off_reason.as_deref().or(stop_reason),
+                )
+            });
+        let covers = outline
+            .covers
+            .iter()
+            .zip(covers_hit)
+            .map(|(cover, is_hit)| {
+                let reason = stop_reason.or(bound_reason).filter(|_| !is_hit);
+                (create_property(PropertyKind::Cover, &cover.name), reason)
+            });
         let deadlock_reason =
-            (self.deadlock == DeadlockMode::Off).then_some("--deadlock off was given");
+            (self.deadlock == DeadlockMode::Off).then_some(self.deadlock_off_reason);
         let implicit = [
             (
-                PropertyKind::Assertion,
-                "assertions and run-time errors",
+                create_property(PropertyKind::Assertion, "assertions and run-time errors"),
                 None,
             ),
-            (PropertyKind::Deadlock, "deadlock", deadlock_reason),
+            (
+                create_property(PropertyKind::Deadlock, "deadlock"),
+                deadlock_reason,
+            ),
         ];
         let properties = invariants.chain(liveness).chain(covers).chain(implicit);
-        properties.partition_map(|(kind, name, reason)| {
-            let name = name.to_owned();
-            match reason.map(str::to_owned) {
-                None => itertools::Either::Left(CheckedProperty { kind, name }),
-                Some(reason) => itertools::Either::Right(UncheckedProperty { kind, name, reason }),
-            }
+        properties.partition_map(|(property, reason)| match reason.map(str::to_owned) {
+            None => Left(property),
+            Some(reason) => Right(UncheckedProperty {
+                kind: property.kind,
+                name: property.name,
+                reason,
+            }),
         })
     }
 }
 
 fn refuse_unsound_options(options: &RunOptions) -> Result<(), JobError> {
+    if (options.symmetry, options.por) == (Some(true), PartialOrderReduction::Stubborn) {
+        return Err(JobError::Invalid(
+            "--symmetry on cannot be combined with --por stubborn: \
+             a cycle of orbits could postpone a rule forever"
+                .to_owned(),
+        ));
+    }
     let conflict = match (options.max_depth, options.por, &options.witness) {
         (Some(_), PartialOrderReduction::Stubborn, _) => {
             "--por stubborn: stubborn sets can move a violation beyond the bound"
@@ -128,15 +207,15 @@ fn refuse_unsound_options(options: &RunOptions) -> Result<(), JobError> {
     )))
 }
 
-fn find_cover(model: &TypedModel, name: &str) -> Result<CoverId, JobError> {
-    let names = model.covers.iter().map(|cover| &cover.name);
+fn find_cover(outline: &Outline, name: &str) -> Result<usize, JobError> {
+    let names = outline.covers.iter().map(|cover| &cover.name);
     let problem = match names
         .clone()
         .positions(|candidate| candidate == name)
         .at_most_one()
     {
         Ok(Some(cover)) => return Ok(cover),
-        Ok(None) if model.covers.is_empty() => "the model declares no cover".to_owned(),
+        Ok(None) if outline.covers.is_empty() => "the model declares no cover".to_owned(),
         Ok(None) => format!("the model's covers are {:?}", names.format(", ")),
         Err(_) => "several covers have this name".to_owned(),
     };

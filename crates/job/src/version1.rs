@@ -3,6 +3,7 @@
 
 use std::collections::BTreeMap;
 
+use fleetcheck_frontend::{Selector, Value};
 use serde::{Deserialize, Serialize};
 
 #[derive(Serialize, Deserialize)]
@@ -192,3 +193,38 @@ enum DeadlockMode {
 pub const UNDECIDED_SYMMETRY_REASON: &str = "a quantifier or loop over a scalarset fails for a \
     value that its short circuit may always skip, which symmetry reduction cannot decide; \
     run again with --symmetry off";
+
+/// Derives the structured values of `step`, if it has none, from their Murphi source text.
+pub fn add_structured_values(step: &mut crate::TraceStep) {
+    if step.arguments.is_empty() {
+        step.arguments = (step
+            .parameters
+            .iter()
+            .map(|binding| parse_scalar(&binding.value)))
+        .collect();
+    }
+    for change in step
+        .changes
+        .iter_mut()
+        .filter(|change| change.path.is_empty())
+    {
+        let components =
+            change
+                .field
+                .split(['.', '['])
+                .map(|component| match component.strip_suffix(']') {
+                    Some(key) => Selector::Key(parse_scalar(key)),
+                    None => Selector::Field(component.into()),
+                });
+        (change.path, change.value) = (components.collect(), parse_scalar(&change.after));
+    }
+}
+
+fn parse_scalar(text: &str) -> Value {
+    match text {
+        "undefined" => Value::Undefined,
+        _ => (text.parse().map(Value::Boolean).ok())
+            .or(text.parse().map(Value::Integer).ok())
+            .unwrap_or_else(|| Value::Symbol(text.into())),
+    }
+}

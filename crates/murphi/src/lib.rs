@@ -3,12 +3,11 @@
 mod check;
 mod error;
 mod export;
+mod frontend;
 pub mod interpreter;
 pub mod limits;
 mod lower;
 mod outline;
-pub mod replay;
-pub mod schedule;
 pub mod symmetry;
 mod syntax;
 pub mod typed;
@@ -17,6 +16,7 @@ use fleetcheck_model::ir::{Program, RECURSION_STACK_BYTES};
 
 pub use error::{ModelError, escape_controls};
 pub use export::export_model;
+pub use frontend::{MurphiModel, load_model};
 pub use lower::LowerOptions;
 pub use outline::outline_model;
 pub use typed::TypedModel;

@@ -2,11 +2,12 @@
 
 use std::collections::BTreeMap;
 
-use fleetcheck_murphi::replay::{
-    Replay, ReplayOutcome, Scalar, Violation, ViolationKind, replay_schedule,
+use fleetcheck_frontend::{
+    PropertyKind, ReplayOptions, ReplayReport, ReplayStatus, Schedule, ScheduleError, SearchStep,
+    SourceModel, Sources, StopFlag, Value, Violation, list_states,
 };
-use fleetcheck_murphi::schedule::{Schedule, ScheduleError, Target};
-use fleetcheck_murphi::{TypedModel, parse_model};
+use fleetcheck_model::DeadlockMode;
+use fleetcheck_murphi::{LowerOptions, MurphiModel, load_model, lower_model, parse_model};
 
 /// Rule instances 0 and 1 increment a counter; 2 and 3 reset one.
 const COUNTERS: &str = r#"
@@ -22,25 +23,82 @@ ruleset p: Process do
 end;
 "#;
 
-fn parse_text(text: &str) -> TypedModel {
-    parse_model("model.m", text, &[]).unwrap_or_else(|error| panic!("{error}"))
+/// The claim of a schedule, by instance index.
+enum Target {
+    Invariant(usize),
+    Liveness(usize),
+    Lasso { loop_start: usize },
+    Failure,
+    Deadlock { stuttering: bool },
+    Cover(usize),
+}
+
+fn load_text(text: &str) -> MurphiModel {
+    let sources = Sources {
+        file_name: "model.m",
+        text,
+        config: None,
+        modules: &[],
+        constants: &BTreeMap::new(),
+    };
+    load_model(&sources).unwrap_or_else(|error| panic!("{error}"))
+}
+
+fn name_path(text: &str, target: Target, rules: &[u32]) -> Result<Schedule, String> {
+    use fleetcheck_frontend::Target as Named;
+    let program = lower_model(
+        &parse_model("model.m", text, &[]).unwrap(),
+        &LowerOptions::default(),
+    )
+    .unwrap();
+    let target = match target {
+        Target::Invariant(index) => Named::Invariant(&program.invariants[index].instance),
+        Target::Liveness(index) => Named::Liveness(&program.liveness[index].instance),
+        Target::Lasso { loop_start } => Named::Lasso {
+            property: &program.cycle_queries[0].instance,
+            loop_start,
+        },
+        Target::Failure => Named::Failure,
+        Target::Deadlock { stuttering } => Named::Deadlock { stuttering },
+        Target::Cover(cover) => Named::Cover(cover),
+    };
+    let rules = rules.iter().map(|&rule| &program.rules[rule as usize]);
+    let mut steps = (program.start_states[..1].iter().chain(rules)).map(|command| SearchStep {
+        instance: Some(&command.instance),
+        is_result: None,
+    });
+    (load_text(text).create_interpreter(&StopFlag::default())).name_path(&mut steps, target)
 }
 
 fn create_schedule(text: &str, target: Target, rules: &[u32]) -> Schedule {
-    Schedule::from_indexes(&parse_text(text), BTreeMap::new(), target, 0, rules).unwrap()
+    name_path(text, target, rules).unwrap()
 }
 
-fn replay_text(text: &str, schedule: &Schedule) -> Replay {
+fn replay_within(text: &str, schedule: &Schedule, state_limit: usize) -> ReplayReport {
     let schedule = Schedule::parse_json(schedule.to_json().as_bytes()).unwrap();
-    replay_schedule(&parse_text(text), &schedule, 1000)
+    let options = ReplayOptions {
+        deadlock: DeadlockMode::Off,
+        checks_liveness: false,
+        state_limit,
+        search_region: &|_| Err("the region is too large".to_owned()),
+    };
+    (load_text(text).create_interpreter(&StopFlag::default())).replay_schedule(&schedule, &options)
+}
+
+fn replay_text(text: &str, schedule: &Schedule) -> ReplayReport {
+    replay_within(text, schedule, 1000)
 }
 
 #[track_caller]
 fn expect_reproduced(text: &str, schedule: &Schedule) -> Violation {
-    match replay_text(text, schedule).outcome {
-        ReplayOutcome::Reproduced(violation) => violation,
-        outcome => panic!("{outcome}"),
-    }
+    let report = replay_text(text, schedule);
+    assert_eq!(
+        report.outcome,
+        ReplayStatus::Reproduced,
+        "{}",
+        report.message
+    );
+    report.violation.unwrap()
 }
 
 #[test]
@@ -88,10 +146,7 @@ fn control_characters_of_a_schedule_are_not_printed() {
     let error = Schedule::parse_json(br#"{"version": 1, "\u001b": 0}"#).unwrap_err();
     let mut schedule = create_schedule(COUNTERS, Target::Invariant(1), &[1]);
     schedule.steps[0].name = "\x1b".to_owned();
-    for message in [
-        error.to_string(),
-        replay_text(COUNTERS, &schedule).outcome.to_string(),
-    ] {
+    for message in [error.to_string(), replay_text(COUNTERS, &schedule).message] {
         assert!(!message.contains(char::is_control), "{message:?}");
     }
 }
@@ -103,23 +158,22 @@ fn an_invariant_violation_shows_its_parameters_and_changed_fields() {
         &create_schedule(COUNTERS, Target::Invariant(1), &[1, 0, 1]),
     );
     assert_eq!(
-        replay.outcome.to_string(),
+        replay.message,
         r#"reproduced: invariant "small" is violated for p = Process_1 at step 3"#
     );
-    let last_step = &replay.steps[3];
-    assert_eq!(
-        (last_step.instance.name.as_str(), last_step.instance.line),
-        ("increment", 6)
-    );
-    assert_eq!(last_step.state, [Scalar::Integer(1), Scalar::Integer(2)]);
+    let last_step = &replay.trace[3];
+    assert_eq!((last_step.rule.as_str(), last_step.line), ("increment", 6));
     let [change] = &last_step.changes[..] else {
         panic!("{:?}", last_step.changes)
     };
-    assert_eq!(replay.field_names[change.field], "count[Process_1]");
     assert_eq!(
-        (&change.before, &change.after),
-        (&Scalar::Integer(1), &Scalar::Integer(2))
+        [&change.field, &change.before, &change.after],
+        ["count[Process_1]", "1", "2"]
     );
+    let entries = [("Process_0", 1), ("Process_1", 2)]
+        .map(|(key, count)| (Value::Symbol(key.into()), Value::Integer(count)));
+    let expected = Value::Record(vec![("count".into(), Value::Map(entries.into()))]);
+    assert_eq!(list_states(&replay.trace).last(), Some(expected));
 }
 
 #[test]
@@ -129,7 +183,7 @@ fn an_edited_model_says_what_changed() {
         (
             "count[p] < 3",
             "count[p] < 1",
-            r#"step 2 no longer applies: "increment" (line 6) is not enabled"#,
+            r#"step 2 no longer applies: "increment" (line 6) is not enabled: `count[p] < 1` is false"#,
         ),
         (
             "count[p] < 2",
@@ -139,7 +193,7 @@ fn an_edited_model_says_what_changed() {
         (
             "\"increment\"",
             "\"add\"",
-            r#"step 1 no longer applies: the model has no rule "increment""#,
+            r#"undecided: in step 1, the model has no rule "increment""#,
         ),
         (
             "\"small\"",
@@ -169,9 +223,7 @@ fn an_edited_model_says_what_changed() {
     ];
     for (old, new, expected) in cases {
         assert_eq!(
-            replay_text(&COUNTERS.replace(old, new), &schedule)
-                .outcome
-                .to_string(),
+            replay_text(&COUNTERS.replace(old, new), &schedule).message,
             expected
         );
     }
@@ -189,7 +241,7 @@ fn unnamed_and_duplicate_rules_are_found_after_insertions() {
         };
         let schedule = create_schedule(&create_text(""), Target::Invariant(0), &[0, 1]);
         let edited = create_text(&format!("rule {name} begin x := 7; end; invariant x != 9;"));
-        assert_eq!(expect_reproduced(&edited, &schedule).length, 2);
+        assert_eq!(expect_reproduced(&edited, &schedule).length, Some(2));
     }
 }
 
@@ -202,7 +254,7 @@ fn rules_with_equal_text_and_shadowed_parameters_stay_distinct() {
         end; end; invariant y = 0;";
     assert_eq!(
         expect_reproduced(text, &create_schedule(text, Target::Invariant(0), &[6, 5])).length,
-        2
+        Some(2)
     );
 }
 
@@ -213,19 +265,18 @@ fn liveness_is_confirmed_by_a_search_from_the_last_state() {
     let violation = expect_reproduced(&text, &schedule);
     assert_eq!(
         (violation.kind, violation.length),
-        (ViolationKind::Liveness, 2)
+        (PropertyKind::Liveness, Some(2))
     );
     assert!(violation.detail.unwrap().contains("8 explored"));
 
     let corrected = text.replace("\"reset\" count[p] = 1", "\"reset\" count[p] = 3");
     assert_eq!(
         replay_text(&corrected, &schedule).outcome,
-        ReplayOutcome::Gone
+        ReplayStatus::Gone
     );
-    let limited = replay_schedule(&parse_text(&text), &schedule, 2).outcome;
-    assert!(
-        matches!(limited, ReplayOutcome::Undecided { .. }),
-        "{limited}"
+    assert_eq!(
+        replay_within(&text, &schedule, 2).outcome,
+        ReplayStatus::Undecided
     );
 }
 
@@ -236,8 +287,8 @@ fn the_search_for_a_goal_stops_at_the_first_failure() {
         ruleset i: 1 .. 10000 do rule x = 0 ==> x := i; end; end;
         rule x > 0 ==> for i: 1 .. 1000000 do x := x; end; error \"late\"; end;";
     let schedule = create_schedule(text, Target::Liveness(0), &[]);
-    let outcome = replay_schedule(&parse_text(text), &schedule, usize::MAX).outcome;
-    assert!(outcome.to_string().contains("late"), "{outcome}");
+    let message = replay_within(text, &schedule, usize::MAX).message;
+    assert!(message.contains("late"), "{message}");
 }
 
 #[test]
@@ -250,12 +301,9 @@ fn deadlocks_are_confirmed_in_their_mode() {
         )
         .outcome
     };
-    assert_eq!(
-        replay_deadlock(true, &[0]).to_string(),
-        "reproduced: deadlock at step 1"
-    );
-    assert_eq!(replay_deadlock(true, &[]), ReplayOutcome::Gone);
-    assert_eq!(replay_deadlock(false, &[0]), ReplayOutcome::Gone);
+    assert_eq!(replay_deadlock(true, &[0]), ReplayStatus::Reproduced);
+    assert_eq!(replay_deadlock(true, &[]), ReplayStatus::Gone);
+    assert_eq!(replay_deadlock(false, &[0]), ReplayStatus::Gone);
 }
 
 #[test]
@@ -287,17 +335,10 @@ fn failures_are_confirmed_in_start_states_rules_and_properties() {
         let violation = expect_reproduced(&text, &create_schedule(&text, Target::Failure, rules));
         assert_eq!(
             (violation.property.as_str(), violation.length),
-            (message, rules.len())
+            (message, Some(rules.len()))
         );
     }
-    let result = Schedule::from_indexes(
-        &parse_text(COUNTERS),
-        BTreeMap::new(),
-        Target::Failure,
-        0,
-        &[0],
-    );
-    assert_eq!(result, Err(ScheduleError::MissingFailure));
+    assert!(name_path(COUNTERS, Target::Failure, &[0]).is_err());
 }
 
 #[test]
@@ -309,11 +350,11 @@ fn cover_statements_and_declarations_are_confirmed() {
         );
         assert_eq!(
             (violation.property.as_str(), violation.length),
-            (name, rules.len())
+            (name, Some(rules.len()))
         );
         assert_eq!(
             violation.parameters,
-            [("p".to_owned(), "Process_1".to_owned())]
+            [("p".to_owned(), "Process_1".to_owned()).into()]
         );
     }
 }
@@ -330,8 +371,84 @@ fn endless_recursion_is_undecided() {
             )
             .replace(old, new);
         assert_eq!(
-            replay_text(&edited, &schedule).outcome.to_string(),
+            replay_text(&edited, &schedule).message,
             "undecided: line 1: more than 1000 nested calls"
         );
     }
+}
+
+#[test]
+fn an_unnamed_rule_that_is_edited_and_moved_is_never_reported_as_fixed() {
+    let create_text = |rules: &str| {
+        format!("var x: 0 .. 9; startstate begin x := 0; end; {rules} invariant x != 1;")
+    };
+    let schedule = create_schedule(
+        &create_text("rule x = 0 ==> x := 1; end;"),
+        Target::Invariant(0),
+        &[0],
+    );
+    let fixed = create_text("rule x = 5 ==> x := 1; end;");
+    assert_eq!(
+        replay_text(&fixed, &schedule).outcome,
+        ReplayStatus::NotApplicable
+    );
+    let moved = create_text("rule x = 5 ==> x := 6; end; rule x < 1 ==> x := 1; end;");
+    assert_eq!(
+        replay_text(&moved, &schedule).outcome,
+        ReplayStatus::Undecided
+    );
+}
+
+/// Rule 0 toggles `is_open`, and rule 1 finishes while it is open.
+const TOGGLE: &str = r#"
+var is_open: boolean; is_done: boolean; count: 0 .. 3;
+startstate begin is_open := false; is_done := false; count := 0; end;
+fair rule "toggle" begin is_open := !is_open; end;
+fair rule "finish" !is_done & is_open ==> begin is_done := true; end;
+rule "reset" is_done ==> begin count := 0; end;
+liveness "finishes" true leadsto is_done;
+"#;
+
+#[test]
+fn a_lasso_is_confirmed_with_its_fairness_and_explained() {
+    let schedule = create_schedule(TOGGLE, Target::Lasso { loop_start: 0 }, &[0, 0]);
+    let violation = expect_reproduced(TOGGLE, &schedule);
+    assert_eq!((violation.loop_start, violation.length), (Some(0), Some(2)));
+    let explanation = violation.explanation.unwrap();
+    let ([disabled], [untaken]) = (
+        &explanation.disabled_rules[..],
+        &explanation.untaken_rules[..],
+    ) else {
+        panic!("{explanation:?}")
+    };
+    assert_eq!(
+        (&*disabled.rule, disabled.conjunct.as_deref()),
+        ("reset", Some("is_done"))
+    );
+    assert_eq!(untaken.rule, "finish");
+    let strong = TOGGLE.replace("fair rule \"finish", "strong fair rule \"finish");
+    assert_eq!(
+        replay_text(&strong, &schedule).message,
+        r#"every step applies, and the violation is gone: the loop is not fair to "finish""#
+    );
+    let satisfied = TOGGLE.replace("leadsto is_done", "leadsto is_open");
+    assert_eq!(
+        replay_text(&satisfied, &schedule).outcome,
+        ReplayStatus::Gone
+    );
+}
+
+#[test]
+fn stuttering_is_fair_only_where_no_fair_rule_is_enabled() {
+    let schedule = create_schedule(TOGGLE, Target::Lasso { loop_start: 0 }, &[]);
+    assert_eq!(replay_text(TOGGLE, &schedule).outcome, ReplayStatus::Gone);
+    let unfair = TOGGLE.replace("fair rule \"toggle", "rule \"toggle");
+    assert_eq!(expect_reproduced(&unfair, &schedule).loop_start, Some(0));
+}
+
+#[test]
+fn a_loop_that_closes_later_after_an_edit_is_still_reproduced() {
+    let schedule = create_schedule(TOGGLE, Target::Lasso { loop_start: 0 }, &[0, 0]);
+    let counting = TOGGLE.replace("!is_open; end", "!is_open; count := (count + 1) % 4; end");
+    assert_eq!(expect_reproduced(&counting, &schedule).length, Some(4));
 }

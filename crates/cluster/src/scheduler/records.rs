@@ -29,6 +29,7 @@ pub(crate) fn convert_job_error(error: JobError) -> message::Outcome {
     match error {
         JobError::Invalid(message) => message::Outcome::InvalidModel(message),
         JobError::Internal(message) => message::Outcome::Internal(message),
+        JobError::Stopped => message::Outcome::Incomplete(error.to_string()),
     }
 }
 

@@ -36,7 +36,7 @@ pub fn run_check(arguments: &CheckArguments) -> Result<ExitStatus> {
     let spec = run.create_spec()?;
     // Invalid input is reported before any node starts.
     fleetcheck_job::validate_spec(&spec)?;
-    output.validate_paths(&target.log.list_inputs([&*run.model])?)?;
+    output.validate_paths(&target.log.list_inputs([&*run.model.path])?)?;
     let stop = StopCondition::new(None)?;
     let result = Runner::new(target, &run.resources)?.execute_run(&spec, &stop)?;
     output.emit_result(&result, ScheduleSource::Log(&target.log))

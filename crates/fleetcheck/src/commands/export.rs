@@ -4,7 +4,7 @@ use std::path::PathBuf;
 
 use anyhow::Result;
 use clap::Args;
-use fleetcheck_job::JobError;
+use fleetcheck_job::{JobError, SourceError};
 use fleetcheck_murphi::{export_model, parse_model};
 
 use crate::arguments::parse_assignment;
@@ -32,7 +32,8 @@ pub struct ExportArguments {
 pub fn run_export(arguments: &ExportArguments) -> Result<ExitStatus> {
     let text = read_text_file(&arguments.model)?;
     let file_name = arguments.model.to_string_lossy();
-    let model = parse_model(&file_name, text, &arguments.constants).map_err(JobError::from)?;
+    let model = parse_model(&file_name, text, &arguments.constants)
+        .map_err(|error| JobError::from(SourceError::from(error)))?;
     print_stdout(export_model(&model).trim_end())?;
     Ok(ExitStatus::Success)
 }

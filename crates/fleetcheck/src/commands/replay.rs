@@ -4,45 +4,67 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result};
 use clap::Args;
-use fleetcheck_job::{ReplayReport, ReplayStatus, Schedule, replay_schedule};
+use fleetcheck_engine::DeadlockMode;
+use fleetcheck_job::{ReplayLimits, ReplayReport, ReplayStatus, Schedule, replay_schedule};
 
+use crate::arguments::{
+    ModelArguments, NodeResourceArguments, create_enum_parser, get_default_data_directory,
+};
 use crate::console::print_value;
 use crate::exit::{CommandError, ExitStatus};
 use crate::files::read_text_file;
+use crate::output::explanation::format_explanation;
 use crate::output::text::{format_trace, format_violation};
+use crate::runner::StopCondition;
 
 #[derive(Args, Debug)]
 #[command(after_help = "\
-Exit code 1 means that a violation occurs, and 0 that the schedule no longer shows one.
+Exit code 1 means that a violation occurs, 0 that the schedule no longer shows one, and 3 that the
+schedule does not fit the model or a limit was reached.
 
 Example:
   fleetcheck check outbox.m --const DEDUPLICATE=false --schedule-out doubled.json
   fleetcheck replay outbox.m doubled.json")]
 pub struct ReplayArguments {
-    /// The Murphi file; it may have been edited since the schedule was written
-    #[arg(value_name = "MODEL.m")]
-    model: PathBuf,
+    #[command(flatten)]
+    model: ModelArguments,
     /// A file from --schedule-out; it holds the constants
     schedule: PathBuf,
-    /// The most states to explore to confirm a liveness violation
-    #[arg(long, value_name = "N", default_value_t = 5_000_000)]
-    state_limit: usize,
+    /// Deadlock detection, unless the schedule ends in a deadlock [default: as for check]
+    #[arg(long, value_parser = create_enum_parser::<DeadlockMode>(&["off", "stuck", "stuttering"]))]
+    deadlock: Option<DeadlockMode>,
+    /// Check no liveness property but the one that the schedule names
+    #[arg(long)]
+    skip_liveness: bool,
+    /// The most states to explore for a liveness property [default: no limit]
+    #[arg(long, value_name = "N")]
+    state_limit: Option<usize>,
+    #[command(flatten)]
+    resources: NodeResourceArguments,
+    /// Directory for states that exceed the memory [default: as for check]
+    #[arg(long, value_name = "DIR")]
+    data_dir: Option<PathBuf>,
     /// Print one JSON object on stdout
     #[arg(long)]
     json: bool,
 }
 
 pub fn run_replay(arguments: &ReplayArguments) -> Result<ExitStatus> {
-    let model_text = read_text_file(&arguments.model)?;
+    let mut spec = arguments.model.create_spec()?;
+    spec.options.deadlock = arguments.deadlock;
+    spec.options.skip_liveness = arguments.skip_liveness;
+    spec.options.thread_count = arguments.resources.thread_count;
+    spec.options.memory_limit = arguments.resources.memory_limit;
     let schedule = Schedule::parse_json(read_text_file(&arguments.schedule)?.as_bytes())
         .with_context(|| CommandError::Invalid(arguments.schedule.display().to_string()))?;
-    let file_name = arguments.model.to_string_lossy();
-    let report = replay_schedule(&file_name, &model_text, &schedule, arguments.state_limit)?;
+    let limits = ReplayLimits {
+        state_limit: arguments.state_limit,
+        data_directory: (arguments.data_dir.clone()).or_else(|| get_default_data_directory().ok()),
+        stop: StopCondition::new(None)?.get_flag(),
+    };
+    let report = replay_schedule(&spec, &schedule, &limits)?;
     print_value(&report, arguments.json, |report| {
-        let trace = format_trace(&report.trace, &file_name);
-        format!("{}\n\n{trace}", format_outcome(report))
-            .trim_end()
-            .to_owned()
+        format_report(report, &spec.file_name)
     })?;
     Ok(match report.outcome {
         ReplayStatus::Reproduced | ReplayStatus::OtherViolation => ExitStatus::Violation,
@@ -51,14 +73,19 @@ pub fn run_replay(arguments: &ReplayArguments) -> Result<ExitStatus> {
     })
 }
 
-fn format_outcome(report: &ReplayReport) -> String {
-    match (&report.violation, report.outcome) {
+fn format_report(report: &ReplayReport, model_file: &str) -> String {
+    let headline = match (&report.violation, report.outcome) {
         (Some(violation), ReplayStatus::Reproduced) => {
             format!("Reproduced. {}", format_violation(violation))
         }
-        (Some(violation), _) => {
-            format!("Another property fails. {}", format_violation(violation))
-        }
-        _ => format!("Not reproduced: {}", report.message),
-    }
+        (Some(violation), _) => format!("Another property fails. {}", format_violation(violation)),
+        (None, ReplayStatus::Undecided) => report.message.replacen('u', "U", 1),
+        (None, _) => format!("Not reproduced: {}", report.message),
+    };
+    let violation = report.violation.as_ref();
+    let explanation = violation.and_then(|violation| format_explanation(violation, model_file));
+    let sections = [headline, format_trace(&report.trace, model_file)]
+        .into_iter()
+        .chain(explanation);
+    itertools::join(sections.filter(|section| !section.is_empty()), "\n\n")
 }

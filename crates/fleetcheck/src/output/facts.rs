@@ -1,6 +1,9 @@
 //! The table of facts about a result, which the text and the HTML report share.
 
-use fleetcheck_job::{CheckedProperty, PartialOrderReduction, PropertyKind, RunResult, Verdict};
+use fleetcheck_job::{
+    AssumedFairness, CheckedProperty, LivenessKind, PartialOrderReduction, PropertyKind, RunResult,
+    Verdict,
+};
 use indicatif::HumanCount;
 use itertools::Itertools;
 
@@ -81,8 +84,13 @@ fn list_coverage_facts(result: &RunResult) -> Vec<Fact> {
     }
     let mut violated = Vec::from_iter(violated);
     let (mut holding, mut undecided) = (Vec::new(), Vec::new());
-    for CheckedProperty { kind, name } in &result.properties_checked {
-        let property = format_property(*kind, name);
+    for CheckedProperty {
+        kind,
+        name,
+        liveness_kind,
+    } in &result.properties_checked
+    {
+        let mut property = format_property(*kind, name);
         let group = match kind {
             _ if violated.contains(&property) => continue,
             PropertyKind::Cover if result.covers_never_hit.contains(name) => &mut violated,
@@ -90,7 +98,14 @@ fn list_coverage_facts(result: &RunResult) -> Vec<Fact> {
             PropertyKind::Liveness if violation.is_some_and(|other| other.kind == *kind) => {
                 &mut undecided
             }
-            _ => &mut holding,
+            _ => {
+                property += match liveness_kind {
+                    Some(LivenessKind::StaysPossible) => ": stays possible",
+                    Some(LivenessKind::EventuallyHappens) => ": eventually happens",
+                    None => "",
+                };
+                &mut holding
+            }
         };
         group.push(property);
     }
@@ -102,10 +117,25 @@ fn list_coverage_facts(result: &RunResult) -> Vec<Fact> {
         ("violated", violated),
         ("holds", holding),
         ("undecided", undecided),
+        ("assumed fairness", list_fairness(result)),
         ("not checked", unchecked.collect()),
         ("rules never fired", rules),
         ("covers never hit", covers),
     ]
+}
+
+fn list_fairness(result: &RunResult) -> Vec<String> {
+    let mut kinds = result
+        .properties_checked
+        .iter()
+        .map(|property| property.liveness_kind);
+    if result.bounds.fairness.is_empty() && kinds.contains(&Some(LivenessKind::EventuallyHappens)) {
+        return vec!["none".to_owned()];
+    }
+    let format_action = |AssumedFairness { name, is_strong }: &AssumedFairness| {
+        format!("{} {name:?}", if *is_strong { "strong" } else { "weak" })
+    };
+    result.bounds.fairness.iter().map(format_action).collect()
 }
 
 fn quote_names(names: &[String]) -> Vec<String> {
@@ -127,11 +157,15 @@ pub fn format_reductions(result: &RunResult) -> String {
         PartialOrderReduction::EdgeLean => "edge-lean",
         PartialOrderReduction::Stubborn => "stubborn sets",
     };
+    let por = match &result.reductions.por_off_reason {
+        Some(reason) => format!("{por}, no stubborn sets ({reason})"),
+        None => por.to_owned(),
+    };
     match &result.reductions.symmetry_off_reason {
         Some(reason) if result.reductions.symmetry => format!("{por}, symmetry (not of {reason})"),
         None if result.reductions.symmetry => format!("{por}, symmetry"),
         Some(reason) => format!("{por}, no symmetry ({reason})"),
-        None => por.to_owned(),
+        None => por,
     }
 }
 

@@ -1,5 +1,6 @@
 //! Results as text, JSON, ITF and HTML.
 
+pub mod explanation;
 pub mod facts;
 pub mod html;
 mod itf;

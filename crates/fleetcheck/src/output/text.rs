@@ -9,6 +9,7 @@ use indicatif::HumanCount;
 use itertools::Itertools;
 use serde_json::{Value, json};
 
+use super::explanation::format_explanation;
 use super::facts::{format_facts, list_facts};
 use crate::arguments::LogArguments;
 
@@ -29,6 +30,7 @@ pub fn format_result(result: &RunResult, source: ScheduleSource) -> String {
     let violation = result.violation.as_ref();
     let traced = violation.filter(|violation| violation.schedule.is_some());
     sections.extend(traced.map(|violation| format_counterexample(violation, &result.model_file)));
+    sections.extend(traced.and_then(|violation| format_explanation(violation, &result.model_file)));
     sections.push(format_facts(&list_facts(result)));
     sections.extend(traced.map(|_| format_replay_commands(result, source)));
     sections.join("\n\n")
@@ -79,6 +81,14 @@ pub fn format_violation(violation: &Violation) -> String {
     match violation.kind {
         PropertyKind::Invariant => {
             format!("Violation: invariant {name:?} fails{parameters}{steps}")
+        }
+        PropertyKind::Liveness if let Some(start) = violation.loop_start => {
+            let length = violation.length.unwrap_or_default();
+            let ending = match length.saturating_sub(start) {
+                0 => format!("the system may stop{steps}"),
+                count => format!("a fair loop of {count} steps begins after step {start}"),
+            };
+            format!("Violation: liveness {name:?} fails{parameters}: {ending}")
         }
         PropertyKind::Liveness => format!(
             "Violation: liveness {name:?} fails{parameters}: stranded{steps}, no continuation satisfies it"
@@ -133,8 +143,9 @@ pub fn format_trace(trace: &[TraceStep], model_file: &str) -> String {
             bindings => format!(" ({bindings})"),
         };
         let (rule, line) = (&step.rule, step.line);
+        let file = step.file.as_deref().unwrap_or(model_file);
         lines.push(format!(
-            "{index:>3}. {prefix}{rule:?}{parameters}  {model_file}:{line}"
+            "{index:>3}. {prefix}{rule:?}{parameters}  {file}:{line}"
         ));
         if index > 0 {
             lines.extend(step.changes.iter().map(|change| {

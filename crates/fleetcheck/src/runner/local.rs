@@ -6,7 +6,8 @@ use std::time::Duration;
 use anyhow::Result;
 use fleetcheck_engine::{EngineError, Node, Participant, Resources, Summary, Tally, run_alone};
 use fleetcheck_job::{
-    MODEL_STACK_BYTES, RunSpec, get_default_memory_limit, get_default_thread_count,
+    JobError, MODEL_STACK_BYTES, RunResult, RunSpec, get_default_memory_limit,
+    get_default_thread_count,
 };
 
 use super::directory::{Attempt, RunDirectory};
@@ -22,7 +23,20 @@ pub fn search_locally(
     directory: &RunDirectory,
     stop: &StopCondition,
 ) -> Result<Attempt> {
-    let job = fleetcheck_job::prepare(spec)?;
+    let describe_stop = || {
+        stop.get_reason()
+            .map_or_else(String::new, |reason| reason.to_string())
+    };
+    let job = match fleetcheck_job::prepare_until(spec, &stop.get_flag()) {
+        Err(JobError::Stopped) => {
+            return Ok(Attempt::Resumable(RunResult::create_incomplete(
+                spec,
+                &[],
+                describe_stop(),
+            )));
+        }
+        job => job?,
+    };
     let options = &spec.options;
     let resources = Resources {
         thread_count: (options.thread_count).unwrap_or_else(get_default_thread_count),
@@ -34,7 +48,10 @@ pub fn search_locally(
     let outcome = Node::new(job.get_problem(), resources)
         .and_then(|node| supervise_search(&node, &mut ledger, stop));
     let reason = match (outcome, stop.get_reason()) {
-        (Ok(summary), _) => return Ok(Attempt::Ended(job.finish(summary)?)),
+        (Ok(summary), _) => match job.finish(summary) {
+            Err(JobError::Stopped) => describe_stop(),
+            result => return Ok(Attempt::Ended(result?)),
+        },
         (Err(EngineError::Aborted), Some(reason)) => reason.to_string(),
         (Err(EngineError::Exhausted(message)), _) => message,
         (Err(error), _) => return Err(error.into()),

@@ -5,6 +5,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
+use fleetcheck_job::StopFlag;
 use signal_hook::consts::{SIGINT, SIGTERM};
 
 use crate::exit::ExitStatus;
@@ -12,6 +13,8 @@ use crate::exit::ExitStatus;
 pub struct StopCondition {
     is_interrupted: Arc<AtomicBool>,
     deadline: Option<Instant>,
+    /// Set by a signal, and at the deadline.
+    flag: StopFlag,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -28,13 +31,29 @@ impl StopCondition {
         let is_interrupted = Arc::new(AtomicBool::new(false));
         let status = ExitStatus::Incomplete as i32;
         signal_hook::flag::register_conditional_shutdown(SIGINT, status, is_interrupted.clone())?;
+        let flag = StopFlag::default();
         for signal in [SIGINT, SIGTERM] {
             signal_hook::flag::register(signal, is_interrupted.clone())?;
+            signal_hook::flag::register(signal, flag.clone())?;
+        }
+        let deadline = timeout.and_then(|timeout| Instant::now().checked_add(timeout));
+        if let Some(timeout) = timeout {
+            let flag = flag.clone();
+            std::thread::spawn(move || {
+                std::thread::sleep(timeout);
+                flag.store(true, Ordering::Relaxed);
+            });
         }
         Ok(Self {
             is_interrupted,
-            deadline: timeout.and_then(|timeout| Instant::now().checked_add(timeout)),
+            deadline,
+            flag,
         })
+    }
+
+    /// Returns a flag that is set once [`Self::get_reason`] has a reason.
+    pub fn get_flag(&self) -> StopFlag {
+        self.flag.clone()
     }
 
     pub fn get_reason(&self) -> Option<StopReason> {

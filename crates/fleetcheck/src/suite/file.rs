@@ -10,7 +10,7 @@ use itertools::Itertools;
 use serde::Deserialize;
 
 use super::{Case, Expectation};
-use crate::arguments::{ResourceArguments, RunArguments, Switch};
+use crate::arguments::{ModelArguments, ResourceArguments, RunArguments, Switch};
 use crate::exit::CommandError;
 use crate::files::read_text_file;
 
@@ -109,7 +109,9 @@ impl Entry {
         });
         let arguments = RunArguments {
             // A suite that was written on Windows may separate directories with backslashes.
-            model: directory.join(self.model.replace('\\', "/")),
+            model: ModelArguments {
+                path: directory.join(self.model.replace('\\', "/")),
+            },
             constants: constants.collect(),
             por: self.por,
             symmetry: self.symmetry,

@@ -16,6 +16,7 @@ mod model_library;
 mod node_changes;
 mod outbox;
 mod output_files;
+mod replay;
 mod replicated_log;
 mod saved_runs;
 mod suite;

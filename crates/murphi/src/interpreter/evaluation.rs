@@ -1,10 +1,11 @@
 //! The memory, bindings and limits of one evaluation.
 
 use std::borrow::Cow;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use fleetcheck_model::Failure;
 
-use super::Slot;
+use super::{Interpreter, Slot};
 use crate::TypedModel;
 use crate::typed::{Alias, CoverId, Header, Rule, Span, TypeId, VariableId, VariableKind};
 
@@ -26,6 +27,7 @@ pub(super) type Address = usize;
 
 pub(super) struct Evaluation<'a> {
     pub model: &'a TypedModel,
+    stop: &'a AtomicBool,
     pub globals: Cow<'a, [Slot]>,
     stack: Vec<Slot>,
     /// The last entry of a variable belongs to its innermost activation.
@@ -36,9 +38,10 @@ pub(super) struct Evaluation<'a> {
 }
 
 impl<'a> Evaluation<'a> {
-    pub fn new(model: &'a TypedModel, state: &'a [Slot]) -> Self {
+    pub fn new(interpreter: &'a Interpreter, state: &'a [Slot]) -> Self {
         Self {
-            model,
+            model: interpreter.model,
+            stop: &interpreter.stop,
             globals: Cow::Borrowed(state),
             stack: Vec::new(),
             bindings: Vec::new(),
@@ -141,6 +144,9 @@ impl<'a> Evaluation<'a> {
     }
 
     pub fn count_step(&mut self, span: Span) -> Evaluated<()> {
+        if self.stop.load(Ordering::Relaxed) {
+            return exceed_limit(span, "interrupted".to_owned());
+        }
         self.step_count += 1;
         if self.step_count > MAX_STEP_COUNT {
             return exceed_limit(

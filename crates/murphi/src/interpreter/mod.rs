@@ -3,12 +3,14 @@
 //! It shares no code with lowering or code generation, so it can serve as the oracle of
 //! differential tests and confirm every counterexample independently.
 
+mod conjuncts;
 mod evaluation;
 mod expressions;
 mod statements;
 
 use std::collections::BTreeSet;
 
+use fleetcheck_frontend::StopFlag;
 use fleetcheck_model::{Failure, Instance, Layout};
 
 use crate::TypedModel;
@@ -23,7 +25,7 @@ pub type Slot = Option<i64>;
 pub type State = Vec<Slot>;
 
 /// A declaration with values for its ruleset parameters.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub struct Instantiation<'m, T> {
     pub declaration: &'m T,
     /// Index of the declaration among those of its kind. For a cover, its [`CoverId`].
@@ -87,6 +89,8 @@ pub struct Interpreter<'m> {
     assumptions: Vec<Instantiation<'m, Property>>,
     /// The canonical encoding, for callers that store many states. Evaluation does not use it.
     pub layout: Layout,
+    /// Once it is set, every loop and call fails as if it had reached a limit.
+    pub stop: StopFlag,
 }
 
 impl<'m> Interpreter<'m> {
@@ -114,6 +118,7 @@ impl<'m> Interpreter<'m> {
             covering_properties: instantiate_all(covering_properties.enumerate()),
             assumptions: instantiate_all(model.assumptions.iter().enumerate()),
             layout: model.create_layout(),
+            stop: StopFlag::default(),
         }
     }
 
@@ -123,7 +128,7 @@ impl<'m> Interpreter<'m> {
 
     /// Evaluates the guard of `rule` and, if it holds, the body and the global assumptions.
     pub fn fire_rule(&self, rule: &Instantiation<Rule>, state: &[Slot]) -> Firing {
-        let mut evaluation = Evaluation::new(self.model, state);
+        let mut evaluation = Evaluation::new(self, state);
         let effect = match evaluation.run_rule(rule.declaration, &rule.arguments) {
             Ok(true) => self.apply_assumptions(evaluation.globals.into_owned()),
             Ok(false) | Err(Interrupt::Abandoned) => Effect::Disabled,
@@ -151,7 +156,7 @@ impl<'m> Interpreter<'m> {
         property: &Instantiation<Property>,
         state: &[Slot],
     ) -> Result<(bool, Vec<CoverId>), Failure> {
-        let mut evaluation = Evaluation::new(self.model, state);
+        let mut evaluation = Evaluation::new(self, state);
         let Property {
             header, condition, ..
         } = property.declaration;

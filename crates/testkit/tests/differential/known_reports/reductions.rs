@@ -1,10 +1,11 @@
 //! Reports about symmetry and partial-order reduction.
 
-use fleetcheck_job::{PropertyKind, RunOptions, Schedule, Verdict};
-use fleetcheck_murphi::replay::{ReplayOutcome, replay_schedule};
+use fleetcheck_job::{
+    PropertyKind, ReplayLimits, ReplayStatus, RunOptions, RunSpec, Schedule, Verdict,
+    replay_schedule,
+};
 
 use super::{check_model, create_counters, expect_violation};
-use crate::parse_text;
 use fleetcheck_testkit::product::{ALL_REDUCTIONS, create_plain_options, run_product};
 
 /// Smattr/rumur#51: symmetry inflated a model of 32 states.
@@ -46,8 +47,14 @@ fn a_schedule_found_under_symmetry_is_concrete() {
         expect_violation(&result, PropertyKind::Invariant, 4);
         let schedule =
             Schedule::parse_json(result.violation.unwrap().schedule.unwrap().as_bytes()).unwrap();
-        let outcome = replay_schedule(&parse_text(&text), &schedule, 0).outcome;
-        assert!(matches!(outcome, ReplayOutcome::Reproduced(_)), "{outcome}");
+        let spec = RunSpec::new("model.m", text);
+        let report = replay_schedule(&spec, &schedule, &ReplayLimits::default()).unwrap();
+        assert_eq!(
+            report.outcome,
+            ReplayStatus::Reproduced,
+            "{}",
+            report.message
+        );
     }
 }
 

@@ -1,0 +1,69 @@
+//! Why a liveness property is violated, as plain text.
+
+use fleetcheck_job::{RuleGroup, Violation};
+use indicatif::HumanCount;
+use itertools::Itertools;
+
+use super::text::format_bindings;
+
+/// Formats the loop of `violation`, and the rules that never fire.
+pub fn format_explanation(violation: &Violation, model_file: &str) -> Option<String> {
+    let explanation = violation.explanation.as_ref()?;
+    let mut sections = Vec::new();
+    let (disabled, untaken) = match violation.loop_start {
+        Some(start) if Some(start) == violation.length => {
+            sections.push("The last state then lasts forever.".to_owned());
+            ("Disabled in it:".to_owned(), "Enabled in it, but not fair:")
+        }
+        Some(start) => {
+            let length = violation.length.unwrap_or_default();
+            sections.push(format!(
+                "Steps {} to {length} then repeat forever.",
+                start + 1
+            ));
+            (
+                "Disabled throughout the loop:".to_owned(),
+                "Enabled in the loop, but fairness does not force them:",
+            )
+        }
+        None if explanation.is_exhaustive => ("These rules can never fire again:".to_owned(), ""),
+        None => {
+            let count = HumanCount(explanation.state_count as u64);
+            (
+                format!(
+                    "These rules fire in none of {count} sampled later states (`replay` checks all):"
+                ),
+                "",
+            )
+        }
+    };
+    for (title, groups) in [
+        (&*disabled, &explanation.disabled_rules),
+        (untaken, &explanation.untaken_rules),
+    ] {
+        let lines = groups.iter().map(|group| format_group(group, model_file));
+        sections.extend((!groups.is_empty()).then(|| format!("{title}\n{}", lines.format("\n"))));
+    }
+    Some(sections.join("\n")).filter(|text| !text.is_empty())
+}
+
+fn format_group(group: &RuleGroup, model_file: &str) -> String {
+    let instances = group
+        .instances
+        .iter()
+        .take(2)
+        .filter(|bindings| !bindings.is_empty());
+    let mut instances = instances
+        .map(|bindings| format!(" ({})", format_bindings(bindings)))
+        .join(",");
+    if group.instance_count > 2 {
+        instances += &format!(" and {} more", group.instance_count - 2);
+    }
+    let (file, line) = (group.file.as_deref().unwrap_or(model_file), group.line);
+    let cause = (group.conjunct.iter()).map(|conjunct| format!("\n       waits for {conjunct}"));
+    format!(
+        "  {:?}{instances}  {file}:{line}{}",
+        group.rule,
+        cause.format("")
+    )
+}

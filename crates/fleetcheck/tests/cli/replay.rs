@@ -1,0 +1,155 @@
+//! `replay` on edited models, and on liveness violations.
+
+use serde_json::{Value, json};
+
+use crate::support::{OUTBOX, Sandbox, TINY, assert_contains};
+
+const INCREMENT: &str = r#"
+type Worker: scalarset(2);
+var x: 0 .. 3; owner: Worker;
+startstate "init" x := 0; end;
+ruleset w: Worker do rule "increment" true ==> begin x := (x + 1) % 4; owner := w; end; end;
+invariant "small" x < 2;
+"#;
+
+/// After "strand", the goal is out of reach and the counters span `SIZE` squared states.
+const STRANDED: &str = r#"
+const SIZE: 300;
+var is_stranded: boolean; is_done: boolean; counts: array [0 .. 1] of 0 .. SIZE - 1;
+startstate "init" is_stranded := false; is_done := false; clear counts; end;
+rule "strand" !is_stranded & !is_done ==> is_stranded := true; end;
+rule "finish" !is_done & !is_stranded ==> is_done := true; end;
+rule "restart" is_done ==> is_done := false; end;
+ruleset i: 0 .. 1 do rule "count" is_stranded ==> counts[i] := (counts[i] + 1) % SIZE; end; end;
+liveness "can finish" is_done;
+"#;
+
+fn create_schedule(model_text: &str) -> Sandbox {
+    let sandbox = Sandbox::new(model_text);
+    sandbox.check_model("--schedule-out schedule.json", 1);
+    sandbox
+}
+
+#[track_caller]
+fn replay_edit(sandbox: &Sandbox, edits: &[(&str, &str)], options: &str, exit_code: i32) -> Value {
+    let apply_edit = |text: String, (old, new): &(&str, &str)| {
+        assert_contains(&text, old);
+        text.replace(old, new)
+    };
+    sandbox.write_file(
+        "edited.m",
+        edits.iter().fold(sandbox.read_file("model.m"), apply_edit),
+    );
+    let command = format!("replay edited.m schedule.json --json {options}");
+    sandbox.run_command(&command, exit_code).parse_json()
+}
+
+#[test]
+fn a_name_that_does_not_resolve_is_undecided() {
+    let sandbox = create_schedule(INCREMENT);
+    let blocked = ("true ==>", "x < 1 ==>");
+    for edits in [
+        &[("Worker", "Node")][..],
+        &[("\"increment\"", "\"add\"")],
+        &[("\"init\"", "\"begin\"")],
+        &[("\"small\"", "\"tiny\"")],
+        &[("ruleset w", "ruleset v"), (":= w", ":= v")],
+        &[("ruleset w: Worker", "ruleset w: Worker; n: 0 .. 1")],
+        &[("Worker", "Node"), blocked],
+        &[(
+            INCREMENT,
+            "var y: boolean; startstate y := true; end; invariant y;",
+        )],
+    ] {
+        assert_eq!(replay_edit(&sandbox, edits, "", 3)["outcome"], "undecided");
+    }
+    let report = replay_edit(&sandbox, &[blocked], "--data-dir elsewhere", 0);
+    assert_contains(report["message"].as_str().unwrap(), "`x < 1` is false");
+}
+
+#[test]
+fn every_kind_of_violation_on_the_path_is_reported() {
+    let sandbox = create_schedule(INCREMENT);
+    let replay_with = |edit, options, exit_code| {
+        replay_edit(&sandbox, &[("x < 2;", "x < 9;"), edit], options, exit_code)
+    };
+    let stop = ("true ==>", "x < 2 ==>");
+    for (edit, kind) in [
+        (stop, "deadlock"),
+        (("owner := w;", "assert x < 2;"), "assertion"),
+        (("invariant", "invariant x != 1; invariant"), "invariant"),
+        (
+            ("invariant", "cover 1 / (x - 1) = 0; invariant"),
+            "assertion",
+        ),
+        (
+            ("invariant", "liveness isundefined(owner); invariant"),
+            "liveness",
+        ),
+        (
+            ("invariant", "liveness x = 1 leadsto x = 3; invariant"),
+            "liveness",
+        ),
+    ] {
+        let report = replay_with(edit, "", 1);
+        assert_eq!(
+            (&report["outcome"], &report["violation"]["kind"]),
+            (&json!("other-violation"), &json!(kind))
+        );
+    }
+    assert_eq!(replay_with(stop, "--deadlock off", 0)["outcome"], "gone");
+    let terminal = (
+        "ruleset w: Worker do rule \"increment\" true",
+        "terminal x = 2; ruleset w: Worker do rule \"increment\" x < 2",
+    );
+    assert_eq!(replay_with(terminal, "", 0)["outcome"], "gone");
+}
+
+#[test]
+fn a_failure_is_recognized_after_its_text_changes() {
+    let sandbox = create_schedule(
+        "var x: 0 .. 2; startstate x := 0; end; rule x := 1; end; liveness 2 / x = 2;",
+    );
+    assert_eq!(
+        replay_edit(&sandbox, &[("2 / x", "2/x")], "", 1)["outcome"],
+        "reproduced"
+    );
+    assert_eq!(
+        replay_edit(&sandbox, &[("2 / x", "4 / x")], "", 1)["outcome"],
+        "other-violation"
+    );
+}
+
+#[test]
+fn a_stranded_region_beyond_the_interpreter_is_decided_and_explained() {
+    let sandbox = create_schedule(STRANDED);
+    let violation = &replay_edit(&sandbox, &[], "", 1)["violation"];
+    assert_contains(violation["detail"].as_str().unwrap(), "90000 explored");
+    assert_eq!(violation["explanation"]["is_exhaustive"], true);
+    let finish = &violation["explanation"]["disabled_rules"][1];
+    assert_eq!(
+        (&finish["rule"], &finish["conjunct"]),
+        (&json!("finish"), &json!("!is_stranded"))
+    );
+    let distant_goal = (
+        "& !is_stranded ==>",
+        "& (!is_stranded | counts[0] * counts[1] = 299 * 299) ==>",
+    );
+    assert_eq!(
+        replay_edit(&sandbox, &[distant_goal], "", 0)["outcome"],
+        "gone"
+    );
+    assert_eq!(
+        replay_edit(&sandbox, &[], "--state-limit 20000", 3)["outcome"],
+        "undecided"
+    );
+}
+
+#[test]
+fn a_stranded_update_names_the_conjunct_that_it_waits_for() {
+    let command = format!("check model.m {TINY} --const SCAN_OUTBOX=false");
+    let stdout = Sandbox::new(OUTBOX).run_command(&command, 1).stdout;
+    let (_, explanation) = stdout.split_once("can never fire again").unwrap();
+    let (_, rule) = explanation.split_once("\"relay loads row\"").unwrap();
+    assert_contains(rule.lines().nth(1).unwrap(), "row_author");
+}

@@ -1,0 +1,166 @@
+//! Finds the violations of one state or step.
+
+use fleetcheck_model::DeadlockMode;
+
+use crate::{
+    Binding, ConditionId, Declaration, Effect, EvaluationError, Form, Interpreter, Outline,
+    Property, PropertyKind, Violation,
+};
+
+/// A violation without its trace.
+pub(crate) struct Finding {
+    pub violation: Violation,
+    /// The index of the violated property among those of the interpreter.
+    pub property: Option<usize>,
+}
+
+/// `Err` holds why the interpreter cannot decide.
+pub(crate) type Decided<T> = Result<T, String>;
+
+impl Property {
+    /// Returns the declaration of the property, unless it is [`Form::Terminal`].
+    pub fn get_declaration<'o>(&self, outline: &'o Outline) -> Option<&'o Declaration> {
+        let declarations = match self.form {
+            Form::Invariant(_) | Form::Initial(_) | Form::Step(_) => &outline.invariants,
+            Form::StaysPossible(_) | Form::Temporal(_) => &outline.liveness,
+            Form::Cover(_) => &outline.covers,
+            Form::Terminal(_) => return None,
+        };
+        declarations.get(self.declaration)
+    }
+
+    pub(crate) fn is_safety(&self) -> bool {
+        matches!(
+            self.form,
+            Form::Invariant(_) | Form::Initial(_) | Form::Step(_)
+        )
+    }
+
+    pub(crate) fn is_liveness(&self) -> bool {
+        matches!(self.form, Form::StaysPossible(_) | Form::Temporal(_))
+    }
+}
+
+impl EvaluationError {
+    pub(crate) fn describe_limit(&self) -> String {
+        format!("line {}: {}", self.location.line, self.message)
+    }
+
+    /// Returns the failure as a finding, unless it is a limit.
+    pub(crate) fn into_finding(self, parameters: Vec<Binding>) -> Decided<Finding> {
+        if self.is_limit {
+            return Err(self.describe_limit());
+        }
+        let violation = Violation {
+            kind: PropertyKind::Assertion,
+            property: self.message,
+            parameters,
+            file: self.location.file,
+            line: Some(self.location.line),
+            ..Violation::default()
+        };
+        Ok(Finding {
+            violation,
+            property: None,
+        })
+    }
+}
+
+/// Returns the violation of property `index`, of the given `kind`.
+pub(crate) fn create_finding(
+    interpreter: &impl Interpreter,
+    index: usize,
+    kind: PropertyKind,
+) -> Finding {
+    let (outline, property) = (
+        interpreter.get_outline(),
+        &interpreter.get_properties()[index],
+    );
+    let declaration = (property.get_declaration(outline)).expect("the property is declared");
+    let violation = Violation {
+        kind,
+        property: declaration.name.clone(),
+        parameters: declaration.bind_parameters(&property.arguments, outline.notation),
+        file: declaration.location.file.clone(),
+        line: Some(declaration.location.line),
+        ..Violation::default()
+    };
+    Finding {
+        violation,
+        property: Some(index),
+    }
+}
+
+/// Lists what the step from `previous` to `state` violates: safety properties that are false or
+/// fail, and conditions of other properties that fail. `previous` is `None` for a start state.
+pub(crate) fn check_step<'a, I: Interpreter>(
+    interpreter: &'a I,
+    previous: Option<&'a I::State>,
+    state: &'a I::State,
+) -> impl Iterator<Item = Decided<Finding>> {
+    let check_property = move |(index, property): (usize, &Property)| {
+        let evaluate = |condition, from| interpreter.evaluate_condition(condition, from, state);
+        let find_failure = |condition: ConditionId| evaluate(condition, state).map(|_| true);
+        let result = match (&property.form, previous) {
+            (Form::Invariant(condition), _) | (Form::Initial(condition), None) => {
+                evaluate(*condition, state)
+            }
+            (Form::Step(condition), Some(previous)) => evaluate(*condition, previous),
+            (Form::Cover(condition) | Form::StaysPossible(condition), _) => {
+                find_failure(*condition)
+            }
+            (Form::Temporal(formula), _) => (formula.list_conditions().into_iter())
+                .try_fold(true, |_, condition| find_failure(condition)),
+            _ => Ok(true),
+        };
+        let create = || create_finding(interpreter, index, PropertyKind::Invariant);
+        match result {
+            Ok(true) => None,
+            Ok(false) => Some(Ok(create())),
+            Err(error) if error.is_limit || !property.is_safety() => {
+                Some(error.into_finding(create().violation.parameters))
+            }
+            Err(error) => {
+                let mut finding = create();
+                finding.violation.detail = Some(error.message);
+                Some(Ok(finding))
+            }
+        }
+    };
+    interpreter
+        .get_properties()
+        .iter()
+        .enumerate()
+        .filter_map(check_property)
+}
+
+/// Whether `state` is a deadlock in `mode`, and is not declared terminal.
+pub(crate) fn is_deadlocked<I: Interpreter>(
+    interpreter: &I,
+    state: &I::State,
+    mode: DeadlockMode,
+) -> Decided<bool> {
+    if mode == DeadlockMode::Off {
+        return Ok(false);
+    }
+    for declaration in 0..interpreter.get_outline().rules.len() {
+        for firing in interpreter.fire_declaration(declaration, &[], Some(state)) {
+            match firing.effect {
+                Effect::Disabled => {}
+                Effect::Fired(next) if mode == DeadlockMode::Stuttering && next == *state => {}
+                Effect::Failed(error) if error.is_limit => return Err(error.describe_limit()),
+                _ => return Ok(false),
+            }
+        }
+    }
+    for property in interpreter.get_properties() {
+        if let Form::Terminal(condition) = property.form {
+            match interpreter.evaluate_condition(condition, state, state) {
+                Ok(true) => return Ok(false),
+                Err(error) if error.is_limit => return Err(error.describe_limit()),
+                _ => {}
+            }
+        }
+    }
+    Ok(true)
+}

@@ -1,0 +1,198 @@
+//! Checks the end of a path for the violations that no single state shows.
+
+use std::collections::HashMap;
+
+use fleetcheck_model::DeadlockMode;
+use itertools::Itertools;
+
+use super::checks::{Decided, Finding, create_finding, is_deadlocked};
+use super::explanation::{explain_lasso, explain_region};
+use super::goal::Goal;
+use super::lasso::Lasso;
+use super::path::Step;
+use super::region::explore_region;
+use super::walk::{Halt, Walk};
+use super::{RegionAnswer, RegionQuery, ReplayOptions};
+use crate::{Binding, EvaluationError, Form, Interpreter, PropertyKind, Reference, Violation};
+
+/// How often the loop of a lasso is run on an edited model before it must have closed.
+const MAX_LOOP_ITERATIONS: usize = 1_000;
+/// The steps that those iterations may add.
+const MAX_UNROLLED_STEPS: usize = 100_000;
+
+/// Runs `steps` until they return to a state in which they began. Returns its index in the path.
+pub(crate) fn close_loop<I: Interpreter>(
+    walk: &mut Walk<I>,
+    steps: &[Reference],
+) -> Result<usize, Halt> {
+    let mut starts = HashMap::new();
+    for _ in 0..(MAX_UNROLLED_STEPS / steps.len().max(1)).clamp(2, MAX_LOOP_ITERATIONS) {
+        let index = walk.path.get_length();
+        if let Some(loop_start) = starts.insert(walk.path.states[index].clone(), index) {
+            return Ok(loop_start);
+        }
+        steps.iter().try_for_each(|step| walk.run_step(step))?;
+    }
+    Err(
+        "the steps of the loop still apply, but they no longer return to a state"
+            .to_owned()
+            .into(),
+    )
+}
+
+pub(crate) fn check_deadlock<I: Interpreter>(
+    walk: &mut Walk<I>,
+    default: DeadlockMode,
+) -> Result<(), Halt> {
+    let mode = match walk.goal {
+        Goal::Deadlock(mode) => mode,
+        _ => default,
+    };
+    if !is_deadlocked(
+        walk.interpreter,
+        &walk.path.states[walk.path.get_length()],
+        mode,
+    )? {
+        return Ok(());
+    }
+    let violation = Violation {
+        kind: PropertyKind::Deadlock,
+        property: "deadlock".to_owned(),
+        ..Violation::default()
+    };
+    let property = None;
+    walk.record_finding(Finding {
+        violation,
+        property,
+    })
+}
+
+/// Checks the temporal ones of `properties` on the path that repeats from `loop_start`. Returns
+/// why that behaviour is not fair, if it is not.
+pub(crate) fn check_lasso<I: Interpreter>(
+    walk: &mut Walk<I>,
+    loop_start: usize,
+    properties: &[usize],
+) -> Result<Option<String>, Halt> {
+    let interpreter = walk.interpreter;
+    let lasso = Lasso::new(interpreter, &walk.path.states, loop_start);
+    let describe_error = |error: EvaluationError| error.describe_limit();
+    let mut violated = None;
+    for &index in properties {
+        if let Form::Temporal(formula) = &interpreter.get_properties()[index].form
+            && !lasso.evaluate_formula(formula).map_err(describe_error)?[0]
+        {
+            violated = Some(index);
+            break;
+        }
+    }
+    let Some(index) = violated else {
+        return Ok(None);
+    };
+    if let Some(fairness) = lasso.find_unmet_fairness().map_err(describe_error)? {
+        let parameters = fairness.parameters.iter().cloned().map(Binding::from);
+        let parameters = parameters.map(|binding| format!(", {binding}")).join("");
+        return Ok(Some(format!(
+            "the loop is not fair to {:?}{parameters}",
+            fairness.name
+        )));
+    }
+    let mut finding = create_finding(interpreter, index, PropertyKind::Liveness);
+    let violation = &mut finding.violation;
+    violation.explanation = Some(explain_lasso(&lasso, &violation.parameters));
+    violation.loop_start = Some(loop_start);
+    violation.detail = Some(match walk.path.get_length() {
+        length if length == loop_start => {
+            "no fair rule has to fire in the last state, so it can last forever".to_owned()
+        }
+        length => format!(
+            "steps {} to {length} can repeat forever, and that is fair",
+            loop_start + 1
+        ),
+    });
+    walk.record_finding(finding).map(|()| None)
+}
+
+/// Checks the "stays possible" ones of `properties` in the last state.
+pub(crate) fn check_goals<I: Interpreter>(
+    walk: &mut Walk<I>,
+    properties: &[usize],
+    options: &ReplayOptions,
+) -> Result<(), Halt> {
+    let has_goal = |&index: &usize| {
+        matches!(
+            walk.interpreter.get_properties()[index].form,
+            Form::StaysPossible(_)
+        )
+    };
+    let properties = properties.iter().copied().filter(has_goal).collect();
+    let state = &walk.path.states[walk.path.get_length()];
+    match find_unreachable_goal(walk.interpreter, state, properties, options)? {
+        Some(finding) => walk.record_finding(finding),
+        None => Ok(()),
+    }
+}
+
+fn find_unreachable_goal<I: Interpreter>(
+    interpreter: &I,
+    state: &I::State,
+    properties: Vec<usize>,
+    options: &ReplayOptions,
+) -> Decided<Option<Finding>> {
+    let outline = interpreter.get_outline();
+    let region = explore_region(interpreter, state, properties, options.state_limit)?;
+    for &index in &region.unmet_goals {
+        let mut finding = create_finding(interpreter, index, PropertyKind::Liveness);
+        let answer = match region.is_complete {
+            true => RegionAnswer::Unreachable {
+                state_count: region.states.len() as u128,
+                fired_rules: Default::default(),
+            },
+            false => (options.search_region)(&RegionQuery {
+                state: &interpreter.describe_state(state),
+                declaration: interpreter.get_properties()[index].declaration,
+                parameters: &finding.violation.parameters,
+            })?,
+        };
+        let (detail, fired_rules) = match answer {
+            RegionAnswer::Reachable => continue,
+            RegionAnswer::Unreachable {
+                state_count,
+                fired_rules,
+            } => (
+                format!(
+                    "no state reachable from the last one satisfies it ({state_count} explored)"
+                ),
+                Some(fired_rules),
+            ),
+            RegionAnswer::KnownUnreachable => (
+                "the search found that no state reachable from the last one satisfies it; the \
+                 interpreter replayed every step and cross-checked a sample of those states, and \
+                 `replay` checks all"
+                    .to_owned(),
+                None,
+            ),
+        };
+        let has_fired = |step: &Step| {
+            let texts = step
+                .arguments
+                .iter()
+                .map(|value| value.format_text(outline.notation));
+            let key = (step.declaration, texts.collect());
+            fired_rules
+                .as_ref()
+                .is_some_and(|rules| rules.contains(&key))
+        };
+        let violation = &mut finding.violation;
+        let mut explanation = explain_region(
+            interpreter,
+            region.states.iter(),
+            &violation.parameters,
+            has_fired,
+        );
+        explanation.is_exhaustive = fired_rules.is_some();
+        (violation.detail, violation.explanation) = (Some(detail), Some(explanation));
+        return Ok(Some(finding));
+    }
+    Ok(None)
+}

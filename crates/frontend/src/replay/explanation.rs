@@ -1,0 +1,127 @@
+//! Explains a liveness violation by the rules that never fire.
+
+use indexmap::IndexMap;
+use itertools::Itertools;
+
+use super::lasso::Lasso;
+use super::path::Step;
+use crate::{Binding, Conjunct, Effect, Explanation, Interpreter, RuleGroup};
+
+/// The instances that a [`RuleGroup`] lists.
+const MAX_LISTED_COUNT: usize = 8;
+
+/// Explains why the property with `parameters` is violated in `states`. `is_ever_enabled` holds
+/// for the instances that are known to fire in other states of the same region.
+pub(crate) fn explain_region<'a, I: Interpreter<State: 'a>>(
+    interpreter: &I,
+    states: impl ExactSizeIterator<Item = &'a I::State> + Clone,
+    parameters: &[Binding],
+    is_ever_enabled: impl Fn(&Step) -> bool,
+) -> Explanation {
+    let mut is_enabled = IndexMap::<Step, bool>::new();
+    for state in states.clone() {
+        visit_firings(interpreter, state, |step, effect| {
+            *is_enabled.entry(step).or_default() |= !matches!(effect, Effect::Disabled);
+        });
+    }
+    let disabled = (is_enabled.into_iter())
+        .filter(|(step, is_enabled)| !is_enabled && !is_ever_enabled(step))
+        .map(|(step, _)| {
+            let find =
+                |state| interpreter.find_false_conjunct(step.declaration, &step.arguments, state);
+            let conjunct = (states.clone().filter_map(find)).max_by_key(|conjunct| conjunct.index);
+            (step, conjunct)
+        });
+    Explanation {
+        state_count: states.len(),
+        is_exhaustive: true,
+        disabled_rules: group_instances(interpreter, disabled, parameters),
+        untaken_rules: Vec::new(),
+    }
+}
+
+pub(crate) fn explain_lasso<I: Interpreter>(
+    lasso: &Lasso<I>,
+    parameters: &[Binding],
+) -> Explanation {
+    let mut is_taken = IndexMap::<Step, bool>::new();
+    for (state, index) in lasso.get_loop().iter().zip(lasso.loop_start..) {
+        visit_firings(lasso.interpreter, state, |step, effect| match effect {
+            Effect::Fired(next) if next != *state => {
+                *is_taken.entry(step).or_default() |= next == *lasso.get_successor(index);
+            }
+            _ => {}
+        });
+    }
+    let untaken =
+        (is_taken.into_iter()).filter_map(|(step, is_taken)| (!is_taken).then_some((step, None)));
+    Explanation {
+        untaken_rules: group_instances(lasso.interpreter, untaken, parameters),
+        ..explain_region(
+            lasso.interpreter,
+            lasso.get_loop().iter(),
+            parameters,
+            |_| false,
+        )
+    }
+}
+
+fn visit_firings<I: Interpreter>(
+    interpreter: &I,
+    state: &I::State,
+    mut visit: impl FnMut(Step, Effect<I::State>),
+) {
+    for declaration in 0..interpreter.get_outline().rules.len() {
+        for firing in interpreter.fire_declaration(declaration, &[], Some(state)) {
+            let arguments = firing.arguments;
+            visit(
+                Step {
+                    declaration,
+                    arguments,
+                },
+                firing.effect,
+            );
+        }
+    }
+}
+
+/// Groups `instances` by rule and conjunct. Those that share the values of `property_parameters`
+/// come first, and those that bind one of them to another value last.
+fn group_instances(
+    interpreter: &impl Interpreter,
+    instances: impl Iterator<Item = (Step, Option<Conjunct>)>,
+    property_parameters: &[Binding],
+) -> Vec<RuleGroup> {
+    let outline = interpreter.get_outline();
+    let mut groups = IndexMap::new();
+    for (step, conjunct) in instances {
+        let declaration = &outline.rules[step.declaration];
+        let parameters = declaration.bind_parameters(&step.arguments, outline.notation);
+        let shared = (parameters.iter().cartesian_product(property_parameters))
+            .filter(|(left, right)| left.name == right.name);
+        let is_shared = shared.clone().next().is_some();
+        let is_unrelated = shared
+            .clone()
+            .any(|(left, right)| left.value != right.value);
+        let rank = (is_unrelated, !is_shared, step.declaration);
+        let key = (rank, conjunct.as_ref().map(|conjunct| conjunct.index));
+        let group = groups.entry(key).or_insert_with(|| {
+            let location = conjunct
+                .as_ref()
+                .map_or(&declaration.location, |conjunct| &conjunct.location);
+            RuleGroup {
+                rule: declaration.name.clone(),
+                file: location.file.clone(),
+                line: location.line,
+                conjunct: conjunct.as_ref().map(|conjunct| conjunct.text.clone()),
+                ..RuleGroup::default()
+            }
+        });
+        group.instance_count += 1;
+        if group.instances.len() < MAX_LISTED_COUNT {
+            group.instances.push(parameters);
+        }
+    }
+    groups.sort_keys();
+    groups.into_values().collect()
+}

@@ -1,0 +1,109 @@
+//! Evaluates fairness and temporal formulas on a behaviour that ends in a loop.
+
+use crate::{ConditionId, EvaluationError, Fairness, Formula, Interpreter};
+
+/// The behaviour that runs through `states`, and then from `loop_start` to the end forever.
+pub(crate) struct Lasso<'a, I: Interpreter> {
+    pub interpreter: &'a I,
+    pub states: &'a [I::State],
+    pub loop_start: usize,
+}
+
+impl Formula {
+    pub(crate) fn list_conditions(&self) -> Vec<ConditionId> {
+        match self {
+            Self::Condition(condition) => vec![*condition],
+            Self::Not(operand) | Self::Always(operand) | Self::Eventually(operand) => {
+                operand.list_conditions()
+            }
+            Self::And(operands) | Self::Or(operands) => {
+                operands.iter().flat_map(Self::list_conditions).collect()
+            }
+        }
+    }
+}
+
+impl<'a, I: Interpreter> Lasso<'a, I> {
+    /// `states[loop_start]` equals the last of `states`.
+    pub fn new(interpreter: &'a I, states: &'a [I::State], loop_start: usize) -> Self {
+        Self {
+            interpreter,
+            states: &states[..(states.len() - 1).max(loop_start + 1)],
+            loop_start,
+        }
+    }
+
+    pub fn get_loop(&self) -> &'a [I::State] {
+        &self.states[self.loop_start..]
+    }
+
+    pub fn get_successor(&self, index: usize) -> &'a I::State {
+        (self.states.get(index + 1)).unwrap_or(&self.states[self.loop_start])
+    }
+
+    /// Returns the first fairness condition that excludes the behaviour.
+    pub fn find_unmet_fairness(&self) -> Result<Option<&'a Fairness>, EvaluationError> {
+        for fairness in self.interpreter.get_fairness() {
+            let enabled = self.evaluate_from(self.loop_start, fairness.enabled)?;
+            let is_due = match fairness.is_strong {
+                true => enabled.contains(&true),
+                false => !enabled.contains(&false),
+            };
+            if is_due && !(self.evaluate_from(self.loop_start, fairness.taken)?).contains(&true) {
+                return Ok(Some(fairness));
+            }
+        }
+        Ok(None)
+    }
+
+    /// Returns, for each state, whether `formula` holds on the behaviour from that state on.
+    pub fn evaluate_formula(&self, formula: &Formula) -> Result<Vec<bool>, EvaluationError> {
+        // The value that decides a disjunction is true, and that of a conjunction false.
+        let deciding = matches!(formula, Formula::Or(_) | Formula::Eventually(_));
+        let combine = |left: bool, right: bool| if left == deciding { left } else { right };
+        match formula {
+            Formula::Condition(condition) => self.evaluate_from(0, *condition),
+            Formula::Not(operand) => Ok(self
+                .evaluate_formula(operand)?
+                .iter()
+                .map(|holds| !holds)
+                .collect()),
+            Formula::And(operands) | Formula::Or(operands) => {
+                let mut result = vec![!deciding; self.states.len()];
+                for operand in operands {
+                    for (total, holds) in result.iter_mut().zip(self.evaluate_formula(operand)?) {
+                        *total = combine(*total, holds);
+                    }
+                }
+                Ok(result)
+            }
+            Formula::Always(operand) | Formula::Eventually(operand) => {
+                let mut result = self.evaluate_formula(operand)?;
+                let mut later = result[self.loop_start..]
+                    .iter()
+                    .copied()
+                    .fold(!deciding, combine);
+                for holds in result.iter_mut().rev() {
+                    later = combine(later, *holds);
+                    *holds = later;
+                }
+                Ok(result)
+            }
+        }
+    }
+
+    fn evaluate_from(
+        &self,
+        first: usize,
+        condition: ConditionId,
+    ) -> Result<Vec<bool>, EvaluationError> {
+        let evaluate = |index| {
+            (self.interpreter).evaluate_condition(
+                condition,
+                &self.states[index],
+                self.get_successor(index),
+            )
+        };
+        (first..self.states.len()).map(evaluate).collect()
+    }
+}

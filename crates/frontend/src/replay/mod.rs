@@ -1,0 +1,199 @@
+//! Replays a schedule with a reference interpreter, without any reduction.
+
+mod checks;
+mod ending;
+mod explanation;
+mod goal;
+mod lasso;
+mod naming;
+mod path;
+mod region;
+mod walk;
+
+use std::collections::HashSet;
+
+use fleetcheck_model::DeadlockMode;
+use serde::Serialize;
+
+use crate::catalog::Catalogs;
+use crate::{Binding, Claim, Interpreter, Schedule, TraceStep, Value, Violation};
+use ending::{check_deadlock, check_goals, check_lasso, close_loop};
+use goal::{Goal, find_ambiguity, find_unresolved_step};
+pub(crate) use naming::name_path;
+pub use naming::{SearchStep, Target};
+use walk::{Halt, Walk};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum ReplayStatus {
+    /// The violation that the schedule claims occurs.
+    Reproduced,
+    /// It does not, but the path violates something else.
+    OtherViolation,
+    /// Every name resolves, and a guard or an assumption blocks a step.
+    NotApplicable,
+    /// Every step applies, and the path has no violation of any kind.
+    Gone,
+    /// The model lacks something that the schedule names, or a limit was reached.
+    Undecided,
+}
+
+/// Its JSON form is the output of `replay --json`.
+#[derive(Clone, Debug, Serialize)]
+pub struct ReplayReport {
+    pub outcome: ReplayStatus,
+    pub message: String,
+    /// The first step that no longer applies; 0 is the start state.
+    pub inapplicable_step: Option<usize>,
+    pub violation: Option<Violation>,
+    /// The steps that applied.
+    pub trace: Vec<TraceStep>,
+}
+
+pub struct ReplayOptions<'a> {
+    /// The deadlock detection, unless the schedule claims a deadlock.
+    pub deadlock: DeadlockMode,
+    /// Whether liveness properties that the schedule does not claim are checked.
+    pub checks_liveness: bool,
+    /// The states that the interpreter explores for a "stays possible" property.
+    pub state_limit: usize,
+    /// Decides such a property beyond `state_limit`. An error says why it cannot.
+    pub search_region: &'a dyn Fn(&RegionQuery) -> Result<RegionAnswer, String>,
+}
+
+/// Asks whether `state` leads to the goal of an instance of `Outline::liveness[declaration]`.
+pub struct RegionQuery<'a> {
+    pub state: &'a [Value],
+    pub declaration: usize,
+    pub parameters: &'a [Binding],
+}
+
+pub enum RegionAnswer {
+    Reachable,
+    Unreachable {
+        state_count: u128,
+        /// The declaration and the parameter values of each rule instance that fires on the way.
+        fired_rules: HashSet<(usize, Vec<String>)>,
+    },
+    /// An earlier search has shown it.
+    KnownUnreachable,
+}
+
+/// Runs `schedule` on a model that may have been edited since the schedule was written.
+pub(crate) fn replay_schedule(
+    interpreter: &impl Interpreter,
+    schedule: &Schedule,
+    options: &ReplayOptions,
+) -> ReplayReport {
+    let catalogs = Catalogs::new(interpreter.get_outline());
+    let mut report = ReplayReport {
+        outcome: ReplayStatus::Undecided,
+        message: String::new(),
+        inapplicable_step: None,
+        violation: None,
+        trace: Vec::new(),
+    };
+    let goal = match Goal::resolve(interpreter, &catalogs, &schedule.violation) {
+        Ok(goal) => goal,
+        Err(reason) => {
+            report.message = format!("undecided: {reason}");
+            return report;
+        }
+    };
+    let mut walk = Walk::new(interpreter, &catalogs, goal);
+    let result = run_schedule(&mut walk, schedule, options);
+    report.trace = walk.path.create_trace(interpreter);
+    let unresolved = find_unresolved_step(&catalogs, schedule);
+    let ambiguity = (walk.ambiguity).or_else(|| find_ambiguity(&catalogs, schedule));
+    (report.outcome, report.message) = match (result, unresolved, walk.other_finding, ambiguity) {
+        (Err(Halt::Reproduced(finding)), ..) => {
+            let violation = report.violation.insert(finding.violation);
+            (ReplayStatus::Reproduced, format!("reproduced: {violation}"))
+        }
+        (_, Some((step, reason)), ..) => {
+            report.inapplicable_step = Some(step);
+            (
+                ReplayStatus::Undecided,
+                format!("undecided: in step {step}, {reason}"),
+            )
+        }
+        (_, _, Some(finding), _) => {
+            let violation = report.violation.insert(finding.violation);
+            (
+                ReplayStatus::OtherViolation,
+                format!("a different violation occurs: {violation}"),
+            )
+        }
+        (Err(Halt::Undecided(reason)), ..) | (.., Some(reason)) => {
+            (ReplayStatus::Undecided, format!("undecided: {reason}"))
+        }
+        (Err(Halt::Blocked(reason)), ..) => {
+            let step = *report.inapplicable_step.insert(report.trace.len());
+            (
+                ReplayStatus::NotApplicable,
+                format!("step {step} no longer applies: {reason}"),
+            )
+        }
+        (Err(Halt::Failed), ..) => unreachable!("a step that fails leaves a finding"),
+        (Ok(unfairness), ..) => {
+            let cause = unfairness
+                .map(|cause| format!(": {cause}"))
+                .unwrap_or_default();
+            (
+                ReplayStatus::Gone,
+                format!("every step applies, and the violation is gone{cause}"),
+            )
+        }
+    };
+    if let Some(violation) = &mut report.violation {
+        violation.trace = report.trace[..=violation.length.unwrap_or_default()].to_vec();
+    }
+    report
+}
+
+/// Returns the trace of `schedule` on the model that it was written for, without any check.
+pub(crate) fn create_trace(
+    interpreter: &impl Interpreter,
+    schedule: &Schedule,
+) -> Result<Vec<TraceStep>, String> {
+    let catalogs = Catalogs::new(interpreter.get_outline());
+    let mut walk = Walk::new(interpreter, &catalogs, Goal::Properties(Vec::new()));
+    let mut steps = std::iter::once(&schedule.start_state).chain(&schedule.steps);
+    match steps.try_for_each(|step| walk.run_step(step)) {
+        Err(Halt::Blocked(reason) | Halt::Undecided(reason)) => Err(reason),
+        _ => Ok(walk.path.create_trace(interpreter)),
+    }
+}
+
+/// Runs the steps and checks their end. Returns why a claimed loop is not fair, if it is not.
+fn run_schedule<I: Interpreter>(
+    walk: &mut Walk<I>,
+    schedule: &Schedule,
+    options: &ReplayOptions,
+) -> Result<Option<String>, Halt> {
+    let (prefix, cycle) = schedule.steps.split_at(match schedule.violation {
+        Claim::Lasso { loop_start, .. } => loop_start,
+        _ => schedule.steps.len(),
+    });
+    walk.run_step(&schedule.start_state)?;
+    let result = (prefix.iter().try_for_each(|step| walk.run_step(step)))
+        .and_then(|()| close_loop(walk, cycle));
+    let loop_start = match result {
+        Ok(loop_start) => loop_start,
+        // The claimed violation may already hold where the path is blocked.
+        Err(Halt::Blocked(_)) => walk.path.get_length(),
+        Err(halt) => return Err(halt),
+    };
+    let (claimed, others): (Vec<_>, Vec<_>) = (0..walk.interpreter.get_properties().len())
+        .partition(|&index| walk.goal.has_property(index));
+    check_deadlock(walk, DeadlockMode::Off)?;
+    let unfairness = check_lasso(walk, loop_start, &claimed)?;
+    check_goals(walk, &claimed, options)?;
+    result?;
+    check_deadlock(walk, options.deadlock)?;
+    if options.checks_liveness && walk.other_finding.is_none() {
+        check_lasso(walk, loop_start, &others)?;
+        check_goals(walk, &others, options)?;
+    }
+    Ok(unfairness)
+}

@@ -1,0 +1,114 @@
+//! A path that the interpreter has run, and its trace.
+
+use std::sync::Arc;
+
+use crate::fields::Shape;
+use crate::{Change, Declaration, Interpreter, Notation, TraceStep, Value, format_path};
+
+/// An instance of a rule, or of a start state.
+#[derive(Clone, PartialEq, Eq, Hash)]
+pub(crate) struct Step {
+    pub declaration: usize,
+    pub arguments: Arc<[Value]>,
+}
+
+/// The first step is a start state. `states` holds the result of each step; a last step that
+/// fails has none.
+pub(crate) struct Path<State> {
+    pub steps: Vec<Step>,
+    pub states: Vec<State>,
+}
+
+impl<State> Default for Path<State> {
+    fn default() -> Self {
+        Self {
+            steps: Vec::new(),
+            states: Vec::new(),
+        }
+    }
+}
+
+impl<State> Path<State> {
+    /// Returns the number of rule firings.
+    pub fn get_length(&self) -> usize {
+        self.steps.len().saturating_sub(1)
+    }
+
+    pub fn create_trace(&self, interpreter: &impl Interpreter<State = State>) -> Vec<TraceStep> {
+        let outline = interpreter.get_outline();
+        let changes = self.list_changes(interpreter).into_iter();
+        let changes = changes.chain(std::iter::repeat(Vec::new()));
+        let steps = self.steps.iter().zip(changes).enumerate();
+        let steps = steps.map(|(index, (step, changes))| {
+            let declarations = if index == 0 {
+                &outline.start_states
+            } else {
+                &outline.rules
+            };
+            let declaration = &declarations[step.declaration];
+            TraceStep {
+                rule: declaration.name.clone(),
+                parameters: declaration.bind_parameters(&step.arguments, outline.notation),
+                arguments: step.arguments.to_vec(),
+                file: declaration.location.file.clone(),
+                line: declaration.location.line,
+                actor: get_actor(declaration, &step.arguments, outline.notation),
+                changes,
+            }
+        });
+        steps.collect()
+    }
+
+    /// Lists the changed fields of each state. All states are split into the same fields.
+    fn list_changes(&self, interpreter: &impl Interpreter<State = State>) -> Vec<Vec<Change>> {
+        let outline = interpreter.get_outline();
+        let names: Vec<Arc<str>> = outline
+            .variables
+            .iter()
+            .map(|name| name[..].into())
+            .collect();
+        let describe_state = |index: usize| {
+            let state = &self.states[index];
+            let next = self.states.get(index + 1).unwrap_or(state);
+            Value::Record(match interpreter.describe_alias(state, next) {
+                Some(alias) => {
+                    (alias.into_iter().map(|(name, value)| (name.into(), value))).collect()
+                }
+                None => (names.iter().cloned().zip(interpreter.describe_state(state))).collect(),
+            })
+        };
+        let mut values = (0..self.states.len()).map(describe_state);
+        let Some(mut shape) = values.clone().next().as_ref().map(Shape::new) else {
+            return Vec::new();
+        };
+        if outline.notation != Notation::Murphi {
+            values.clone().for_each(|value| shape.restrict_to(&value));
+        }
+        let format_value = |value: &Value| value.format_text(outline.notation);
+        let mut previous = None;
+        let lists = values.by_ref().map(|value| {
+            let mut changes = Vec::new();
+            let values = (previous.as_ref(), &value);
+            shape.visit_changes(&mut Vec::new(), values, &mut |path, before, after| {
+                changes.push(Change {
+                    field: format_path(path, outline.notation),
+                    before: format_value(before.unwrap_or(&Value::Undefined)),
+                    after: format_value(after),
+                    path: path.to_vec(),
+                    value: after.clone(),
+                });
+            });
+            previous = Some(value);
+            changes
+        });
+        lists.collect()
+    }
+}
+
+fn get_actor(declaration: &Declaration, arguments: &[Value], notation: Notation) -> String {
+    let mut parameters = declaration.parameters.iter().zip(arguments);
+    match parameters.find(|(parameter, _)| parameter.is_actor) {
+        Some((_, value)) => value.format_text(notation),
+        None => declaration.name.split_whitespace().take(1).collect(),
+    }
+}

@@ -1,0 +1,92 @@
+//! Searches the states that one state leads to for the goals of "stays possible" properties.
+
+use indexmap::IndexSet;
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+use rustc_hash::FxBuildHasher;
+
+use super::checks::Decided;
+use crate::{Effect, EvaluationError, Form, Interpreter};
+
+pub(crate) struct Region<State> {
+    /// The states that were found. Without `is_complete`, they are a sample.
+    pub states: IndexSet<State, FxBuildHasher>,
+    pub is_complete: bool,
+    /// The properties whose goal holds in none of `states`.
+    pub unmet_goals: Vec<usize>,
+}
+
+/// Explores from `origin` until the goal of each of `properties` was met, or more than
+/// `state_limit` states were found. The search is a series of seeded random descents, which reach
+/// a distant goal far sooner than a breadth-first search.
+pub(crate) fn explore_region<I: Interpreter>(
+    interpreter: &I,
+    origin: &I::State,
+    properties: Vec<usize>,
+    state_limit: usize,
+) -> Decided<Region<I::State>> {
+    let mut region = Region {
+        states: IndexSet::default(),
+        is_complete: false,
+        unmet_goals: properties,
+    };
+    region.insert_state(interpreter, origin.clone())?;
+    let mut random = SmallRng::seed_from_u64(0);
+    let (mut frontier, mut new_count) = (vec![0], 1);
+    while !frontier.is_empty() {
+        if region.unmet_goals.is_empty() || region.states.len() > state_limit {
+            return Ok(region);
+        }
+        // After a dead end, the next descent starts near the origin more often than far from it.
+        let range = match new_count {
+            0 => 0..random.random_range(1..=frontier.len()),
+            _ => frontier.len() - new_count..frontier.len(),
+        };
+        let state = region.states[frontier.remove(random.random_range(range))].clone();
+        let old_count = region.states.len();
+        for declaration in 0..interpreter.get_outline().rules.len() {
+            for firing in interpreter.fire_declaration(declaration, &[], Some(&state)) {
+                match firing.effect {
+                    Effect::Fired(successor) => region.insert_state(interpreter, successor)?,
+                    Effect::Failed(error) => return Err(describe_failure(&error)),
+                    Effect::Disabled | Effect::Pruned(_) => {}
+                }
+            }
+        }
+        new_count = region.states.len() - old_count;
+        frontier.extend(old_count..region.states.len());
+    }
+    region.is_complete = true;
+    Ok(region)
+}
+
+impl<State: Eq + std::hash::Hash> Region<State> {
+    fn insert_state(
+        &mut self,
+        interpreter: &impl Interpreter<State = State>,
+        state: State,
+    ) -> Decided<()> {
+        let (index, true) = self.states.insert_full(state) else {
+            return Ok(());
+        };
+        let (state, mut failure) = (&self.states[index], None);
+        self.unmet_goals.retain(|&property| {
+            let Form::StaysPossible(goal) = interpreter.get_properties()[property].form else {
+                unreachable!("property {property} has no goal");
+            };
+            let result = interpreter.evaluate_condition(goal, state, state);
+            !result.unwrap_or_else(|error| failure.replace(error).is_some())
+        });
+        failure.map_or(Ok(()), |error| Err(describe_failure(&error)))
+    }
+}
+
+fn describe_failure(error: &EvaluationError) -> String {
+    if error.is_limit {
+        return error.describe_limit();
+    }
+    format!(
+        "the run-time failure {:?} is reachable from the last state",
+        error.message
+    )
+}

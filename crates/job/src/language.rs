@@ -1,0 +1,48 @@
+//! Selects the front end of a model.
+
+use fleetcheck_frontend::{Oracle, Outline, SourceModel, Sources, StopFlag};
+
+use crate::{JobError, RunSpec, check_format_version};
+
+fn load_source(spec: &RunSpec, _stop: &StopFlag) -> Result<Box<dyn SourceModel>, JobError> {
+    let sources = Sources {
+        file_name: &spec.file_name,
+        text: &spec.model_text,
+        config: spec.config.as_ref(),
+        modules: &spec.modules,
+        constants: &spec.constants,
+    };
+    Ok(Box::new(fleetcheck_murphi::load_model(&sources)?))
+}
+
+type BoxedOracle<'a> = Box<dyn Oracle + 'a>;
+
+self_cell::self_cell!(
+    /// A checked model with its reference interpreter.
+    pub(crate) struct LoadedModel {
+        owner: Box<dyn SourceModel>,
+        #[covariant]
+        dependent: BoxedOracle,
+    }
+);
+
+impl LoadedModel {
+    /// Parses and checks the sources of `spec`.
+    pub fn load(spec: &RunSpec, stop: &StopFlag) -> Result<Self, JobError> {
+        check_format_version("run specification", spec.format_version)?;
+        let source = load_source(spec, stop)?;
+        Ok(Self::new(source, |source| source.create_interpreter(stop)))
+    }
+
+    pub fn get_source(&self) -> &dyn SourceModel {
+        &**self.borrow_owner()
+    }
+
+    pub fn get_outline(&self) -> &Outline {
+        self.get_source().get_outline()
+    }
+
+    pub fn get_oracle(&self) -> &dyn Oracle {
+        &**self.borrow_dependent()
+    }
+}

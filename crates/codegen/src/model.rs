@@ -190,12 +190,14 @@ impl CompiledModel {
             let Self {
                 compiler, program, ..
             } = self;
-            create_thread_pool(1)
-                .and_then(|pool| {
-                    pool.install(|| {
-                        compiler.compile_conditions(&Analysis::new(program), &program.invariants)
-                    })
+            let compile = || {
+                create_thread_pool(1)?.install(|| {
+                    compiler.compile_conditions(&Analysis::new(program), &program.invariants)
                 })
+            };
+            // A rayon worker that waits in `install` runs other tasks, which may enter this lock.
+            std::thread::scope(|scope| scope.spawn(compile).join())
+                .unwrap_or_else(|payload| std::panic::resume_unwind(payload))
                 .expect("an invariant that compiles in a filter compiles alone")
         })
     }

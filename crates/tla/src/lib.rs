@@ -1,13 +1,30 @@
 //! The TLA+ front end: parser, modules, configuration and reference interpreter.
 
 mod builtin;
+mod config;
+mod interpreter;
+mod library;
+mod limits;
+mod load;
+mod modules;
+mod operators;
+mod resolve;
+mod rewrite;
 mod source;
 mod specification;
 mod symbol;
+mod syntax;
+mod temporal;
 mod tree;
 mod value;
 
 pub use builtin::*;
+pub use interpreter::*;
+pub use limits::SET_SIZE_LIMIT;
+pub use load::*;
+pub use modules::ModuleFinder;
+pub use operators::*;
+pub use rewrite::substitute_locals;
 pub use source::*;
 pub use specification::*;
 pub use symbol::*;

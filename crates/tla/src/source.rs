@@ -31,6 +31,10 @@ pub enum ErrorKind {
     Unsupported,
     /// The condition of a `TLC!Assert` is false.
     AssertionFailed,
+    /// An `ASSUME` is false.
+    AssumptionFailed,
+    /// The recursion limit was reached, or the stop flag was set.
+    Exhausted,
 }
 
 /// Boxed, so that results are no larger than values.
@@ -57,5 +61,14 @@ impl Diagnostic {
     pub fn unsupported(span: impl Into<Option<Span>>, feature: impl AsRef<str>) -> Box<Self> {
         let message = format!("{} is not supported", feature.as_ref());
         Self::create(ErrorKind::Unsupported, span, message)
+    }
+}
+
+/// The start of the file name of a built-in module.
+pub(crate) const BUILTIN_DIRECTORY: &str = "<built-in>/";
+
+impl SourceFile {
+    pub fn is_builtin(&self) -> bool {
+        self.name.starts_with(BUILTIN_DIRECTORY)
     }
 }

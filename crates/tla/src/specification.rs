@@ -1,6 +1,8 @@
 //! A specification with its configuration applied.
 
-use crate::{Definition, Expr, SourceFile, SymbolTable, Value};
+use itertools::Itertools;
+
+use crate::{Definition, DefinitionId, Expr, SourceFile, Span, SymbolTable, Value};
 
 /// One value per variable.
 pub type State = Vec<Value>;
@@ -15,6 +17,8 @@ pub struct Specification {
     pub variables: Vec<String>,
     /// Includes the constants, which are definitions with the configured value as their body.
     pub definitions: Vec<Definition>,
+    /// The definitions that stand for the declared constants.
+    pub constants: Vec<DefinitionId>,
     pub local_names: Vec<String>,
     pub assumptions: Vec<Named<Expr>>,
     /// `None` if the configuration only checks assumptions.
@@ -74,4 +78,21 @@ pub enum Temporal {
     Or(Vec<Temporal>),
     Always(Box<Temporal>),
     Eventually(Box<Temporal>),
+}
+
+impl Specification {
+    pub fn get_source_text(&self, span: Span) -> &str {
+        &self.sources[span.file as usize].text[span.start as usize..span.end as usize]
+    }
+
+    /// The source text on one line.
+    pub fn get_source_line(&self, span: Span) -> String {
+        self.get_source_text(span).split_whitespace().join(" ")
+    }
+
+    /// 1-based.
+    pub fn get_line_number(&self, span: Span) -> u32 {
+        let before = &self.sources[span.file as usize].text[..span.start as usize];
+        before.bytes().filter(|&byte| byte == b'\n').count() as u32 + 1
+    }
 }

@@ -1,6 +1,8 @@
 //! Resolved expressions. Modules, instances, constants and overrides are already eliminated.
 
-use crate::{Builtin, Span, Symbol, Value};
+use std::slice;
+
+use crate::{Builtin, Diagnostic, Result, Span, Symbol, Value};
 
 /// An index into `Specification::variables`.
 pub type VariableId = usize;
@@ -149,6 +151,40 @@ impl Expr {
         Self { kind, span }
     }
 
+    /// Whether `predicate` holds for this node or one below it. Does not follow calls.
+    pub fn contains_node(&self, predicate: &impl Fn(&Expr) -> bool) -> bool {
+        let mut is_found = predicate(self);
+        self.visit_children(|child| is_found = is_found || child.contains_node(predicate));
+        is_found
+    }
+
     define_child_visitor!(visit_children);
     define_child_visitor!(visit_children_mut, mut);
+}
+
+impl Pattern {
+    pub fn get_locals(&self) -> &[LocalId] {
+        match self {
+            Self::Name(local) => slice::from_ref(local),
+            Self::Tuple(locals) => locals,
+        }
+    }
+
+    /// Returns the locals and their values, if the pattern is bound to `value`.
+    pub fn match_value<'a>(
+        &'a self,
+        value: &'a Value,
+        span: Span,
+    ) -> Result<(&'a [LocalId], &'a [Value])> {
+        match (self, value) {
+            (Self::Name(local), _) => Ok((slice::from_ref(local), slice::from_ref(value))),
+            (Self::Tuple(locals), Value::Tuple(values)) if locals.len() == values.len() => {
+                Ok((locals, values))
+            }
+            (Self::Tuple(locals), _) => {
+                let message = format!("{value} is no tuple of {} elements", locals.len());
+                Err(Diagnostic::invalid(span, message))
+            }
+        }
+    }
 }

@@ -1,0 +1,5 @@
+---- MODULE Integers ----
+EXTENDS Naturals
+Int == _Int
+-. a == _Negate(a)
+====

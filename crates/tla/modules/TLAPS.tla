@@ -1,0 +1,3 @@
+---- MODULE TLAPS ----
+\* Its operators occur only in proofs, which are skipped.
+====

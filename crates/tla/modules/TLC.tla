@@ -1,0 +1,21 @@
+---- MODULE TLC ----
+LOCAL INSTANCE Naturals
+LOCAL INSTANCE Sequences
+LOCAL INSTANCE FiniteSets
+Print(out, val) == val
+PrintT(out) == TRUE
+Assert(val, out) == _Assert(val, out)
+JavaTime == _Unsupported("JavaTime")
+\* Action composition is always available.
+TLCGet(i) ==
+  IF _ToString(i) = _ToString("-Dtlc2.tool.impl.Tool.cdot") THEN "true" ELSE _Unsupported("TLCGet")
+TLCSet(i, v) == _Unsupported("TLCSet")
+d :> e == _SingletonFunction(d, e)
+f @@ g == _MergeFunctions(f, g)
+Permutations(S) == _Permutations(S)
+SortSeq(s, Op(_, _)) == _SortSeq(s, Op)
+RandomElement(S) == _Unsupported("RandomElement")
+Any == _AnySet
+ToString(v) == _ToString(v)
+TLCEval(v) == v
+====

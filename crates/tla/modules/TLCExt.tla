@@ -1,0 +1,18 @@
+---- MODULE TLCExt ----
+LOCAL INSTANCE TLC
+LOCAL INSTANCE Integers
+AssertEq(a, b) == a = b
+TLCNoOp(val) == val
+TLCCache(expression, closure) == expression
+AssertError(err, exp) == _Unsupported("AssertError")
+TLCGetOrDefault(key, defaultVal) == _Unsupported("TLCGetOrDefault")
+TLCGetAndSet(key, Op(_, _), val, defaultVal) == _Unsupported("TLCGetAndSet")
+Trace == _Unsupported("TLCExt!Trace")
+CounterExample == _Unsupported("CounterExample")
+ToTrace(CE) == _Unsupported("ToTrace")
+TLCModelValue(str) == _Unsupported("TLCModelValue")
+TLCDefer(expression) == _Unsupported("TLCDefer")
+PickSuccessor(exp) == _Unsupported("PickSuccessor")
+TLCFP(val) == _Unsupported("TLCFP")
+TLCEvalDefinition(definitionName) == _Unsupported("TLCEvalDefinition")
+====

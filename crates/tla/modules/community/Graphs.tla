@@ -1,0 +1,5 @@
+---- MODULE Graphs ----
+LOCAL INSTANCE GraphSearch
+SimplePath(G) == FindSimplePaths(G.node, LAMBDA a, b : <<a, b>> \in G.edge)
+AreConnectedIn(m, n, G) == n \in FindReachable(m, G.node, LAMBDA a, b : <<a, b>> \in G.edge)
+====

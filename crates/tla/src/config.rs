@@ -1,0 +1,209 @@
+//! TLC's configuration file.
+
+use crate::syntax::Cursor;
+use crate::syntax::ast::Name;
+use crate::syntax::lexer::{TokenKind, tokenize_text};
+use crate::{Diagnostic, Result, SymbolTable, Value};
+
+const KEYWORDS: &str = "SPECIFICATION INIT NEXT INVARIANT INVARIANTS PROPERTY PROPERTIES \
+    CONSTRAINT CONSTRAINTS ACTION_CONSTRAINT ACTION_CONSTRAINTS SYMMETRY VIEW ALIAS \
+    CHECK_DEADLOCK POSTCONDITION POSTCONDITIONS _PERIODIC _RL_REWARD _POSSIBLE";
+
+#[derive(Debug, Default)]
+pub(crate) struct Config {
+    pub overrides: Vec<Override>,
+    pub specification: Option<Name>,
+    pub init: Option<Name>,
+    pub next: Option<Name>,
+    pub invariants: Vec<Name>,
+    pub properties: Vec<Name>,
+    pub constraints: Vec<Name>,
+    pub action_constraints: Vec<Name>,
+    pub symmetry: Option<Name>,
+    pub view: Option<Name>,
+    pub alias: Option<Name>,
+    pub check_deadlock: Option<bool>,
+}
+
+impl Config {
+    pub fn list_formula_names(&self) -> impl Iterator<Item = &Name> {
+        let single = [
+            &self.specification,
+            &self.init,
+            &self.next,
+            &self.symmetry,
+            &self.view,
+            &self.alias,
+        ];
+        let lists = [
+            &self.invariants,
+            &self.properties,
+            &self.constraints,
+            &self.action_constraints,
+        ];
+        single
+            .into_iter()
+            .flatten()
+            .chain(lists.into_iter().flatten())
+    }
+}
+
+/// `name = value` or `name <- definition`, each with an optional `[module]`.
+#[derive(Debug)]
+pub(crate) struct Override {
+    pub name: Name,
+    pub module: Option<Name>,
+    pub replacement: Replacement,
+    /// TLC ignores a value for an unknown name, but `--const` does not.
+    pub is_required: bool,
+}
+
+#[derive(Debug)]
+pub(crate) enum Replacement {
+    Value(Value),
+    Definition(Name),
+}
+
+/// Declares the model values and strings of the file in `symbols`.
+pub(crate) fn parse_config(text: &str, file: u32, symbols: &mut SymbolTable) -> Result<Config> {
+    let tokens = tokenize_text(text, file)?;
+    let cursor = &mut Cursor::new(&tokens);
+    let mut config = Config::default();
+    loop {
+        let keyword = match cursor.peek_kind(0) {
+            TokenKind::End => return Ok(config),
+            TokenKind::Symbol("CONSTANT" | "CONSTANTS") => {
+                cursor.advance();
+                while is_operand(cursor) || matches!(cursor.peek_symbol(1), "<-") {
+                    config.overrides.push(parse_override(cursor, symbols)?);
+                }
+                continue;
+            }
+            TokenKind::Identifier(word) if !is_operand(cursor) => cursor.take_name(word),
+            _ => return Err(cursor.report_unexpected("a keyword such as `INVARIANT`")),
+        };
+        let mut names = Vec::new();
+        while is_operand(cursor) {
+            names.push(parse_name(cursor)?);
+            cursor.accept_symbol(",");
+        }
+        let report_misuse = |expected: &str| {
+            let message = format!("`{}` takes {expected}", keyword.text);
+            Err(Diagnostic::invalid(keyword.span, message))
+        };
+        let mut set_once = |entry: &mut Option<Name>| match (&entry, names.len()) {
+            (None, 1) => {
+                *entry = names.pop();
+                Ok(())
+            }
+            _ => report_misuse("one name, and may occur once"),
+        };
+        match keyword.text.as_str() {
+            "SPECIFICATION" => set_once(&mut config.specification)?,
+            "INIT" => set_once(&mut config.init)?,
+            "NEXT" => set_once(&mut config.next)?,
+            "SYMMETRY" => set_once(&mut config.symmetry)?,
+            "VIEW" => set_once(&mut config.view)?,
+            "ALIAS" => set_once(&mut config.alias)?,
+            "INVARIANT" | "INVARIANTS" => config.invariants.extend(names),
+            "PROPERTY" | "PROPERTIES" => config.properties.extend(names),
+            "CONSTRAINT" | "CONSTRAINTS" => config.constraints.extend(names),
+            "ACTION_CONSTRAINT" | "ACTION_CONSTRAINTS" => config.action_constraints.extend(names),
+            "CHECK_DEADLOCK" => match names.as_slice() {
+                [value] if matches!(value.text.as_str(), "TRUE" | "FALSE") => {
+                    config.check_deadlock = Some(value.text == "TRUE");
+                }
+                _ => report_misuse("`TRUE` or `FALSE`")?,
+            },
+            other => return Err(Diagnostic::unsupported(keyword.span, format!("`{other}`"))),
+        }
+    }
+}
+
+/// Parses all of `text` as the right side of `name = value`.
+pub(crate) fn parse_constant(text: &str, file: u32, symbols: &mut SymbolTable) -> Result<Value> {
+    let tokens = tokenize_text(text, file)?;
+    let cursor = &mut Cursor::new(&tokens);
+    let value = parse_value(cursor, symbols)?;
+    match cursor.peek_kind(0) {
+        TokenKind::End => Ok(value),
+        _ => Err(cursor.report_unexpected("the end of the value")),
+    }
+}
+
+fn is_operand(cursor: &Cursor) -> bool {
+    matches!(cursor.peek_kind(0), TokenKind::Identifier(word)
+        if !KEYWORDS.split(' ').any(|keyword| keyword == word))
+}
+
+/// Parses a name such as `Op` or `Instance!Op`.
+fn parse_name(cursor: &mut Cursor) -> Result<Name> {
+    let mut name = cursor.expect_identifier()?;
+    while cursor.accept_symbol("!") {
+        name.text = format!("{}!{}", name.text, cursor.expect_identifier()?.text);
+    }
+    name.span = cursor.extend_span(name.span);
+    Ok(name)
+}
+
+fn parse_override(cursor: &mut Cursor, symbols: &mut SymbolTable) -> Result<Override> {
+    let name = match cursor.peek_symbol(0) {
+        "" => parse_name(cursor)?,
+        operator => cursor.take_name(operator),
+    };
+    if cursor.peek_symbol(0) == "(" {
+        let feature = "a value for an operator with arguments";
+        return Err(Diagnostic::unsupported(name.span, feature));
+    }
+    let is_value = cursor.accept_symbol("=");
+    if !is_value && !cursor.accept_symbol("<-") {
+        return Err(cursor.report_unexpected("`=` or `<-`"));
+    }
+    let mut module = None;
+    if cursor.accept_symbol("[") {
+        module = Some(cursor.expect_identifier()?);
+        cursor.expect_symbol("]")?;
+    }
+    let replacement = match is_value {
+        true => Replacement::Value(parse_value(cursor, symbols)?),
+        false => Replacement::Definition(parse_name(cursor)?),
+    };
+    cursor.accept_symbol(",");
+    Ok(Override {
+        name,
+        module,
+        is_required: !is_value,
+        replacement,
+    })
+}
+
+fn parse_value(cursor: &mut Cursor, symbols: &mut SymbolTable) -> Result<Value> {
+    let sign = if cursor.accept_symbol("-") { -1 } else { 1 };
+    let value = match cursor.peek_kind(0) {
+        TokenKind::Number(Some(number)) => Value::Int(sign * number),
+        _ if sign < 0 => return Err(cursor.report_unexpected("a 32-bit integer")),
+        TokenKind::String(text) => Value::String(symbols.declare_symbol(text)),
+        TokenKind::Identifier(word) if is_operand(cursor) => match word.as_str() {
+            "TRUE" => Value::Bool(true),
+            "FALSE" => Value::Bool(false),
+            name => Value::Model(symbols.declare_symbol(name)),
+        },
+        TokenKind::Symbol("{") => {
+            cursor.advance();
+            let mut elements = Vec::new();
+            while cursor.peek_symbol(0) != "}" {
+                if !elements.is_empty() {
+                    cursor.expect_symbol(",")?;
+                }
+                elements.push(cursor.parse_nested(|cursor| parse_value(cursor, symbols))?);
+            }
+            Value::create_set(elements)
+        }
+        _ => {
+            let expected = "a 32-bit integer, a string, a model value or a set";
+            return Err(cursor.report_unexpected(expected));
+        }
+    };
+    cursor.advance();
+    Ok(value)
+}

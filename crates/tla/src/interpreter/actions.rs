@@ -1,0 +1,357 @@
+//! Enumerates the states that satisfy an initial predicate or an action, as TLC does: from left to
+//! right, where the first `x' = e` or `x' \in S` assigns `x'` and later ones test it.
+
+use std::sync::Arc;
+
+use super::environment::{Assignment, Context, Frame, StateView};
+use super::evaluator::Environment;
+use super::expressions::{
+    evaluate, evaluate_bool, evaluate_bounds, evaluate_set, is_unchanged, select_arm,
+    select_branch, test_any, visit_bindings,
+};
+use crate::{Binder, Bound, Builtin, Diagnostic, Expr, ExprKind, Result, State, Value, VariableId};
+
+/// Receives each extension of the assignments that satisfies a formula. Returns true to stop.
+pub type Continuation<'a> = &'a mut dyn FnMut(&Context) -> Result<bool>;
+
+/// Returns whether `proceed` asked to stop.
+pub fn solve_formula(
+    formula: &Expr,
+    environment: Environment,
+    proceed: Continuation,
+) -> Result<bool> {
+    let context = environment.context;
+    let solve_node = || match &formula.kind {
+        ExprKind::Builtin(builtin, operands) => {
+            solve_builtin(formula, *builtin, operands, environment, proceed)
+        }
+        ExprKind::Case(arms, other) => {
+            solve_formula(select_arm(arms, other, environment)?, environment, proceed)
+        }
+        ExprKind::Binder(Binder::Exists, bounds, body) => {
+            let sets = evaluate_bounds(bounds, environment)?;
+            let proceed = &mut skip_repeats(context, proceed);
+            visit_bindings(bounds, &sets, environment, &mut |it| {
+                solve_formula(body, it, proceed)
+            })
+        }
+        ExprKind::Binder(Binder::Forall, bounds, body) => {
+            let sets = evaluate_bounds(bounds, environment)?;
+            solve_universal(bounds, &sets, 0, body, environment, proceed)
+        }
+        _ => environment
+            .enter_body(formula, |body, inner| solve_formula(body, inner, proceed))
+            .unwrap_or_else(|| Ok(evaluate_bool(formula, environment)? && proceed(context)?)),
+    };
+    environment.evaluator.run_nested(formula.span, solve_node)
+}
+
+/// Proceeds only once for all branches that assign nothing beyond `initial`.
+fn skip_repeats(initial: &Context, proceed: Continuation) -> impl FnMut(&Context) -> Result<bool> {
+    let initial_id = initial.get_assignment_id();
+    let mut has_proceeded = false;
+    move |context| {
+        let is_repeat = context.get_assignment_id() == initial_id
+            && std::mem::replace(&mut has_proceeded, true);
+        Ok(!is_repeat && proceed(context)?)
+    }
+}
+
+fn solve_builtin(
+    formula: &Expr,
+    builtin: Builtin,
+    operands: &[Expr],
+    environment: Environment,
+    proceed: Continuation,
+) -> Result<bool> {
+    let context = environment.context;
+    match (builtin, operands) {
+        (Builtin::And, _) => solve_conjuncts(operands, environment, proceed),
+        (Builtin::Or, _) => {
+            let proceed = &mut skip_repeats(context, proceed);
+            test_any(operands, |operand| {
+                solve_formula(operand, environment, proceed)
+            })
+        }
+        (Builtin::If, _) => {
+            solve_formula(select_branch(operands, environment)?, environment, proceed)
+        }
+        (Builtin::Implies, [premise, conclusion]) => match evaluate_bool(premise, environment)? {
+            true => solve_formula(conclusion, environment, proceed),
+            false => proceed(context),
+        },
+        (Builtin::Equal, [left, right])
+            if let Some(variable) = find_unassigned(left, environment)? =>
+        {
+            assign_variable(
+                variable,
+                evaluate(right, environment)?,
+                environment,
+                proceed,
+            )
+        }
+        (Builtin::In | Builtin::SubsetEq, [left, right])
+            if let Some(variable) = find_unassigned(left, environment)? =>
+        {
+            let mut values = evaluate_set(right, environment)?;
+            if builtin == Builtin::SubsetEq {
+                let symbols = &environment.evaluator.specification.symbols;
+                let subsets =
+                    crate::apply_builtin(Builtin::PowerSet, &[Value::Set(values)], symbols)?;
+                values = subsets.expect_set()?.clone();
+            }
+            test_any(values.iter(), |it| {
+                assign_variable(variable, it.clone(), environment, proceed)
+            })
+        }
+        (Builtin::Unchanged, [operand]) => solve_unchanged(operand, environment, proceed),
+        (Builtin::ActionOrStutter, [action, subscript]) => {
+            Ok(solve_formula(action, environment, proceed)?
+                || solve_unchanged(subscript, environment, proceed)?)
+        }
+        (Builtin::ActionAndChange, [action, subscript]) => {
+            solve_formula(action, environment, &mut |context| {
+                Ok(can_change(subscript, environment.with_context(context))? && proceed(context)?)
+            })
+        }
+        (Builtin::Compose, [first, second]) => {
+            let evaluator = environment.evaluator;
+            let first_context = evaluator.create_context(context.current, StateView::Partial(None));
+            solve_formula(
+                first,
+                environment.with_context(&first_context),
+                &mut |solved| {
+                    let middle = complete_state(environment.with_context(solved))?;
+                    let second_context =
+                        evaluator.create_context(StateView::Complete(&middle), context.next);
+                    solve_formula(
+                        second,
+                        environment.with_context(&second_context),
+                        &mut |solved| {
+                            proceed(&Context {
+                                next: solved.next,
+                                ..*context
+                            })
+                        },
+                    )
+                },
+            )
+        }
+        _ => Ok(evaluate_bool(formula, environment)? && proceed(context)?),
+    }
+}
+
+fn solve_conjuncts(
+    conjuncts: &[Expr],
+    environment: Environment,
+    proceed: Continuation,
+) -> Result<bool> {
+    let Some((first, rest)) = conjuncts.split_first() else {
+        return proceed(environment.context);
+    };
+    let variable_count = environment.evaluator.specification.variables.len();
+    if environment
+        .context
+        .get_newest_assignment()
+        .is_some_and(|it| it.count == variable_count)
+    {
+        // Disjunctions short-circuit once there is nothing to assign.
+        let holds = super::expressions::test_all(conjuncts, |it| evaluate_bool(it, environment))?;
+        return Ok(holds && proceed(environment.context)?);
+    }
+    solve_formula(first, environment, &mut |context| {
+        solve_conjuncts(rest, environment.with_context(context), proceed)
+    })
+}
+
+/// Solves the conjunction of `body` over the elements of `sets[0]` from `index` on, and all
+/// elements of the other sets.
+fn solve_universal(
+    bounds: &[Bound],
+    sets: &[Arc<[Value]>],
+    index: usize,
+    body: &Expr,
+    environment: Environment,
+    proceed: Continuation,
+) -> Result<bool> {
+    let Some((bound, other_bounds)) = bounds.split_first() else {
+        return solve_formula(body, environment, proceed);
+    };
+    let Some(element) = sets[0].get(index) else {
+        return proceed(environment.context);
+    };
+    let (locals, values) = bound.pattern.match_value(element, bound.set.span)?;
+    let frame = Frame::bind_values(environment.scope, locals, values);
+    let solve_rest = &mut |context: &Context| {
+        solve_universal(
+            bounds,
+            sets,
+            index + 1,
+            body,
+            environment.with_context(context),
+            proceed,
+        )
+    };
+    environment.evaluator.run_nested(body.span, || {
+        solve_universal(
+            other_bounds,
+            &sets[1..],
+            0,
+            body,
+            environment.with_frame(&frame),
+            solve_rest,
+        )
+    })
+}
+
+/// Returns the variable that `expression` denotes, if it is one of a partial state and unassigned.
+fn find_unassigned(expression: &Expr, environment: Environment) -> Result<Option<VariableId>> {
+    let context = environment.context;
+    match &expression.kind {
+        ExprKind::Variable(variable) => Ok(Some(*variable).filter(|it| {
+            matches!(context.current, StateView::Partial(_))
+                && context.current.get_variable(*it).is_none()
+        })),
+        ExprKind::Builtin(Builtin::Prime, operands) => {
+            find_unassigned(&operands[0], environment.with_context(&context.prime()))
+        }
+        _ => environment
+            .enter_body(expression, find_unassigned)
+            .unwrap_or(Ok(None)),
+    }
+}
+
+fn assign_variable(
+    variable: VariableId,
+    value: Value,
+    environment: Environment,
+    proceed: Continuation,
+) -> Result<bool> {
+    let mut context = *environment.context;
+    let previous = context.get_newest_assignment();
+    let assignment = Assignment {
+        variable,
+        value,
+        previous,
+        count: previous.map_or(1, |it| it.count + 1),
+        id: environment.evaluator.create_id(),
+    };
+    match context.next {
+        StateView::Partial(_) => context.next = StateView::Partial(Some(&assignment)),
+        _ => context.current = StateView::Partial(Some(&assignment)),
+    }
+    proceed(&context)
+}
+
+fn solve_unchanged(
+    expression: &Expr,
+    environment: Environment,
+    proceed: Continuation,
+) -> Result<bool> {
+    let context = environment.context;
+    match &expression.kind {
+        ExprKind::Variable(variable)
+            if matches!(context.next, StateView::Partial(_))
+                && context.next.get_variable(*variable).is_none() =>
+        {
+            assign_variable(
+                *variable,
+                evaluate(expression, environment)?,
+                environment,
+                proceed,
+            )
+        }
+        ExprKind::Builtin(Builtin::Tuple, elements) => {
+            solve_all_unchanged(elements, environment, proceed)
+        }
+        _ => environment
+            .enter_body(expression, |body, inner| {
+                solve_unchanged(body, inner, proceed)
+            })
+            .unwrap_or_else(|| Ok(is_unchanged(expression, environment)? && proceed(context)?)),
+    }
+}
+
+fn solve_all_unchanged(
+    elements: &[Expr],
+    environment: Environment,
+    proceed: Continuation,
+) -> Result<bool> {
+    let Some((first, rest)) = elements.split_first() else {
+        return proceed(environment.context);
+    };
+    environment.evaluator.run_nested(first.span, || {
+        solve_unchanged(first, environment, &mut |context| {
+            solve_all_unchanged(rest, environment.with_context(context), proceed)
+        })
+    })
+}
+
+/// Whether `subscript` changes. Under `ENABLED`, a variable that the action leaves open can.
+fn can_change(subscript: &Expr, environment: Environment) -> Result<bool> {
+    let next = environment.context.next;
+    match &subscript.kind {
+        ExprKind::Variable(variable)
+            if matches!(next, StateView::Partial(_)) && next.get_variable(*variable).is_none() =>
+        {
+            Ok(true)
+        }
+        ExprKind::Builtin(Builtin::Tuple, elements) => {
+            test_any(elements, |it| can_change(it, environment))
+        }
+        _ => environment
+            .enter_body(subscript, can_change)
+            .unwrap_or_else(|| Ok(!is_unchanged(subscript, environment)?)),
+    }
+}
+
+/// Returns the state that was constructed. Fails if a variable is unassigned.
+pub fn complete_state(environment: Environment) -> Result<State> {
+    let names = &environment.evaluator.specification.variables;
+    let newest = environment.context.get_newest_assignment();
+    let mut values = vec![None; names.len()];
+    for assignment in std::iter::successors(newest, |it| it.previous) {
+        values[assignment.variable] = Some(assignment.value.clone());
+    }
+    let values = values.into_iter().zip(names).map(|(value, name)| {
+        value.ok_or_else(|| {
+            Diagnostic::invalid(
+                None,
+                match environment.context.next {
+                    StateView::Partial(_) => format!("the action does not assign {name}'"),
+                    _ => format!("the initial predicate does not assign {name}"),
+                },
+            )
+        })
+    });
+    values.collect()
+}
+
+/// `ENABLED action`.
+pub fn is_enabled(action: &Expr, environment: Environment) -> Result<bool> {
+    let evaluator = environment.evaluator;
+    if let StateView::Partial(_) = environment.context.current {
+        let state = complete_state(environment)?;
+        // Counts as a read of the partial state.
+        (0..state.len()).try_for_each(|variable| environment.read_variable(variable).map(drop))?;
+        let context = evaluator.create_context(StateView::Complete(&state), StateView::Absent);
+        return is_enabled(action, environment.with_context(&context));
+    }
+    let context = evaluator.create_context(environment.context.current, StateView::Partial(None));
+    solve_formula(action, environment.with_context(&context), &mut |_| {
+        Ok(true)
+    })
+}
+
+/// Whether `action` holds, without assigning a variable of the next state.
+pub fn is_step_possible(action: &Expr, environment: Environment) -> Result<bool> {
+    let primed = environment.context.prime();
+    let variables = 0..environment.evaluator.specification.variables.len();
+    let next = variables.map(|it| environment.with_context(&primed).read_variable(it));
+    let next = next.collect::<Result<State>>()?;
+    let context = (environment.evaluator)
+        .create_context(environment.context.current, StateView::Complete(&next));
+    solve_formula(action, environment.with_context(&context), &mut |_| {
+        Ok(true)
+    })
+}

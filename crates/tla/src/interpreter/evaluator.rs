@@ -1,0 +1,194 @@
+//! The state of one evaluation: limits, identifiers and the caching of lazy values.
+
+use std::cell::Cell;
+use std::sync::atomic::Ordering;
+
+use super::Interpreter;
+use super::environment::{
+    CachedValue, Context, Frame, Operator, Referent, Scope, StateView, find_local,
+};
+use super::expressions::evaluate;
+use crate::limits::{RECURSION_LIMIT, grow_stack};
+use crate::{
+    Diagnostic, ErrorKind, Expr, ExprKind, Level, Result, Span, Specification, Value, VariableId,
+};
+
+pub struct Evaluator<'a> {
+    pub specification: &'a Specification,
+    interpreter: &'a Interpreter<'a>,
+    depth: Cell<usize>,
+    last_id: Cell<u64>,
+    /// Grows whenever a value depends on a partial state.
+    partial_read_count: Cell<u64>,
+}
+
+/// Everything that the value of an expression depends on.
+#[derive(Clone, Copy)]
+pub struct Environment<'a> {
+    pub evaluator: &'a Evaluator<'a>,
+    pub scope: Scope<'a>,
+    pub context: &'a Context<'a>,
+}
+
+impl<'a> Evaluator<'a> {
+    pub fn new(interpreter: &'a Interpreter<'a>) -> Self {
+        Self {
+            specification: interpreter.specification,
+            interpreter,
+            depth: Cell::new(0),
+            last_id: Cell::new(0),
+            partial_read_count: Cell::new(0),
+        }
+    }
+
+    /// Returns a new even number.
+    pub fn create_id(&self) -> u64 {
+        self.last_id.set(self.last_id.get() + 2);
+        self.last_id.get()
+    }
+
+    pub fn create_context<'b>(&self, current: StateView<'b>, next: StateView<'b>) -> Context<'b> {
+        let id = self.create_id();
+        Context { current, next, id }
+    }
+
+    /// Runs `body` one level deeper, and gives `span` to an error that has none.
+    pub fn run_nested<T>(&self, span: Span, body: impl FnOnce() -> Result<T>) -> Result<T> {
+        let depth = self.depth.get();
+        if depth >= RECURSION_LIMIT {
+            let message =
+                format!("evaluation exceeds the limit of {RECURSION_LIMIT} nested levels");
+            return Err(Diagnostic::create(ErrorKind::Exhausted, span, message));
+        }
+        if self.interpreter.stop.load(Ordering::Relaxed) {
+            return Err(Diagnostic::create(ErrorKind::Exhausted, span, "stopped"));
+        }
+        self.depth.set(depth + 1);
+        let result = grow_stack(body);
+        self.depth.set(depth);
+        result.map_err(|mut error| {
+            let sources = &self.specification.sources;
+            if error
+                .span
+                .is_none_or(|it| sources[it.file as usize].is_builtin())
+            {
+                error.span = Some(span);
+            }
+            error
+        })
+    }
+}
+
+impl<'a> Environment<'a> {
+    pub fn with_frame(self, frame: &'a Frame<'a>) -> Self {
+        self.with_scope(Some(frame))
+    }
+
+    pub fn with_scope(self, scope: Scope<'a>) -> Self {
+        Self { scope, ..self }
+    }
+
+    pub fn with_context(self, context: &'a Context<'a>) -> Self {
+        Self { context, ..self }
+    }
+
+    pub fn read_variable(self, variable: VariableId) -> Result<Value> {
+        let state = self.context.current;
+        if let StateView::Partial(_) = state {
+            self.evaluator.partial_read_count.update(|count| count + 1);
+        }
+        state.get_variable(variable).cloned().ok_or_else(|| {
+            let name = &self.evaluator.specification.variables[variable];
+            let prime = if self.context.is_primed() { "'" } else { "" };
+            let reason = match state {
+                StateView::Partial(_) => "is read before it is assigned",
+                _ => "cannot be used in this formula",
+            };
+            Diagnostic::invalid(None, format!("{name}{prime} {reason}"))
+        })
+    }
+
+    /// Returns the operator and the arguments if `expression` is a call, or a local that is no
+    /// bound variable.
+    pub fn find_callee(self, expression: &'a Expr) -> Option<(Operator<'a>, &'a [Expr])> {
+        match &expression.kind {
+            ExprKind::Call(id, arguments) => {
+                let definition = &self.evaluator.specification.definitions[*id];
+                Some((Operator::from_definition(definition, None, None), arguments))
+            }
+            ExprKind::Local(local, arguments) => match find_local(self.scope, *local) {
+                Referent::Operator(operator) => Some((operator, arguments)),
+                Referent::Value(_) => None,
+            },
+            _ => None,
+        }
+    }
+
+    /// Runs `visit` on the body of `expression` if that is a call or a `LET`.
+    pub fn enter_body<T>(
+        self,
+        expression: &'a Expr,
+        visit: impl FnOnce(&Expr, Environment) -> Result<T>,
+    ) -> Option<Result<T>> {
+        let (frame, body) = match &expression.kind {
+            ExprKind::Let(definitions, body) => {
+                (Frame::bind_definitions(self.scope, definitions), &**body)
+            }
+            _ => {
+                let (callee, arguments) = self.find_callee(expression)?;
+                (
+                    Frame::bind_arguments(&callee, arguments, self.scope),
+                    callee.body,
+                )
+            }
+        };
+        Some((self.evaluator).run_nested(expression.span, || visit(body, self.with_frame(&frame))))
+    }
+
+    /// Evaluates a call, a local or a `LET`.
+    pub fn evaluate_reference(self, expression: &'a Expr) -> Result<Value> {
+        match &expression.kind {
+            ExprKind::Local(local, arguments) if arguments.is_empty() => {
+                return match find_local(self.scope, *local) {
+                    Referent::Value(value) => Ok(value.clone()),
+                    Referent::Operator(operator) => self.evaluate_cached(&operator),
+                };
+            }
+            ExprKind::Call(id, arguments) if arguments.is_empty() => {
+                let definition = &self.evaluator.specification.definitions[*id];
+                if definition.level == Level::Constant {
+                    let cache = &self.evaluator.interpreter.constants[*id];
+                    if let Some(value) = cache.get() {
+                        return Ok(value.clone());
+                    }
+                    let value = evaluate(&definition.body, self.with_scope(None))?;
+                    return Ok(cache.get_or_init(|| value).clone());
+                }
+            }
+            _ => {}
+        }
+        self.enter_body(expression, evaluate)
+            .expect("the expression is a reference")
+    }
+
+    fn evaluate_cached(self, operator: &Operator<'a>) -> Result<Value> {
+        let cache = operator.cache.expect("a local has a cache");
+        let read_count = &self.evaluator.partial_read_count;
+        let assignment_id = self.context.get_assignment_id();
+        if let Some(cached) = &*cache.borrow()
+            && cached.context_id == self.context.id
+            && cached.assignment_id.is_none_or(|id| id == assignment_id)
+        {
+            read_count.update(|count| count + u64::from(cached.assignment_id.is_some()));
+            return Ok(cached.value.clone());
+        }
+        let initial_read_count = read_count.get();
+        let value = evaluate(operator.body, self.with_scope(operator.scope))?;
+        cache.replace(Some(CachedValue {
+            value: value.clone(),
+            context_id: self.context.id,
+            assignment_id: (read_count.get() != initial_read_count).then_some(assignment_id),
+        }));
+        Ok(value)
+    }
+}

@@ -1,0 +1,372 @@
+//! The value of an expression.
+
+use std::slice;
+use std::sync::Arc;
+
+use itertools::Itertools;
+
+use super::actions::{is_enabled, is_step_possible};
+use super::environment::{Frame, Operator};
+use super::evaluator::Environment;
+use super::sets::{apply_lazily, contains_value, is_finite_set};
+use crate::{
+    Binder, Bound, Builtin, Diagnostic, ErrorKind, Expr, ExprKind, Result, Symbol, Update, Value,
+    apply_builtin, check_set_size, list_combinations, test_equality,
+};
+
+pub fn evaluate(expression: &Expr, environment: Environment) -> Result<Value> {
+    let evaluate_node = || match &expression.kind {
+        ExprKind::Constant(value) => Ok(value.clone()),
+        ExprKind::Variable(variable) => environment.read_variable(*variable),
+        ExprKind::Local(..) | ExprKind::Call(..) | ExprKind::Let(..) => {
+            environment.evaluate_reference(expression)
+        }
+        ExprKind::Builtin(builtin, operands) => {
+            evaluate_builtin(expression, *builtin, operands, environment)
+        }
+        ExprKind::Case(arms, other) => evaluate(select_arm(arms, other, environment)?, environment),
+        ExprKind::Binder(binder, bounds, body) => {
+            evaluate_binder(*binder, bounds, body, environment)
+        }
+        ExprKind::Record(fields) => {
+            let (keys, values) = evaluate_fields(fields, environment)?;
+            Ok(Value::create_function(keys, values))
+        }
+        ExprKind::RecordSet(fields) => {
+            let (keys, sets) = evaluate_fields(fields, environment)?;
+            let sets: Vec<_> = sets
+                .iter()
+                .map(|it| it.expect_set().cloned())
+                .try_collect()?;
+            let records = list_combinations(&sets)?;
+            Ok(Value::Set(
+                records
+                    .map(|it| Value::create_function(keys.clone(), it))
+                    .collect(),
+            ))
+        }
+        ExprKind::Except(function, updates) => (updates.iter())
+            .try_fold(evaluate(function, environment)?, |function, update| {
+                apply_update(function, &update.path, update, environment)
+            }),
+        ExprKind::Lambda(..) => unreachable!("an operator is only an argument"),
+    };
+    environment
+        .evaluator
+        .run_nested(expression.span, evaluate_node)
+}
+
+/// Converts the value of `expression`, and reports a failure at `expression`.
+fn evaluate_as<T>(
+    expression: &Expr,
+    environment: Environment,
+    convert: impl FnOnce(&Value) -> Result<T>,
+) -> Result<T> {
+    convert(&evaluate(expression, environment)?).map_err(|mut error| {
+        error.span = Some(expression.span);
+        error
+    })
+}
+
+pub fn evaluate_bool(expression: &Expr, environment: Environment) -> Result<bool> {
+    evaluate_as(expression, environment, Value::expect_bool)
+}
+
+pub fn evaluate_set(expression: &Expr, environment: Environment) -> Result<Arc<[Value]>> {
+    evaluate_as(expression, environment, |value| value.expect_set().cloned())
+}
+
+/// Whether `test` holds for every item. Stops at the first one for which it does not.
+pub fn test_all<T>(
+    items: impl IntoIterator<Item = T>,
+    test: impl FnMut(T) -> Result<bool>,
+) -> Result<bool> {
+    let mut results = items.into_iter().map(test);
+    results
+        .find(|result| !matches!(result, Ok(true)))
+        .unwrap_or(Ok(true))
+}
+
+pub fn test_any<T>(
+    items: impl IntoIterator<Item = T>,
+    mut test: impl FnMut(T) -> Result<bool>,
+) -> Result<bool> {
+    Ok(!test_all(items, |item| Ok(!test(item)?))?)
+}
+
+pub fn select_arm<'a>(
+    arms: &'a [(Expr, Expr)],
+    other: &'a Option<Box<Expr>>,
+    environment: Environment,
+) -> Result<&'a Expr> {
+    for (condition, value) in arms {
+        if evaluate_bool(condition, environment)? {
+            return Ok(value);
+        }
+    }
+    other
+        .as_deref()
+        .ok_or_else(|| Diagnostic::invalid(None, "no CASE condition is true"))
+}
+
+/// Returns the selected branch of `IF`.
+pub fn select_branch<'a>(operands: &'a [Expr], environment: Environment) -> Result<&'a Expr> {
+    Ok(&operands[if evaluate_bool(&operands[0], environment)? {
+        1
+    } else {
+        2
+    }])
+}
+
+/// Returns the sorted keys and their values.
+fn evaluate_fields(
+    fields: &[(Symbol, Expr)],
+    environment: Environment,
+) -> Result<(Arc<[Value]>, Vec<Value>)> {
+    let pairs = fields
+        .iter()
+        .map(|(name, value)| Ok((*name, evaluate(value, environment)?)));
+    let mut pairs = pairs.collect::<Result<Vec<_>>>()?;
+    pairs.sort_by_key(|(name, _)| *name);
+    let keys = pairs.iter().map(|(name, _)| Value::String(*name)).collect();
+    Ok((keys, pairs.into_iter().map(|(_, value)| value).collect()))
+}
+
+fn apply_update(
+    old_value: Value,
+    path: &[Expr],
+    update: &Update,
+    environment: Environment,
+) -> Result<Value> {
+    let Some((key, path)) = path.split_first() else {
+        let locals = slice::from_ref(&update.old_value);
+        let frame = Frame::bind_values(environment.scope, locals, slice::from_ref(&old_value));
+        return evaluate(&update.value, environment.with_frame(&frame));
+    };
+    let values = old_value.get_function_values();
+    let mut values = values
+        .ok_or_else(|| old_value.report_expected("a function"))?
+        .to_vec();
+    let Some(index) = old_value.find_key(&evaluate(key, environment)?) else {
+        return Ok(old_value);
+    };
+    values[index] = apply_update(values[index].clone(), path, update, environment)?;
+    Ok(match old_value {
+        Value::Function(function) => Value::create_function(function.keys.clone(), values),
+        _ => Value::Tuple(values.into()),
+    })
+}
+
+/// Calls `visit` for each binding of `bounds` to elements of `sets`, until it returns true.
+pub fn visit_bindings(
+    bounds: &[Bound],
+    sets: &[Arc<[Value]>],
+    environment: Environment,
+    visit: &mut dyn FnMut(Environment) -> Result<bool>,
+) -> Result<bool> {
+    let Some((bound, other_bounds)) = bounds.split_first() else {
+        return visit(environment);
+    };
+    test_any(sets[0].iter(), |element| {
+        let (locals, values) = bound.pattern.match_value(element, bound.set.span)?;
+        let frame = Frame::bind_values(environment.scope, locals, values);
+        visit_bindings(
+            other_bounds,
+            &sets[1..],
+            environment.with_frame(&frame),
+            visit,
+        )
+    })
+}
+
+pub fn evaluate_bounds(bounds: &[Bound], environment: Environment) -> Result<Vec<Arc<[Value]>>> {
+    bounds
+        .iter()
+        .map(|bound| evaluate_set(&bound.set, environment))
+        .collect()
+}
+
+fn evaluate_binder(
+    binder: Binder,
+    bounds: &[Bound],
+    body: &Expr,
+    environment: Environment,
+) -> Result<Value> {
+    let sets = evaluate_bounds(bounds, environment)?;
+    let visit = |visit: &mut dyn FnMut(Environment) -> Result<bool>| {
+        visit_bindings(bounds, &sets, environment, visit)
+    };
+    let mut results = Vec::new();
+    match binder {
+        Binder::Exists => return visit(&mut |inner| evaluate_bool(body, inner)).map(Value::Bool),
+        Binder::Forall => {
+            let has_exception = visit(&mut |inner| Ok(!evaluate_bool(body, inner)?))?;
+            return Ok(Value::Bool(!has_exception));
+        }
+        Binder::Choose | Binder::Filter => {
+            let mut elements = sets[0].iter();
+            visit(&mut |inner| {
+                let (element, is_selected) = (elements.next(), evaluate_bool(body, inner)?);
+                results.extend(element.filter(|_| is_selected).cloned());
+                Ok(is_selected && binder == Binder::Choose)
+            })?
+        }
+        Binder::Map | Binder::Function => {
+            check_set_size(sets.iter().map(|set| set.len() as f64).product())?;
+            visit(&mut |inner| {
+                results.push(evaluate(body, inner)?);
+                Ok(false)
+            })?
+        }
+    };
+    Ok(match (binder, sets.as_slice()) {
+        (Binder::Choose, _) => results.pop().ok_or_else(|| {
+            let set = Value::Set(sets[0].clone()).abbreviate();
+            Diagnostic::invalid(None, format!("no element of {set} satisfies this CHOOSE"))
+        })?,
+        (Binder::Filter, _) => Value::Set(results.into()),
+        (Binder::Map, _) => Value::create_set(results),
+        (_, [keys]) => Value::create_function(keys.clone(), results),
+        _ => {
+            let keys = list_combinations(&sets)?.map(|it| Value::Tuple(it.into()));
+            Value::create_function(keys.collect(), results)
+        }
+    })
+}
+
+fn evaluate_primed(expression: &Expr, environment: Environment) -> Result<Value> {
+    evaluate(
+        expression,
+        environment.with_context(&environment.context.prime()),
+    )
+}
+
+pub fn is_unchanged(expression: &Expr, environment: Environment) -> Result<bool> {
+    let (old, new) = (
+        evaluate(expression, environment)?,
+        evaluate_primed(expression, environment)?,
+    );
+    // A variable may change its kind, which `[A]_v` and `<<A>>_v` count as a change.
+    Ok(old == new)
+}
+
+/// Applies an operator argument to values.
+fn apply_operator(operator: &Expr, values: &[Value], environment: Environment) -> Result<Value> {
+    let operator = Operator::from_argument(operator, environment.scope, None);
+    let frame = Frame::bind_values(operator.scope, operator.parameters, values);
+    evaluate(operator.body, environment.with_frame(&frame))
+}
+
+fn evaluate_builtin(
+    expression: &Expr,
+    builtin: Builtin,
+    operands: &[Expr],
+    environment: Environment,
+) -> Result<Value> {
+    let test = |operand| evaluate_bool(operand, environment);
+    let get_value = |operand| evaluate(operand, environment);
+    let get_sequence =
+        |operand| evaluate_as(operand, environment, |it| it.expect_sequence().cloned());
+    Ok(Value::Bool(match (builtin, operands) {
+        (Builtin::And, _) => test_all(operands, test)?,
+        (Builtin::Or, _) => test_any(operands, test)?,
+        (Builtin::Implies, [premise, conclusion]) => !test(premise)? || test(conclusion)?,
+        (Builtin::If, _) => return get_value(select_branch(operands, environment)?),
+        (Builtin::Equal, [left, right]) => test_equality(&get_value(left)?, &get_value(right)?)?,
+        (Builtin::In, [element, set]) => contains_value(set, &get_value(element)?, environment)?,
+        (Builtin::NotIn, [element, set]) => {
+            !contains_value(set, &get_value(element)?, environment)?
+        }
+        (Builtin::SubsetEq, [subset, set]) => {
+            test_all(evaluate_set(subset, environment)?.iter(), |it| {
+                contains_value(set, it, environment)
+            })?
+        }
+        (Builtin::Intersection | Builtin::Difference, [left, right]) => {
+            return super::sets::select_elements(builtin, left, right, environment);
+        }
+        (Builtin::IsFiniteSet, [set]) => is_finite_set(set, environment)?,
+        (Builtin::Apply, [function, key]) => {
+            return apply_lazily(function, &get_value(key)?, environment);
+        }
+        (Builtin::SelectSeq, [sequence, predicate]) => {
+            let mut selected = Vec::new();
+            for element in get_sequence(sequence)?.iter() {
+                if apply_operator(predicate, slice::from_ref(element), environment)?
+                    .expect_bool()?
+                {
+                    selected.push(element.clone());
+                }
+            }
+            return Ok(Value::Tuple(selected.into()));
+        }
+        (Builtin::SortSeq, [sequence, is_less]) => {
+            let mut sorted = get_sequence(sequence)?.to_vec();
+            for mut index in 1..sorted.len() {
+                while index > 0
+                    && let pair = [sorted[index].clone(), sorted[index - 1].clone()]
+                    && apply_operator(is_less, &pair, environment)?.expect_bool()?
+                {
+                    sorted.swap(index, index - 1);
+                    index -= 1;
+                }
+            }
+            return Ok(Value::Tuple(sorted.into()));
+        }
+        (Builtin::FoldLeft, [operator, base, sequence]) => {
+            return get_sequence(sequence)?
+                .iter()
+                .try_fold(get_value(base)?, |result, element| {
+                    apply_operator(operator, &[result, element.clone()], environment)
+                });
+        }
+        (Builtin::Assert, [condition, message]) => {
+            if !test(condition)? {
+                let message = format!("assertion failed: {}", get_value(message)?.abbreviate());
+                return Err(Diagnostic::create(
+                    ErrorKind::AssertionFailed,
+                    None,
+                    message,
+                ));
+            }
+            true
+        }
+        (Builtin::Prime, [operand]) => return evaluate_primed(operand, environment),
+        (Builtin::Unchanged, [operand]) => is_unchanged(operand, environment)?,
+        (Builtin::ActionOrStutter, [action, subscript]) => {
+            test(action)? || is_unchanged(subscript, environment)?
+        }
+        (Builtin::ActionAndChange, [action, subscript]) => {
+            test(action)? && !is_unchanged(subscript, environment)?
+        }
+        (Builtin::Enabled, [action]) => is_enabled(action, environment)?,
+        (Builtin::Compose, _) => is_step_possible(expression, environment)?,
+        (
+            Builtin::Always
+            | Builtin::Eventually
+            | Builtin::LeadsTo
+            | Builtin::WeakFairness
+            | Builtin::StrongFairness,
+            _,
+        ) => {
+            return Err(Diagnostic::invalid(
+                None,
+                "a temporal formula has no value in a state",
+            ));
+        }
+        (Builtin::Unsupported, [feature]) => {
+            let Value::String(feature) = get_value(feature)? else {
+                unreachable!("the operand is a string constant");
+            };
+            return Err(Diagnostic::unsupported(None, feature.as_str()));
+        }
+        _ => {
+            let values: Vec<_> = operands.iter().map(get_value).try_collect()?;
+            return apply_builtin(
+                builtin,
+                &values,
+                &environment.evaluator.specification.symbols,
+            );
+        }
+    }))
+}

@@ -1,0 +1,140 @@
+//! The reference interpreter. It evaluates the resolved tree directly, and shares no code with
+//! lowering.
+
+mod actions;
+mod environment;
+mod evaluator;
+mod expressions;
+mod sets;
+mod steps;
+
+use std::sync::atomic::AtomicBool;
+use std::sync::{Arc, OnceLock};
+
+use self::environment::{Frame, StateView};
+use self::evaluator::{Environment, Evaluator};
+pub use self::steps::{ActionId, ActionLabel};
+use crate::{Diagnostic, Expr, LocalId, Result, Specification, State, Value};
+
+pub struct Interpreter<'a> {
+    specification: &'a Specification,
+    /// The value of each constant definition without parameters, once it is known.
+    constants: Vec<OnceLock<Value>>,
+    stop: Arc<AtomicBool>,
+}
+
+fn view_state(state: Option<&[Value]>) -> StateView<'_> {
+    state.map_or(StateView::Absent, StateView::Complete)
+}
+
+impl<'a> Interpreter<'a> {
+    pub fn new(specification: &'a Specification) -> Self {
+        Self::with_stop_flag(specification, Arc::default())
+    }
+
+    /// Evaluations fail with `ErrorKind::Exhausted` once `stop` is set.
+    pub fn with_stop_flag(specification: &'a Specification, stop: Arc<AtomicBool>) -> Self {
+        Self {
+            specification,
+            constants: vec![OnceLock::new(); specification.definitions.len()],
+            stop,
+        }
+    }
+
+    fn run_in_states<T>(
+        &self,
+        current: StateView,
+        next: StateView,
+        body: impl FnOnce(Environment) -> T,
+    ) -> T {
+        let evaluator = &Evaluator::new(self);
+        body(Environment {
+            evaluator,
+            scope: None,
+            context: &evaluator.create_context(current, next),
+        })
+    }
+
+    /// `bindings` gives a value to each free local of `expression`.
+    pub fn evaluate(
+        &self,
+        expression: &Expr,
+        bindings: &[(LocalId, Value)],
+        current: Option<&[Value]>,
+        next: Option<&[Value]>,
+    ) -> Result<Value> {
+        let (locals, values): (Vec<_>, Vec<_>) = bindings.iter().rev().cloned().unzip();
+        let frame = Frame::bind_values(None, &locals, &values);
+        self.run_in_states(view_state(current), view_state(next), |environment| {
+            expressions::evaluate(expression, environment.with_frame(&frame))
+        })
+    }
+
+    pub fn evaluate_predicate(
+        &self,
+        predicate: &Expr,
+        current: Option<&[Value]>,
+        next: Option<&[Value]>,
+    ) -> Result<bool> {
+        self.run_in_states(view_state(current), view_state(next), |environment| {
+            expressions::evaluate_bool(predicate, environment)
+        })
+    }
+
+    /// Fails at the first assumption that does not hold.
+    pub fn check_assumptions(&self) -> Result<()> {
+        for assumption in &self.specification.assumptions {
+            if !self.evaluate_predicate(&assumption.formula, None, None)? {
+                let kind = crate::ErrorKind::AssumptionFailed;
+                return Err(Diagnostic::create(
+                    kind,
+                    assumption.formula.span,
+                    "this assumption is false",
+                ));
+            }
+        }
+        Ok(())
+    }
+
+    /// May visit a state several times. Does not apply constraints.
+    pub fn visit_initial_states(&self, visit: &mut dyn FnMut(State) -> Result<()>) -> Result<()> {
+        let Some(behavior) = &self.specification.behavior else {
+            return Ok(());
+        };
+        self.run_in_states(StateView::Partial(None), StateView::Absent, |environment| {
+            steps::visit_solutions(&behavior.init, environment, visit)
+        })
+    }
+
+    /// May visit a state several times. Does not apply constraints.
+    pub fn visit_successors(
+        &self,
+        action: &Expr,
+        state: &[Value],
+        visit: &mut dyn FnMut(&ActionLabel, State) -> Result<()>,
+    ) -> Result<()> {
+        self.visit_steps(action, None, state, &mut |label, formula, environment| {
+            steps::visit_solutions(formula, environment, &mut |it| visit(label, it)).map(|()| false)
+        })
+    }
+
+    fn visit_steps(
+        &self,
+        action: &Expr,
+        selection: Option<ActionId>,
+        state: &[Value],
+        visit: steps::StepVisitor,
+    ) -> Result<()> {
+        let label = ActionLabel {
+            action: None,
+            arguments: Vec::new(),
+        };
+        self.run_in_states(
+            StateView::Complete(state),
+            StateView::Partial(None),
+            |environment| {
+                steps::visit_steps(action, &label, selection, environment, visit).map(drop)
+            },
+        )
+    }
+}

@@ -1,0 +1,332 @@
+//! Membership in sets, and application of functions, that are infinite or too large to enumerate.
+
+use std::slice;
+
+use super::environment::Frame;
+use super::evaluator::Environment;
+use super::expressions::{
+    evaluate, evaluate_bool, evaluate_bounds, evaluate_set, select_arm, select_branch, test_all,
+    test_any, visit_bindings,
+};
+use crate::operators::report_missing_key;
+use crate::{
+    Binder, Bound, Builtin, Diagnostic, ErrorKind, Expr, ExprKind, Result, Value, test_membership,
+};
+
+/// The number of nodes that `is_symbolic` inspects.
+const INSPECTED_NODE_LIMIT: usize = 256;
+
+/// Whether `set` is built from a constructor whose members are cheaper to test than to list.
+fn is_symbolic(set: &Expr, environment: Environment, node_count: &mut usize) -> bool {
+    *node_count += 1;
+    if *node_count > INSPECTED_NODE_LIMIT {
+        return false;
+    }
+    let mut test = |operand: &Expr| is_symbolic(operand, environment, node_count);
+    match &set.kind {
+        ExprKind::RecordSet(_) => true,
+        ExprKind::Builtin(builtin, operands) => match builtin {
+            Builtin::Nat
+            | Builtin::Int
+            | Builtin::StringSet
+            | Builtin::AnySet
+            | Builtin::SeqSet
+            | Builtin::PowerSet
+            | Builtin::FunctionSet
+            | Builtin::Product
+            | Builtin::Range => true,
+            Builtin::Union | Builtin::Intersection | Builtin::BigUnion | Builtin::SetLiteral => {
+                operands.iter().any(test)
+            }
+            Builtin::Difference => test(&operands[0]),
+            Builtin::If => operands[1..].iter().any(test),
+            _ => false,
+        },
+        ExprKind::Case(arms, other) => arms
+            .iter()
+            .map(|arm| &arm.1)
+            .chain(other.as_deref())
+            .any(test),
+        ExprKind::Binder(Binder::Filter, bounds, _) => test(&bounds[0].set),
+        ExprKind::Binder(Binder::Map, bounds, body) => {
+            // The values of the bound variables do not affect the shape of `body`.
+            let locals = Vec::from_iter(
+                bounds
+                    .iter()
+                    .flat_map(|it| it.pattern.get_locals())
+                    .copied(),
+            );
+            let values = vec![Value::Bool(false); locals.len()];
+            let frame = Frame::bind_values(environment.scope, &locals, &values);
+            is_symbolic(body, environment.with_frame(&frame), node_count)
+        }
+        _ => {
+            let is_recursive = environment
+                .find_callee(set)
+                .is_some_and(|(it, _)| it.is_recursive);
+            let visit = |body: &Expr, inner: Environment| Ok(is_symbolic(body, inner, node_count));
+            !is_recursive && matches!(environment.enter_body(set, visit), Some(Ok(true)))
+        }
+    }
+}
+
+/// Runs `visit` on the expression that `expression` selects or refers to, if it does.
+fn enter_selection<T>(
+    expression: &Expr,
+    environment: Environment,
+    visit: impl FnOnce(&Expr, Environment) -> Result<T>,
+) -> Option<Result<T>> {
+    let selected = match &expression.kind {
+        ExprKind::Builtin(Builtin::If, operands) => select_branch(operands, environment),
+        ExprKind::Case(arms, other) => select_arm(arms, other, environment),
+        _ => return environment.enter_body(expression, visit),
+    };
+    Some(selected.and_then(|selected| visit(selected, environment)))
+}
+
+/// `value \in set`.
+pub fn contains_value(set: &Expr, value: &Value, environment: Environment) -> Result<bool> {
+    match is_symbolic(set, environment, &mut 0) {
+        true => contains_symbolically(set, value, environment),
+        false => test_membership(value, &evaluate_set(set, environment)?),
+    }
+}
+
+fn contains_symbolically(set: &Expr, value: &Value, environment: Environment) -> Result<bool> {
+    let contains = |set: &Expr, value: &Value| contains_value(set, value, environment);
+    let reject_kind = |expected| match value {
+        Value::Model(_) => Ok(false),
+        _ => Err(value.report_expected(expected)),
+    };
+    let visit = |body: &Expr, inner: Environment| contains_value(body, value, inner);
+    if let Some(result) = enter_selection(set, environment, visit) {
+        return result;
+    }
+    let function_values = value.get_function_values();
+    match &set.kind {
+        ExprKind::RecordSet(fields) => match function_values {
+            Some(values) => Ok(values.len() == fields.len()
+                && fields
+                    .iter()
+                    .all(|(name, _)| value.find_key(&Value::String(*name)).is_some())
+                && test_all(fields, |(name, set)| {
+                    let field = value.apply_function(&Value::String(*name));
+                    field.map_or(Ok(false), |field| contains(set, field))
+                })?),
+            None => reject_kind("a record"),
+        },
+        ExprKind::Binder(Binder::Filter, bounds, predicate) => Ok(contains(&bounds[0].set, value)?
+            && evaluate_at(bounds, slice::from_ref(value), environment, &mut |inner| {
+                evaluate_bool(predicate, inner).map(Value::Bool)
+            })? == Value::Bool(true)),
+        ExprKind::Builtin(builtin, operands) => match (builtin, operands.as_slice(), value) {
+            (Builtin::AnySet, ..)
+            | (Builtin::Int, _, Value::Int(_))
+            | (Builtin::StringSet, _, Value::String(_)) => Ok(true),
+            (Builtin::Nat, _, Value::Int(number)) => Ok(*number >= 0),
+            (Builtin::Nat | Builtin::Int, ..) => reject_kind("an integer"),
+            (Builtin::StringSet, ..) => reject_kind("a string"),
+            (Builtin::Range, [low, high], _) => {
+                let low = evaluate(low, environment)?.expect_int()?;
+                let range = low..=evaluate(high, environment)?.expect_int()?;
+                match value {
+                    Value::Int(number) => Ok(range.contains(number)),
+                    _ if range.is_empty() => Ok(false),
+                    _ => reject_kind("an integer"),
+                }
+            }
+            (Builtin::SeqSet, [set], Value::Tuple(elements))
+            | (Builtin::PowerSet, [set], Value::Set(elements)) => {
+                test_all(elements.iter(), |element| contains(set, element))
+            }
+            (Builtin::PowerSet, ..) => reject_kind("a set"),
+            (Builtin::Product, _, Value::Tuple(elements)) => Ok(elements.len() == operands.len()
+                && test_all(operands.iter().zip(elements.iter()), |(set, it)| {
+                    contains(set, it)
+                })?),
+            (Builtin::SeqSet | Builtin::Product, _, Value::Function(_)) => Ok(false),
+            (Builtin::SeqSet | Builtin::Product, ..) => reject_kind("a sequence"),
+            (Builtin::FunctionSet, [domain, range], _) => match function_values {
+                Some(values) => Ok(value.expect_domain()? == evaluate_set(domain, environment)?
+                    && test_all(values, |it| contains(range, it))?),
+                None => reject_kind("a function"),
+            },
+            (Builtin::Union, ..) => {
+                contains_in_any(operands.iter().map(|set| contains(set, value)))
+            }
+            (Builtin::Intersection, ..) => test_all(operands, |set| contains(set, value)),
+            (Builtin::Difference, [left, right], _) => {
+                Ok(contains(left, value)? && !contains(right, value)?)
+            }
+            (Builtin::BigUnion, [sets], _) => is_in_some_member(sets, value, environment),
+            _ => test_membership(value, &evaluate_set(set, environment)?),
+        },
+        _ => test_membership(value, &evaluate_set(set, environment)?),
+    }
+}
+
+/// A value of the wrong kind for one operand of a union may be in another operand.
+fn contains_in_any(results: impl Iterator<Item = Result<bool>>) -> Result<bool> {
+    let mut outcome = Ok(false);
+    for result in results {
+        match result {
+            Ok(true) => return result,
+            Err(error) if error.kind != ErrorKind::Invalid => return Err(error),
+            Err(_) if outcome.is_ok() => outcome = result,
+            _ => {}
+        }
+    }
+    outcome
+}
+
+/// `value \in UNION sets`.
+fn is_in_some_member(sets: &Expr, value: &Value, environment: Environment) -> Result<bool> {
+    let visit = |body: &Expr, inner: Environment| is_in_some_member(body, value, inner);
+    enter_selection(sets, environment, visit).unwrap_or_else(|| match &sets.kind {
+        ExprKind::Builtin(Builtin::SetLiteral, members) => contains_in_any(
+            members
+                .iter()
+                .map(|set| contains_value(set, value, environment)),
+        ),
+        ExprKind::Binder(Binder::Map, bounds, set) => {
+            let sets = evaluate_bounds(bounds, environment)?;
+            visit_bindings(bounds, &sets, environment, &mut |it| {
+                contains_value(set, value, it)
+            })
+        }
+        _ => test_any(evaluate_set(sets, environment)?.iter(), |set| {
+            test_membership(value, set.expect_set()?)
+        }),
+    })
+}
+
+/// Evaluates an intersection or a difference, of which one operand may be infinite.
+pub fn select_elements(
+    builtin: Builtin,
+    left: &Expr,
+    right: &Expr,
+    environment: Environment,
+) -> Result<Value> {
+    let is_intersection = builtin == Builtin::Intersection;
+    let (elements, filter) = match evaluate_set(left, environment) {
+        Err(error) if is_intersection && error.kind == ErrorKind::Unsupported => {
+            (evaluate_set(right, environment)?, left)
+        }
+        elements => (elements?, right),
+    };
+    let filter_elements = match is_symbolic(filter, environment, &mut 0) {
+        true => None,
+        false => Some(evaluate_set(filter, environment)?),
+    };
+    let mut selected = Vec::new();
+    for element in elements.iter() {
+        let is_member = match &filter_elements {
+            Some(filter_elements) => filter_elements.binary_search(element).is_ok(),
+            None => contains_symbolically(filter, element, environment)?,
+        };
+        if is_member == is_intersection {
+            selected.push(element.clone());
+        }
+    }
+    Ok(Value::Set(selected.into()))
+}
+
+pub fn is_finite_set(set: &Expr, environment: Environment) -> Result<bool> {
+    enter_selection(set, environment, is_finite_set).unwrap_or_else(|| match &set.kind {
+        ExprKind::Builtin(Builtin::Nat | Builtin::Int | Builtin::StringSet, _) => Ok(false),
+        ExprKind::Builtin(Builtin::SeqSet, operands) => {
+            Ok(evaluate_set(&operands[0], environment)?.is_empty())
+        }
+        ExprKind::Builtin(Builtin::Union | Builtin::PowerSet, operands) => {
+            test_all(operands, |operand| is_finite_set(operand, environment))
+        }
+        _ => evaluate_set(set, environment).map(|_| true),
+    })
+}
+
+/// Runs `visit` with each of `bounds` bound to one of `values`.
+fn evaluate_at(
+    bounds: &[Bound],
+    values: &[Value],
+    environment: Environment,
+    visit: &mut dyn FnMut(Environment) -> Result<Value>,
+) -> Result<Value> {
+    let Some((bound, other_bounds)) = bounds.split_first() else {
+        return visit(environment);
+    };
+    let (locals, matched) = bound.pattern.match_value(&values[0], bound.set.span)?;
+    let frame = Frame::bind_values(environment.scope, locals, matched);
+    evaluate_at(
+        other_bounds,
+        &values[1..],
+        environment.with_frame(&frame),
+        visit,
+    )
+}
+
+/// `function[key]`. A function constructor is evaluated only at `key` if it is recursive, is
+/// written in place, or cannot be evaluated as a whole.
+pub fn apply_lazily(function: &Expr, key: &Value, environment: Environment) -> Result<Value> {
+    if !matches!(function.kind, ExprKind::Binder(Binder::Function, ..))
+        && !is_recursive_function(function, environment)
+    {
+        match evaluate(function, environment) {
+            Ok(value) => {
+                return match value.apply_function(key) {
+                    Some(result) => Ok(result.clone()),
+                    None => Err(report_missing_key(key, value.expect_domain()?)),
+                };
+            }
+            Err(error) if error.kind == ErrorKind::Exhausted => return Err(error),
+            Err(error) => return apply_constructor(function, key, environment)?.ok_or(error),
+        }
+    }
+    Ok(apply_constructor(function, key, environment)?.expect("the function is a constructor"))
+}
+
+fn is_recursive_function(function: &Expr, environment: Environment) -> bool {
+    environment
+        .find_callee(function)
+        .is_some_and(|(callee, _)| match callee.body.kind {
+            ExprKind::Binder(Binder::Function, ..) => {
+                callee.is_recursive && callee.parameters.is_empty()
+            }
+            ExprKind::Local(..) | ExprKind::Call(..)
+                if callee.parameters.is_empty()
+                    && !callee.is_recursive
+                    && callee.cache.is_some() =>
+            {
+                is_recursive_function(callee.body, environment.with_scope(callee.scope))
+            }
+            _ => false,
+        })
+}
+
+/// Returns `None` if `function` does not lead to a function constructor.
+fn apply_constructor(
+    function: &Expr,
+    key: &Value,
+    environment: Environment,
+) -> Result<Option<Value>> {
+    let ExprKind::Binder(Binder::Function, bounds, body) = &function.kind else {
+        let visit = |body: &Expr, inner: Environment| apply_constructor(body, key, inner);
+        return enter_selection(function, environment, visit).unwrap_or(Ok(None));
+    };
+    let keys = match key {
+        Value::Tuple(keys) if bounds.len() > 1 => keys,
+        _ => slice::from_ref(key),
+    };
+    let mut pairs = bounds.iter().zip(keys);
+    if keys.len() != bounds.len()
+        || !test_all(&mut pairs, |(bound, key)| {
+            contains_value(&bound.set, key, environment)
+        })?
+    {
+        let message = format!("{} is not in the function's domain", key.abbreviate());
+        return Err(Diagnostic::invalid(None, message));
+    }
+    evaluate_at(bounds, keys, environment, &mut |inner| {
+        evaluate(body, inner)
+    })
+    .map(Some)
+}

@@ -1,0 +1,144 @@
+//! Names the steps of the next-state relation.
+//!
+//! A step belongs to the innermost definition that is reached from `Next` through disjunctions,
+//! existential quantifiers, `LET` and calls alone.
+
+use std::slice;
+
+use super::actions::{complete_state, solve_formula};
+use super::evaluator::Environment;
+use super::expressions::{evaluate, evaluate_bounds, test_any, visit_bindings};
+use crate::{Binder, Builtin, DefinitionId, Expr, ExprKind, Result, Specification, State, Value};
+
+/// The definition that a step belongs to. `None` if the next-state relation has no name.
+pub type ActionId = Option<DefinitionId>;
+
+/// One action with its arguments.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct ActionLabel {
+    pub action: ActionId,
+    /// An argument that has no value in the current state is its source text, as a string.
+    pub arguments: Vec<Value>,
+}
+
+/// Returns the formulas that `formula` selects from, and their action, unless it is a whole step.
+fn split_formula<'a>(
+    specification: &'a Specification,
+    formula: &'a Expr,
+    action: ActionId,
+) -> Option<(&'a [Expr], ActionId)> {
+    match &formula.kind {
+        ExprKind::Builtin(Builtin::Or, operands) => Some((operands, action)),
+        ExprKind::Builtin(Builtin::And, operands) if operands.len() == 1 => {
+            Some((operands, action))
+        }
+        ExprKind::Binder(Binder::Exists, _, body) | ExprKind::Let(_, body) => {
+            Some((slice::from_ref(body), action))
+        }
+        ExprKind::Call(id, _) => {
+            let callee = &specification.definitions[*id];
+            (!callee.is_recursive).then(|| (slice::from_ref(&callee.body), Some(*id)))
+        }
+        _ => None,
+    }
+}
+
+/// Lists the actions of `formula` in source order, each once.
+pub fn list_actions(
+    specification: &Specification,
+    formula: &Expr,
+    action: ActionId,
+) -> Vec<ActionId> {
+    let (mut actions, mut entered) = (indexmap::IndexSet::new(), std::collections::HashSet::new());
+    let mut pending = vec![(formula, action)];
+    while let Some((formula, action)) = pending.pop() {
+        match split_formula(specification, formula, action) {
+            Some((parts, inner)) if inner == action || entered.insert(inner) => {
+                if matches!(formula.kind, ExprKind::Call(..)) && inner == action {
+                    continue;
+                }
+                pending.extend(parts.iter().rev().map(|part| (part, inner)));
+            }
+            Some(_) => {}
+            None => drop(actions.insert(action)),
+        }
+    }
+    actions.into_iter().collect()
+}
+
+/// Receives a whole step's formula with its label. Returns true to stop.
+pub type StepVisitor<'a> = &'a mut dyn FnMut(&ActionLabel, &Expr, Environment) -> Result<bool>;
+
+/// Visits the steps of `formula`, or only those of the action `selection`.
+pub fn visit_steps(
+    formula: &Expr,
+    label: &ActionLabel,
+    selection: Option<ActionId>,
+    environment: Environment,
+    visit: StepVisitor,
+) -> Result<bool> {
+    let specification = environment.evaluator.specification;
+    if selection.is_some_and(|it| !list_actions(specification, formula, label.action).contains(&it))
+    {
+        return Ok(false);
+    }
+    let Some((parts, action)) = split_formula(specification, formula, label.action) else {
+        return visit(label, formula, environment);
+    };
+    let mut visit_parts = |label: &ActionLabel, inner: Environment| {
+        test_any(parts, |part| {
+            visit_steps(part, label, selection, inner, visit)
+        })
+    };
+    let callee_label;
+    let label = match &formula.kind {
+        ExprKind::Binder(_, bounds, _) => {
+            let sets = evaluate_bounds(bounds, environment)?;
+            return visit_bindings(bounds, &sets, environment, &mut |inner| {
+                visit_parts(label, inner)
+            });
+        }
+        ExprKind::Call(_, arguments) => {
+            let arguments = arguments
+                .iter()
+                .map(|it| describe_argument(it, environment))
+                .collect();
+            callee_label = ActionLabel { action, arguments };
+            &callee_label
+        }
+        _ => label,
+    };
+    let entered = environment.enter_body(formula, |_, inner| visit_parts(label, inner));
+    entered.unwrap_or_else(|| visit_parts(label, environment))
+}
+
+fn describe_argument(argument: &Expr, environment: Environment) -> Value {
+    let specification = environment.evaluator.specification;
+    let is_operator = matches!(argument.kind, ExprKind::Lambda(..));
+    let value = (!is_operator)
+        .then(|| evaluate(argument, environment).ok())
+        .flatten();
+    value.unwrap_or_else(|| {
+        Value::String(
+            specification
+                .symbols
+                .get_symbol(&specification.get_source_line(argument.span)),
+        )
+    })
+}
+
+/// Visits each state that `formula` constructs.
+pub fn visit_solutions(
+    formula: &Expr,
+    environment: Environment,
+    visit: &mut dyn FnMut(State) -> Result<()>,
+) -> Result<()> {
+    let result = solve_formula(formula, environment, &mut |context| {
+        let state = complete_state(environment.with_context(context)).map_err(|mut error| {
+            error.span = Some(formula.span);
+            error
+        });
+        visit(state?).map(|()| false)
+    });
+    result.map(drop)
+}

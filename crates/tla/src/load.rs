@@ -1,0 +1,289 @@
+//! From source files to a `Specification`.
+
+use std::collections::BTreeMap;
+use std::path::{Path, PathBuf};
+
+use crate::config::{Config, Override, Replacement, parse_config, parse_constant};
+use crate::modules::{ModuleFinder, ModuleSet};
+use crate::resolve::{Formulas, resolve_modules};
+use crate::rewrite::{assign_level, assign_levels, find_alias, inline_aliases};
+use crate::syntax::ast::Name;
+use crate::temporal::{Decomposer, PropertyPart};
+use crate::{
+    Behavior, Diagnostic, ErrorKind, Expr, Interpreter, Level, Named, Result, SourceFile, Span,
+    Specification, Value,
+};
+
+/// A diagnostic with its file name, position and source line.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("{report}")]
+pub struct TlaError {
+    pub kind: ErrorKind,
+    pub report: String,
+}
+
+impl Specification {
+    pub fn render_diagnostic(&self, diagnostic: &Diagnostic) -> TlaError {
+        let report = match diagnostic.span {
+            Some(span) => {
+                let name = &self.sources[span.file as usize].name;
+                format!(
+                    "{name}:{}: {}",
+                    self.get_line_number(span),
+                    diagnostic.message
+                )
+            }
+            None => diagnostic.message.clone(),
+        };
+        let kind = diagnostic.kind;
+        TlaError { kind, report }
+    }
+}
+
+/// `constants` maps names to values in the syntax of the configuration, whose entries they replace.
+/// Does not evaluate assumptions.
+pub fn load_specification(
+    root: SourceFile,
+    config: SourceFile,
+    constants: &BTreeMap<String, String>,
+    find_module: &mut ModuleFinder,
+) -> std::result::Result<Specification, TlaError> {
+    let mut specification = Specification {
+        sources: vec![root, config],
+        ..Specification::default()
+    };
+    match fill_specification(&mut specification, constants, find_module) {
+        Ok(()) => Ok(specification),
+        Err(diagnostic) => Err(specification.render_diagnostic(&diagnostic)),
+    }
+}
+
+/// Imported modules are searched beside `root`, and then in `libraries`.
+pub fn load_files(
+    root: &Path,
+    config: &Path,
+    libraries: &[PathBuf],
+) -> std::result::Result<Specification, TlaError> {
+    let read = |path| {
+        let kind = ErrorKind::Invalid;
+        read_source(path).map_err(|report| TlaError { kind, report })
+    };
+    let find_module = &mut |name: &str| find_module_file(name, root, libraries);
+    load_specification(read(root)?, read(config)?, &BTreeMap::new(), find_module)
+}
+
+fn read_source(path: &Path) -> std::result::Result<SourceFile, String> {
+    let name = path.display().to_string();
+    let bytes = std::fs::read(path).map_err(|error| format!("cannot read {name}: {error}"))?;
+    let text = String::from_utf8_lossy(&bytes).into_owned();
+    Ok(SourceFile { name, text })
+}
+
+fn find_module_file(
+    name: &str,
+    root: &Path,
+    libraries: &[PathBuf],
+) -> std::result::Result<Option<SourceFile>, String> {
+    let directories = root
+        .parent()
+        .into_iter()
+        .chain(libraries.iter().map(PathBuf::as_path));
+    let mut paths = directories.map(|directory| directory.join(format!("{name}.tla")));
+    paths
+        .find(|path| path.is_file())
+        .map(|path| read_source(&path))
+        .transpose()
+}
+
+fn fill_specification(
+    specification: &mut Specification,
+    constants: &BTreeMap<String, String>,
+    find_module: &mut ModuleFinder,
+) -> Result<()> {
+    let config = read_config(specification, constants)?;
+    let module_set = ModuleSet::load(specification, find_module)?;
+    specification.name = module_set.root_name.clone();
+    let mut formulas = resolve_modules(specification, &module_set, &config)?;
+    simplify_definitions(specification, &mut formulas);
+    apply_config(specification, &config, &formulas)
+}
+
+fn read_config(
+    specification: &mut Specification,
+    constants: &BTreeMap<String, String>,
+) -> Result<Config> {
+    let Specification {
+        sources, symbols, ..
+    } = specification;
+    let mut config = parse_config(&sources[1].text, 1, symbols)?;
+    for (name, text) in constants {
+        let file = sources.len() as u32;
+        sources.push(SourceFile {
+            name: format!("--const {name}"),
+            text: text.clone(),
+        });
+        let value = parse_constant(text, file, symbols)?;
+        let span = Span {
+            file,
+            start: 0,
+            end: text.len() as u32,
+        };
+        config
+            .overrides
+            .retain(|entry| entry.name.text != *name || entry.module.is_some());
+        config.overrides.push(Override {
+            name: Name {
+                text: name.clone(),
+                span,
+            },
+            module: None,
+            replacement: Replacement::Value(value),
+            is_required: true,
+        });
+    }
+    Ok(config)
+}
+
+/// Inlines aliases and assigns levels.
+fn simplify_definitions(specification: &mut Specification, formulas: &mut Formulas) {
+    let Specification {
+        definitions,
+        sources,
+        assumptions,
+        ..
+    } = specification;
+    let mut aliases = vec![None; definitions.len()];
+    // An alias can refer to a later definition only through an override, so two passes suffice for
+    // most. The others stay calls.
+    for _ in 0..2 {
+        for (id, definition) in definitions.iter_mut().enumerate() {
+            inline_aliases(&mut definition.body, &aliases);
+            let is_builtin = sources[definition.body.span.file as usize].is_builtin();
+            aliases[id] = find_alias(definition, is_builtin);
+        }
+    }
+    assign_levels(definitions);
+    for assumption in assumptions {
+        inline_aliases(&mut assumption.formula, &aliases);
+        assign_level(&mut assumption.formula, definitions);
+    }
+    formulas
+        .values_mut()
+        .for_each(|it| inline_aliases(it, &aliases));
+}
+
+fn apply_config(
+    specification: &mut Specification,
+    config: &Config,
+    formulas: &Formulas,
+) -> Result<()> {
+    let get_formula = |name: &Name, greatest_level| -> Result<Expr> {
+        let mut formula = formulas[&name.text].clone();
+        let expected = match greatest_level {
+            _ if assign_level(&mut formula, &specification.definitions) <= greatest_level => {
+                return Ok(formula);
+            }
+            Level::Constant => "variables",
+            Level::State => "primes or temporal operators",
+            _ => "temporal operators",
+        };
+        let message = format!(
+            "`{}` cannot be used here, because it contains {expected}",
+            name.text
+        );
+        Err(Diagnostic::invalid(name.span, message))
+    };
+    let get_list = |names: &[Name], greatest_level| -> Result<Vec<_>> {
+        let named = names.iter().map(|name| {
+            let formula = get_formula(name, greatest_level)?;
+            let name = name.text.clone();
+            Ok(Named { name, formula })
+        });
+        named.collect()
+    };
+    let get_optional = |name: &Option<Name>, greatest_level| {
+        name.as_ref()
+            .map(|name| get_formula(name, greatest_level))
+            .transpose()
+    };
+    let mut decomposer = Decomposer::new(specification);
+    let behavior = match (&config.specification, &config.init, &config.next) {
+        (None, None, None) if config.list_formula_names().next().is_none() => None,
+        (Some(name), None, None) => {
+            Some(decomposer.split_specification(formulas[&name.text].clone())?)
+        }
+        (None, Some(init), Some(next)) => Some(Behavior {
+            init: get_formula(init, Level::State)?,
+            next: get_formula(next, Level::Action)?,
+            fairness: Vec::new(),
+            temporal_assumptions: Vec::new(),
+        }),
+        _ => {
+            let span = Span {
+                file: 1,
+                ..Span::default()
+            };
+            let message = "the configuration needs either SPECIFICATION, or INIT and NEXT";
+            return Err(Diagnostic::invalid(span, message));
+        }
+    };
+    let mut invariants = get_list(&config.invariants, Level::State)?;
+    let (mut initial_properties, mut action_properties) = (Vec::new(), Vec::new());
+    let mut temporal_properties = Vec::new();
+    for Named { name, formula } in get_list(&config.properties, Level::Temporal)? {
+        for part in decomposer.split_property(formula)? {
+            let name = name.clone();
+            match part {
+                PropertyPart::Initial(formula) => initial_properties.push(Named { name, formula }),
+                PropertyPart::Invariant(formula) => invariants.push(Named { name, formula }),
+                PropertyPart::Action(formula) => action_properties.push(Named { name, formula }),
+                PropertyPart::Temporal(formula) => {
+                    temporal_properties.push(Named { name, formula })
+                }
+            }
+        }
+    }
+    let symmetry = match get_optional(&config.symmetry, Level::Constant)? {
+        Some(formula) => evaluate_symmetry(specification, &formula)?,
+        None => Vec::new(),
+    };
+    *specification = Specification {
+        behavior,
+        invariants,
+        initial_properties,
+        action_properties,
+        temporal_properties,
+        constraints: get_list(&config.constraints, Level::State)?,
+        action_constraints: get_list(&config.action_constraints, Level::Action)?,
+        symmetry,
+        view: get_optional(&config.view, Level::State)?,
+        alias: get_optional(&config.alias, Level::Action)?,
+        check_deadlock: config.check_deadlock.unwrap_or(true),
+        ..std::mem::take(specification)
+    };
+    Ok(())
+}
+
+fn evaluate_symmetry(specification: &Specification, formula: &Expr) -> Result<Vec<Value>> {
+    let is_permutation = |value: &Value| match value {
+        Value::Function(function) => {
+            function
+                .keys
+                .iter()
+                .all(|key| matches!(key, Value::Model(_)))
+                && Value::create_set(function.values.iter().cloned())
+                    == Value::Set(function.keys.clone())
+        }
+        _ => matches!(value, Value::Tuple(values) if values.is_empty()),
+    };
+    match Interpreter::new(specification).evaluate(formula, &[], None, None)? {
+        Value::Set(elements) if elements.iter().all(is_permutation) => Ok((elements.iter())
+            .filter(|it| matches!(it, Value::Function(_)))
+            .cloned()
+            .collect()),
+        _ => {
+            let message = "SYMMETRY must be a set of permutations of model values";
+            Err(Diagnostic::invalid(formula.span, message))
+        }
+    }
+}

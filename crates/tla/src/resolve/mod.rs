@@ -1,0 +1,148 @@
+//! Resolves names, and flattens modules and instances into one list of definitions.
+
+mod expressions;
+mod instances;
+mod modules;
+mod overrides;
+mod references;
+mod scope;
+
+use std::collections::HashMap;
+use std::rc::Rc;
+
+use self::instances::Instantiation;
+use self::scope::{Binding, Captures, Scope, Target};
+use crate::config::Config;
+use crate::limits::EXPANSION_LIMIT;
+use crate::modules::ModuleSet;
+use crate::syntax::ast::{Name, Parameter};
+use crate::{
+    Builtin, Definition, DefinitionId, Diagnostic, Expr, ExprKind, Level, LocalId, Result, Span,
+    Specification, Value,
+};
+
+/// Where a definition comes from, which decides the overrides that apply to it.
+struct Origin {
+    /// The span of its name. Every instance of a module has its own definition with that span.
+    span: Span,
+    signature: scope::Signature,
+    /// The number of its leading parameters that are captures.
+    capture_count: usize,
+    is_unassigned_constant: bool,
+}
+
+/// The tables that resolution fills.
+pub(crate) struct Resolver<'a> {
+    specification: &'a mut Specification,
+    module_set: &'a ModuleSet,
+    config: &'a Config,
+    /// Parallel to `specification.definitions`.
+    origins: Vec<Origin>,
+    /// The label of each labelled expression.
+    labels: HashMap<Span, String>,
+    /// The modules without constants and variables, which all instances share.
+    shared_modules: HashMap<Span, Rc<modules::Exports<'a>>>,
+    /// One instance of each module, by name.
+    module_scopes: HashMap<&'a str, Rc<modules::Exports<'a>>>,
+}
+
+/// Maps each name that `config` uses as a formula to its expression.
+pub(crate) type Formulas = HashMap<String, Expr>;
+
+/// Fills the variables, definitions and assumptions of `specification`.
+pub(crate) fn resolve_modules(
+    specification: &mut Specification,
+    module_set: &ModuleSet,
+    config: &Config,
+) -> Result<Formulas> {
+    let resolver = &mut Resolver {
+        specification,
+        module_set,
+        config,
+        origins: Vec::new(),
+        labels: HashMap::new(),
+        shared_modules: HashMap::new(),
+        module_scopes: HashMap::new(),
+    };
+    let root_module = &module_set.modules[&module_set.root_name];
+    let root = modules::import_file_module(resolver, &mut Instantiation::default(), root_module)?;
+    overrides::apply_overrides(resolver, &root.scope)?;
+    let mut formulas = Formulas::new();
+    for name in config.list_formula_names() {
+        let formula = references::resolve_qualified_name(resolver, &root.scope, name, Vec::new())?;
+        formulas.insert(name.text.clone(), formula);
+    }
+    specification.assumptions = root.assumptions.clone();
+    Ok(formulas)
+}
+
+impl<'a> Resolver<'a> {
+    fn create_local(&mut self, name: &str) -> LocalId {
+        self.specification.local_names.push(name.to_owned());
+        self.specification.local_names.len() - 1
+    }
+
+    fn bind_local(&mut self, scope: &mut Scope<'a>, name: &str, signature: &[usize]) -> LocalId {
+        let local = self.create_local(name);
+        let binding = Binding::new(Target::Local(local), signature);
+        scope.locals.push((name.to_owned(), binding));
+        local
+    }
+
+    fn bind_parameters(&mut self, scope: &mut Scope<'a>, parameters: &[Parameter]) -> Vec<LocalId> {
+        (parameters.iter())
+            .map(|it| self.bind_local(scope, &it.name.text, &vec![0; it.arity]))
+            .collect()
+    }
+
+    fn create_string(&mut self, text: &str) -> ExprKind {
+        let symbol = self.specification.symbols.declare_symbol(text);
+        ExprKind::Constant(Value::String(symbol))
+    }
+
+    fn create_unsupported(&mut self, feature: &str, span: Span) -> Expr {
+        let feature = Expr::new(self.create_string(feature), span);
+        Expr::new(ExprKind::Builtin(Builtin::Unsupported, vec![feature]), span)
+    }
+
+    /// Adds a definition with fresh parameters. The caller sets its body.
+    fn declare_definition(
+        &mut self,
+        name: &Name,
+        captures: &Captures,
+        signature: &[usize],
+    ) -> Result<(DefinitionId, Binding<'a>)> {
+        let id = self.origins.len();
+        if id >= EXPANSION_LIMIT {
+            let feature = format!("a specification with more than {EXPANSION_LIMIT} definitions");
+            return Err(Diagnostic::unsupported(name.span, feature));
+        }
+        let mut parameters = Vec::from_iter(captures.iter().map(|(local, _)| *local));
+        parameters.extend(signature.iter().map(|_| self.create_local("_")));
+        self.specification.definitions.push(Definition {
+            name: name.text.clone(),
+            parameters,
+            body: Expr::new(ExprKind::Constant(Value::Bool(false)), name.span),
+            is_recursive: false,
+            level: Level::Constant,
+        });
+        self.origins.push(Origin {
+            span: name.span,
+            signature: signature.into(),
+            capture_count: captures.len(),
+            is_unassigned_constant: false,
+        });
+        let target = Target::Definition(id, captures.clone());
+        Ok((id, Binding::new(target, signature)))
+    }
+
+    /// `parameters` are those after the captures.
+    fn set_body(&mut self, id: DefinitionId, parameters: Vec<LocalId>, body: Expr) {
+        let definition = &mut self.specification.definitions[id];
+        definition
+            .parameters
+            .truncate(self.origins[id].capture_count);
+        definition.parameters.extend(parameters);
+        definition.body = body;
+    }
+}

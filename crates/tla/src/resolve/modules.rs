@@ -1,0 +1,300 @@
+//! `EXTENDS`, `INSTANCE` and the units of a module.
+
+use std::collections::HashSet;
+use std::rc::Rc;
+
+use super::Resolver;
+use super::expressions::{RecursiveDeclarations, resolve_expression, resolve_operator};
+use super::instances::{Instantiation, resolve_instance};
+use super::overrides::redirect_definition;
+use super::scope::{Binding, Scope, Target, Visibility};
+use crate::limits::grow_stack;
+use crate::modules::ParsedModule;
+use crate::syntax::ast::{self, Module, Name, Unit};
+use crate::{Diagnostic, Expr, ExprKind, Named, Result};
+
+/// A resolved module.
+#[derive(Default)]
+pub struct Exports<'a> {
+    pub scope: Scope<'a>,
+    pub assumptions: Vec<Named<Expr>>,
+    /// Whether the module or one that it extends declares a constant or variable.
+    pub has_parameters: bool,
+}
+
+/// Resolves the module that `name` denotes in `scope`.
+pub fn import_module<'a>(
+    resolver: &mut Resolver<'a>,
+    instantiation: &mut Instantiation<'a>,
+    scope: &Scope<'a>,
+    name: &Name,
+) -> Result<Rc<Exports<'a>>> {
+    let submodule = scope.find_binding(&format!("MODULE {}", name.text));
+    if let Some(Target::Module(module, outer_scope)) = submodule.map(|binding| binding.target) {
+        let mut scope = Scope::default();
+        for (text, (binding, _)) in &outer_scope.entries {
+            scope.import(text, binding, Visibility::Private);
+        }
+        return Ok(resolve_module(resolver, instantiation, module, scope, None)?.into());
+    }
+    let module_set = resolver.module_set;
+    let parsed = module_set.modules.get(&name.text);
+    let parsed = parsed.or_else(|| module_set.overrides.get(name.text.as_str()));
+    let message = format!("module `{}` is used before its definition", name.text);
+    let parsed = parsed.ok_or_else(|| Diagnostic::invalid(name.span, message))?;
+    import_file_module(resolver, instantiation, parsed)
+}
+
+pub fn import_file_module<'a>(
+    resolver: &mut Resolver<'a>,
+    instantiation: &mut Instantiation<'a>,
+    parsed: &'a ParsedModule,
+) -> Result<Rc<Exports<'a>>> {
+    let module = &parsed.syntax;
+    let key = module.name.span;
+    if let Some(exports) = (resolver.shared_modules.get(&key)).or(instantiation.modules.get(&key)) {
+        return Ok(exports.clone());
+    }
+    let mut scope = Scope::default();
+    let mut replacements = None;
+    if parsed.is_builtin {
+        scope.import_natives();
+    } else if let Some(parsed) = resolver.module_set.overrides.get(module.name.text.as_str()) {
+        replacements = Some(import_file_module(resolver, instantiation, parsed)?);
+    }
+    let is_shared = !has_parameters(resolver, module);
+    let mut shared_instantiation = Instantiation::default();
+    let context = match is_shared {
+        true => &mut shared_instantiation,
+        false => &mut *instantiation,
+    };
+    let replacements = replacements.as_ref().map(|exports| &exports.scope);
+    let exports = grow_stack(|| resolve_module(resolver, context, module, scope, replacements))?;
+    let exports = Rc::new(exports);
+    resolver
+        .module_scopes
+        .insert(&module.name.text, exports.clone());
+    match is_shared {
+        true => resolver.shared_modules.insert(key, exports.clone()),
+        false => instantiation.modules.insert(key, exports.clone()),
+    };
+    Ok(exports)
+}
+
+fn has_parameters(resolver: &Resolver, module: &Module) -> bool {
+    let mut pending = vec![module];
+    let mut visited = HashSet::new();
+    while let Some(module) = pending.pop() {
+        let is_parameter = |unit: &Unit| matches!(unit, Unit::Constants(_) | Unit::Variables(_));
+        if module.units.iter().any(is_parameter) {
+            return true;
+        }
+        if visited.insert(module.name.span) {
+            let names = module.extends.iter();
+            let extended = names.filter_map(|name| resolver.module_set.modules.get(&name.text));
+            pending.extend(extended.map(|parsed| &parsed.syntax));
+        }
+    }
+    false
+}
+
+fn resolve_module<'a>(
+    resolver: &mut Resolver<'a>,
+    instantiation: &mut Instantiation<'a>,
+    module: &'a Module,
+    mut scope: Scope<'a>,
+    replacements: Option<&Scope<'a>>,
+) -> Result<Exports<'a>> {
+    scope.captures = instantiation.captures.clone();
+    let mut builder = ModuleBuilder {
+        resolver,
+        instantiation,
+        replacements,
+        recursive: RecursiveDeclarations::default(),
+        exports: Exports {
+            scope,
+            ..Exports::default()
+        },
+    };
+    for name in &module.extends {
+        builder.add_extended_module(name)?;
+    }
+    for unit in &module.units {
+        builder.add_unit(unit)?;
+    }
+    builder.recursive.check_all_defined()?;
+    Ok(builder.exports)
+}
+
+struct ModuleBuilder<'a, 'b> {
+    resolver: &'b mut Resolver<'a>,
+    instantiation: &'b mut Instantiation<'a>,
+    /// The built-in definitions that replace those of a community module.
+    replacements: Option<&'b Scope<'a>>,
+    recursive: RecursiveDeclarations<'a>,
+    exports: Exports<'a>,
+}
+
+impl<'a> ModuleBuilder<'a, '_> {
+    fn add_extended_module(&mut self, name: &Name) -> Result<()> {
+        let exports = &mut self.exports;
+        let extended = import_module(self.resolver, self.instantiation, &exports.scope, name)?;
+        for (text, (binding, visibility)) in &extended.scope.entries {
+            if *visibility != Visibility::Private {
+                exports.scope.import(text, binding, *visibility);
+            }
+        }
+        for assumption in &extended.assumptions {
+            if !(exports.assumptions.iter()).any(|it| it.formula.span == assumption.formula.span) {
+                exports.assumptions.push(assumption.clone());
+            }
+        }
+        exports.has_parameters |= extended.has_parameters;
+        Ok(())
+    }
+
+    fn add_unit(&mut self, unit: &'a Unit) -> Result<()> {
+        match unit {
+            Unit::Constants(constants) => (constants.iter())
+                .try_for_each(|constant| self.add_parameter(&constant.name, Some(constant.arity))),
+            Unit::Variables(names) => names.iter().try_for_each(|it| self.add_parameter(it, None)),
+            Unit::Recursive(operators) => operators.iter().try_for_each(|operator| {
+                let (id, binding) = self.declare(&operator.name, &vec![0; operator.arity])?;
+                self.resolver.specification.definitions[id].is_recursive = true;
+                self.recursive.0.push((operator, id));
+                (self.exports.scope).declare(&operator.name, binding, Visibility::Public)
+            }),
+            Unit::Definition(definition) => self.add_definition(definition),
+            Unit::Instance(instance) => self.add_instance(instance),
+            Unit::Assumption(name, syntax) => {
+                let formula = resolve_expression(self.resolver, &mut self.exports.scope, syntax)?;
+                self.exports.assumptions.push(Named {
+                    name: name.as_ref().map_or("ASSUME", |it| &it.text).to_owned(),
+                    formula: formula.clone(),
+                });
+                (name.as_ref()).map_or(Ok(()), |name| self.add_statement(name, formula))
+            }
+            Unit::Theorem(name, syntax) => {
+                // A theorem may use operators of TLAPS, which are not declared.
+                let formula = resolve_expression(self.resolver, &mut self.exports.scope, syntax)
+                    .unwrap_or_else(|_| self.resolver.create_unsupported("a theorem", syntax.span));
+                self.add_statement(name, formula)
+            }
+            Unit::Module(module) => {
+                let scope = &mut self.exports.scope;
+                let binding = Binding::new(Target::Module(module, scope.clone().into()), &[]);
+                let key = format!("MODULE {}", module.name.text);
+                scope.import(&key, &binding, Visibility::Parameter);
+                Ok(())
+            }
+        }
+    }
+
+    fn declare(&mut self, name: &Name, signature: &[usize]) -> Result<(usize, Binding<'a>)> {
+        let captures = &self.instantiation.captures;
+        (self.resolver).declare_definition(name, captures, signature)
+    }
+
+    fn add_statement(&mut self, name: &Name, formula: Expr) -> Result<()> {
+        let (id, binding) = self.declare(name, &[])?;
+        self.resolver.set_body(id, Vec::new(), formula);
+        (self.exports.scope).import(&name.text, &binding, Visibility::Public);
+        Ok(())
+    }
+
+    /// Declares a constant of `arity`, or a variable.
+    fn add_parameter(&mut self, name: &Name, arity: Option<usize>) -> Result<()> {
+        let substitution =
+            (self.instantiation).substitute_parameter(self.resolver, name, arity.unwrap_or(0))?;
+        let binding = match (substitution, arity) {
+            (Some(binding), _) => binding,
+            (None, Some(arity)) => {
+                let (id, binding) = self.declare(name, &vec![0; arity])?;
+                self.resolver.origins[id].is_unassigned_constant = true;
+                self.resolver.specification.constants.push(id);
+                binding
+            }
+            (None, None) => {
+                let variables = &mut self.resolver.specification.variables;
+                variables.push(name.text.clone());
+                Binding::new(Target::Variable(variables.len() - 1), &[])
+            }
+        };
+        self.exports.has_parameters = true;
+        (self.exports.scope).declare(name, binding, Visibility::Parameter)
+    }
+
+    fn add_definition(&mut self, definition: &'a ast::Definition) -> Result<()> {
+        let name = &definition.name;
+        let signature = definition.get_signature();
+        let visibility = get_visibility(definition.is_local);
+        let mut late_binding = None;
+        let id = match self.recursive.take_declaration(definition)? {
+            Some(id) => {
+                let entry = self.exports.scope.entries.get_mut(&name.text);
+                entry.expect("RECURSIVE declared the name").1 = visibility;
+                id
+            }
+            None => {
+                let (id, binding) = self.declare(name, &signature)?;
+                match definition.is_function {
+                    true => self.exports.scope.declare(name, binding, visibility)?,
+                    false => late_binding = Some(binding),
+                }
+                id
+            }
+        };
+        let replacement = (self.replacements.and_then(|it| it.entries.get(&name.text))).filter(
+            |(binding, visibility)| {
+                *visibility == Visibility::Public && *binding.signature == *signature
+            },
+        );
+        if let Some((replacement, _)) = replacement {
+            redirect_definition(self.resolver, id, replacement, name.span)?;
+        } else {
+            let scope = &mut self.exports.scope;
+            let (parameters, body) = resolve_operator(self.resolver, scope, definition)?;
+            let is_self = |it: &Expr| matches!(it.kind, ExprKind::Call(callee, _) if callee == id);
+            self.resolver.specification.definitions[id].is_recursive |=
+                definition.is_function && body.contains_node(&is_self);
+            self.resolver.set_body(id, parameters, body);
+        }
+        late_binding.map_or(Ok(()), |it| {
+            self.exports.scope.declare(name, it, visibility)
+        })
+    }
+
+    fn add_instance(&mut self, instance: &'a ast::Instance) -> Result<()> {
+        let scope = &mut self.exports.scope;
+        let (binding, has_parameters) = resolve_instance(self.resolver, scope, instance)?;
+        let visibility = get_visibility(instance.is_local);
+        if let Some(name) = &instance.name {
+            return scope.declare(name, binding, visibility);
+        }
+        let Target::Instance(_, members) = binding.target else {
+            unreachable!("an instance has an instance binding");
+        };
+        // An override of an imported name does not affect the instantiated module itself.
+        for entry in &self.resolver.config.overrides {
+            if let Some((member, _)) = members.entries.get(&entry.name.text)
+                && has_parameters
+                && entry.module.is_none()
+            {
+                let (id, wrapper) = self.declare(&entry.name, &member.signature)?;
+                redirect_definition(self.resolver, id, member, instance.module.span)?;
+                (self.exports.scope).import(&entry.name.text, &wrapper, visibility);
+            }
+        }
+        for (text, (member, _)) in &members.entries {
+            self.exports.scope.import(text, member, visibility);
+        }
+        Ok(())
+    }
+}
+
+fn get_visibility(is_local: bool) -> Visibility {
+    match is_local {
+        true => Visibility::Private,
+        false => Visibility::Public,
+    }
+}

@@ -1,0 +1,94 @@
+//! Applies the `CONSTANT` entries of the configuration.
+
+use std::collections::HashMap;
+
+use super::Resolver;
+use super::references::{apply_binding, forward_parameters, get_qualified_binding};
+use super::scope::{Binding, Scope, Target};
+use crate::config::{Override, Replacement};
+use crate::{DefinitionId, Diagnostic, Expr, ExprKind, Result, Span};
+
+pub fn apply_overrides<'a>(resolver: &mut Resolver<'a>, root: &Scope<'a>) -> Result<()> {
+    for entry in &resolver.config.overrides {
+        let targets = match find_targets(resolver, root, entry) {
+            Err(_) if !entry.is_required => continue,
+            targets => targets?,
+        };
+        for id in targets {
+            resolver.origins[id].is_unassigned_constant = false;
+            match &entry.replacement {
+                Replacement::Value(value) => {
+                    resolver.specification.definitions[id].body =
+                        Expr::new(ExprKind::Constant(value.clone()), entry.name.span);
+                }
+                Replacement::Definition(name) => {
+                    redirect_definition(
+                        resolver,
+                        id,
+                        &get_qualified_binding(root, name)?,
+                        name.span,
+                    )?;
+                }
+            }
+        }
+    }
+    let unassigned = (resolver.origins.iter()).position(|origin| origin.is_unassigned_constant);
+    unassigned.map_or(Ok(()), |id| {
+        let name = &resolver.specification.definitions[id].name;
+        let message = format!("the configuration gives the constant `{name}` no value");
+        Err(Diagnostic::invalid(resolver.origins[id].span, message))
+    })
+}
+
+/// Returns the overridden definition in every instance of its module.
+fn find_targets(resolver: &Resolver, root: &Scope, entry: &Override) -> Result<Vec<DefinitionId>> {
+    let name = &entry.name;
+    let definitions = &resolver.specification.definitions;
+    let origins = &resolver.origins;
+    let id = match &entry.module {
+        Some(module) => {
+            let visible = resolver.module_scopes.get(module.text.as_str());
+            match visible.and_then(|exports| exports.scope.find_binding(&name.text)) {
+                Some(Binding {
+                    target: Target::Definition(id, _),
+                    ..
+                }) => id,
+                _ => {
+                    let message = format!("no module `{}` defines `{}`", module.text, name.text);
+                    return Err(Diagnostic::invalid(name.span, message));
+                }
+            }
+        }
+        None => match get_qualified_binding(root, name)?.target {
+            Target::Definition(id, _) if name.text.contains('!') => return Ok(vec![id]),
+            Target::Definition(id, _) => id,
+            _ => {
+                let message = format!("`{}` is no constant or definition", name.text);
+                return Err(Diagnostic::invalid(name.span, message));
+            }
+        },
+    };
+    let ids = 0..definitions.len();
+    Ok(ids
+        .filter(|&it| origins[it].span == origins[id].span)
+        .collect())
+}
+
+/// Makes definition `id` call `replacement` with its arguments.
+pub fn redirect_definition(
+    resolver: &mut Resolver,
+    id: DefinitionId,
+    replacement: &Binding,
+    span: Span,
+) -> Result<()> {
+    let definition = &resolver.specification.definitions[id];
+    let parameters = definition.parameters[resolver.origins[id].capture_count..].to_vec();
+    if *replacement.signature != *resolver.origins[id].signature {
+        let message = format!("`{}` and its replacement differ in arity", definition.name);
+        return Err(Diagnostic::invalid(span, message));
+    }
+    let arguments = forward_parameters(resolver, &parameters, &replacement.signature, span)?;
+    let body = apply_binding(resolver, replacement, &HashMap::new(), arguments, span)?;
+    resolver.set_body(id, parameters, body);
+    Ok(())
+}

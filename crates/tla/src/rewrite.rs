@@ -1,0 +1,176 @@
+//! Transformations and analyses of resolved expressions.
+
+use std::collections::HashMap;
+
+use crate::limits::grow_stack;
+use crate::{Builtin, Definition, Expr, ExprKind, Level, LocalId};
+
+/// Replaces each of `locals` by the corresponding one of `replacements`.
+pub fn substitute_locals(expression: &Expr, locals: &[LocalId], replacements: &[Expr]) -> Expr {
+    let mut result = expression.clone();
+    substitute_in_place(&mut result, locals, replacements);
+    result
+}
+
+fn substitute_in_place(expression: &mut Expr, locals: &[LocalId], replacements: &[Expr]) {
+    // Only an earlier replacement can bind one of `locals` again, and that has no free local.
+    let is_shadowed = match &expression.kind {
+        ExprKind::Lambda(parameters, _) => parameters.iter().any(|it| locals.contains(it)),
+        ExprKind::Binder(_, bounds, _) => bounds.iter().any(|bound| {
+            bound
+                .pattern
+                .get_locals()
+                .iter()
+                .any(|it| locals.contains(it))
+        }),
+        ExprKind::Let(definitions, _) => (definitions.iter())
+            .any(|(_, definition)| definition.parameters.iter().any(|it| locals.contains(it))),
+        _ => false,
+    };
+    if is_shadowed {
+        return;
+    }
+    grow_stack(|| {
+        expression.visit_children_mut(|it| substitute_in_place(it, locals, replacements))
+    });
+    if let ExprKind::Local(local, arguments) = &expression.kind
+        && let Some(index) = locals.iter().position(|it| it == local)
+    {
+        *expression = match &replacements[index].kind {
+            ExprKind::Lambda(parameters, body) => substitute_locals(body, parameters, arguments),
+            _ => replacements[index].clone(),
+        };
+    }
+}
+
+/// Returns an expression that equals `LET definitions IN body` and has the operator of `body`, or
+/// that of the definition which `body` refers to, one level nearer to the top.
+pub(crate) fn push_let_inward(mut definitions: Vec<(LocalId, Definition)>, mut body: Expr) -> Expr {
+    let span = body.span;
+    if let ExprKind::Local(local, arguments) = &body.kind
+        && let Some((_, callee)) = definitions.iter().find(|(id, _)| id == local)
+    {
+        let body = substitute_locals(&callee.body, &callee.parameters, arguments);
+        return Expr::new(ExprKind::Let(definitions, body.into()), span);
+    }
+    if let ExprKind::Let(inner_definitions, inner_body) = body.kind {
+        definitions.extend(inner_definitions);
+        return Expr::new(ExprKind::Let(definitions, inner_body), span);
+    }
+    let is_defined = |node: &Expr| matches!(node.kind, ExprKind::Local(local, _) if definitions.iter().any(|it| it.0 == local));
+    body.visit_children_mut(|child| {
+        let child = match child.kind {
+            ExprKind::Lambda(_, ref mut body) => body,
+            _ => child,
+        };
+        if child.contains_node(&is_defined) {
+            child.kind = ExprKind::Let(definitions.clone(), child.clone().into());
+        }
+    });
+    body
+}
+
+/// Replaces calls of definitions that only rename a variable, a value or a native operator.
+pub(crate) fn inline_aliases(expression: &mut Expr, aliases: &[Option<ExprKind>]) {
+    grow_stack(|| expression.visit_children_mut(|child| inline_aliases(child, aliases)));
+    if let ExprKind::Call(id, arguments) = &mut expression.kind
+        && let Some(alias) = &aliases[*id]
+    {
+        expression.kind = match alias {
+            ExprKind::Builtin(builtin, operands) if *builtin != Builtin::Unsupported => {
+                debug_assert_eq!(operands.len(), arguments.len());
+                ExprKind::Builtin(*builtin, std::mem::take(arguments))
+            }
+            _ => alias.clone(),
+        };
+    }
+}
+
+/// Returns the body of `definition` if `inline_aliases` can replace its calls.
+pub(crate) fn find_alias(definition: &Definition, is_builtin: bool) -> Option<ExprKind> {
+    let is_parameter = |operand: &Expr, parameter: &LocalId| match &operand.kind {
+        ExprKind::Lambda(_, body) => {
+            matches!(body.kind, ExprKind::Local(id, _) if id == *parameter)
+        }
+        kind => matches!(kind, ExprKind::Local(id, _) if id == parameter),
+    };
+    let parameters = &definition.parameters;
+    let is_alias = match &definition.body.kind {
+        ExprKind::Constant(_) | ExprKind::Variable(_) => true,
+        ExprKind::Builtin(Builtin::Unsupported, _) => is_builtin,
+        ExprKind::Builtin(_, operands) => {
+            is_builtin
+                && operands.len() == parameters.len()
+                && (operands.iter().zip(parameters)).all(|(it, id)| is_parameter(it, id))
+        }
+        _ => false,
+    };
+    is_alias.then(|| definition.body.kind.clone())
+}
+
+/// Sets the level of every definition.
+pub(crate) fn assign_levels(definitions: &mut [Definition]) {
+    let mut levels = vec![Level::Constant; definitions.len()];
+    let mut is_changed = true;
+    while std::mem::take(&mut is_changed) {
+        for (id, definition) in definitions.iter_mut().enumerate() {
+            let local_levels = &mut HashMap::new();
+            definition.level = update_levels(&mut definition.body, &|it| levels[it], local_levels);
+            is_changed |= std::mem::replace(&mut levels[id], definition.level) != definition.level;
+        }
+    }
+}
+
+/// Returns the level of `expression`, and sets those of its `LET` definitions.
+pub(crate) fn assign_level(expression: &mut Expr, definitions: &[Definition]) -> Level {
+    update_levels(expression, &|id| definitions[id].level, &mut HashMap::new())
+}
+
+fn update_levels(
+    expression: &mut Expr,
+    get_level: &dyn Fn(usize) -> Level,
+    local_levels: &mut HashMap<LocalId, Level>,
+) -> Level {
+    let mut level = match &mut expression.kind {
+        ExprKind::Let(definitions, body) => {
+            let is_recursive = definitions.iter().any(|(_, it)| it.is_recursive);
+            loop {
+                let mut is_changed = false;
+                for (local, definition) in definitions.iter_mut() {
+                    definition.level = update_levels(&mut definition.body, get_level, local_levels);
+                    is_changed |=
+                        local_levels.insert(*local, definition.level) != Some(definition.level);
+                }
+                if !(is_changed && is_recursive) {
+                    return update_levels(body, get_level, local_levels);
+                }
+            }
+        }
+        ExprKind::Variable(_) => Level::State,
+        ExprKind::Call(id, _) => get_level(*id),
+        ExprKind::Local(local, _) => local_levels.get(local).copied().unwrap_or(Level::Constant),
+        ExprKind::Builtin(builtin, _) => match builtin {
+            Builtin::Prime
+            | Builtin::Unchanged
+            | Builtin::Compose
+            | Builtin::ActionOrStutter
+            | Builtin::ActionAndChange => Level::Action,
+            Builtin::Always
+            | Builtin::Eventually
+            | Builtin::LeadsTo
+            | Builtin::WeakFairness
+            | Builtin::StrongFairness => Level::Temporal,
+            _ => Level::Constant,
+        },
+        _ => Level::Constant,
+    };
+    grow_stack(|| {
+        expression.visit_children_mut(|child| {
+            level = level.max(update_levels(child, get_level, local_levels));
+        });
+    });
+    match expression.kind {
+        ExprKind::Builtin(Builtin::Enabled, _) => Level::State,
+        _ => level,
+    }
+}

@@ -1,0 +1,13 @@
+//! From source text to the syntax tree of a module.
+
+pub mod ast;
+mod brackets;
+mod cursor;
+mod expressions;
+pub mod lexer;
+mod operators;
+mod proofs;
+mod units;
+
+pub use cursor::Cursor;
+pub use units::parse_module;

@@ -1,0 +1,296 @@
+//! Splits `SPECIFICATION` and `PROPERTY` formulas into the parts that a search checks.
+
+use itertools::Itertools;
+
+use crate::limits::{EXPANSION_LIMIT, NESTING_LIMIT, grow_stack};
+use crate::rewrite::{assign_level, push_let_inward, substitute_locals};
+use crate::{
+    Behavior, Binder, Builtin, Diagnostic, Expr, ExprKind, Fairness, Interpreter, Level, Pattern,
+    Result, Specification, Temporal, Value,
+};
+
+/// A conjunct of a `PROPERTY`.
+pub(crate) enum PropertyPart {
+    Initial(Expr),
+    Invariant(Expr),
+    Action(Expr),
+    Temporal(Temporal),
+}
+
+pub(crate) struct Decomposer<'a> {
+    specification: &'a Specification,
+    interpreter: Interpreter<'a>,
+    step_count: usize,
+    depth: usize,
+}
+
+fn create_builtin<const COUNT: usize>(builtin: Builtin, operands: [Expr; COUNT]) -> Expr {
+    let span = operands[0].span;
+    Expr::new(ExprKind::Builtin(builtin, operands.into()), span)
+}
+
+impl<'a> Decomposer<'a> {
+    pub fn new(specification: &'a Specification) -> Self {
+        Self {
+            specification,
+            interpreter: Interpreter::new(specification),
+            step_count: 0,
+            depth: 0,
+        }
+    }
+
+    fn get_level(&self, formula: &mut Expr) -> Level {
+        assign_level(formula, &self.specification.definitions)
+    }
+
+    pub fn split_specification(&mut self, formula: Expr) -> Result<Behavior> {
+        let span = formula.span;
+        let (mut init_conjuncts, mut next_actions) = (Vec::new(), Vec::new());
+        let (mut fairness, mut temporal_assumptions) = (Vec::new(), Vec::new());
+        for mut conjunct in self.list_conjuncts(formula)? {
+            if self.get_level(&mut conjunct) <= Level::State {
+                init_conjuncts.push(conjunct);
+            } else if let Some(always) = self.match_always(&conjunct)?
+                && let ExprKind::Builtin(Builtin::ActionOrStutter, mut operands) = always.kind
+            {
+                next_actions.push(operands.remove(0));
+            } else if let ExprKind::Builtin(
+                kind @ (Builtin::WeakFairness | Builtin::StrongFairness),
+                operands,
+            ) = &conjunct.kind
+            {
+                let change = ExprKind::Builtin(Builtin::ActionAndChange, operands.clone());
+                fairness.push(Fairness {
+                    name: self.describe_action(&operands[0]),
+                    is_strong: *kind == Builtin::StrongFairness,
+                    action: Expr::new(change, conjunct.span),
+                });
+            } else {
+                temporal_assumptions.push(self.convert_formula(conjunct)?);
+            }
+        }
+        if next_actions.len() != 1 || init_conjuncts.is_empty() {
+            let message = "a SPECIFICATION needs an initial predicate and exactly one \
+                conjunct of the form `[][Next]_vars`";
+            return Err(Diagnostic::invalid(span, message));
+        }
+        let init = match init_conjuncts.len() {
+            1 => init_conjuncts.remove(0),
+            _ => Expr::new(ExprKind::Builtin(Builtin::And, init_conjuncts), span),
+        };
+        Ok(Behavior {
+            init,
+            next: next_actions.remove(0),
+            fairness,
+            temporal_assumptions,
+        })
+    }
+
+    pub fn split_property(&mut self, formula: Expr) -> Result<Vec<PropertyPart>> {
+        let mut parts = Vec::new();
+        for mut conjunct in self.list_conjuncts(formula)? {
+            let mut always = self.match_always(&conjunct)?;
+            let always_level = always.as_mut().map(|operand| self.get_level(operand));
+            parts.push(
+                match (self.get_level(&mut conjunct), always, always_level) {
+                    (Level::Constant | Level::State, ..) => PropertyPart::Initial(conjunct),
+                    (Level::Action, ..) => {
+                        let message = "a PROPERTY cannot be an action; write `[][Action]_vars`";
+                        return Err(Diagnostic::invalid(conjunct.span, message));
+                    }
+                    (_, Some(it), Some(Level::Constant | Level::State)) => {
+                        PropertyPart::Invariant(it)
+                    }
+                    (_, Some(it), Some(Level::Action)) => {
+                        if !matches!(it.kind, ExprKind::Builtin(Builtin::ActionOrStutter, _)) {
+                            let message = "an action under `[]` must have the form `[Action]_vars`";
+                            return Err(Diagnostic::invalid(it.span, message));
+                        }
+                        PropertyPart::Action(it)
+                    }
+                    _ => PropertyPart::Temporal(self.convert_formula(conjunct)?),
+                },
+            );
+        }
+        Ok(parts)
+    }
+
+    /// Returns `F` if `formula` is `[]F`.
+    fn match_always(&mut self, formula: &Expr) -> Result<Option<Expr>> {
+        match &formula.kind {
+            ExprKind::Builtin(Builtin::Always, operands) => self
+                .unfold_formula(operands[0].clone(), Level::Action)
+                .map(Some),
+            _ => Ok(None),
+        }
+    }
+
+    fn list_conjuncts(&mut self, formula: Expr) -> Result<Vec<Expr>> {
+        let (mut pending, mut conjuncts) = (vec![formula], Vec::new());
+        while let Some(formula) = pending.pop() {
+            let mut formula = self.unfold_formula(formula, Level::Temporal)?;
+            match (self.get_level(&mut formula), formula.kind) {
+                (Level::Temporal, ExprKind::Builtin(Builtin::And, operands)) => {
+                    pending.extend(operands.into_iter().rev());
+                }
+                (_, kind) => conjuncts.push(Expr { kind, ..formula }),
+            }
+        }
+        Ok(conjuncts)
+    }
+
+    /// Expands definitions, quantifiers and constant conditions at the top of `formula`, while its
+    /// level is at least `least_level`.
+    fn unfold_formula(&mut self, mut formula: Expr, least_level: Level) -> Result<Expr> {
+        while self.get_level(&mut formula) >= least_level {
+            let span = formula.span;
+            self.step_count += 1;
+            if self.step_count > EXPANSION_LIMIT {
+                let feature = format!("a temporal formula of more than {EXPANSION_LIMIT} parts");
+                return Err(Diagnostic::unsupported(span, feature));
+            }
+            formula = match formula.kind {
+                ExprKind::Call(id, arguments) => {
+                    let callee = &self.specification.definitions[id];
+                    substitute_locals(&callee.body, &callee.parameters, &arguments)
+                }
+                ExprKind::Let(definitions, body) => push_let_inward(definitions, *body),
+                ExprKind::Binder(binder @ (Binder::Forall | Binder::Exists), bounds, body) => {
+                    let mut instances = vec![*body];
+                    for bound in bounds {
+                        instances = self.expand_bound(&bound.pattern, bound.set, &instances)?;
+                    }
+                    let junction = match binder {
+                        Binder::Forall => Builtin::And,
+                        _ => Builtin::Or,
+                    };
+                    Expr::new(ExprKind::Builtin(junction, instances), span)
+                }
+                ExprKind::Builtin(Builtin::And | Builtin::Or, mut operands)
+                    if operands.len() == 1 =>
+                {
+                    operands.remove(0)
+                }
+                ExprKind::Builtin(builtin @ (Builtin::If | Builtin::Implies), mut operands) => {
+                    if self.get_level(&mut operands[0]) > Level::Constant {
+                        return Ok(Expr::new(ExprKind::Builtin(builtin, operands), span));
+                    }
+                    operands.push(Expr::new(ExprKind::Constant(Value::Bool(true)), span));
+                    let is_true = self
+                        .interpreter
+                        .evaluate_predicate(&operands[0], None, None)?;
+                    operands.remove(if is_true { 1 } else { 2 })
+                }
+                ExprKind::Case(arms, other) => {
+                    let mut result = other.map(|it| *it);
+                    for (condition, value) in arms {
+                        if self
+                            .interpreter
+                            .evaluate_predicate(&condition, None, None)?
+                        {
+                            result = Some(value);
+                            break;
+                        }
+                    }
+                    result.ok_or_else(|| Diagnostic::invalid(span, "no CASE condition is true"))?
+                }
+                kind => return Ok(Expr { kind, span }),
+            };
+        }
+        Ok(formula)
+    }
+
+    fn expand_bound(&self, pattern: &Pattern, mut set: Expr, bodies: &[Expr]) -> Result<Vec<Expr>> {
+        let span = set.span;
+        if self.get_level(&mut set) > Level::Constant {
+            let feature = "a temporal formula under a quantifier over a set that is not constant";
+            return Err(Diagnostic::unsupported(span, feature));
+        }
+        let Value::Set(elements) = self.interpreter.evaluate(&set, &[], None, None)? else {
+            return Err(Diagnostic::invalid(span, "expected a set"));
+        };
+        if elements.len() * bodies.len() > EXPANSION_LIMIT {
+            let feature = format!("a temporal formula of more than {EXPANSION_LIMIT} parts");
+            return Err(Diagnostic::unsupported(span, feature));
+        }
+        let instances = bodies.iter().cartesian_product(elements.iter());
+        let instances = instances.map(|(body, element)| {
+            let (locals, values) = pattern.match_value(element, span)?;
+            let values = values.iter().cloned().map(ExprKind::Constant);
+            let values = values.map(|kind| Expr::new(kind, span)).collect_vec();
+            Ok(substitute_locals(body, locals, &values))
+        });
+        instances.collect()
+    }
+
+    fn convert_formula(&mut self, formula: Expr) -> Result<Temporal> {
+        self.depth += 1;
+        if self.depth > NESTING_LIMIT {
+            let feature = format!("a temporal formula of more than {NESTING_LIMIT} levels");
+            return Err(Diagnostic::unsupported(formula.span, feature));
+        }
+        let result = grow_stack(|| self.convert_operator(formula));
+        self.depth -= 1;
+        result
+    }
+
+    fn convert_operator(&mut self, formula: Expr) -> Result<Temporal> {
+        use Temporal::{Action, Always, And, Eventually, Not, Or, State};
+        let mut formula = self.unfold_formula(formula, Level::Temporal)?;
+        let unsupported = Diagnostic::unsupported(formula.span, "this form of temporal formula");
+        let (builtin, operands) = match self.get_level(&mut formula) {
+            Level::Constant | Level::State => return Ok(State(formula)),
+            Level::Action => return Ok(Action(formula)),
+            Level::Temporal => match formula.kind {
+                ExprKind::Builtin(builtin, operands) => (builtin, operands),
+                _ => return Err(unsupported),
+            },
+        };
+        let recur = |formula: Temporal| Always(Eventually(formula.into()).into());
+        if let Builtin::WeakFairness | Builtin::StrongFairness = builtin {
+            let change = ExprKind::Builtin(Builtin::ActionAndChange, operands);
+            let change = Expr::new(change, formula.span);
+            let enabled = State(create_builtin(Builtin::Enabled, [change.clone()]));
+            let is_disabled = match builtin {
+                Builtin::WeakFairness => recur(Not(enabled.into())),
+                _ => Eventually(Always(Not(enabled.into()).into()).into()),
+            };
+            return Ok(Or(vec![is_disabled, recur(Action(change))]));
+        }
+        let operands = operands.into_iter().map(|it| self.convert_formula(it));
+        let operands: Vec<_> = operands.try_collect()?;
+        let get = |index: usize| operands[index].clone();
+        let imply = |premise: Temporal, conclusion| Or(vec![Not(premise.into()), conclusion]);
+        Ok(match builtin {
+            Builtin::And => And(operands),
+            Builtin::Or => Or(operands),
+            Builtin::Not => Not(get(0).into()),
+            Builtin::Implies => imply(get(0), get(1)),
+            Builtin::Equivalent => And(vec![imply(get(0), get(1)), imply(get(1), get(0))]),
+            Builtin::If => And(vec![imply(get(0), get(1)), Or(vec![get(0), get(2)])]),
+            Builtin::Always => Always(get(0).into()),
+            Builtin::Eventually => Eventually(get(0).into()),
+            Builtin::LeadsTo => Always(imply(get(0), Eventually(get(1).into())).into()),
+            _ => return Err(unsupported),
+        })
+    }
+
+    /// Returns a name such as `Send(1)`, or else the source text of `action`.
+    fn describe_action(&self, action: &Expr) -> String {
+        let ExprKind::Call(id, arguments) = &action.kind else {
+            return self.specification.get_source_line(action.span);
+        };
+        let name = &self.specification.definitions[*id].name;
+        let mut arguments = arguments.iter().map(|argument| {
+            let value = self.interpreter.evaluate(argument, &[], None, None);
+            value.map_or_else(
+                |_| self.specification.get_source_line(argument.span),
+                |it| it.to_string(),
+            )
+        });
+        match arguments.len() {
+            0 => name.clone(),
+            _ => format!("{name}({})", arguments.join(", ")),
+        }
+    }
+}

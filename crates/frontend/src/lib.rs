@@ -3,16 +3,19 @@
 
 mod catalog;
 mod fields;
+mod inspection;
 mod interpreter;
 mod oracle;
 mod outline;
 mod replay;
 mod schedule;
 mod source;
+mod validate;
 mod value;
 mod violation;
 
 pub use fields::{Selector, format_path};
+pub use inspection::StateFacts;
 pub use interpreter::*;
 pub use oracle::*;
 pub use outline::*;
@@ -21,5 +24,8 @@ pub use replay::{
 };
 pub use schedule::{Claim, Reference, Schedule, ScheduleError};
 pub use source::*;
+pub use validate::{
+    Candidate, ValidationError, ValidationOptions, ValidationReport, ValidationStatus,
+};
 pub use value::*;
 pub use violation::*;

@@ -1,7 +1,12 @@
 //! The operations on a reference interpreter, with its state type erased.
 
+use std::io::BufRead;
+
 use crate::replay::{self, ReplayOptions, ReplayReport, SearchStep, Target};
-use crate::{Fairness, Interpreter, Property, Schedule, TraceStep};
+use crate::{
+    Fairness, Interpreter, Property, Schedule, StateFacts, TraceStep, ValidationError,
+    ValidationOptions, ValidationReport, Value, inspection, validate,
+};
 
 /// Implemented by every [`Interpreter`].
 pub trait Oracle: Send + Sync {
@@ -23,6 +28,20 @@ pub trait Oracle: Send + Sync {
 
     /// Returns the trace of `schedule` on the model that it was written for.
     fn create_trace(&self, schedule: &Schedule) -> Result<Vec<TraceStep>, String>;
+
+    /// Evaluates every rule and property in the state with `values`. Returns `None` at a limit.
+    fn inspect_state(
+        &self,
+        values: &[Value],
+        checks_liveness: bool,
+    ) -> Result<Option<StateFacts>, String>;
+
+    /// Decides whether `log` is a behaviour of the model.
+    fn validate_log(
+        &self,
+        log: &mut dyn BufRead,
+        options: &ValidationOptions,
+    ) -> Result<ValidationReport, ValidationError>;
 }
 
 impl<I: Interpreter> Oracle for I {
@@ -48,5 +67,24 @@ impl<I: Interpreter> Oracle for I {
 
     fn create_trace(&self, schedule: &Schedule) -> Result<Vec<TraceStep>, String> {
         replay::create_trace(self, schedule)
+    }
+
+    fn inspect_state(
+        &self,
+        values: &[Value],
+        checks_liveness: bool,
+    ) -> Result<Option<StateFacts>, String> {
+        let state = self
+            .create_state(values)
+            .ok_or("the interpreter has no such state")?;
+        Ok(inspection::inspect_state(self, &state, checks_liveness))
+    }
+
+    fn validate_log(
+        &self,
+        log: &mut dyn BufRead,
+        options: &ValidationOptions,
+    ) -> Result<ValidationReport, ValidationError> {
+        validate::validate_log(self, log, options)
     }
 }

@@ -5,8 +5,10 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use fleetcheck_engine::{Problem, Tally};
 use fleetcheck_frontend::StopFlag;
+use fleetcheck_model::Oracle;
 use sha2::{Digest, Sha256};
 
+use crate::comparison::Comparison;
 use crate::compile::{Compiled, compile_model};
 use crate::language::LoadedModel;
 use crate::settings::Settings;
@@ -58,12 +60,6 @@ fn create_job(spec: RunSpec, stop: StopFlag) -> Result<Job, JobError> {
 
 fn parse_spec(spec: &RunSpec, stop: &StopFlag) -> Result<(LoadedModel, Settings), JobError> {
     let model = LoadedModel::load(spec, stop)?;
-    if model.get_outline().start_states.is_empty() {
-        return Err(JobError::Invalid(format!(
-            "{}: the model has no start state; declare one with `startstate begin ... end`",
-            spec.file_name
-        )));
-    }
     let settings = Settings::resolve(&model, spec)?;
     if settings.checks_cycles() {
         return Err(JobError::Invalid(
@@ -81,6 +77,15 @@ impl Job {
             settings.checks_liveness(),
             &self.spec.options,
         )
+    }
+
+    /// Returns what compares the compiled model with the interpreter.
+    pub fn create_oracle(&self) -> Arc<dyn Oracle> {
+        Arc::new(Comparison::new(
+            self.model.clone(),
+            self.compiled.clone(),
+            self.settings.checks_liveness(),
+        ))
     }
 
     /// Creates the result of a run that ended after the ledger entries in `levels`.

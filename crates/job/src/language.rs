@@ -31,6 +31,12 @@ impl LoadedModel {
     pub fn load(spec: &RunSpec, stop: &StopFlag) -> Result<Self, JobError> {
         check_format_version("run specification", spec.format_version)?;
         let source = load_source(spec, stop)?;
+        if source.get_outline().start_states.is_empty() {
+            return Err(JobError::Invalid(format!(
+                "{}: the model has no start state; declare one with `startstate begin ... end`",
+                spec.file_name
+            )));
+        }
         Ok(Self::new(source, |source| source.create_interpreter(stop)))
     }
 

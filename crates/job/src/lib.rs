@@ -3,6 +3,7 @@
 //! [`RunSpec`], [`RunResult`] and [`JobError`] are stored in the replicated log and sent between
 //! nodes. The first two are JSON within postcard, so a new field needs only `#[serde(default)]`.
 
+mod comparison;
 mod compile;
 mod counterexample;
 mod envelope;
@@ -22,12 +23,13 @@ mod version1;
 
 pub use error::*;
 pub use fleetcheck_frontend::{
-    Binding, Change, Explanation, PropertyKind, ReplayReport, ReplayStatus, RuleGroup, Schedule,
-    Selector, SourceError, SourceFile, StopFlag, TraceStep, Value, Violation, list_states,
+    Binding, Candidate, Change, Explanation, PropertyKind, ReplayReport, ReplayStatus, RuleGroup,
+    Schedule, Selector, SourceError, SourceFile, StopFlag, TraceStep, ValidationError,
+    ValidationOptions, ValidationReport, ValidationStatus, Value, Violation, list_states,
 };
 pub use fleetcheck_murphi::escape_controls;
 pub use job::{Job, prepare, prepare_until, validate_spec};
-pub use replay::{ReplayLimits, replay_schedule};
+pub use replay::{ReplayLimits, replay_schedule, validate_log};
 pub use resources::*;
 pub use result::*;
 pub use spec::*;

@@ -1,8 +1,12 @@
-//! Replays a schedule file on a model, which may have been edited since.
+//! Replays a schedule file, or the log of a real system, on a model.
 
+use std::io::BufRead;
 use std::path::PathBuf;
 
-use fleetcheck_frontend::{ReplayOptions, ReplayReport, Schedule, SourceModel, StopFlag};
+use fleetcheck_frontend::{
+    ReplayOptions, ReplayReport, Schedule, SourceModel, StopFlag, ValidationError,
+    ValidationOptions, ValidationReport,
+};
 
 use crate::language::LoadedModel;
 use crate::region::RegionSearch;
@@ -52,6 +56,17 @@ pub fn replay_schedule(
         add_sources(violation, spec, model.get_outline());
     }
     Ok(report)
+}
+
+/// Decides whether `log` is a behaviour of the model of `spec`. The outer error is about the
+/// model, and the inner one about the log.
+pub fn validate_log(
+    spec: &RunSpec,
+    log: &mut dyn BufRead,
+    options: &ValidationOptions,
+) -> Result<Result<ValidationReport, ValidationError>, JobError> {
+    let model = LoadedModel::load(spec, &StopFlag::default())?;
+    Ok(model.get_oracle().validate_log(log, options))
 }
 
 pub(crate) fn get_interpreter_limit(model: &dyn SourceModel) -> usize {

@@ -192,3 +192,10 @@ pub trait StubbornSets: Send + Sync {
     /// function of `state` alone. It contains every rule that fails in `state`.
     fn select_rules(&self, state: &[u64], selected: &mut [u64]);
 }
+
+/// An independent implementation of a [`Model`].
+pub trait Oracle: Send + Sync {
+    /// Compares the successors and the properties of the reachable `state` with those that the
+    /// model gives. The error describes a difference.
+    fn compare_state(&self, state: &[u64]) -> Result<(), String>;
+}

@@ -12,6 +12,7 @@ mod replay;
 mod report;
 mod runs;
 mod suite;
+mod validate;
 mod wait;
 
 use anyhow::Result;
@@ -45,6 +46,8 @@ pub enum Command {
     Check(Box<check::CheckArguments>),
     /// Run a counterexample again, on this machine
     Replay(replay::ReplayArguments),
+    /// Check that the log of a real system is a behaviour of a model
+    Validate(validate::ValidateArguments),
     /// Check many models against their expected verdicts
     Suite(suite::SuiteArguments),
     /// Print a saved run, or export its HTML report, schedule or trace
@@ -80,6 +83,7 @@ pub enum Command {
 pub fn run_command(command: Command) -> Result<ExitStatus> {
     match command {
         Command::Check(arguments) => check::run_check(&arguments),
+        Command::Validate(arguments) => validate::run_validate(&arguments),
         Command::Replay(arguments) => replay::run_replay(&arguments),
         Command::Suite(arguments) => suite::run_suite(&arguments),
         Command::Report(arguments) => report::run_report(&arguments),

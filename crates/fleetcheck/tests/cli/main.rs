@@ -22,6 +22,7 @@ mod saved_runs;
 mod suite;
 mod support;
 mod tutorial;
+mod validate;
 mod verdicts;
 mod worker_links;
 mod workers;

@@ -1,0 +1,101 @@
+//! Everything that the interpreter finds in one state, for comparison with compiled code.
+
+use std::collections::BTreeSet;
+
+use crate::replay::{Lasso, check_step};
+use crate::{Effect, EvaluationError, Form, Interpreter, Value};
+
+#[derive(Debug, Default)]
+pub struct StateFacts {
+    /// A violation in the state or in a step from it. The other facts are then incomplete.
+    pub violation: Option<String>,
+    /// The index of the rule's declaration, and the variables of the successor.
+    pub successors: Vec<(usize, Vec<Value>)>,
+    pub has_pruned_successor: bool,
+    pub is_terminal: bool,
+    /// The covers that the state, or a step from it, hits.
+    pub covers_hit: BTreeSet<usize>,
+    /// Per "stays possible" property, whether its goal holds.
+    pub goals: Vec<bool>,
+    /// Per temporal property, whether it holds if the state stutters forever.
+    pub temporal_values: Vec<bool>,
+}
+
+/// Returns `None` if the interpreter reaches a limit.
+pub(crate) fn inspect_state<I: Interpreter>(
+    interpreter: &I,
+    state: &I::State,
+    checks_liveness: bool,
+) -> Option<StateFacts> {
+    let mut facts = StateFacts::default();
+    match collect_facts(interpreter, state, checks_liveness, &mut facts) {
+        Err(error) if error.is_limit => return None,
+        Err(error) => facts.violation = Some(format!("the run-time failure {:?}", error.message)),
+        Ok(()) => {}
+    }
+    Some(facts)
+}
+
+fn collect_facts<I: Interpreter>(
+    interpreter: &I,
+    state: &I::State,
+    checks_liveness: bool,
+    facts: &mut StateFacts,
+) -> Result<(), EvaluationError> {
+    let (outline, properties) = (interpreter.get_outline(), interpreter.get_properties());
+    let evaluate = |condition| interpreter.evaluate_condition(condition, state, state);
+    for property in properties {
+        match &property.form {
+            Form::Invariant(condition) if !evaluate(*condition)? => {
+                let name = &outline.invariants[property.declaration].name;
+                facts.violation = Some(format!("a violation of invariant {name:?}"));
+            }
+            Form::Cover(condition) if evaluate(*condition)? => {
+                _ = facts.covers_hit.insert(property.declaration)
+            }
+            Form::StaysPossible(condition) if checks_liveness => {
+                facts.goals.push(evaluate(*condition)?)
+            }
+            Form::Temporal(formula) if checks_liveness => {
+                let lasso = Lasso::new(interpreter, std::slice::from_ref(state), 0);
+                facts
+                    .temporal_values
+                    .push(lasso.evaluate_formula(formula)?[0]);
+            }
+            Form::Terminal(condition) => match evaluate(*condition) {
+                Err(error) if error.is_limit => return Err(error),
+                result => facts.is_terminal |= result == Ok(true),
+            },
+            _ => {}
+        }
+    }
+    let has_step_property = properties
+        .iter()
+        .any(|property| matches!(property.form, Form::Step(_)));
+    for declaration in 0..outline.rules.len() {
+        for firing in interpreter.fire_declaration(declaration, &[], Some(state)) {
+            facts.covers_hit.extend(firing.covers_hit);
+            match firing.effect {
+                Effect::Disabled => {}
+                Effect::Pruned(_) => facts.has_pruned_successor = true,
+                Effect::Failed(error) => return Err(error),
+                Effect::Fired(next) => {
+                    let findings =
+                        has_step_property.then(|| check_step(interpreter, Some(state), &next));
+                    let step_violation = findings.into_iter().flatten().flatten().find(|finding| {
+                        (finding.property)
+                            .is_some_and(|index| matches!(properties[index].form, Form::Step(_)))
+                    });
+                    if let Some(finding) = step_violation {
+                        facts.violation =
+                            Some(format!("a violation of {:?}", finding.violation.property));
+                    }
+                    facts
+                        .successors
+                        .push((declaration, interpreter.describe_state(&next)));
+                }
+            }
+        }
+    }
+    Ok(())
+}

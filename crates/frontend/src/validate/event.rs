@@ -1,0 +1,229 @@
+//! One line of a log, resolved in a model.
+
+use std::borrow::Cow;
+
+use itertools::Itertools;
+use rustc_hash::FxHashMap;
+use serde::Deserialize;
+
+use super::pattern::{Expectation, Pattern, split_name};
+use crate::catalog::Catalogs;
+use crate::{Interpreter, Outline, Selector, Value, format_path};
+
+#[derive(Deserialize)]
+#[serde(expecting = "an object")]
+pub(super) struct Line<'a> {
+    #[serde(borrow)]
+    rule: Option<Pattern<'a>>,
+    #[serde(borrow)]
+    parameters: Option<Pattern<'a>>,
+    #[serde(borrow)]
+    state: Option<Pattern<'a>>,
+}
+
+pub(super) struct Event<'a> {
+    /// Whether `actions` are start states, with which a new behaviour begins.
+    pub is_start: bool,
+    pub actions: Vec<Action<'a>>,
+    /// The line names no step, so the state may have stayed as it was.
+    pub may_stutter: bool,
+    /// A variable, a path within it, and the value there after the step.
+    fields: Vec<(usize, &'a str, &'a Pattern<'a>)>,
+}
+
+/// A declaration whose instances may explain an event.
+pub(super) struct Action<'a> {
+    pub declaration: usize,
+    /// As [`Interpreter::fire_declaration`] takes it.
+    pub selection: Vec<Option<usize>>,
+    /// The logged parameters, by position.
+    parameters: Vec<(usize, &'a Pattern<'a>)>,
+}
+
+/// The names that a log may use.
+pub(super) struct Names<'m> {
+    outline: &'m Outline,
+    catalogs: Catalogs<'m>,
+    variables: FxHashMap<&'m str, usize>,
+    /// Whether a name is one of start states, and the declarations that have it.
+    declarations: FxHashMap<&'m str, (bool, Vec<usize>)>,
+    pub all_rules: Vec<usize>,
+}
+
+impl<'m> Names<'m> {
+    pub fn new(outline: &'m Outline) -> Self {
+        let mut declarations = FxHashMap::default();
+        for (is_start, list) in [(true, &outline.start_states), (false, &outline.rules)] {
+            let groups = list
+                .iter()
+                .map(|declaration| &*declaration.name)
+                .zip(0..)
+                .into_group_map();
+            declarations.extend(
+                groups
+                    .into_iter()
+                    .map(|(name, indexes)| (name, (is_start, indexes))),
+            );
+        }
+        Self {
+            outline,
+            catalogs: Catalogs::new(outline),
+            variables: outline
+                .variables
+                .iter()
+                .map(String::as_str)
+                .zip(0..)
+                .collect(),
+            declarations,
+            all_rules: (0..outline.rules.len()).collect(),
+        }
+    }
+
+    /// Returns whether `name` is one of start states, and the declarations that have it.
+    pub fn find_declarations(&self, name: &str) -> Result<(bool, &[usize]), String> {
+        let (is_start, indexes) = self.declarations.get(name).ok_or_else(|| {
+            format!(
+                "the model has no rule {name:?}{}",
+                suggest_name(name, self.declarations.keys())
+            )
+        })?;
+        Ok((*is_start, indexes))
+    }
+
+    /// Returns `None` for a line that says nothing about the model.
+    pub fn resolve_line<'a>(&self, line: &'a Line<'a>) -> Result<Option<Event<'a>>, String> {
+        let (parameters, state) = (
+            get_entries("parameters", &line.parameters)?,
+            get_entries("state", &line.state)?,
+        );
+        let (is_start, declarations) = match &line.rule {
+            Some(Pattern::Text(name)) => self.find_declarations(name)?,
+            Some(pattern) => return Err(format!("\"rule\" is {pattern}, expected a string")),
+            None if parameters.is_empty() && state.is_empty() => return Ok(None),
+            None => (false, &self.all_rules[..]),
+        };
+        let actions = (declarations.iter())
+            .filter_map(|&declaration| self.resolve_action(is_start, declaration, parameters))
+            .collect_vec();
+        if actions.is_empty() && !parameters.is_empty() {
+            let keys = parameters.iter().map(|(key, _)| key).format(", ");
+            let subject = line.rule.as_ref().map_or("no rule has".to_owned(), |name| {
+                format!("rule {name} does not have")
+            });
+            return Err(format!("{subject} the parameters {keys:?}"));
+        }
+        let fields = state.iter().map(|(path, pattern)| {
+            let (name, rest) = split_name(path);
+            let variable = self.variables.get(name).ok_or_else(|| {
+                format!(
+                    "the model has no variable {name:?}{}",
+                    suggest_name(name, self.variables.keys())
+                )
+            });
+            variable.map(|&variable| (variable, rest, pattern))
+        });
+        Ok(Some(Event {
+            is_start,
+            actions,
+            may_stutter: line.rule.is_none() && parameters.is_empty(),
+            fields: fields.try_collect()?,
+        }))
+    }
+
+    /// Returns `None` if the declaration lacks one of `parameters`.
+    fn resolve_action<'a>(
+        &self,
+        is_start: bool,
+        declaration: usize,
+        parameters: &'a [Entry<'a>],
+    ) -> Option<Action<'a>> {
+        let catalog = self.catalogs.get_step_catalog(usize::from(!is_start));
+        let keys = catalog.get_parameter_keys(declaration);
+        let mut action = Action {
+            declaration,
+            selection: vec![None; keys.len()],
+            parameters: Vec::with_capacity(parameters.len()),
+        };
+        for (name, pattern) in parameters {
+            let position = keys.iter().position(|key| key == name)?;
+            let domain = catalog.declarations[declaration].parameters[position]
+                .domain
+                .iter()
+                .flatten();
+            let indexes =
+                domain.positions(|value| pattern.matches_value(value, self.outline.notation));
+            action.selection[position] = indexes.exactly_one().ok();
+            action.parameters.push((position, pattern));
+        }
+        Some(action)
+    }
+}
+
+type Entry<'a> = (Cow<'a, str>, Pattern<'a>);
+
+fn get_entries<'a>(key: &str, pattern: &'a Option<Pattern<'a>>) -> Result<&'a [Entry<'a>], String> {
+    match pattern {
+        None => Ok(&[]),
+        Some(Pattern::Object(entries)) => Ok(entries),
+        Some(pattern) => Err(format!("{key:?} is {pattern}, expected an object")),
+    }
+}
+
+fn suggest_name<'a>(name: &str, candidates: impl Iterator<Item = &'a &'a str>) -> String {
+    let distances = candidates.map(|candidate| (strsim::levenshtein(name, candidate), candidate));
+    let closest = distances
+        .min()
+        .filter(|(distance, _)| distance * 3 <= name.len());
+    closest.map_or_else(String::new, |(_, candidate)| {
+        format!("; did you mean {candidate:?}?")
+    })
+}
+
+impl Action<'_> {
+    pub fn matches_arguments(&self, arguments: &[Value], outline: &Outline) -> bool {
+        (self.parameters.iter()).all(|&(position, pattern)| {
+            (arguments.get(position))
+                .is_none_or(|argument| pattern.matches_value(argument, outline.notation))
+        })
+    }
+}
+
+impl Event<'_> {
+    /// Returns the index of the first logged field that `state` contradicts, and how.
+    pub fn find_difference<I: Interpreter>(
+        &self,
+        interpreter: &I,
+        state: &I::State,
+    ) -> Option<(usize, String)> {
+        let outline = interpreter.get_outline();
+        let mut last_read: Option<(usize, Value)> = None;
+        self.fields
+            .iter()
+            .enumerate()
+            .find_map(|(index, &(variable, path, pattern))| {
+                last_read.take_if(|(last, _)| *last != variable);
+                let (_, value) = last_read
+                    .get_or_insert_with(|| (variable, interpreter.read_variable(state, variable)));
+                let mismatch = pattern.compare_at(path, value, outline.notation).err()?;
+                let root = Selector::Field(outline.variables[variable][..].into());
+                let selectors = (mismatch.parents.iter().rev())
+                    .map(|(value, index)| value.get_selector(*index));
+                let field = format_path(
+                    &std::iter::once(root).chain(selectors).collect_vec(),
+                    outline.notation,
+                );
+                let actual = mismatch.actual.format_text(outline.notation);
+                Some((
+                    index,
+                    match mismatch.expected {
+                        Expectation::Pattern(expected) => {
+                            format!("{field} is {actual} in the model, but {expected} in the log")
+                        }
+                        Expectation::Component(name) => {
+                            format!("{field} has no component {name:?} in the model")
+                        }
+                    },
+                ))
+            })
+    }
+}

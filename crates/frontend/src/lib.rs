@@ -2,6 +2,7 @@
 //! languages: values, schedules, replay and the validation of logs.
 
 mod catalog;
+mod diagnostic;
 mod fields;
 mod inspection;
 mod interpreter;
@@ -14,6 +15,7 @@ mod validate;
 mod value;
 mod violation;
 
+pub use diagnostic::*;
 pub use fields::{Selector, format_path};
 pub use inspection::StateFacts;
 pub use interpreter::*;

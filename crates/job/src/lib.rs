@@ -27,7 +27,7 @@ pub use fleetcheck_frontend::{
     Schedule, Selector, SourceError, SourceFile, StopFlag, TraceStep, ValidationError,
     ValidationOptions, ValidationReport, ValidationStatus, Value, Violation, list_states,
 };
-pub use fleetcheck_murphi::escape_controls;
+pub use fleetcheck_frontend::escape_controls;
 pub use job::{Job, prepare, prepare_until, validate_spec};
 pub use replay::{ReplayLimits, replay_schedule, validate_log};
 pub use resources::*;

@@ -1,16 +1,8 @@
 //! Diagnostics for invalid models.
 
-use miette::{
-    GraphicalReportHandler, GraphicalTheme, LabeledSpan, MietteError, MietteSpanContents,
-    SourceCode, SourceSpan, SpanContents,
-};
+use fleetcheck_frontend::{SourceExcerpt, render_diagnostic};
 
 use crate::typed::Span;
-
-/// Characters of the source line that are shown on each side of the error, and of the error itself.
-const EXCERPT_CHARACTERS: usize = 100;
-/// Characters of a message that are shown. Messages quote names of unbounded length.
-const MESSAGE_CHARACTERS: usize = 500;
 
 /// Errors that one report shows at most.
 pub(crate) const MAX_ERROR_COUNT: usize = 10;
@@ -56,26 +48,18 @@ impl Diagnostic {
     }
 
     pub fn render(&self, file_name: &str, source: &str) -> ModelError {
-        let message = escape_line(take_prefix(&self.message, MESSAGE_CHARACTERS));
-        let file_name = escape_line(file_name);
-        let Some(span) = self.span else {
-            let report = format!("{file_name}: {message}");
-            return ModelError {
-                message,
-                position: None,
-                report,
-            };
-        };
-        let excerpt = Excerpt::new(file_name, source, span, message);
-        let mut report = String::new();
-        GraphicalReportHandler::new_themed(GraphicalTheme::unicode_nocolor())
-            .with_wrap_lines(false)
-            .render_report(&mut report, &excerpt)
-            .expect("the label lies within the excerpt");
+        let range = self.span.map(|span| span.start as usize..span.end as usize);
+        let line = self.span.map_or(0, |span| span.line);
+        let excerpt = range.map(|range| SourceExcerpt {
+            source,
+            range,
+            line,
+        });
+        let rendered = render_diagnostic(&self.message, file_name, excerpt);
         ModelError {
-            message: excerpt.message,
-            position: Some((span.line, excerpt.column as u32 + 1)),
-            report: report.trim_end().to_owned(),
+            message: rendered.message,
+            position: rendered.column.map(|column| (line, column)),
+            report: rendered.report,
         }
     }
 }
@@ -92,102 +76,4 @@ pub(crate) fn render_diagnostics(
         ..first
     });
     combined.expect("a failure has a diagnostic")
-}
-
-/// Escapes `text` for one line of a report, in which a tab takes one column.
-fn escape_line(text: &str) -> String {
-    escape_controls(text)
-        .replace('\t', " ")
-        .replace('\n', "\\n")
-}
-
-/// Escapes control and bidirectional formatting characters except newline and tab, so that text
-/// from a model cannot send commands to a terminal. Also escapes the two non-characters that XML
-/// forbids.
-pub fn escape_controls(text: &str) -> String {
-    let mut escaped = String::with_capacity(text.len());
-    for character in text.chars() {
-        match character {
-            '\n' | '\t' => escaped.push(character),
-            '\0'..='\x1f'
-            | '\x7f'..='\u{9f}'
-            | '\u{2028}'..='\u{202e}'
-            | '\u{2066}'..='\u{2069}'
-            | '\u{fffe}'
-            | '\u{ffff}' => {
-                escaped.extend(character.escape_default());
-            }
-            _ => escaped.push(character),
-        }
-    }
-    escaped
-}
-
-fn take_prefix(text: &str, character_count: usize) -> &str {
-    let end = text.char_indices().nth(character_count);
-    &text[..end.map_or(text.len(), |(index, _)| index)]
-}
-
-/// The escaped part of one source line around an error, with its position in the file.
-#[derive(Debug, thiserror::Error)]
-#[error("{message}")]
-struct Excerpt {
-    message: String,
-    file_name: String,
-    text: String,
-    label: SourceSpan,
-    /// 0-based.
-    line: usize,
-    /// 0-based, in characters.
-    column: usize,
-}
-
-impl Excerpt {
-    fn new(file_name: String, source: &str, span: Span, message: String) -> Self {
-        let (head, tail) = source.split_at(span.start as usize);
-        let before = head.rsplit('\n').next().unwrap_or_default();
-        let rest = tail.lines().next().unwrap_or_default();
-        let length = rest.len().min((span.end - span.start) as usize);
-        let marked = take_prefix(&rest[..length], EXCERPT_CHARACTERS);
-        let after = take_prefix(&rest[marked.len()..], EXCERPT_CHARACTERS);
-        let column = before.chars().count();
-        let omitted = take_prefix(before, column.saturating_sub(EXCERPT_CHARACTERS));
-        let [before, marked, after] = [&before[omitted.len()..], marked, after].map(escape_line);
-        Self {
-            message,
-            file_name,
-            label: (before.len(), marked.len()).into(),
-            text: format!("{before}{marked}{after}\n"),
-            line: span.line as usize - 1,
-            column,
-        }
-    }
-}
-
-impl SourceCode for Excerpt {
-    fn read_span<'a>(
-        &'a self,
-        _span: &SourceSpan,
-        _lines_before: usize,
-        _lines_after: usize,
-    ) -> std::result::Result<Box<dyn SpanContents<'a> + 'a>, MietteError> {
-        Ok(Box::new(MietteSpanContents::new_named(
-            self.file_name.clone(),
-            self.text.as_bytes(),
-            (0, self.text.len()).into(),
-            self.line,
-            self.column,
-            1,
-        )))
-    }
-}
-
-impl miette::Diagnostic for Excerpt {
-    fn source_code(&self) -> Option<&dyn SourceCode> {
-        Some(self)
-    }
-
-    fn labels(&self) -> Option<Box<dyn Iterator<Item = LabeledSpan> + '_>> {
-        Some(Box::new([LabeledSpan::underline(self.label)].into_iter()))
-    }
 }

@@ -14,7 +14,7 @@ pub mod typed;
 
 use fleetcheck_model::ir::{Program, RECURSION_STACK_BYTES};
 
-pub use error::{ModelError, escape_controls};
+pub use error::ModelError;
 pub use export::export_model;
 pub use frontend::{MurphiModel, load_model};
 pub use lower::LowerOptions;

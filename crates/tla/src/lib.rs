@@ -2,6 +2,7 @@
 
 mod builtin;
 mod config;
+pub mod frontend;
 mod interpreter;
 mod library;
 mod limits;

@@ -3,15 +3,18 @@
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 
+use fleetcheck_frontend::{SourceExcerpt, render_diagnostic};
+
 use crate::config::{Config, Override, Replacement, parse_config, parse_constant};
 use crate::modules::{ModuleFinder, ModuleSet};
 use crate::resolve::{Formulas, resolve_modules};
 use crate::rewrite::{assign_level, assign_levels, find_alias, inline_aliases};
+use crate::source::is_builtin_source;
 use crate::syntax::ast::Name;
-use crate::temporal::{Decomposer, PropertyPart};
+use crate::temporal::{Decomposer, conjoin_formulas};
 use crate::{
     Behavior, Diagnostic, ErrorKind, Expr, Interpreter, Level, Named, Result, SourceFile, Span,
-    Specification, Value,
+    Specification, Temporal, Value,
 };
 
 /// A diagnostic with its file name, position and source line.
@@ -24,17 +27,13 @@ pub struct TlaError {
 
 impl Specification {
     pub fn render_diagnostic(&self, diagnostic: &Diagnostic) -> TlaError {
-        let report = match diagnostic.span {
-            Some(span) => {
-                let name = &self.sources[span.file as usize].name;
-                format!(
-                    "{name}:{}: {}",
-                    self.get_line_number(span),
-                    diagnostic.message
-                )
-            }
-            None => diagnostic.message.clone(),
-        };
+        let source = &self.sources[diagnostic.span.map_or(0, |span| span.file as usize)];
+        let excerpt = diagnostic.span.map(|span| SourceExcerpt {
+            source: &source.text,
+            range: span.start as usize..span.end as usize,
+            line: self.get_line_number(span),
+        });
+        let report = render_diagnostic(&diagnostic.message, &source.name, excerpt).report;
         let kind = diagnostic.kind;
         TlaError { kind, report }
     }
@@ -64,35 +63,53 @@ pub fn load_files(
     config: &Path,
     libraries: &[PathBuf],
 ) -> std::result::Result<Specification, TlaError> {
-    let read = |path| {
+    let read_source = |path: &Path| {
+        let name = path.display().to_string();
+        let bytes = std::fs::read(path).map_err(|error| format!("cannot read {name}: {error}"))?;
+        let text = String::from_utf8_lossy(&bytes).into_owned();
+        Ok(SourceFile { name, text })
+    };
+    let read_input = |path| {
         let kind = ErrorKind::Invalid;
         read_source(path).map_err(|report| TlaError { kind, report })
     };
-    let find_module = &mut |name: &str| find_module_file(name, root, libraries);
-    load_specification(read(root)?, read(config)?, &BTreeMap::new(), find_module)
+    let find_module = &mut |name: &str| {
+        let path = find_module_path(name, root, libraries);
+        path.as_deref().map(read_source).transpose()
+    };
+    load_specification(
+        read_input(root)?,
+        read_input(config)?,
+        &BTreeMap::new(),
+        find_module,
+    )
 }
 
-fn read_source(path: &Path) -> std::result::Result<SourceFile, String> {
-    let name = path.display().to_string();
-    let bytes = std::fs::read(path).map_err(|error| format!("cannot read {name}: {error}"))?;
-    let text = String::from_utf8_lossy(&bytes).into_owned();
-    Ok(SourceFile { name, text })
-}
-
-fn find_module_file(
-    name: &str,
-    root: &Path,
-    libraries: &[PathBuf],
-) -> std::result::Result<Option<SourceFile>, String> {
+/// Searches the file of module `name` beside `root`, and then in `libraries`.
+pub fn find_module_path(name: &str, root: &Path, libraries: &[PathBuf]) -> Option<PathBuf> {
     let directories = root
         .parent()
         .into_iter()
         .chain(libraries.iter().map(PathBuf::as_path));
     let mut paths = directories.map(|directory| directory.join(format!("{name}.tla")));
-    paths
-        .find(|path| path.is_file())
-        .map(|path| read_source(&path))
-        .transpose()
+    paths.find(|path| path.is_file())
+}
+
+/// Returns the files that `root` imports, directly or not, except for the built-in ones.
+pub fn collect_imports(
+    root: SourceFile,
+    find_module: &mut ModuleFinder,
+) -> std::result::Result<Vec<SourceFile>, TlaError> {
+    let mut specification = Specification {
+        sources: vec![root],
+        ..Specification::default()
+    };
+    ModuleSet::load(&mut specification, find_module)
+        .map_err(|diagnostic| specification.render_diagnostic(&diagnostic))?;
+    let imports = specification.sources.into_iter().skip(1);
+    Ok(imports
+        .filter(|source| !is_builtin_source(source))
+        .collect())
 }
 
 fn fill_specification(
@@ -158,7 +175,7 @@ fn simplify_definitions(specification: &mut Specification, formulas: &mut Formul
     for _ in 0..2 {
         for (id, definition) in definitions.iter_mut().enumerate() {
             inline_aliases(&mut definition.body, &aliases);
-            let is_builtin = sources[definition.body.span.file as usize].is_builtin();
+            let is_builtin = is_builtin_source(&sources[definition.body.span.file as usize]);
             aliases[id] = find_alias(definition, is_builtin);
         }
     }
@@ -228,19 +245,31 @@ fn apply_config(
         }
     };
     let mut invariants = get_list(&config.invariants, Level::State)?;
+    for name in &config.invariants {
+        if let Ok(formula) = get_formula(name, Level::Constant)
+            && !Interpreter::new(specification).evaluate_predicate(&formula, None, None)?
+        {
+            let message = format!(
+                "the invariant `{}` has no variable, and is false",
+                name.text
+            );
+            return Err(Diagnostic::invalid(name.span, message));
+        }
+    }
     let (mut initial_properties, mut action_properties) = (Vec::new(), Vec::new());
     let mut temporal_properties = Vec::new();
     for Named { name, formula } in get_list(&config.properties, Level::Temporal)? {
-        for part in decomposer.split_property(formula)? {
-            let name = name.clone();
-            match part {
-                PropertyPart::Initial(formula) => initial_properties.push(Named { name, formula }),
-                PropertyPart::Invariant(formula) => invariants.push(Named { name, formula }),
-                PropertyPart::Action(formula) => action_properties.push(Named { name, formula }),
-                PropertyPart::Temporal(formula) => {
-                    temporal_properties.push(Named { name, formula })
-                }
-            }
+        let parts = decomposer.split_property(formula)?;
+        let attach_name = |formula| Named {
+            name: name.clone(),
+            formula,
+        };
+        initial_properties.extend(conjoin_formulas(parts.initial).map(attach_name));
+        invariants.extend(conjoin_formulas(parts.invariants).map(attach_name));
+        action_properties.extend(conjoin_formulas(parts.actions).map(attach_name));
+        if !parts.temporal.is_empty() {
+            let formula = Temporal::And(parts.temporal);
+            temporal_properties.push(Named { name, formula });
         }
     }
     let symmetry = match get_optional(&config.symmetry, Level::Constant)? {

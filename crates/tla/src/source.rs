@@ -1,17 +1,13 @@
 //! Source files and locations.
 
+pub use fleetcheck_frontend::SourceFile;
+
 /// A byte range of `Specification::sources[file]`.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 pub struct Span {
     pub file: u32,
     pub start: u32,
     pub end: u32,
-}
-
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct SourceFile {
-    pub name: String,
-    pub text: String,
 }
 
 /// An error that has not been rendered against its source yet.
@@ -67,8 +63,6 @@ impl Diagnostic {
 /// The start of the file name of a built-in module.
 pub(crate) const BUILTIN_DIRECTORY: &str = "<built-in>/";
 
-impl SourceFile {
-    pub fn is_builtin(&self) -> bool {
-        self.name.starts_with(BUILTIN_DIRECTORY)
-    }
+pub(crate) fn is_builtin_source(source: &SourceFile) -> bool {
+    source.name.starts_with(BUILTIN_DIRECTORY)
 }

@@ -7,7 +7,8 @@ use crate::{Definition, DefinitionId, Expr, SourceFile, Span, SymbolTable, Value
 /// One value per variable.
 pub type State = Vec<Value>;
 
-/// Every expression outside `definitions` has no free locals.
+/// Every expression outside `definitions` has no free locals. A `PROPERTY` has at most one entry
+/// in each list.
 #[derive(Clone, Debug, Default)]
 pub struct Specification {
     /// The name of the root module.
@@ -27,7 +28,7 @@ pub struct Specification {
     pub invariants: Vec<Named<Expr>>,
     /// Conjuncts of a `PROPERTY` that are state predicates. They must hold in initial states.
     pub initial_properties: Vec<Named<Expr>>,
-    /// `[A]_v` for each conjunct `[][A]_v` of a `PROPERTY`. It must hold on every step.
+    /// The `[A]_v` of the conjuncts `[][A]_v` of a `PROPERTY`. They must hold on every step.
     pub action_properties: Vec<Named<Expr>>,
     /// All other conjuncts of a `PROPERTY`.
     pub temporal_properties: Vec<Named<Temporal>>,
@@ -61,6 +62,10 @@ pub struct Behavior {
 pub struct Fairness {
     /// Such as `Send(1)`.
     pub name: String,
+    /// Such as `Send`, or the source text of an action without a name.
+    pub action_name: String,
+    /// The name and the value of each parameter of the action.
+    pub arguments: Vec<(String, String)>,
     pub is_strong: bool,
     /// `<<A>>_v`.
     pub action: Expr,

@@ -6,15 +6,25 @@ use crate::limits::{EXPANSION_LIMIT, NESTING_LIMIT, grow_stack};
 use crate::rewrite::{assign_level, push_let_inward, substitute_locals};
 use crate::{
     Behavior, Binder, Builtin, Diagnostic, Expr, ExprKind, Fairness, Interpreter, Level, Pattern,
-    Result, Specification, Temporal, Value,
+    Result, Span, Specification, Temporal, Value,
 };
 
-/// A conjunct of a `PROPERTY`.
-pub(crate) enum PropertyPart {
-    Initial(Expr),
-    Invariant(Expr),
-    Action(Expr),
-    Temporal(Temporal),
+/// The conjuncts of a `PROPERTY`.
+#[derive(Default)]
+pub(crate) struct PropertyParts {
+    pub initial: Vec<Expr>,
+    pub invariants: Vec<Expr>,
+    pub actions: Vec<Expr>,
+    pub temporal: Vec<Temporal>,
+}
+
+/// Returns `None` if there are no `conjuncts`.
+pub(crate) fn conjoin_formulas(mut conjuncts: Vec<Expr>) -> Option<Expr> {
+    let span = conjuncts.first()?.span;
+    match conjuncts.len() {
+        1 => conjuncts.pop(),
+        _ => Some(Expr::new(ExprKind::Builtin(Builtin::And, conjuncts), span)),
+    }
 }
 
 pub(crate) struct Decomposer<'a> {
@@ -59,24 +69,16 @@ impl<'a> Decomposer<'a> {
                 operands,
             ) = &conjunct.kind
             {
-                let change = ExprKind::Builtin(Builtin::ActionAndChange, operands.clone());
-                fairness.push(Fairness {
-                    name: self.describe_action(&operands[0]),
-                    is_strong: *kind == Builtin::StrongFairness,
-                    action: Expr::new(change, conjunct.span),
-                });
+                let is_strong = *kind == Builtin::StrongFairness;
+                fairness.push(self.create_fairness(is_strong, operands, conjunct.span));
             } else {
                 temporal_assumptions.push(self.convert_formula(conjunct)?);
             }
         }
-        if next_actions.len() != 1 || init_conjuncts.is_empty() {
+        let (Some(init), 1) = (conjoin_formulas(init_conjuncts), next_actions.len()) else {
             let message = "a SPECIFICATION needs an initial predicate and exactly one \
                 conjunct of the form `[][Next]_vars`";
             return Err(Diagnostic::invalid(span, message));
-        }
-        let init = match init_conjuncts.len() {
-            1 => init_conjuncts.remove(0),
-            _ => Expr::new(ExprKind::Builtin(Builtin::And, init_conjuncts), span),
         };
         Ok(Behavior {
             init,
@@ -86,31 +88,28 @@ impl<'a> Decomposer<'a> {
         })
     }
 
-    pub fn split_property(&mut self, formula: Expr) -> Result<Vec<PropertyPart>> {
-        let mut parts = Vec::new();
+    pub fn split_property(&mut self, formula: Expr) -> Result<PropertyParts> {
+        let mut parts = PropertyParts::default();
         for mut conjunct in self.list_conjuncts(formula)? {
             let mut always = self.match_always(&conjunct)?;
             let always_level = always.as_mut().map(|operand| self.get_level(operand));
-            parts.push(
-                match (self.get_level(&mut conjunct), always, always_level) {
-                    (Level::Constant | Level::State, ..) => PropertyPart::Initial(conjunct),
-                    (Level::Action, ..) => {
-                        let message = "a PROPERTY cannot be an action; write `[][Action]_vars`";
-                        return Err(Diagnostic::invalid(conjunct.span, message));
+
+            match (self.get_level(&mut conjunct), always, always_level) {
+                (Level::Constant | Level::State, ..) => parts.initial.push(conjunct),
+                (Level::Action, ..) => {
+                    let message = "a PROPERTY cannot be an action; write `[][Action]_vars`";
+                    return Err(Diagnostic::invalid(conjunct.span, message));
+                }
+                (_, Some(it), Some(Level::Constant | Level::State)) => parts.invariants.push(it),
+                (_, Some(it), Some(Level::Action)) => {
+                    if !matches!(it.kind, ExprKind::Builtin(Builtin::ActionOrStutter, _)) {
+                        let message = "an action under `[]` must have the form `[Action]_vars`";
+                        return Err(Diagnostic::invalid(it.span, message));
                     }
-                    (_, Some(it), Some(Level::Constant | Level::State)) => {
-                        PropertyPart::Invariant(it)
-                    }
-                    (_, Some(it), Some(Level::Action)) => {
-                        if !matches!(it.kind, ExprKind::Builtin(Builtin::ActionOrStutter, _)) {
-                            let message = "an action under `[]` must have the form `[Action]_vars`";
-                            return Err(Diagnostic::invalid(it.span, message));
-                        }
-                        PropertyPart::Action(it)
-                    }
-                    _ => PropertyPart::Temporal(self.convert_formula(conjunct)?),
-                },
-            );
+                    parts.actions.push(it);
+                }
+                _ => parts.temporal.push(self.convert_formula(conjunct)?),
+            }
         }
         Ok(parts)
     }
@@ -275,22 +274,38 @@ impl<'a> Decomposer<'a> {
         })
     }
 
-    /// Returns a name such as `Send(1)`, or else the source text of `action`.
-    fn describe_action(&self, action: &Expr) -> String {
-        let ExprKind::Call(id, arguments) = &action.kind else {
-            return self.specification.get_source_line(action.span);
+    /// `operands` are those of `WF` or `SF`.
+    fn create_fairness(&self, is_strong: bool, operands: &[Expr], span: Span) -> Fairness {
+        let specification = self.specification;
+        let (action_name, arguments) = match &operands[0].kind {
+            ExprKind::Call(id, arguments) => {
+                let definition = &specification.definitions[*id];
+                let names = definition
+                    .parameters
+                    .iter()
+                    .map(|it| specification.local_names[*it].clone());
+                let texts = arguments
+                    .iter()
+                    .map(|it| self.interpreter.describe_argument(it));
+                (definition.name.clone(), names.zip(texts).collect_vec())
+            }
+            _ => (specification.get_source_line(operands[0].span), Vec::new()),
         };
-        let name = &self.specification.definitions[*id].name;
-        let mut arguments = arguments.iter().map(|argument| {
-            let value = self.interpreter.evaluate(argument, &[], None, None);
-            value.map_or_else(
-                |_| self.specification.get_source_line(argument.span),
-                |it| it.to_string(),
-            )
-        });
-        match arguments.len() {
-            0 => name.clone(),
-            _ => format!("{name}({})", arguments.join(", ")),
+        Fairness {
+            name: match arguments.len() {
+                0 => action_name.clone(),
+                _ => format!(
+                    "{action_name}({})",
+                    arguments.iter().map(|it| &it.1).join(", ")
+                ),
+            },
+            action_name,
+            arguments,
+            is_strong,
+            action: Expr::new(
+                ExprKind::Builtin(Builtin::ActionAndChange, operands.to_vec()),
+                span,
+            ),
         }
     }
 }

@@ -82,6 +82,8 @@ pub struct Update {
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Definition {
     pub name: String,
+    /// From the name to the end of the body, before any override.
+    pub span: Span,
     pub parameters: Vec<LocalId>,
     pub body: Expr,
     /// Declared `RECURSIVE`, or a function definition that refers to itself.

@@ -141,7 +141,7 @@ fn solve_builtin(
     }
 }
 
-fn solve_conjuncts(
+pub fn solve_conjuncts(
     conjuncts: &[Expr],
     environment: Environment,
     proceed: Continuation,

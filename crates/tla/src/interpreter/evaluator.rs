@@ -9,6 +9,7 @@ use super::environment::{
 };
 use super::expressions::evaluate;
 use crate::limits::{RECURSION_LIMIT, grow_stack};
+use crate::source::is_builtin_source;
 use crate::{
     Diagnostic, ErrorKind, Expr, ExprKind, Level, Result, Span, Specification, Value, VariableId,
 };
@@ -70,7 +71,7 @@ impl<'a> Evaluator<'a> {
             let sources = &self.specification.sources;
             if error
                 .span
-                .is_none_or(|it| sources[it.file as usize].is_builtin())
+                .is_none_or(|it| is_builtin_source(&sources[it.file as usize]))
             {
                 error.span = Some(span);
             }

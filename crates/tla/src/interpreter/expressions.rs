@@ -337,7 +337,7 @@ fn evaluate_builtin(
             test(action)? || is_unchanged(subscript, environment)?
         }
         (Builtin::ActionAndChange, [action, subscript]) => {
-            test(action)? && !is_unchanged(subscript, environment)?
+            !is_unchanged(subscript, environment)? && test(action)?
         }
         (Builtin::Enabled, [action]) => is_enabled(action, environment)?,
         (Builtin::Compose, _) => is_step_possible(expression, environment)?,

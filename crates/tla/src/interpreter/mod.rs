@@ -11,10 +11,12 @@ mod steps;
 use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, OnceLock};
 
+use itertools::Itertools;
+
 use self::environment::{Frame, StateView};
 use self::evaluator::{Environment, Evaluator};
 pub use self::steps::{ActionId, ActionLabel};
-use crate::{Diagnostic, Expr, LocalId, Result, Specification, State, Value};
+use crate::{Diagnostic, Expr, LocalId, Result, Span, Specification, State, Value};
 
 pub struct Interpreter<'a> {
     specification: &'a Specification,
@@ -81,6 +83,13 @@ impl<'a> Interpreter<'a> {
         })
     }
 
+    /// Returns the value of a constant `argument` as text, and else its source text.
+    pub(crate) fn describe_argument(&self, argument: &Expr) -> String {
+        self.run_in_states(StateView::Absent, StateView::Absent, |environment| {
+            steps::describe_argument(argument, environment).to_string()
+        })
+    }
+
     /// Fails at the first assumption that does not hold.
     pub fn check_assumptions(&self) -> Result<()> {
         for assumption in &self.specification.assumptions {
@@ -136,5 +145,65 @@ impl<'a> Interpreter<'a> {
                 steps::visit_steps(action, &label, selection, environment, visit).map(drop)
             },
         )
+    }
+
+    /// Lists the actions of `next` in source order.
+    pub fn list_actions(specification: &Specification, next: &Expr) -> Vec<ActionId> {
+        steps::list_actions(specification, next, None)
+    }
+
+    /// Returns the successors of each instance of one action of `next`, or its failure.
+    pub fn fire_action(
+        &self,
+        next: &Expr,
+        action: ActionId,
+        state: &[Value],
+    ) -> Vec<(Vec<Value>, Result<Vec<State>>)> {
+        let mut outcomes = Vec::new();
+        let result = self.visit_steps(
+            next,
+            Some(action),
+            state,
+            &mut |label, formula, environment| {
+                let mut successors = Vec::new();
+                let result = steps::visit_solutions(formula, environment, &mut |successor| {
+                    successors.push(successor);
+                    Ok(())
+                });
+                outcomes.push((label.arguments.clone(), Ok(successors)));
+                outcomes.extend(
+                    result
+                        .err()
+                        .map(|error| (label.arguments.clone(), Err(error))),
+                );
+                Ok(false)
+            },
+        );
+        outcomes.extend(result.err().map(|error| (Vec::new(), Err(error))));
+        outcomes
+    }
+
+    /// Returns the index and the span of the conjunct that disables an instance of an action.
+    pub fn find_false_conjunct(
+        &self,
+        next: &Expr,
+        instance: &ActionLabel,
+        state: &[Value],
+    ) -> Option<(usize, Span)> {
+        let mut conjuncts = Vec::new();
+        let selection = Some(instance.action);
+        let result = self.visit_steps(
+            next,
+            selection,
+            state,
+            &mut |label, formula, environment| {
+                if label == instance {
+                    conjuncts.push(steps::find_false_conjunct(formula, environment)?);
+                }
+                Ok(false)
+            },
+        );
+        result.ok()?;
+        conjuncts.into_iter().exactly_one().ok()?
     }
 }

@@ -5,10 +5,12 @@
 
 use std::slice;
 
-use super::actions::{complete_state, solve_formula};
+use super::actions::{complete_state, solve_conjuncts, solve_formula};
 use super::evaluator::Environment;
 use super::expressions::{evaluate, evaluate_bounds, test_any, visit_bindings};
-use crate::{Binder, Builtin, DefinitionId, Expr, ExprKind, Result, Specification, State, Value};
+use crate::{
+    Binder, Builtin, DefinitionId, Expr, ExprKind, Result, Span, Specification, State, Value,
+};
 
 /// The definition that a step belongs to. `None` if the next-state relation has no name.
 pub type ActionId = Option<DefinitionId>;
@@ -112,7 +114,7 @@ pub fn visit_steps(
     entered.unwrap_or_else(|| visit_parts(label, environment))
 }
 
-fn describe_argument(argument: &Expr, environment: Environment) -> Value {
+pub fn describe_argument(argument: &Expr, environment: Environment) -> Value {
     let specification = environment.evaluator.specification;
     let is_operator = matches!(argument.kind, ExprKind::Lambda(..));
     let value = (!is_operator)
@@ -141,4 +143,21 @@ pub fn visit_solutions(
         visit(state?).map(|()| false)
     });
     result.map(drop)
+}
+
+/// Returns the index and the span of the first conjunct of `formula` that leaves no solution.
+pub fn find_false_conjunct(
+    formula: &Expr,
+    environment: Environment,
+) -> Result<Option<(usize, Span)>> {
+    let conjuncts = match &formula.kind {
+        ExprKind::Builtin(Builtin::And, conjuncts) => conjuncts,
+        _ => slice::from_ref(formula),
+    };
+    for (index, conjunct) in conjuncts.iter().enumerate() {
+        if !solve_conjuncts(&conjuncts[..=index], environment, &mut |_| Ok(true))? {
+            return Ok(Some((index, conjunct.span)));
+        }
+    }
+    Ok(None)
 }

@@ -171,7 +171,7 @@ fn resolve_let_units<'a>(
                 }
             }
             Unit::Instance(instance) => {
-                let (binding, _) = instances::resolve_instance(resolver, scope, instance)?;
+                let binding = instances::resolve_instance(resolver, scope, instance)?;
                 let name = instance
                     .name
                     .as_ref()
@@ -192,6 +192,7 @@ fn resolve_let_units<'a>(
                 let is_self = |it: &Expr| matches!(it.kind, ExprKind::Local(id, _) if id == local);
                 let definition = Definition {
                     name: name.clone(),
+                    span: definition.span,
                     parameters,
                     is_recursive: declared.is_some()
                         || (definition.is_function && body.contains_node(&is_self)),

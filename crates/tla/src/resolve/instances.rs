@@ -8,7 +8,7 @@ use super::modules::{Exports, import_module};
 use super::references::resolve_argument;
 use super::scope::{Binding, Captures, Scope, Target, Visibility};
 use crate::syntax::ast::{Instance, Name};
-use crate::{Diagnostic, ExprKind, Result, Span};
+use crate::{DefinitionId, Diagnostic, ExprKind, Result, Span};
 
 /// The context in which a module and those that it extends are resolved.
 #[derive(Default)]
@@ -21,6 +21,17 @@ pub struct Instantiation<'a> {
 }
 
 impl<'a> Instantiation<'a> {
+    pub fn declare_definition(
+        &self,
+        resolver: &mut Resolver<'a>,
+        name: &Name,
+        signature: &[usize],
+    ) -> Result<(DefinitionId, Binding<'a>)> {
+        let (id, binding) = resolver.declare_definition(name, &self.captures, signature)?;
+        resolver.origins[id].is_instantiated = self.site.is_some();
+        Ok((id, binding))
+    }
+
     /// Returns what stands for the constant or variable `name`, or `None` in the root module.
     pub fn substitute_parameter(
         &mut self,
@@ -50,12 +61,12 @@ impl<'a> Instantiation<'a> {
     }
 }
 
-/// Returns the binding of `instance`, and whether its module has parameters.
+/// Returns the binding of `instance`.
 pub fn resolve_instance<'a>(
     resolver: &mut Resolver<'a>,
     scope: &Scope<'a>,
     instance: &'a Instance,
-) -> Result<(Binding<'a>, bool)> {
+) -> Result<Binding<'a>> {
     let mut site_scope = scope.clone();
     let parameters = resolver.bind_parameters(&mut site_scope, &instance.parameters);
     let mut captures = scope.captures.to_vec();
@@ -82,5 +93,5 @@ pub fn resolve_instance<'a>(
     (members.entries).retain(|_, (_, visibility)| *visibility == Visibility::Public);
     let signature = Vec::from_iter(instance.parameters.iter().map(|it| it.arity));
     let target = Target::Instance(parameters.into(), members.into());
-    Ok((Binding::new(target, &signature), exports.has_parameters))
+    Ok(Binding::new(target, &signature))
 }

@@ -29,6 +29,8 @@ struct Origin {
     /// The number of its leading parameters that are captures.
     capture_count: usize,
     is_unassigned_constant: bool,
+    /// Whether it belongs to an instance of a module with constants or variables.
+    is_instantiated: bool,
 }
 
 /// The tables that resolution fills.
@@ -77,6 +79,10 @@ pub(crate) fn resolve_modules(
 }
 
 impl<'a> Resolver<'a> {
+    fn is_instantiated(&self, binding: &Binding) -> bool {
+        matches!(binding.target, Target::Definition(id, _) if self.origins[id].is_instantiated)
+    }
+
     fn create_local(&mut self, name: &str) -> LocalId {
         self.specification.local_names.push(name.to_owned());
         self.specification.local_names.len() - 1
@@ -121,6 +127,7 @@ impl<'a> Resolver<'a> {
         parameters.extend(signature.iter().map(|_| self.create_local("_")));
         self.specification.definitions.push(Definition {
             name: name.text.clone(),
+            span: name.span,
             parameters,
             body: Expr::new(ExprKind::Constant(Value::Bool(false)), name.span),
             is_recursive: false,
@@ -131,6 +138,7 @@ impl<'a> Resolver<'a> {
             signature: signature.into(),
             capture_count: captures.len(),
             is_unassigned_constant: false,
+            is_instantiated: false,
         });
         let target = Target::Definition(id, captures.clone());
         Ok((id, Binding::new(target, signature)))

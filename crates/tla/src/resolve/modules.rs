@@ -18,8 +18,6 @@ use crate::{Diagnostic, Expr, ExprKind, Named, Result};
 pub struct Exports<'a> {
     pub scope: Scope<'a>,
     pub assumptions: Vec<Named<Expr>>,
-    /// Whether the module or one that it extends declares a constant or variable.
-    pub has_parameters: bool,
 }
 
 /// Resolves the module that `name` denotes in `scope`.
@@ -149,7 +147,6 @@ impl<'a> ModuleBuilder<'a, '_> {
                 exports.assumptions.push(assumption.clone());
             }
         }
-        exports.has_parameters |= extended.has_parameters;
         Ok(())
     }
 
@@ -191,8 +188,7 @@ impl<'a> ModuleBuilder<'a, '_> {
     }
 
     fn declare(&mut self, name: &Name, signature: &[usize]) -> Result<(usize, Binding<'a>)> {
-        let captures = &self.instantiation.captures;
-        (self.resolver).declare_definition(name, captures, signature)
+        (self.instantiation).declare_definition(self.resolver, name, signature)
     }
 
     fn add_statement(&mut self, name: &Name, formula: Expr) -> Result<()> {
@@ -220,7 +216,6 @@ impl<'a> ModuleBuilder<'a, '_> {
                 Binding::new(Target::Variable(variables.len() - 1), &[])
             }
         };
-        self.exports.has_parameters = true;
         (self.exports.scope).declare(name, binding, Visibility::Parameter)
     }
 
@@ -244,6 +239,7 @@ impl<'a> ModuleBuilder<'a, '_> {
                 id
             }
         };
+        self.resolver.specification.definitions[id].span = definition.span;
         let replacement = (self.replacements.and_then(|it| it.entries.get(&name.text))).filter(
             |(binding, visibility)| {
                 *visibility == Visibility::Public && *binding.signature == *signature
@@ -266,7 +262,7 @@ impl<'a> ModuleBuilder<'a, '_> {
 
     fn add_instance(&mut self, instance: &'a ast::Instance) -> Result<()> {
         let scope = &mut self.exports.scope;
-        let (binding, has_parameters) = resolve_instance(self.resolver, scope, instance)?;
+        let binding = resolve_instance(self.resolver, scope, instance)?;
         let visibility = get_visibility(instance.is_local);
         if let Some(name) = &instance.name {
             return scope.declare(name, binding, visibility);
@@ -274,10 +270,10 @@ impl<'a> ModuleBuilder<'a, '_> {
         let Target::Instance(_, members) = binding.target else {
             unreachable!("an instance has an instance binding");
         };
-        // An override of an imported name does not affect the instantiated module itself.
+        // An override of an imported definition does not affect the instantiated module itself.
         for entry in &self.resolver.config.overrides {
             if let Some((member, _)) = members.entries.get(&entry.name.text)
-                && has_parameters
+                && self.resolver.is_instantiated(member)
                 && entry.module.is_none()
             {
                 let (id, wrapper) = self.declare(&entry.name, &member.signature)?;

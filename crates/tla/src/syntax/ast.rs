@@ -39,6 +39,7 @@ pub struct Definition {
     pub name: Name,
     pub parameters: Vec<Parameter>,
     pub body: Syntax,
+    pub span: Span,
     /// `f[x \in S] == e`, whose name is in scope in its body.
     pub is_function: bool,
     pub is_local: bool,

@@ -169,6 +169,7 @@ fn parse_definition(cursor: &mut Cursor, is_local: bool, expected: &str) -> Resu
         name,
         parameters,
         body,
+        span: cursor.extend_span(start),
         is_function,
         is_local,
     }))

@@ -1,0 +1,125 @@
+//! A specification as the language-neutral interface sees it, apart from lowering.
+
+mod oracle;
+mod outline;
+mod values;
+
+use std::collections::BTreeMap;
+use std::path::Path;
+
+use fleetcheck_frontend::{Oracle, Outline, SourceError, Sources, StopFlag};
+use itertools::Itertools;
+
+pub use self::values::{export_value, import_value};
+use crate::source::is_builtin_source;
+use crate::syntax::lexer::tokenize_text;
+use crate::{
+    ActionId, DefinitionId, Diagnostic, Interpreter, Specification, State, Value,
+    load_specification,
+};
+
+/// A specification whose assumptions hold.
+pub struct CheckedSpecification {
+    pub specification: Specification,
+    pub outline: Outline,
+    /// Parallel to `outline.rules`.
+    actions: Vec<ActionId>,
+}
+
+impl CheckedSpecification {
+    pub fn load(sources: &Sources, stop: &StopFlag) -> Result<Self, SourceError> {
+        let root = crate::SourceFile {
+            name: sources.file_name.to_owned(),
+            text: sources.text.to_owned(),
+        };
+        let config = sources.config.cloned().unwrap_or_default();
+        let find_module = &mut |name: &str| {
+            let has_name =
+                |path: &str| Path::new(path).file_stem().is_some_and(|stem| stem == name);
+            Ok(sources
+                .modules
+                .iter()
+                .find(|module| has_name(&module.name))
+                .cloned())
+        };
+        let specification = load_specification(root, config, sources.constants, find_module)
+            .map_err(|error| SourceError(error.report))?;
+        let interpreter = Interpreter::with_stop_flag(&specification, stop.clone());
+        (interpreter.check_assumptions()).map_err(|error| specification.report_error(&error))?;
+        let behavior = specification.behavior.as_ref();
+        let actions = behavior.map(|it| Interpreter::list_actions(&specification, &it.next));
+        let actions = actions.unwrap_or_default();
+        Ok(Self {
+            outline: outline::create_outline(&specification, &interpreter, &actions),
+            specification,
+            actions,
+        })
+    }
+
+    pub fn create_oracle(&self, stop: &StopFlag) -> Box<dyn Oracle + '_> {
+        Box::new(oracle::TlaOracle::new(self, stop))
+    }
+
+    /// Returns `None` unless `values` has one TLA+ value per variable.
+    pub fn import_state(&self, values: &[fleetcheck_frontend::Value]) -> Option<State> {
+        let state = values
+            .iter()
+            .map(|it| import_value(it, &self.specification.symbols));
+        state
+            .collect::<Option<State>>()
+            .filter(|it| it.len() == self.specification.variables.len())
+    }
+
+    /// Returns the index of the rule for a step within `definitions`, which are outermost first.
+    pub fn find_rule(&self, definitions: &[DefinitionId]) -> usize {
+        let find = |action| self.actions.iter().position(|it| *it == action);
+        definitions
+            .iter()
+            .rev()
+            .find_map(|&id| find(Some(id)))
+            .or_else(|| find(None))
+            .unwrap_or(0)
+    }
+
+    /// Maps the label of each definition to its text without comments and layout.
+    pub fn normalize_definitions(&self) -> BTreeMap<String, String> {
+        let specification = &self.specification;
+        let definitions = (specification.definitions.iter())
+            .filter(|it| !is_builtin_source(&specification.sources[it.span.file as usize]))
+            .map(|it| {
+                (
+                    format!("definition {}", it.name),
+                    specification.get_source_text(it.span),
+                )
+            });
+        let config = (
+            "configuration".to_owned(),
+            specification.sources[1].text.as_str(),
+        );
+        let mut normalized = BTreeMap::<String, String>::new();
+        for (label, text) in definitions.chain([config]).unique() {
+            let tokens = tokenize_text(text, 0).unwrap_or_default();
+            let mut words = tokens
+                .iter()
+                .map(|it| &text[it.span.start as usize..it.span.end as usize]);
+            normalized
+                .entry(label)
+                .or_default()
+                .push_str(&words.join(" "));
+        }
+        normalized
+    }
+
+    /// Returns the first error in the initial predicate or, if there is a `state`, in its
+    /// properties, its successors and theirs.
+    pub fn find_error(&self, state: Option<&[Value]>, stop: &StopFlag) -> Option<SourceError> {
+        let error = oracle::TlaOracle::new(self, stop).find_error(state)?;
+        Some(self.specification.report_error(&error))
+    }
+}
+
+impl Specification {
+    pub fn report_error(&self, diagnostic: &Diagnostic) -> SourceError {
+        SourceError(self.render_diagnostic(diagnostic).report)
+    }
+}

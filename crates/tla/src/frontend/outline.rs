@@ -1,0 +1,189 @@
+//! The declarations of a specification, as results and schedules name them.
+
+use std::collections::HashSet;
+
+use fleetcheck_frontend::{Declaration, Location, Notation, Outline, Parameter};
+use fleetcheck_model::DeadlockMode;
+use itertools::Itertools;
+
+use crate::{
+    ActionId, Binder, Definition, Expr, ExprKind, Interpreter, Level, LocalId, Span, Specification,
+};
+
+pub fn get_location(specification: &Specification, span: Span) -> Location {
+    Location {
+        file: (span.file != 0).then(|| specification.sources[span.file as usize].name.clone()),
+        line: specification.get_line_number(span),
+    }
+}
+
+fn declare_span(specification: &Specification, name: &str, span: Span) -> Declaration {
+    Declaration {
+        name: name.to_owned(),
+        location: get_location(specification, span),
+        text: specification.get_source_text(span).to_owned(),
+        parameters: Vec::new(),
+    }
+}
+
+/// Declares a formula that the configuration names.
+fn declare_property(specification: &Specification, name: &str) -> Declaration {
+    let short_name = name.rsplit('!').next();
+    let definition = specification
+        .definitions
+        .iter()
+        .rfind(|it| Some(&*it.name) == short_name);
+    declare_span(
+        specification,
+        name,
+        definition.map(|it| it.span).unwrap_or_default(),
+    )
+}
+
+/// Returns the locals that range over constant sets, such as processes, or that receive one.
+fn find_constant_locals(definitions: &[Definition]) -> HashSet<LocalId> {
+    let is_varying = |node: &Expr| match node.kind {
+        ExprKind::Variable(_) => true,
+        ExprKind::Call(id, _) => definitions[id].level > Level::Constant,
+        _ => false,
+    };
+    let mut locals = HashSet::new();
+    // A caller comes after its callee, and a binder before its body.
+    let actions = definitions.iter().filter(|it| it.level >= Level::Action);
+    let mut pending = actions.map(|it| &it.body).collect_vec();
+    while let Some(node) = pending.pop() {
+        match &node.kind {
+            ExprKind::Binder(Binder::Exists, bounds, _) => {
+                let constant = bounds
+                    .iter()
+                    .filter(|it| !it.set.contains_node(&is_varying));
+                locals.extend(constant.flat_map(|bound| bound.pattern.get_locals()));
+            }
+            ExprKind::Call(id, arguments) => {
+                for (parameter, argument) in definitions[*id].parameters.iter().zip(arguments) {
+                    if matches!(argument.kind, ExprKind::Local(id, _) if locals.contains(&id)) {
+                        locals.insert(*parameter);
+                    }
+                }
+            }
+            _ => {}
+        }
+        node.visit_children(|child| pending.push(child));
+    }
+    locals
+}
+
+fn declare_rules(
+    specification: &Specification,
+    next: &Expr,
+    actions: &[ActionId],
+) -> Vec<Declaration> {
+    let constant_locals = find_constant_locals(&specification.definitions);
+    let declare_rule = |action: &ActionId| {
+        let Some(definition) = action.map(|id| &specification.definitions[id]) else {
+            return declare_span(specification, "Next", next.span);
+        };
+        let parameters = definition.parameters.iter().map(|local| Parameter {
+            name: specification.local_names[*local].clone(),
+            domain: None,
+            is_actor: constant_locals.contains(local),
+        });
+        Declaration {
+            parameters: parameters.collect(),
+            ..declare_span(specification, &definition.name, definition.span)
+        }
+    };
+    actions.iter().map(declare_rule).collect()
+}
+
+/// The invariants of the outline begin with those of `specification`, in order, and its liveness
+/// properties are the temporal properties.
+pub fn create_outline(
+    specification: &Specification,
+    interpreter: &Interpreter,
+    actions: &[ActionId],
+) -> Outline {
+    let constants = specification.constants.iter().filter_map(|&id| {
+        let Definition {
+            name,
+            parameters,
+            body,
+            ..
+        } = &specification.definitions[id];
+        let value = parameters
+            .is_empty()
+            .then(|| interpreter.evaluate(body, &[], None, None));
+        let text = value?.map_or_else(
+            |_| specification.get_source_line(body.span),
+            |it| it.abbreviate(),
+        );
+        Some((name.clone(), text))
+    });
+    let has_liveness = !specification.temporal_properties.is_empty();
+    let constraints = specification
+        .constraints
+        .iter()
+        .chain(&specification.action_constraints);
+    let constraints = constraints.map(|constraint| match has_liveness {
+        true => format!(
+            "{} (liveness ignores the behaviours that leave it)",
+            constraint.name
+        ),
+        false => constraint.name.clone(),
+    });
+    let mut invariant_names = specification
+        .invariants
+        .iter()
+        .map(|it| &it.name)
+        .collect_vec();
+    for property in specification
+        .initial_properties
+        .iter()
+        .chain(&specification.action_properties)
+    {
+        if !invariant_names.contains(&&property.name) {
+            invariant_names.push(&property.name);
+        }
+    }
+    let (start_state, rules) = match &specification.behavior {
+        Some(behavior) => {
+            let start_state = match behavior.init.kind {
+                ExprKind::Call(id, _) => {
+                    let definition = &specification.definitions[id];
+                    declare_span(specification, &definition.name, definition.span)
+                }
+                _ => declare_span(specification, "Init", behavior.init.span),
+            };
+            (
+                start_state,
+                declare_rules(specification, &behavior.next, actions),
+            )
+        }
+        None => (
+            declare_span(specification, "Init", Span::default()),
+            Vec::new(),
+        ),
+    };
+    let declare = |name: &String| declare_property(specification, name);
+    Outline {
+        notation: Notation::Tla,
+        variables: specification.variables.clone(),
+        constants: constants.collect(),
+        assumptions: constraints.collect(),
+        start_states: vec![start_state],
+        rules,
+        invariants: invariant_names.into_iter().map(declare).collect(),
+        liveness: specification
+            .temporal_properties
+            .iter()
+            .map(|it| declare(&it.name))
+            .collect(),
+        covers: Vec::new(),
+        default_deadlock: match specification.check_deadlock {
+            true => DeadlockMode::Stuck,
+            false => DeadlockMode::Off,
+        },
+        liveness_off_reason: (specification.view.as_ref())
+            .map(|_| "a cycle of views need not be a cycle of states; remove the VIEW".to_owned()),
+    }
+}

@@ -1,18 +1,91 @@
 //! Expands batches of states.
+//!
+//! The filter gives the candidate rules of each of 64 states. Transposing that bit matrix gives the
+//! states of each rule, which then fires in all of them. So the indirect call is predicted, and a
+//! rule without candidates costs nothing.
 
 use std::sync::Arc;
 
-use fleetcheck_model::{Expander, Expansion, FailureId, Model, Part, PropertyKind, Transition};
+use fleetcheck_model::{Expander, Expansion, FailureId, Model, PropertyKind, iterate_bits};
 
 use crate::CompiledModel;
 
+const GROUP_SIZE: usize = 64;
+
 pub struct NativeExpander {
     model: Arc<CompiledModel>,
+    /// One rule set per state of a group.
+    possible: Vec<u64>,
+    failing: Vec<u64>,
+}
+
+#[derive(Clone, Copy)]
+enum Selection<'a> {
+    All,
+    RuleSets(&'a [u64]),
+    Tags(&'a [u32]),
 }
 
 impl NativeExpander {
     pub fn new(model: Arc<CompiledModel>) -> Self {
-        Self { model }
+        let sets = vec![0; GROUP_SIZE * model.get_description().rules.len().div_ceil(64)];
+        Self {
+            model,
+            possible: sets.clone(),
+            failing: sets,
+        }
+    }
+
+    fn expand_selection(
+        &mut self,
+        states: &[u64],
+        selection: Selection,
+        expansion: &mut Expansion,
+        covers: &mut [u8],
+    ) {
+        let (model, set_length) = (&*self.model, self.possible.len() / GROUP_SIZE);
+        let word_count = model.get_description().word_count;
+        expansion.reset(word_count);
+        if set_length == 0 {
+            return;
+        }
+        for (group, first) in states
+            .chunks(GROUP_SIZE * word_count)
+            .zip((0..).step_by(GROUP_SIZE))
+        {
+            let sets = (self.possible.chunks_exact_mut(set_length))
+                .zip(self.failing.chunks_exact_mut(set_length));
+            for (state, (possible, failing)) in group.chunks_exact(word_count).zip(sets) {
+                model.get_filters().filter_rules(state, possible, failing);
+            }
+            for word in 0..set_length {
+                let [mut fired, mut skipped] = [BitMatrix::EMPTY; 2];
+                for row in 0..group.len() / word_count {
+                    let [possible, failing] =
+                        [&self.possible, &self.failing].map(|sets| sets[row * set_length + word]);
+                    let selected = match selection {
+                        Selection::All => u64::MAX,
+                        Selection::RuleSets(sets) => sets[(first + row) * set_length + word],
+                        Selection::Tags(tags) => {
+                            let rules = model
+                                .get_skip_matrix()
+                                .get_skipped_rules(tags[first + row], word);
+                            skipped.set_row(row, rules & possible & !failing);
+                            !rules | failing
+                        }
+                    };
+                    fired.set_row(row, (possible | failing) & selected);
+                }
+                for (bit, sources) in fired.list_columns() {
+                    let sources = iterate_bits(sources).map(|row| first + row);
+                    model.fire_rule_in_batch(64 * word + bit, states, sources, expansion, covers);
+                }
+                let counts = skipped
+                    .list_columns()
+                    .map(|(bit, sources)| (64 * word + bit, sources.count_ones()));
+                expansion.skipped_counts.extend(counts);
+            }
+        }
     }
 }
 
@@ -24,30 +97,26 @@ impl Expander for NativeExpander {
         expansion: &mut Expansion,
         covers: &mut [u8],
     ) {
-        let description = self.model.get_description();
-        let set_length = description.rules.len().div_ceil(64);
-        expansion.reset(description.word_count);
-        for (source, state) in states.chunks_exact(description.word_count).enumerate() {
-            for rule in 0..description.rules.len() {
-                if selected.is_none_or(|sets| {
-                    sets[source * set_length + rule / 64] >> (rule % 64) & 1 != 0
-                }) {
-                    let transition = Transition {
-                        source: source as u32,
-                        rule: rule as u32,
-                    };
-                    expansion.record_firing(transition, |successor| {
-                        self.model.fire_rule(rule, state, successor, covers)
-                    });
-                }
-            }
-        }
+        let selection = selected.map_or(Selection::All, Selection::RuleSets);
+        self.expand_selection(states, selection, expansion, covers);
+    }
+
+    fn get_rule_tags(&self) -> Option<&[u32]> {
+        Some(&self.model.get_skip_matrix().tags[..]).filter(|tags| tags.iter().any(|&tag| tag != 0))
+    }
+
+    fn expand_tagged_states(
+        &mut self,
+        states: &[u64],
+        tags: &[u32],
+        expansion: &mut Expansion,
+        covers: &mut [u8],
+    ) {
+        self.expand_selection(states, Selection::Tags(tags), expansion, covers);
     }
 
     fn check_state(&mut self, state: &[u64], covers: &mut [u8]) -> Result<bool, FailureId> {
-        self.model
-            .get_filters()
-            .check_state(Part::Core, state, covers)
+        self.model.get_filters().check_state(state, covers)
     }
 
     fn evaluate_property(
@@ -57,5 +126,51 @@ impl Expander for NativeExpander {
         state: &[u64],
     ) -> Result<bool, FailureId> {
         self.model.evaluate_property(kind, index, state)
+    }
+}
+
+struct BitMatrix {
+    rows: [u64; 64],
+    used_columns: u64,
+}
+
+impl BitMatrix {
+    const EMPTY: Self = Self {
+        rows: [0; 64],
+        used_columns: 0,
+    };
+
+    #[inline]
+    fn set_row(&mut self, row: usize, bits: u64) {
+        self.rows[row] = bits;
+        self.used_columns |= bits;
+    }
+
+    /// Transposes the matrix, and lists the columns that are not 0 with their indexes.
+    #[inline]
+    fn list_columns(&mut self) -> impl Iterator<Item = (usize, u64)> {
+        if self.used_columns != 0 {
+            self.swap_blocks::<32>();
+            self.swap_blocks::<16>();
+            self.swap_blocks::<8>();
+            self.swap_blocks::<4>();
+            self.swap_blocks::<2>();
+            self.swap_blocks::<1>();
+        }
+        iterate_bits(self.used_columns).map(|column| (column, self.rows[column]))
+    }
+
+    /// Swaps the off-diagonal blocks of `SIZE` bits square in each block of twice that size.
+    #[inline(always)]
+    fn swap_blocks<const SIZE: usize>(&mut self) {
+        let mask = u64::MAX / ((1 << SIZE) + 1);
+        for block in self.rows.chunks_exact_mut(2 * SIZE) {
+            let (upper_rows, lower_rows) = block.split_at_mut(SIZE);
+            for (upper, lower) in upper_rows.iter_mut().zip(lower_rows) {
+                let difference = (*upper >> SIZE ^ *lower) & mask;
+                *upper ^= difference << SIZE;
+                *lower ^= difference;
+            }
+        }
     }
 }

@@ -6,6 +6,7 @@
 
 mod backend;
 mod definedness;
+mod edge_lean;
 mod emit;
 mod expander;
 mod filter;

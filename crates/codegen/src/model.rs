@@ -5,7 +5,8 @@ use std::sync::{Arc, OnceLock};
 use fleetcheck_model::analysis::{Analysis, Footprint};
 use fleetcheck_model::ir::{Command, Effects, Expr, Program};
 use fleetcheck_model::{
-    CompileError, Description, Expander, FailureId, Filters, Model, Outcome, PropertyKind,
+    CompileError, Description, Expander, Expansion, FailureId, Filters, Model, Outcome,
+    PropertyKind, Transition,
 };
 use indexmap::IndexMap;
 use rustc_hash::FxBuildHasher;
@@ -13,9 +14,10 @@ use smallvec::SmallVec;
 
 use crate::backend::create_thread_pool;
 use crate::definedness;
+use crate::edge_lean::SkipMatrix;
 use crate::emit::Status;
 use crate::expander::NativeExpander;
-use crate::filter::{Predicates, SplitFilters};
+use crate::filter::{FusedFilters, Predicates, SplitFilters};
 use crate::native::{Compiler, NativeCommand, NativeCondition};
 
 /// Optimizes `program` and compiles it on up to `thread_count` threads.
@@ -34,10 +36,11 @@ pub struct CompiledModel {
     description: Description,
     compiler: Compiler,
     thread_count: usize,
-    /// Compiled on first use, with an empty leaf.
-    filters: OnceLock<Box<dyn Filters>>,
-    start_states: Vec<Transition>,
-    rules: Vec<Transition>,
+    filters: FusedFilters,
+    /// Computed on first use.
+    skip_matrix: OnceLock<SkipMatrix>,
+    start_states: Vec<Action>,
+    rules: Vec<Action>,
     assumptions: Vec<NativeCondition>,
     liveness: Vec<NativeCondition>,
     terminals: Vec<NativeCondition>,
@@ -47,7 +50,7 @@ pub struct CompiledModel {
 }
 
 /// A rule or a start state.
-struct Transition {
+struct Action {
     command: NativeCommand,
     /// Indexes of the global assumptions that the command can falsify.
     assumptions: Box<[usize]>,
@@ -55,13 +58,39 @@ struct Transition {
     is_plain: bool,
 }
 
-impl Transition {
+impl Action {
     fn new(command: NativeCommand, footprint: &Footprint, assumptions: Vec<usize>) -> Self {
         Self {
             command,
             is_plain: assumptions.is_empty() && !footprint.effects.contains(Effects::COVER),
             assumptions: assumptions.into(),
         }
+    }
+
+    /// Records the successors and returns true, unless a firing fails or `is_valid` rejects the covers.
+    #[inline(always)]
+    fn fire_optimistically<'a>(
+        &self,
+        firings: impl ExactSizeIterator<Item = (Transition, &'a [u64])>,
+        expansion: &mut Expansion,
+        covers: &mut [u8],
+        is_valid: impl FnOnce(&[u8]) -> bool,
+    ) -> bool {
+        let (transitions, successors) = expansion.reserve_successors(firings.len());
+        let mut count = 0;
+        for (transition, state) in firings {
+            transitions[count] = transition;
+            match self
+                .command
+                .run_command(state, &mut successors[count * state.len()..], covers)
+            {
+                Status::Failed(_) => return false,
+                status => count += usize::from(status == Status::True),
+            }
+        }
+        let is_valid = is_valid(covers);
+        expansion.commit_successors(if is_valid { count } else { 0 });
+        is_valid
     }
 }
 
@@ -78,7 +107,7 @@ impl CompiledModel {
         let description = analysis.describe_program();
         let start_states =
             (start_states.into_iter().zip(&program.start_states)).map(|(command, source)| {
-                Transition::new(
+                Action::new(
                     command,
                     &analysis.get_command_footprint(source),
                     (0..program.assumptions.len()).collect(),
@@ -90,7 +119,7 @@ impl CompiledModel {
             .zip(&program.rules)
             .map(|(command, source)| {
                 let footprint = analysis.get_command_footprint(source);
-                Transition::new(
+                Action::new(
                     command,
                     &footprint,
                     analysis.list_affected_assumptions(&footprint.write_mask),
@@ -101,12 +130,14 @@ impl CompiledModel {
         let liveness = compiler.compile_conditions(&analysis, &program.liveness)?;
         let terminals = compiler.compile_conditions(&analysis, &program.terminals)?;
         let predicates = compiler.compile_conditions(&analysis, &program.predicates)?;
+        let filters = FusedFilters::compile(&compiler, &analysis, &program)?;
         Ok(Self {
             program,
             description,
             compiler,
             thread_count,
-            filters: OnceLock::new(),
+            filters,
+            skip_matrix: OnceLock::new(),
             start_states,
             rules,
             assumptions,
@@ -129,24 +160,24 @@ impl CompiledModel {
     }
 
     #[inline]
-    fn run_transition(
+    fn run_action(
         &self,
-        transition: &Transition,
+        action: &Action,
         state: &[u64],
         successor: &mut [u64],
         covers: &mut [u8],
     ) -> Outcome {
-        if transition.is_plain {
-            return convert_status(transition.command.run_command(state, successor, covers));
+        if action.is_plain {
+            return convert_status(action.command.run_command(state, successor, covers));
         }
-        self.run_with_assumptions(transition, state, successor, covers)
+        self.run_with_assumptions(action, state, successor, covers)
     }
 
     /// Cover hits count only if the command fires and no assumption discards its successor.
     #[inline(never)]
     fn run_with_assumptions(
         &self,
-        transition: &Transition,
+        action: &Action,
         state: &[u64],
         successor: &mut [u64],
         covers: &mut [u8],
@@ -155,11 +186,11 @@ impl CompiledModel {
         if let Some((cover, _)) = self.program.witness {
             hits[cover] = 0;
         }
-        let outcome = convert_status(transition.command.run_command(state, successor, &mut hits));
+        let outcome = convert_status(action.command.run_command(state, successor, &mut hits));
         if outcome != Outcome::Fired {
             return outcome;
         }
-        for index in &transition.assumptions {
+        for index in &action.assumptions {
             match self.assumptions[*index]
                 .evaluate_condition(successor)
                 .into_truth()
@@ -178,11 +209,62 @@ impl CompiledModel {
         Outcome::Fired
     }
 
-    pub(crate) fn get_filters(&self) -> &dyn Filters {
-        &**self.filters.get_or_init(|| {
-            (self.create_filters(&vec![0; self.description.word_count]))
-                .expect("the filters compile")
-        })
+    /// Fires `rule` in the states with the indexes `sources`.
+    #[inline]
+    pub(crate) fn fire_rule_in_batch(
+        &self,
+        rule: usize,
+        states: &[u64],
+        sources: impl ExactSizeIterator<Item = usize> + Clone,
+        expansion: &mut Expansion,
+        covers: &mut [u8],
+    ) {
+        let (action, word_count) = (&self.rules[rule], self.description.word_count);
+        let firings = sources.map(|source| {
+            let transition = Transition {
+                source: source as u32,
+                rule: rule as u32,
+            };
+            (transition, &states[source * word_count..][..word_count])
+        });
+        let is_done = if action.is_plain {
+            action.fire_optimistically(firings.clone(), expansion, covers, |_| true)
+        } else {
+            let mut hits = SmallVec::<[u8; 64]>::from_slice(covers);
+            if let Some((cover, _)) = self.program.witness {
+                hits[cover] = 0;
+            }
+            let is_unchanged = |hits: &[u8]| {
+                hits == covers
+                    && self
+                        .program
+                        .witness
+                        .is_none_or(|(cover, _)| hits[cover] == 0)
+            };
+            action.assumptions.is_empty()
+                && action.fire_optimistically(firings.clone(), expansion, &mut hits, is_unchanged)
+        };
+        if !is_done {
+            for (transition, state) in firings {
+                expansion.record_firing(transition, |successor| {
+                    self.run_action(action, state, successor, covers)
+                });
+            }
+        }
+    }
+
+    #[inline]
+    pub(crate) fn get_filters(&self) -> &FusedFilters {
+        &self.filters
+    }
+
+    #[inline]
+    pub(crate) fn get_skip_matrix(&self) -> &SkipMatrix {
+        let Description {
+            rules, word_count, ..
+        } = &self.description;
+        (self.skip_matrix)
+            .get_or_init(|| SkipMatrix::new(rules, &self.filters.is_exact, *word_count))
     }
 
     fn get_invariants(&self) -> &[NativeCondition] {
@@ -224,7 +306,7 @@ impl Model for CompiledModel {
     }
 
     fn run_start_state(&self, index: usize, state: &mut [u64], covers: &mut [u8]) -> Outcome {
-        self.run_transition(
+        self.run_action(
             &self.start_states[index],
             &vec![0; self.description.word_count],
             state,
@@ -239,7 +321,7 @@ impl Model for CompiledModel {
         successor: &mut [u64],
         covers: &mut [u8],
     ) -> Outcome {
-        self.run_transition(&self.rules[rule], state, successor, covers)
+        self.run_action(&self.rules[rule], state, successor, covers)
     }
 
     fn create_expander(self: Arc<Self>) -> Box<dyn Expander> {

@@ -45,7 +45,7 @@ pub fn merge_masks(target: &mut [u64], source: &[u64]) {
 }
 
 /// Returns whether two masks have a bit in common.
-fn intersect_masks(left: &[u64], right: &[u64]) -> bool {
+pub fn intersect_masks(left: &[u64], right: &[u64]) -> bool {
     left.iter()
         .zip(right)
         .any(|(left, right)| left & right != 0)

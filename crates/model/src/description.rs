@@ -68,6 +68,16 @@ pub fn create_low_mask(width: u32) -> u64 {
     u64::MAX >> (64 - width)
 }
 
+/// Iterates over the indexes of the set bits of `word`, in ascending order.
+#[inline]
+pub fn iterate_bits(mut word: u64) -> impl ExactSizeIterator<Item = usize> + Clone {
+    (0..word.count_ones()).map(move |_| {
+        let index = word.trailing_zeros() as usize;
+        word &= word - 1;
+        index
+    })
+}
+
 impl Field {
     /// Returns the bits that the field occupies in its word.
     #[inline]

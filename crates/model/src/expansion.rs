@@ -18,6 +18,8 @@ pub struct Expansion {
     /// The firings with the outcome [`Outcome::Pruned`].
     pub pruned: Vec<Transition>,
     pub failures: Vec<(Transition, FailureId)>,
+    /// Rules, each with a number of firings that edge-lean reduction skipped. A rule may recur.
+    pub skipped_counts: Vec<(usize, u32)>,
     word_count: usize,
     successor_count: usize,
     /// Both buffers keep their length, so that reuse initializes nothing.
@@ -30,6 +32,7 @@ impl Expansion {
     pub fn reset(&mut self, word_count: usize) {
         self.pruned.clear();
         self.failures.clear();
+        self.skipped_counts.clear();
         self.word_count = word_count;
         self.successor_count = 0;
     }

@@ -106,6 +106,24 @@ pub trait Expander: Send {
         covers: &mut [u8],
     );
 
+    /// Returns the edge-lean tag of each rule, or `None` if no tag skips a firing.
+    fn get_rule_tags(&self) -> Option<&[u32]> {
+        None
+    }
+
+    /// Like `expand_states` in a breadth-first search, but only counts some firings whose
+    /// successors the search finds in the same level by other firings. `tags` has, per state, 0 or
+    /// the tag of any rule that leads to it from the previous level.
+    fn expand_tagged_states(
+        &mut self,
+        states: &[u64],
+        _tags: &[u32],
+        expansion: &mut Expansion,
+        covers: &mut [u8],
+    ) {
+        self.expand_states(states, None, expansion, covers);
+    }
+
     /// Evaluates the invariants and cover declarations. Returns `Ok(false)` if an invariant is
     /// false or fails, and `Err` if all hold but a cover declaration fails.
     fn check_state(&mut self, state: &[u64], covers: &mut [u8]) -> Result<bool, FailureId>;

@@ -1,10 +1,12 @@
 //! Guards and properties, fused by the part of the state that they read.
 
 mod check;
+mod fused;
 mod plan;
 mod table;
 
 pub use check::Check;
+pub use fused::FusedFilters;
 pub use plan::{Column, Plan, RuleWord, Test, get_word_mask};
 pub use table::Table;
 

@@ -1,12 +1,13 @@
 //! Checks compiled code against the interpreter, and the declared read and write sets.
 
-mod filters;
+mod expander;
 
 use std::collections::{BTreeSet, HashMap};
+use std::sync::Arc;
 
 use fleetcheck_codegen::compile_program;
 use fleetcheck_model::ir::{Kind, Program};
-use fleetcheck_model::{Description, Filters, Model, Outcome, PropertyKind};
+use fleetcheck_model::{Description, Expander, Model, Outcome, PropertyKind};
 use fleetcheck_murphi::interpreter::{Effect, Firing, Interpreter, Slot, State};
 use fleetcheck_murphi::{LowerOptions, lower_model};
 
@@ -26,7 +27,7 @@ fn count_control_flow(program: &Program, statistics: &Statistics) {
     }
 }
 
-/// Compares up to `sample_size` states of `graph`. `seed` selects them and the leaf mask.
+/// Compares up to `sample_size` states of `graph`. `seed` selects them and their rules.
 pub fn compare_with_interpreter(
     graph: &StateGraph,
     sample_size: usize,
@@ -35,32 +36,29 @@ pub fn compare_with_interpreter(
 ) {
     let program = lower_model(graph.interpreter.model, &LowerOptions::default()).unwrap();
     count_control_flow(&program, statistics);
-    let compiled = compile_program(program, 1).unwrap();
-    let description = compiled.get_description();
+    let compiled = Arc::new(compile_program(program, 1).unwrap());
     let mut random = fastrand::Rng::with_seed(seed);
-    let mut leaf_mask = vec![0; description.word_count];
-    let leaf_share = random.f64();
-    for field in description
-        .fields
-        .iter()
-        .filter(|_| random.f64() < leaf_share)
-    {
-        leaf_mask[field.word] |= field.get_mask();
-    }
     let states = random.choose_multiple(&graph.states, sample_size.min(graph.states.len()));
-    Comparison::new(&graph.interpreter, &compiled, leaf_mask, statistics).compare_states(states);
+    let mut comparison = Comparison {
+        interpreter: &graph.interpreter,
+        compiled: &*compiled,
+        description: compiled.get_description(),
+        expander: compiled.clone().create_expander(),
+        firings: HashMap::new(),
+        statistics,
+    };
+    comparison.compare_states(states.iter().copied());
+    let packed = Vec::from_iter(states.iter().flat_map(|state| comparison.pack_state(state)));
+    comparison.compare_expansions(&packed, &mut random);
 }
 
 struct Comparison<'a> {
     interpreter: &'a Interpreter<'a>,
     compiled: &'a dyn Model,
     description: &'a Description,
-    filters: Box<dyn Filters>,
-    leaf_mask: Vec<u64>,
+    expander: Box<dyn Expander>,
     /// The first state and successor that were seen, by rule and by the value of its read set.
     firings: HashMap<(usize, Words), (Words, Outcome, Words)>,
-    /// The same for the results of `check_state(Part::Mixed, ..)`.
-    mixed_checks: HashMap<Words, (Result<bool, u32>, Vec<u8>)>,
     statistics: &'a Statistics,
 }
 
@@ -78,26 +76,8 @@ fn list_hits(covers: &[u8]) -> BTreeSet<usize> {
         .collect()
 }
 
-impl<'a> Comparison<'a> {
-    fn new(
-        interpreter: &'a Interpreter,
-        compiled: &'a dyn Model,
-        leaf_mask: Words,
-        statistics: &'a Statistics,
-    ) -> Self {
-        Self {
-            interpreter,
-            compiled,
-            description: compiled.get_description(),
-            filters: compiled.create_filters(&leaf_mask).unwrap(),
-            leaf_mask,
-            firings: HashMap::new(),
-            mixed_checks: HashMap::new(),
-            statistics,
-        }
-    }
-
-    fn compare_states<'s>(mut self, states: impl IntoIterator<Item = &'s State>) {
+impl Comparison<'_> {
+    fn compare_states<'s>(&mut self, states: impl IntoIterator<Item = &'s State>) {
         self.compare_description();
         self.compare_start_states();
         for state in states {
@@ -177,7 +157,6 @@ impl<'a> Comparison<'a> {
 
     fn compare_rules(&mut self, state: &[Slot]) {
         let packed = self.pack_state(state);
-        let candidates = self.list_candidate_rules(&packed);
         let mut outcome_counts = [0; 4];
         for (index, rule) in self.interpreter.rules.iter().enumerate() {
             let context = (&self.description.rules[index].instance, state);
@@ -185,11 +164,6 @@ impl<'a> Comparison<'a> {
                 &self.interpreter.fire_rule(rule, state),
                 &context,
                 |successor, covers| self.compiled.fire_rule(index, &packed, successor, covers),
-            );
-            let is_candidate = candidates[index / 64] >> (index % 64) & 1 == 1;
-            assert!(
-                is_candidate || outcome == Outcome::Disabled,
-                "the filters drop {context:?}"
             );
             self.check_footprint(index, &packed, outcome, successor);
             outcome_counts[match outcome {

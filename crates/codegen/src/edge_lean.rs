@@ -1,0 +1,58 @@
+//! The firings that edge-lean reduction skips.
+//!
+//! In a state that rule `last` led to from the previous level, a lesser rule that is independent of
+//! `last` is skipped. Its successor is reached by firing the two in the other order, which ends
+//! with a greater rule; so the greatest rule that leads to a new state is never skipped.
+
+use fleetcheck_model::Rule;
+use fleetcheck_model::analysis::intersect_masks;
+
+/// Bounds tags times rules times state width, which is the cost of the matrix. Beyond it only the
+/// greatest rules get a tag, which loses reduction, never states.
+const MAX_MATRIX_COST: usize = 1 << 22;
+
+pub struct SkipMatrix {
+    /// Per rule, the index of its row. Row 0 is empty.
+    pub tags: Vec<u32>,
+    set_length: usize,
+    /// Rule sets.
+    rows: Vec<u64>,
+}
+
+impl SkipMatrix {
+    /// Only the rules with `is_exact` are skipped, since they can be counted without firing them.
+    pub fn new(rules: &[Rule], is_exact: &[bool], word_count: usize) -> Self {
+        let set_length = rules.len().div_ceil(64);
+        let max_tag = MAX_MATRIX_COST / (rules.len() * word_count).max(1);
+        let (mut tags, mut rows) = (vec![0; rules.len()], vec![0; set_length]);
+        for last in rules.len().saturating_sub(max_tag)..rules.len() {
+            let mut row = vec![0u64; set_length];
+            for rule in (0..last)
+                .filter(|&rule| is_exact[rule] && are_independent(&rules[rule], &rules[last]))
+            {
+                row[rule / 64] |= 1 << (rule % 64);
+            }
+            if row.iter().any(|&word| word != 0) {
+                tags[last] = (rows.len() / set_length) as u32;
+                rows.extend(row);
+            }
+        }
+        Self {
+            tags,
+            set_length,
+            rows,
+        }
+    }
+
+    /// Returns word `word` of the set of rules that are skipped under `tag`.
+    #[inline]
+    pub fn get_skipped_rules(&self, tag: u32, word: usize) -> u64 {
+        self.rows[tag as usize * self.set_length + word]
+    }
+}
+
+fn are_independent(left: &Rule, right: &Rule) -> bool {
+    !(intersect_masks(&left.write_mask, &right.write_mask)
+        || intersect_masks(&left.write_mask, &right.read_mask)
+        || intersect_masks(&left.read_mask, &right.write_mask))
+}

@@ -1,0 +1,105 @@
+//! The guards of all rules, and all invariants and cover declarations, as few routines.
+
+use fleetcheck_model::analysis::Analysis;
+use fleetcheck_model::ir::{Command, Effects, Program};
+use fleetcheck_model::{CompileError, FailureId};
+use indexmap::IndexSet;
+use rayon::prelude::*;
+use rustc_hash::FxBuildHasher;
+
+use super::plan::{self, Guard};
+use super::{MAX_CONJUNCT_SIZE, SetFilter, check};
+use crate::emit::Status;
+use crate::native::{Compiler, NativeCheck};
+
+pub struct FusedFilters {
+    guards: SetFilter,
+    checks: Vec<NativeCheck>,
+    /// Per rule, whether it is never disabled where the filter finds it possible.
+    pub is_exact: Vec<bool>,
+}
+
+impl FusedFilters {
+    pub fn compile(
+        compiler: &Compiler,
+        analysis: &Analysis,
+        program: &Program,
+    ) -> Result<Self, CompileError> {
+        let selections = program
+            .rules
+            .par_iter()
+            .map(|rule| select_conjuncts(analysis, rule));
+        let (guards, is_exact): (Vec<_>, _) = selections.unzip();
+        let clauses = program
+            .invariants
+            .iter()
+            .flat_map(|invariant| analysis.list_clauses(&invariant.value));
+        let clauses = IndexSet::<_, FxBuildHasher>::from_iter(clauses)
+            .into_iter()
+            .collect();
+        let covers = program
+            .cover_conditions
+            .iter()
+            .map(|(index, cover)| (*index, &cover.value));
+        let checks = check::create_checks(program.layout.get_fields(), clauses, covers.collect());
+        let (guards, checks) = rayon::join(
+            || SetFilter::compile(compiler, program, &guards),
+            || compiler.compile_checks(analysis, checks),
+        );
+        Ok(Self {
+            guards: guards?,
+            checks: checks?,
+            is_exact,
+        })
+    }
+
+    /// Overwrites two rule sets. A rule outside both is disabled and hits no cover; `failing` holds
+    /// those whose guard may fail.
+    #[inline]
+    pub fn filter_rules(&self, state: &[u64], possible: &mut [u64], failing: &mut [u64]) {
+        self.guards.run_filter(state, possible, failing);
+    }
+
+    #[inline]
+    pub fn check_state(&self, state: &[u64], covers: &mut [u8]) -> Result<bool, FailureId> {
+        let mut statuses = self
+            .checks
+            .iter()
+            .map(|check| check.run_check(state, covers));
+        statuses
+            .find(|status| *status != Status::True)
+            .map_or(Ok(true), Status::into_truth)
+    }
+}
+
+/// Returns what the filter evaluates of the guard of `rule`, and whether that decides the rule.
+///
+/// A false conjunct disables the rule only if all before it complete without an effect. So the
+/// selection ends at the first conjunct with an effect, and at the first one that may fail without
+/// the filter noticing.
+fn select_conjuncts(analysis: &Analysis, rule: &Command) -> (Guard, bool) {
+    let mut conjuncts = Vec::new();
+    for (index, conjunct) in rule.guard.get_conjuncts().iter().enumerate() {
+        let footprint = analysis.get_footprint(conjunct);
+        // A loop may run up to its limit where an earlier conjunct is false.
+        let is_cheap = conjunct.get_size() <= MAX_CONJUNCT_SIZE
+            && (index == 0 || !footprint.effects.contains(Effects::REPEAT));
+        if footprint.is_pure() && is_cheap {
+            conjuncts.push(conjunct.clone());
+        } else if !footprint.is_pure() || plan::can_fail(conjunct) {
+            break;
+        }
+    }
+    let is_exact = conjuncts.len() == rule.guard.get_conjuncts().len()
+        && !analysis
+            .get_footprint(&rule.body)
+            .effects
+            .contains(Effects::ABANDON);
+    (
+        Guard {
+            conjuncts,
+            is_overriding: true,
+        },
+        is_exact,
+    )
+}

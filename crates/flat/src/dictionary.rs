@@ -1,0 +1,316 @@
+//! Interns runs of bits for all threads of a process.
+//!
+//! Lookups take no lock. An entry never changes, so a thread that still reads a table from before
+//! a resize gets right ids, and misses only the newest entries, which it then finds under the lock.
+
+use std::hint::select_unpredictable;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
+use std::sync::atomic::{AtomicU32, AtomicU64, AtomicUsize};
+
+use arc_swap::ArcSwap;
+use bytemuck::zeroed_slice_box;
+use parking_lot::Mutex;
+
+use crate::hash::{add_linear_hashes, compute_linear_hash, scramble_linear_hash};
+use crate::prefetch::prefetch_element;
+use crate::specialize_constant;
+
+/// Up to this capacity, a table has 8 slots per entry instead of 2, which avoids most collisions.
+const MAX_SPARSE_CAPACITY: usize = 1 << 14;
+const INITIAL_CAPACITY: usize = 16;
+
+pub struct Dictionary {
+    /// A value is the bits under `masks` of the words of a state from `first_word`.
+    first_word: usize,
+    masks: Box<[u64]>,
+    word_keys: Box<[u64]>,
+    table: ArcSwap<Table>,
+    entry_count: AtomicUsize,
+    insertion_lock: Mutex<()>,
+}
+
+/// A hash table with linear probing.
+struct Table {
+    /// 0 if empty. Otherwise the id under `id_mask`, and hash bits above it.
+    slots: Box<[AtomicU32]>,
+    /// By id. Id 0 is unused.
+    values: Box<[AtomicU64]>,
+    linear_hashes: Box<[AtomicU64]>,
+    /// The capacity minus 1.
+    id_mask: u32,
+    slot_shift: u32,
+}
+
+#[derive(Default)]
+pub struct DictionaryScratch {
+    hashes: Vec<u64>,
+    /// The result of `intern_values`.
+    pub(crate) ids: Vec<u32>,
+    missed_rows: Vec<u32>,
+}
+
+/// The words of a value.
+trait Value: ExactSizeIterator<Item = u64> + Clone {}
+impl<T: ExactSizeIterator<Item = u64> + Clone> Value for T {}
+
+#[inline(always)]
+fn are_equal(stored: &[AtomicU64], value: impl Value) -> bool {
+    let pairs = stored.iter().zip(value);
+    pairs.fold(0, |difference, (stored, word)| {
+        difference | stored.load(Relaxed) ^ word
+    }) == 0
+}
+
+impl Table {
+    fn new(capacity: usize, length: usize) -> Self {
+        let slot_count = capacity
+            * if capacity <= MAX_SPARSE_CAPACITY {
+                8
+            } else {
+                2
+            };
+        Self {
+            slots: zeroed_slice_box(slot_count),
+            values: zeroed_slice_box(capacity * length),
+            linear_hashes: zeroed_slice_box(capacity),
+            id_mask: u32::try_from(capacity - 1).expect("a dictionary has at most 2^32 entries"),
+            slot_shift: 64 - slot_count.ilog2(),
+        }
+    }
+
+    #[inline(always)]
+    fn get_value(&self, id: usize, length: usize) -> &[AtomicU64] {
+        &self.values[id * length..][..length]
+    }
+
+    /// Returns the id of `value`, or else the index of the empty slot for it.
+    #[inline(always)]
+    fn find_value(&self, hash: u64, value: impl Value) -> Result<u32, usize> {
+        let mut index = (hash >> self.slot_shift) as usize;
+        loop {
+            let slot = self.slots[index].load(Acquire);
+            let id = slot & self.id_mask;
+            if slot == 0 {
+                return Err(index);
+            } else if (slot ^ hash as u32) <= self.id_mask
+                && are_equal(self.get_value(id as usize, value.len()), value.clone())
+            {
+                return Ok(id);
+            }
+            index = (index + 1) & (self.slots.len() - 1);
+        }
+    }
+
+    /// Returns the id of `value`, which is `next_id` if it is new. Only one thread may insert.
+    fn insert_value(&self, linear_hash: u64, value: impl Value, next_id: u32) -> u32 {
+        let hash = scramble_linear_hash(linear_hash);
+        self.find_value(hash, value.clone())
+            .unwrap_or_else(|index| {
+                for (stored, word) in self
+                    .get_value(next_id as usize, value.len())
+                    .iter()
+                    .zip(value)
+                {
+                    stored.store(word, Relaxed);
+                }
+                self.linear_hashes[next_id as usize].store(linear_hash, Relaxed);
+                self.slots[index].store(hash as u32 & !self.id_mask | next_id, Release);
+                next_id
+            })
+    }
+}
+
+impl Dictionary {
+    pub fn new(first_word: usize, masks: Vec<u64>, word_keys: &[u64]) -> Self {
+        Self {
+            word_keys: word_keys[first_word..][..masks.len()].into(),
+            first_word,
+            table: ArcSwap::from_pointee(Table::new(INITIAL_CAPACITY, masks.len())),
+            masks: masks.into(),
+            entry_count: AtomicUsize::new(0),
+            insertion_lock: Mutex::new(()),
+        }
+    }
+
+    /// Ids lie in `1..=get_entry_count()`.
+    pub fn get_entry_count(&self) -> usize {
+        self.entry_count.load(Relaxed)
+    }
+
+    pub fn get_used_bytes(&self) -> usize {
+        size_of_val(&*self.table.load().slots)
+            + (8 + size_of_val(&*self.masks)) * self.get_entry_count()
+    }
+
+    /// `LENGTH` is the number of masks, or 0 if it is not known at compile time.
+    #[inline(always)]
+    fn get_masks<const LENGTH: usize>(&self) -> &[u64] {
+        if LENGTH == 0 {
+            &self.masks
+        } else {
+            &self.masks[..LENGTH]
+        }
+    }
+
+    #[inline(always)]
+    fn get_value<const LENGTH: usize>(&self, state: &[u64]) -> impl Value {
+        let masks = self.get_masks::<LENGTH>();
+        let words = &state[self.first_word..][..masks.len()];
+        (0..masks.len()).map(|index| words[index] & masks[index])
+    }
+
+    #[inline(always)]
+    fn hash_value<const LENGTH: usize>(&self, state: &[u64]) -> u64 {
+        let keys = &self.word_keys[..self.get_masks::<LENGTH>().len()];
+        compute_linear_hash(self.get_value::<LENGTH>(state).zip(keys.iter().copied()))
+    }
+
+    /// Adds the linear hash of the value of each id to `totals`.
+    pub fn add_hashes(&self, ids: impl Iterator<Item = u64>, totals: &mut [u64]) {
+        let linear_hashes = &self.table.load().linear_hashes[..];
+        for (id, total) in ids.zip(totals) {
+            *total = add_linear_hashes(*total, linear_hashes[id as usize].load(Relaxed));
+        }
+    }
+
+    /// Sets `scratch.ids` to the id of the value in each of the concatenated `states`, and adds
+    /// its linear hash to `totals`.
+    pub fn intern_values(
+        &self,
+        states: &[u64],
+        word_count: usize,
+        totals: &mut [u64],
+        scratch: &mut DictionaryScratch,
+    ) {
+        specialize_constant!(self.masks.len(), LENGTH in 1 | 2 | 3 | 4 | 5 | 6 | 7 | 8 => {
+            self.find_values::<LENGTH>(states, word_count, totals, scratch)
+        });
+        if !scratch.missed_rows.is_empty() {
+            self.insert_missed_values(states, word_count, scratch);
+        }
+    }
+
+    /// The first three passes have no data-dependent branch, and each prefetches for the next.
+    #[inline(never)]
+    fn find_values<const LENGTH: usize>(
+        &self,
+        states: &[u64],
+        word_count: usize,
+        totals: &mut [u64],
+        scratch: &mut DictionaryScratch,
+    ) {
+        let (table, length) = (self.table.load(), self.get_masks::<LENGTH>().len());
+        let (slots, values) = (&*table.slots, &*table.values);
+        let (id_mask, slot_shift) = (table.id_mask, table.slot_shift);
+        let DictionaryScratch {
+            hashes,
+            ids,
+            missed_rows,
+        } = scratch;
+        let row_count = totals.len();
+        hashes.resize(row_count, 0);
+        ids.resize(row_count, 0);
+        missed_rows.resize(row_count, 0);
+        for ((hash, total), state) in hashes
+            .iter_mut()
+            .zip(totals)
+            .zip(states.chunks_exact(word_count))
+        {
+            let linear_hash = self.hash_value::<LENGTH>(state);
+            (*hash, *total) = (
+                scramble_linear_hash(linear_hash),
+                add_linear_hashes(*total, linear_hash),
+            );
+            prefetch_element(slots, (*hash >> slot_shift) as usize);
+        }
+        for (id, &hash) in ids.iter_mut().zip(&*hashes) {
+            let index = (hash >> slot_shift) as usize;
+            let first = slots[index].load(Acquire);
+            let second = slots[(index + 1) & (slots.len() - 1)].load(Acquire);
+            *id = select_unpredictable((first ^ hash as u32) <= id_mask, first, second) & id_mask;
+            prefetch_element(values, *id as usize * length);
+            if length > 2 {
+                prefetch_element(values, (*id as usize + 1) * length - 1);
+            }
+        }
+        let (mut missed_count, missed) = (0, &mut missed_rows[..]);
+        for (row, (&id, state)) in ids.iter().zip(states.chunks_exact(word_count)).enumerate() {
+            missed[missed_count] = row as u32;
+            let is_equal = are_equal(
+                &values[id as usize * length..][..length],
+                self.get_value::<LENGTH>(state),
+            );
+            missed_count += usize::from((id == 0) | !is_equal);
+        }
+        missed_rows.truncate(missed_count);
+        missed_rows.retain(|&row| {
+            let row = row as usize;
+            let value = self.get_value::<LENGTH>(&states[row * word_count..]);
+            table
+                .find_value(hashes[row], value)
+                .map(|id| ids[row] = id)
+                .is_err()
+        });
+    }
+
+    fn insert_missed_values(
+        &self,
+        states: &[u64],
+        word_count: usize,
+        scratch: &mut DictionaryScratch,
+    ) {
+        let _lock = self.insertion_lock.lock();
+        let (mut table, mut entry_count) = (self.table.load(), self.get_entry_count() as u32);
+        for row in scratch.missed_rows.iter().map(|&row| row as usize) {
+            if entry_count == table.id_mask {
+                self.table.store(Arc::new(self.grow_table(&table)));
+                table = self.table.load();
+            }
+            let state = &states[row * word_count..];
+            scratch.ids[row] = table.insert_value(
+                self.hash_value::<0>(state),
+                self.get_value::<0>(state),
+                entry_count + 1,
+            );
+            entry_count = entry_count.max(scratch.ids[row]);
+        }
+        self.entry_count.store(entry_count as usize, Relaxed);
+    }
+
+    fn grow_table(&self, full: &Table) -> Table {
+        let length = self.masks.len();
+        let table = Table::new(2 * (full.id_mask as usize + 1), length);
+        for id in 1..=full.id_mask {
+            let value = full
+                .get_value(id as usize, length)
+                .iter()
+                .map(|word| word.load(Relaxed));
+            table.insert_value(full.linear_hashes[id as usize].load(Relaxed), value, id);
+        }
+        table
+    }
+
+    /// Writes the value of each id into its state.
+    pub fn resolve_ids(
+        &self,
+        ids: impl Iterator<Item = u64> + Clone,
+        states: &mut [u64],
+        word_count: usize,
+    ) {
+        let table = self.table.load();
+        specialize_constant!(self.masks.len(), LENGTH in 1 | 2 | 3 | 4 | 5 | 6 | 7 | 8 => {
+            let masks = self.get_masks::<LENGTH>();
+            for id in ids.clone() {
+                prefetch_element(&table.values, id as usize * masks.len());
+                prefetch_element(&table.values, (id as usize + 1) * masks.len() - 1);
+            }
+            for (id, state) in ids.zip(states.chunks_exact_mut(word_count)) {
+                let words = state[self.first_word..][..masks.len()].iter_mut().zip(masks);
+                for ((word, mask), stored) in words.zip(table.get_value(id as usize, masks.len())) {
+                    *word = *word & !mask | stored.load(Relaxed);
+                }
+            }
+        });
+    }
+}

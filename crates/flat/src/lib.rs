@@ -1,0 +1,81 @@
+//! Exact, compact storage for sets of whole states.
+//!
+//! A [`Codec`] turns a state into a *key* of a few columns: each is a run of bits of the state, or the id
+//! of a run of fields in a dictionary. A [`KeyTable`] is a set of keys, and [`pack_rows`] stores a list
+//! of them. Every operation works on a batch, so that its cache misses overlap.
+
+mod codec;
+mod dictionary;
+mod hash;
+mod packed_rows;
+mod partition;
+mod prefetch;
+mod sample;
+mod table;
+mod terms;
+
+pub use codec::Codec;
+pub use dictionary::DictionaryScratch;
+pub use packed_rows::{pack_rows, unpack_rows};
+pub use partition::propose_codec;
+pub use sample::StateSample;
+pub use table::{KeyTable, TableScratch};
+pub use terms::TermTables;
+
+/// Rows of `stride` words. A key or a state is the start of its row, and the rest is the caller's.
+#[derive(Clone, Copy)]
+pub struct Rows<Words> {
+    pub words: Words,
+    pub stride: usize,
+}
+
+impl<Words: AsRef<[u64]>> Rows<Words> {
+    #[inline]
+    pub fn new(words: Words, stride: usize) -> Self {
+        Self { words, stride }
+    }
+
+    #[inline]
+    pub fn get_row_count(&self) -> usize {
+        self.words.as_ref().len() / self.stride
+    }
+
+    #[inline]
+    pub fn iterate_column(&self, column: usize) -> impl Iterator<Item = u64> + Clone {
+        assert!(column < self.stride, "column {column} is outside a row");
+        self.words
+            .as_ref()
+            .chunks_exact(self.stride)
+            .map(move |row| row[column])
+    }
+}
+
+/// Returns the mask of the lowest `width` bits, for a `width` in `0..=64`.
+#[inline(always)]
+fn create_mask(width: u32) -> u64 {
+    !u64::MAX.unbounded_shl(width)
+}
+
+/// Returns the least width that holds `value`.
+#[inline(always)]
+fn get_width(value: u64) -> u32 {
+    u64::BITS - value.leading_zeros()
+}
+
+/// Evaluates `$body` with the constant `$name` equal to `$value` if that is one of `$fixed`, and
+/// otherwise to 0.
+macro_rules! specialize_constant {
+    ($value:expr, $name:ident in $($fixed:literal)|+ => $body:expr) => {
+        match $value {
+            $($fixed => {
+                const $name: usize = $fixed;
+                $body
+            })+
+            _ => {
+                const $name: usize = 0;
+                $body
+            }
+        }
+    };
+}
+use specialize_constant;

@@ -1,0 +1,197 @@
+//! Chooses, from a sample of the states, the runs of fields that a codec interns.
+
+use std::ops::Range;
+
+use rustc_hash::FxHashMap;
+
+use crate::codec::split_at_words;
+use crate::hash::hash_word;
+use crate::{Codec, StateSample, create_mask};
+
+/// Runs start and end at no more than this many bits, which bounds the time of a choice.
+const MAX_BOUNDARY_COUNT: usize = 16;
+
+// Costs are in bytes per state.
+/// A bit of a key is stored in the history and, at a load factor of 0.7, in the table.
+const KEY_BIT_COST: f64 = 2.4 / 8.0;
+/// The price of the time of one lookup per successor.
+const LOOKUP_COST: f64 = 1.5;
+/// The price of the time of moving one column.
+const COLUMN_COST: f64 = 0.5;
+/// The price of the time of a lookup in a dictionary that is much larger than `CACHE_BYTES`.
+const CACHE_MISS_COST: f64 = 3.0;
+const CACHE_BYTES: f64 = 4e6;
+/// Threads insert into a dictionary one at a time, so it may have at most this many entries per state.
+const MAX_ENTRY_RATIO: f64 = 0.25;
+/// Estimates fall short by up to about this factor where almost no value of the sample recurs.
+const MAX_SKEW_FACTOR: f64 = 8.0;
+/// The slots and the hash of a dictionary entry.
+const SLOT_BYTES: f64 = 20.0;
+/// A new codec re-encodes every table, so it must cost at most this share of the current one.
+const MAX_COST_RATIO: f64 = 0.85;
+
+/// Returns a codec that is markedly cheaper than `current` for states like `sample`, if there is
+/// one. Its dictionaries are expected to fit `max_bytes`.
+pub fn propose_codec(current: &Codec, sample: &StateSample, max_bytes: u64) -> Option<Codec> {
+    let estimator = Estimator::new(current, sample, max_bytes);
+    let boundaries = &estimator.boundaries;
+    // Per boundary, the cheapest way to encode the bits before it.
+    let mut best: Vec<(f64, Vec<Range<usize>>)> = vec![(0.0, Vec::new())];
+    for (index, &end) in boundaries.iter().enumerate().skip(1) {
+        let mut choice = (f64::INFINITY, Vec::new());
+        for ((cost, ranges), &start) in best.iter().zip(&boundaries[..index]) {
+            let raw_cost = cost + estimator.get_raw_cost(start..end);
+            let interned_cost = cost + estimator.estimate_interned_cost(start..end);
+            if raw_cost.min(interned_cost) < choice.0 {
+                choice = (raw_cost.min(interned_cost), ranges.clone());
+                choice
+                    .1
+                    .extend((interned_cost < raw_cost).then_some(start..end));
+            }
+        }
+        best.push(choice);
+    }
+    let (cost, ranges) = best.pop()?;
+    let changes = (current.list_dictionaries()).map(|(bits, _)| {
+        estimator.estimate_interned_cost(bits.clone()) - estimator.get_raw_cost(bits)
+    });
+    let current_cost =
+        estimator.get_raw_cost(0..64 * current.get_word_count()) + changes.sum::<f64>();
+    (cost < MAX_COST_RATIO * current_cost).then(|| current.derive_codec(&ranges))
+}
+
+struct Estimator<'a> {
+    codec: &'a Codec,
+    sample: &'a StateSample,
+    max_bytes: f64,
+    /// Ascending bit positions, from 0 to the end of the state.
+    boundaries: Vec<usize>,
+    /// Per boundary and per state of the sample, a sum of hashes of the bits before the boundary.
+    prefix_sums: Vec<Vec<u64>>,
+    /// The factor by which the sample underestimates the unseen entries of existing dictionaries.
+    correction: f64,
+}
+
+impl<'a> Estimator<'a> {
+    fn new(codec: &'a Codec, sample: &'a StateSample, max_bytes: u64) -> Self {
+        let boundaries = choose_boundaries(codec, sample);
+        let mut prefix_sums = vec![vec![0u64; sample.iterate_states().len()]];
+        for (index, pair) in boundaries.windows(2).enumerate() {
+            let mut sums = prefix_sums[index].clone();
+            for bits in split_at_words(pair[0]..pair[1]) {
+                let mask = create_mask(bits.len() as u32) << (bits.start % 64);
+                for (sum, state) in sums.iter_mut().zip(sample.iterate_states()) {
+                    *sum = sum.wrapping_add(hash_word(bits.start, state[bits.start / 64] & mask));
+                }
+            }
+            prefix_sums.push(sums);
+        }
+        let mut estimator = Self {
+            codec,
+            sample,
+            max_bytes: max_bytes as f64,
+            boundaries,
+            prefix_sums,
+            correction: 1.0,
+        };
+        if let Some((bits, entry_count)) = codec.list_dictionaries().max_by_key(|(_, count)| *count)
+        {
+            let [seen, unseen] = estimator.estimate_entry_counts(&bits);
+            estimator.correction = ((entry_count as f64 - seen) / unseen.max(seen)).max(1.0);
+        }
+        estimator
+    }
+
+    fn get_raw_cost(&self, bits: Range<usize>) -> f64 {
+        let get_cost =
+            |bits| COLUMN_COST + KEY_BIT_COST * f64::from(self.codec.get_raw_width(&bits));
+        split_at_words(bits).map(get_cost).sum()
+    }
+
+    fn estimate_interned_cost(&self, bits: Range<usize>) -> f64 {
+        let [seen, unseen] = self.estimate_entry_counts(&bits);
+        let (entry_count, state_count) = (
+            seen + unseen * self.correction,
+            self.sample.estimate_state_count(),
+        );
+        let bytes = entry_count * (SLOT_BYTES + 8.0 * split_at_words(bits.clone()).count() as f64);
+        let max_bytes =
+            self.max_bytes * bits.len() as f64 / (64 * self.codec.get_word_count()) as f64;
+        if bytes > max_bytes || entry_count > MAX_ENTRY_RATIO * state_count {
+            return f64::INFINITY;
+        }
+        let time_cost = LOOKUP_COST + COLUMN_COST + CACHE_MISS_COST * bytes / (bytes + CACHE_BYTES);
+        time_cost + KEY_BIT_COST * (1.0 + entry_count.log2()) + bytes / state_count
+    }
+
+    /// Returns the number of values of `bits` in the sample, and an estimate of the others. That is
+    /// the greater of Chao's and the guaranteed-error estimator, which each fall short on some
+    /// distributions.
+    fn estimate_entry_counts(&self, bits: &Range<usize>) -> [f64; 2] {
+        let [starts, ends] = [bits.start, bits.end]
+            .map(|bit| &self.prefix_sums[self.boundaries.partition_point(|&other| other < bit)]);
+        let mut frequencies =
+            FxHashMap::<u64, u32>::with_capacity_and_hasher(starts.len(), <_>::default());
+        for (start, end) in starts.iter().zip(ends) {
+            *frequencies.entry(end.wrapping_sub(*start)).or_default() += 1;
+        }
+        let [singles, doubles] = [1, 2].map(|count| {
+            frequencies
+                .values()
+                .filter(|&&other| other == count)
+                .count() as f64
+        });
+        let interval = self.sample.get_interval() as f64;
+        let unseen_ratio =
+            (singles / (2.0 * doubles + 1.0)).clamp(interval.sqrt() - 1.0, interval - 1.0);
+        let skew_factor = 1.0 + MAX_SKEW_FACTOR * singles / starts.len().max(1) as f64;
+        let unseen_ratio = (skew_factor * unseen_ratio).min(interval - 1.0);
+        [frequencies.len().max(1) as f64, singles * unseen_ratio]
+    }
+}
+
+/// Divides the fields that vary in `sample` into windows, and takes the outermost start of a
+/// variable, element or record in each. Adds the boundaries of `codec`.
+fn choose_boundaries(codec: &Codec, sample: &StateSample) -> Vec<usize> {
+    let varying_bits = sample.find_varying_bits();
+    let fields = codec.get_fields();
+    let varying_fields: Vec<_> = (0..fields.len())
+        .filter(|&index| fields[index].get_code(&varying_bits) != 0)
+        .collect();
+    let get_depth = |&index: &usize| {
+        let pairs = fields[index - 1]
+            .name
+            .bytes()
+            .zip(fields[index].name.bytes());
+        pairs
+            .take_while(|(left, right)| left == right)
+            .filter(|(byte, _)| b".[".contains(byte))
+            .count()
+    };
+    let window_length = varying_fields.len().div_ceil(MAX_BOUNDARY_COUNT).max(1);
+    let ends: Vec<_> = varying_fields
+        .chunks(window_length)
+        .map(|window| window[window.len() - 1] + 1)
+        .collect();
+    let inner = ends
+        .windows(2)
+        .filter_map(|pair| (pair[0]..pair[1]).min_by_key(get_depth));
+    let outer = varying_fields
+        .first()
+        .into_iter()
+        .chain(ends.last())
+        .copied();
+    let starts = inner.chain(outer).filter_map(|index| fields.get(index));
+    let mut boundaries: Vec<_> = starts
+        .map(|field| 64 * field.word + field.shift as usize)
+        .collect();
+    boundaries.extend(
+        codec
+            .list_dictionaries()
+            .flat_map(|(bits, _)| [bits.start, bits.end]),
+    );
+    boundaries.extend([0, 64 * codec.get_word_count()]);
+    boundaries.sort_unstable();
+    boundaries.dedup();
+    boundaries
+}

@@ -1,0 +1,240 @@
+//! A fixed array of buckets, each of which covers a range of hashes.
+//!
+//! A bucket is a header byte, one *tag* byte per slot, and the slots. The tag is the lowest byte of
+//! a hash. The slot holds as many further bytes as tell the hashes of the range apart, which is the
+//! *remainder*, and the tail. `REMAINDER` parameters must equal `Geometry::remainder_bytes`.
+
+use bytemuck::{cast_slice, cast_slice_mut, pod_read_unaligned};
+use wide::u8x16;
+
+use crate::create_mask;
+use crate::hash::Mixer;
+use crate::prefetch::prefetch_element;
+
+const LINE_BYTES: usize = 64;
+/// The tags fit one vector, and their count 4 bits.
+const MAX_SLOT_COUNT: usize = 15;
+/// In a header: a record of this range went to another array. The other bits count the used slots.
+const OVERFLOW_FLAG: u8 = 0x80;
+/// Lets a vector or a word be loaded from any bucket or slot.
+const PADDING_BYTES: usize = 16;
+
+#[derive(Clone, Copy)]
+pub struct RecordShape {
+    pub mixer: Mixer,
+    pub tail_bytes: usize,
+}
+
+impl RecordShape {
+    /// Returns the length of a record in words.
+    #[inline(always)]
+    pub fn get_length(self) -> usize {
+        1 + self.tail_bytes.div_ceil(8)
+    }
+}
+
+/// Methods take the bytes separately, so that loops keep the geometry in registers.
+#[derive(Clone, Copy)]
+pub struct Geometry {
+    pub shape: RecordShape,
+    /// The argument of `new`.
+    pub min_slot_count: usize,
+    pub bucket_count: usize,
+    pub slots_per_bucket: usize,
+    pub remainder_bytes: usize,
+    bucket_bytes: usize,
+}
+
+impl Geometry {
+    /// Creates a geometry with at least `slot_count` slots.
+    pub fn new(shape: RecordShape, slot_count: usize) -> Self {
+        let min_bucket_count = slot_count.div_ceil(MAX_SLOT_COUNT).max(1);
+        let range_width = shape.mixer.width.saturating_sub(min_bucket_count.ilog2());
+        let remainder_bytes = range_width.saturating_sub(8).div_ceil(8) as usize;
+        let entry_bytes = 1 + remainder_bytes + shape.tail_bytes;
+        // A bucket is one cache line where that wastes little and leaves it at least 9 slots.
+        let (slots_per_bucket, bucket_bytes) = match entry_bytes {
+            4..=7 => ((LINE_BYTES - 1) / entry_bytes, LINE_BYTES),
+            _ => (MAX_SLOT_COUNT, 1 + MAX_SLOT_COUNT * entry_bytes),
+        };
+        let bucket_count = slot_count.div_ceil(slots_per_bucket).max(1);
+        Self {
+            shape,
+            min_slot_count: slot_count,
+            bucket_count,
+            slots_per_bucket,
+            remainder_bytes,
+            bucket_bytes,
+        }
+    }
+
+    pub fn get_slot_count(self) -> usize {
+        self.bucket_count * self.slots_per_bucket
+    }
+
+    pub fn get_byte_count(self) -> usize {
+        self.bucket_count * self.bucket_bytes
+    }
+
+    /// Returns zeroed memory, and the offset in it of the aligned bytes of the buckets.
+    pub fn allocate_bytes(self) -> (Vec<u8>, usize) {
+        let bytes = vec![0; self.get_byte_count() + LINE_BYTES + PADDING_BYTES];
+        let offset = bytes.as_ptr().addr().wrapping_neg() % LINE_BYTES;
+        (bytes, offset)
+    }
+
+    #[inline(always)]
+    pub fn find_bucket(self, hash: u64) -> usize {
+        let fraction = hash << (64 - self.shape.mixer.width);
+        ((u128::from(fraction) * self.bucket_count as u128) >> 64) as usize
+    }
+
+    #[inline(always)]
+    pub fn prefetch_bucket(self, bytes: &[u8], bucket: usize) {
+        prefetch_element(bytes, bucket * self.bucket_bytes);
+        if self.bucket_bytes != LINE_BYTES {
+            prefetch_element(
+                bytes,
+                bucket * self.bucket_bytes + self.bucket_bytes.min(LINE_BYTES) - 1,
+            );
+        }
+    }
+
+    #[inline(always)]
+    pub fn locate_slot<const REMAINDER: usize>(self, bucket: usize, slot: usize) -> usize {
+        bucket * self.bucket_bytes
+            + 1
+            + self.slots_per_bucket
+            + slot * (REMAINDER + self.shape.tail_bytes)
+    }
+
+    /// Returns the bit set of the used slots that have the tag of `hash`.
+    #[inline(always)]
+    pub fn match_tag(self, bytes: &[u8], bucket: usize, hash: u64) -> u32 {
+        let head = &bytes[bucket * self.bucket_bytes..][..17];
+        let tags: u8x16 = pod_read_unaligned(&head[1..]);
+        tags.simd_eq(u8x16::splat(hash as u8)).to_bitmask()
+            & ((1 << (head[0] & MAX_SLOT_COUNT as u8)) - 1)
+    }
+
+    /// Compares the remainder and the tail.
+    #[inline(always)]
+    pub fn has_record<const REMAINDER: usize>(
+        self,
+        bytes: &[u8],
+        bucket: usize,
+        slot: usize,
+        record: &[u64],
+    ) -> bool {
+        let start = self.locate_slot::<REMAINDER>(bucket, slot);
+        let mut difference =
+            (load_word(bytes, start) ^ record[0] >> 8) & create_mask(8 * REMAINDER as u32);
+        for (word, offset) in record[1..].iter().zip((0..).step_by(8)) {
+            let mask = create_mask(8 * (self.shape.tail_bytes - offset) as u32);
+            difference |= (load_word(bytes, start + REMAINDER + offset) ^ word) & mask;
+        }
+        difference == 0
+    }
+
+    #[inline(always)]
+    pub fn find_slot<const REMAINDER: usize>(
+        self,
+        bytes: &[u8],
+        bucket: usize,
+        record: &[u64],
+    ) -> Option<usize> {
+        let mut matches = self.match_tag(bytes, bucket, record[0]);
+        while matches != 0 {
+            let slot = matches.trailing_zeros() as usize;
+            if self.has_record::<REMAINDER>(bytes, bucket, slot, record) {
+                return Some(slot);
+            }
+            matches &= matches - 1;
+        }
+        None
+    }
+
+    pub fn has_overflow(self, bytes: &[u8], bucket: usize) -> bool {
+        bytes[bucket * self.bucket_bytes] & OVERFLOW_FLAG != 0
+    }
+
+    /// Returns false, and marks the bucket, if it is full or marked.
+    #[inline(always)]
+    pub fn push_record<const REMAINDER: usize>(
+        self,
+        bytes: &mut [u8],
+        bucket: usize,
+        record: &[u64],
+    ) -> bool {
+        let header = bucket * self.bucket_bytes;
+        let slot = usize::from(bytes[header]);
+        if slot >= self.slots_per_bucket {
+            bytes[header] |= OVERFLOW_FLAG;
+            return false;
+        }
+        bytes[header] += 1;
+        bytes[header + 1 + slot] = record[0] as u8;
+        let start = self.locate_slot::<REMAINDER>(bucket, slot);
+        bytes[start..][..REMAINDER].copy_from_slice(&(record[0] >> 8).to_le_bytes()[..REMAINDER]);
+        if record.len() > 1 {
+            let length = self.shape.tail_bytes;
+            bytes[start + REMAINDER..][..length]
+                .copy_from_slice(&cast_slice(&record[1..])[..length]);
+        }
+        true
+    }
+
+    /// Moves the last record of `bucket` into `slot`.
+    pub fn remove_slot<const REMAINDER: usize>(self, bytes: &mut [u8], bucket: usize, slot: usize) {
+        let header = bucket * self.bucket_bytes;
+        bytes[header] -= 1;
+        let last = usize::from(bytes[header] & !OVERFLOW_FLAG);
+        bytes[header + 1 + slot] = bytes[header + 1 + last];
+        let [target, start, end] =
+            [slot, last, last + 1].map(|slot| self.locate_slot::<REMAINDER>(bucket, slot));
+        bytes.copy_within(start..end, target);
+    }
+
+    /// Appends the records of `bucket` to `records`.
+    #[inline(always)]
+    pub fn read_bucket<const REMAINDER: usize>(
+        self,
+        bytes: &[u8],
+        bucket: usize,
+        records: &mut Vec<u64>,
+    ) {
+        let header = bucket * self.bucket_bytes;
+        let tags = &bytes[header + 1..][..usize::from(bytes[header] & !OVERFLOW_FLAG)];
+        let least_hash =
+            ((bucket as u128) << self.shape.mixer.width).div_ceil(self.bucket_count as u128) as u64;
+        let read_hash = |(slot, tag): (usize, &u8)| {
+            let low_bits = load_word(bytes, self.locate_slot::<REMAINDER>(bucket, slot)) << 8
+                | u64::from(*tag);
+            least_hash + (low_bits.wrapping_sub(least_hash) & create_mask(8 + 8 * REMAINDER as u32))
+        };
+        let (hashes, length) = (
+            tags.iter().enumerate().map(read_hash),
+            self.shape.tail_bytes,
+        );
+        if length == 0 {
+            return records.extend(hashes);
+        }
+        for (slot, hash) in hashes.enumerate() {
+            records.push(hash);
+            let first = records.len();
+            records.resize(first + length.div_ceil(8), 0);
+            let tail = &bytes[self.locate_slot::<REMAINDER>(bucket, slot) + REMAINDER..][..length];
+            cast_slice_mut(&mut records[first..])[..length].copy_from_slice(tail);
+        }
+    }
+}
+
+const _: () = assert!(
+    cfg!(target_endian = "little"),
+    "a tail is the first bytes of its words"
+);
+
+#[inline(always)]
+fn load_word(bytes: &[u8], start: usize) -> u64 {
+    u64::from_le_bytes(bytes[start..start + 8].try_into().expect("8 bytes"))
+}

@@ -1,0 +1,114 @@
+//! An exact set of keys that stores only the bits that a key's position does not imply.
+//!
+//! The columns of a key are concatenated. The first 64 bits, scrambled by a bijection, are its
+//! *hash*, and any others its *tail*. Together they are a *record*.
+
+mod buckets;
+mod layout;
+mod records;
+
+use self::layout::KeyLayout;
+use self::records::{RecordBatch, RecordSet};
+use crate::Rows;
+
+pub struct KeyTable {
+    layout: KeyLayout,
+    records: RecordSet,
+}
+
+#[derive(Default)]
+pub struct TableScratch {
+    batch: RecordBatch,
+    new_rows: Vec<u32>,
+}
+
+impl KeyTable {
+    /// Creates a table whose columns have `widths` bits. They widen on demand.
+    pub fn new(widths: Vec<u32>, capacity: usize) -> Self {
+        let layout = KeyLayout::new(widths);
+        Self {
+            records: RecordSet::new(layout.get_shape(), capacity),
+            layout,
+        }
+    }
+
+    pub fn get_key_count(&self) -> usize {
+        self.records.get_record_count()
+    }
+
+    pub fn get_used_bytes(&self) -> usize {
+        self.records.get_used_bytes()
+    }
+
+    /// Returns a bound on the results of [`Self::find_key`].
+    pub fn get_slot_count(&self) -> usize {
+        self.records.get_slot_count()
+    }
+
+    /// Inserts `keys`. Returns, in any order, one
+    /// row index for each key that was new. If a key is too wide, each column grows to at least its
+    /// `width_hints`.
+    pub fn insert_keys<'a>(
+        &mut self,
+        keys: Rows<&[u64]>,
+        width_hints: impl Iterator<Item = u32>,
+        scratch: &'a mut TableScratch,
+    ) -> &'a [u32] {
+        if !self.layout.encode_keys(keys, &mut scratch.batch.words) {
+            let widths = self.layout.widen_columns(keys, width_hints);
+            let mut wider = Self::new(widths, self.get_key_count() * 5 / 4);
+            self.visit_keys(|keys| {
+                wider.layout.encode_keys(keys, &mut scratch.batch.words);
+                wider.records.append_records(&scratch.batch.words);
+            });
+            *self = wider;
+            self.layout.encode_keys(keys, &mut scratch.batch.words);
+        }
+        scratch.new_rows.clear();
+        scratch.batch.rows.clear();
+        scratch.batch.rows.extend(0..keys.get_row_count() as u32);
+        self.records
+            .insert_records(&mut scratch.batch, &mut scratch.new_rows);
+        &scratch.new_rows
+    }
+
+    /// Returns an index that is unique to `key` until the table changes.
+    pub fn find_key(&self, key: &[u64], scratch: &mut TableScratch) -> Option<usize> {
+        let record = &mut scratch.batch.words;
+        self.layout
+            .encode_keys(Rows::new(key, key.len()), record)
+            .then(|| self.records.find_record(record))?
+    }
+
+    /// Returns whether `key` was present.
+    pub fn remove_key(&mut self, key: &[u64], scratch: &mut TableScratch) -> bool {
+        let record = &mut scratch.batch.words;
+        self.layout.encode_keys(Rows::new(key, key.len()), record)
+            && self.records.remove_record(record)
+    }
+
+    /// Appends a form of the table that keeps the results of [`Self::find_key`].
+    pub fn write_bytes(&self, bytes: &mut Vec<u8>) {
+        bytes.extend(self.layout.get_widths().iter().map(|&width| width as u8));
+        self.records.write_bytes(bytes);
+    }
+
+    /// The inverse of [`Self::write_bytes`]. Returns `None` if `bytes` is truncated.
+    pub fn read_bytes(column_count: usize, bytes: &[u8]) -> Option<Self> {
+        let (widths, rest) = bytes.split_at_checked(column_count)?;
+        let layout = KeyLayout::new(widths.iter().map(|&width| width.into()).collect());
+        Some(Self {
+            records: RecordSet::read_bytes(layout.get_shape(), rest)?,
+            layout,
+        })
+    }
+
+    /// Calls `visit` on batches of keys, which together are the set.
+    pub fn visit_keys(&self, mut visit: impl FnMut(Rows<&[u64]>)) {
+        let mut keys = Vec::new();
+        self.records.visit_records(&mut |records| {
+            self.layout.decode_records(records, &mut keys);
+            visit(Rows::new(&keys, self.layout.get_column_count()));
+        });
+    }
+}

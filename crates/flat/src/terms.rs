@@ -1,0 +1,89 @@
+//! Computes the checksum of a set of states from their keys.
+
+use fleetcheck_model::{StateChecksum, add_checksums, multiply_checksums};
+
+use crate::{Codec, Rows, create_mask};
+
+/// A column without a dictionary has one table per this many bits.
+const PIECE_WIDTH: u32 = 12;
+/// With more tables than this plus one per word, it is faster to decode the states.
+const MAX_TABLE_COUNT: usize = 6;
+
+/// The term of a state is the product of one tabulated factor per dictionary, and per piece of the
+/// other columns. That needs a checksum in which each bit has its own factor: one without symmetry.
+pub struct TermTables {
+    tables: Vec<TermTable>,
+    /// Per column, a bound on the values that the tables cover.
+    max_values: Vec<u64>,
+}
+
+struct TermTable {
+    column: usize,
+    shift: u32,
+    mask: u64,
+    terms: Vec<u128>,
+}
+
+impl TermTables {
+    /// Tabulates the current entries of the dictionaries. Returns `None` if tables would not pay.
+    pub fn new(codec: &Codec, checksum: &StateChecksum) -> Option<Self> {
+        let widths: Vec<_> = codec.estimate_column_widths().collect();
+        let counts = codec
+            .parts
+            .iter()
+            .zip(&widths)
+            .map(|(part, width)| match part.dictionary {
+                Some(_) => 1,
+                None => width.div_ceil(PIECE_WIDTH) as usize,
+            });
+        if !(1..=MAX_TABLE_COUNT + codec.get_word_count()).contains(&counts.sum()) {
+            return None;
+        }
+        let (mut tables, mut max_values) = (Vec::new(), Vec::new());
+        for (column, (part, width)) in codec.parts.iter().zip(widths).enumerate() {
+            let mut state = vec![0; codec.get_word_count()];
+            if let Some(dictionary) = &part.dictionary {
+                let max_id = dictionary.get_entry_count() as u64;
+                let terms = (0..=max_id).map(|id| {
+                    dictionary.resolve_ids([id].into_iter(), &mut state, codec.get_word_count());
+                    checksum.compute_term(&state)
+                });
+                tables.push(TermTable {
+                    column,
+                    shift: 0,
+                    mask: u64::MAX,
+                    terms: terms.collect(),
+                });
+                max_values.push(max_id);
+                continue;
+            }
+            for shift in (0..width).step_by(PIECE_WIDTH as usize) {
+                let mask = create_mask(PIECE_WIDTH.min(width - shift));
+                let terms = (0..=mask).map(|value| {
+                    state[part.bits.start / 64] = value << shift << (part.bits.start % 64);
+                    checksum.compute_term(&state)
+                });
+                tables.push(TermTable {
+                    column,
+                    shift,
+                    mask,
+                    terms: terms.collect(),
+                });
+            }
+            max_values.push(create_mask(width));
+        }
+        Some(Self { tables, max_values })
+    }
+
+    /// Returns the checksum of the states of `keys`, or `None` if the tables do not cover a key.
+    pub fn compute_checksum(&self, keys: Rows<&[u64]>) -> Option<u128> {
+        let is_covered =
+            |(column, max): (usize, &u64)| keys.iterate_column(column).all(|value| value <= *max);
+        let terms = keys.words.chunks_exact(keys.stride).filter_map(|key| {
+            let factors = (self.tables.iter())
+                .map(|table| table.terms[(key[table.column] >> table.shift & table.mask) as usize]);
+            factors.reduce(multiply_checksums)
+        });
+        (self.max_values.iter().enumerate().all(is_covered)).then(|| terms.fold(0, add_checksums))
+    }
+}

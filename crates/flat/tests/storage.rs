@@ -1,0 +1,218 @@
+//! Compares each structure with a naive one on seeded random data.
+
+use std::collections::{HashMap, HashSet};
+
+use fastrand::Rng;
+use fleetcheck_flat::*;
+use fleetcheck_model::ir::Domain;
+use fleetcheck_model::{Layout, StateChecksum, add_checksums};
+
+fn draw_value(random: &mut Rng, width: u32) -> u64 {
+    random.u64(..).unbounded_shr(64 - width)
+}
+
+#[test]
+fn table_agrees_with_a_hash_set_while_it_grows_widens_and_shrinks() {
+    for seed in 0..60 {
+        let random = &mut Rng::with_seed(seed);
+        let widths: Vec<_> = (0..random.usize(1..5))
+            .map(|_| random.u32(0..=64) >> (seed % 3))
+            .collect();
+        let mut table = KeyTable::new(vec![0; widths.len()], 0);
+        let (mut expected, mut drawn) = (HashSet::new(), Vec::<Vec<u64>>::new());
+        let scratch = &mut TableScratch::default();
+        for round in 1..=24 {
+            let first = drawn.len();
+            for _ in 0..random.usize(0..1500) {
+                let mut key = Vec::from_iter(
+                    widths
+                        .iter()
+                        .map(|&width| draw_value(random, width.min(4 * round))),
+                );
+                if let Some(earlier) = random.choice(&drawn).filter(|_| random.u8(..3) != 0) {
+                    // Either a duplicate, or a key that differs in one bit.
+                    let column = random.usize(..widths.len());
+                    key.clone_from(earlier);
+                    key[column] ^= u64::from(random.bool() && widths[column] > 0)
+                        << random.u32(..widths[column].max(1));
+                }
+                drawn.push(key);
+            }
+            let (batch, words) = (&drawn[first..], drawn[first..].concat());
+            let hints = std::iter::repeat(0);
+            let rows = table.insert_keys(Rows::new(&words, widths.len()), hints, scratch);
+            let mut inserted = Vec::from_iter(rows.iter().map(|&row| &batch[row as usize]));
+            let mut new = Vec::from_iter(batch.iter().filter(|&key| expected.insert(key.clone())));
+            inserted.sort();
+            new.sort();
+            assert_eq!(inserted, new, "seed {seed}");
+            for key in batch.iter().step_by(7) {
+                assert_eq!(
+                    table.remove_key(key, scratch),
+                    expected.remove(key),
+                    "seed {seed}"
+                );
+            }
+            assert_eq!(table.get_key_count(), expected.len());
+        }
+        let (mut visited, mut bytes, mut indexes) = (Vec::new(), Vec::new(), HashMap::new());
+        table
+            .visit_keys(|keys| visited.extend(keys.words.chunks(keys.stride).map(<[u64]>::to_vec)));
+        assert_eq!(visited.len(), expected.len());
+        assert_eq!(HashSet::from_iter(visited), expected, "seed {seed}");
+        table.write_bytes(&mut bytes);
+        let copy = KeyTable::read_bytes(widths.len(), &bytes).unwrap();
+        assert!(KeyTable::read_bytes(widths.len(), &bytes[..bytes.len() - 1]).is_none());
+        for key in &drawn {
+            let index = table.find_key(key, scratch);
+            assert_eq!(index.is_some(), expected.contains(key), "seed {seed}");
+            assert_eq!(copy.find_key(key, scratch), index);
+            assert!(index.is_none_or(|index| index < table.get_slot_count()
+                && *indexes.entry(index).or_insert(key) == key));
+        }
+    }
+}
+
+#[test]
+fn table_stores_fewer_bits_than_its_keys_have() {
+    let (mut table, scratch) = (KeyTable::new(vec![32], 0), &mut TableScratch::default());
+    for batch in Vec::from_iter((0..1 << 20).map(|key| key << 12)).chunks(1024) {
+        table.insert_keys(Rows::new(batch, 1), [0].into_iter(), scratch);
+    }
+    assert!(
+        table.get_used_bytes() < 4 << 20,
+        "{} bytes",
+        table.get_used_bytes()
+    );
+}
+
+#[test]
+fn any_range_of_packed_rows_unpacks() {
+    let random = &mut Rng::with_seed(1);
+    for _ in 0..2000 {
+        let widths: Vec<_> = (0..random.usize(1..4))
+            .map(|_| random.u32(0..=64))
+            .collect();
+        let (row_count, base) = (random.usize(..200), random.u64(..));
+        let rows = Vec::from_iter(
+            (0..row_count)
+                .flat_map(|_| &widths)
+                .map(|&width| base ^ draw_value(random, width)),
+        );
+        let packed = pack_rows(&[7], Rows::new(&rows, widths.len()));
+        let start = random.usize(..=row_count);
+        let (end, mut unpacked) = (random.usize(start..=row_count), Vec::new());
+        unpack_rows(&packed[1..], widths.len(), start..end, &mut unpacked);
+        assert_eq!(
+            (packed[0], &unpacked[..]),
+            (7, &rows[start * widths.len()..end * widths.len()])
+        );
+    }
+}
+
+/// Returns states of `record_count` records of 40 bits, each with one of `value_count` values.
+fn draw_states(record_count: usize, value_count: u64, state_count: usize) -> (Layout, Vec<u64>) {
+    let (mut layout, mut random) = (Layout::default(), Rng::with_seed(value_count));
+    for index in 0..4 * record_count {
+        layout.add_field(
+            format!("records[{}].f{}", index / 4, index % 4),
+            Domain::new(0, 1000).unwrap(),
+        );
+    }
+    let mut draw_state = || {
+        let records = (0..record_count).map(|_| Rng::with_seed(random.u64(..value_count)));
+        layout
+            .pack_state(records.flat_map(|mut record| [(); 4].map(|()| Some(record.i64(0..=1000)))))
+    };
+    let states = (0..state_count).flat_map(|_| draw_state()).collect();
+    (layout, states)
+}
+
+fn encode_states(codec: &Codec, states: &[u64]) -> (Vec<u64>, Vec<u64>) {
+    let (mut keys, mut hashes) = (Vec::new(), Vec::new());
+    for batch in states.chunks(100 * codec.get_word_count()) {
+        let (batch, stride) = (
+            Rows::new(batch, codec.get_word_count()),
+            codec.get_column_count(),
+        );
+        let (mut rows, mut batch_hashes) = (vec![0; batch.get_row_count() * stride], Vec::new());
+        codec.encode_states(
+            batch,
+            Rows::new(&mut rows, stride),
+            &mut batch_hashes,
+            &mut <_>::default(),
+        );
+        keys.extend(rows);
+        hashes.extend(batch_hashes);
+    }
+    (keys, hashes)
+}
+
+#[test]
+fn threads_agree_on_keys_whose_hashes_and_checksums_are_those_of_the_states() {
+    let (layout, states) = draw_states(18, 300, 5000);
+    let (raw, word_count) = (
+        Codec::new(layout.get_fields(), layout.get_word_count()),
+        layout.get_word_count(),
+    );
+    let checksum = StateChecksum::new(layout.get_fields(), None);
+    let expected_checksum = states
+        .chunks(word_count)
+        .map(|state| checksum.compute_term(state))
+        .fold(0, add_checksums);
+    for ranges in [
+        vec![0..40, 40..768],
+        vec![10..30, 64..128, 148..700],
+        vec![0..704, 714..768],
+    ] {
+        let codec = raw.derive_codec(&ranges);
+        let results = std::thread::scope(|scope| {
+            [(); 4]
+                .map(|()| scope.spawn(|| encode_states(&codec, &states)))
+                .map(|thread| thread.join().unwrap())
+        });
+        assert!(results.iter().all(|result| *result == results[0]));
+        let (keys, mut hashes) = (
+            Rows::new(&results[0].0[..], codec.get_column_count()),
+            Vec::new(),
+        );
+        let mut decoded = vec![u64::MAX; states.len()];
+        codec.decode_keys(keys, Rows::new(&mut decoded, word_count));
+        codec.hash_keys(keys, &mut hashes);
+        assert!(
+            decoded == states && hashes == results[0].1 && hashes == encode_states(&raw, &states).1
+        );
+        assert_eq!(
+            TermTables::new(&codec, &checksum)
+                .unwrap()
+                .compute_checksum(keys),
+            Some(expected_checksum)
+        );
+    }
+}
+
+#[test]
+fn only_recurring_parts_are_interned_and_only_within_the_budget() {
+    for (value_count, max_bytes, is_interned) in [
+        (20, 1 << 30, true),
+        (1 << 40, 1 << 30, false),
+        (20, 100, false),
+    ] {
+        let (layout, states) = draw_states(6, value_count, 30_000);
+        let (mut sample, mut index) = (StateSample::new(layout.get_word_count()), 0);
+        while let Some(state) = states.chunks(layout.get_word_count()).nth(index) {
+            index += sample.add_state(state) as usize;
+        }
+        let raw = Codec::new(layout.get_fields(), layout.get_word_count());
+        let codec = propose_codec(&raw, &sample, max_bytes);
+        assert_eq!(
+            codec.is_some(),
+            is_interned,
+            "{value_count} values in {max_bytes} bytes"
+        );
+        if let Some(codec) = codec {
+            encode_states(&codec, &states);
+            assert!(codec.estimate_column_widths().sum::<u32>() <= 40);
+        }
+    }
+}

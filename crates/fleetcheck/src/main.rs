@@ -1,6 +1,7 @@
 //! The `fleetcheck` command.
 
 mod arguments;
+mod build_id;
 mod commands;
 mod console;
 mod dashboard;
@@ -15,9 +16,6 @@ mod suite;
 use std::process::ExitCode;
 
 use clap::Parser;
-
-/// Identifies the sources of this binary. See `build.rs`.
-const BUILD_ID: &str = env!("FLEETCHECK_BUILD_ID");
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;

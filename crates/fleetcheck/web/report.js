@@ -50,7 +50,7 @@ function renderSelection() {
     details[index].hidden = index !== selectedIndex;
   });
   for (const source of findElements("pre.source")) {
-    source.hidden = source.dataset.line !== details[selectedIndex].dataset.line;
+    source.hidden = source.dataset.source !== details[selectedIndex].dataset.source;
   }
   renderState(selectedIndex);
   findElements("#position")[0].textContent = `Step ${selectedIndex} of ${lastIndex}`;

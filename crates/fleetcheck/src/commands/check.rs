@@ -1,5 +1,7 @@
 //! `fleetcheck check`.
 
+use std::time::Duration;
+
 use anyhow::Result;
 use clap::Args;
 
@@ -21,6 +23,9 @@ Examples:
 pub struct CheckArguments {
     #[command(flatten)]
     run: RunArguments,
+    /// End the run as incomplete after this time, such as 90s, and report what holds so far
+    #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
+    deadline: Option<Duration>,
     #[command(flatten)]
     target: TargetArguments,
     #[command(flatten)]
@@ -30,6 +35,7 @@ pub struct CheckArguments {
 pub fn run_check(arguments: &CheckArguments) -> Result<ExitStatus> {
     let CheckArguments {
         run,
+        deadline,
         target,
         output,
     } = arguments;
@@ -37,7 +43,7 @@ pub fn run_check(arguments: &CheckArguments) -> Result<ExitStatus> {
     // Invalid input is reported before any node starts.
     fleetcheck_job::validate_spec(&spec)?;
     output.validate_paths(&target.log.list_inputs([&*run.model.path])?)?;
-    let stop = StopCondition::new(None)?;
+    let stop = StopCondition::new(*deadline)?;
     let result = Runner::new(target, &run.resources)?.execute_run(&spec, &stop)?;
     output.emit_result(&result, ScheduleSource::Log(&target.log))
 }

@@ -11,7 +11,8 @@ use crate::arguments::LogArguments;
 use crate::console::print_value;
 use crate::exit::{CommandError, ExitStatus};
 use crate::output::facts::{format_facts, format_reductions};
-use crate::output::text::{format_headline, format_overrides};
+use crate::output::text::format_headline;
+use crate::output::values::format_overrides;
 use crate::runner::RunReference;
 
 #[derive(Args, Debug)]

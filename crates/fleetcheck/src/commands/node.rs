@@ -82,7 +82,7 @@ fn create_options(
         data_directory,
         config,
         node_id,
-        build_id: crate::BUILD_ID,
+        build_id: crate::build_id::BUILD_ID,
         listener,
         thread_count: (resources.thread_count)
             .unwrap_or_else(fleetcheck_job::get_default_thread_count),

@@ -14,7 +14,8 @@ use crate::console::print_value;
 use crate::exit::{CommandError, ExitStatus};
 use crate::files::read_text_file;
 use crate::output::explanation::format_explanation;
-use crate::output::text::{format_trace, format_violation};
+use crate::output::text::format_violation;
+use crate::output::trace::format_trace;
 use crate::runner::StopCondition;
 
 #[derive(Args, Debug)]
@@ -84,7 +85,7 @@ fn format_report(report: &ReplayReport, model_file: &str) -> String {
     };
     let violation = report.violation.as_ref();
     let explanation = violation.and_then(|violation| format_explanation(violation, model_file));
-    let sections = [headline, format_trace(&report.trace, model_file)]
+    let sections = [headline, format_trace(&report.trace, violation, model_file)]
         .into_iter()
         .chain(explanation);
     itertools::join(sections.filter(|section| !section.is_empty()), "\n\n")

@@ -15,7 +15,7 @@ use indicatif::HumanCount;
 use crate::arguments::{ModelArguments, create_count_parser, parse_assignment};
 use crate::console::print_value;
 use crate::exit::{CommandError, ExitStatus};
-use crate::output::text::format_bindings;
+use crate::output::values::format_bindings;
 
 #[derive(Args, Debug)]
 #[command(

@@ -9,7 +9,8 @@ use fleetcheck_cluster::client::{Client, ClientError};
 use fleetcheck_cluster::log::{Run, RunSummary};
 
 use super::faults::FaultHistory;
-use crate::output::text::{format_headline, list_changed_options};
+use crate::output::text::format_headline;
+use crate::output::values::list_changed_options;
 use crate::progress::ProgressHistory;
 
 /// The number of runs that are listed besides those that have not ended.

@@ -4,7 +4,7 @@ use fleetcheck_job::{RuleGroup, Violation};
 use indicatif::HumanCount;
 use itertools::Itertools;
 
-use super::text::format_bindings;
+use super::values::format_bindings;
 
 /// Formats the loop of `violation`, and the rules that never fire.
 pub fn format_explanation(violation: &Violation, model_file: &str) -> Option<String> {

@@ -7,7 +7,7 @@ use fleetcheck_job::{
 use indicatif::HumanCount;
 use itertools::Itertools;
 
-use super::text::format_overrides;
+use super::values::format_overrides;
 
 const VALUE_WIDTH: usize = 76;
 

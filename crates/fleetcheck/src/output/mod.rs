@@ -8,6 +8,8 @@ pub mod report;
 mod schedule_viewer;
 pub mod status;
 pub mod text;
+pub mod trace;
+pub mod values;
 
 use std::path::PathBuf;
 

@@ -23,7 +23,7 @@ pub fn render_report(result: &RunResult) -> Markup {
     let body = html! {
         div.first-screen {
             h1 class=(class) { (headline) }
-            @if let Some(violation) = traced { (render_schedule(violation)) }
+            @if let Some(violation) = traced { (render_schedule(violation, &result.model_file)) }
         }
         section #facts { h2 { "Run" } (render_facts(&list_facts(result))) }
         (render_levels(&result.level_counts))

@@ -10,7 +10,7 @@ use fleetcheck_protocol::status::{LevelTiming, LiveStatus, WorkerState, WorkerSt
 use indicatif::{HumanBytes, HumanCount};
 use itertools::Itertools;
 
-use super::text::format_overrides;
+use super::values::format_overrides;
 
 /// The number of recent levels and of recent events that are shown.
 const RECENT_COUNT: usize = 10;

@@ -1,16 +1,16 @@
 //! Results as plain text.
 
-use std::collections::BTreeMap;
 use std::ffi::OsStr;
 use std::path::Path;
 
-use fleetcheck_job::{Binding, PropertyKind, RunOptions, RunResult, TraceStep, Verdict, Violation};
+use fleetcheck_job::{PropertyKind, RunResult, Verdict, Violation};
 use indicatif::HumanCount;
 use itertools::Itertools;
-use serde_json::{Value, json};
 
 use super::explanation::format_explanation;
 use super::facts::{format_facts, list_facts};
+use super::trace::format_trace;
+use super::values::format_bindings;
 use crate::arguments::LogArguments;
 
 /// Where the printed `replay` command gets its schedule.
@@ -29,7 +29,9 @@ pub fn format_result(result: &RunResult, source: ScheduleSource) -> String {
     let mut sections = vec![format_headline(result)];
     let violation = result.violation.as_ref();
     let traced = violation.filter(|violation| violation.schedule.is_some());
-    sections.extend(traced.map(|violation| format_counterexample(violation, &result.model_file)));
+    sections.extend(
+        traced.map(|violation| format_trace(&violation.trace, Some(violation), &result.model_file)),
+    );
     sections.extend(traced.and_then(|violation| format_explanation(violation, &result.model_file)));
     sections.push(format_facts(&list_facts(result)));
     sections.extend(traced.map(|_| format_replay_commands(result, source)));
@@ -86,6 +88,7 @@ pub fn format_violation(violation: &Violation) -> String {
             let length = violation.length.unwrap_or_default();
             let ending = match length.saturating_sub(start) {
                 0 => format!("the system may stop{steps}"),
+                1 => format!("a fair loop of 1 step begins after step {start}"),
                 count => format!("a fair loop of {count} steps begins after step {start}"),
             };
             format!("Violation: liveness {name:?} fails{parameters}: {ending}")
@@ -104,59 +107,6 @@ pub fn format_violation(violation: &Violation) -> String {
         }
         PropertyKind::Witness => format!("Witness: cover {name:?} is hit{parameters}{steps}"),
     }
-}
-
-pub fn format_bindings(bindings: &[Binding]) -> String {
-    bindings
-        .iter()
-        .map(|binding| format!("{} = {}", binding.name, binding.value))
-        .join(", ")
-}
-
-/// Describes the run-time error that ends the last step of `violation` before it has a successor.
-pub fn describe_failed_step(violation: &Violation) -> Option<String> {
-    let last_step = violation.trace.get(1..)?.last()?;
-    // An error in a property follows a step that is complete, and that changes the state.
-    (violation.kind == PropertyKind::Assertion && last_step.changes.is_empty()).then(|| {
-        let location = violation.line.map(|line| format!(" at line {line}"));
-        let location = location.unwrap_or_default();
-        format!("This step fails{location}: {}", violation.property)
-    })
-}
-
-fn format_counterexample(violation: &Violation, model_file: &str) -> String {
-    let mut text = format_trace(&violation.trace, model_file);
-    if let Some(failure) = describe_failed_step(violation) {
-        text += &format!("\n       {failure}");
-    }
-    text
-}
-
-/// Formats each step with its rule, parameters, source line and changed fields. The fields of the
-/// start state are left out, because the first change of a field shows its initial value.
-pub fn format_trace(trace: &[TraceStep], model_file: &str) -> String {
-    let mut lines = Vec::new();
-    for (index, step) in trace.iter().enumerate() {
-        let prefix = if index == 0 { "start state " } else { "" };
-        let parameters = match format_bindings(&step.parameters) {
-            bindings if bindings.is_empty() => bindings,
-            bindings => format!(" ({bindings})"),
-        };
-        let (rule, line) = (&step.rule, step.line);
-        let file = step.file.as_deref().unwrap_or(model_file);
-        lines.push(format!(
-            "{index:>3}. {prefix}{rule:?}{parameters}  {file}:{line}"
-        ));
-        if index > 0 {
-            lines.extend(step.changes.iter().map(|change| {
-                format!(
-                    "       {}: {} -> {}",
-                    change.field, change.before, change.after
-                )
-            }));
-        }
-    }
-    lines.join("\n")
 }
 
 fn format_replay_commands(result: &RunResult, source: ScheduleSource) -> String {
@@ -190,31 +140,4 @@ pub fn format_command(name: &str, arguments: impl IntoIterator<Item: AsRef<OsStr
             .into_owned()
     });
     format!("fleetcheck {name} {}", words.join(" "))
-}
-
-/// Formats each override of a constant as `NAME=VALUE`.
-pub fn format_overrides(constants: &BTreeMap<String, String>) -> impl Iterator<Item = String> {
-    (constants.iter()).map(|(name, value)| format!("{name}={value}"))
-}
-
-/// Lists the options that can change a result and differ from their defaults, as `check` takes them.
-pub fn list_changed_options(options: &RunOptions) -> Vec<String> {
-    let [values, defaults] = [options, &RunOptions::default()].map(|options| json!(options));
-    let names = [
-        "por",
-        "symmetry",
-        "deadlock",
-        "skip_liveness",
-        "max_depth",
-        "witness",
-    ];
-    let format_option = |name: &str| match (name, &values[name]) {
-        ("symmetry", Value::Bool(true)) => "--symmetry on".to_owned(),
-        ("symmetry", _) => "--symmetry off".to_owned(),
-        (_, Value::Bool(_)) => format!("--{}", name.replace('_', "-")),
-        (_, Value::String(text)) if name != "witness" => format!("--{name} {text}"),
-        (_, value) => format!("--{} {value}", name.replace('_', "-")),
-    };
-    let changed = (names.into_iter()).filter(|name| values[name] != defaults[name]);
-    changed.map(format_option).collect()
 }

@@ -28,7 +28,7 @@ impl RunDirectory {
     /// Locks a directory for `spec` and `target` that no other process holds, preferably one that
     /// exists. Runs with different values of `target` cannot resume each other.
     pub fn acquire(data_directory: &Path, spec: &RunSpec, target: &str) -> Result<Self> {
-        let identity = spec.compute_identity(&format!("{target} {}", crate::BUILD_ID));
+        let identity = spec.compute_identity(&format!("{target} {}", crate::build_id::BUILD_ID));
         let parent = data_directory.join("segments");
         let prefix = hex::encode(&identity[..12]);
         let existing = (parent.read_dir().into_iter().flatten().flatten())

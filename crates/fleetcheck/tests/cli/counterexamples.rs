@@ -2,7 +2,7 @@
 
 use serde_json::{Value, json};
 
-use crate::support::{COUNTER, Sandbox, assert_contains};
+use crate::support::{COUNTER, LASSO, Sandbox, assert_contains};
 
 fn create_violation() -> Sandbox {
     let sandbox = Sandbox::new(COUNTER);
@@ -160,4 +160,23 @@ fn control_characters_of_a_model_are_escaped_in_the_terminal() {
     let output = sandbox.run_command("check model.m --const LIMIT=6", 1);
     assert_contains(&output.stdout, "\\u{1b}[2Jcounter");
     assert!(!output.stdout.contains(['\x1b', '\u{9b}']));
+}
+
+#[test]
+fn loop_of_a_lasso_is_marked_between_its_steps() {
+    let sandbox = Sandbox::new(LASSO);
+    let schedule = json!({
+        "version": 1,
+        "constants": {},
+        "violation": {"lasso": {"property": {"name": "request is served"}, "loop_start": 1}},
+        "start_state": {"name": "idle"},
+        "steps": [{"name": "client requests"}, {"name": "clock ticks"}, {"name": "clock ticks"}],
+    });
+    sandbox.write_file("lasso.json", schedule.to_string());
+    let stdout = sandbox.run_command("replay model.m lasso.json", 1).stdout;
+    assert_contains(&stdout, "---- The loop begins\n  2. \"clock ticks\"");
+    assert_contains(
+        &stdout,
+        "true -> false\n     ---- Back to the state after step 1",
+    );
 }

@@ -22,6 +22,16 @@ rule "clock resets" count = LIMIT ==> begin count := 0; end;
 invariant "count stays small" count <= 5;
 "#;
 
+/// The server is not fair, so the clock may tick forever while a request waits.
+pub const LASSO: &str = r#"
+var is_waiting, is_odd: boolean;
+startstate "idle" begin is_waiting := false; is_odd := false; end;
+rule "client requests" !is_waiting ==> begin is_waiting := true; end;
+rule "server responds" is_waiting ==> begin is_waiting := false; end;
+fair rule "clock ticks" begin is_odd := !is_odd; end;
+liveness "request is served" is_waiting leadsto !is_waiting;
+"#;
+
 pub struct Sandbox {
     directory: TempDir,
 }

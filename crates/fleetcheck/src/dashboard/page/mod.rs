@@ -16,7 +16,7 @@ use self::active_run::render_progress;
 use self::nodes::{render_health, render_nodes};
 use super::monitor::{ListedRun, Monitor};
 use crate::output::html::{LIVE_ASSETS, render_page};
-use crate::output::text::format_overrides;
+use crate::output::values::format_overrides;
 use crate::progress::format_duration;
 
 /// Renders the page. Links get `query`, which holds the token.

@@ -13,7 +13,8 @@ fn get_repository_root() -> PathBuf {
 }
 
 fn list_documents() -> Vec<PathBuf> {
-    let directories = ["", "docs", "journal"].map(|name| get_repository_root().join(name));
+    let directories = ["", "docs", "examples/outbox-service", "journal"]
+        .map(|name| get_repository_root().join(name));
     (directories.iter())
         .flat_map(|directory| directory.read_dir().unwrap())
         .map(|entry| entry.unwrap().path())

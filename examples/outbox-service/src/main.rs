@@ -1,0 +1,39 @@
+//! A transactional outbox with lease fencing on PostgreSQL. `service.m` is its model.
+
+mod database;
+mod supervisor;
+mod worker;
+
+use std::process::ExitCode;
+
+use clap::{Parser, Subcommand};
+
+#[derive(Parser)]
+struct Arguments {
+    /// A connection string, such as "host=localhost user=me dbname=scratch"
+    #[arg(long)]
+    database: String,
+    #[command(subcommand)]
+    command: Command,
+}
+
+#[derive(Subcommand)]
+enum Command {
+    /// Create the tables, run workers while killing and pausing them, and print the log
+    Supervise,
+    /// Run one worker
+    Worker { id: u32 },
+}
+
+fn main() -> ExitCode {
+    let Arguments { database, command } = Arguments::parse();
+    let result = match command {
+        Command::Supervise => supervisor::run_supervisor(&database),
+        Command::Worker { id } => worker::run_worker(&database, id),
+    };
+    if let Err(error) = result {
+        eprintln!("process {} stops: {error:#}", std::process::id());
+        return ExitCode::FAILURE;
+    }
+    ExitCode::SUCCESS
+}

@@ -48,6 +48,9 @@ pub struct CycleQuery {
     pub instance: Instance,
     /// Whether the premise state must be the first state of the behaviour.
     pub is_initial: bool,
+    /// Holds in the premise state or an earlier one. If it is given, `is_initial` applies to that
+    /// state instead.
+    pub precondition: Option<PredicateId>,
     /// Holds in some state of the behaviour, the *premise state*.
     pub premise: Option<PredicateId>,
     /// Holds in the premise state and in every later state.

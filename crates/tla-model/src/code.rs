@@ -1,0 +1,118 @@
+//! Expressions in the form that the evaluator runs: operators are inlined unless they are
+//! recursive, primes are on variables, and every local has its own register.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use fleetcheck_tla::{Binder, Builtin, DefinitionId};
+
+use crate::value::Value;
+
+pub type Register = usize;
+pub type Code = Arc<Node>;
+
+pub struct Node {
+    pub kind: NodeKind,
+    pub facts: Facts,
+    /// A set that membership tests do not enumerate, or a function that is applied pointwise.
+    pub is_symbolic: bool,
+}
+
+/// What a node depends on.
+#[derive(Clone, Copy)]
+pub struct Facts {
+    pub reads_state: bool,
+    pub has_primes: bool,
+    /// The least register of a bound variable that is free in the node, or `usize::MAX`.
+    pub least_register: Register,
+}
+
+impl Facts {
+    pub const CONSTANT: Self = Self {
+        reads_state: false,
+        has_primes: false,
+        least_register: usize::MAX,
+    };
+
+    pub fn join(self, other: Self) -> Self {
+        Self {
+            reads_state: self.reads_state | other.reads_state,
+            has_primes: self.has_primes | other.has_primes,
+            least_register: self.least_register.min(other.least_register),
+        }
+    }
+
+    pub fn is_constant(self) -> bool {
+        !self.reads_state && self.least_register == usize::MAX
+    }
+}
+
+pub enum NodeKind {
+    Constant(Value),
+    Local(Register),
+    Variable(usize),
+    Primed(usize),
+    /// A constant expression, evaluated once into the cell with the given index.
+    Cached(usize, Code),
+    /// An argument or a definition, evaluated on first use.
+    Deferred(Register, Code),
+    /// Discards the values of deferred expressions, and evaluates the body.
+    Scope(Vec<Register>, Code),
+    /// The body of a definition that is an action.
+    Action(DefinitionId, Code),
+    Builtin(Builtin, Vec<Code>),
+    /// A builtin with an operator argument: the registers and the body of that, and the other
+    /// operands.
+    HigherOrder(Builtin, Vec<Register>, Code, Vec<Code>),
+    Case(Vec<(Code, Code)>, Option<Code>),
+    /// Only `Map` and `Function` have more than one bound.
+    Binder(Binder, Vec<(Register, Code)>, Code),
+    /// A record or a tuple: the domain, and the items in its order.
+    Record(Value, Vec<Code>),
+    /// A set of records or tuples.
+    Product(Value, Vec<Code>),
+    Except(Code, Vec<Update>),
+    /// Indexes [`Routines::functions`].
+    Call(usize, Vec<Code>),
+    Unchanged(Vec<usize>),
+    /// The negation of `Unchanged`. Under `ENABLED`, a variable that is not assigned can change.
+    Changed(Vec<usize>),
+}
+
+pub struct Update {
+    pub path: Vec<Code>,
+    pub old_value: Register,
+    pub value: Code,
+}
+
+/// A recursive operator. Its parameters are its first registers, and are passed by value.
+pub struct Function {
+    pub registers: Range<Register>,
+    pub body: Code,
+    /// The result depends on the arguments alone.
+    pub is_pure: bool,
+}
+
+/// What all compiled expressions of a specification share.
+#[derive(Default)]
+pub struct Routines {
+    pub functions: Vec<Function>,
+    pub register_count: usize,
+    pub cell_count: usize,
+    pub variable_count: usize,
+    pub symbols: fleetcheck_tla::SymbolTable,
+}
+
+/// Code with values for its free registers.
+#[derive(Clone)]
+pub struct Closure {
+    pub code: Code,
+    pub bindings: Vec<(Register, Value)>,
+}
+
+impl From<Code> for Closure {
+    fn from(code: Code) -> Self {
+        let bindings = Vec::new();
+        Self { code, bindings }
+    }
+}

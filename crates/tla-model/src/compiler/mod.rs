@@ -1,0 +1,402 @@
+//! From resolved expressions to [`Code`].
+
+mod environment;
+pub mod nodes;
+mod operators;
+
+use fleetcheck_tla::{
+    Binder, Bound, Builtin, Diagnostic, Expr, ExprKind, Pattern, Result, Specification, Symbol,
+};
+use itertools::Itertools;
+
+use crate::code::{Code, Facts, NodeKind, Register, Routines, Update};
+use crate::fault::grow_stack;
+use crate::value::{Kind, Store, Value, import_value};
+use environment::{Binding, Context, Entries, Environment, Operator};
+use nodes::{create_builtin, create_constant, create_node, create_unchanged, finish_node};
+use operators::OperatorTable;
+
+/// Expressions after inlining.
+const MAX_NODE_COUNT: usize = 5_000_000;
+
+pub struct Compiler<'a> {
+    pub store: Store,
+    pub routines: Routines,
+    /// The unsupported constructs in the compiled code, which fail only if evaluation reaches them.
+    pub unsupported: Vec<Diagnostic>,
+    specification: &'a Specification,
+    operators: OperatorTable<'a>,
+    node_count: usize,
+    last_step_id: usize,
+}
+
+impl<'a> Compiler<'a> {
+    pub fn new(specification: &'a Specification) -> Self {
+        Self {
+            store: Store::default(),
+            routines: Routines {
+                variable_count: specification.variables.len(),
+                symbols: specification.symbols.clone(),
+                ..Routines::default()
+            },
+            unsupported: Vec::new(),
+            specification,
+            operators: OperatorTable::default(),
+            node_count: 0,
+            last_step_id: 0,
+        }
+    }
+
+    pub fn compile_formula(&mut self, formula: &'a Expr) -> Result<Code> {
+        self.compile_expression(formula, &Environment::default(), Context::default())
+    }
+
+    /// Compiles `formula'`, which turns an initial predicate into an action.
+    pub fn compile_primed_formula(&mut self, formula: &'a Expr) -> Result<Code> {
+        let context = Context {
+            is_primed: true,
+            step_id: 0,
+        };
+        self.compile_expression(formula, &Environment::default(), context)
+    }
+
+    /// Compiles `ENABLED action`.
+    pub fn compile_enabled(&mut self, action: &'a Expr) -> Result<Code> {
+        let context = get_enabled_context(Context::default());
+        let action = self.compile_expression(action, &Environment::default(), context)?;
+        Ok(create_builtin(Builtin::Enabled, [action]))
+    }
+
+    fn add_register(&mut self) -> Register {
+        self.routines.register_count += 1;
+        self.routines.register_count - 1
+    }
+
+    fn create_unsupported(&mut self, expression: &Expr, feature: &str) -> Code {
+        self.unsupported
+            .push(*Diagnostic::unsupported(expression.span, feature));
+        create_builtin(Builtin::Unsupported, [])
+    }
+
+    fn compile_list(
+        &mut self,
+        list: &'a [Expr],
+        environment: &Environment<'a>,
+        context: Context,
+    ) -> Result<Vec<Code>> {
+        (list.iter())
+            .map(|item| self.compile_expression(item, environment, context))
+            .collect()
+    }
+
+    fn compile_expression(
+        &mut self,
+        expression: &'a Expr,
+        environment: &Environment<'a>,
+        context: Context,
+    ) -> Result<Code> {
+        self.node_count += 1;
+        if self.node_count > MAX_NODE_COUNT {
+            let feature =
+                format!("a specification that expands to more than {MAX_NODE_COUNT} expressions");
+            return Err(Diagnostic::unsupported(expression.span, feature));
+        }
+        grow_stack(|| self.compile_kind(expression, environment, context))
+    }
+
+    fn compile_kind(
+        &mut self,
+        expression: &'a Expr,
+        environment: &Environment<'a>,
+        context: Context,
+    ) -> Result<Code> {
+        let first_register = self.routines.register_count;
+        let kind = match &expression.kind {
+            ExprKind::Constant(value) => {
+                return Ok(create_constant(import_value(&mut self.store, value)));
+            }
+            ExprKind::Variable(variable) if context.is_primed => NodeKind::Primed(*variable),
+            ExprKind::Variable(variable) => NodeKind::Variable(*variable),
+            ExprKind::Local(..) | ExprKind::Call(..) => {
+                return operators::compile_reference(self, expression, environment, context);
+            }
+            ExprKind::Lambda(..) => unreachable!("a lambda is only an argument"),
+            ExprKind::Let(definitions, body) => {
+                let environment = environment.add_scope(Entries::Definitions(definitions));
+                return self.compile_scope(body, &environment, context);
+            }
+            ExprKind::Builtin(builtin, operands) => {
+                match self.compile_temporal_builtin(expression, environment, context)? {
+                    Some(code) => return Ok(code),
+                    None => self.compile_builtin(*builtin, operands, environment, context)?,
+                }
+            }
+            ExprKind::Case(arms, other) => {
+                let mut compile = |item| self.compile_expression(item, environment, context);
+                let arms = arms
+                    .iter()
+                    .map(|(condition, value)| Ok((compile(condition)?, compile(value)?)));
+                NodeKind::Case(
+                    arms.collect::<Result<_>>()?,
+                    other.as_deref().map(compile).transpose()?,
+                )
+            }
+            ExprKind::Binder(binder, bounds, body) => {
+                let (mut bounds, inner) = self.compile_bounds(bounds, environment, context)?;
+                let mut body = self.compile_expression(body, &inner, context)?;
+                while matches!(binder, Binder::Forall | Binder::Exists) && bounds.len() > 1 {
+                    body = create_node(NodeKind::Binder(
+                        *binder,
+                        bounds.split_off(bounds.len() - 1),
+                        body,
+                    ));
+                }
+                NodeKind::Binder(*binder, bounds, body)
+            }
+            ExprKind::Record(fields) => {
+                let (domain, items) = self.compile_fields(fields, environment, context)?;
+                NodeKind::Record(domain, items)
+            }
+            ExprKind::RecordSet(fields) => {
+                let (domain, factors) = self.compile_fields(fields, environment, context)?;
+                NodeKind::Product(domain, factors)
+            }
+            ExprKind::Except(function, updates) => {
+                let function = self.compile_expression(function, environment, context)?;
+                let compile_update = |update: &'a fleetcheck_tla::Update| {
+                    let old_value = self.add_register();
+                    let binding =
+                        Binding::Parameter(create_node(NodeKind::Local(old_value)), context);
+                    let inner =
+                        environment.add_scope(Entries::Bindings(vec![(update.old_value, binding)]));
+                    Ok(Update {
+                        path: self.compile_list(&update.path, environment, context)?,
+                        old_value,
+                        value: self.compile_expression(&update.value, &inner, context)?,
+                    })
+                };
+                NodeKind::Except(
+                    function,
+                    updates.iter().map(compile_update).collect::<Result<_>>()?,
+                )
+            }
+        };
+        Ok(finish_node(
+            &mut self.routines,
+            kind,
+            first_register,
+            Facts::CONSTANT,
+        ))
+    }
+
+    /// Compiles `body`, which is all that can use the innermost scope of `environment`.
+    fn compile_scope(
+        &mut self,
+        body: &'a Expr,
+        environment: &Environment<'a>,
+        context: Context,
+    ) -> Result<Code> {
+        let body = self.compile_expression(body, environment, context)?;
+        let registers = environment.list_registers();
+        Ok(if registers.is_empty() {
+            body
+        } else {
+            create_node(NodeKind::Scope(registers, body))
+        })
+    }
+
+    fn compile_fields(
+        &mut self,
+        fields: &'a [(Symbol, Expr)],
+        environment: &Environment<'a>,
+        context: Context,
+    ) -> Result<(Value, Vec<Code>)> {
+        let fields = fields.iter().sorted_by_key(|field| field.0).collect_vec();
+        let start = self.store.stack.len();
+        for (name, _) in &fields {
+            let key = self.store.create_symbol(Kind::String, *name);
+            self.store.stack.push(key);
+        }
+        let domain = self.store.finish_sorted_set(start);
+        let items = fields
+            .iter()
+            .map(|(_, item)| self.compile_expression(item, environment, context));
+        Ok((domain, items.collect::<Result<_>>()?))
+    }
+
+    fn compile_bounds(
+        &mut self,
+        bounds: &'a [Bound],
+        environment: &Environment<'a>,
+        context: Context,
+    ) -> Result<(Vec<(Register, Code)>, Environment<'a>)> {
+        let registers = bounds.iter().map(|_| self.add_register()).collect_vec();
+        let inner = self.bind_patterns(bounds, &registers, environment);
+        let sets = bounds
+            .iter()
+            .map(|bound| self.compile_expression(&bound.set, environment, context));
+        Ok((
+            registers
+                .into_iter()
+                .zip(sets.collect::<Result<Vec<_>>>()?)
+                .collect(),
+            inner,
+        ))
+    }
+
+    fn bind_patterns(
+        &mut self,
+        bounds: &'a [Bound],
+        registers: &[Register],
+        environment: &Environment<'a>,
+    ) -> Environment<'a> {
+        let mut bindings = Vec::new();
+        for (bound, &register) in bounds.iter().zip(registers) {
+            let element = create_node(NodeKind::Local(register));
+            match &bound.pattern {
+                Pattern::Name(local) => bindings.push((*local, Binding::Value(element))),
+                Pattern::Tuple(locals) => {
+                    bindings.extend(locals.iter().zip(1..).map(|(&local, index)| {
+                        let index = create_constant(self.store.create_integer(index));
+                        (
+                            local,
+                            Binding::Value(create_builtin(
+                                Builtin::Apply,
+                                [element.clone(), index],
+                            )),
+                        )
+                    }))
+                }
+            }
+        }
+        environment.add_scope(Entries::Bindings(bindings))
+    }
+
+    fn compile_builtin(
+        &mut self,
+        builtin: Builtin,
+        operands: &'a [Expr],
+        environment: &Environment<'a>,
+        context: Context,
+    ) -> Result<NodeKind> {
+        if let Builtin::SelectSeq | Builtin::SortSeq | Builtin::FoldLeft = builtin {
+            let (operator, others) = match builtin {
+                Builtin::FoldLeft => (&operands[0], &operands[1..]),
+                _ => (&operands[1], &operands[..1]),
+            };
+            let operator = Operator::from_argument(operator, environment);
+            let registers = operator
+                .parameters
+                .iter()
+                .map(|_| self.add_register())
+                .collect_vec();
+            let bindings =
+                (operator.parameters.iter().zip(&registers)).map(|(&local, &register)| {
+                    (
+                        local,
+                        Binding::Value(create_node(NodeKind::Local(register))),
+                    )
+                });
+            let inner = environment.add_scope(Entries::Bindings(bindings.collect()));
+            let body = self.compile_expression(operator.body, &inner, context)?;
+            return Ok(NodeKind::HigherOrder(
+                builtin,
+                registers,
+                body,
+                self.compile_list(others, environment, context)?,
+            ));
+        }
+        let operands = self.compile_list(operands, environment, context)?;
+        Ok(match builtin {
+            Builtin::Tuple => NodeKind::Record(self.store.get_index_set(operands.len()), operands),
+            Builtin::Product => {
+                NodeKind::Product(self.store.get_index_set(operands.len()), operands)
+            }
+            _ => NodeKind::Builtin(builtin, operands),
+        })
+    }
+
+    /// Compiles the builtins that are not functions of the values of their operands.
+    fn compile_temporal_builtin(
+        &mut self,
+        expression: &'a Expr,
+        environment: &Environment<'a>,
+        context: Context,
+    ) -> Result<Option<Code>> {
+        use Builtin::*;
+        let ExprKind::Builtin(builtin, operands) = &expression.kind else {
+            return Ok(None);
+        };
+        let primed = Context {
+            is_primed: true,
+            ..context
+        };
+        let last_step_id = self.last_step_id;
+        self.last_step_id += 2 * usize::from(*builtin == Compose);
+        let mut compile =
+            |index: usize, context| self.compile_expression(&operands[index], environment, context);
+        Ok(Some(match builtin {
+            Prime | Unchanged | Enabled | Compose | ActionOrStutter | ActionAndChange
+                if context.is_primed =>
+            {
+                self.create_unsupported(
+                    expression,
+                    "an action or ENABLED under a prime or in an initial predicate",
+                )
+            }
+            Prime => compile(0, primed)?,
+            Unchanged => create_unchanged(&compile(0, context)?, &compile(0, primed)?, false),
+            Enabled => create_builtin(Enabled, [compile(0, get_enabled_context(context))?]),
+            Compose => {
+                let create_context = |index| Context {
+                    step_id: (last_step_id + index) << 16,
+                    ..context
+                };
+                create_builtin(
+                    Compose,
+                    [
+                        compile(0, create_context(1))?,
+                        compile(1, create_context(2))?,
+                    ],
+                )
+            }
+            ActionOrStutter | ActionAndChange => {
+                let action = compile(0, context)?;
+                let subscript = create_unchanged(
+                    &compile(1, context)?,
+                    &compile(1, primed)?,
+                    *builtin == ActionAndChange,
+                );
+                match builtin {
+                    ActionOrStutter => create_builtin(Or, [subscript, action]),
+                    // The negation keeps `subscript` one test, and not branches of the action.
+                    _ => create_builtin(
+                        And,
+                        [
+                            action,
+                            create_builtin(Not, [create_builtin(Not, [subscript])]),
+                        ],
+                    ),
+                }
+            }
+            Always | Eventually | LeadsTo | WeakFairness | StrongFairness => {
+                self.create_unsupported(expression, "a temporal formula inside an expression")
+            }
+            Unsupported => match &operands[0].kind {
+                ExprKind::Constant(fleetcheck_tla::Value::String(feature)) => {
+                    self.create_unsupported(expression, feature.as_str())
+                }
+                _ => unreachable!("the operand names the feature"),
+            },
+            _ => return Ok(None),
+        }))
+    }
+}
+
+/// Operands of `ENABLED` at one depth share their code, since their evaluations never overlap.
+fn get_enabled_context(context: Context) -> Context {
+    Context {
+        step_id: context.step_id + 1,
+        ..context
+    }
+}

@@ -1,0 +1,183 @@
+//! Creates nodes and derives their facts.
+
+use std::sync::Arc;
+
+use fleetcheck_tla::{Binder, Builtin};
+
+use crate::code::{Code, Facts, Node, NodeKind, Register, Routines};
+use crate::value::Value;
+
+fn list_operands(kind: &NodeKind) -> Vec<&Code> {
+    match kind {
+        NodeKind::Constant(_)
+        | NodeKind::Local(_)
+        | NodeKind::Variable(_)
+        | NodeKind::Primed(_)
+        | NodeKind::Unchanged(_)
+        | NodeKind::Changed(_) => Vec::new(),
+        NodeKind::Cached(_, body)
+        | NodeKind::Deferred(_, body)
+        | NodeKind::Scope(_, body)
+        | NodeKind::Action(_, body) => vec![body],
+        NodeKind::Builtin(_, operands)
+        | NodeKind::Record(_, operands)
+        | NodeKind::Product(_, operands)
+        | NodeKind::Call(_, operands) => operands.iter().collect(),
+        NodeKind::HigherOrder(_, _, body, operands) => operands.iter().chain([body]).collect(),
+        NodeKind::Case(arms, other) => (arms
+            .iter()
+            .flat_map(|(condition, value)| [condition, value]))
+        .chain(other)
+        .collect(),
+        NodeKind::Binder(_, bounds, body) => {
+            bounds.iter().map(|bound| &bound.1).chain([body]).collect()
+        }
+        NodeKind::Except(function, updates) => {
+            let updates = updates
+                .iter()
+                .flat_map(|update| update.path.iter().chain([&update.value]));
+            updates.chain([function]).collect()
+        }
+    }
+}
+
+/// Descends through the nodes that only cache the value of their operand.
+pub fn remove_caches(mut node: &Code) -> &Code {
+    while let NodeKind::Cached(_, body) | NodeKind::Deferred(_, body) = &node.kind {
+        node = body;
+    }
+    node
+}
+
+fn is_symbolic(kind: &NodeKind) -> bool {
+    use Builtin::*;
+    let has_symbolic_operand = || {
+        list_operands(kind)
+            .iter()
+            .any(|operand| operand.is_symbolic)
+    };
+    match kind {
+        NodeKind::Builtin(
+            Nat | Int | StringSet | AnySet | SeqSet | PowerSet | FunctionSet | Range,
+            _,
+        )
+        | NodeKind::Product(..) => true,
+        NodeKind::Builtin(Union | Intersection | If, _)
+        | NodeKind::Cached(..)
+        | NodeKind::Deferred(..)
+        | NodeKind::Scope(..)
+        | NodeKind::Case(..) => has_symbolic_operand(),
+        NodeKind::Builtin(Difference, operands) => operands[0].is_symbolic,
+        NodeKind::Builtin(BigUnion, operands) => match &remove_caches(&operands[0]).kind {
+            NodeKind::Builtin(SetLiteral, members) => {
+                members.iter().any(|member| member.is_symbolic)
+            }
+            NodeKind::Binder(Binder::Map, _, body) => body.is_symbolic,
+            _ => false,
+        },
+        NodeKind::Binder(Binder::Filter, bounds, _) => bounds[0].1.is_symbolic,
+        NodeKind::Binder(Binder::Function, bounds, body) => {
+            let is_large = |set: &Code| {
+                set.is_symbolic && !matches!(remove_caches(set).kind, NodeKind::Builtin(Range, _))
+            };
+            matches!(body.kind, NodeKind::Call(..)) || bounds.iter().any(|bound| is_large(&bound.1))
+        }
+        _ => false,
+    }
+}
+
+fn derive_facts(kind: &NodeKind) -> Facts {
+    let facts = (list_operands(kind).iter())
+        .fold(Facts::CONSTANT, |facts, operand| facts.join(operand.facts));
+    let (reads_state, has_primes) = match kind {
+        NodeKind::Local(register) => {
+            return Facts {
+                least_register: *register,
+                ..facts
+            };
+        }
+        NodeKind::Variable(_) | NodeKind::Builtin(Builtin::Enabled, _) => (true, false),
+        NodeKind::Primed(_)
+        | NodeKind::Unchanged(_)
+        | NodeKind::Changed(_)
+        | NodeKind::Builtin(Builtin::Compose, _) => (true, true),
+        _ => return facts,
+    };
+    Facts {
+        reads_state,
+        has_primes,
+        ..facts
+    }
+}
+
+/// Creates a node that binds no register.
+pub fn create_node(kind: NodeKind) -> Code {
+    Arc::new(Node {
+        facts: derive_facts(&kind),
+        is_symbolic: is_symbolic(&kind),
+        kind,
+    })
+}
+
+pub fn create_builtin(builtin: Builtin, operands: impl Into<Vec<Code>>) -> Code {
+    create_node(NodeKind::Builtin(builtin, operands.into()))
+}
+
+pub fn create_constant(value: Value) -> Code {
+    create_node(NodeKind::Constant(value))
+}
+
+/// Creates a node that binds the registers from `first_register` on, and that also depends on
+/// `other_facts`. A constant node gets a cell for its value.
+pub fn finish_node(
+    routines: &mut Routines,
+    kind: NodeKind,
+    first_register: Register,
+    other_facts: Facts,
+) -> Code {
+    let mut facts = derive_facts(&kind).join(other_facts);
+    if facts.least_register >= first_register {
+        facts.least_register = usize::MAX;
+    }
+    let is_symbolic = is_symbolic(&kind);
+    let node = Arc::new(Node {
+        kind,
+        facts,
+        is_symbolic,
+    });
+    if !facts.is_constant() {
+        return node;
+    }
+    routines.cell_count += 1;
+    create_node(NodeKind::Cached(routines.cell_count - 1, node))
+}
+
+/// Creates `UNCHANGED` of an expression, which is given without and with a prime, or the negation.
+pub fn create_unchanged(old: &Code, new: &Code, is_negated: bool) -> Code {
+    fn add_conjuncts(old: &Code, new: &Code, variables: &mut Vec<usize>, others: &mut Vec<Code>) {
+        match (&remove_caches(old).kind, &remove_caches(new).kind) {
+            (NodeKind::Variable(variable), _) => variables.push(*variable),
+            (NodeKind::Record(_, old_items), NodeKind::Record(_, new_items)) => {
+                for (old, new) in old_items.iter().zip(new_items) {
+                    add_conjuncts(old, new, variables, others);
+                }
+            }
+            _ => others.push(create_builtin(Builtin::Equal, [new.clone(), old.clone()])),
+        }
+    }
+    let (mut variables, mut conjuncts) = (Vec::new(), Vec::new());
+    add_conjuncts(old, new, &mut variables, &mut conjuncts);
+    if is_negated {
+        let is_changed = create_builtin(Builtin::Not, [create_builtin(Builtin::And, conjuncts)]);
+        return create_builtin(
+            Builtin::Or,
+            [create_node(NodeKind::Changed(variables)), is_changed],
+        );
+    }
+    let unchanged = create_node(NodeKind::Unchanged(variables));
+    if conjuncts.is_empty() {
+        return unchanged;
+    }
+    conjuncts.insert(0, unchanged);
+    create_builtin(Builtin::And, conjuncts)
+}

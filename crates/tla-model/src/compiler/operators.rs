@@ -1,0 +1,277 @@
+//! Compiles references to operators: by inlining them or, if they are recursive, as calls.
+
+use std::cell::RefCell;
+
+use fleetcheck_tla::{Binder, DefinitionId, Diagnostic, Expr, ExprKind, Level, Result};
+use itertools::Itertools;
+use rustc_hash::{FxHashMap, FxHashSet};
+
+use super::Compiler;
+use super::environment::{Binding, Context, DeferredExpressions, Entries, Environment, Operator};
+use super::nodes::{create_constant, create_node, finish_node};
+use crate::code::{Code, Facts, Function, NodeKind, Register};
+use crate::value::Value;
+
+/// Recursive operators whose compilation may be in progress at once.
+const MAX_SPECIALIZATION_DEPTH: usize = 64;
+
+/// After this many expressions, operators that expand to more than the given size are called.
+const INLINING_BUDGET: usize = 100_000;
+const LARGE_OPERATOR_SIZE: usize = 300;
+
+#[derive(Default)]
+pub struct OperatorTable<'a> {
+    definitions: std::rc::Rc<RefCell<DeferredExpressions>>,
+    /// From the identities of an operator and of its operator arguments to its function.
+    functions: FxHashMap<(Vec<(usize, usize)>, Context), usize>,
+    /// By function. The operators keep their identities valid.
+    specializations: Vec<(Facts, Vec<Operator<'a>>)>,
+    depth: usize,
+    large_definitions: FxHashSet<DefinitionId>,
+}
+
+pub(super) fn compile_reference<'a>(
+    compiler: &mut Compiler<'a>,
+    expression: &'a Expr,
+    environment: &Environment<'a>,
+    context: Context,
+) -> Result<Code> {
+    let definitions = compiler.operators.definitions.clone();
+    let (operator, arguments, scope) = match &expression.kind {
+        ExprKind::Call(definition, arguments) => {
+            let definition = &compiler.specification.definitions[*definition];
+            (
+                Operator::from_definition(definition, Environment::default()),
+                arguments,
+                None,
+            )
+        }
+        ExprKind::Local(local, arguments) => match environment.find_binding(*local) {
+            Binding::Parameter(_, origin) if origin.is_primed != context.is_primed => {
+                return Ok(compiler.create_unsupported(
+                    expression,
+                    "a prime on @ or on a parameter of a recursive operator",
+                ));
+            }
+            Binding::Value(code) | Binding::Parameter(code, _) => return Ok(code),
+            Binding::Operator(operator, scope) => (operator, arguments, scope),
+        },
+        _ => unreachable!("the expression is a reference"),
+    };
+    let arguments = arguments
+        .iter()
+        .map(|argument| Operator::from_argument(argument, environment));
+    let first_count = compiler.node_count;
+    let code = if operator.is_recursive
+        || is_call_preferred(compiler, expression, environment, context)?
+    {
+        compile_call(compiler, operator, arguments.collect(), context)?
+    } else if operator.parameters.is_empty() {
+        let deferred = scope
+            .as_ref()
+            .map_or(&*definitions, |scope| &scope.deferred);
+        compile_deferred(compiler, &operator, deferred, context)?
+    } else {
+        let arguments = arguments.map(|argument| Binding::Operator(argument, None));
+        let bindings = operator.parameters.iter().copied().zip(arguments).collect();
+        let inner = operator.environment.add_scope(Entries::Bindings(bindings));
+        let code = compiler.compile_scope(operator.body, &inner, context)?;
+        if let ExprKind::Call(definition, _) = expression.kind
+            && compiler.node_count - first_count > LARGE_OPERATOR_SIZE
+        {
+            compiler.operators.large_definitions.insert(definition);
+        }
+        code
+    };
+    Ok(match expression.kind {
+        ExprKind::Call(definition, _) if is_action(&code) && !context.is_primed => {
+            create_node(NodeKind::Action(definition, code))
+        }
+        _ => code,
+    })
+}
+
+/// Whether a reference to an operator that is not recursive should be a call, which keeps the
+/// expansion of a large specification from growing exponentially.
+fn is_call_preferred<'a>(
+    compiler: &mut Compiler<'a>,
+    expression: &'a Expr,
+    environment: &Environment<'a>,
+    context: Context,
+) -> Result<bool> {
+    let ExprKind::Call(definition, arguments) = &expression.kind else {
+        return Ok(false);
+    };
+    if compiler.node_count < INLINING_BUDGET
+        || !compiler.operators.large_definitions.contains(definition)
+        || compiler.specification.definitions[*definition].level > Level::State
+        || arguments
+            .iter()
+            .any(|argument| matches!(argument.kind, ExprKind::Lambda(..)))
+    {
+        return Ok(false);
+    }
+    let arguments = compiler.compile_list(arguments, environment, context)?;
+    Ok(arguments
+        .iter()
+        .all(|argument| !argument.is_symbolic && (context.is_primed || !argument.facts.has_primes)))
+}
+
+/// Whether `code` may be an action. Other values with primes keep their form.
+fn is_action(code: &Code) -> bool {
+    code.facts.has_primes && !code.is_symbolic && !matches!(code.kind, NodeKind::Primed(_))
+}
+
+fn compile_deferred<'a>(
+    compiler: &mut Compiler<'a>,
+    operator: &Operator<'a>,
+    deferred: &RefCell<DeferredExpressions>,
+    context: Context,
+) -> Result<Code> {
+    let key = (operator.get_identity().0, context);
+    if let Some(code) = deferred.borrow().codes.get(&key) {
+        return Ok(code.clone());
+    }
+    let mut code = compiler.compile_expression(operator.body, &operator.environment, context)?;
+    if !matches!(
+        code.kind,
+        NodeKind::Constant(_)
+            | NodeKind::Local(_)
+            | NodeKind::Variable(_)
+            | NodeKind::Primed(_)
+            | NodeKind::Cached(..)
+            | NodeKind::Deferred(..)
+    ) {
+        let register = compiler.add_register();
+        deferred.borrow_mut().registers.push(register);
+        code = create_node(NodeKind::Deferred(register, code));
+    }
+    deferred.borrow_mut().codes.insert(key, code.clone());
+    Ok(code)
+}
+
+/// A recursive function definition becomes a function whose items are calls.
+fn compile_call<'a>(
+    compiler: &mut Compiler<'a>,
+    operator: Operator<'a>,
+    arguments: Vec<Operator<'a>>,
+    context: Context,
+) -> Result<Code> {
+    let first_register = compiler.routines.register_count;
+    if let (ExprKind::Binder(Binder::Function, bounds, body), []) =
+        (&operator.body.kind, operator.parameters)
+    {
+        let (function, facts) =
+            specialize_function(compiler, vec![operator.clone()], context, |compiler| {
+                let registers = bounds.iter().map(|_| compiler.add_register()).collect_vec();
+                let inner = compiler.bind_patterns(bounds, &registers, &operator.environment);
+                compiler.compile_expression(body, &inner, context)
+            })?;
+        let (bounds, _) = compiler.compile_bounds(bounds, &operator.environment, context)?;
+        let keys = bounds
+            .iter()
+            .map(|bound| create_node(NodeKind::Local(bound.0)));
+        let call = create_node(NodeKind::Call(function, keys.collect()));
+        let kind = NodeKind::Binder(Binder::Function, bounds, call);
+        return Ok(finish_node(
+            &mut compiler.routines,
+            kind,
+            first_register,
+            facts,
+        ));
+    }
+    let arguments = (arguments.into_iter())
+        .map(|argument| {
+            if argument.parameters.is_empty() {
+                argument
+            } else {
+                argument.normalize_lambda()
+            }
+        })
+        .collect_vec();
+    let (values, mut operators): (Vec<_>, Vec<_>) = arguments
+        .iter()
+        .cloned()
+        .partition(|argument| argument.parameters.is_empty());
+    operators.insert(0, operator.clone());
+    let (function, facts) = specialize_function(compiler, operators, context, |compiler| {
+        let bind_argument = |argument: &Operator<'a>| match argument.parameters {
+            [] => Binding::Parameter(
+                create_node(NodeKind::Local(compiler.add_register())),
+                context,
+            ),
+            _ => Binding::Operator(argument.clone(), None),
+        };
+        let bindings = operator
+            .parameters
+            .iter()
+            .copied()
+            .zip(arguments.iter().map(bind_argument));
+        let inner = operator
+            .environment
+            .add_scope(Entries::Bindings(bindings.collect()));
+        compiler.compile_expression(operator.body, &inner, context)
+    })?;
+    let values = (values.iter())
+        .map(|value| compiler.compile_expression(value.body, &value.environment, context));
+    let kind = NodeKind::Call(function, values.collect::<Result<_>>()?);
+    Ok(finish_node(
+        &mut compiler.routines,
+        kind,
+        first_register,
+        facts,
+    ))
+}
+
+/// Returns the function for `operators[0]` with the other operators as arguments, and the facts of
+/// its calls. `compile_body` adds the registers of the parameters first.
+fn specialize_function<'a>(
+    compiler: &mut Compiler<'a>,
+    operators: Vec<Operator<'a>>,
+    context: Context,
+    compile_body: impl FnOnce(&mut Compiler<'a>) -> Result<Code>,
+) -> Result<(usize, Facts)> {
+    let table = &mut compiler.operators;
+    let key = (
+        operators.iter().map(Operator::get_identity).collect(),
+        context,
+    );
+    if let Some(&function) = table.functions.get(&key) {
+        return Ok((function, table.specializations[function].0));
+    }
+    if table.depth >= MAX_SPECIALIZATION_DEPTH {
+        let feature = "a recursive operator that passes itself a new operator at each level";
+        return Err(Diagnostic::unsupported(operators[0].body.span, feature));
+    }
+    let function = table.specializations.len();
+    // Until the body is compiled, calls depend on this register, so that none counts as a constant.
+    let marker: Register = compiler.add_register();
+    let table = &mut compiler.operators;
+    table.functions.insert(key, function);
+    table.specializations.push((
+        Facts {
+            least_register: marker,
+            ..Facts::CONSTANT
+        },
+        operators,
+    ));
+    table.depth += 1;
+    compiler.routines.functions.push(Function {
+        registers: 0..0,
+        body: create_constant(Value::FALSE),
+        is_pure: false,
+    });
+    let body = compile_body(compiler)?;
+    let mut facts = body.facts;
+    if facts.least_register >= marker {
+        facts.least_register = usize::MAX;
+    }
+    compiler.operators.depth -= 1;
+    compiler.operators.specializations[function].0 = facts;
+    compiler.routines.functions[function] = Function {
+        registers: marker + 1..compiler.routines.register_count,
+        body,
+        is_pure: facts.is_constant(),
+    };
+    Ok((function, facts))
+}

@@ -1,0 +1,332 @@
+//! Enumerates the successors of an action, in TLC's way: conjuncts run from left to right, and the
+//! first `x' = e` or `x' \in S` on a branch assigns `x`.
+
+use std::sync::Arc;
+
+use fleetcheck_tla::{Binder, Builtin};
+
+use super::Evaluator;
+use super::branches::{
+    record_hit, run_branch, run_branches, run_element_branches, test_any_element, test_nested,
+};
+use crate::code::{Code, Node, NodeKind, Register};
+use crate::fault::{Fallible, Fault, grow_stack, require};
+use crate::lazy::record_writes;
+use crate::value::{Value, sets};
+
+/// What remains to do after a node has succeeded.
+#[derive(Clone, Copy)]
+struct Continuation<'a> {
+    work: Work<'a>,
+    /// All successors are needed, and not only the first.
+    is_exhaustive: bool,
+}
+
+#[derive(Clone, Copy)]
+enum Work<'a> {
+    Finish(&'a dyn Fn(&mut Evaluator) -> Fallible<()>),
+    Conjuncts(&'a [Code], &'a Continuation<'a>),
+    /// The body of a universal quantifier, for the elements of a set from an index on.
+    Elements(Register, &'a Node, Value, usize, &'a Continuation<'a>),
+}
+
+impl<'a> Continuation<'a> {
+    fn replace_work(self, work: Work<'a>) -> Self {
+        Self { work, ..self }
+    }
+}
+
+/// Calls `finish` for each successor, with its variables in `Evaluator::primed`.
+pub fn visit_successors(
+    evaluator: &mut Evaluator,
+    action: &Node,
+    finish: &dyn Fn(&mut Evaluator) -> Fallible<()>,
+) -> Fallible<()> {
+    evaluator.primed.fill(Value::NONE);
+    let finish = |evaluator: &mut Evaluator| {
+        require(!evaluator.primed.contains(&Value::NONE))?;
+        finish(evaluator)
+    };
+    let rest = Continuation {
+        work: Work::Finish(&finish),
+        is_exhaustive: true,
+    };
+    run_action(evaluator, action, &rest)
+}
+
+/// Ends a branch with the step that gives the variables from `first_variable` on these values.
+pub fn record_step(
+    evaluator: &mut Evaluator,
+    first_variable: usize,
+    values: &[Value],
+) -> Fallible<()> {
+    let layout = Arc::clone(&evaluator.reader.inputs.codec.layout);
+    evaluator.step.clear();
+    for (&shape, &value) in layout.roots[first_variable..].iter().zip(values) {
+        record_writes(
+            &mut evaluator.reader,
+            &layout,
+            shape,
+            value,
+            &mut evaluator.step,
+        )?;
+    }
+    evaluator.reader.recorder.record_step(&evaluator.step);
+    Ok(())
+}
+
+/// Tests whether `run` reaches its continuation, with `primed` as the primed variables.
+fn test_reachability(
+    evaluator: &mut Evaluator,
+    primed: Vec<Value>,
+    run: impl Fn(&mut Evaluator, &Continuation) -> Fallible<()>,
+) -> Fallible<bool> {
+    let saved = std::mem::replace(&mut evaluator.primed, primed);
+    let rest = Continuation {
+        work: Work::Finish(&|_| Err(Fault::Refuted)),
+        is_exhaustive: false,
+    };
+    let result = test_nested(evaluator, |evaluator| {
+        run_branch(evaluator, None, |evaluator| run(evaluator, &rest))
+    });
+    evaluator.primed = saved;
+    result
+}
+
+pub(super) fn test_enabled(evaluator: &mut Evaluator, action: &Node) -> Fallible<bool> {
+    let unassigned = vec![Value::NONE; evaluator.primed.len()];
+    test_reachability(evaluator, unassigned, |evaluator, rest| {
+        run_action(evaluator, action, rest)
+    })
+}
+
+/// Evaluates `operands[0] \cdot operands[1]` on the given step.
+pub(super) fn test_composition(evaluator: &mut Evaluator, operands: &[Code]) -> Fallible<bool> {
+    test_reachability(evaluator, evaluator.primed.clone(), |evaluator, rest| {
+        run_composition(evaluator, operands, rest)
+    })
+}
+
+fn run_composition(
+    evaluator: &mut Evaluator,
+    operands: &[Code],
+    rest: &Continuation,
+) -> Fallible<()> {
+    let (source, target) = (evaluator.variables.clone(), evaluator.primed.clone());
+    let resume = |evaluator: &mut Evaluator| {
+        let middle = std::mem::replace(&mut evaluator.variables, source.clone());
+        let result = resume_action(evaluator, rest);
+        evaluator.variables = middle;
+        result
+    };
+    let run_second = |evaluator: &mut Evaluator| {
+        evaluator.variables = std::mem::replace(&mut evaluator.primed, target.clone());
+        let result = run_action(
+            evaluator,
+            &operands[1],
+            &rest.replace_work(Work::Finish(&resume)),
+        );
+        evaluator.primed = std::mem::replace(&mut evaluator.variables, source.clone());
+        result
+    };
+    evaluator.primed.fill(Value::NONE);
+    let result = run_action(
+        evaluator,
+        &operands[0],
+        &rest.replace_work(Work::Finish(&run_second)),
+    );
+    evaluator.primed = target.clone();
+    result
+}
+
+fn resume_action(evaluator: &mut Evaluator, rest: &Continuation) -> Fallible<()> {
+    match rest.work {
+        Work::Finish(finish) => finish(evaluator),
+        Work::Conjuncts(mut conjuncts, rest) => {
+            while let Some((conjunct, others)) = conjuncts.split_first() {
+                if conjunct.facts.has_primes && evaluator.primed.contains(&Value::NONE) {
+                    return run_action(
+                        evaluator,
+                        conjunct,
+                        &rest.replace_work(Work::Conjuncts(others, rest)),
+                    );
+                }
+                if !test_guard(evaluator, conjunct, rest)? {
+                    return Ok(());
+                }
+                conjuncts = others;
+            }
+            resume_action(evaluator, rest)
+        }
+        Work::Elements(register, body, set, index, rest) => {
+            let Some(&element) = evaluator.get_store().get_elements(set)?.get(index) else {
+                return resume_action(evaluator, rest);
+            };
+            let rest = rest.replace_work(Work::Elements(register, body, set, index + 1, rest));
+            evaluator.bind_register(register, element, |evaluator| {
+                grow_stack(|| run_action(evaluator, body, &rest))
+            })
+        }
+    }
+}
+
+fn assign_variable(
+    evaluator: &mut Evaluator,
+    variable: usize,
+    value: Value,
+    rest: &Continuation,
+) -> Fallible<()> {
+    evaluator.primed[variable] = value;
+    let result = resume_action(evaluator, rest);
+    evaluator.primed[variable] = Value::NONE;
+    result
+}
+
+fn keep_variables(
+    evaluator: &mut Evaluator,
+    variables: &[usize],
+    rest: &Continuation,
+) -> Fallible<()> {
+    let Some((&variable, others)) = variables.split_first() else {
+        return resume_action(evaluator, rest);
+    };
+    let (old, new) = (evaluator.variables[variable], evaluator.primed[variable]);
+    require(old != Value::NONE)?;
+    if new == Value::NONE {
+        evaluator.primed[variable] = old;
+    } else if !crate::lazy::test_equality(&mut evaluator.reader, new, old)? {
+        return Ok(());
+    }
+    let result = keep_variables(evaluator, others, rest);
+    evaluator.primed[variable] = new;
+    result
+}
+
+fn run_action(evaluator: &mut Evaluator, node: &Node, rest: &Continuation) -> Fallible<()> {
+    evaluator.count_step()?;
+    let node = evaluator.resolve_node(node, |node| node.facts.has_primes)?;
+    let is_satisfied = match &node.kind {
+        _ if !node.facts.has_primes => test_guard(evaluator, node, rest)?,
+        NodeKind::Builtin(Builtin::And, operands) => {
+            return resume_action(
+                evaluator,
+                &rest.replace_work(Work::Conjuncts(operands, rest)),
+            );
+        }
+        NodeKind::Builtin(Builtin::Or, operands) => {
+            return run_branches(evaluator, operands.len(), |evaluator, index| {
+                run_action(evaluator, &operands[index], rest)
+            });
+        }
+        NodeKind::Builtin(Builtin::Implies, operands) => {
+            match evaluator.evaluate_condition(&operands[0])? {
+                true => return run_action(evaluator, &operands[1], rest),
+                false => true,
+            }
+        }
+        NodeKind::Builtin(
+            builtin @ (Builtin::Equal | Builtin::In | Builtin::SubsetEq),
+            operands,
+        ) if let NodeKind::Primed(variable) = operands[0].kind
+            && evaluator.primed[variable] == Value::NONE =>
+        {
+            let mut value = evaluator.evaluate_lazily(&operands[1])?;
+            if *builtin == Builtin::Equal {
+                return assign_variable(evaluator, variable, value, rest);
+            }
+            if *builtin == Builtin::SubsetEq {
+                value = evaluator.reader.force_value(value)?;
+                value = sets::create_power_set(evaluator.get_store(), value)?;
+            }
+            return run_element_branches(evaluator, value, &mut |evaluator, element| {
+                assign_variable(evaluator, variable, element, rest)
+            });
+        }
+        NodeKind::Builtin(Builtin::Compose, operands) => {
+            return run_composition(evaluator, operands, rest);
+        }
+        NodeKind::Unchanged(variables) => return keep_variables(evaluator, variables, rest),
+        NodeKind::Binder(Binder::Exists, bounds, body) => {
+            let (register, set) = &bounds[0];
+            let set = evaluator.evaluate_lazily(set)?;
+            return run_element_branches(evaluator, set, &mut |evaluator, element| {
+                evaluator.bind_register(*register, element, |evaluator| {
+                    run_action(evaluator, body, rest)
+                })
+            });
+        }
+        NodeKind::Binder(Binder::Forall, bounds, body) => {
+            let (register, set) = &bounds[0];
+            let set = evaluator.evaluate(set)?;
+            return resume_action(
+                evaluator,
+                &rest.replace_work(Work::Elements(*register, body, set, 0, rest)),
+            );
+        }
+        _ => evaluator.evaluate_condition(node)?,
+    };
+    if is_satisfied {
+        resume_action(evaluator, rest)
+    } else {
+        Ok(())
+    }
+}
+
+/// Disjunctions short-circuit once every variable is assigned.
+#[inline]
+fn test_guard(evaluator: &mut Evaluator, node: &Node, rest: &Continuation) -> Fallible<bool> {
+    match rest.is_exhaustive && evaluator.primed.contains(&Value::NONE) {
+        true => test_all_branches(evaluator, node),
+        false => evaluator.evaluate_condition(node),
+    }
+}
+
+/// Evaluates a condition without primes as a part of an action. TLC then evaluates every disjunct,
+/// so an error in one is not hidden by an earlier one that is true.
+fn test_all_branches(evaluator: &mut Evaluator, node: &Node) -> Fallible<bool> {
+    let node = evaluator.resolve_node(node, |node| !matches!(node.kind, NodeKind::Cached(..)))?;
+    match &node.kind {
+        NodeKind::Builtin(Builtin::And, operands) => {
+            for operand in operands {
+                if !test_all_branches(evaluator, operand)? {
+                    return Ok(false);
+                }
+            }
+            Ok(true)
+        }
+        NodeKind::Builtin(Builtin::Or, operands) => test_nested(evaluator, |evaluator| {
+            run_branches(evaluator, operands.len(), |evaluator, index| {
+                record_guard(evaluator, &operands[index])
+            })
+        }),
+        NodeKind::Builtin(Builtin::Implies, operands) => Ok(!evaluator
+            .evaluate_condition(&operands[0])?
+            || test_all_branches(evaluator, &operands[1])?),
+        NodeKind::Binder(binder @ (Binder::Exists | Binder::Forall), bounds, body) => {
+            let (register, set) = &bounds[0];
+            let set = evaluator.evaluate_lazily(set)?;
+            if *binder == Binder::Forall {
+                return Ok(!test_any_element(evaluator, set, |evaluator, element| {
+                    Ok(!evaluator.bind_register(*register, element, |evaluator| {
+                        test_all_branches(evaluator, body)
+                    })?)
+                })?);
+            }
+            test_nested(evaluator, |evaluator| {
+                run_element_branches(evaluator, set, &mut |evaluator, element| {
+                    evaluator.bind_register(*register, element, |evaluator| {
+                        record_guard(evaluator, body)
+                    })
+                })
+            })
+        }
+        _ => evaluator.evaluate_condition(node),
+    }
+}
+
+fn record_guard(evaluator: &mut Evaluator, node: &Node) -> Fallible<()> {
+    if test_all_branches(evaluator, node)? {
+        record_hit(evaluator);
+    }
+    Ok(())
+}

@@ -1,0 +1,223 @@
+//! Quantifiers, comprehensions and higher-order operators.
+
+use fleetcheck_tla::{Binder, Builtin};
+use smallvec::SmallVec;
+
+use super::branches::test_any_element;
+use super::{Evaluator, membership};
+use crate::code::{Code, Node, Register};
+use crate::fault::{Fallible, Fault, require};
+use crate::lazy::sets as lazy_sets;
+use crate::value::{Value, sets};
+
+type Bounds = [(Register, Code)];
+
+/// Returns a subset of the lazy `set` that has every element for which `test` is not false. It omits
+/// the flags of the elements for which that is known without reading the state.
+fn read_candidates(
+    evaluator: &mut Evaluator,
+    set: Value,
+    test: &impl Fn(&mut Evaluator, Value) -> Fallible<bool>,
+) -> Fallible<Value> {
+    let part = lazy_sets::find_unread_set(&evaluator.reader, set);
+    let Some(part) = part.filter(|_| !evaluator.reader.recorder.is_speculating) else {
+        let set = evaluator.reader.force_value(set)?;
+        return evaluator.get_store().get_elements(set).map(|_| set);
+    };
+    let mut masks = SmallVec::<[u32; 8]>::new();
+    for run_index in 0..lazy_sets::get_runs(&evaluator.reader, part.shape).len() {
+        let run = lazy_sets::get_runs(&evaluator.reader, part.shape)[run_index];
+        masks.push(0);
+        for bit in 0..run.bits.width as usize {
+            let element = evaluator.get_store().get_items(part.universe)[run.first_index + bit];
+            evaluator.reader.recorder.is_speculating = true;
+            let result = evaluator.attempt_evaluation(|evaluator| test(evaluator, element));
+            evaluator.reader.recorder.is_speculating = false;
+            if result == Err(Fault::Stopped) {
+                return Err(Fault::Stopped);
+            }
+            masks[run_index] |= u32::from(result != Ok(false)) << bit;
+        }
+    }
+    lazy_sets::read_elements(&mut evaluator.reader, part.shape, |run| masks[run])
+}
+
+fn find_element(
+    evaluator: &mut Evaluator,
+    set: Value,
+    test: &impl Fn(&mut Evaluator, Value) -> Fallible<bool>,
+) -> Fallible<Option<Value>> {
+    for index in 0..evaluator.get_store().get_elements(set)?.len() {
+        let element = evaluator.get_store().get_items(set)[index];
+        if test(evaluator, element)? {
+            return Ok(Some(element));
+        }
+    }
+    Ok(None)
+}
+
+/// Returns the elements of the lazy `set` that satisfy `test`.
+pub(super) fn filter_elements(
+    evaluator: &mut Evaluator,
+    set: Value,
+    test: &impl Fn(&mut Evaluator, Value) -> Fallible<bool>,
+) -> Fallible<Value> {
+    let set = read_candidates(evaluator, set, test)?;
+    let start = evaluator.get_store().stack.len();
+    for index in 0..evaluator.get_store().get_items(set).len() {
+        let element = evaluator.get_store().get_items(set)[index];
+        if test(evaluator, element)? {
+            evaluator.get_store().stack.push(element);
+        }
+    }
+    Ok(evaluator.get_store().finish_sorted_set(start))
+}
+
+/// Binds the registers of `bounds` to each combination of elements until `visit` returns true.
+pub(super) fn find_binding(
+    evaluator: &mut Evaluator,
+    bounds: &Bounds,
+    visit: &mut impl FnMut(&mut Evaluator) -> Fallible<bool>,
+) -> Fallible<bool> {
+    let Some(((register, set), rest)) = bounds.split_first() else {
+        return visit(evaluator);
+    };
+    let set = evaluator.evaluate(set)?;
+    for index in 0..evaluator.get_store().get_elements(set)?.len() {
+        let element = evaluator.get_store().get_items(set)[index];
+        if evaluator.bind_register(*register, element, |evaluator| {
+            find_binding(evaluator, rest, visit)
+        })? {
+            return Ok(true);
+        }
+    }
+    Ok(false)
+}
+
+pub(super) fn evaluate_binder(
+    evaluator: &mut Evaluator,
+    binder: Binder,
+    bounds: &Bounds,
+    body: &Node,
+) -> Fallible<Value> {
+    if matches!(binder, Binder::Map | Binder::Function) {
+        return evaluate_comprehension(evaluator, binder, bounds, body);
+    }
+    let (register, set) = &bounds[0];
+    let set = evaluator.evaluate_lazily(set)?;
+    let is_negated = binder == Binder::Forall;
+    let test = |evaluator: &mut Evaluator, element| {
+        Ok(evaluator.bind_register(*register, element, |evaluator| {
+            evaluator.evaluate_condition(body)
+        })? != is_negated)
+    };
+    match binder {
+        Binder::Filter => filter_elements(evaluator, set, &test),
+        Binder::Choose => {
+            let set = read_candidates(evaluator, set, &test)?;
+            find_element(evaluator, set, &test)?.ok_or(Fault::Evaluation)
+        }
+        _ => Ok(Value::from_boolean(
+            test_any_element(evaluator, set, test)? != is_negated,
+        )),
+    }
+}
+
+fn evaluate_comprehension(
+    evaluator: &mut Evaluator,
+    binder: Binder,
+    bounds: &Bounds,
+    body: &Node,
+) -> Fallible<Value> {
+    let start = evaluator.get_store().stack.len();
+    find_binding(evaluator, bounds, &mut |evaluator| {
+        let item = match binder {
+            Binder::Map => evaluator.evaluate(body)?,
+            _ => evaluator.evaluate_lazily(body)?,
+        };
+        evaluator.get_store().stack.push(item);
+        Ok(false)
+    })?;
+    if binder == Binder::Map {
+        return Ok(evaluator.get_store().finish_set(start));
+    }
+    let domain = if let [(_, set)] = bounds {
+        evaluator.evaluate(set)?
+    } else {
+        let factors = bounds.iter().map(|(_, set)| evaluator.evaluate(set));
+        let factors = factors.collect::<Fallible<Vec<_>>>()?;
+        let indexes = evaluator.get_store().get_index_set(factors.len());
+        sets::create_product(evaluator.get_store(), indexes, &factors)?
+    };
+    Ok(evaluator.reader.finish_function(domain, start))
+}
+
+/// Evaluates `[bounds |-> body][key]`.
+pub(super) fn apply_pointwise(
+    evaluator: &mut Evaluator,
+    bounds: &Bounds,
+    body: &Node,
+    key: Value,
+) -> Fallible<Value> {
+    let keys: SmallVec<[Value; 4]> = match bounds.len() {
+        1 => SmallVec::from_slice(&[key]),
+        _ => evaluator.get_store().get_sequence(key)?.into(),
+    };
+    require(keys.len() == bounds.len())?;
+    for ((_, set), &key) in bounds.iter().zip(&keys) {
+        require(membership::test_membership(evaluator, key, set)?)?;
+    }
+    let registers: SmallVec<[Register; 4]> = bounds.iter().map(|bound| bound.0).collect();
+    apply_operator(evaluator, &registers, body, &keys)
+}
+
+fn apply_operator(
+    evaluator: &mut Evaluator,
+    registers: &[Register],
+    body: &Node,
+    arguments: &[Value],
+) -> Fallible<Value> {
+    match registers.split_first() {
+        None => evaluator.evaluate_lazily(body),
+        Some((&register, rest)) => evaluator.bind_register(register, arguments[0], |evaluator| {
+            apply_operator(evaluator, rest, body, &arguments[1..])
+        }),
+    }
+}
+
+pub(super) fn evaluate_higher_order(
+    evaluator: &mut Evaluator,
+    builtin: Builtin,
+    registers: &[Register],
+    body: &Node,
+    operands: &[Code],
+) -> Fallible<Value> {
+    let operands = evaluator.evaluate_all(operands)?;
+    let sequence = operands[operands.len() - 1];
+    let items: SmallVec<[Value; 16]> = evaluator.get_store().get_sequence(sequence)?.into();
+    let mut apply = |arguments: &[Value]| {
+        let result = apply_operator(evaluator, registers, body, arguments)?;
+        evaluator.reader.force_value(result)
+    };
+    if builtin == Builtin::FoldLeft {
+        return (items.iter()).try_fold(operands[0], |accumulator, &item| {
+            apply(&[accumulator, item])
+        });
+    }
+    let mut result = SmallVec::<[Value; 16]>::new();
+    for item in items {
+        if builtin == Builtin::SortSeq {
+            let mut index = result.len();
+            while index > 0 && apply(&[item, result[index - 1]])?.to_boolean()? {
+                index -= 1;
+            }
+            result.insert(index, item);
+        } else if apply(&[item])?.to_boolean()? {
+            result.push(item);
+        }
+    }
+    let store = evaluator.get_store();
+    let start = store.stack.len();
+    store.stack.extend(result);
+    Ok(store.finish_sequence(start))
+}

@@ -1,0 +1,174 @@
+//! Evaluation of independent branches: the alternatives of an action, or the conjuncts of a
+//! predicate.
+
+use super::Evaluator;
+use crate::fault::{Fallible, Fault};
+use crate::layout::list_bits;
+use crate::lazy::sets::{find_unread_set, get_runs};
+use crate::memo::StepBuilder;
+use crate::value::Value;
+
+/// Runs `body` in a branch that has `cell` as its tree, unless that tree covers the state.
+#[inline]
+pub(super) fn run_branch(
+    evaluator: &mut Evaluator,
+    cell: Option<usize>,
+    body: impl FnOnce(&mut Evaluator) -> Fallible<()>,
+) -> Fallible<()> {
+    let reader = &mut evaluator.reader;
+    if let Some(result) = cell.and_then(|cell| reader.recorder.find_result(cell, &reader.inputs)) {
+        return result;
+    }
+    reader.recorder.enter_branch(cell);
+    let trail_length = evaluator.trail.len();
+    let result = body(evaluator);
+    for (register, content) in evaluator.trail.drain(trail_length..).rev() {
+        evaluator.registers[register] = content;
+    }
+    let reader = &mut evaluator.reader;
+    reader.recorder.leave_branch();
+    match cell {
+        Some(cell) => reader.recorder.record_result(cell, result, &reader.inputs),
+        None => result,
+    }
+}
+
+/// Evaluates a condition as a nested tree, so that the paths through it do not multiply those after
+/// it. The condition is true if `body` fails with [`Fault::Refuted`] or calls [`record_hit`].
+#[inline]
+pub(super) fn test_nested(
+    evaluator: &mut Evaluator,
+    mut body: impl FnMut(&mut Evaluator) -> Fallible<()>,
+) -> Fallible<bool> {
+    let was_speculating = std::mem::replace(&mut evaluator.reader.recorder.is_speculating, true);
+    let had_hit = std::mem::take(&mut evaluator.has_hit);
+    let result = evaluator.attempt_evaluation(&mut body);
+    let has_hit = std::mem::replace(&mut evaluator.has_hit, had_hit);
+    evaluator.reader.recorder.is_speculating = was_speculating;
+    match result {
+        Err(Fault::UnknownInput) if !was_speculating => record_nested(evaluator, &mut body),
+        Err(Fault::Refuted) => Ok(true),
+        result => result.map(|()| has_hit),
+    }
+}
+
+fn record_nested(
+    evaluator: &mut Evaluator,
+    body: &mut dyn FnMut(&mut Evaluator) -> Fallible<()>,
+) -> Fallible<bool> {
+    let cell = evaluator
+        .reader
+        .recorder
+        .begin_condition()
+        .expect("only a recorded evaluation lacks inputs");
+    let result = evaluator.attempt_evaluation(|evaluator| run_branch(evaluator, Some(cell), body));
+    evaluator
+        .reader
+        .recorder
+        .end_condition(cell, result, &evaluator.reader.inputs)
+}
+
+/// Makes the innermost nested condition true, without ending its evaluation.
+pub(super) fn record_hit(evaluator: &mut Evaluator) {
+    let recorder = &mut evaluator.reader.recorder;
+    if recorder.is_speculating {
+        evaluator.has_hit = true;
+    } else {
+        recorder.record_step(&StepBuilder::default());
+    }
+}
+
+/// Fails with [`Fault::Refuted`] unless `is_true`.
+#[inline]
+pub(super) fn confirm(is_true: bool) -> Fallible<()> {
+    if is_true { Ok(()) } else { Err(Fault::Refuted) }
+}
+
+/// Runs `body` for each index below `branch_count`, until one fails. Each has its own subtree, so
+/// nothing may be evaluated after this call in the current branch.
+#[inline]
+pub fn run_branches(
+    evaluator: &mut Evaluator,
+    branch_count: usize,
+    mut body: impl FnMut(&mut Evaluator, usize) -> Fallible<()>,
+) -> Fallible<()> {
+    let fork = (branch_count > 1)
+        .then(|| evaluator.reader.recorder.record_fork(branch_count))
+        .flatten();
+    for index in 0..branch_count {
+        let cell = fork.map(|(_, first_cell)| first_cell + index);
+        run_branch(evaluator, cell, |evaluator| body(evaluator, index))?;
+    }
+    if let Some((cell, first_cell)) = fork {
+        (evaluator.reader.recorder).simplify_fork(cell, first_cell..first_cell + branch_count);
+    }
+    Ok(())
+}
+
+/// Tests whether an element of the lazy `set` satisfies `test`.
+#[inline]
+pub(super) fn test_any_element(
+    evaluator: &mut Evaluator,
+    set: Value,
+    test: impl Fn(&mut Evaluator, Value) -> Fallible<bool>,
+) -> Fallible<bool> {
+    test_nested(evaluator, |evaluator| {
+        let is_recorded = !evaluator.reader.recorder.is_speculating;
+        if is_recorded {
+            return run_element_branches(evaluator, set, &mut |evaluator, element| {
+                confirm(!test(evaluator, element)?)
+            });
+        }
+        let set = evaluator.reader.force_value(set)?;
+        for index in 0..evaluator.get_store().get_elements(set)?.len() {
+            let element = evaluator.get_store().get_items(set)[index];
+            confirm(!test(evaluator, element)?)?;
+        }
+        Ok(())
+    })
+}
+
+/// Like [`run_branches`], for each element of the lazy `set`.
+pub(super) fn run_element_branches(
+    evaluator: &mut Evaluator,
+    set: Value,
+    body: &mut dyn FnMut(&mut Evaluator, Value) -> Fallible<()>,
+) -> Fallible<()> {
+    let reader = &mut evaluator.reader;
+    let part = find_unread_set(reader, set)
+        .filter(|part| !(reader.reads_single_slots && part.universe == Value::EMPTY_SET));
+    let Some(part) = part else {
+        let set = reader.force_value(set)?;
+        let length = reader.get_store().get_elements(set)?.len();
+        return run_branches(evaluator, length, |evaluator, index| {
+            let element = evaluator.get_store().get_items(set)[index];
+            body(evaluator, element)
+        });
+    };
+    if reader.recorder.is_speculating {
+        return Err(Fault::UnknownInput);
+    }
+    let run_count = get_runs(reader, part.shape).len();
+    let slots = reader.get_layout().shapes[part.shape].slots.clone();
+    let node = reader
+        .recorder
+        .record_each(part.shape, run_count + slots.len() - 1);
+    let node = node.expect("only a recorded evaluation has unread sets");
+    for run_index in 0..run_count {
+        let run = get_runs(&evaluator.reader, part.shape)[run_index];
+        for bit in list_bits(run.bits.read_code(&evaluator.reader.inputs.words)) {
+            let index = run.first_index + bit;
+            let element = evaluator.get_store().get_items(part.universe)[index];
+            run_branch(evaluator, Some(node + 1 + run_count + index), |evaluator| {
+                body(evaluator, element)
+            })?;
+        }
+    }
+    let remainder = evaluator.reader.inputs.get_value(slots.end - 1);
+    for index in 0..evaluator.get_store().get_items(remainder).len() {
+        let element = evaluator.get_store().get_items(remainder)[index];
+        let cell = evaluator.reader.recorder.find_element_cell(node, element);
+        run_branch(evaluator, Some(cell), |evaluator| body(evaluator, element))?;
+    }
+    Ok(())
+}

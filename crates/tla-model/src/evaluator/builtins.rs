@@ -1,0 +1,234 @@
+//! The operators of the language and of the standard modules.
+
+use fleetcheck_tla::{Builtin, apply_builtin};
+
+use super::{Evaluator, actions, membership};
+use crate::code::Code;
+use crate::fault::{Fallible, Fault, require};
+use crate::lazy::{self, test_value};
+use crate::value::{Kind, Store, Value, export_value, functions, import_value, sets};
+
+pub(super) fn evaluate_builtin(
+    evaluator: &mut Evaluator,
+    builtin: Builtin,
+    operands: &[Code],
+) -> Fallible<Value> {
+    let result = match builtin {
+        Builtin::And | Builtin::Or => {
+            let decisive = builtin == Builtin::Or;
+            for operand in operands {
+                if evaluator.evaluate_condition(operand)? == decisive {
+                    return Ok(Value::from_boolean(decisive));
+                }
+            }
+            !decisive
+        }
+        Builtin::Not => !evaluator.evaluate_condition(&operands[0])?,
+        Builtin::Implies => {
+            !evaluator.evaluate_condition(&operands[0])?
+                || evaluator.evaluate_condition(&operands[1])?
+        }
+        Builtin::If => {
+            let index = if evaluator.evaluate_condition(&operands[0])? {
+                1
+            } else {
+                2
+            };
+            return evaluator.evaluate_lazily(&operands[index]);
+        }
+        Builtin::Equal | Builtin::NotEqual => {
+            let left = evaluator.evaluate_lazily(&operands[0])?;
+            let right = evaluator.evaluate_lazily(&operands[1])?;
+            lazy::test_equality(&mut evaluator.reader, left, right)? == (builtin == Builtin::Equal)
+        }
+        Builtin::Less | Builtin::LessEqual | Builtin::Greater | Builtin::GreaterEqual => {
+            compare_integers(evaluator, builtin, operands)?
+        }
+        Builtin::In | Builtin::NotIn => {
+            let element = evaluator.evaluate_lazily(&operands[0])?;
+            membership::test_membership(evaluator, element, &operands[1])?
+                == (builtin == Builtin::In)
+        }
+        Builtin::SubsetEq => {
+            let subset = evaluator.evaluate_lazily(&operands[0])?;
+            membership::test_subset(evaluator, subset, &operands[1])?
+        }
+        Builtin::IsFiniteSet => membership::test_finiteness(evaluator, &operands[0])?,
+        Builtin::Assert => require(evaluator.evaluate_condition(&operands[0])?).map(|()| true)?,
+        Builtin::Enabled => actions::test_enabled(evaluator, &operands[0])?,
+        Builtin::Compose => actions::test_composition(evaluator, operands)?,
+        Builtin::Apply => return evaluator.apply_function(&operands[0], &operands[1]),
+        Builtin::Domain => {
+            let function = evaluator.evaluate_lazily(&operands[0])?;
+            return Ok(evaluator.reader.open_function(function)?.1);
+        }
+        Builtin::Union | Builtin::Intersection | Builtin::Difference => {
+            return membership::combine_sets(evaluator, builtin, operands);
+        }
+        Builtin::Nat | Builtin::Int | Builtin::StringSet | Builtin::AnySet => {
+            return Err(Fault::Evaluation);
+        }
+        Builtin::Unsupported => return Err(Fault::Unsupported),
+        _ => {
+            let start = evaluator.get_store().stack.len();
+            for operand in operands {
+                let value = evaluator.evaluate(operand)?;
+                evaluator.get_store().stack.push(value);
+            }
+            return apply_strict_builtin(evaluator, builtin, start);
+        }
+    };
+    Ok(Value::from_boolean(result))
+}
+
+fn compare_integers(
+    evaluator: &mut Evaluator,
+    builtin: Builtin,
+    operands: &[Code],
+) -> Fallible<bool> {
+    let left = evaluator.evaluate_lazily(&operands[0])?;
+    let right = evaluator.evaluate_lazily(&operands[1])?;
+    let is_left_tested = left.is_lazy();
+    let (tested, bound) = if is_left_tested {
+        (left, right)
+    } else {
+        (right, left)
+    };
+    let bound = evaluator.reader.force_value(bound)?;
+    let bound = evaluator.get_store().get_integer(bound)?;
+    test_value(&mut evaluator.reader, tested, |reader, tested| {
+        let order = reader.get_store().get_integer(tested)?.cmp(&bound);
+        let order = if is_left_tested {
+            order
+        } else {
+            order.reverse()
+        };
+        Ok(match builtin {
+            Builtin::Less => order.is_lt(),
+            Builtin::LessEqual => order.is_le(),
+            Builtin::Greater => order.is_gt(),
+            _ => order.is_ge(),
+        })
+    })
+}
+
+/// Applies an operator to the values on the stack from `start`, and pops them.
+fn apply_strict_builtin(
+    evaluator: &mut Evaluator,
+    builtin: Builtin,
+    start: usize,
+) -> Fallible<Value> {
+    let store = evaluator.reader.get_store();
+    if builtin == Builtin::SetLiteral {
+        return Ok(store.finish_set(start));
+    }
+    let operand_count = store.stack.len() - start;
+    let operands: [Value; 3] = std::array::from_fn(|index| {
+        store
+            .stack
+            .get(start + index)
+            .copied()
+            .unwrap_or(Value::NONE)
+    });
+    store.stack.truncate(start);
+    if let Some(result) = apply_common_builtin(store, builtin, operands)? {
+        return Ok(result);
+    }
+    let operands = operands[..operand_count]
+        .iter()
+        .map(|&operand| export_value(store, operand));
+    match apply_builtin(
+        builtin,
+        &operands.collect::<Vec<_>>(),
+        &evaluator.routines.symbols,
+    ) {
+        Ok(result) => Ok(import_value(store, &result)),
+        Err(error) if error.kind == fleetcheck_tla::ErrorKind::Unsupported => {
+            Err(Fault::Unsupported)
+        }
+        Err(_) => Err(Fault::Evaluation),
+    }
+}
+
+/// Returns `None` for the rare operators, and for operators on strings, which the front end applies.
+fn apply_common_builtin(
+    store: &mut Store,
+    builtin: Builtin,
+    operands: [Value; 3],
+) -> Fallible<Option<Value>> {
+    let [first, second, third] = operands;
+    let start = store.stack.len();
+    Ok(Some(match builtin {
+        _ if store.get_kind(first) == Kind::String && builtin != Builtin::SingletonFunction => {
+            return Ok(None);
+        }
+        Builtin::Equivalent => Value::from_boolean(first.to_boolean()? == second.to_boolean()?),
+        Builtin::Add
+        | Builtin::Subtract
+        | Builtin::Multiply
+        | Builtin::Divide
+        | Builtin::Modulo => {
+            let (left, right) = (store.get_integer(first)?, store.get_integer(second)?);
+            let result = match builtin {
+                Builtin::Add => left.checked_add(right),
+                Builtin::Subtract => left.checked_sub(right),
+                Builtin::Multiply => left.checked_mul(right),
+                _ if right <= 0 => return Ok(None),
+                Builtin::Divide => left.checked_div_euclid(right),
+                _ => left.checked_rem_euclid(right),
+            };
+            store.create_integer(result.ok_or(Fault::Evaluation)?)
+        }
+        Builtin::Range => {
+            sets::create_range(store, store.get_integer(first)?, store.get_integer(second)?)?
+        }
+        Builtin::Cardinality => store.create_integer(store.get_elements(first)?.len() as i32),
+        Builtin::PowerSet => sets::create_power_set(store, first)?,
+        Builtin::BigUnion => sets::flatten_sets(store, first)?,
+        Builtin::FunctionSet => {
+            let factors = vec![second; store.get_elements(first)?.len()];
+            sets::create_product(store, first, &factors)?
+        }
+        Builtin::SingletonFunction => {
+            let domain = sets::create_singleton(store, first);
+            store.stack.push(second);
+            store.finish_function(domain, start)
+        }
+        Builtin::MergeFunctions => functions::merge_functions(store, first, second)?,
+        Builtin::Len => store.create_integer(store.get_sequence(first)?.len() as i32),
+        Builtin::Head => *store
+            .get_sequence(first)?
+            .first()
+            .ok_or(Fault::Evaluation)?,
+        Builtin::Tail => {
+            let length = store.get_sequence(first)?.len();
+            require(length > 0)?;
+            store.push_items(first, 1..length);
+            store.finish_sequence(start)
+        }
+        Builtin::Append => {
+            store.push_items(first, 0..store.get_sequence(first)?.len());
+            store.stack.push(second);
+            store.finish_sequence(start)
+        }
+        Builtin::Concat => {
+            store.push_items(first, 0..store.get_sequence(first)?.len());
+            store.push_items(second, 0..store.get_sequence(second)?.len());
+            store.finish_sequence(start)
+        }
+        Builtin::SubSeq => {
+            let length = store.get_sequence(first)?.len();
+            let (low, high) = (store.get_integer(second)?, store.get_integer(third)?);
+            if low <= high {
+                require(low >= 1 && high as usize <= length)?;
+                store.push_items(first, low as usize - 1..high as usize);
+            }
+            store.finish_sequence(start)
+        }
+        Builtin::SetToSeq => {
+            store.push_items(first, 0..store.get_elements(first)?.len());
+            store.finish_sequence(start)
+        }
+        _ => return Ok(None),
+    }))
+}

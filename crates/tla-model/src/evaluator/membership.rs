@@ -1,0 +1,282 @@
+//! Membership and inclusion, which follow the structure of a set instead of enumerating it.
+
+use fleetcheck_tla::{Binder, Builtin};
+
+use super::{Evaluator, binders, branches};
+use crate::code::{Code, Node, NodeKind};
+use crate::compiler::nodes::remove_caches;
+use crate::fault::{Fallible, Fault, require};
+use crate::lazy::{self, test_value};
+use crate::value::{Kind, Value, sets};
+
+/// Evaluates `element \in set`. `element` may be lazy.
+pub(super) fn test_membership(
+    evaluator: &mut Evaluator,
+    element: Value,
+    set: &Node,
+) -> Fallible<bool> {
+    if set.is_symbolic {
+        if set.facts.is_constant() && evaluator.reader.find_classifiable_slot(element).is_some() {
+            return test_value(evaluator, element, |evaluator, element| {
+                test_structure(evaluator, element, set)
+            });
+        }
+        return test_structure(evaluator, element, set);
+    }
+    let set = evaluator.evaluate_lazily(set)?;
+    test_element(evaluator, element, set)
+}
+
+/// Both values may be lazy.
+fn test_element(evaluator: &mut Evaluator, element: Value, set: Value) -> Fallible<bool> {
+    let reader = &mut evaluator.reader;
+    if set.is_lazy() {
+        let element = reader.force_value(element)?;
+        return lazy::sets::test_membership(reader, element, set);
+    }
+    test_value(reader, element, |reader, element| {
+        sets::test_membership(reader.get_store(), element, set)
+    })
+}
+
+/// Returns a form of `element` that has the kind `kind`, or `None` for a model value.
+fn open_element(evaluator: &mut Evaluator, element: Value, kind: Kind) -> Fallible<Option<Value>> {
+    let reader = &mut evaluator.reader;
+    if kind == Kind::Function && reader.find_domain(element).is_some()
+        || kind == Kind::Set && lazy::sets::find_set_part(reader, element).is_some()
+    {
+        return Ok(Some(element));
+    }
+    let element = reader.force_value(element)?;
+    let actual_kind = reader.get_store().get_kind(element);
+    require(actual_kind == kind || actual_kind == Kind::Model)?;
+    Ok((actual_kind == kind).then_some(element))
+}
+
+/// Tests whether `element` is a function whose domain satisfies `is_domain`, and whose item at each
+/// index is in `get_factor(index)`.
+fn test_items<'a>(
+    evaluator: &mut Evaluator,
+    element: Value,
+    is_domain: impl FnOnce(&mut Evaluator, Value) -> Fallible<bool>,
+    get_factor: impl Fn(usize) -> &'a Node,
+) -> Fallible<bool> {
+    let Some(function) = open_element(evaluator, element, Kind::Function)? else {
+        return Ok(false);
+    };
+    let (function, domain) = evaluator.reader.open_function(function)?;
+    if !is_domain(evaluator, domain)? {
+        return Ok(false);
+    }
+    for index in 0..evaluator.get_store().get_items(domain).len() {
+        let item = evaluator.reader.get_item(function, index);
+        if !test_membership(evaluator, item, get_factor(index))? {
+            return Ok(false);
+        }
+    }
+    Ok(true)
+}
+
+fn test_integer(evaluator: &mut Evaluator, element: Value, low: i32, high: i32) -> Fallible<bool> {
+    test_value(evaluator, element, |evaluator, element| match open_element(
+        evaluator,
+        element,
+        Kind::Integer,
+    )? {
+        Some(integer) => Ok((low..=high).contains(&evaluator.get_store().get_integer(integer)?)),
+        None => Ok(false),
+    })
+}
+
+fn test_structure(evaluator: &mut Evaluator, element: Value, set: &Node) -> Fallible<bool> {
+    let set = evaluator.resolve_node(set, |node| node.is_symbolic)?;
+    let (builtin, operands) = match &set.kind {
+        _ if !set.is_symbolic => return test_membership(evaluator, element, set),
+        NodeKind::Product(expected, factors) => {
+            return test_items(
+                evaluator,
+                element,
+                |_, domain| Ok(domain == *expected),
+                |index| &factors[index],
+            );
+        }
+        NodeKind::Binder(Binder::Filter, bounds, body) => {
+            let (register, base) = &bounds[0];
+            return Ok(test_membership(evaluator, element, base)?
+                && evaluator.bind_register(*register, element, |evaluator| {
+                    evaluator.evaluate_condition(body)
+                })?);
+        }
+        NodeKind::Builtin(builtin, operands) => (*builtin, operands),
+        _ => return Err(Fault::Evaluation),
+    };
+    let mut test_operand = |index: usize| test_membership(evaluator, element, &operands[index]);
+    match builtin {
+        Builtin::Union => Ok(test_operand(0)? || test_operand(1)?),
+        Builtin::Intersection => Ok(test_operand(0)? && test_operand(1)?),
+        Builtin::Difference => Ok(test_operand(0)? && !test_operand(1)?),
+        Builtin::AnySet => Ok(true),
+        Builtin::Nat => test_integer(evaluator, element, 0, i32::MAX),
+        Builtin::Int => test_integer(evaluator, element, i32::MIN, i32::MAX),
+        Builtin::Range => {
+            let limits = evaluator.evaluate_all(operands)?;
+            let store = evaluator.get_store();
+            let (low, high) = (store.get_integer(limits[0])?, store.get_integer(limits[1])?);
+            Ok(low <= high && test_integer(evaluator, element, low, high)?)
+        }
+        Builtin::StringSet => Ok(open_element(evaluator, element, Kind::String)?.is_some()),
+        Builtin::PowerSet => match open_element(evaluator, element, Kind::Set)? {
+            Some(subset) => test_subset(evaluator, subset, &operands[0]),
+            None => Ok(false),
+        },
+        Builtin::SeqSet => {
+            let is_domain =
+                |evaluator: &mut Evaluator, domain| Ok(evaluator.get_store().is_indexed(domain));
+            test_items(evaluator, element, is_domain, |_| &operands[0])
+        }
+        Builtin::FunctionSet => {
+            let is_domain =
+                |evaluator: &mut Evaluator, domain| Ok(evaluator.evaluate(&operands[0])? == domain);
+            test_items(evaluator, element, is_domain, |_| &operands[1])
+        }
+        Builtin::BigUnion => test_union_membership(evaluator, element, &operands[0]),
+        _ => Err(Fault::Evaluation),
+    }
+}
+
+/// Evaluates `element \in UNION sets`.
+fn test_union_membership(evaluator: &mut Evaluator, element: Value, sets: &Node) -> Fallible<bool> {
+    match &evaluator.resolve_node(sets, |_| true)?.kind {
+        NodeKind::Builtin(Builtin::SetLiteral, members) => {
+            for member in members {
+                if test_membership(evaluator, element, member)? {
+                    return Ok(true);
+                }
+            }
+            Ok(false)
+        }
+        NodeKind::Binder(Binder::Map, bounds, body) => {
+            binders::find_binding(evaluator, bounds, &mut |evaluator| {
+                test_membership(evaluator, element, body)
+            })
+        }
+        _ => unreachable!("the compiler marks only these unions as symbolic"),
+    }
+}
+
+/// Evaluates `subset \subseteq set`. `subset` may be lazy.
+pub(super) fn test_subset(evaluator: &mut Evaluator, subset: Value, set: &Node) -> Fallible<bool> {
+    let superset = open_superset(evaluator, set)?;
+    let is_counterexample = |evaluator: &mut Evaluator, element| {
+        Ok(!test_inclusion(evaluator, element, set, superset)?)
+    };
+    Ok(!branches::test_any_element(
+        evaluator,
+        subset,
+        is_counterexample,
+    )?)
+}
+
+/// Returns the lazy value of the right operand of `\subseteq`, unless it is symbolic.
+pub(super) fn open_superset(evaluator: &mut Evaluator, set: &Node) -> Fallible<Option<Value>> {
+    if set.is_symbolic {
+        return Ok(None);
+    }
+    let set = evaluator.evaluate_lazily(set)?;
+    open_element(evaluator, set, Kind::Set)?
+        .ok_or(Fault::Evaluation)
+        .map(Some)
+}
+
+/// Evaluates `{element} \subseteq set`. Unlike `\in`, that accepts an element of another kind.
+pub(super) fn test_inclusion(
+    evaluator: &mut Evaluator,
+    element: Value,
+    set: &Node,
+    superset: Option<Value>,
+) -> Fallible<bool> {
+    match superset.map(|superset| test_element(evaluator, element, superset)) {
+        None => test_membership(evaluator, element, set),
+        Some(Err(Fault::Evaluation)) => Ok(false),
+        Some(result) => result,
+    }
+}
+
+pub(super) fn test_finiteness(evaluator: &mut Evaluator, set: &Node) -> Fallible<bool> {
+    let set = evaluator.resolve_node(set, |node| node.is_symbolic)?;
+    let operands: &[Code] = match &set.kind {
+        NodeKind::Builtin(
+            Builtin::Nat | Builtin::Int | Builtin::StringSet | Builtin::AnySet,
+            _,
+        ) => return Ok(false),
+        NodeKind::Builtin(Builtin::SeqSet, operands) => {
+            return Ok(test_finiteness(evaluator, &operands[0])?
+                && evaluator.evaluate(&operands[0])? == Value::EMPTY_SET);
+        }
+        NodeKind::Builtin(Builtin::PowerSet | Builtin::Union | Builtin::FunctionSet, operands)
+        | NodeKind::Product(_, operands) => operands,
+        _ => {
+            let set = evaluator.evaluate_lazily(set)?;
+            return Ok(
+                open_element(evaluator, set, Kind::Set)?.ok_or(Fault::Evaluation)? != Value::NONE,
+            );
+        }
+    };
+    for operand in operands {
+        if !test_finiteness(evaluator, operand)? {
+            return Ok(false);
+        }
+    }
+    Ok(true)
+}
+
+/// Evaluates a union, an intersection or a difference.
+pub(super) fn combine_sets(
+    evaluator: &mut Evaluator,
+    builtin: Builtin,
+    operands: &[Code],
+) -> Fallible<Value> {
+    let (mut left, mut right) = (&operands[0], &operands[1]);
+    if builtin == Builtin::Intersection
+        && left.is_symbolic
+        && !(right.is_symbolic && is_enumerable(left))
+    {
+        (left, right) = (right, left);
+    }
+    let mut left = evaluator.evaluate_lazily(left)?;
+    let left_part = lazy::sets::find_set_part(&evaluator.reader, left);
+    if builtin != Builtin::Union && right.is_symbolic {
+        return binders::filter_elements(evaluator, left, &|evaluator, element| {
+            Ok(test_membership(evaluator, element, right)? == (builtin == Builtin::Intersection))
+        });
+    }
+    let mut right = evaluator.evaluate_lazily(right)?;
+    if builtin != Builtin::Difference && left_part.is_none() {
+        (left, right) = (right, left);
+    }
+    let reader = &mut evaluator.reader;
+    if builtin != Builtin::Intersection
+        && let Some(part) = lazy::sets::find_set_part(reader, left)
+    {
+        let operand = reader.force_value(right)?;
+        return lazy::sets::update_part(reader, part, operand, builtin == Builtin::Union);
+    }
+    let (left, right) = (reader.force_value(left)?, reader.force_value(right)?);
+    match builtin {
+        Builtin::Union => sets::unite_sets(reader.get_store(), right, left),
+        _ => sets::restrict_set(
+            reader.get_store(),
+            left,
+            right,
+            builtin == Builtin::Intersection,
+        ),
+    }
+}
+
+fn is_enumerable(set: &Code) -> bool {
+    use Builtin::{AnySet, Difference, Int, Nat, SeqSet, StringSet};
+    !matches!(
+        remove_caches(set).kind,
+        NodeKind::Builtin(Nat | Int | StringSet | AnySet | SeqSet | Difference, _)
+    )
+}

@@ -1,0 +1,332 @@
+//! Evaluates compiled expressions on lazy values.
+
+pub mod actions;
+mod binders;
+pub mod branches;
+mod builtins;
+mod calls;
+mod membership;
+pub mod predicates;
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use fleetcheck_tla::{Binder, Builtin};
+
+use crate::code::{Code, Node, NodeKind, Register, Routines, Update};
+use crate::fault::{Fallible, Fault, grow_stack, require};
+use crate::layout::Dictionary;
+use crate::lazy::StateReader;
+use crate::memo::{Stamp, StepBuilder};
+use crate::value::{Store, Value, sets};
+
+/// The number of evaluated nodes between two checks of the stop flag.
+const POLL_INTERVAL: u64 = 1 << 16;
+
+#[derive(Clone)]
+pub struct Evaluator {
+    pub reader: StateReader,
+    pub variables: Vec<Value>,
+    /// `Value::NONE` where a variable is not assigned yet.
+    pub primed: Vec<Value>,
+    /// The number of evaluated nodes, a deterministic measure of time.
+    pub step_count: u64,
+    pub step_limit: u64,
+    next_poll: u64,
+    routines: Arc<Routines>,
+    /// The stamp tells whether the value of a deferred expression is valid.
+    registers: Vec<(Value, Stamp)>,
+    /// The deferred values that a branch has discarded, and that its siblings still need.
+    trail: Vec<(Register, (Value, Stamp))>,
+    cells: Vec<Option<Fallible<Value>>>,
+    calls: calls::Calls,
+    step: StepBuilder,
+    /// The innermost nested condition, which is not recorded, is true.
+    has_hit: bool,
+    stop: Arc<AtomicBool>,
+}
+
+impl AsMut<StateReader> for Evaluator {
+    fn as_mut(&mut self) -> &mut StateReader {
+        &mut self.reader
+    }
+}
+
+impl Evaluator {
+    pub fn new(routines: Routines, store: Store, stop: Arc<AtomicBool>) -> Self {
+        let mut reader = StateReader::default();
+        *reader.get_store() = store;
+        Self {
+            reader,
+            variables: vec![Value::NONE; routines.variable_count],
+            primed: vec![Value::NONE; routines.variable_count],
+            step_count: 0,
+            step_limit: u64::MAX,
+            next_poll: 0,
+            registers: vec![(Value::NONE, Stamp::default()); routines.register_count],
+            trail: Vec::new(),
+            cells: vec![None; routines.cell_count],
+            routines: Arc::new(routines),
+            calls: calls::Calls::default(),
+            step: StepBuilder::default(),
+            has_hit: false,
+            stop,
+        }
+    }
+
+    #[inline]
+    pub fn get_store(&mut self) -> &mut Store {
+        self.reader.get_store()
+    }
+
+    /// Estimates the memory of the caches.
+    pub fn count_bytes(&self) -> usize {
+        let codec = &self.reader.inputs.codec;
+        let dictionary_bytes: usize = codec.dictionaries.iter().map(Dictionary::count_bytes).sum();
+        codec.store.count_bytes()
+            + dictionary_bytes
+            + self.reader.recorder.forest.count_bytes()
+            + self.calls.count_bytes()
+    }
+
+    /// Starts an evaluation, which is recorded in the tree at `root` if that is given.
+    pub fn begin_evaluation(&mut self, root: Option<usize>, bindings: &[(Register, Value)]) {
+        self.reader.begin_evaluation(root);
+        for &(register, value) in bindings {
+            self.registers[register].0 = value;
+        }
+    }
+
+    #[inline]
+    fn count_step(&mut self) -> Fallible<()> {
+        self.step_count += 1;
+        if self.step_count < self.next_poll {
+            return Ok(());
+        }
+        self.check_stop()?;
+        self.next_poll = self.step_count + POLL_INTERVAL;
+        Ok(())
+    }
+
+    /// Fails if the stop flag is set or the step limit is exceeded.
+    pub fn check_stop(&self) -> Fallible<()> {
+        if self.step_count > self.step_limit || self.stop.load(Ordering::Relaxed) {
+            return Err(Fault::Stopped);
+        }
+        Ok(())
+    }
+
+    /// Runs `body` with `value` in `register`.
+    #[inline]
+    fn bind_register<T>(
+        &mut self,
+        register: Register,
+        value: Value,
+        body: impl FnOnce(&mut Self) -> T,
+    ) -> T {
+        let saved = std::mem::replace(&mut self.registers[register].0, value);
+        let result = body(self);
+        self.registers[register].0 = saved;
+        result
+    }
+
+    /// Returns a value that is not lazy.
+    #[inline]
+    pub fn evaluate(&mut self, node: &Node) -> Fallible<Value> {
+        let value = self.evaluate_lazily(node)?;
+        self.reader.force_value(value)
+    }
+
+    #[inline]
+    pub fn evaluate_condition(&mut self, node: &Node) -> Fallible<bool> {
+        self.evaluate(node)?.to_boolean()
+    }
+
+    /// Runs an evaluation whose failure the caller handles.
+    fn attempt_evaluation<T>(
+        &mut self,
+        body: impl FnOnce(&mut Self) -> Fallible<T>,
+    ) -> Fallible<T> {
+        let stack_length = self.get_store().stack.len();
+        body(self).inspect_err(|_| self.get_store().stack.truncate(stack_length))
+    }
+
+    #[inline]
+    pub fn evaluate_lazily(&mut self, node: &Node) -> Fallible<Value> {
+        let value = match node.kind {
+            NodeKind::Constant(value) => return Ok(value),
+            NodeKind::Local(register) => self.registers[register].0,
+            NodeKind::Variable(variable) => self.variables[variable],
+            _ => return self.evaluate_compound(node),
+        };
+        require(value != Value::NONE).map(|()| value)
+    }
+
+    fn evaluate_compound(&mut self, node: &Node) -> Fallible<Value> {
+        self.count_step()?;
+        match &node.kind {
+            NodeKind::Constant(_) | NodeKind::Local(_) | NodeKind::Variable(_) => {
+                self.evaluate_lazily(node)
+            }
+            NodeKind::Primed(variable) => {
+                require(self.primed[*variable] != Value::NONE).map(|()| self.primed[*variable])
+            }
+            NodeKind::Cached(cell, body) => self.cells[*cell].unwrap_or_else(|| {
+                let result = grow_stack(|| self.evaluate(body));
+                self.cells[*cell] = (!matches!(result, Err(Fault::Stopped))).then_some(result);
+                result
+            }),
+            NodeKind::Deferred(register, body) => {
+                let (value, stamp) = self.registers[*register];
+                if self.reader.recorder.is_active(stamp) {
+                    return Ok(value);
+                }
+                let value = self.evaluate_lazily(body)?;
+                self.registers[*register] = (value, self.reader.recorder.get_branch_stamp());
+                Ok(value)
+            }
+            NodeKind::Scope(..) | NodeKind::Action(..) | NodeKind::Case(..) => {
+                let body = self
+                    .find_inner_node(node)?
+                    .expect("the node has an inner node");
+                self.evaluate_lazily(body)
+            }
+            NodeKind::Builtin(builtin, operands) => {
+                builtins::evaluate_builtin(self, *builtin, operands)
+            }
+            NodeKind::HigherOrder(builtin, registers, body, operands) => {
+                binders::evaluate_higher_order(self, *builtin, registers, body, operands)
+            }
+            NodeKind::Binder(binder, bounds, body) => {
+                binders::evaluate_binder(self, *binder, bounds, body)
+            }
+            NodeKind::Record(domain, items) => {
+                let start = self.get_store().stack.len();
+                for item in items {
+                    let item = self.evaluate_lazily(item)?;
+                    self.get_store().stack.push(item);
+                }
+                Ok(self.reader.finish_function(*domain, start))
+            }
+            NodeKind::Product(domain, factors) => {
+                let factors = self.evaluate_all(factors)?;
+                sets::create_product(self.get_store(), *domain, &factors)
+            }
+            NodeKind::Except(function, updates) => {
+                let function = self.evaluate_lazily(function)?;
+                (updates.iter()).try_fold(function, |function, update| {
+                    self.apply_update(function, update, 0)
+                })
+            }
+            NodeKind::Call(function, arguments) => calls::call_function(self, *function, arguments),
+            NodeKind::Unchanged(variables) | NodeKind::Changed(variables) => {
+                let is_negated = matches!(node.kind, NodeKind::Changed(_));
+                for &variable in variables {
+                    let (old, new) = (self.variables[variable], self.primed[variable]);
+                    require(old != Value::NONE && (is_negated || new != Value::NONE))?;
+                    if new == Value::NONE
+                        || !crate::lazy::test_equality(&mut self.reader, new, old)?
+                    {
+                        return Ok(Value::from_boolean(is_negated));
+                    }
+                }
+                Ok(Value::from_boolean(!is_negated))
+            }
+        }
+    }
+
+    fn evaluate_all(&mut self, nodes: &[Code]) -> Fallible<smallvec::SmallVec<[Value; 4]>> {
+        nodes.iter().map(|node| self.evaluate(node)).collect()
+    }
+
+    /// Returns the operand that has the value of `node`, if it is a wrapper or a conditional.
+    fn find_inner_node<'a>(&mut self, node: &'a Node) -> Fallible<Option<&'a Node>> {
+        Ok(Some(match &node.kind {
+            NodeKind::Cached(_, body) | NodeKind::Deferred(_, body) | NodeKind::Action(_, body) => {
+                body
+            }
+            NodeKind::Scope(registers, body) => {
+                for &register in registers {
+                    let (value, stamp) = self.registers[register];
+                    if self.reader.recorder.is_inherited(stamp) {
+                        self.trail.push((register, (value, stamp)));
+                    }
+                    self.registers[register].1 = Stamp::default();
+                }
+                body
+            }
+            NodeKind::Builtin(Builtin::If, operands) => {
+                &operands[if self.evaluate_condition(&operands[0])? {
+                    1
+                } else {
+                    2
+                }]
+            }
+            NodeKind::Case(arms, other) => {
+                for (condition, value) in arms {
+                    if self.evaluate_condition(condition)? {
+                        return Ok(Some(value));
+                    }
+                }
+                other.as_ref().ok_or(Fault::Evaluation)?
+            }
+            _ => return Ok(None),
+        }))
+    }
+
+    /// Descends through wrappers and conditionals while `is_entered` holds.
+    #[inline]
+    fn resolve_node<'a>(
+        &mut self,
+        mut node: &'a Node,
+        is_entered: impl Fn(&Node) -> bool,
+    ) -> Fallible<&'a Node> {
+        while is_entered(node)
+            && let Some(inner) = self.find_inner_node(node)?
+        {
+            node = inner;
+        }
+        Ok(node)
+    }
+
+    fn apply_update(&mut self, function: Value, update: &Update, depth: usize) -> Fallible<Value> {
+        let Some(key) = update.path.get(depth) else {
+            return self.bind_register(update.old_value, function, |this| {
+                this.evaluate_lazily(&update.value)
+            });
+        };
+        let (function, domain) = self.reader.open_function(function)?;
+        let key = self.evaluate(key)?;
+        let Some(index) = self.get_store().find_element(domain, key) else {
+            return Ok(function);
+        };
+        let item = self.apply_update(self.reader.get_item(function, index), update, depth + 1)?;
+        Ok(self.reader.replace_item(function, domain, index, item))
+    }
+
+    /// Evaluates `function[key]`. Like TLC, it needs only that point of a function definition.
+    fn apply_function(&mut self, function: &Node, key: &Node) -> Fallible<Value> {
+        if !function.is_symbolic {
+            match self.attempt_evaluation(|this| this.evaluate_lazily(function)) {
+                Ok(function) => {
+                    let key = self.evaluate(key)?;
+                    return self.reader.apply_function(function, key);
+                }
+                Err(Fault::Evaluation) => {}
+                Err(fault) => return Err(fault),
+            }
+        }
+        let key = self.evaluate(key)?;
+        match self.resolve_node(function, |_| true)? {
+            Node {
+                kind: NodeKind::Binder(Binder::Function, bounds, body),
+                ..
+            } => binders::apply_pointwise(self, bounds, body, key),
+            inner if function.is_symbolic => {
+                let function = self.evaluate_lazily(inner)?;
+                self.reader.apply_function(function, key)
+            }
+            _ => Err(Fault::Evaluation),
+        }
+    }
+}

@@ -1,0 +1,78 @@
+//! Variable-length bit strings.
+
+use smallvec::SmallVec;
+
+pub type Encoding = SmallVec<[u8; 24]>;
+
+/// Returns the number of bits that distinguish `count` values.
+pub fn count_index_bits(count: usize) -> u32 {
+    count.next_power_of_two().ilog2()
+}
+
+#[derive(Default)]
+pub struct BitWriter {
+    pub bytes: Encoding,
+    bit_count: usize,
+}
+
+impl BitWriter {
+    pub fn write_bit(&mut self, bit: bool) {
+        if self.bit_count.is_multiple_of(8) {
+            self.bytes.push(0);
+        }
+        self.bytes[self.bit_count / 8] |= u8::from(bit) << (self.bit_count % 8);
+        self.bit_count += 1;
+    }
+
+    pub fn write_bits(&mut self, value: u64, width: u32) {
+        (0..width).for_each(|index| self.write_bit(value >> index & 1 != 0));
+    }
+
+    pub fn write_unary(&mut self, value: usize) {
+        (0..=value).for_each(|index| self.write_bit(index == value));
+    }
+
+    /// Writes the Elias gamma code of `value + 1`.
+    pub fn write_gamma(&mut self, value: u64) {
+        let width = (value + 1).ilog2();
+        self.write_unary(width as usize);
+        self.write_bits(value + 1, width);
+    }
+}
+
+pub struct BitReader<'a> {
+    bytes: &'a [u8],
+    bit_index: usize,
+}
+
+impl<'a> BitReader<'a> {
+    pub fn new(bytes: &'a [u8]) -> Self {
+        Self {
+            bytes,
+            bit_index: 0,
+        }
+    }
+
+    pub fn read_bit(&mut self) -> bool {
+        let bit = self.bytes[self.bit_index / 8] >> (self.bit_index % 8) & 1;
+        self.bit_index += 1;
+        bit != 0
+    }
+
+    pub fn read_bits(&mut self, width: u32) -> u64 {
+        (0..width).fold(0, |value, index| {
+            value | u64::from(self.read_bit()) << index
+        })
+    }
+
+    pub fn read_unary(&mut self) -> usize {
+        std::iter::repeat_with(|| self.read_bit())
+            .take_while(|&bit| !bit)
+            .count()
+    }
+
+    pub fn read_gamma(&mut self) -> u64 {
+        let width = self.read_unary() as u32;
+        (self.read_bits(width) | 1 << width) - 1
+    }
+}

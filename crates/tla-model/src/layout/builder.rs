@@ -1,0 +1,180 @@
+//! Assigns the slots of the inferred templates to bits.
+
+use rustc_hash::FxHashMap;
+
+use super::bit_stream::count_index_bits;
+use super::inference::{Inference, Template};
+use super::{Bits, Dictionary, FLAG_DICTIONARY, FlagRun, Layout, Segment, Shape, ShapeKind, Slot};
+use crate::value::{Store, Value, export_value};
+
+/// The overflow area of an open layout has at least this many bytes.
+const MIN_OVERFLOW_BYTES: usize = 8;
+
+struct LayoutBuilder<'a> {
+    layout: Layout,
+    dictionaries: &'a [Dictionary],
+    /// The next free bit.
+    bit_index: usize,
+}
+
+/// Builds the layout in which each list of variable indexes in `segments` is one segment.
+///
+/// `states` are the concatenated sampled states. The layout is closed if `headroom` is `None`.
+/// Otherwise each overflow area has `headroom` percent of the greatest estimate for `states`.
+pub fn build_layout(
+    store: &mut Store,
+    inference: Inference,
+    names: &[String],
+    segments: &[Vec<usize>],
+    states: &[Value],
+    headroom: Option<usize>,
+) -> (Layout, Vec<Dictionary>) {
+    let mut builder = LayoutBuilder {
+        layout: Layout {
+            roots: vec![0; names.len()],
+            is_open: headroom.is_some(),
+            ..Layout::default()
+        },
+        dictionaries: &inference.dictionaries,
+        bit_index: 0,
+    };
+    let mut cache = FxHashMap::default();
+    for variables in segments {
+        let first_slot = builder.layout.slots.len();
+        for &variable in variables {
+            let template = &inference.templates[variable];
+            builder.layout.roots[variable] = builder.add_shape(store, template, &names[variable]);
+        }
+        let overflow_bytes = headroom.map_or(0, |headroom| {
+            let estimate_state = |state: &[Value]| -> usize {
+                let estimate_variable = |&variable: &usize| {
+                    let template = &inference.templates[variable];
+                    inference.estimate_overflow(store, template, state[variable], &mut cache)
+                };
+                variables.iter().map(estimate_variable).sum()
+            };
+            let estimate = states.chunks(names.len().max(1)).map(estimate_state).max();
+            estimate.unwrap_or(0).max(MIN_OVERFLOW_BYTES) * headroom / 100
+        });
+        builder.finish_segment(first_slot, overflow_bytes);
+    }
+    let mut layout = builder.layout;
+    add_successor_half(&mut layout);
+    layout.formats = inference.formats;
+    (layout, inference.dictionaries)
+}
+
+fn add_successor_half(layout: &mut Layout) {
+    let (shape_count, slot_count) = (layout.shapes.len(), layout.slots.len());
+    let word_count = layout.word_count as u32;
+    layout.slots.extend_from_within(..);
+    for slot in &mut layout.slots[slot_count..] {
+        slot.bits.word += word_count;
+    }
+    layout.shapes.extend_from_within(..);
+    for shape in &mut layout.shapes[shape_count..] {
+        shape.slots = shape.slots.start + slot_count..shape.slots.end + slot_count;
+        match &mut shape.kind {
+            ShapeKind::Scalar => {}
+            ShapeKind::Function { children, .. } => {
+                children.iter_mut().for_each(|child| *child += shape_count);
+            }
+            ShapeKind::Set { runs, .. } => {
+                runs.iter_mut().for_each(|run| run.bits.word += word_count);
+            }
+        }
+    }
+}
+
+impl LayoutBuilder<'_> {
+    fn add_shape(&mut self, store: &Store, template: &Template, name: &str) -> usize {
+        let first_slot = self.layout.slots.len();
+        let kind = match template {
+            Template::Scalar { dictionary, .. } => {
+                self.add_slot(*dictionary, name.to_owned());
+                ShapeKind::Scalar
+            }
+            Template::Function { domain, children } => {
+                let add_child = |(&key, child): (&Value, &std::rc::Rc<Template>)| {
+                    let name = format!("{name}[{}]", export_value(store, key));
+                    self.add_shape(store, child, &name)
+                };
+                let children = store.get_items(*domain).iter().zip(children).map(add_child);
+                ShapeKind::Function {
+                    domain: *domain,
+                    children: children.collect(),
+                }
+            }
+            Template::Set {
+                universe,
+                remainder,
+                ..
+            } => {
+                let runs = self.add_flags(store, *universe, name);
+                self.add_shape(store, remainder, name);
+                ShapeKind::Set {
+                    universe: *universe,
+                    runs,
+                }
+            }
+        };
+        let slots = first_slot..self.layout.slots.len();
+        self.layout.shapes.push(Shape { kind, slots });
+        self.layout.shapes.len() - 1
+    }
+
+    fn add_flags(&mut self, store: &Store, universe: Value, name: &str) -> Vec<FlagRun> {
+        let mut runs: Vec<FlagRun> = Vec::new();
+        for (first_index, &element) in store.get_items(universe).iter().enumerate() {
+            let name = format!("{} \\in {name}", export_value(store, element));
+            let bits = self.add_slot(FLAG_DICTIONARY, name);
+            match runs.last_mut() {
+                Some(run) if run.bits.word == bits.word && run.bits.width < 32 => {
+                    run.bits.width += 1;
+                }
+                _ => runs.push(FlagRun { bits, first_index }),
+            }
+        }
+        runs
+    }
+
+    fn add_slot(&mut self, dictionary: usize, name: String) -> Bits {
+        let size = self.dictionaries[dictionary].size;
+        let has_escape = self.layout.is_open && dictionary != FLAG_DICTIONARY;
+        let width = count_index_bits(size as usize + usize::from(has_escape));
+        if self.bit_index % 64 + width as usize > 64 {
+            self.bit_index = self.bit_index.next_multiple_of(64);
+        }
+        let bits = match width {
+            0 => Bits::default(),
+            _ => Bits {
+                word: (self.bit_index / 64) as u32,
+                shift: (self.bit_index % 64) as u32,
+                width,
+            },
+        };
+        self.bit_index += width as usize;
+        self.layout.slots.push(Slot {
+            bits,
+            dictionary,
+            escape_code: if has_escape { size } else { u32::MAX },
+        });
+        self.layout.slot_names.push(name);
+        bits
+    }
+
+    fn finish_segment(&mut self, first_slot: usize, overflow_bytes: usize) {
+        let layout = &mut self.layout;
+        let start = self.bit_index.div_ceil(64).max(1);
+        layout.word_count = start + overflow_bytes.div_ceil(8);
+        self.bit_index = layout.word_count * 64;
+        let slots = first_slot..layout.slots.len();
+        let escapable_slots =
+            (slots.clone()).filter(|&slot| layout.slots[slot].escape_code != u32::MAX);
+        layout.segments.push(Segment {
+            escapable_slots: escapable_slots.map(|slot| slot as u32).collect(),
+            slots,
+            overflow_words: start..layout.word_count,
+        });
+    }
+}

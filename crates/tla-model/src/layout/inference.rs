@@ -1,0 +1,287 @@
+//! Infers the structure of variables from sampled values.
+
+use std::collections::BTreeMap;
+use std::rc::Rc;
+
+use fleetcheck_tla::SymbolTable;
+use rustc_hash::FxHashMap;
+
+use super::Dictionary;
+use super::format::Formats;
+use crate::value::functions::permute_value;
+use crate::value::{Group, Kind, Store, Value};
+
+/// A set gets one flag per element if it has at most this many elements in all samples.
+const SMALL_UNIVERSE_SIZE: usize = 64;
+/// The same, if the early samples already hold nearly all elements.
+const SATURATED_UNIVERSE_SIZE: usize = 1024;
+/// A dictionary is left empty if its closure under the symmetry exceeds this and twice the samples.
+const MAX_CLOSURE_SIZE: usize = 1 << 12;
+
+/// Distinct values, each with whether it is *early*: it occurs in the first half of the sampled
+/// states. Late values predict that the search will meet unsampled ones.
+#[derive(Clone, Default)]
+pub struct Samples(BTreeMap<Value, bool>);
+
+impl Samples {
+    pub fn add_value(&mut self, value: Value, is_early: bool) {
+        *self.0.entry(value).or_default() |= is_early;
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    pub fn list_entries(&self) -> impl Iterator<Item = (Value, bool)> {
+        self.0.iter().map(|(&value, &is_early)| (value, is_early))
+    }
+
+    fn list_values(&self) -> impl Iterator<Item = Value> {
+        self.0.keys().copied()
+    }
+
+    fn count_late_values(&self) -> usize {
+        self.0.values().filter(|&&is_early| !is_early).count()
+    }
+
+    pub fn select_values(&self, is_kept: impl Fn(Value) -> bool) -> Self {
+        Self((self.list_entries().filter(|&(value, _)| is_kept(value))).collect())
+    }
+
+    pub fn flat_map<I: IntoIterator<Item = Value>>(&self, list_items: impl Fn(Value) -> I) -> Self {
+        let mut items = Self::default();
+        for (value, is_early) in self.list_entries() {
+            for item in list_items(value) {
+                items.add_value(item, is_early);
+            }
+        }
+        items
+    }
+}
+
+/// A shape without bit positions. Symmetric parts of a variable share one.
+pub(super) enum Template {
+    Scalar {
+        dictionary: usize,
+        is_saturated: bool,
+    },
+    Function {
+        domain: Value,
+        children: Vec<Rc<Template>>,
+    },
+    Set {
+        universe: Value,
+        /// The late elements of `universe`, as a set.
+        late_elements: Value,
+        remainder: Rc<Template>,
+    },
+}
+
+pub struct Inference {
+    /// One per variable.
+    pub(super) templates: Vec<Rc<Template>>,
+    pub(super) dictionaries: Vec<Dictionary>,
+    pub(super) formats: Formats,
+    /// No dictionary or universe has a late value.
+    pub is_saturated: bool,
+    /// Every sampled value is in its dictionary.
+    pub is_complete: bool,
+}
+
+struct TemplateBuilder<'a> {
+    store: &'a mut Store,
+    group: &'a Group,
+    result: Inference,
+}
+
+/// Infers a template for each of `variables` that is closed under `group`.
+pub fn infer_templates(
+    store: &mut Store,
+    symbols: &SymbolTable,
+    group: &Group,
+    variables: &[Samples],
+) -> Inference {
+    let result = Inference {
+        templates: Vec::new(),
+        dictionaries: vec![Dictionary::new(vec![Value::FALSE, Value::TRUE], 0)],
+        formats: Formats::new(store, symbols.clone()),
+        is_saturated: true,
+        is_complete: true,
+    };
+    let mut builder = TemplateBuilder {
+        store,
+        group,
+        result,
+    };
+    for samples in variables {
+        let template = builder.infer_template(samples);
+        builder.result.templates.push(template);
+    }
+    builder.result
+}
+
+impl TemplateBuilder<'_> {
+    fn infer_template(&mut self, samples: &Samples) -> Rc<Template> {
+        let is_set = |value| self.store.get_kind(value) == Kind::Set;
+        if !samples.is_empty() && samples.list_values().all(is_set) {
+            return self.infer_set(samples);
+        }
+        match self.find_fixed_domain(samples) {
+            Some(domain) => self.infer_function(domain, samples),
+            None => self.infer_scalar(samples),
+        }
+    }
+
+    fn find_fixed_domain(&mut self, samples: &Samples) -> Option<Value> {
+        let domain = self.store.get_domain(samples.list_values().next()?).ok()?;
+        let is_common =
+            (samples.list_values()).all(|value| self.store.get_domain(value) == Ok(domain));
+        (is_common && domain != Value::EMPTY_SET && self.group.fixes_value(self.store, domain))
+            .then_some(domain)
+    }
+
+    fn infer_function(&mut self, domain: Value, samples: &Samples) -> Rc<Template> {
+        let keys = self.store.get_items(domain).to_vec();
+        let is_shared: Vec<bool> = (keys.iter())
+            .map(|&key| {
+                self.store.get_kind(key) == Kind::Model || !self.group.fixes_value(self.store, key)
+            })
+            .collect();
+        let mut shared_template = None;
+        let mut children = Vec::new();
+        for index in 0..keys.len() {
+            let store = &*self.store;
+            children.push(if !is_shared[index] {
+                let items = samples.flat_map(|value| [store.get_items(value)[index]]);
+                self.infer_template(&items)
+            } else if let Some(template) = &shared_template {
+                Rc::clone(template)
+            } else {
+                let items = samples.flat_map(|value| {
+                    let items = store.get_items(value).iter().zip(&is_shared);
+                    items.filter_map(|(&item, &is_shared)| is_shared.then_some(item))
+                });
+                Rc::clone(shared_template.insert(self.infer_template(&items)))
+            });
+        }
+        Rc::new(Template::Function { domain, children })
+    }
+
+    fn infer_set(&mut self, samples: &Samples) -> Rc<Template> {
+        let elements = samples.flat_map(|value| self.store.get_items(value).iter().copied());
+        let flagged = (self.close_samples(&elements, SATURATED_UNIVERSE_SIZE)).filter(|elements| {
+            let size = elements.0.len();
+            size <= SMALL_UNIVERSE_SIZE || elements.count_late_values() * 8 <= size
+        });
+        let Some(elements) = flagged else {
+            return Rc::new(Template::Set {
+                universe: Value::EMPTY_SET,
+                late_elements: Value::EMPTY_SET,
+                remainder: self.infer_scalar(samples),
+            });
+        };
+        let late_elements = elements.list_entries().filter(|&(_, is_early)| !is_early);
+        let late_elements = self.create_set(late_elements.map(|(value, _)| value));
+        let format = self.result.formats.infer_set_format(self.store, &elements);
+        let dictionary = Dictionary::new(vec![Value::EMPTY_SET], format);
+        Rc::new(Template::Set {
+            universe: self.create_set(elements.list_values()),
+            late_elements,
+            remainder: self.add_dictionary(dictionary, late_elements == Value::EMPTY_SET),
+        })
+    }
+
+    fn infer_scalar(&mut self, samples: &Samples) -> Rc<Template> {
+        let closed = self.close_samples(samples, MAX_CLOSURE_SIZE.max(samples.0.len() * 2));
+        let is_saturated = (closed.as_ref()).is_some_and(|values| values.count_late_values() == 0);
+        self.result.is_complete &= closed.is_some();
+        let format_samples = closed.as_ref().unwrap_or(samples);
+        let format = (self.result.formats).infer_format(self.store, format_samples, false);
+        let values = self.create_set(closed.unwrap_or_default().list_values());
+        let values = self.store.get_items(values).to_vec();
+        self.add_dictionary(Dictionary::new(values, format), is_saturated)
+    }
+
+    fn add_dictionary(&mut self, dictionary: Dictionary, is_saturated: bool) -> Rc<Template> {
+        self.result.is_saturated &= is_saturated;
+        self.result.dictionaries.push(dictionary);
+        Rc::new(Template::Scalar {
+            dictionary: self.result.dictionaries.len() - 1,
+            is_saturated,
+        })
+    }
+
+    fn create_set(&mut self, elements: impl Iterator<Item = Value>) -> Value {
+        let start = self.store.stack.len();
+        self.store.stack.extend(elements);
+        self.store.finish_set(start)
+    }
+
+    /// Adds all images under the symmetry group. Returns `None` if there are more than `max_size`.
+    fn close_samples(&mut self, samples: &Samples, max_size: usize) -> Option<Samples> {
+        let mut closed = samples.clone();
+        let mut pending: Vec<_> = samples.list_entries().collect();
+        while let Some((value, is_early)) = pending.pop() {
+            if closed.0.len() > max_size {
+                return None;
+            }
+            for &generator in &self.group.generators {
+                let image = permute_value(self.store, generator, value);
+                if closed.0.get(&image) < Some(&is_early) {
+                    closed.0.insert(image, is_early);
+                    pending.push((image, is_early));
+                }
+            }
+        }
+        Some(closed)
+    }
+}
+
+impl Inference {
+    /// Estimates the bytes of the overflow area that a value like `value` needs, as if every
+    /// unsaturated dictionary lacked its value.
+    pub(super) fn estimate_overflow(
+        &self,
+        store: &mut Store,
+        template: &Template,
+        value: Value,
+        cache: &mut FxHashMap<(*const Template, Value), usize>,
+    ) -> usize {
+        if let Some(&size) = cache.get(&(template as _, value)) {
+            return size;
+        }
+        let size = match template {
+            Template::Scalar {
+                is_saturated: true, ..
+            } => 0,
+            Template::Scalar { dictionary, .. } => {
+                let format = self.dictionaries[*dictionary].format;
+                let length = self.formats.encode_value(store, format, value).len();
+                length + 1 + length.ilog2() as usize / 7
+            }
+            Template::Function { children, .. } => {
+                let estimate_child = |(index, child): (usize, &Rc<Template>)| {
+                    self.estimate_overflow(store, child, store.get_items(value)[index], cache)
+                };
+                children.iter().enumerate().map(estimate_child).sum()
+            }
+            Template::Set {
+                universe: Value::EMPTY_SET,
+                remainder,
+                ..
+            } => self.estimate_overflow(store, remainder, value, cache),
+            Template::Set {
+                late_elements,
+                remainder,
+                ..
+            } => {
+                let is_late =
+                    |store: &Store, element| store.find_element(*late_elements, element).is_some();
+                let late = crate::value::sets::select_elements(store, value, is_late);
+                self.estimate_overflow(store, remainder, late, cache)
+            }
+        };
+        cache.insert((template as _, value), size);
+        size
+    }
+}

@@ -1,0 +1,135 @@
+//! The encoding of states.
+//!
+//! Each variable has a [`Shape`] that splits it into *slots*. A slot is a one-bit flag of a set, or
+//! holds an index into a [`Dictionary`] of sampled values. In an *open* layout, the index after the
+//! last is the *escape code*: the value then stands in an overflow area, in a self-delimiting
+//! format. A *closed* layout has no overflow area. Either way, a state has exactly one encoding.
+
+mod bit_stream;
+mod builder;
+mod dictionary;
+mod format;
+mod frame;
+mod inference;
+
+use std::ops::Range;
+
+pub use builder::build_layout;
+pub use dictionary::Dictionary;
+pub use format::{Formats, UNIVERSAL_FORMAT};
+pub use frame::{Codec, Frame};
+pub use inference::{Samples, infer_templates};
+
+use crate::value::Value;
+
+/// Up to 32 adjacent bits of one word.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Bits {
+    pub word: u32,
+    pub shift: u32,
+    pub width: u32,
+}
+
+impl Bits {
+    #[inline]
+    pub fn get_mask(self) -> u64 {
+        ((1 << self.width) - 1) << self.shift
+    }
+
+    #[inline]
+    pub fn read_code(self, words: &[u64]) -> u32 {
+        (words[self.word as usize] >> self.shift & ((1 << self.width) - 1)) as u32
+    }
+
+    #[inline]
+    pub fn write_code(self, words: &mut [u64], code: u32) {
+        let word = &mut words[self.word as usize];
+        *word = *word & !self.get_mask() | u64::from(code) << self.shift;
+    }
+}
+
+/// The dictionary of every flag: `FALSE` and `TRUE`.
+pub const FLAG_DICTIONARY: usize = 0;
+
+#[derive(Clone, Copy, Debug)]
+pub struct Slot {
+    pub bits: Bits,
+    pub dictionary: usize,
+    /// `u32::MAX` for a flag, and in a closed layout.
+    pub escape_code: u32,
+}
+
+#[derive(Clone, Debug)]
+pub struct Shape {
+    pub kind: ShapeKind,
+    pub slots: Range<usize>,
+}
+
+#[derive(Clone, Debug)]
+pub enum ShapeKind {
+    /// One slot holds the whole value.
+    Scalar,
+    /// A function or record with a fixed domain, and one shape per key.
+    Function { domain: Value, children: Vec<usize> },
+    /// One flag per element of `universe`, then the *remainder* slot with the other elements.
+    Set { universe: Value, runs: Vec<FlagRun> },
+}
+
+/// Adjacent flags.
+#[derive(Clone, Copy, Debug)]
+pub struct FlagRun {
+    pub bits: Bits,
+    /// The index in the universe of the element of the lowest bit.
+    pub first_index: usize,
+}
+
+/// The words of some variables. A layout has two segments if a view covers only the first.
+#[derive(Clone, Debug)]
+pub struct Segment {
+    pub slots: Range<usize>,
+    /// The slots that have an escape code.
+    pub escapable_slots: Vec<u32>,
+    /// Per escaped slot in order: the length of its encoding as a varint, and the encoding.
+    pub overflow_words: Range<usize>,
+}
+
+/// Describes a pair of states: the second half of `shapes` and `slots` repeats the first half for
+/// a successor that follows the state in memory.
+#[derive(Default)]
+pub struct Layout {
+    pub shapes: Vec<Shape>,
+    pub slots: Vec<Slot>,
+    /// Source-level paths of the slots of the first state.
+    pub slot_names: Vec<String>,
+    /// The shape of each variable.
+    pub roots: Vec<usize>,
+    pub segments: Vec<Segment>,
+    /// The length of one state.
+    pub word_count: usize,
+    pub is_open: bool,
+    formats: format::Formats,
+}
+
+impl Layout {
+    /// Returns the number of shapes of one state.
+    #[inline]
+    pub fn count_shapes(&self) -> usize {
+        self.shapes.len() / 2
+    }
+
+    /// Returns the number of slots of one state.
+    #[inline]
+    pub fn count_slots(&self) -> usize {
+        self.slots.len() / 2
+    }
+}
+
+/// Returns the indexes of the set bits of `mask`, in ascending order.
+#[inline]
+pub fn list_bits(mut mask: u32) -> impl Iterator<Item = usize> {
+    std::iter::from_fn(move || {
+        let index = (mask != 0).then_some(mask.trailing_zeros() as usize);
+        mask &= mask.wrapping_sub(1);
+        index
+    })
+}

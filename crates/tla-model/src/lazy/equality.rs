@@ -1,0 +1,113 @@
+//! Equality of lazy values.
+
+use std::ops::Range;
+
+use super::sets::{self, SetPart};
+use super::{StateReader, test_value};
+use crate::fault::Fallible;
+use crate::memo::Query;
+use crate::value::sets::update_set;
+use crate::value::{Kind, Value};
+
+pub fn test_equality(reader: &mut StateReader, left: Value, right: Value) -> Fallible<bool> {
+    if left == right {
+        return Ok(true);
+    }
+    if !left.is_lazy() {
+        return match right.is_lazy() {
+            true => test_equality(reader, right, left),
+            false => reader.get_store().test_equality(left, right),
+        };
+    }
+    let shape_count = reader.get_layout().count_shapes();
+    if let (Some(left), Some(right)) = (left.to_part(), right.to_part())
+        && left.abs_diff(right) == shape_count
+    {
+        let slots = reader.get_layout().shapes[left.min(right)].slots.clone();
+        return test_unchanged(reader, slots);
+    }
+    if let Some(domain) = reader.find_domain(left)
+        && reader.find_domain(right) == Some(domain)
+    {
+        for index in 0..reader.get_store().get_items(domain).len() {
+            if !test_equality(
+                reader,
+                reader.get_item(left, index),
+                reader.get_item(right, index),
+            )? {
+                return Ok(false);
+            }
+        }
+        return Ok(true);
+    }
+    if let Some(successor) = sets::find_set_part(reader, left).filter(|set| !set.is_updated())
+        && let Some(update) = sets::find_set_part(reader, right)
+        && successor.shape == update.shape + shape_count
+    {
+        return test_update(reader, update);
+    }
+    let right = reader.force_value(right)?;
+    match sets::find_unread_set(reader, left) {
+        Some(set) if reader.get_store().get_kind(right) == Kind::Set => {
+            match_set(reader, set, right)
+        }
+        _ => test_value(reader, left, |reader, left| {
+            reader.get_store().test_equality(left, right)
+        }),
+    }
+}
+
+fn test_unchanged(reader: &mut StateReader, slots: Range<usize>) -> Fallible<bool> {
+    if !slots.is_empty() {
+        reader.record_query(Query::Unchanged(slots.start, slots.end))?;
+    }
+    Ok(reader.inputs.is_unchanged(slots))
+}
+
+fn match_set(reader: &mut StateReader, set: SetPart, expected: Value) -> Fallible<bool> {
+    for run_index in 0..sets::get_runs(reader, set.shape).len() {
+        let run = sets::get_runs(reader, set.shape)[run_index];
+        let flags = sets::select_flags(reader, run, set.universe, expected);
+        if !sets::match_flags(reader, run.bits, u32::MAX >> (32 - run.bits.width), flags)? {
+            return Ok(false);
+        }
+    }
+    let remainder = update_set(reader.get_store(), expected, Value::EMPTY_SET, set.universe);
+    test_value(reader, sets::get_remainder(set.shape), |reader, actual| {
+        reader.get_store().test_equality(actual, remainder)
+    })
+}
+
+/// Tests whether the successor has the value `update` in the shape of `update`.
+fn test_update(reader: &mut StateReader, update: SetPart) -> Fallible<bool> {
+    let successor_shape = update.shape + reader.get_layout().count_shapes();
+    let slots = reader.get_layout().shapes[update.shape].slots.clone();
+    let store = reader.get_store();
+    let written = update_set(store, update.added, update.removed, Value::EMPTY_SET);
+    let mut next_slot = slots.start;
+    for element_index in 0..store.get_items(written).len() {
+        let store = reader.get_store();
+        let element = store.get_items(written)[element_index];
+        let Some(flag) = store.find_element(update.universe, element) else {
+            continue;
+        };
+        let is_added = store.find_element(update.added, element).is_some();
+        if sets::test_membership(reader, element, Value::from_part(successor_shape))? != is_added
+            || !test_unchanged(reader, next_slot..slots.start + flag)?
+        {
+            return Ok(false);
+        }
+        next_slot = slots.start + flag + 1;
+    }
+    let store = reader.get_store();
+    if update_set(store, written, Value::EMPTY_SET, update.universe) == Value::EMPTY_SET {
+        return test_unchanged(reader, next_slot..slots.end);
+    }
+    let added = update_set(store, update.added, Value::EMPTY_SET, update.universe);
+    if !test_unchanged(reader, next_slot..slots.end - 1)? {
+        return Ok(false);
+    }
+    let old_remainder = reader.force_value(sets::get_remainder(update.shape))?;
+    let expected = update_set(reader.get_store(), old_remainder, added, update.removed);
+    Ok(reader.force_value(sets::get_remainder(successor_shape))? == expected)
+}

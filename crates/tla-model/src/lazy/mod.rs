@@ -1,0 +1,287 @@
+//! Lazy values, which make evaluation read as little of a state as it can.
+//!
+//! A *part* denotes the value of one shape of the loaded states. A *draft* is a function with lazy
+//! items, or a set part with some elements added and removed. A slot is read, and the query
+//! recorded, only when a lazy value is *forced* or tested.
+
+mod equality;
+pub mod sets;
+mod writes;
+
+pub use equality::test_equality;
+pub use writes::record_writes;
+
+use std::sync::Arc;
+
+use crate::fault::{Fallible, Fault};
+use crate::layout::{Layout, ShapeKind};
+use crate::memo::{Inputs, Query, Recorder, Stamp};
+use crate::value::{Store, Value};
+
+#[derive(Clone, Copy)]
+enum Draft {
+    /// The items start at an index of `StateReader::draft_items`.
+    Function {
+        domain: Value,
+        start: usize,
+    },
+    Set(sets::SetPart),
+}
+
+#[derive(Clone, Default)]
+pub struct StateReader {
+    pub inputs: Inputs,
+    pub recorder: Recorder,
+    /// Makes every query read one slot, so that trees can be lowered.
+    pub reads_single_slots: bool,
+    /// By shape.
+    forced_parts: Vec<(Value, Stamp)>,
+    drafts: Vec<Draft>,
+    draft_items: Vec<Value>,
+}
+
+/// [`Query::Class`] has room for this many codes.
+const MAX_CLASS_WIDTH: u32 = 5;
+
+impl StateReader {
+    pub fn replace_inputs(&mut self, inputs: Inputs) {
+        self.forced_parts = vec![(Value::NONE, Stamp::default()); inputs.codec.layout.shapes.len()];
+        self.inputs = inputs;
+    }
+
+    #[inline]
+    pub fn get_store(&mut self) -> &mut Store {
+        &mut self.inputs.codec.store
+    }
+
+    #[inline]
+    pub fn get_layout(&self) -> &Layout {
+        &self.inputs.codec.layout
+    }
+
+    pub fn begin_evaluation(&mut self, root: Option<usize>) {
+        self.recorder.begin_evaluation(root);
+        self.drafts.clear();
+        self.draft_items.clear();
+        self.get_store().stack.clear();
+    }
+
+    #[inline]
+    fn record_query(&mut self, query: Query) -> Fallible<()> {
+        self.recorder.record_query(query, &self.inputs)
+    }
+
+    fn read_slot(&mut self, slot_index: usize) -> Fallible<Value> {
+        let slot = self.get_layout().slots[slot_index];
+        if slot.bits.width > 0 {
+            self.record_query(Query::Code(slot.bits, u32::MAX))?;
+        }
+        if slot.bits.read_code(&self.inputs.words) == slot.escape_code {
+            self.record_query(Query::Escape(slot_index))?;
+        }
+        Ok(self.inputs.get_value(slot_index))
+    }
+
+    /// Returns the value of `shape` if the current path has read it.
+    #[inline]
+    fn find_forced_part(&self, shape: usize) -> Option<Value> {
+        let (value, stamp) = self.forced_parts[shape];
+        self.recorder.is_active(stamp).then_some(value)
+    }
+
+    /// Returns the value that `value` denotes, which is not lazy.
+    #[inline]
+    pub fn force_value(&mut self, value: Value) -> Fallible<Value> {
+        if value.is_lazy() {
+            self.force_lazy_value(value)
+        } else {
+            Ok(value)
+        }
+    }
+
+    fn force_lazy_value(&mut self, value: Value) -> Fallible<Value> {
+        let Some(shape) = value.to_part() else {
+            return match self.drafts[value.to_draft().expect("the value is lazy")] {
+                Draft::Function { domain, .. } => self.force_function(value, domain),
+                Draft::Set(set) => sets::force_update(self, set),
+            };
+        };
+        if let Some(forced) = self.find_forced_part(shape) {
+            return Ok(forced);
+        }
+        let forced = match self.get_layout().shapes[shape].kind {
+            ShapeKind::Scalar => self.read_slot(self.get_layout().shapes[shape].slots.start)?,
+            ShapeKind::Function { domain, .. } => self.force_function(value, domain)?,
+            ShapeKind::Set { .. } => sets::read_elements(self, shape, |_| u32::MAX)?,
+        };
+        self.forced_parts[shape] = (forced, self.recorder.get_path_stamp());
+        Ok(forced)
+    }
+
+    fn force_function(&mut self, function: Value, domain: Value) -> Fallible<Value> {
+        let start = self.get_store().stack.len();
+        for index in 0..self.get_store().get_items(domain).len() {
+            let item = self.force_value(self.get_item(function, index))?;
+            self.get_store().stack.push(item);
+        }
+        Ok(self.get_store().finish_function(domain, start))
+    }
+
+    /// Returns the domain of `value` if it is known to be a function without a query.
+    #[inline]
+    pub fn find_domain(&self, value: Value) -> Option<Value> {
+        if let Some(shape) = value.to_part() {
+            match self.get_layout().shapes[shape].kind {
+                ShapeKind::Function { domain, .. } => Some(domain),
+                _ => None,
+            }
+        } else if let Some(index) = value.to_draft() {
+            match self.drafts[index] {
+                Draft::Function { domain, .. } => Some(domain),
+                Draft::Set(_) => None,
+            }
+        } else {
+            self.inputs.codec.store.get_domain(value).ok()
+        }
+    }
+
+    /// Returns a form of `function` for [`Self::get_item`], and its domain.
+    #[inline]
+    pub fn open_function(&mut self, function: Value) -> Fallible<(Value, Value)> {
+        if let Some(domain) = self.find_domain(function) {
+            return Ok((function, domain));
+        }
+        let function = self.force_value(function)?;
+        Ok((function, self.get_store().get_domain(function)?))
+    }
+
+    /// Returns the item at `index` of a function that [`Self::find_domain`] accepts.
+    #[inline]
+    pub fn get_item(&self, function: Value, index: usize) -> Value {
+        if let Some(shape) = function.to_part()
+            && let ShapeKind::Function { children, .. } = &self.get_layout().shapes[shape].kind
+        {
+            Value::from_part(children[index])
+        } else if let Some(draft) = function.to_draft()
+            && let Draft::Function { start, .. } = self.drafts[draft]
+        {
+            self.draft_items[start + index]
+        } else {
+            self.inputs.codec.store.get_items(function)[index]
+        }
+    }
+
+    #[inline]
+    pub fn apply_function(&mut self, function: Value, key: Value) -> Fallible<Value> {
+        let (function, domain) = self.open_function(function)?;
+        let index = self.get_store().find_element(domain, key);
+        Ok(self.get_item(function, index.ok_or(Fault::Evaluation)?))
+    }
+
+    /// Like [`Store::finish_function`], for items that may be lazy.
+    pub fn finish_function(&mut self, domain: Value, start: usize) -> Value {
+        let store = &mut self.inputs.codec.store;
+        if !store.stack[start..].iter().any(|item| item.is_lazy()) {
+            return store.finish_function(domain, start);
+        }
+        let first_item = self.draft_items.len();
+        self.draft_items.extend(store.stack.drain(start..));
+        self.add_draft(Draft::Function {
+            domain,
+            start: first_item,
+        })
+    }
+
+    /// Returns an opened `function` with `item` at `index`.
+    pub fn replace_item(
+        &mut self,
+        function: Value,
+        domain: Value,
+        index: usize,
+        item: Value,
+    ) -> Value {
+        let start = self.get_store().stack.len();
+        for index in 0..self.get_store().get_items(domain).len() {
+            let old_item = self.get_item(function, index);
+            self.get_store().stack.push(old_item);
+        }
+        self.get_store().stack[start + index] = item;
+        self.finish_function(domain, start)
+    }
+
+    fn add_draft(&mut self, draft: Draft) -> Value {
+        self.drafts.push(draft);
+        Value::from_draft(self.drafts.len() - 1)
+    }
+
+    /// Returns the slot of `value` if it is an unread scalar part with a small dictionary.
+    #[inline]
+    pub fn find_classifiable_slot(&self, value: Value) -> Option<usize> {
+        let shape_index = value.to_part().filter(|_| self.recorder.is_recording())?;
+        let shape = &self.get_layout().shapes[shape_index];
+        let is_classifiable = matches!(shape.kind, ShapeKind::Scalar)
+            && self.get_layout().slots[shape.slots.start].bits.width <= MAX_CLASS_WIDTH
+            && self.find_forced_part(shape_index).is_none();
+        is_classifiable.then_some(shape.slots.start)
+    }
+
+    /// Returns the result of a test on a classifiable slot, if that depends only on the class of its
+    /// code. `results` has one bit per dictionary code, and so has `failures`.
+    pub fn read_class(
+        &mut self,
+        slot: usize,
+        results: u32,
+        failures: u32,
+    ) -> Fallible<Option<bool>> {
+        let layout = Arc::as_ref(&self.inputs.codec.layout);
+        let slot = layout.slots[slot];
+        let size = self.inputs.codec.dictionaries[slot.dictionary].size;
+        let get_class = |code: u32| match code >= size || failures >> code & 1 != 0 {
+            true => 2,
+            false => u64::from(results >> code & 1),
+        };
+        let mut codes = 0..size + u32::from(layout.is_open);
+        let classes =
+            (codes.clone()).fold(0, |classes, code| classes | get_class(code) << (2 * code));
+        let class = get_class(slot.bits.read_code(&self.inputs.words));
+        if codes.any(|code| get_class(code) != class) {
+            self.record_query(Query::Class(slot.bits, classes))?;
+        }
+        Ok((class < 2).then_some(class == 1))
+    }
+}
+
+/// Evaluates `test` on the value that `value` denotes. If possible, the tree branches only on the
+/// result. `test` must make no query.
+#[inline]
+pub fn test_value<T: AsMut<StateReader>>(
+    owner: &mut T,
+    value: Value,
+    test: impl Fn(&mut T, Value) -> Fallible<bool>,
+) -> Fallible<bool> {
+    if let Some(slot) = owner.as_mut().find_classifiable_slot(value) {
+        let dictionary = owner.as_mut().get_layout().slots[slot].dictionary;
+        let stack_length = owner.as_mut().get_store().stack.len();
+        let (mut results, mut failures) = (0, 0);
+        for code in 0..owner.as_mut().inputs.codec.dictionaries[dictionary].size {
+            let candidate = owner.as_mut().inputs.codec.dictionaries[dictionary].get_value(code);
+            match test(owner, candidate) {
+                Ok(result) => results |= u32::from(result) << code,
+                Err(Fault::Stopped) => return Err(Fault::Stopped),
+                Err(_) => failures |= 1 << code,
+            }
+        }
+        owner.as_mut().get_store().stack.truncate(stack_length);
+        if let Some(result) = owner.as_mut().read_class(slot, results, failures)? {
+            return Ok(result);
+        }
+    }
+    let value = owner.as_mut().force_value(value)?;
+    test(owner, value)
+}
+
+impl AsMut<StateReader> for StateReader {
+    fn as_mut(&mut self) -> &mut Self {
+        self
+    }
+}

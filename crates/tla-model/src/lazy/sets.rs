@@ -1,0 +1,206 @@
+//! Operations on sets that are stored as flags and a remainder.
+
+use super::{Draft, StateReader};
+use crate::fault::Fallible;
+use crate::layout::{Bits, FlagRun, ShapeKind, list_bits};
+use crate::memo::Query;
+use crate::value::{Value, sets};
+
+/// `(part \ removed) \cup added`.
+#[derive(Clone, Copy)]
+pub struct SetPart {
+    pub shape: usize,
+    pub universe: Value,
+    pub added: Value,
+    pub removed: Value,
+}
+
+impl SetPart {
+    pub fn is_updated(self) -> bool {
+        (self.added, self.removed) != (Value::EMPTY_SET, Value::EMPTY_SET)
+    }
+}
+
+#[inline]
+pub fn find_set_part(reader: &StateReader, value: Value) -> Option<SetPart> {
+    if let Some(shape) = value.to_part()
+        && let ShapeKind::Set { universe, .. } = reader.get_layout().shapes[shape].kind
+    {
+        return Some(SetPart {
+            shape,
+            universe,
+            added: Value::EMPTY_SET,
+            removed: Value::EMPTY_SET,
+        });
+    }
+    match reader.drafts[value.to_draft()?] {
+        Draft::Set(set) => Some(set),
+        Draft::Function { .. } => None,
+    }
+}
+
+/// Returns the set part that `value` is, if it is not updated and the current path has not read it.
+#[inline]
+pub fn find_unread_set(reader: &StateReader, value: Value) -> Option<SetPart> {
+    find_set_part(reader, value).filter(|set| {
+        reader.recorder.is_recording()
+            && !set.is_updated()
+            && reader.find_forced_part(set.shape).is_none()
+    })
+}
+
+#[inline]
+pub fn get_runs(reader: &StateReader, shape: usize) -> &[FlagRun] {
+    match &reader.get_layout().shapes[shape].kind {
+        ShapeKind::Set { runs, .. } => runs,
+        _ => unreachable!("shape {shape} is a set"),
+    }
+}
+
+/// Returns the remainder of a set part. Its shape precedes that of the set.
+pub fn get_remainder(shape: usize) -> Value {
+    Value::from_part(shape - 1)
+}
+
+fn read_flag(reader: &mut StateReader, bits: Bits, bit: usize) -> Fallible<bool> {
+    let flag = Bits {
+        shift: bits.shift + bit as u32,
+        width: 1,
+        ..bits
+    };
+    reader.record_query(Query::Code(flag, u32::MAX))?;
+    Ok(flag.read_code(&reader.inputs.words) != 0)
+}
+
+/// Tests whether the flags of `mask` in `bits` equal `expected`.
+pub fn match_flags(
+    reader: &mut StateReader,
+    bits: Bits,
+    mask: u32,
+    expected: u32,
+) -> Fallible<bool> {
+    if reader.reads_single_slots {
+        for bit in list_bits(mask) {
+            if read_flag(reader, bits, bit)? != (expected >> bit & 1 != 0) {
+                return Ok(false);
+            }
+        }
+    } else if mask != 0 {
+        reader.record_query(Query::Match(bits, mask, expected))?;
+    }
+    Ok(bits.read_code(&reader.inputs.words) & mask == expected)
+}
+
+/// Returns the remainder, and the elements of those flags that `get_mask` selects by run index.
+pub fn read_elements(
+    reader: &mut StateReader,
+    shape: usize,
+    get_mask: impl Fn(usize) -> u32,
+) -> Fallible<Value> {
+    let set = find_set_part(reader, Value::from_part(shape)).expect("the shape is a set");
+    let remainder = reader.force_value(get_remainder(shape))?;
+    if set.universe == Value::EMPTY_SET {
+        return Ok(remainder);
+    }
+    let start = reader.get_store().stack.len();
+    for run_index in 0..get_runs(reader, shape).len() {
+        let run = get_runs(reader, shape)[run_index];
+        let mask = get_mask(run_index) & u32::MAX >> (32 - run.bits.width);
+        if reader.reads_single_slots {
+            list_bits(mask).try_for_each(|bit| read_flag(reader, run.bits, bit).map(drop))?;
+        } else if mask != 0 {
+            reader.record_query(Query::Code(run.bits, mask))?;
+        }
+        for bit in list_bits(run.bits.read_code(&reader.inputs.words) & mask) {
+            let index = run.first_index + bit;
+            reader
+                .get_store()
+                .push_items(set.universe, index..index + 1);
+        }
+    }
+    let flagged = reader.get_store().finish_sorted_set(start);
+    Ok(sets::update_set(
+        reader.get_store(),
+        flagged,
+        remainder,
+        Value::EMPTY_SET,
+    ))
+}
+
+pub(super) fn force_update(reader: &mut StateReader, set: SetPart) -> Fallible<Value> {
+    let base = reader.force_value(Value::from_part(set.shape))?;
+    Ok(sets::update_set(
+        reader.get_store(),
+        base,
+        set.added,
+        set.removed,
+    ))
+}
+
+/// Returns `set \cup operand` if `is_union`, and otherwise `set \ operand`.
+pub fn update_part(
+    reader: &mut StateReader,
+    set: SetPart,
+    operand: Value,
+    is_union: bool,
+) -> Fallible<Value> {
+    let store = reader.get_store();
+    store.get_elements(operand)?;
+    let (added, removed) = match is_union {
+        true => (operand, Value::EMPTY_SET),
+        false => (Value::EMPTY_SET, operand),
+    };
+    let updated = SetPart {
+        added: sets::update_set(store, set.added, added, removed),
+        removed: sets::update_set(store, set.removed, removed, added),
+        ..set
+    };
+    Ok(reader.add_draft(Draft::Set(updated)))
+}
+
+/// Evaluates `element \in set`, where only `set` may be lazy.
+pub fn test_membership(reader: &mut StateReader, element: Value, set: Value) -> Fallible<bool> {
+    let Some(set) = find_set_part(reader, set) else {
+        let set = reader.force_value(set)?;
+        return sets::test_membership(reader.get_store(), element, set);
+    };
+    let store = &reader.inputs.codec.store;
+    if store.find_element(set.added, element).is_some() {
+        return Ok(true);
+    }
+    if store.find_element(set.removed, element).is_some() {
+        return Ok(false);
+    }
+    let slots = reader.get_layout().shapes[set.shape].slots.clone();
+    if let Some(index) = store.find_element(set.universe, element) {
+        return read_flag(
+            reader,
+            reader.get_layout().slots[slots.start + index].bits,
+            0,
+        );
+    }
+    // An element of another kind than the sampled ones may be an error, which needs the whole set.
+    let is_comparable = match store.get_items(set.universe).last() {
+        Some(&last) => store.test_equality(last, element).is_ok(),
+        None => true,
+    };
+    if !is_comparable || reader.reads_single_slots && set.universe == Value::EMPTY_SET {
+        let set = reader.force_value(Value::from_part(set.shape))?;
+        return sets::test_membership(reader.get_store(), element, set);
+    }
+    if !reader.reads_single_slots {
+        reader.record_query(Query::Contains(slots.end - 1, element))?;
+    }
+    Ok(reader.inputs.has_element(slots.end - 1, element))
+}
+
+/// Returns the flags of `run` whose element of `universe` is in `elements`.
+pub fn select_flags(reader: &StateReader, run: FlagRun, universe: Value, elements: Value) -> u32 {
+    let store = &reader.inputs.codec.store;
+    let candidates = &store.get_items(universe)[run.first_index..][..run.bits.width as usize];
+    (candidates.iter().zip(0..))
+        .map(|(&candidate, bit)| {
+            u32::from(store.find_element(elements, candidate).is_some()) << bit
+        })
+        .sum()
+}

@@ -1,0 +1,63 @@
+//! From the lazy value of a primed variable to the slots that a step writes.
+
+use super::StateReader;
+use super::sets::{SetPart, find_set_part};
+use crate::fault::{Fallible, Fault};
+use crate::layout::{Layout, ShapeKind};
+use crate::memo::StepBuilder;
+use crate::value::{Value, sets};
+
+/// Adds the writes that give `shape` the value `value` to `step`.
+pub fn record_writes(
+    reader: &mut StateReader,
+    layout: &Layout,
+    shape: usize,
+    value: Value,
+    step: &mut StepBuilder,
+) -> Fallible<()> {
+    if value == Value::from_part(shape) {
+        return Ok(());
+    }
+    if let ShapeKind::Function { domain, children } = &layout.shapes[shape].kind
+        && reader.find_domain(value) == Some(*domain)
+    {
+        return children.iter().enumerate().try_for_each(|(index, &child)| {
+            record_writes(reader, layout, child, reader.get_item(value, index), step)
+        });
+    }
+    if let Some(set) = find_set_part(reader, value)
+        && set.shape == shape
+        && (layout.is_open || set.universe != Value::EMPTY_SET)
+    {
+        return record_update(reader, layout, set, step);
+    }
+    let value = reader.force_value(value)?;
+    (reader.inputs.codec).split_value(layout, shape, value, &mut |slot, code| {
+        step.set_code(layout, slot, code);
+    })
+}
+
+fn record_update(
+    reader: &mut StateReader,
+    layout: &Layout,
+    set: SetPart,
+    step: &mut StepBuilder,
+) -> Fallible<()> {
+    let slots = &layout.shapes[set.shape].slots;
+    let store = reader.get_store();
+    let [removed, added] = [(set.removed, 0), (set.added, 1)].map(|(elements, code)| {
+        for &element in store.get_items(elements) {
+            if let Some(flag) = store.find_element(set.universe, element) {
+                step.set_code(layout, slots.start + flag, code);
+            }
+        }
+        sets::update_set(store, elements, Value::EMPTY_SET, set.universe)
+    });
+    if !layout.is_open && added != Value::EMPTY_SET {
+        return Err(Fault::Overflow);
+    }
+    if layout.is_open && (added, removed) != (Value::EMPTY_SET, Value::EMPTY_SET) {
+        step.update_set(slots.end - 1, added, removed);
+    }
+    Ok(())
+}

@@ -1,0 +1,27 @@
+//! Turns a resolved TLA+ specification into a model that the engine searches.
+//!
+//! The formulas are compiled to an inlined tree (`compiler`), which `evaluator` runs on hash-consed
+//! values (`value`). Random walks (`sampling`) determine the encoding of states (`layout`). During a
+//! search, each thread reads states lazily (`lazy`) and memoizes its evaluations as decision trees
+//! (`memo`). If the trees of a closed layout are small, they are completed and become IR (`program`).
+
+mod code;
+mod compiler;
+mod evaluator;
+mod fault;
+mod layout;
+mod lazy;
+mod lowering;
+mod machine;
+mod memo;
+mod model;
+mod planning;
+mod program;
+mod sampling;
+mod symmetry;
+mod system;
+mod tasks;
+mod temporal;
+mod value;
+
+pub use lowering::*;

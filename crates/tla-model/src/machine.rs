@@ -1,0 +1,167 @@
+//! One thread's evaluation of rules and properties on encoded states.
+
+use fleetcheck_model::{Expansion, Outcome, Transition};
+
+use crate::fault::{Fallible, Fault};
+use crate::layout::{Codec, Frame};
+use crate::memo::Inputs;
+use crate::symmetry::Canonicalizer;
+use crate::tasks::TaskRunner;
+use crate::value::Value;
+
+#[derive(Clone)]
+pub struct Machine {
+    pub runner: TaskRunner,
+    canonicalizer: Option<Canonicalizer>,
+    /// The loaded state.
+    source: Frame,
+    successor: Frame,
+    steps: Vec<u32>,
+    /// A successor needs nothing but the writes of its step.
+    is_plain: bool,
+    reads_successors: bool,
+}
+
+impl Machine {
+    pub fn new(runner: TaskRunner, canonicalizer: Option<Canonicalizer>) -> Self {
+        let tasks = &runner.tasks;
+        let reads_successors = !(tasks.constraints.is_empty() && tasks.derivations.is_empty());
+        Self {
+            is_plain: !reads_successors && canonicalizer.is_none(),
+            reads_successors,
+            runner,
+            canonicalizer,
+            source: Frame::default(),
+            successor: Frame::default(),
+            steps: Vec::new(),
+        }
+    }
+
+    #[inline]
+    pub fn get_inputs(&mut self) -> &mut Inputs {
+        &mut self.runner.evaluator.reader.inputs
+    }
+
+    #[inline]
+    pub fn get_codec(&mut self) -> &mut Codec {
+        &mut self.get_inputs().codec
+    }
+
+    /// Estimates the memory of the caches.
+    pub fn count_bytes(&self) -> usize {
+        self.runner.evaluator.count_bytes()
+            + self
+                .canonicalizer
+                .as_ref()
+                .map_or(0, Canonicalizer::count_bytes)
+    }
+
+    #[inline]
+    pub fn load_state(&mut self, state: &[u64], is_successor: bool) {
+        let inputs = &mut self.runner.evaluator.reader.inputs;
+        let frame = if is_successor {
+            &mut self.successor
+        } else {
+            &mut self.source
+        };
+        frame.words.clear();
+        frame.words.extend_from_slice(state);
+        inputs.codec.decode_escapes(state, &mut frame.escapes);
+        inputs.load_frame(frame, is_successor);
+    }
+
+    /// Returns the value of each variable in `state`.
+    pub fn decode_state(&mut self, state: &[u64]) -> Vec<Value> {
+        self.load_state(state, false);
+        let evaluator = &mut self.runner.evaluator;
+        evaluator.begin_evaluation(None, &[]);
+        let read_variable = |variable: usize| {
+            let part = Value::from_part(evaluator.reader.get_layout().roots[variable]);
+            evaluator
+                .reader
+                .force_value(part)
+                .expect("an unrecorded read does not fail")
+        };
+        (0..evaluator.variables.len()).map(read_variable).collect()
+    }
+
+    /// Returns the canonical encoding of the values of the variables and the derived variables.
+    pub fn encode_state(&mut self, values: &[Value]) -> Fallible<Vec<u64>> {
+        let codec = &mut self.runner.evaluator.reader.inputs.codec;
+        let mut frame = codec.create_frame(values)?;
+        if let Some(canonicalizer) = &mut self.canonicalizer {
+            canonicalizer.canonicalize_frame(codec, &mut frame);
+        }
+        codec.encode_escapes(&frame.escapes, &mut frame.words)?;
+        Ok(frame.words)
+    }
+
+    /// Adds the firings of `transition.rule` in the loaded state to `expansion`.
+    #[inline(always)]
+    pub fn fire_rule(&mut self, transition: Transition, expansion: &mut Expansion) {
+        if let Err(fault) = self
+            .runner
+            .run_task(transition.rule as usize, &mut self.steps)
+        {
+            return expansion.failures.push((transition, fault as u32));
+        }
+        for index in 0..self.steps.len() {
+            expansion.record_firing(transition, |successor| {
+                (self.apply_step(self.steps[index], successor))
+                    .unwrap_or_else(|fault| Outcome::Failed(fault as u32))
+            });
+        }
+    }
+
+    #[inline]
+    fn apply_step(&mut self, step: u32, output: &mut [u64]) -> Fallible<Outcome> {
+        let reader = &mut self.runner.evaluator.reader;
+        let step = reader.recorder.forest.get_step(step);
+        if self.is_plain && step.is_patch() && self.source.escapes.is_empty() {
+            output.copy_from_slice(&self.source.words);
+            step.patch_words(output);
+            return Ok(Outcome::Fired);
+        }
+        self.successor.words.clone_from(&self.source.words);
+        self.successor.escapes.clone_from(&self.source.escapes);
+        step.apply_to_frame(&mut reader.inputs.codec, &mut self.successor)?;
+        if self.reads_successors && !self.check_successor()? {
+            return Ok(Outcome::Pruned);
+        }
+        let codec = &mut self.runner.evaluator.reader.inputs.codec;
+        if let Some(canonicalizer) = &mut self.canonicalizer
+            && (self.successor.words != self.source.words
+                || self.successor.escapes != self.source.escapes)
+        {
+            canonicalizer.canonicalize_frame(codec, &mut self.successor);
+        }
+        output.copy_from_slice(&self.successor.words);
+        if self.successor.escapes != self.source.escapes {
+            codec.encode_escapes(&self.successor.escapes, output)?;
+        }
+        Ok(Outcome::Fired)
+    }
+
+    /// Returns whether the successor satisfies the constraints. Like TLC, this checks the
+    /// invariants even if it does not.
+    fn check_successor(&mut self) -> Fallible<bool> {
+        let runner = &mut self.runner;
+        runner
+            .evaluator
+            .reader
+            .inputs
+            .load_frame(&self.successor, true);
+        let is_kept = runner.test_predicates(runner.tasks.constraints.clone())?;
+        if !is_kept && !runner.test_predicates(runner.tasks.successor_invariants.clone())? {
+            return Err(Fault::Refuted);
+        }
+        for task in runner.tasks.derivations.clone().filter(|_| is_kept) {
+            let mut steps = Vec::new();
+            runner.run_task(task, &mut steps)?;
+            let reader = &mut runner.evaluator.reader;
+            (reader.recorder.forest.get_step(steps[0]))
+                .apply_to_frame(&mut reader.inputs.codec, &mut self.successor)?;
+        }
+        Ok(is_kept)
+    }
+}

@@ -1,0 +1,16 @@
+//! Memoized evaluation.
+//!
+//! The evaluator learns about a state only through [`Query`] values. For each rule and predicate,
+//! the queries that it made and the outcomes form a decision tree, and another state that gives the
+//! same answers needs no evaluation. Where an action branches, the tree *forks* into subtrees that
+//! are all followed, so that the branches do not multiply each other's paths.
+
+mod forest;
+mod inputs;
+mod recorder;
+mod step;
+
+pub use forest::{Forest, Query, Stop, TreeNode};
+pub use inputs::Inputs;
+pub use recorder::{Recorder, Stamp};
+pub use step::{Step, StepBuilder};

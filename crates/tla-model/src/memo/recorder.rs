@@ -1,0 +1,205 @@
+//! Extends a decision tree while the evaluator runs.
+
+use super::forest::{EMPTY, FIRST_FAULT, UNKNOWN};
+use super::{Forest, Inputs, Query, StepBuilder, Stop};
+use crate::fault::{Fallible, Fault};
+
+/// Names a branch of an evaluation. What was computed in a branch is reused only while that branch
+/// is active, because its queries are not on the paths of the others.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Stamp {
+    depth: usize,
+    serial: u64,
+}
+
+#[derive(Clone, Default)]
+pub struct Recorder {
+    pub forest: Forest,
+    /// If given, only the branches in these cells are evaluated.
+    pub guide: Option<Vec<usize>>,
+    /// Queries fail with [`Fault::UnknownInput`].
+    pub is_speculating: bool,
+    /// The cell for the next node, if the evaluation is recorded.
+    cursor: Option<usize>,
+    /// Per active branch, its serial number and the depth of the innermost branch that has a cell.
+    branches: Vec<(u64, usize)>,
+    last_serial: u64,
+    /// The steps that traversals reach, which are ignored.
+    steps: Vec<u32>,
+}
+
+impl Recorder {
+    /// Starts an evaluation, which is recorded in the tree at `root` if that is given.
+    pub fn begin_evaluation(&mut self, root: Option<usize>) {
+        self.cursor = root;
+        self.branches.clear();
+        self.last_serial += 1;
+        self.branches.push((self.last_serial, 0));
+        self.steps.clear();
+    }
+
+    #[inline]
+    pub fn is_recording(&self) -> bool {
+        self.cursor.is_some()
+    }
+
+    #[inline]
+    pub fn record_query(&mut self, query: Query, inputs: &Inputs) -> Fallible<()> {
+        if let Some(cell) = self.cursor {
+            if self.is_speculating {
+                return Err(Fault::UnknownInput);
+            }
+            self.cursor = Some(self.forest.follow_query(cell, query, inputs));
+        }
+        Ok(())
+    }
+
+    pub fn record_step(&mut self, step: &StepBuilder) {
+        if let Some(cell) = self
+            .cursor
+            .filter(|&cell| self.forest.nodes[cell] == UNKNOWN)
+        {
+            self.forest.nodes[cell] = self.forest.add_step(step);
+        }
+    }
+
+    /// Starts a condition, and returns the cell of its nested tree.
+    pub fn begin_condition(&mut self) -> Option<usize> {
+        Some(self.forest.follow_condition(self.cursor?))
+    }
+
+    /// Continues after the condition with the nested tree `cell`, whose evaluation gave `result`.
+    pub fn end_condition(
+        &mut self,
+        cell: usize,
+        result: Fallible<()>,
+        inputs: &Inputs,
+    ) -> Fallible<bool> {
+        self.cursor = Some(cell);
+        let target = match (&self.guide, result) {
+            // A guide either ends inside the nested tree, or has one of the cells after it.
+            (Some(guide), _) => (cell + 1..cell + 4)
+                .find(|target| guide.contains(target))
+                .ok_or(Fault::Stopped)?,
+            (None, Ok(()) | Err(Fault::Refuted | Fault::Evaluation)) => {
+                let target = self.forest.test_condition(cell, inputs, &mut self.steps);
+                target.expect("the tree covers the state that it has learned")
+            }
+            (None, Err(fault)) => return Err(fault),
+        };
+        self.cursor = Some(target);
+        if self.guide.is_none() && self.find_result(target, inputs).is_some() {
+            return Err(Fault::Known);
+        }
+        [Ok(false), Ok(true), Err(Fault::Evaluation)][target - cell - 1]
+    }
+
+    /// Ends the current path with `result`, unless it has ended. Returns the result of the branch
+    /// that began in `root`.
+    pub fn record_result(
+        &mut self,
+        root: usize,
+        result: Fallible<()>,
+        inputs: &Inputs,
+    ) -> Fallible<()> {
+        if result == Err(Fault::Known) {
+            return self
+                .find_result(root, inputs)
+                .expect("the tree covers the state");
+        }
+        if let Some(cell) = self
+            .cursor
+            .filter(|&cell| self.forest.nodes[cell] == UNKNOWN)
+        {
+            self.forest.nodes[cell] = match result {
+                Ok(()) => EMPTY,
+                Err(Fault::Stopped) => UNKNOWN,
+                Err(fault) => FIRST_FAULT + fault as u32,
+            };
+        }
+        result
+    }
+
+    /// Returns the cell of a new fork, and the first of the cells of its branches.
+    pub fn record_fork(&mut self, branch_count: usize) -> Option<(usize, usize)> {
+        let cell = self.cursor.filter(|_| !self.is_speculating)?;
+        Some((cell, self.forest.follow_fork(cell, branch_count)))
+    }
+
+    /// Removes the fork in `cell` if all of its branches are empty.
+    pub fn simplify_fork(&mut self, cell: usize, branch_cells: std::ops::Range<usize>) {
+        if self.forest.nodes[branch_cells]
+            .iter()
+            .all(|&node| node == EMPTY)
+        {
+            self.forest.nodes[cell] = EMPTY;
+        }
+    }
+
+    /// Returns the node of a fork over the elements of the set `shape`.
+    pub fn record_each(&mut self, shape: usize, length: usize) -> Option<usize> {
+        Some(self.forest.follow_each(self.cursor?, shape, length))
+    }
+
+    /// Returns the cell that the node of [`Self::record_each`] has for an element without a flag.
+    pub fn find_element_cell(&mut self, node: usize, element: crate::value::Value) -> usize {
+        self.forest.ensure_edge(node, element.0)
+    }
+
+    /// Returns the result of the branch in `cell`, if its tree already covers `inputs`.
+    #[inline]
+    pub fn find_result(&mut self, cell: usize, inputs: &Inputs) -> Option<Fallible<()>> {
+        if let Some(guide) = &self.guide {
+            return (!guide.contains(&cell)).then_some(Ok(()));
+        }
+        match self.forest.traverse(cell, inputs, &mut self.steps) {
+            Ok(()) => Some(Ok(())),
+            Err(Stop::Fault(fault)) => Some(Err(fault)),
+            Err(Stop::Unknown) => None,
+        }
+    }
+
+    /// Starts a branch. Without `cell`, its queries continue the current path.
+    #[inline]
+    pub fn enter_branch(&mut self, cell: Option<usize>) {
+        let depth = self.branches.len();
+        let path_depth = cell.map_or(self.branches[depth - 1].1, |_| depth);
+        self.cursor = cell.or(self.cursor);
+        self.last_serial += 1;
+        self.branches.push((self.last_serial, path_depth));
+    }
+
+    #[inline]
+    pub fn leave_branch(&mut self) {
+        self.branches.pop();
+    }
+
+    /// Returns the stamp for a result that may depend on the primed variables.
+    #[inline]
+    pub fn get_branch_stamp(&self) -> Stamp {
+        self.create_stamp(self.branches.len() - 1)
+    }
+
+    /// Returns the stamp for a result that depends only on queries.
+    #[inline]
+    pub fn get_path_stamp(&self) -> Stamp {
+        self.create_stamp(self.branches[self.branches.len() - 1].1)
+    }
+
+    #[inline]
+    fn create_stamp(&self, depth: usize) -> Stamp {
+        let serial = self.branches[depth].0;
+        Stamp { depth, serial }
+    }
+
+    /// Whether `stamp` names an active branch other than the innermost one.
+    #[inline]
+    pub fn is_inherited(&self, stamp: Stamp) -> bool {
+        stamp.depth + 1 < self.branches.len() && self.is_active(stamp)
+    }
+
+    #[inline]
+    pub fn is_active(&self, stamp: Stamp) -> bool {
+        (self.branches.get(stamp.depth)).is_some_and(|branch| branch.0 == stamp.serial)
+    }
+}

@@ -1,0 +1,129 @@
+//! The writes of one step, as a leaf of a decision tree stores them.
+
+use crate::fault::Fallible;
+use crate::layout::{Codec, Frame, Layout};
+use crate::value::{Value, sets};
+
+/// The word, and the halves of its mask and of its new bits.
+const PATCH_LENGTH: usize = 5;
+/// The slot, and either `Value::NONE` and a local code, or the added and the removed elements.
+const UPDATE_LENGTH: usize = 3;
+
+#[derive(Clone, Default)]
+pub struct StepBuilder {
+    patches: Vec<(u32, u64, u64)>,
+    updates: Vec<[u32; UPDATE_LENGTH]>,
+}
+
+impl StepBuilder {
+    pub fn clear(&mut self) {
+        self.patches.clear();
+        self.updates.clear();
+    }
+
+    pub fn set_code(&mut self, layout: &Layout, slot_index: usize, code: u32) {
+        let slot = &layout.slots[slot_index];
+        if code >= slot.escape_code {
+            return self.updates.push([slot_index as u32, Value::NONE.0, code]);
+        }
+        let (mask, bits) = (slot.bits.get_mask(), u64::from(code) << slot.bits.shift);
+        match self
+            .patches
+            .iter_mut()
+            .rfind(|patch| patch.0 == slot.bits.word)
+        {
+            Some(patch) => *patch = (patch.0, patch.1 | mask, patch.2 | bits),
+            None => self.patches.push((slot.bits.word, mask, bits)),
+        }
+    }
+
+    /// Changes the set in `slot` without reading it.
+    pub fn update_set(&mut self, slot: usize, added: Value, removed: Value) {
+        self.updates.push([slot as u32, added.0, removed.0]);
+    }
+
+    /// Appends the form that [`Step::new`] reads.
+    pub(super) fn write_step(&self, output: &mut Vec<u32>) {
+        output.extend([self.patches.len() as u32, self.updates.len() as u32]);
+        for &(word, mask, bits) in &self.patches {
+            output.extend([
+                word,
+                mask as u32,
+                (mask >> 32) as u32,
+                bits as u32,
+                (bits >> 32) as u32,
+            ]);
+        }
+        output.extend(self.updates.as_flattened());
+    }
+}
+
+#[derive(Clone, Copy)]
+pub struct Step<'a> {
+    patches: &'a [[u32; PATCH_LENGTH]],
+    updates: &'a [[u32; UPDATE_LENGTH]],
+}
+
+#[inline]
+pub(super) fn join_halves(low: u32, high: u32) -> u64 {
+    u64::from(low) | u64::from(high) << 32
+}
+
+impl<'a> Step<'a> {
+    #[inline]
+    pub(super) fn new(words: &'a [u32]) -> Self {
+        let (patches, rest) = words[2..].split_at(words[0] as usize * PATCH_LENGTH);
+        Self {
+            patches: patches.as_chunks().0,
+            updates: rest[..words[1] as usize * UPDATE_LENGTH].as_chunks().0,
+        }
+    }
+
+    /// Whether the step only writes dictionary codes.
+    #[inline]
+    pub fn is_patch(self) -> bool {
+        self.updates.is_empty()
+    }
+
+    /// Lists each written word with its mask and its new bits.
+    #[inline]
+    pub fn list_patches(self) -> impl Iterator<Item = (usize, u64, u64)> {
+        (self.patches.iter()).map(|patch| {
+            let (mask, bits) = (
+                join_halves(patch[1], patch[2]),
+                join_halves(patch[3], patch[4]),
+            );
+            (patch[0] as usize, mask, bits)
+        })
+    }
+
+    #[inline]
+    pub fn patch_words(self, words: &mut [u64]) {
+        for (word, mask, bits) in self.list_patches() {
+            words[word] = words[word] & !mask | bits;
+        }
+    }
+
+    #[inline]
+    pub fn apply_to_frame(self, codec: &mut Codec, frame: &mut Frame) -> Fallible<()> {
+        self.patch_words(&mut frame.words);
+        frame.escapes.retain(|&(slot, _)| {
+            let slot = &codec.layout.slots[slot as usize];
+            slot.bits.read_code(&frame.words) == slot.escape_code
+        });
+        for &[slot, added, operand] in self.updates {
+            let code = if Value(added) == Value::NONE {
+                operand
+            } else {
+                let dictionary = codec.layout.slots[slot as usize].dictionary;
+                let old_code = frame.get_code(&codec.layout, slot as usize);
+                let old_set = codec.dictionaries[dictionary].get_value(old_code);
+                let set = sets::update_set(&mut codec.store, old_set, Value(added), Value(operand));
+                codec.intern_value(dictionary, set)?
+            };
+            frame.escapes.retain(|&(other, _)| other != slot);
+            frame.set_code(&codec.layout, slot as usize, code);
+        }
+        Ok(())
+    }
+}

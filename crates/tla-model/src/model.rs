@@ -1,0 +1,221 @@
+//! The engine's view of a specification that runs on memoized evaluation.
+
+use std::sync::{Arc, Mutex, MutexGuard};
+
+use fleetcheck_model::{
+    Description, Expander, Expansion, FailureId, Model, Outcome, PropertyKind, Transition,
+};
+
+use crate::machine::Machine;
+
+/// A thread discards its caches when they grow by this many bytes.
+const CACHE_BYTES: usize = 256 << 20;
+
+pub struct TlaModel {
+    description: Description,
+    start_outcomes: Vec<Outcome>,
+    /// `word_count` words per start state.
+    start_states: Vec<u64>,
+    /// Each thread starts with a copy.
+    template: Arc<Machine>,
+    /// Serves the calls that are made outside a search.
+    shared: Mutex<TlaExpander>,
+}
+
+impl TlaModel {
+    pub fn new(
+        description: Description,
+        start_outcomes: Vec<Outcome>,
+        start_states: Vec<u64>,
+        machine: Machine,
+    ) -> Self {
+        let template = Arc::new(machine);
+        Self {
+            description,
+            start_outcomes,
+            start_states,
+            shared: Mutex::new(TlaExpander::new(&template)),
+            template,
+        }
+    }
+
+    pub fn lock_expander(&self) -> MutexGuard<'_, TlaExpander> {
+        self.shared.lock().expect("evaluation does not panic")
+    }
+}
+
+impl Model for TlaModel {
+    fn get_description(&self) -> &Description {
+        &self.description
+    }
+
+    fn run_start_state(&self, index: usize, state: &mut [u64], _covers: &mut [u8]) -> Outcome {
+        state.copy_from_slice(&self.start_states[index * state.len()..][..state.len()]);
+        self.start_outcomes[index]
+    }
+
+    /// Of several successors, this returns only the first.
+    fn fire_rule(
+        &self,
+        rule: usize,
+        state: &[u64],
+        successor: &mut [u64],
+        _covers: &mut [u8],
+    ) -> Outcome {
+        let mut expansion = Expansion::default();
+        expansion.reset(state.len());
+        let mut expander = self.lock_expander();
+        let machine = expander.get_machine();
+        machine.load_state(state, false);
+        machine.fire_rule(
+            Transition {
+                source: 0,
+                rule: rule as u32,
+            },
+            &mut expansion,
+        );
+        match (
+            expansion.failures.first(),
+            expansion.get_successors().get(..state.len()),
+        ) {
+            (Some(&(_, failure)), _) => Outcome::Failed(failure),
+            (_, Some(first)) => {
+                successor.copy_from_slice(first);
+                Outcome::Fired
+            }
+            _ if expansion.pruned.is_empty() => Outcome::Disabled,
+            _ => Outcome::Pruned,
+        }
+    }
+
+    fn evaluate_property(
+        &self,
+        kind: PropertyKind,
+        index: usize,
+        state: &[u64],
+    ) -> Result<bool, FailureId> {
+        self.lock_expander().evaluate_property(kind, index, state)
+    }
+
+    fn create_expander(self: Arc<Self>) -> Box<dyn Expander> {
+        Box::new(TlaExpander::new(&self.template))
+    }
+
+    fn create_filters(
+        &self,
+        _leaf_mask: &[u64],
+    ) -> Result<Box<dyn fleetcheck_model::Filters>, fleetcheck_model::CompileError> {
+        Err(fleetcheck_model::CompileError(
+            "a TLA+ model has no filters".to_owned(),
+        ))
+    }
+}
+
+pub struct TlaExpander {
+    template: Arc<Machine>,
+    /// Copied on first use, since a narrow search leaves most threads idle.
+    machine: Option<Machine>,
+    call_count: u32,
+}
+
+impl TlaExpander {
+    fn new(template: &Arc<Machine>) -> Self {
+        Self {
+            template: template.clone(),
+            machine: None,
+            call_count: 0,
+        }
+    }
+
+    /// Values and local codes are valid only until the next call.
+    #[inline]
+    pub fn get_machine(&mut self) -> &mut Machine {
+        self.call_count = self.call_count.wrapping_add(1);
+        if self.call_count.is_multiple_of(1024) {
+            (self.machine).take_if(|machine| {
+                machine.count_bytes() > self.template.count_bytes() + CACHE_BYTES
+            });
+        }
+        self.machine
+            .get_or_insert_with(|| Machine::clone(&self.template))
+    }
+}
+
+impl Expander for TlaExpander {
+    fn expand_states(
+        &mut self,
+        states: &[u64],
+        selected: Option<&[u64]>,
+        expansion: &mut Expansion,
+        _covers: &mut [u8],
+    ) {
+        let word_count = self
+            .template
+            .runner
+            .evaluator
+            .reader
+            .get_layout()
+            .word_count;
+        let rule_count = self.template.runner.tasks.rules.end;
+        expansion.reset(word_count);
+        for (source, state) in states.chunks_exact(word_count).enumerate() {
+            let machine = self.get_machine();
+            machine.load_state(state, false);
+            let rule_set = selected.map(|sets| &sets[source * rule_count.div_ceil(64)..]);
+            for rule in 0..rule_count {
+                if rule_set.is_none_or(|set| set[rule / 64] >> (rule % 64) & 1 != 0) {
+                    machine.fire_rule(
+                        Transition {
+                            source: source as u32,
+                            rule: rule as u32,
+                        },
+                        expansion,
+                    );
+                }
+            }
+        }
+    }
+
+    fn check_state(&mut self, state: &[u64], _covers: &mut [u8]) -> Result<bool, FailureId> {
+        let machine = self.get_machine();
+        machine.load_state(state, false);
+        Ok(machine
+            .runner
+            .test_predicates(machine.runner.tasks.invariants.clone())
+            == Ok(true))
+    }
+
+    fn evaluate_property(
+        &mut self,
+        kind: PropertyKind,
+        index: usize,
+        state: &[u64],
+    ) -> Result<bool, FailureId> {
+        let machine = self.get_machine();
+        machine.load_state(state, false);
+        let task = index
+            + match kind {
+                PropertyKind::Invariant => machine.runner.tasks.invariants.start,
+                _ => machine.runner.tasks.state_predicates.start,
+            };
+        (machine.runner.test_predicates(task..task + 1)).map_err(|fault| fault as FailureId)
+    }
+
+    fn label_step(
+        &mut self,
+        state: &[u64],
+        successor: &[u64],
+        labels: &mut [u64],
+    ) -> Result<(), FailureId> {
+        let machine = self.get_machine();
+        machine.load_state(state, false);
+        machine.load_state(successor, true);
+        labels.fill(0);
+        for (index, task) in machine.runner.tasks.step_predicates.clone().enumerate() {
+            let is_true = (machine.runner.test_predicates(task..task + 1))
+                .map_err(|fault| fault as FailureId)?;
+            labels[index / 64] |= u64::from(is_true) << (index % 64);
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,268 @@
+//! Collects reachable states by seeded random walks. The result depends on the specification and on
+//! the given roots alone, so every member of a search infers the same layout.
+
+use std::cell::RefCell;
+
+use rustc_hash::FxHashMap;
+
+use crate::code::{Closure, Code};
+use crate::evaluator::Evaluator;
+use crate::evaluator::actions::visit_successors;
+use crate::fault::Fallible;
+use crate::layout::Samples;
+use crate::system::System;
+use crate::value::Value;
+
+const MAX_WALK_LENGTH: usize = 160;
+/// The work for one successor besides evaluation, in evaluated nodes.
+const SUCCESSOR_STEP_COUNT: u64 = 16;
+
+/// A *state* here is the tuple of the values of its variables.
+struct SampledState {
+    /// The variables, then the derived variables.
+    values: Value,
+    /// The number of expansions before its discovery.
+    discovery_time: usize,
+    /// Per successor, the rule and the index. `None` until the state is expanded.
+    successors: Option<Vec<(u32, u32)>>,
+}
+
+pub struct Sampler<'a> {
+    system: &'a System,
+    pub evaluator: Evaluator,
+    states: Vec<SampledState>,
+    indexes: FxHashMap<Value, usize>,
+    /// Walks start in these states, or in one of `frontier`.
+    roots: Vec<usize>,
+    /// Includes every state that is not expanded.
+    frontier: Vec<usize>,
+    pub expansion_count: usize,
+    random: fastrand::Rng,
+}
+
+/// Returns the successors of `state`, as tuples. An initial predicate needs no state.
+pub fn list_successors(
+    evaluator: &mut Evaluator,
+    action: &Closure,
+    state: Option<Value>,
+) -> Fallible<Vec<Value>> {
+    load_state(evaluator, state, action.bindings.as_slice());
+    let successors = RefCell::new(Vec::new());
+    visit_successors(evaluator, &action.code, &|evaluator| {
+        evaluator.step_count += SUCCESSOR_STEP_COUNT;
+        let store = evaluator.reader.get_store();
+        let start = store.stack.len();
+        store.stack.extend(&evaluator.primed);
+        successors.borrow_mut().push(store.finish_sequence(start));
+        Ok(())
+    })?;
+    Ok(successors.into_inner())
+}
+
+fn load_state(evaluator: &mut Evaluator, state: Option<Value>, bindings: &[(usize, Value)]) {
+    evaluator.begin_evaluation(None, bindings);
+    match state {
+        Some(state) => {
+            (evaluator.variables).copy_from_slice(evaluator.reader.get_store().get_items(state))
+        }
+        None => evaluator.variables.fill(Value::NONE),
+    }
+}
+
+/// Tests whether all of `predicates` hold in `state`.
+pub fn test_predicates(
+    evaluator: &mut Evaluator,
+    predicates: &[Code],
+    state: Value,
+) -> Fallible<bool> {
+    load_state(evaluator, Some(state), &[]);
+    for predicate in predicates {
+        if !evaluator.evaluate_condition(predicate)? {
+            return Ok(false);
+        }
+    }
+    Ok(true)
+}
+
+/// Appends the values of the derived variables to the tuple `state`.
+pub fn add_derived_values(
+    evaluator: &mut Evaluator,
+    system: &System,
+    state: Value,
+) -> Fallible<Value> {
+    let Some(view) = &system.view else {
+        return Ok(state);
+    };
+    load_state(evaluator, Some(state), &[]);
+    evaluator
+        .reader
+        .get_store()
+        .stack
+        .extend(&evaluator.variables);
+    for expression in &view.expressions {
+        let value = evaluator.evaluate(expression)?;
+        evaluator.get_store().stack.push(value);
+    }
+    Ok(evaluator.get_store().finish_sequence(0))
+}
+
+impl<'a> Sampler<'a> {
+    /// Each of `witnesses` is expanded, and as many walks start there as in `initial_states`.
+    pub fn new(
+        system: &'a System,
+        evaluator: Evaluator,
+        initial_states: &[Value],
+        witnesses: &[Value],
+    ) -> Self {
+        let mut sampler = Self {
+            system,
+            evaluator,
+            states: Vec::new(),
+            indexes: FxHashMap::default(),
+            roots: Vec::new(),
+            frontier: Vec::new(),
+            expansion_count: 0,
+            random: fastrand::Rng::with_seed(0),
+        };
+        sampler.roots = (initial_states.iter())
+            .filter_map(|&state| sampler.add_state(state))
+            .collect();
+        let copy_count = sampler.roots.len().div_ceil(witnesses.len().max(1));
+        for &witness in witnesses {
+            if let Some(index) = sampler.add_state(witness) {
+                sampler.roots.extend(std::iter::repeat_n(index, copy_count));
+                sampler.expand_state(index, true);
+            }
+        }
+        sampler
+    }
+
+    /// Returns `None` if the view fails in `state`.
+    fn add_state(&mut self, state: Value) -> Option<usize> {
+        if let Some(&index) = self.indexes.get(&state) {
+            return Some(index);
+        }
+        let index = self.states.len();
+        self.states.push(SampledState {
+            values: add_derived_values(&mut self.evaluator, self.system, state).ok()?,
+            discovery_time: self.expansion_count,
+            successors: None,
+        });
+        self.indexes.insert(state, index);
+        self.frontier.push(index);
+        Some(index)
+    }
+
+    /// The search ends at a state that violates an invariant, so such a state gets no successors.
+    fn expand_state(&mut self, index: usize, is_forced: bool) {
+        let (system, variable_count) = (self.system, self.evaluator.variables.len());
+        let store = self.evaluator.get_store();
+        store.stack.clear();
+        store.push_items(self.states[index].values, 0..variable_count);
+        let state = store.finish_sequence(0);
+        let mut is_true =
+            |predicates| test_predicates(&mut self.evaluator, predicates, state) == Ok(true);
+        let mut successors = Vec::new();
+        if is_forced || is_true(&system.constraints) && is_true(&system.invariants) {
+            self.expansion_count += 1;
+            for (rule, rule_index) in system.rules.iter().zip(0..) {
+                let targets = list_successors(&mut self.evaluator, &rule.action, Some(state));
+                let targets = targets
+                    .unwrap_or_default()
+                    .into_iter()
+                    .filter(|&target| target != state);
+                successors.extend(
+                    targets.filter_map(|target| Some((rule_index, self.add_state(target)? as u32))),
+                );
+            }
+        }
+        self.states[index].successors = Some(successors);
+    }
+
+    /// Returns a random state that is not expanded.
+    fn pop_frontier(&mut self) -> Option<usize> {
+        while !self.frontier.is_empty() {
+            let index = self
+                .frontier
+                .swap_remove(self.random.usize(..self.frontier.len()));
+            if self.states[index].successors.is_none() {
+                return Some(index);
+            }
+        }
+        None
+    }
+
+    /// Walks until the evaluator has made `step_count` steps. Returns whether all reachable states
+    /// are sampled.
+    pub fn sample_states(&mut self, step_count: u64) -> Fallible<bool> {
+        while self.evaluator.step_count < step_count {
+            self.evaluator.check_stop()?;
+            let Some(unexpanded) = self.pop_frontier() else {
+                return Ok(true);
+            };
+            self.expand_state(unexpanded, false);
+            let start = match self.random.bool() {
+                true => unexpanded,
+                false => self.roots[self.random.usize(..self.roots.len())],
+            };
+            self.run_walk(start, step_count);
+        }
+        self.evaluator.check_stop().map(|()| false)
+    }
+
+    /// Each walk weights the actions differently, so that some avoid those that end a protocol early.
+    fn run_walk(&mut self, mut index: usize, step_count: u64) {
+        let mut weights = FxHashMap::default();
+        for _ in 0..MAX_WALK_LENGTH {
+            if self.evaluator.step_count >= step_count {
+                return;
+            }
+            if self.states[index].successors.is_none() {
+                self.expand_state(index, false);
+            }
+            self.evaluator.step_count += SUCCESSOR_STEP_COUNT;
+            let draw_priority = |&&(rule, target): &&(u32, u32)| {
+                let definition = self.system.rules[rule as usize].definitions.last();
+                let weight = *weights
+                    .entry(definition)
+                    .or_insert_with(|| 1u64 << (4 * self.random.u32(0..3)));
+                let is_new = self.states[target as usize].successors.is_none();
+                self.random.u64(..weight << (20 + usize::from(is_new)))
+            };
+            match self.states[index]
+                .successors
+                .iter()
+                .flatten()
+                .max_by_key(draw_priority)
+            {
+                Some(&(_, target)) => index = target as usize,
+                None => return,
+            }
+        }
+    }
+
+    /// Returns the samples of each variable. With `are_all_early`, no value counts as late.
+    pub fn collect_samples(&mut self, variable_count: usize, are_all_early: bool) -> Vec<Samples> {
+        let mut samples = vec![Samples::default(); variable_count];
+        for state in &self.states {
+            let is_early = are_all_early || state.discovery_time * 2 <= self.expansion_count;
+            for (samples, &value) in samples
+                .iter_mut()
+                .zip(self.evaluator.get_store().get_items(state.values))
+            {
+                samples.add_value(value, is_early);
+            }
+        }
+        samples
+    }
+
+    /// Returns the concatenated values of all states.
+    pub fn list_values(&mut self) -> Vec<Value> {
+        let store = self.evaluator.get_store();
+        self.states
+            .iter()
+            .flat_map(|state| store.get_items(state.values))
+            .copied()
+            .collect()
+    }
+}

@@ -1,0 +1,181 @@
+//! The compiled formulas of a specification.
+
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+
+use fleetcheck_tla::{
+    Behavior, Binder, Builtin, DefinitionId, Diagnostic, Expr, Named, Result, Specification,
+};
+
+use crate::code::{Closure, Code, NodeKind};
+use crate::compiler::Compiler;
+use crate::compiler::nodes::remove_caches;
+use crate::evaluator::Evaluator;
+use crate::temporal::{TemporalChecks, compile_temporal_checks};
+use crate::value::{Group, MAX_GROUP_ORDER, Value, import_value};
+
+/// Existential quantifiers are not expanded to more rules than this.
+const MAX_RULE_COUNT: usize = 4096;
+
+/// A disjunct of the next-state action.
+#[derive(Clone)]
+pub struct Rule {
+    pub action: Closure,
+    /// The definitions that enclose the disjunct, outermost first.
+    pub definitions: Vec<DefinitionId>,
+}
+
+/// Two states are duplicates if they agree in `variables` and in the values of `expressions`.
+pub struct View {
+    pub variables: Vec<usize>,
+    /// Their values are stored as additional, *derived* variables.
+    pub expressions: Vec<Code>,
+}
+
+pub struct System {
+    /// An action on a state in which no variable has a value.
+    pub init: Code,
+    pub rules: Vec<Rule>,
+    pub invariants: Vec<Code>,
+    pub initial_properties: Vec<Code>,
+    pub action_properties: Vec<Code>,
+    pub constraints: Vec<Code>,
+    pub action_constraints: Vec<Code>,
+    pub view: Option<View>,
+    pub group: Group,
+    pub temporal: TemporalChecks,
+    pub unsupported: Vec<Diagnostic>,
+}
+
+#[derive(Clone, Copy)]
+pub struct SystemOptions {
+    pub checks_liveness: bool,
+    pub uses_symmetry: bool,
+}
+
+pub fn compile_system(
+    specification: &Specification,
+    behavior: &Behavior,
+    options: SystemOptions,
+    stop: &Arc<AtomicBool>,
+) -> Result<(System, Evaluator)> {
+    let mut compiler = Compiler::new(specification);
+    let next = compiler.compile_formula(&behavior.next)?;
+    let view = specification
+        .view
+        .as_ref()
+        .map(|view| compiler.compile_formula(view));
+    let generators = specification
+        .symmetry
+        .iter()
+        .filter(|_| options.uses_symmetry);
+    let generators: Vec<_> = generators
+        .map(|generator| import_value(&mut compiler.store, generator))
+        .collect();
+    let mut system = System {
+        init: compiler.compile_primed_formula(&behavior.init)?,
+        rules: Vec::new(),
+        invariants: compile_formulas(&mut compiler, &specification.invariants)?,
+        initial_properties: compile_formulas(&mut compiler, &specification.initial_properties)?,
+        action_properties: compile_formulas(&mut compiler, &specification.action_properties)?,
+        constraints: compile_formulas(&mut compiler, &specification.constraints)?,
+        action_constraints: compile_formulas(&mut compiler, &specification.action_constraints)?,
+        view: view
+            .transpose()?
+            .and_then(|view| split_view(&view, specification.variables.len())),
+        group: Group::generate(&mut compiler.store, &generators).ok_or_else(|| {
+            Diagnostic::unsupported(
+                None,
+                format!("a SYMMETRY group of more than {MAX_GROUP_ORDER} permutations"),
+            )
+        })?,
+        temporal: match options.checks_liveness {
+            true => compile_temporal_checks(&mut compiler, specification, behavior)?,
+            false => TemporalChecks::default(),
+        },
+        unsupported: compiler.unsupported,
+    };
+    let mut evaluator = Evaluator::new(compiler.routines, compiler.store, stop.clone());
+    let next = Rule {
+        action: next.into(),
+        definitions: Vec::new(),
+    };
+    split_rule(&mut evaluator, next, MAX_RULE_COUNT, &mut system.rules);
+    Ok((system, evaluator))
+}
+
+fn compile_formulas<'a>(
+    compiler: &mut Compiler<'a>,
+    formulas: &'a [Named<Expr>],
+) -> Result<Vec<Code>> {
+    (formulas.iter())
+        .map(|named| compiler.compile_formula(&named.formula))
+        .collect()
+}
+
+/// Returns `None` if the view has all variables.
+fn split_view(view: &Code, variable_count: usize) -> Option<View> {
+    let (mut is_included, mut expressions) = (vec![false; variable_count], Vec::new());
+    let mut pending = vec![view];
+    while let Some(code) = pending.pop() {
+        match &remove_caches(code).kind {
+            NodeKind::Variable(variable) => is_included[*variable] = true,
+            NodeKind::Record(_, items) => pending.extend(items),
+            _ => expressions.push(code.clone()),
+        }
+    }
+    let variables: Vec<_> = (0..variable_count)
+        .filter(|&variable| is_included[variable])
+        .collect();
+    (variables.len() < variable_count).then_some(View {
+        variables,
+        expressions,
+    })
+}
+
+/// Splits disjunctions, and existential quantifiers over constant sets into at most `max_count`
+/// instances.
+fn split_rule(evaluator: &mut Evaluator, mut rule: Rule, max_count: usize, rules: &mut Vec<Rule>) {
+    let code = rule.action.code.clone();
+    match &code.kind {
+        NodeKind::Deferred(_, body) | NodeKind::Scope(_, body) | NodeKind::Action(_, body) => {
+            if let NodeKind::Action(definition, _) = code.kind {
+                rule.definitions.push(definition);
+            }
+            rule.action.code = body.clone();
+            split_rule(evaluator, rule, max_count, rules);
+        }
+        NodeKind::Builtin(Builtin::Or, disjuncts) => {
+            for disjunct in disjuncts {
+                rule.action.code = disjunct.clone();
+                split_rule(evaluator, rule.clone(), max_count, rules);
+            }
+        }
+        NodeKind::Binder(Binder::Exists, bounds, body)
+            if let Some(elements) =
+                list_constant_elements(evaluator, &rule.action, &bounds[0].1)
+                && (1..=max_count).contains(&elements.len()) =>
+        {
+            rule.action.code = body.clone();
+            for &element in &elements {
+                let mut instance = rule.clone();
+                instance.action.bindings.push((bounds[0].0, element));
+                split_rule(evaluator, instance, max_count / elements.len(), rules);
+            }
+        }
+        _ => rules.push(rule),
+    }
+}
+
+fn list_constant_elements(
+    evaluator: &mut Evaluator,
+    closure: &Closure,
+    set: &Code,
+) -> Option<Vec<Value>> {
+    if set.facts.reads_state {
+        return None;
+    }
+    evaluator.begin_evaluation(None, &closure.bindings);
+    let set = evaluator.evaluate(set).ok()?;
+    Some(evaluator.get_store().get_elements(set).ok()?.to_vec())
+}

@@ -1,0 +1,218 @@
+//! Runs rules and predicates on the loaded states, from their decision trees where possible.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use crate::code::{Closure, Code, NodeKind};
+use crate::compiler::nodes::create_builtin;
+use crate::evaluator::Evaluator;
+use crate::evaluator::actions::{record_step, visit_successors};
+use crate::evaluator::branches::run_branches;
+use crate::evaluator::predicates::check_predicate;
+use crate::fault::{Fallible, Fault};
+use crate::memo::{Forest, Stop};
+use crate::system::System;
+use crate::value::Value;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Goal {
+    /// The steps of an action from the state.
+    Successors,
+    /// The step that updates the derived variables of the successor.
+    DerivedValues,
+    /// A predicate on the state, or on the step to the successor.
+    Predicate,
+    /// A state predicate on the successor.
+    SuccessorPredicate,
+}
+
+struct Task {
+    closure: Closure,
+    goal: Goal,
+}
+
+/// The tasks of a specification. The ranges index one list, which starts with the rules.
+#[derive(Default)]
+pub struct Tasks {
+    list: Vec<Task>,
+    /// They are checked in the trees of the rules, where the unchanged variables are known.
+    action_properties: Vec<Code>,
+    pub rules: Range<usize>,
+    pub invariants: Range<usize>,
+    pub successor_invariants: Range<usize>,
+    /// State constraints on the successor, and action constraints.
+    pub constraints: Range<usize>,
+    pub derivations: Range<usize>,
+    pub state_predicates: Range<usize>,
+    pub step_predicates: Range<usize>,
+}
+
+impl Tasks {
+    pub fn new(system: &System) -> Self {
+        let mut list: Vec<_> = (system.rules.iter())
+            .map(|rule| Task {
+                closure: rule.action.clone(),
+                goal: Goal::Successors,
+            })
+            .collect();
+        let rules = 0..list.len();
+        let mut add_tasks = |codes: &[Code], goal| {
+            list.extend(codes.iter().map(|code| Task {
+                closure: code.clone().into(),
+                goal,
+            }));
+            list.len() - codes.len()..list.len()
+        };
+        let expressions = system.view.iter().map(|view| view.expressions.clone());
+        let tuple = expressions
+            .filter(|list| !list.is_empty())
+            .map(|list| create_builtin(fleetcheck_tla::Builtin::Tuple, list));
+        Self {
+            rules,
+            invariants: add_tasks(&system.invariants, Goal::Predicate),
+            successor_invariants: add_tasks(&system.invariants, Goal::SuccessorPredicate),
+            action_properties: system.action_properties.clone(),
+            constraints: add_tasks(&system.constraints, Goal::SuccessorPredicate).start
+                ..add_tasks(&system.action_constraints, Goal::Predicate).end,
+            derivations: add_tasks(&tuple.collect::<Vec<_>>(), Goal::DerivedValues),
+            state_predicates: add_tasks(&system.temporal.state_predicates, Goal::Predicate),
+            step_predicates: add_tasks(&system.temporal.step_predicates, Goal::Predicate),
+            list,
+        }
+    }
+}
+
+#[derive(Clone)]
+pub struct TaskRunner {
+    pub evaluator: Evaluator,
+    pub tasks: Arc<Tasks>,
+    /// The cell of the first task's tree. The others follow.
+    first_root: usize,
+}
+
+impl TaskRunner {
+    pub fn new(mut evaluator: Evaluator, tasks: Arc<Tasks>) -> Self {
+        let forest = &mut evaluator.reader.recorder.forest;
+        let first_root = forest.add_cell();
+        for _ in 0..tasks.list.len() {
+            forest.add_cell();
+        }
+        Self {
+            evaluator,
+            tasks,
+            first_root,
+        }
+    }
+
+    pub fn get_root(&self, task: usize) -> usize {
+        self.first_root + task
+    }
+
+    #[inline]
+    pub fn get_forest(&self) -> &Forest {
+        &self.evaluator.reader.recorder.forest
+    }
+
+    /// Overwrites `steps` with the steps that `task` reaches, which index the forest.
+    #[inline(always)]
+    pub fn run_task(&mut self, task: usize, steps: &mut Vec<u32>) -> Fallible<()> {
+        steps.clear();
+        let reader = &mut self.evaluator.reader;
+        match (reader.recorder.forest).traverse(self.first_root + task, &reader.inputs, steps) {
+            Ok(()) => Ok(()),
+            Err(Stop::Fault(fault)) => Err(fault),
+            Err(Stop::Unknown) => self.learn_task(task, steps),
+        }
+    }
+
+    /// Evaluates `task` on the loaded states, and extends its tree.
+    pub fn extend_tree(&mut self, task: usize) -> Fallible<()> {
+        let root = self.get_root(task);
+        let result = evaluate_task(&mut self.evaluator, &self.tasks, task, root);
+        let reader = &mut self.evaluator.reader;
+        reader.recorder.record_result(root, result, &reader.inputs)
+    }
+
+    #[inline(never)]
+    fn learn_task(&mut self, task: usize, steps: &mut Vec<u32>) -> Fallible<()> {
+        self.extend_tree(task)?;
+        let root = self.get_root(task);
+        let reader = &mut self.evaluator.reader;
+        steps.clear();
+        let result = reader.recorder.forest.traverse(root, &reader.inputs, steps);
+        assert_eq!(
+            result,
+            Ok(()),
+            "the tree covers the state that it has learned"
+        );
+        Ok(())
+    }
+
+    /// Returns whether all predicates in `tasks` hold.
+    #[inline]
+    pub fn test_predicates(&mut self, tasks: Range<usize>) -> Fallible<bool> {
+        let mut steps = Vec::new();
+        for task in tasks {
+            match self.run_task(task, &mut steps) {
+                Err(Fault::Refuted) => return Ok(false),
+                result => result?,
+            }
+        }
+        Ok(true)
+    }
+}
+
+fn evaluate_task(
+    evaluator: &mut Evaluator,
+    tasks: &Tasks,
+    task: usize,
+    root: usize,
+) -> Fallible<()> {
+    let task = &tasks.list[task];
+    evaluator.begin_evaluation(Some(root), &task.closure.bindings);
+    let layout = &*evaluator.reader.inputs.codec.layout;
+    let reads_successor = matches!(task.goal, Goal::DerivedValues | Goal::SuccessorPredicate);
+    for ((variable, primed), &shape) in evaluator
+        .variables
+        .iter_mut()
+        .zip(&mut evaluator.primed)
+        .zip(&layout.roots)
+    {
+        *primed = Value::from_part(shape + layout.count_shapes());
+        *variable = if reads_successor {
+            *primed
+        } else {
+            Value::from_part(shape)
+        };
+    }
+    let code = &task.closure.code;
+    match (task.goal, &code.kind) {
+        (Goal::Successors, _) => visit_successors(evaluator, code, &|evaluator| {
+            run_branches(
+                evaluator,
+                1 + tasks.action_properties.len(),
+                |evaluator, index| {
+                    if index > 0 {
+                        return check_predicate(
+                            evaluator,
+                            &tasks.action_properties[index - 1],
+                            true,
+                        );
+                    }
+                    let values = std::mem::take(&mut evaluator.primed);
+                    let result = record_step(evaluator, 0, &values);
+                    evaluator.primed = values;
+                    result
+                },
+            )
+        }),
+        (Goal::DerivedValues, NodeKind::Builtin(_, expressions)) => {
+            let values = expressions
+                .iter()
+                .map(|expression| evaluator.evaluate_lazily(expression));
+            let values = values.collect::<Fallible<Vec<_>>>()?;
+            record_step(evaluator, evaluator.variables.len(), &values)
+        }
+        _ => check_predicate(evaluator, code, true),
+    }
+}

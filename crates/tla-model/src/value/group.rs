@@ -1,0 +1,75 @@
+//! Permutation groups on model values.
+
+use rustc_hash::FxHashSet;
+
+use super::functions::{merge_functions, permute_value};
+use super::{Store, Value};
+
+pub const MAX_GROUP_ORDER: usize = 1 << 19;
+
+/// It has no permutations if there is no symmetry.
+#[derive(Clone, Default)]
+pub struct Group {
+    /// None is a product of earlier ones.
+    pub generators: Vec<Value>,
+    /// The first is the identity. All have the same domain.
+    pub permutations: Vec<Value>,
+}
+
+/// Returns `outer` after `inner`, on the domain of `inner`.
+fn compose_permutations(store: &mut Store, outer: Value, inner: Value) -> Value {
+    let start = store.stack.len();
+    for index in 0..store.get_items(inner).len() {
+        let image = permute_value(store, outer, store.get_items(inner)[index]);
+        store.stack.push(image);
+    }
+    let domain = store
+        .get_domain(inner)
+        .expect("a permutation is a function");
+    store.finish_function(domain, start)
+}
+
+impl Group {
+    /// Returns `None` if the order exceeds [`MAX_GROUP_ORDER`].
+    pub fn generate(store: &mut Store, generators: &[Value]) -> Option<Self> {
+        let mut group = Self::default();
+        let merge =
+            |left, right| merge_functions(store, left, right).expect("a permutation is a function");
+        let Some(merged) = generators.iter().copied().reduce(merge) else {
+            return Some(group);
+        };
+        let (domain, start) = (store.get_domain(merged).ok()?, store.stack.len());
+        store.push_items(domain, 0..store.get_items(domain).len());
+        let identity = store.finish_function(domain, start);
+        let mut known = FxHashSet::from_iter([identity]);
+        group.permutations.push(identity);
+        for &generator in generators {
+            if known.contains(&compose_permutations(store, generator, identity)) {
+                continue;
+            }
+            group.generators.push(generator);
+            let mut index = 0;
+            while let Some(&permutation) = group.permutations.get(index) {
+                let products = (group.generators.iter())
+                    .map(|&generator| compose_permutations(store, generator, permutation));
+                group
+                    .permutations
+                    .extend(products.filter(|&product| known.insert(product)));
+                if group.permutations.len() > MAX_GROUP_ORDER {
+                    return None;
+                }
+                index += 1;
+            }
+        }
+        Some(group)
+    }
+
+    pub fn is_trivial(&self) -> bool {
+        self.generators.is_empty()
+    }
+
+    /// Whether every permutation maps `value` to itself.
+    pub fn fixes_value(&self, store: &mut Store, value: Value) -> bool {
+        (self.generators.iter()).all(|&generator| permute_value(store, generator, value) == value)
+    }
+}

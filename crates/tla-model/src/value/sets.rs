@@ -1,0 +1,179 @@
+//! Operators that test or build finite sets.
+
+use super::{Kind, Store, Value};
+use crate::fault::{Fallible, Fault, MAX_SET_SIZE, require};
+
+fn check_size(size: Option<usize>) -> Fallible<usize> {
+    size.filter(|&size| size <= MAX_SET_SIZE)
+        .ok_or(Fault::SetSize)
+}
+
+/// Fails if `set` has an element other than a model value, but none of the kind of `element`.
+pub fn test_membership(store: &Store, element: Value, set: Value) -> Fallible<bool> {
+    let elements = store.get_elements(set)?;
+    if store.find_element(set, element).is_some() {
+        return Ok(true);
+    }
+    // Model values sort first.
+    let kind = store.get_kind(element);
+    let mut kinds = elements
+        .iter()
+        .rev()
+        .map(|&other| store.get_kind(other))
+        .peekable();
+    require(
+        kind == Kind::Model
+            || kinds.peek().is_none_or(|&last| last == Kind::Model)
+            || kinds.any(|other| other == kind),
+    )?;
+    Ok(false)
+}
+
+pub fn create_singleton(store: &mut Store, element: Value) -> Value {
+    store.stack.push(element);
+    store.finish_sorted_set(store.stack.len() - 1)
+}
+
+pub fn unite_sets(store: &mut Store, left: Value, right: Value) -> Fallible<Value> {
+    let left_length = store.get_elements(left)?.len();
+    let right_length = store.get_elements(right)?.len();
+    if left == right || right_length == 0 {
+        return Ok(left);
+    }
+    if left_length == 0 {
+        return Ok(right);
+    }
+    let start = store.stack.len();
+    let mut left_index = 0;
+    for right_index in 0..right_length {
+        let element = store.get_items(right)[right_index];
+        let remaining = &store.get_items(left)[left_index..];
+        if let Err(smaller_count) =
+            remaining.binary_search_by(|&other| store.compare_values(other, element))
+        {
+            store.push_items(left, left_index..left_index + smaller_count);
+            left_index += smaller_count;
+            store.stack.push(element);
+        }
+    }
+    store.push_items(left, left_index..left_length);
+    Ok(store.finish_sorted_set(start))
+}
+
+/// Returns the intersection if `is_kept`, and otherwise the difference.
+pub fn restrict_set(
+    store: &mut Store,
+    left: Value,
+    right: Value,
+    is_kept: bool,
+) -> Fallible<Value> {
+    store.get_elements(left)?;
+    store.get_elements(right)?;
+    Ok(select_elements(store, left, |store, element| {
+        store.find_element(right, element).is_some() == is_kept
+    }))
+}
+
+/// `UNION sets`.
+pub fn flatten_sets(store: &mut Store, sets: Value) -> Fallible<Value> {
+    let start = store.stack.len();
+    for index in 0..store.get_elements(sets)?.len() {
+        let set = store.get_items(sets)[index];
+        store.push_items(set, 0..store.get_elements(set)?.len());
+    }
+    Ok(store.finish_set(start))
+}
+
+pub fn create_range(store: &mut Store, low: i32, high: i32) -> Fallible<Value> {
+    let size = check_size(Some((i64::from(high) - i64::from(low) + 1).max(0) as usize))?;
+    if low == 1 {
+        return Ok(store.get_index_set(size));
+    }
+    let start = store.stack.len();
+    for integer in low..=high {
+        let element = store.create_integer(integer);
+        store.stack.push(element);
+    }
+    Ok(store.finish_sorted_set(start))
+}
+
+pub fn create_power_set(store: &mut Store, set: Value) -> Fallible<Value> {
+    let length = store.get_elements(set)?.len();
+    let size = check_size(1usize.checked_shl(length as u32))?;
+    let start = store.stack.len();
+    for mask in 0..size {
+        let subset_start = store.stack.len();
+        for index in (0..length).filter(|index| mask >> index & 1 != 0) {
+            store.push_items(set, index..index + 1);
+        }
+        let subset = store.finish_sorted_set(subset_start);
+        store.stack.push(subset);
+    }
+    Ok(store.finish_set(start))
+}
+
+/// Returns the functions on `domain` whose item at each index is an element of that factor.
+pub fn create_product(store: &mut Store, domain: Value, factors: &[Value]) -> Fallible<Value> {
+    let mut size = Some(1usize);
+    for &factor in factors {
+        let length = store.get_elements(factor)?.len();
+        if length == 0 {
+            return Ok(Value::EMPTY_SET);
+        }
+        size = size.and_then(|size| size.checked_mul(length));
+    }
+    let start = store.stack.len();
+    for mut number in 0..check_size(size)? {
+        let function_start = store.stack.len();
+        for &factor in factors.iter().rev() {
+            let elements = store.get_items(factor);
+            let item = elements[number % elements.len()];
+            number /= elements.len();
+            store.stack.push(item);
+        }
+        store.stack[function_start..].reverse();
+        let function = store.finish_function(domain, function_start);
+        store.stack.push(function);
+    }
+    Ok(store.finish_sorted_set(start))
+}
+
+/// Returns the elements of `set` that satisfy `is_kept`.
+pub fn select_elements(
+    store: &mut Store,
+    set: Value,
+    is_kept: impl Fn(&Store, Value) -> bool,
+) -> Value {
+    let start = store.stack.len();
+    for index in 0..store.get_items(set).len() {
+        if is_kept(store, store.get_items(set)[index]) {
+            store.push_items(set, index..index + 1);
+        }
+    }
+    store.finish_sorted_set(start)
+}
+
+/// Returns `(set \ removed) \cup added`.
+pub fn update_set(store: &mut Store, set: Value, added: Value, removed: Value) -> Value {
+    if added == Value::EMPTY_SET && removed == Value::EMPTY_SET {
+        return set;
+    }
+    let start = store.stack.len();
+    for index in 0..store.get_items(set).len() {
+        if store
+            .find_element(removed, store.get_items(set)[index])
+            .is_none()
+        {
+            store.push_items(set, index..index + 1);
+        }
+    }
+    for index in 0..store.get_items(added).len() {
+        let element = store.get_items(added)[index];
+        let found =
+            store.stack[start..].binary_search_by(|&other| store.compare_values(other, element));
+        if let Err(index) = found {
+            store.stack.insert(start + index, element);
+        }
+    }
+    store.finish_sorted_set(start)
+}

@@ -1,0 +1,330 @@
+//! Interning and the order of values.
+
+use std::cmp::Ordering;
+use std::hash::BuildHasher;
+
+use fleetcheck_tla::Symbol;
+use hashbrown::HashTable;
+use rustc_hash::{FxBuildHasher, FxHashMap};
+
+use super::{INDEX_MASK, Value};
+use crate::fault::{Fallible, Fault, require};
+
+/// In the order of values of different kinds.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Kind {
+    Model,
+    Boolean,
+    Integer,
+    String,
+    Set,
+    Function,
+}
+
+#[derive(Clone, Copy)]
+struct Entry {
+    kind: Kind,
+    /// The set, or the domain of the function, is `1..n`.
+    is_indexed: bool,
+    /// The Boolean or integer, the index of the symbol, or the domain of the function.
+    payload: u32,
+    start: u32,
+    length: u32,
+}
+
+/// The elements of a set are sorted. The items of a function are in the order of its domain.
+#[derive(Clone)]
+pub struct Store {
+    entries: Vec<Entry>,
+    items: Vec<Value>,
+    /// The hash and the index of each entry.
+    table: HashTable<(u32, u32)>,
+    symbols: Vec<Symbol>,
+    symbol_indexes: FxHashMap<Symbol, u32>,
+    /// The set `1..n` at index `n`.
+    index_sets: Vec<Value>,
+    /// The items of the values under construction. A builder pushes them, and passes the previous
+    /// length as `start` to a `finish` method, which pops them.
+    pub stack: Vec<Value>,
+}
+
+/// Spreads a 32-bit hash over the bits that the table uses.
+#[inline]
+fn widen_hash(hash: u32) -> u64 {
+    u64::from(hash).wrapping_mul(0x9e37_79b9_7f4a_7c15)
+}
+
+impl Default for Store {
+    fn default() -> Self {
+        let mut store = Self {
+            entries: Vec::new(),
+            items: Vec::new(),
+            table: HashTable::new(),
+            symbols: Vec::new(),
+            symbol_indexes: FxHashMap::default(),
+            index_sets: Vec::new(),
+            stack: Vec::new(),
+        };
+        store.intern_entry(Kind::Boolean, 0, 0);
+        store.intern_entry(Kind::Boolean, 1, 0);
+        store.finish_sorted_set(0);
+        store
+    }
+}
+
+impl Store {
+    fn intern_entry(&mut self, kind: Kind, payload: u32, start: usize) -> Value {
+        let new_items = &self.stack[start..];
+        let hash = FxBuildHasher.hash_one((kind as u32, payload, new_items)) as u32;
+        let found = self.table.find(widen_hash(hash), |&(other_hash, index)| {
+            other_hash == hash && {
+                let entry = &self.entries[index as usize];
+                (entry.kind, entry.payload) == (kind, payload)
+                    && self.get_items(Value(index)).iter().eq(new_items)
+            }
+        });
+        if let Some(&(_, index)) = found {
+            self.stack.truncate(start);
+            return Value(index);
+        }
+        let index = self.entries.len() as u32;
+        assert!(
+            index < INDEX_MASK && self.items.len() + new_items.len() < u32::MAX as usize,
+            "one evaluation created more than {INDEX_MASK} values"
+        );
+        let is_indexed = match kind {
+            Kind::Set => (new_items.iter().zip(1..))
+                .all(|(item, position)| item.to_small_integer() == Some(position)),
+            Kind::Function => self.entries[payload as usize].is_indexed,
+            _ => false,
+        };
+        self.entries.push(Entry {
+            kind,
+            is_indexed,
+            payload,
+            start: self.items.len() as u32,
+            length: new_items.len() as u32,
+        });
+        self.items.extend(self.stack.drain(start..));
+        self.table
+            .insert_unique(widen_hash(hash), (hash, index), |&(hash, _)| {
+                widen_hash(hash)
+            });
+        Value(index)
+    }
+
+    pub fn count_bytes(&self) -> usize {
+        self.entries.len() * (size_of::<Entry>() + 16) + self.items.len() * size_of::<Value>()
+    }
+
+    #[inline]
+    pub fn create_integer(&mut self, value: i32) -> Value {
+        Value::from_small_integer(value)
+            .unwrap_or_else(|| self.intern_entry(Kind::Integer, value as u32, self.stack.len()))
+    }
+
+    /// Creates a string or a model value.
+    pub fn create_symbol(&mut self, kind: Kind, symbol: Symbol) -> Value {
+        let index = *self.symbol_indexes.entry(symbol).or_insert_with(|| {
+            self.symbols.push(symbol);
+            self.symbols.len() as u32 - 1
+        });
+        self.intern_entry(kind, index, self.stack.len())
+    }
+
+    /// The items must be sorted and distinct.
+    #[inline]
+    pub fn finish_sorted_set(&mut self, start: usize) -> Value {
+        self.intern_entry(Kind::Set, 0, start)
+    }
+
+    /// Sorts the items and removes duplicates.
+    pub fn finish_set(&mut self, start: usize) -> Value {
+        let mut stack = std::mem::take(&mut self.stack);
+        stack[start..].sort_unstable_by(|&left, &right| self.compare_values(left, right));
+        let mut end = start;
+        for index in start..stack.len() {
+            if end == start || stack[index] != stack[end - 1] {
+                stack[end] = stack[index];
+                end += 1;
+            }
+        }
+        stack.truncate(end);
+        self.stack = stack;
+        self.finish_sorted_set(start)
+    }
+
+    #[inline]
+    pub fn finish_function(&mut self, domain: Value, start: usize) -> Value {
+        self.intern_entry(Kind::Function, domain.0, start)
+    }
+
+    pub fn finish_sequence(&mut self, start: usize) -> Value {
+        let domain = self.get_index_set(self.stack.len() - start);
+        self.finish_function(domain, start)
+    }
+
+    /// Returns `1..length`.
+    pub fn get_index_set(&mut self, length: usize) -> Value {
+        if self.index_sets.len() <= length {
+            self.index_sets.resize(length + 1, Value::NONE);
+        }
+        if self.index_sets[length] == Value::NONE {
+            let start = self.stack.len();
+            self.stack
+                .extend((1..=length as i32).filter_map(Value::from_small_integer));
+            self.index_sets[length] = self.finish_sorted_set(start);
+        }
+        self.index_sets[length]
+    }
+
+    /// Pushes the items of `value` at `range` onto the stack.
+    #[inline]
+    pub fn push_items(&mut self, value: Value, range: std::ops::Range<usize>) {
+        let start = self.entries[value.0 as usize].start as usize;
+        self.stack
+            .extend_from_slice(&self.items[start + range.start..start + range.end]);
+    }
+
+    #[inline]
+    pub fn get_kind(&self, value: Value) -> Kind {
+        debug_assert!(!value.is_lazy() && value != Value::NONE);
+        let entry = self.entries.get(value.0 as usize);
+        entry.map_or(Kind::Integer, |entry| entry.kind)
+    }
+
+    /// Returns the items of a set or function.
+    #[inline]
+    pub fn get_items(&self, value: Value) -> &[Value] {
+        let entry = &self.entries[value.0 as usize];
+        &self.items[entry.start as usize..][..entry.length as usize]
+    }
+
+    /// Returns the elements of `value`, which must be a set.
+    #[inline]
+    pub fn get_elements(&self, value: Value) -> Fallible<&[Value]> {
+        require(self.get_kind(value) == Kind::Set)?;
+        Ok(self.get_items(value))
+    }
+
+    /// Returns the items of `value`, which must be a sequence.
+    #[inline]
+    pub fn get_sequence(&self, value: Value) -> Fallible<&[Value]> {
+        require(self.get_kind(value) == Kind::Function && self.is_indexed(value))?;
+        Ok(self.get_items(value))
+    }
+
+    /// Whether a set, or the domain of a function, is `1..n`.
+    #[inline]
+    pub fn is_indexed(&self, value: Value) -> bool {
+        self.entries[value.0 as usize].is_indexed
+    }
+
+    #[inline]
+    pub fn get_domain(&self, value: Value) -> Fallible<Value> {
+        match self.entries.get(value.0 as usize) {
+            Some(entry) if entry.kind == Kind::Function => Ok(Value(entry.payload)),
+            _ => Err(Fault::Evaluation),
+        }
+    }
+
+    #[inline]
+    pub fn get_integer(&self, value: Value) -> Fallible<i32> {
+        if let Some(integer) = value.to_small_integer() {
+            return Ok(integer);
+        }
+        let entry = &self.entries[value.0 as usize];
+        require(entry.kind == Kind::Integer)?;
+        Ok(entry.payload as i32)
+    }
+
+    /// Returns the text of a string or the name of a model value.
+    pub fn get_symbol(&self, value: Value) -> Symbol {
+        self.symbols[self.entries[value.0 as usize].payload as usize]
+    }
+
+    /// Lists all strings and model values.
+    pub fn list_symbols(&self) -> impl Iterator<Item = Value> {
+        let values = (0..self.entries.len() as u32).map(Value);
+        values.filter(|&value| matches!(self.get_kind(value), Kind::Model | Kind::String))
+    }
+
+    /// Returns the index of `element` in `set`.
+    #[inline]
+    pub fn find_element(&self, set: Value, element: Value) -> Option<usize> {
+        let elements = self.get_items(set);
+        if self.is_indexed(set) {
+            let index = (element.to_small_integer()? - 1) as usize;
+            (index < elements.len()).then_some(index)
+        } else if elements.len() <= 128 {
+            elements.iter().position(|&other| other == element)
+        } else {
+            let found = elements.binary_search_by(|&other| self.compare_values(other, element));
+            found.ok()
+        }
+    }
+
+    /// Descends to the first pair of subvalues that decides the order of two distinct values.
+    fn find_difference(&self, mut left: Value, mut right: Value) -> (Value, Value) {
+        loop {
+            let kind = self.get_kind(left);
+            if kind < Kind::Set || kind != self.get_kind(right) {
+                return (left, right);
+            }
+            let (left_items, right_items) = (self.get_items(left), self.get_items(right));
+            if left_items.len() != right_items.len() {
+                return (left, right);
+            }
+            let get_payload = |value: Value| Value(self.entries[value.0 as usize].payload);
+            let mut pair = (get_payload(left), get_payload(right));
+            let mut index = 0;
+            while pair.0 == pair.1 {
+                pair = (left_items[index], right_items[index]);
+                index += 1;
+            }
+            (left, right) = pair;
+        }
+    }
+
+    /// The total order that extends TLC's.
+    pub fn compare_values(&self, left: Value, right: Value) -> Ordering {
+        if left == right {
+            return Ordering::Equal;
+        }
+        let (left, right) = self.find_difference(left, right);
+        let kind = self.get_kind(left);
+        kind.cmp(&self.get_kind(right)).then_with(|| match kind {
+            Kind::Boolean => left.cmp(&right),
+            Kind::Integer => (self.get_integer(left).ok()).cmp(&self.get_integer(right).ok()),
+            Kind::Model | Kind::String => self.get_symbol(left).cmp(&self.get_symbol(right)),
+            Kind::Set | Kind::Function => {
+                (self.get_items(left).len()).cmp(&self.get_items(right).len())
+            }
+        })
+    }
+
+    /// Evaluates `left = right`, which fails if the first difference is between values of different
+    /// kinds, unless one is a model value.
+    #[inline]
+    pub fn test_equality(&self, mut left: Value, mut right: Value) -> Fallible<bool> {
+        while left != right {
+            let (kind, other_kind) = (self.get_kind(left), self.get_kind(right));
+            require(kind == other_kind || kind == Kind::Model || other_kind == Kind::Model)?;
+            if kind != other_kind
+                || kind < Kind::Set
+                || self.get_domain(left) != self.get_domain(right)
+            {
+                return Ok(false);
+            }
+            let (left_items, right_items) = (self.get_items(left), self.get_items(right));
+            let mut pairs = left_items.iter().zip(right_items);
+            match pairs.find(|pair| pair.0 != pair.1) {
+                Some(pair) if left_items.len() == right_items.len() => {
+                    (left, right) = (*pair.0, *pair.1)
+                }
+                _ => return Ok(false),
+            }
+        }
+        Ok(true)
+    }
+}

@@ -1,0 +1,391 @@
+//! Generates random, mostly well-typed specifications with bounded state spaces.
+
+use itertools::Itertools;
+
+#[derive(Clone, Copy, PartialEq)]
+enum Type {
+    Boolean,
+    Integer,
+    Process,
+    Phase,
+    Message,
+    /// A message or `Nil`.
+    Optional,
+    Processes,
+    Messages,
+    Queue,
+    /// From some processes to integers.
+    Votes,
+}
+
+use Type::*;
+
+/// Each production is a template in which `$` and a letter stand for an expression of a type, and
+/// `%` and a letter for the innermost new local, which has that type. The first is a leaf.
+fn list_productions(kind: Type) -> &'static [&'static str] {
+    match kind {
+        Boolean => &[
+            "flag",
+            "TRUE",
+            "~$B",
+            "($B /\\ $B)",
+            "($B \\/ $B)",
+            "($B \\/ $B \\/ $B)",
+            "($B => $B)",
+            "$I < $I",
+            "$I >= $I",
+            "$I = $I",
+            "$P = $P",
+            "$H # $H",
+            "$H \\in {\"a\", \"b\"}",
+            "$M \\in $S",
+            "$P \\notin $T",
+            "$T \\subseteq $T",
+            "$T = $T",
+            "$S = {}",
+            "$O = Nil",
+            "$Q = <<>>",
+            "$S \\subseteq Message",
+            "$I \\in 1..$I",
+            "$I \\in Nat \\ {0}",
+            "$Q \\in Seq(0..1)",
+            "$V \\in [$T -> 0..1]",
+            "phases \\in [Process -> {$H, $H}]",
+            "$T \\in SUBSET $T",
+            "record \\in [count : 0..$I, members : SUBSET $T]",
+            "(\\E %M \\in $S : $B)",
+            "(\\A %M \\in $S : $B)",
+            "(\\E %P \\in $T : $B)",
+            "(\\A %P \\in Process : $B)",
+            "(ENABLED ($B /\\ count' \\in 0..$I /\\ count' > $I))",
+            "(LET %I == $I IN $B /\\ $B)",
+            "record = [count |-> $I, members |-> $T]",
+        ],
+        Integer => &[
+            "count",
+            "0",
+            "1",
+            "2",
+            "record.count",
+            "(($I + $I) % 3)",
+            "($I - 1)",
+            "$M.round",
+            "Len($Q)",
+            "Cardinality($T)",
+            "(IF $B THEN $I ELSE $I)",
+            "Sum($Q)",
+            "Twice($I, LAMBDA %I : $I)",
+            "Factorial[Len($Q)]",
+            "(LET %Q == $Q IN IF Len(%) > 0 THEN Head(%) ELSE $I)",
+            "(CASE $B -> $I [] $B -> $I [] OTHER -> $I)",
+            "(LET %P == $P IN IF % \\in DOMAIN votes THEN votes[%] ELSE 0)",
+            "Cardinality({%M \\in $S : $B})",
+            "(IF $B /\\ $B /\\ $B THEN last.round ELSE $I)",
+        ],
+        Process => &[
+            "owner",
+            "$M.sender",
+            "(CHOOSE %P \\in Process : $B \\/ % = owner)",
+        ],
+        Phase => &[
+            "phases[owner]",
+            "\"a\"",
+            "\"b\"",
+            "\"c\"",
+            "phases[$P]",
+            "[phases EXCEPT ![$P] = $H][$P]",
+        ],
+        Message => &[
+            "[round |-> 0, sender |-> owner]",
+            "[round |-> $I % 3, sender |-> $P]",
+            "[$M EXCEPT !.round = (@ + 1) % 3]",
+            "(IF last = Nil THEN $M ELSE last)",
+        ],
+        Optional => &["last", "Nil", "$M"],
+        Processes => &[
+            "record.members",
+            "Process",
+            "{}",
+            "{$P}",
+            "($T \\cup $T)",
+            "($T \\ $T)",
+            "($T \\cap $T)",
+            "{%P \\in $T : $B}",
+            "{sent.sender : sent \\in $S}",
+            "(DOMAIN $V)",
+        ],
+        Messages => &[
+            "messages",
+            "messages",
+            "{$M}",
+            "($S \\cup {$M})",
+            "({$M} \\cup $S)",
+            "($S \\ {$M})",
+            "{%M \\in $S : $B}",
+            "($S \\cap [round : 0..$I, sender : Process])",
+        ],
+        Queue => &[
+            "queue",
+            "<<>>",
+            "<<$I, $I>>",
+            "Append($Q, $I)",
+            "($Q \\o $Q)",
+            "SelectSeq($Q, LAMBDA %I : $B)",
+            "(IF queue = <<>> THEN $Q ELSE Tail(queue))",
+            "[$Q EXCEPT ![1] = $I]",
+        ],
+        Votes => &[
+            "votes",
+            "<<>>",
+            "($P :> $I @@ $V)",
+            "[%P \\in $T |-> $I]",
+            "[$V EXCEPT ![$P] = $I]",
+        ],
+    }
+}
+
+/// Each variable with its initial value and its assignments, in which `?` is the primed variable.
+const VARIABLES: [(&str, &str, &[&str]); 9] = [
+    ("flag", "= FALSE", &["? = ($B)", "? \\in BOOLEAN"]),
+    (
+        "count",
+        "= 0",
+        &["? = $I % 4", "? = (count + 1) % 7", "? \\in 0..($I % 3)"],
+    ),
+    ("owner", "\\in Process", &["? = $P", "? \\in $T"]),
+    (
+        "phases",
+        "= [p \\in Process |-> \"a\"]",
+        &[
+            "? = [phases EXCEPT ![$P] = $H]",
+            "? = [%P \\in Process |-> $H]",
+        ],
+    ),
+    (
+        "messages",
+        "= {}",
+        &[
+            "? = $S",
+            "? = messages \\cup {$M}",
+            "? = (messages \\ {$M}) \\cup {$M}",
+        ],
+    ),
+    ("last", "= Nil", &["? = $O", "? \\in $S"]),
+    (
+        "record",
+        "= [count |-> 0, members |-> {}]",
+        &[
+            "? = [record EXCEPT !.members = @ \\cup $T]",
+            "? = [record EXCEPT !.count = $I % 3, !.members = @ \\ $T]",
+        ],
+    ),
+    (
+        "queue",
+        "= <<>>",
+        &["? = $Q /\\ Len(?) <= 3 /\\ \\A i \\in DOMAIN ? : ?[i] \\in 0..3"],
+    ),
+    (
+        "votes",
+        "= <<>>",
+        &["? = $V /\\ \\A p \\in DOMAIN ? : ?[p] \\in 0..2"],
+    ),
+];
+
+const PRELUDE: &str = "---- MODULE Random ----
+EXTENDS Integers, Sequences, FiniteSets, TLC
+CONSTANTS Process, Nil
+VARIABLES flag, count, owner, phases, messages, last, record, queue, votes
+vars == <<flag, count, owner, phases, messages, last, record, queue, votes>>
+Message == [round : 0..1, sender : Process]
+Symmetry == Permutations(Process)
+RECURSIVE Sum(_)
+Sum(items) == IF items = <<>> THEN 0 ELSE Head(items) + Sum(Tail(items))
+Twice(argument, Operator(_)) == Operator(Operator(argument))
+Factorial[number \\in Nat] == IF number = 0 THEN 1 ELSE (number * Factorial[number - 1]) % 5
+";
+
+struct Generator {
+    random: fastrand::Rng,
+    locals: Vec<(Type, String)>,
+    local_count: usize,
+}
+
+fn parse_type(letter: char) -> Option<Type> {
+    let types = [
+        Boolean, Integer, Process, Phase, Message, Optional, Processes, Messages, Queue, Votes,
+    ];
+    Some(types["BIPHMOTSQV".find(letter)?])
+}
+
+impl Generator {
+    fn generate_expression(&mut self, kind: Type, depth: usize) -> String {
+        let locals = self
+            .locals
+            .iter()
+            .filter(|local| local.0 == kind)
+            .collect_vec();
+        if !locals.is_empty() && self.random.u8(..3) > 0 {
+            return locals[self.random.usize(..locals.len())].1.clone();
+        }
+        let productions = list_productions(kind);
+        let index = if depth == 0 {
+            0
+        } else {
+            self.random.usize(..productions.len())
+        };
+        let text = self.expand_template(productions[index], depth.saturating_sub(1));
+        if kind == Boolean {
+            format!("({text})")
+        } else {
+            text
+        }
+    }
+
+    /// A new local is in scope from the next `:`, `|->` or `IN` on. A bare `%` repeats its name.
+    fn expand_template(&mut self, template: &str, depth: usize) -> String {
+        let scope_length = self.locals.len();
+        let (mut text, mut pending, mut name) = (String::new(), None, String::new());
+        let mut characters = template.chars().peekable();
+        while let Some(character) = characters.next() {
+            match (character, characters.peek().copied().and_then(parse_type)) {
+                ('$', Some(kind)) => text += &self.generate_expression(kind, depth),
+                ('%', Some(kind)) => {
+                    self.local_count += 1;
+                    name = format!("local{}", self.local_count);
+                    text += &name;
+                    pending = Some((kind, name.clone()));
+                }
+                _ => {
+                    match character {
+                        '%' if !name.is_empty() => text += &name,
+                        _ => text.push(character),
+                    }
+                    if [" :", "|->", " IN"]
+                        .iter()
+                        .any(|keyword| text.ends_with(keyword))
+                    {
+                        self.locals.extend(pending.take());
+                    }
+                    continue;
+                }
+            }
+            characters.next();
+        }
+        self.locals.truncate(scope_length);
+        text
+    }
+
+    /// Generates an action that assigns each of `variables` on every branch.
+    fn generate_action(&mut self, variables: &[usize], depth: usize) -> String {
+        let Some((&variable, others)) = variables.split_first() else {
+            return "TRUE".to_owned();
+        };
+        match self.random.u8(..if depth == 0 { 1 } else { 7 }) {
+            choice @ (1 | 2) => {
+                let (kind, set) = if choice == 1 {
+                    (Process, Processes)
+                } else {
+                    (Message, Messages)
+                };
+                let set = self.generate_expression(set, 1);
+                self.local_count += 1;
+                let name = format!("local{}", self.local_count);
+                self.locals.push((kind, name.clone()));
+                let body = self.generate_action(variables, depth - 1);
+                self.locals.pop();
+                format!("(\\E {name} \\in {set} : {body})")
+            }
+            3 => format!(
+                "({} /\\ {})",
+                self.generate_expression(Boolean, 2),
+                self.generate_action(variables, depth - 1)
+            ),
+            choice @ (4 | 5) => {
+                let [left, right] = [(); 2].map(|()| self.generate_action(&[variable], depth - 1));
+                let first = match choice {
+                    4 => format!("{left} \\/ {right}"),
+                    _ => format!(
+                        "IF {} THEN {left} ELSE {right}",
+                        self.generate_expression(Boolean, 2)
+                    ),
+                };
+                format!(
+                    "(({first}) /\\ {})",
+                    self.generate_action(others, depth - 1)
+                )
+            }
+            _ => {
+                let (name, _, assignments) = VARIABLES[variable];
+                let template = assignments[self.random.usize(..assignments.len())]
+                    .replace('?', &format!("{name}'"));
+                format!(
+                    "(({}) /\\ {})",
+                    self.expand_template(&template, 2),
+                    self.generate_action(others, depth)
+                )
+            }
+        }
+    }
+}
+
+/// Returns a module named `Random`, and its configuration. It also defines the action `Fair`.
+pub fn generate_specification(seed: u64) -> (String, String) {
+    let mut generator = Generator {
+        random: fastrand::Rng::with_seed(seed),
+        locals: Vec::new(),
+        local_count: 0,
+    };
+    let mut module = PRELUDE.to_owned();
+    let init = VARIABLES
+        .iter()
+        .map(|(name, value, _)| format!("{name} {value}"))
+        .join(" /\\ ");
+    module += &format!("Init == {init}\n");
+    let mut active = (0..VARIABLES.len()).collect_vec();
+    generator.random.shuffle(&mut active);
+    active.truncate(generator.random.usize(3..=VARIABLES.len()));
+    for index in 0..5 {
+        generator.random.shuffle(&mut active);
+        let written = &active[..generator.random.usize(1..=3)];
+        let unchanged = (0..VARIABLES.len()).filter(|variable| !written.contains(variable));
+        let unchanged = unchanged.map(|variable| VARIABLES[variable].0).join(", ");
+        module += &format!(
+            "Action{index} == {} /\\ UNCHANGED <<{unchanged}>>\n",
+            generator.generate_action(written, 3)
+        );
+    }
+    module += "Next == Action0 \\/ Action1 \\/ Action2 \\/ Action3 \\/ Action4\n";
+    for (name, template) in [
+        ("Invariant", "$B \\/ $B \\/ $B"),
+        ("Conjunction", "$B /\\ \\A %M \\in messages : $B"),
+        ("Constraint", "$B \\/ $B \\/ count < 3"),
+        (
+            "ActionConstraint",
+            "$B \\/ count' >= count \\/ (Cardinality(messages))' > $I",
+        ),
+        (
+            "Step",
+            "[][$B \\/ messages \\subseteq messages' \\/ Action0]_<<count, record.members>>",
+        ),
+        (
+            "Spec",
+            "Init /\\ [][Next]_vars /\\ WF_vars(Action0) /\\ SF_<<messages, votes>>(Action1)",
+        ),
+        ("Live", "[]<>$B"),
+    ] {
+        module += &format!("{name} == {}\n", generator.expand_template(template, 3));
+    }
+    let mut config = "CONSTANTS Process = {p1, p2, p3} Nil = Nil\nSPECIFICATION Spec\nINVARIANTS Invariant Conjunction\n".to_owned();
+    for option in [
+        "CONSTRAINT Constraint",
+        "ACTION_CONSTRAINT ActionConstraint",
+        "PROPERTY Step",
+        "SYMMETRY Symmetry",
+        "PROPERTY Live",
+    ] {
+        if generator.random.u8(..4) == 0 {
+            config += &format!("{option}\n");
+        }
+    }
+    (module + "====\n", config)
+}

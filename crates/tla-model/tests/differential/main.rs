@@ -1,0 +1,336 @@
+//! Compares lowered models with the reference interpreter, state by state.
+
+mod generator;
+
+use std::collections::{BTreeSet, HashSet};
+use std::sync::Arc;
+
+use fleetcheck_codegen::compile_program;
+use fleetcheck_model::{Expander, Expansion, Instance, Model, Outcome, PropertyKind};
+use fleetcheck_tla::{
+    Builtin, Expr, ExprKind, Interpreter, Named, Specification, State, Value, load_files,
+};
+use fleetcheck_tla_model::{LoweredSpecification, LoweringOptions, lower_specification};
+
+/// The states that are compared per specification.
+const STATE_COUNT: usize = 150;
+
+fn load_specification(module: &str, config: &str) -> Specification {
+    let directory = tempfile::tempdir().unwrap();
+    let paths = ["Random.tla", "Random.cfg"].map(|name| directory.path().join(name));
+    std::fs::write(&paths[0], module).unwrap();
+    std::fs::write(&paths[1], config).unwrap();
+    load_files(&paths[0], &paths[1], &[]).unwrap_or_else(|error| panic!("{error}"))
+}
+
+struct Reference<'a> {
+    specification: &'a Specification,
+    interpreter: Interpreter<'a>,
+}
+
+impl Reference<'_> {
+    /// Returns `None` after an evaluation error.
+    fn evaluate_formula(
+        &self,
+        formula: &Expr,
+        state: &[Value],
+        next: Option<&[Value]>,
+    ) -> Option<bool> {
+        let value = self.interpreter.evaluate(formula, &[], Some(state), next);
+        Some(value.ok()? == Value::Bool(true))
+    }
+
+    fn evaluate_all(
+        &self,
+        formulas: &[Named<Expr>],
+        state: &[Value],
+        next: Option<&[Value]>,
+    ) -> Option<bool> {
+        let mut results = formulas
+            .iter()
+            .map(|named| self.evaluate_formula(&named.formula, state, next));
+        results
+            .find(|&result| result != Some(true))
+            .unwrap_or(Some(true))
+    }
+
+    /// Returns the successors within the constraints and whether there are others, or `None` if a
+    /// step fails or violates a property.
+    fn expand_state(&self, state: &State) -> Option<(Vec<State>, bool)> {
+        let specification = self.specification;
+        let mut successors = Vec::new();
+        let next = &specification.behavior.as_ref().unwrap().next;
+        let result = self
+            .interpreter
+            .visit_successors(next, state, &mut |_, successor| {
+                successors.push(successor);
+                Ok(())
+            });
+        result.ok()?;
+        let (mut kept, mut has_pruned) = (Vec::new(), false);
+        for successor in successors {
+            let mut is_stuttering = true;
+            for property in &specification.action_properties {
+                // Unlike TLC, the model does not evaluate A in [A]_v if v is unchanged.
+                if let ExprKind::Builtin(Builtin::ActionOrStutter, operands) =
+                    &property.formula.kind
+                {
+                    let unchanged = Expr::new(
+                        ExprKind::Builtin(Builtin::Unchanged, operands[1..].to_vec()),
+                        property.formula.span,
+                    );
+                    is_stuttering &= self.evaluate_formula(&unchanged, state, Some(&successor))?;
+                }
+            }
+            if !is_stuttering {
+                self.evaluate_all(&specification.action_properties, state, Some(&successor))?
+                    .then_some(())?;
+            }
+            if self.evaluate_all(&specification.constraints, &successor, None)?
+                && self.evaluate_all(&specification.action_constraints, state, Some(&successor))?
+            {
+                kept.push(successor);
+            } else {
+                self.evaluate_all(&specification.invariants, &successor, None)?
+                    .then_some(())?;
+                has_pruned = true;
+            }
+        }
+        Some((kept, has_pruned))
+    }
+
+    fn compare_properties(
+        &self,
+        model: &dyn Model,
+        expander: &mut dyn Expander,
+        encoded: &[u64],
+        state: &State,
+    ) {
+        let mut are_all_true = true;
+        for (index, invariant) in self.specification.invariants.iter().enumerate() {
+            let expected = self.evaluate_formula(&invariant.formula, state, None);
+            let actual = expander
+                .evaluate_property(PropertyKind::Invariant, index, encoded)
+                .ok();
+            // Conjuncts over a set may run in another order, and then fail in another way.
+            assert_eq!(
+                actual == Some(true),
+                expected == Some(true),
+                "{} in {state:?}",
+                invariant.name
+            );
+            are_all_true &= expected == Some(true);
+        }
+        assert_eq!(expander.check_state(encoded, &mut []), Ok(are_all_true));
+        let fairness = &self.specification.behavior.as_ref().unwrap().fairness;
+        for (condition, source) in model.get_description().fairness.iter().zip(fairness) {
+            let enabled = Expr::new(
+                ExprKind::Builtin(Builtin::Enabled, vec![source.action.clone()]),
+                source.action.span,
+            );
+            let actual = expander.evaluate_property(
+                PropertyKind::Predicate,
+                condition.predicates.unwrap().0,
+                encoded,
+            );
+            if let (Ok(actual), Some(expected)) =
+                (actual, self.evaluate_formula(&enabled, state, None))
+            {
+                assert_eq!(actual, expected, "ENABLED {} in {state:?}", source.name);
+            }
+        }
+    }
+
+    fn compare_labels(
+        &self,
+        model: &dyn Model,
+        expander: &mut dyn Expander,
+        encoded: [&[u64]; 2],
+        states: [&State; 2],
+    ) {
+        let (conditions, mut labels) = (&model.get_description().fairness, [0]);
+        if conditions.is_empty()
+            || expander
+                .label_step(encoded[0], encoded[1], &mut labels)
+                .is_err()
+        {
+            return;
+        }
+        for (condition, source) in conditions
+            .iter()
+            .zip(&self.specification.behavior.as_ref().unwrap().fairness)
+        {
+            let actual = labels[0] >> condition.predicates.unwrap().1 & 1 != 0;
+            assert_eq!(
+                Some(actual),
+                self.evaluate_formula(&source.action, states[0], Some(states[1])),
+                "{} on {states:?}",
+                source.name
+            );
+        }
+    }
+
+    /// Compares states that a random search of `model` reaches. Fails with a state that overflows.
+    fn compare_model(
+        &self,
+        lowered: &LoweredSpecification,
+        model: Arc<dyn Model>,
+    ) -> Result<(), Vec<u64>> {
+        let description = model.get_description();
+        let mut pending = Vec::new();
+        for index in 0..description.start_states.len() {
+            let mut state = vec![0; description.word_count];
+            if model.run_start_state(index, &mut state, &mut []) == Outcome::Fired {
+                pending.push(state);
+            }
+        }
+        let mut known: HashSet<Vec<u64>> = pending.iter().cloned().collect();
+        let (mut expander, mut expansion) = (model.clone().create_expander(), Expansion::default());
+        let mut random = fastrand::Rng::with_seed(0);
+        for _ in 0..STATE_COUNT {
+            if pending.is_empty() {
+                break;
+            }
+            let encoded =
+                pending.swap_remove(random.usize(pending.len().saturating_sub(20)..pending.len()));
+            let state = lowered.decode_state(&encoded);
+            self.compare_encoding(lowered, &encoded, &state);
+            self.compare_properties(&*model, &mut *expander, &encoded, &state);
+            expander.expand_states(&encoded, None, &mut expansion, &mut []);
+            if expansion
+                .failures
+                .iter()
+                .any(|failure| lowered.is_overflow(failure.1))
+            {
+                return Err(encoded);
+            }
+            let expected = self.expand_state(&state);
+            assert_eq!(
+                expansion.failures.is_empty(),
+                expected.is_some(),
+                "{:?} in {state:?}",
+                expansion.failures
+            );
+            let actual: BTreeSet<_> = expansion
+                .get_successors()
+                .chunks(description.word_count)
+                .map(<[u64]>::to_vec)
+                .collect();
+            if let Some((successors, has_pruned)) = expected {
+                let encode = |successor: &State| lowered.encode_state(successor).unwrap();
+                assert_eq!(
+                    actual,
+                    successors.iter().map(encode).collect(),
+                    "the successors of {state:?}"
+                );
+                assert_eq!(!expansion.pruned.is_empty(), has_pruned, "{state:?}");
+                for successor in &successors {
+                    let decoded = lowered.decode_state(&encode(successor));
+                    assert!(decoded == *successor || !self.specification.symmetry.is_empty());
+                    self.compare_labels(
+                        &*model,
+                        &mut *expander,
+                        [&encoded, &encode(successor)],
+                        [&state, &decoded],
+                    );
+                }
+            }
+            pending.extend(
+                actual
+                    .into_iter()
+                    .filter(|successor| known.insert(successor.clone())),
+            );
+        }
+        Ok(())
+    }
+
+    /// A state and its images under the symmetry have one encoding.
+    fn compare_encoding(&self, lowered: &LoweredSpecification, encoded: &[u64], state: &State) {
+        assert_eq!(lowered.encode_state(state).as_deref(), Some(encoded));
+        for permutation in &self.specification.symmetry {
+            let rename = |name| match permutation.apply_function(&Value::Model(name)) {
+                Some(&Value::Model(image)) => image,
+                _ => name,
+            };
+            let image: State = state
+                .iter()
+                .map(|value| value.rename_model_values(&rename))
+                .collect();
+            assert_eq!(lowered.encode_state(&image).as_deref(), Some(encoded));
+        }
+    }
+}
+
+/// How often a comparison met each path of lowering.
+#[derive(Debug, Default)]
+struct Coverage {
+    widening_count: usize,
+    program_count: usize,
+}
+
+fn compare_specification(
+    specification: &Specification,
+    sampling_steps: u64,
+    coverage: &mut Coverage,
+) {
+    let reference = Reference {
+        specification,
+        interpreter: Interpreter::new(specification),
+    };
+    let mut options = LoweringOptions {
+        checks_liveness: true,
+        uses_symmetry: true,
+        sampling_steps: Some(sampling_steps),
+        ..LoweringOptions::default()
+    };
+    loop {
+        let mut lowered =
+            lower_specification(specification, &options, &|_| Instance::default()).unwrap();
+        let mut models = vec![lowered.get_model()];
+        if let Some(program) = lowered.program.take() {
+            models.insert(0, Arc::new(compile_program(program, 1).unwrap()));
+            coverage.program_count += 1;
+        }
+        match models
+            .into_iter()
+            .try_for_each(|model| reference.compare_model(&lowered, model))
+        {
+            Ok(()) => return,
+            Err(state) => options.layout_hint = lowered.widen_layout(&state),
+        }
+        coverage.widening_count += 1;
+    }
+}
+
+fn compare_random_specifications(seeds: std::ops::Range<u64>) {
+    let mut coverage = Coverage::default();
+    for seed in seeds {
+        let (module, config) = generator::generate_specification(seed);
+        let specification = load_specification(&module, &config);
+        // A small sample leaves most values to the overflow area.
+        let sampling_steps = [200, 5_000, 300_000][seed as usize % 3];
+        let compare = std::panic::AssertUnwindSafe(|| {
+            compare_specification(&specification, sampling_steps, &mut coverage)
+        });
+        assert!(
+            std::panic::catch_unwind(compare).is_ok(),
+            "seed {seed}:\n{module}\n{config}"
+        );
+    }
+    println!("{coverage:?}");
+    assert!(
+        coverage.widening_count > 0 && coverage.program_count > 0,
+        "{coverage:?}"
+    );
+}
+
+#[test]
+fn random_specifications_agree_with_the_interpreter() {
+    compare_random_specifications(0..90);
+}
+
+#[test]
+#[ignore = "takes half a minute"]
+fn many_random_specifications_agree_with_the_interpreter() {
+    compare_random_specifications(90..1500);
+}

@@ -8,7 +8,7 @@ use fleetcheck_protocol::status::LiveStatus;
 use serde::{Deserialize, Serialize};
 
 use crate::config::{NodeConfig, Role, VoterPolicy};
-use crate::log::{Leader, Run, RunHandle, RunSummary, Submission};
+use crate::log::{Leader, Run, RunHandle, RunPhase, RunSummary, Submission};
 use crate::{Generation, NodeId, RunId};
 
 /// The limit on a request, and so on a model, in MiB.
@@ -49,6 +49,8 @@ pub(crate) enum Response {
     /// The node leads a log that lacks the client's generation.
     OutdatedLeader,
     Refused(String),
+    /// The request is valid, but the cluster has no room for it now.
+    Overloaded(String),
     /// No run has both the id and the checksum of the handle.
     LostRun(RunHandle),
     Submitted(RunId),
@@ -64,6 +66,23 @@ pub struct RunStatus {
     pub run: Run,
     /// Empty once the run has ended.
     pub live: LiveStatus,
+}
+
+impl RunStatus {
+    pub fn create_summary(&self) -> RunSummary {
+        summarize_run(&self.run, &self.live)
+    }
+}
+
+/// Adds what only the scheduler knows to the summary of `run`.
+pub(crate) fn summarize_run(run: &Run, live: &LiveStatus) -> RunSummary {
+    let summary = run.create_summary();
+    let index = live.queue.iter().position(|&id| id == run.id);
+    RunSummary {
+        queue_position: index.map(|index| index + 1),
+        phase: index.map_or(summary.phase, |_| RunPhase::Queued),
+        ..summary
+    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -12,9 +12,10 @@ use tokio::time::timeout;
 
 use crate::api::{
     ClusterStatus, LOCATE_WAIT, MAX_REQUEST_MIB, MAX_RESPONSE_BYTES, Request, Response, RunStatus,
+    summarize_run,
 };
 use crate::log::{
-    Command, LogState, ProposeError, Rejection, Run, RunHandle, Submission, get_unix_time_ms,
+    Command, LogState, ProposeError, Rejection, RunHandle, Submission, get_unix_time_ms,
 };
 use crate::net::{Stream, split_into_frames};
 use crate::raft::Member;
@@ -54,6 +55,9 @@ impl Server {
                 },
                 Err(RequestError::UnknownRun(run)) if run.key_checksum.is_some() => {
                     Response::LostRun(run)
+                }
+                Err(error @ RequestError::Log(ProposeError::Rejected(Rejection::QueueFull))) => {
+                    Response::Overloaded(error.to_string())
                 }
                 Err(RequestError::Storage(error)) => return Err(error),
                 Err(error) => Response::Refused(error.to_string()),
@@ -126,7 +130,7 @@ impl Server {
         let run =
             (run.filter(|run| handle.matches(run))).ok_or(RequestError::UnknownRun(handle))?;
         let live = match run.outcome {
-            None => self.scheduler.get_status(),
+            None => self.scheduler.get_status(Some(run.id)),
             Some(_) => LiveStatus::default(),
         };
         Ok(Response::Run(Box::new(RunStatus { run, live })))
@@ -154,7 +158,8 @@ impl Server {
         // A run moves from the state to the store, so reading in this order misses none.
         let state = self.get_state();
         let mut runs = (self.member).read_store(|store| store.read_summaries(max_count))?;
-        runs.extend(state.queue.iter().map(Run::create_summary));
+        let live = self.scheduler.get_status(None);
+        runs.extend(state.queue.iter().map(|run| summarize_run(run, &live)));
         runs.sort_by_key(|run| std::cmp::Reverse(run.id));
         runs.dedup_by_key(|run| run.id);
         runs.truncate(max_count);
@@ -164,18 +169,18 @@ impl Server {
     async fn get_status(&self) -> Result<Response, RequestError> {
         self.member.confirm_leadership().await?;
         let leader = self.member.watch_leader().borrow().clone();
+        let (state, live) = (self.get_state(), self.scheduler.get_status(None));
         Ok(Response::Status(Box::new(ClusterStatus {
             leader: leader.ok_or(ProposeError::NotLeader)?,
             build_id: self.member.get_build_id().to_owned(),
             voters: self.member.get_cluster_config().voters,
             members: self.member.list_members(),
-            queue: self
-                .get_state()
+            queue: state
                 .queue
                 .iter()
-                .map(Run::create_summary)
+                .map(|run| summarize_run(run, &live))
                 .collect(),
-            live: self.scheduler.get_status(),
+            live,
         })))
     }
 }

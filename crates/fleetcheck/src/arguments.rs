@@ -18,6 +18,7 @@ use serde::de::DeserializeOwned;
 use crate::exit::{CommandError, mark_invalid};
 use crate::files::read_text_file;
 
+const MAX_PRIORITY: i64 = fleetcheck_protocol::ClusterOptions::MAX_PRIORITY as i64;
 pub const MAX_LOCAL_WORKER_COUNT: u64 = 10_000;
 
 #[derive(Clone, Copy, Debug, PartialEq, Deserialize, ValueEnum)]
@@ -74,6 +75,18 @@ pub struct ResourceArguments {
     /// Spread over every worker from level 0
     #[arg(long)]
     pub full_width: bool,
+    /// Each step doubles the share of a cluster's workers, from -10 to 10
+    #[arg(
+        long,
+        value_name = "N",
+        default_value_t = 0,
+        allow_negative_numbers = true
+    )]
+    #[arg(value_parser = clap::value_parser!(i8).range(-MAX_PRIORITY..=MAX_PRIORITY))]
+    pub priority: i8,
+    /// Who shares the cluster with other submitters [default: the user's name]
+    #[arg(long, value_name = "NAME", env = "FLEETCHECK_SUBMITTER", value_parser = parse_submitter)]
+    pub submitter: Option<String>,
     /// Dimensions of the exchange grid; 1 is a direct all-to-all [default: by worker count]
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u8).range(1..=4))]
     pub grid_dimensions: Option<u8>,
@@ -148,6 +161,12 @@ impl ResourceArguments {
     pub fn create_submission(&self, spec: RunSpec) -> Submission {
         let mut submission = Submission::new(spec);
         submission.options.grid_dimensions = self.grid_dimensions;
+        submission.options.priority = self.priority;
+        submission.submitter = self
+            .submitter
+            .clone()
+            .or(whoami::username().ok())
+            .unwrap_or_default();
         submission
     }
 }
@@ -201,6 +220,13 @@ pub fn create_enum_parser<T: DeserializeOwned + Clone + Send + Sync + 'static>(
     names: &[&'static str],
 ) -> impl TypedValueParser<Value = T> {
     PossibleValuesParser::new(names).try_map(|name| serde_json::from_value(name.into()))
+}
+
+fn parse_submitter(text: &str) -> Result<String, &'static str> {
+    let is_valid = (1..=100).contains(&text.len());
+    is_valid
+        .then(|| text.to_owned())
+        .ok_or("expected 1 to 100 bytes")
 }
 
 pub fn parse_assignment(text: &str) -> Result<(String, String), String> {

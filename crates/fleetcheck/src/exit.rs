@@ -54,7 +54,9 @@ pub fn report_error(error: &anyhow::Error) -> ExitStatus {
 
 pub fn classify_error(error: &anyhow::Error) -> ExitStatus {
     match error.downcast_ref() {
-        Some(ClientError::Unavailable { .. } | ClientError::LostRun(_)) => {
+        Some(
+            ClientError::Unavailable { .. } | ClientError::LostRun(_) | ClientError::Overloaded(_),
+        ) => {
             return ExitStatus::Incomplete;
         }
         Some(ClientError::Refused(_)) => return ExitStatus::Invalid,

@@ -1,5 +1,6 @@
 //! Messages between workers, and between a worker and the leader.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -86,6 +87,10 @@ pub struct RoundCost {
 pub enum WorkerMessage {
     Hello(Hello),
     Heartbeat(Box<Heartbeat>),
+    /// Only from member 0.
+    RunUpdate(Box<RunUpdate>),
+    /// A standby has compiled the run.
+    Prepared(RunId),
     LinkFailed {
         run_epoch: RunEpoch,
         peer: WorkerId,
@@ -102,20 +107,27 @@ pub struct Hello {
     pub peer: Peer,
     pub thread_count: usize,
     pub memory_limit: u64,
-    /// The epoch of which the worker is a member.
-    pub run_epoch: Option<RunEpoch>,
+    /// The runs of which the worker has a search or files, and the epoch if it is a member.
+    pub runs: BTreeMap<RunId, Option<Epoch>>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Heartbeat {
     /// On the sender's clock; the acknowledgment returns it.
     pub sent_at: Duration,
-    pub metrics: WorkerMetrics,
-    /// Only from member 0.
-    pub run_update: Option<RunUpdate>,
+    pub cpu_time: Duration,
+    pub round_trip_time: Duration,
+    /// One entry per run of which the worker is a member, oldest first.
+    pub runs: Vec<RunMetrics>,
 }
 
-/// What member 0 has learned since its last heartbeat.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct RunMetrics {
+    pub run_epoch: RunEpoch,
+    pub metrics: WorkerMetrics,
+}
+
+/// What member 0 has learned since its last update.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct RunUpdate {
     pub run_epoch: RunEpoch,
@@ -138,7 +150,9 @@ pub enum LinkFailure {
 pub enum Outcome {
     /// What [`Search::encode_result`](crate::Search::encode_result) returned.
     Result(ByteBuf),
-    /// The message names the exhausted resource.
+    /// The message names a resource that more workers may provide.
+    Exhausted(String),
+    /// The message names another limit.
     Incomplete(String),
     InvalidModel(String),
     Internal(String),
@@ -147,7 +161,7 @@ pub enum Outcome {
 impl From<EngineError> for Outcome {
     fn from(error: EngineError) -> Self {
         match error {
-            EngineError::Exhausted(message) => Self::Incomplete(message),
+            EngineError::Exhausted(message) => Self::Exhausted(message),
             EngineError::Internal(message) => Self::Internal(message),
             EngineError::Aborted | EngineError::Compile(_) => Self::Internal(error.to_string()),
         }
@@ -165,29 +179,43 @@ pub enum LeaderMessage {
     Directive(Box<Directive>),
 }
 
-/// Replaces everything that earlier directives said.
+/// Replaces everything that earlier directives said about `run`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Directive {
-    /// A worker ignores a directive unless this exceeds the epoch of its last one.
+    pub run: RunId,
+    /// A worker ignores a directive unless this exceeds the epoch of its last one, for any run.
     pub epoch: Epoch,
-    /// The data of every other run may be removed.
-    pub active_run: Option<RunId>,
-    /// The workers to be connected to. For a member, its grid neighbors in index order.
-    pub peers: Vec<Peer>,
-    /// `None` unless the worker is a member of `epoch` of `active_run`.
-    pub assignment: Option<Assignment>,
+    pub role: Role,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Role {
+    Member(Assignment),
+    /// Have a search of `spec`, outside of any epoch.
+    Standby {
+        spec: Arc<[u8]>,
+    },
+    /// Drop the search.
+    Release {
+        keeps_files: bool,
+    },
 }
 
 impl Directive {
     /// Whether the assignment, if there is one, agrees with its grid.
     pub(crate) fn is_valid(&self) -> bool {
-        self.assignment
-            .as_ref()
-            .is_none_or(|Assignment { grid, member, .. }| {
-                grid.is_valid()
-                    && *member < grid.get_member_count()
-                    && grid.list_neighbors(*member).len() == self.peers.len()
-            })
+        let Role::Member(Assignment {
+            grid,
+            member,
+            peers,
+            ..
+        }) = &self.role
+        else {
+            return true;
+        };
+        grid.is_valid()
+            && *member < grid.get_member_count()
+            && grid.list_neighbors(*member).len() == peers.len()
     }
 }
 
@@ -198,6 +226,8 @@ pub struct Assignment {
     pub ledger: Arc<[Tally]>,
     pub grid: Grid,
     pub member: u32,
+    /// The neighbors in the grid, in index order.
+    pub peers: Vec<Peer>,
     pub packet_bytes: Option<usize>,
     /// Selects the [`Timeouts`](crate::Timeouts).
     pub worker_count: u32,

@@ -12,4 +12,10 @@ pub struct ClusterOptions {
     pub min_workers: usize,
     /// Batches for one next hop are coalesced up to this size. `None` selects by neighbor count.
     pub packet_bytes: Option<usize>,
+    /// Each step doubles the run's share of the workers. At most [`Self::MAX_PRIORITY`] from 0.
+    pub priority: i8,
+}
+
+impl ClusterOptions {
+    pub const MAX_PRIORITY: i8 = 10;
 }

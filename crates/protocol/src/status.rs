@@ -9,8 +9,12 @@ use crate::{NodeId, RunId};
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct LiveStatus {
-    /// The active run, or else the last one that this leader scheduled.
+    /// The widest of `runs`, or else the last one that ended under this leader.
     pub run: Option<RunStatus>,
+    /// The runs that have workers.
+    pub runs: Vec<RunStatus>,
+    /// The runs that wait for a worker, in the order in which they would start now.
+    pub queue: Vec<RunId>,
     /// Every worker that has connected to this leader, by node id.
     pub workers: Vec<WorkerStatus>,
     /// The most recent events, oldest first.
@@ -58,15 +62,7 @@ pub struct LevelTiming {
 pub(crate) fn append_level_timing(levels: &mut Vec<LevelTiming>, timing: LevelTiming) {
     match levels.last_mut() {
         Some(last) if last.phase == timing.phase && last.depth == timing.depth => {
-            last.round_count = last.round_count.saturating_add(timing.round_count);
-            last.wall_time = last.wall_time.saturating_add(timing.wall_time);
-            last.max_compute_time = last
-                .max_compute_time
-                .saturating_add(timing.max_compute_time);
-            last.mean_compute_time = last
-                .mean_compute_time
-                .saturating_add(timing.mean_compute_time);
-            last.batch_bytes = last.batch_bytes.saturating_add(timing.batch_bytes);
+            last.add_rounds(&timing);
         }
         _ => levels.push(timing),
     }
@@ -80,6 +76,8 @@ pub struct WorkerStatus {
     pub node: NodeId,
     pub address: String,
     pub state: WorkerState,
+    /// The runs of which it is a member. `metrics` belong to the first.
+    pub runs: Vec<RunId>,
     pub thread_count: usize,
     pub memory_limit: u64,
     /// As of the last heartbeat.
@@ -91,7 +89,7 @@ pub struct WorkerStatus {
 pub enum WorkerState {
     /// Connected, and not a member of an epoch.
     Idle,
-    /// A member of the current epoch.
+    /// A member of an epoch.
     Active,
     /// Connected, but excluded until its backoff expires.
     Quarantined,
@@ -156,6 +154,8 @@ pub enum EventKind {
     Recovered {
         duration: Duration,
     },
+    /// The run gave up its workers, and waits for a share of its own or for the whole cluster.
+    RunSuspended,
     RunEnded,
 }
 
@@ -170,6 +170,16 @@ pub enum EvictionCause {
 }
 
 impl LevelTiming {
+    pub(crate) fn add_rounds(&mut self, other: &Self) {
+        self.round_count = self.round_count.saturating_add(other.round_count);
+        self.wall_time = self.wall_time.saturating_add(other.wall_time);
+        self.max_compute_time = self.max_compute_time.saturating_add(other.max_compute_time);
+        self.mean_compute_time = self
+            .mean_compute_time
+            .saturating_add(other.mean_compute_time);
+        self.batch_bytes = self.batch_bytes.saturating_add(other.batch_bytes);
+    }
+
     /// Returns how long the average member waited for the slowest one.
     pub fn get_imbalance_time(&self) -> Duration {
         self.max_compute_time.saturating_sub(self.mean_compute_time)
@@ -207,6 +217,7 @@ impl std::fmt::Display for EventKind {
             Self::WorkerJoined { node } => write!(f, "worker {node} joined"),
             Self::WorkerEvicted { node, cause } => write!(f, "worker {node} evicted: {cause}"),
             Self::Recovered { duration } => write!(f, "recovered in {duration:.1?}"),
+            Self::RunSuspended => f.write_str("returned to the queue, to wait for more workers"),
             Self::RunEnded => f.write_str("run ended"),
         }
     }

@@ -25,6 +25,9 @@ pub enum ClientError {
     /// The request is invalid, and had no effect.
     #[error("{0}")]
     Refused(String),
+    /// The request had no effect, and may succeed later.
+    #[error("{0}")]
+    Overloaded(String),
     #[error(
         "the leader's log has no run {0}; if nodes were restored from an old copy, use the current \
          cluster file and submit the run again"

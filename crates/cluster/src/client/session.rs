@@ -73,6 +73,9 @@ impl Session {
             };
             match timeout(wait + attempt_timeout, leader.call(request)).await {
                 Ok(Ok(Response::Refused(message))) => return Err(ClientError::Refused(message)),
+                Ok(Ok(Response::Overloaded(message))) => {
+                    return Err(ClientError::Overloaded(message));
+                }
                 Ok(Ok(Response::LostRun(run))) => return Err(ClientError::LostRun(run)),
                 Ok(Ok(response)) => {
                     if let Some(value) = extract(response) {

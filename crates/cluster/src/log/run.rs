@@ -18,6 +18,9 @@ pub struct Submission {
     pub key: String,
     pub spec: RunSpec,
     pub options: ClusterOptions,
+    /// Workers are shared fairly between submitters. The client states it.
+    #[serde(default)]
+    pub submitter: String,
     /// Milliseconds since the Unix epoch, on the clock of the node that accepted the run.
     pub submitted_at_ms: u64,
 }
@@ -29,6 +32,7 @@ impl Submission {
             key: format!("{:032x}", rand::random::<u128>()),
             spec,
             options: ClusterOptions::default(),
+            submitter: String::new(),
             submitted_at_ms: get_unix_time_ms(),
         }
     }
@@ -98,6 +102,16 @@ pub struct RunSummary {
     /// The overrides of `const` declarations.
     pub constants: BTreeMap<String, String>,
     pub submitted_at_ms: u64,
+    #[serde(default)]
+    pub submitter: String,
+    #[serde(default)]
+    pub priority: i8,
+    /// From 1, while the run waits for a worker.
+    #[serde(default)]
+    pub queue_position: Option<usize>,
+    /// The time from the submission to the first epoch, or to now if the run is still queued.
+    #[serde(default)]
+    pub queued_ms: Option<u64>,
     /// Distinct states of the result, or else of the complete levels.
     pub states: u64,
 }
@@ -164,6 +178,13 @@ impl Run {
             model_file: self.submission.spec.file_name.clone(),
             constants: self.submission.spec.constants.clone(),
             submitted_at_ms: self.submission.submitted_at_ms,
+            submitter: self.submission.submitter.clone(),
+            priority: self.submission.options.priority,
+            queue_position: None,
+            queued_ms: (self
+                .started_at_ms
+                .or(self.outcome.is_none().then(get_unix_time_ms)))
+            .map(|time| time.saturating_sub(self.submission.submitted_at_ms)),
             states: match &self.outcome {
                 Some(Outcome::Result(result)) => result.states,
                 _ => self.ledger.iter().map(|level| level.count).sum(),

@@ -26,7 +26,7 @@ pub enum Command {
     Cancel {
         run: RunId,
     },
-    /// `run` must be the active run, and `epoch` greater than its epoch.
+    /// `epoch` must be greater than the epoch of `run`.
     StartEpoch {
         run: RunId,
         epoch: u64,
@@ -94,17 +94,17 @@ pub struct Effect {
 pub struct LogState {
     pub last_run_id: RunId,
     /// In order of submission.
-    pub queue: VecDeque<Run>,
+    pub queue: VecDeque<Arc<Run>>,
 }
 
 impl LogState {
-    /// Returns the one run that may have epochs: the oldest that has not ended.
-    pub fn get_active_run(&self) -> Option<&Run> {
-        self.queue.front()
+    pub fn get_run(&self, id: RunId) -> Option<&Run> {
+        Some(&self.queue[self.find_index(id).ok()?])
     }
 
-    pub fn get_run(&self, id: RunId) -> Option<&Run> {
-        self.queue.iter().find(|run| run.id == id)
+    fn find_index(&self, id: RunId) -> Result<usize, Rejection> {
+        let index = self.queue.binary_search_by_key(&id, |run| run.id);
+        index.map_err(|_| Rejection::InactiveRun(id))
     }
 
     /// Applies `command`. A rejected command changes nothing.
@@ -175,34 +175,34 @@ impl LogState {
             return Err(Rejection::QueueFull);
         }
         self.last_run_id += 1;
-        self.queue.push_back(Run::new(self.last_run_id, submission));
+        self.queue
+            .push_back(Arc::new(Run::new(self.last_run_id, submission)));
         Ok(self.last_run_id)
     }
 
-    /// Returns the active run if it is `id` and `accepts(epoch, its epoch)` holds.
+    /// Returns run `id` if `accepts(epoch, its epoch)` holds.
     fn get_fenced_run(
         &mut self,
         id: RunId,
         epoch: u64,
         accepts: fn(&u64, &u64) -> bool,
     ) -> Result<&mut Run, Rejection> {
-        let active_run = self.queue.front_mut().filter(|run| run.id == id);
-        let run = active_run.ok_or(Rejection::InactiveRun(id))?;
+        let index = self.find_index(id)?;
+        let run = &mut self.queue[index];
         if !accepts(&epoch, &run.epoch) || Some(epoch) <= run.undecided_epoch {
             return Err(Rejection::StaleEpoch {
                 expected: epoch,
                 actual: run.epoch,
             });
         }
-        Ok(run)
+        Ok(Arc::make_mut(run))
     }
 
     fn end_run(&mut self, id: RunId, outcome: Outcome) -> Result<Run, Rejection> {
-        let index = self.queue.iter().position(|run| run.id == id);
-        let run = index.and_then(|index| self.queue.remove(index));
+        let run = self.queue.remove(self.find_index(id)?);
         Ok(Run {
             outcome: Some(outcome),
-            ..run.ok_or(Rejection::InactiveRun(id))?
+            ..Arc::unwrap_or_clone(run.expect("the index is in the queue"))
         })
     }
 }
@@ -276,7 +276,7 @@ mod tests {
         let outcome = Outcome::Cancelled;
         for command in [
             start_epoch(1, 5),
-            start_epoch(2, 6),
+            start_epoch(3, 6),
             append_levels(4, 2, &[3]),
             append_levels(5, 3, &[4]),
             Command::FinishRun {
@@ -310,13 +310,14 @@ mod tests {
             outcome,
             Some(Outcome::Failed(JobError::Internal(_)))
         ));
-        assert_eq!(state.get_active_run().unwrap().id, 2);
+        assert_eq!(state.queue[0].id, 2);
     }
 
     #[test]
     fn a_restarted_run_refuses_the_commands_of_its_first_search() {
         let mut state = create_state();
-        (state.queue[0].epoch, state.queue[0].undecided_epoch) = (0, Some(5));
+        let run = Arc::make_mut(&mut state.queue[0]);
+        (run.epoch, run.undecided_epoch) = (0, Some(5));
         assert!(state.apply_command(start_epoch(1, 5)).is_err());
         assert!(state.apply_command(append_levels(5, 0, &[1])).is_err());
         state.apply_command(start_epoch(1, 6)).unwrap();

@@ -12,7 +12,7 @@ use crate::config::Role;
 const HANDOVER_DELAY: Duration = Duration::from_secs(5);
 
 impl Member {
-    /// Hands over between runs, so that an unreliable coordinator disturbs a run at most once.
+    /// Hands over when the oldest run ends, so that an unreliable coordinator disturbs a run at most once.
     pub(super) async fn hand_over_leadership(&self) -> anyhow::Error {
         let mut leader = self.watch_leader();
         loop {
@@ -23,7 +23,7 @@ impl Member {
                 sleep(self.timing.heartbeat).await;
             }
             let mut states = self.watch_state();
-            let active_run = states.borrow().get_active_run().map(|run| run.id);
+            let active_run = states.borrow().queue.front().map(|run| run.id);
             if let Some(run) = active_run {
                 _ = states.wait_for(|state| state.get_run(run).is_none()).await;
             }

@@ -12,6 +12,7 @@ use tokio::time::timeout;
 
 pub(crate) use self::records::{convert_job_error, decode_spec};
 use self::term::Term;
+use crate::RunId;
 use crate::net::Stream;
 use crate::raft::Member;
 
@@ -43,10 +44,10 @@ impl Scheduler {
         });
     }
 
-    /// Returns an empty status unless this node is the leader.
-    pub fn get_status(&self) -> LiveStatus {
+    /// Returns an empty status unless this node is the leader. `run` selects one run.
+    pub fn get_status(&self, run: Option<RunId>) -> LiveStatus {
         let term = self.terms.borrow().clone();
-        term.map(|term| term.get_status()).unwrap_or_default()
+        term.map(|term| term.get_status(run)).unwrap_or_default()
     }
 }
 

@@ -1,5 +1,6 @@
 //! Converts between the types of the replicated log and those of the protocol.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -7,15 +8,16 @@ use fleetcheck_job::{JobError, RunResult, RunSpec, check_format_version};
 use fleetcheck_protocol::message::{self, RunEpoch, decode_message, encode_message};
 use fleetcheck_protocol::{Proposal, RunRecord};
 
+use crate::RunId;
 use crate::log::{Command, LogState, Outcome, Run, get_unix_time_ms};
 
 /// The leader sends the specification to every worker, so it is compressed.
 fn encode_spec(spec: &RunSpec) -> Arc<[u8]> {
-    miniz_oxide::deflate::compress_to_vec(&encode_message(spec), 6).into()
+    lz4_flex::compress_prepend_size(&encode_message(spec)).into()
 }
 
 pub(crate) fn decode_spec(bytes: &[u8]) -> Result<RunSpec, message::Outcome> {
-    let spec: RunSpec = miniz_oxide::inflate::decompress_to_vec(bytes)
+    let spec: RunSpec = lz4_flex::decompress_size_prepended(bytes)
         .ok()
         .and_then(|bytes| decode_message(&bytes).ok())
         .ok_or_else(|| {
@@ -33,23 +35,48 @@ pub(crate) fn convert_job_error(error: JobError) -> message::Outcome {
     }
 }
 
-/// Reuses the encoded specification of `previous` if it is a record of the same run and the run
-/// has not restarted.
-pub(super) fn create_record(run: &Run, previous: Option<&RunRecord>, build_id: &str) -> RunRecord {
-    let previous =
-        previous.filter(|previous| previous.run == run.id && run.undecided_epoch.is_none());
-    let spec = &run.submission.spec;
-    RunRecord {
-        run: run.id,
-        spec: previous.map_or_else(|| encode_spec(spec), |previous| previous.spec.clone()),
-        options: run.submission.options,
-        epoch: run.epoch,
-        members: run.members.clone(),
-        ledger: if run.build_id == build_id {
-            run.ledger.clone()
-        } else {
-            Vec::new()
-        },
+/// The runs that have not ended, as the scheduler last saw them.
+#[derive(Default)]
+pub(super) struct RecordCache {
+    /// Each run with its encoded specification.
+    runs: BTreeMap<RunId, (Arc<Run>, Arc<[u8]>)>,
+}
+
+impl RecordCache {
+    /// Returns the records of the runs that are new or changed in `state`, and the ended runs.
+    pub fn take_changes(
+        &mut self,
+        state: &LogState,
+        build_id: &str,
+    ) -> (Vec<RunRecord>, Vec<RunId>) {
+        let ended = (self.runs).extract_if(.., |&id, _| state.get_run(id).is_none());
+        let ended = ended.map(|(id, _)| id).collect();
+        let mut records = Vec::new();
+        for run in &state.queue {
+            let submission = &run.submission;
+            let spec = match self.runs.get(&run.id) {
+                Some((previous, _)) if Arc::ptr_eq(previous, run) => continue,
+                Some((previous, spec)) if Arc::ptr_eq(&previous.submission, submission) => {
+                    spec.clone()
+                }
+                _ => encode_spec(&submission.spec),
+            };
+            self.runs.insert(run.id, (run.clone(), spec.clone()));
+            records.push(RunRecord {
+                run: run.id,
+                spec,
+                submitter: submission.submitter.as_str().into(),
+                options: submission.options,
+                is_full_width: submission.spec.options.full_width,
+                epoch: run.epoch,
+                members: run.members.clone(),
+                ledger: match run.build_id == build_id {
+                    true => run.ledger.clone(),
+                    false => Vec::new(),
+                },
+            });
+        }
+        (records, ended)
     }
 }
 
@@ -98,7 +125,9 @@ fn convert_outcome(outcome: message::Outcome, elapsed: Duration) -> Outcome {
                 "cannot decode the result: {error}"
             ))),
         },
-        message::Outcome::Incomplete(reason) => Outcome::Incomplete(reason),
+        message::Outcome::Exhausted(reason) | message::Outcome::Incomplete(reason) => {
+            Outcome::Incomplete(reason)
+        }
         message::Outcome::InvalidModel(message) => Outcome::Failed(JobError::Invalid(message)),
         message::Outcome::Internal(message) => Outcome::Failed(JobError::Internal(message)),
     }

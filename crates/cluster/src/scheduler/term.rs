@@ -5,25 +5,26 @@ use std::io;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use fleetcheck_protocol::message::{LeaderMessage, RunEpoch, WorkerId, WorkerMessage};
+use fleetcheck_protocol::message::{LeaderMessage, WorkerId, WorkerMessage};
 use fleetcheck_protocol::status::LiveStatus;
-use fleetcheck_protocol::{self as protocol, Proposal, RunRecord, SchedulerOutput, StallFreeClock};
+use fleetcheck_protocol::{self as protocol, Epoch, Proposal, SchedulerOutput, StallFreeClock};
 use futures::future::ready;
 use parking_lot::Mutex;
 use tokio::task::JoinHandle;
 use tokio::time::timeout;
 
 use super::HELLO_TIMEOUT;
-use super::records::{create_command, create_record};
-use crate::NodeId;
+use super::records::{RecordCache, create_command};
 use crate::log::Leader;
 use crate::net::{MessageSender, Stream, create_message_queue, split_into_frames};
 use crate::raft::{Generations, Member};
 use crate::worker::MAX_FRAME_BYTES;
+use crate::{NodeId, RunId};
 
 pub struct Term {
     log: Arc<Member>,
     started_at: Instant,
+    cache: Mutex<RecordCache>,
     state: Mutex<State>,
 }
 
@@ -32,8 +33,8 @@ struct State {
     clock: StallFreeClock,
     sessions: HashMap<NodeId, Session>,
     last_generation: u64,
-    /// The task that commits the last proposal of an outcome, and the epoch of that outcome.
-    outcome_task: Option<(RunEpoch, JoinHandle<()>)>,
+    /// The tasks that commit outcomes, by the epoch of each.
+    outcome_tasks: HashMap<Epoch, JoinHandle<()>>,
     has_ended: bool,
 }
 
@@ -46,28 +47,26 @@ struct Session {
 
 impl Term {
     pub fn new(log: Arc<Member>, term: u64) -> Self {
-        let record = log
-            .watch_state()
-            .borrow()
-            .get_active_run()
-            .map(|run| create_record(run, None, log.get_build_id()));
+        let mut cache = RecordCache::default();
+        let (records, _) = cache.take_changes(&log.watch_state().borrow(), log.get_build_id());
         let state = State {
-            machine: protocol::Scheduler::new(Duration::ZERO, term, record),
+            machine: protocol::Scheduler::new(Duration::ZERO, term, records),
             clock: StallFreeClock::default(),
             sessions: HashMap::new(),
             last_generation: 0,
-            outcome_task: None,
+            outcome_tasks: HashMap::new(),
             has_ended: false,
         };
         Self {
             log,
             started_at: Instant::now(),
+            cache: Mutex::new(cache),
             state: Mutex::new(state),
         }
     }
 
-    pub fn get_status(&self) -> LiveStatus {
-        self.handle_input(|state, now| state.machine.get_status(now))
+    pub fn get_status(&self, run: Option<RunId>) -> LiveStatus {
+        self.handle_input(|state, now| state.machine.get_status(now, run))
     }
 
     /// Closes the sessions, and refuses new ones.
@@ -83,7 +82,6 @@ impl Term {
         let (mut leaders, mut log_states) = (self.log.watch_leader(), self.log.watch_state());
         leaders.mark_changed();
         log_states.mark_changed();
-        let mut record: Option<RunRecord> = None;
         let mut ticks = tokio::time::interval(protocol::Scheduler::TICK_INTERVAL);
         ticks.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
         loop {
@@ -91,8 +89,8 @@ impl Term {
                 _ = ticks.tick() => self.handle_input(|state, now| state.machine.handle_tick(now)),
                 Ok(()) = log_states.changed() => {
                     let log_state = log_states.borrow_and_update().clone();
-                    record = log_state.get_active_run().map(|run| create_record(run, record.as_ref(), self.log.get_build_id()));
-                    self.handle_input(|state, now| state.machine.handle_log_change(now, record.clone()));
+                    let (records, ended) = self.cache.lock().take_changes(&log_state, self.log.get_build_id());
+                    self.handle_input(|state, now| state.machine.handle_log_change(now, records, &ended));
                 }
                 Ok(()) = leaders.changed() => {
                     let current = leaders.borrow_and_update().clone();
@@ -190,14 +188,12 @@ impl Term {
 
     fn spawn_proposal(&self, state: &mut State, proposal: Proposal) {
         let ended_epoch = match proposal {
-            Proposal::EndRun { run_epoch, .. } => Some(run_epoch),
+            Proposal::EndRun { run_epoch, .. } => Some(run_epoch.epoch),
             _ => None,
         };
         // The state machine repeats proposals, and each copy of a large result would delay the first.
-        if let Some((run_epoch, task)) = &state.outcome_task
-            && ended_epoch == Some(*run_epoch)
-            && !task.is_finished()
-        {
+        state.outcome_tasks.retain(|_, task| !task.is_finished());
+        if ended_epoch.is_some_and(|epoch| state.outcome_tasks.contains_key(&epoch)) {
             return;
         }
         let log = self.log.clone();
@@ -208,8 +204,8 @@ impl Term {
                 .await;
             tracing::debug!(?result, "proposed a command");
         });
-        if let Some(run_epoch) = ended_epoch {
-            state.outcome_task = Some((run_epoch, task));
-        }
+        state
+            .outcome_tasks
+            .extend(ended_epoch.map(|epoch| (epoch, task)));
     }
 }

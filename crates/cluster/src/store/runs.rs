@@ -77,7 +77,7 @@ impl Store {
 
     fn find_run_by_key(&self, state: &LogState, key: &str) -> Result<Option<Run>> {
         if let Some(run) = state.queue.iter().find(|run| run.submission.key == key) {
-            return Ok(Some(run.clone()));
+            return Ok(Some(Run::clone(run)));
         }
         for id in self.begin_read()?.open_multimap_table(KEYS)?.get(key)? {
             if let Some(run) = self.find_run(state, id?.value())? {

@@ -1,6 +1,7 @@
 //! Creates the engine for a run, and owns the run's directory.
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 
 use fleetcheck_engine::{Node, Participant, Resources, Summary};
 use fleetcheck_job::Job;
@@ -22,13 +23,34 @@ impl EngineBackend {
         Self { context }
     }
 
+    /// Returns the runs of which an earlier process left files.
+    pub fn list_stored_runs(&self) -> Vec<RunId> {
+        let entries = self.context.segment_directory.read_dir();
+        let parse_name = |entry: std::fs::DirEntry| {
+            let name = entry.file_name().into_string().ok()?;
+            let run = name.rsplit_once('-')?.1.parse().ok()?;
+            (name == self.format_directory_name(run)).then_some(run)
+        };
+        entries
+            .into_iter()
+            .flatten()
+            .flatten()
+            .filter_map(parse_name)
+            .collect()
+    }
+
     fn format_directory_name(&self, run: RunId) -> String {
         format!("{}-run-{run}", self.context.cluster_id)
     }
 }
 
 impl Backend for EngineBackend {
-    fn prepare_search(&self, run: RunId, spec: &[u8]) -> Result<Arc<dyn Search>, Outcome> {
+    fn prepare_search(
+        &self,
+        run: RunId,
+        spec: &[u8],
+        _stop: &Arc<AtomicBool>,
+    ) -> Result<Arc<dyn Search>, Outcome> {
         let mut spec = decode_spec(spec)?;
         // The compiler uses the thread count too.
         let thread_count = *spec
@@ -50,18 +72,15 @@ impl Backend for EngineBackend {
         Ok(Arc::new(EngineSearch { job, node }))
     }
 
-    fn remove_ended_runs(&self, active_run: Option<RunId>) {
-        let active_name = active_run.map(|run| self.format_directory_name(run));
-        for entry in std::fs::read_dir(&self.context.segment_directory)
-            .into_iter()
-            .flatten()
-            .flatten()
+    fn remove_files(&self, run: RunId) {
+        let path = self
+            .context
+            .segment_directory
+            .join(self.format_directory_name(run));
+        if let Err(error) = std::fs::remove_dir_all(&path)
+            && error.kind() != std::io::ErrorKind::NotFound
         {
-            if entry.file_name().to_str() != active_name.as_deref()
-                && let Err(error) = std::fs::remove_dir_all(entry.path())
-            {
-                tracing::warn!(path = %entry.path().display(), %error, "cannot remove the segments of an ended run");
-            }
+            tracing::warn!(path = %path.display(), %error, "cannot remove the segments of a run");
         }
     }
 }

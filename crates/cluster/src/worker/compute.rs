@@ -1,52 +1,74 @@
-//! The thread that executes the worker's tasks.
+//! The threads that execute the worker's tasks, one per run.
 
 use std::sync::Arc;
 
 use fleetcheck_engine::{EngineError, Outbox};
 use fleetcheck_job::MODEL_STACK_BYTES;
+use fleetcheck_protocol::BatchRefusal;
 use fleetcheck_protocol::message::RunEpoch;
-use fleetcheck_protocol::{Backend, BatchRefusal};
+use parking_lot::Condvar;
 
 use super::Driver;
+use crate::RunId;
 
 /// Lets the network threads preempt computation, so that a busy node still forwards batches and
 /// sends heartbeats. The engine's threads inherit it.
 const COMPUTE_NICE_INCREMENT: i32 = 5;
 
-pub(super) fn spawn_compute_thread(driver: Arc<Driver>, backend: impl Backend + Send + 'static) {
+/// What the threads of one run wait for.
+#[derive(Default)]
+pub(super) struct Signals {
+    pub task_available: Condvar,
+    pub credit_available: Condvar,
+}
+
+/// The thread ends when the run is released, which returns its cached memory too.
+pub(super) fn spawn_compute_thread(
+    driver: Arc<Driver>,
+    run: RunId,
+) -> std::io::Result<Arc<Signals>> {
+    let signals = Arc::<Signals>::default();
+    let thread_signals = signals.clone();
     std::thread::Builder::new()
         .name("compute".into())
         .stack_size(MODEL_STACK_BYTES)
-        .spawn(move || execute_tasks(&driver, &backend))
-        .expect("a starting node can create a thread");
+        .spawn(move || execute_tasks(&driver, run, &thread_signals))?;
+    Ok(signals)
 }
 
-fn execute_tasks(driver: &Arc<Driver>, backend: &dyn Backend) {
+fn execute_tasks(driver: &Arc<Driver>, run: RunId, signals: &Signals) {
     if let Err(error) = rustix::process::nice(COMPUTE_NICE_INCREMENT) {
         tracing::warn!(%error, "cannot lower the priority of the compute thread");
     }
     let mut state = driver.state.lock();
-    loop {
+    while state
+        .machine
+        .iterate_active_runs()
+        .any(|active| active == run)
+    {
         let Some(task) =
-            driver.handle_input_locked(&mut state, |state, now| state.machine.poll_task(now))
+            driver.handle_input_locked(&mut state, |state, now| state.machine.poll_task(now, run))
         else {
-            driver.task_available.wait(&mut state);
+            signals.task_available.wait(&mut state);
             continue;
         };
         let outbox = BlockingOutbox {
             driver,
+            signals,
             run_epoch: task.get_run_epoch(),
         };
-        let result =
-            parking_lot::MutexGuard::unlocked(&mut state, || task.execute(backend, &outbox));
+        let execute = || task.execute(&driver.backend, &outbox);
+        let result = parking_lot::MutexGuard::unlocked(&mut state, execute);
         driver.handle_input_locked(&mut state, |state, now| {
             state.machine.complete_task(now, result)
         });
     }
+    state.threads.remove(&run);
 }
 
 struct BlockingOutbox<'a> {
     driver: &'a Arc<Driver>,
+    signals: &'a Signals,
     run_epoch: Option<RunEpoch>,
 }
 
@@ -63,7 +85,7 @@ impl Outbox for BlockingOutbox<'_> {
                 Err(BatchRefusal::EpochEnded) => return Err(EngineError::Aborted),
                 Err(BatchRefusal::NoCredit(refused_batch)) => batch = refused_batch,
             }
-            self.driver.credit_available.wait(&mut state);
+            self.signals.credit_available.wait(&mut state);
         }
     }
 }

@@ -1,4 +1,4 @@
-//! Drives the worker state machine with sockets, timers and a compute thread.
+//! Drives the worker state machine with sockets, timers and compute threads.
 //!
 //! The state machine is behind one mutex. Network tasks and compute threads lock it briefly to pass
 //! in an input, so a round needs no hand-off but the wake-up of the compute thread.
@@ -9,19 +9,23 @@ mod context;
 mod links;
 mod session;
 
+use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use fleetcheck_protocol::message::{Peer, WorkerId, WorkerMessage};
 use fleetcheck_protocol::{self as protocol, StallFreeClock, WorkerOutput};
-use parking_lot::{Condvar, Mutex};
+use parking_lot::Mutex;
 use rustix::time::{ClockId, clock_gettime};
 use tokio::runtime::Handle;
 use tokio::sync::Notify;
 
 use self::backend::EngineBackend;
+use self::compute::{Signals, spawn_compute_thread};
 pub use self::context::WorkerContext;
 use self::links::LinkTable;
+use crate::RunId;
 use crate::net::{MessageSender, Stream};
 
 /// The limit on a frame of the data plane. Results with long schedules are the largest.
@@ -37,8 +41,7 @@ struct Driver {
     runtime: Handle,
     started_at: Instant,
     state: Mutex<State>,
-    task_available: Condvar,
-    credit_available: Condvar,
+    backend: EngineBackend,
     tick_interval_shortened: Notify,
 }
 
@@ -46,6 +49,8 @@ struct State {
     machine: protocol::Worker,
     clock: StallFreeClock,
     links: LinkTable,
+    /// The runs that have a compute thread.
+    threads: BTreeMap<RunId, Arc<Signals>>,
     /// Dropping the sender closes the session.
     session: Option<MessageSender<WorkerMessage>>,
     tick_interval: Duration,
@@ -62,8 +67,14 @@ impl Worker {
             id,
             address: context.address.clone(),
         };
-        let machine = protocol::Worker::new(peer, context.thread_count, context.memory_limit);
         let backend = EngineBackend::new(context.clone());
+        let stored_runs = backend.list_stored_runs();
+        let machine = protocol::Worker::new(
+            peer,
+            context.thread_count,
+            context.memory_limit,
+            &stored_runs,
+        );
         let driver = Arc::new(Driver {
             id,
             context,
@@ -75,12 +86,11 @@ impl Worker {
                 clock: StallFreeClock::default(),
                 links: LinkTable::default(),
                 session: None,
+                threads: BTreeMap::new(),
             }),
-            task_available: Condvar::new(),
-            credit_available: Condvar::new(),
+            backend,
             tick_interval_shortened: Notify::new(),
         });
-        compute::spawn_compute_thread(driver.clone(), backend);
         tokio::spawn(session::maintain_session(driver.clone()));
         tokio::spawn(run_ticks(driver.clone()));
         Self(driver)
@@ -120,11 +130,21 @@ impl Driver {
                 WorkerOutput::CloseSession => state.session = None,
             }
         }
-        if state.machine.has_task() {
-            self.task_available.notify_one();
+        for run in state.machine.iterate_active_runs() {
+            if let Entry::Vacant(entry) = state.threads.entry(run) {
+                match spawn_compute_thread(self.clone(), run) {
+                    Ok(signals) => _ = entry.insert(signals),
+                    Err(error) => tracing::warn!(run, %error, "cannot start a compute thread yet"),
+                }
+            }
         }
-        if !state.machine.is_send_blocked() {
-            self.credit_available.notify_all();
+        for (&run, signals) in &state.threads {
+            if state.machine.has_task(run) {
+                signals.task_available.notify_one();
+            }
+            if !state.machine.is_send_blocked(run) {
+                signals.credit_available.notify_all();
+            }
         }
         if state.machine.get_tick_interval() < state.tick_interval {
             state.tick_interval = state.machine.get_tick_interval();

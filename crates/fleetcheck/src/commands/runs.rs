@@ -86,6 +86,10 @@ struct StatusReport<'a> {
     #[serde(flatten)]
     result: &'a RunResult,
     phase: String,
+    submitter: &'a str,
+    priority: i8,
+    queue_position: Option<usize>,
+    queued_ms: Option<u64>,
     live: &'a LiveStatus,
 }
 
@@ -124,9 +128,14 @@ pub fn run_status(arguments: &StatusArguments) -> Result<ExitStatus> {
     };
     let status = load_run(handle, &query.log, query.timeout.timeout)?;
     let result = status.run.get_result()?;
+    let summary = status.create_summary();
     let report = StatusReport {
         result: &result,
-        phase: status.run.get_phase().to_string(),
+        phase: summary.phase.to_string(),
+        submitter: &summary.submitter,
+        priority: summary.priority,
+        queue_position: summary.queue_position,
+        queued_ms: summary.queued_ms,
         live: &status.live,
     };
     print_value(report, query.json, |_| match status.run.outcome {

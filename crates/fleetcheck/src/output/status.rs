@@ -36,24 +36,43 @@ pub fn format_run_table(runs: &[RunSummary]) -> String {
             run.phase.to_string(),
             HumanCount(run.states).to_string(),
             humantime::format_rfc3339_seconds(submitted_at).to_string(),
+            run.queue_position
+                .map_or_else(String::new, |position| position.to_string()),
+            run.queued_ms
+                .map_or_else(String::new, |time| format!("{:.1} s", time as f64 / 1e3)),
+            run.submitter.clone(),
+            run.priority.to_string(),
             run.model_file.clone(),
             format_overrides(&run.constants).join(" "),
         ]
     });
     format_table(
-        &["RUN", "PHASE", "STATES", "SUBMITTED", "MODEL", "CONSTANTS"],
+        &[
+            "RUN",
+            "PHASE",
+            "STATES",
+            "SUBMITTED",
+            "POSITION",
+            "QUEUED",
+            "SUBMITTER",
+            "PRIORITY",
+            "MODEL",
+            "CONSTANTS",
+        ],
         rows,
     )
 }
 
 /// Describes a run that has not ended.
-pub fn format_live_run(RunStatus { run, live }: &RunStatus) -> String {
+pub fn format_live_run(status: &RunStatus) -> String {
+    let (RunStatus { run, live }, summary) = (status, status.create_summary());
     let mut sections = vec![format!(
         "run {} is {}: incomplete, with {} levels in the log",
         run.id,
-        run.get_phase(),
+        summary.phase,
         run.ledger.len()
     )];
+    sections.push(format_run_table(&[summary]));
     if let Some(status) = live.run.as_ref().filter(|status| status.run == run.id) {
         let progress = &status.progress;
         sections.push(format!(

@@ -1,166 +1,179 @@
-//! The state machine of the leader: sessions, failure detection and epochs.
+//! The state machine of the leader: sessions, failure detection, and the workers of each run.
 
-mod directives;
+mod allocation;
+mod claim;
+mod context;
 mod epochs;
 mod link_failures;
+mod proposals;
 mod registry;
+mod resizing;
 mod run;
+mod shares;
 mod status;
 mod stragglers;
 
-use std::collections::VecDeque;
 use std::time::Duration;
 
-use self::registry::WorkerRegistry;
-use self::run::{ActiveRun, Phase};
-pub use self::run::{Proposal, RunRecord};
+use self::allocation::{Allocator, Runs};
+use self::context::Context;
+pub use self::context::SchedulerOutput;
+use self::epochs::Phase;
+pub use self::proposals::{Proposal, RunRecord};
+use self::run::ActiveRun;
+use crate::RunId;
 use crate::ledger::extend_ledger;
 use crate::message::{
-    Heartbeat, Hello, LeaderMessage, LinkFailure, Outcome, RunEpoch, RunUpdate, WorkerId,
+    Heartbeat, Hello, LeaderMessage, LinkFailure, Outcome, Role, RunEpoch, RunUpdate, WorkerId,
     WorkerMessage,
 };
-use crate::status::{Event, EventKind, EvictionCause, RunStatus, append_level_timing};
-use crate::{Epoch, Timeouts};
-
-/// What the driver must do, in order.
-#[derive(Debug)]
-pub enum SchedulerOutput {
-    Send(WorkerId, LeaderMessage),
-    CloseSession(WorkerId),
-    Propose(Proposal),
-    /// Also part of the status; for the process log.
-    Log(EventKind),
-}
+use crate::status::{
+    EventKind, EvictionCause, LiveStatus, RunStatus, WorkerMetrics, append_level_timing,
+};
 
 /// The scheduler of one term. Every method takes the time of a
 /// [`StallFreeClock`](crate::StallFreeClock), and is followed by [`Scheduler::take_outputs`].
 pub struct Scheduler {
-    now: Duration,
-    elected_at: Duration,
-    last_epoch: Epoch,
-    has_quorum: bool,
-    quorum_changed_at: Duration,
-    registry: WorkerRegistry,
-    run: Option<ActiveRun>,
-    /// The status of `run`, or of the last run.
-    run_status: Option<RunStatus>,
-    /// When the last run ended, or else when this leader was elected.
-    idle_since: Duration,
-    /// When the workers last received the directives of an idle cluster, since `idle_since`.
-    directed_at: Option<Duration>,
-    /// `Event::age` holds the time of the event.
-    events: VecDeque<Event>,
-    outputs: Vec<SchedulerOutput>,
+    context: Context,
+    runs: Runs,
+    allocator: Allocator,
+    /// The status of the run that ended last.
+    last_status: Option<RunStatus>,
 }
 
 impl Scheduler {
     /// The interval at which to call [`Self::handle_tick`].
     pub const TICK_INTERVAL: Duration = Duration::from_millis(20);
 
-    /// `record` must reflect every command that earlier terms committed.
-    pub fn new(now: Duration, term: u64, record: Option<RunRecord>) -> Self {
-        let mut scheduler = Self {
+    /// `records` are the runs that have not ended, after every command of the earlier terms.
+    pub fn new(now: Duration, term: u64, records: Vec<RunRecord>) -> Self {
+        let member_counts = records.iter().map(|record| record.members.len() as u32);
+        let mut context = Context {
             now,
             elected_at: now,
-            last_epoch: term << 32,
             has_quorum: true,
             quorum_changed_at: now,
-            registry: WorkerRegistry::default(),
-            run: None,
-            run_status: None,
-            idle_since: now,
-            directed_at: None,
-            events: VecDeque::new(),
-            outputs: Vec::new(),
+            logged_member_count: member_counts.max().unwrap_or(0),
+            last_epoch: term << 32,
+            ..Context::default()
         };
-        scheduler.record_event(EventKind::LeaderElected { term });
-        scheduler.handle_log_change(now, record);
-        scheduler
+        context.record_event(None, EventKind::LeaderElected { term });
+        let create_run = |record: RunRecord| (record.run, ActiveRun::new(record, now));
+        Self {
+            context,
+            runs: records.into_iter().map(create_run).collect(),
+            allocator: Allocator::default(),
+            last_status: None,
+        }
     }
 
     pub fn take_outputs(&mut self) -> Vec<SchedulerOutput> {
-        std::mem::take(&mut self.outputs)
+        std::mem::take(&mut self.context.outputs)
+    }
+
+    /// With `run`, the status has only that run, its members and its events.
+    pub fn get_status(&self, now: Duration, run: Option<RunId>) -> LiveStatus {
+        let mut status = status::create_status(&self.runs, &self.context, now, run);
+        status.run = status
+            .run
+            .or(self.last_status.clone().filter(|_| run.is_none()));
+        status
     }
 
     /// Without a quorum, a leader starts no epoch: it may be the one that is partitioned.
     pub fn set_quorum(&mut self, now: Duration, has_quorum: bool) {
-        (self.has_quorum, self.quorum_changed_at) = (has_quorum, now);
+        (self.context.has_quorum, self.context.quorum_changed_at) = (has_quorum, now);
     }
 
-    /// `record` is the oldest run in the log that has not ended. A new specification restarts it.
-    pub fn handle_log_change(&mut self, now: Duration, record: Option<RunRecord>) {
-        self.now = now;
-        match (&mut self.run, record) {
-            (Some(run), Some(record))
-                if (run.record.run, &run.record.spec) == (record.run, &record.spec) =>
-            {
-                run.record = record
-            }
-            (None, None) => {}
-            (_, record) => self.replace_run(record),
-        }
-        self.reconcile_state();
-    }
-
-    fn replace_run(&mut self, record: Option<RunRecord>) {
-        if self.run.is_some() {
-            self.record_event(EventKind::RunEnded);
-        }
-        if let Some((run, status)) = self.run.take().zip(self.run_status.as_mut()) {
-            (status.is_active, status.elapsed) = (false, run.get_elapsed_time(self.now));
-        }
-        if let Some(record) = record {
-            self.run_status = Some(RunStatus {
-                run: record.run,
-                is_active: true,
-                ..RunStatus::default()
+    /// `records` are the runs that are new or changed. A new specification restarts a run.
+    pub fn handle_log_change(&mut self, now: Duration, records: Vec<RunRecord>, ended: &[RunId]) {
+        let context = &mut self.context;
+        context.now = now;
+        for mut run in ended.iter().filter_map(|id| self.runs.remove(id)) {
+            run.release_holders(false, context);
+            run.record_event(EventKind::RunEnded, context);
+            self.last_status = Some(RunStatus {
+                is_active: false,
+                ..status::describe_run(&run, now)
             });
-            self.run = Some(ActiveRun::new(record, self.now));
         }
-        (self.idle_since, self.directed_at) = (self.now, None);
+        let mut changed = Vec::new();
+        for record in records {
+            changed.push(record.run);
+            match self.runs.get_mut(&record.run) {
+                Some(run) if run.record.spec == record.spec => run.record = record,
+                Some(run) => {
+                    run.release_holders(false, context);
+                    let mut restarted = ActiveRun::new(record, now);
+                    restarted.epochs.activated_at = run.epochs.activated_at;
+                    *run = restarted;
+                }
+                None => _ = self.runs.insert(record.run, ActiveRun::new(record, now)),
+            }
+        }
+        self.reconcile_runs(changed);
     }
 
     pub fn handle_tick(&mut self, now: Duration) {
-        self.now = now;
-        let timeout = self.get_timeouts().session;
-        for worker in self
-            .registry
+        self.context.now = now;
+        let timeout = self.context.get_timeouts().session;
+        for worker in (self.context.registry)
             .list_workers(|entry| entry.is_connected && now >= entry.last_received_at + timeout)
         {
             self.close_session(worker, EvictionCause::HeartbeatTimeout);
         }
-        let stragglers = self
-            .run
-            .as_mut()
-            .map(|run| run.stragglers.select_evictions(now));
-        for worker in stragglers.unwrap_or_default() {
-            self.evict_worker(worker, EvictionCause::Straggler);
+        for run in self.runs.values_mut() {
+            for worker in run.epochs.stragglers.select_evictions(now) {
+                run.quarantine_worker(worker, EvictionCause::Straggler, &mut self.context);
+            }
         }
-        self.reconcile_state();
+        if self.context.has_quorum {
+            (self.allocator).adjust_shares(&mut self.runs, &mut self.context);
+        }
+        self.reconcile_runs(self.runs.keys().copied().collect());
+    }
+
+    /// Starts the small runs for which there is room, and then advances the runs `ids`.
+    fn reconcile_runs(&mut self, mut ids: Vec<RunId>) {
+        if !self.context.has_quorum {
+            return;
+        }
+        ids.extend(self.allocator.place_guests(&mut self.runs, &self.context));
+        for id in ids {
+            if let Some(run) = self.runs.get_mut(&id) {
+                run.reconcile_state(&mut self.context);
+            }
+        }
     }
 
     pub fn handle_session_closed(&mut self, now: Duration, worker: WorkerId) {
-        self.now = now;
+        self.context.now = now;
         self.disconnect_worker(worker, EvictionCause::ConnectionClosed);
     }
 
     /// `worker` is the sender of the session's `Hello`. That replaces the node's previous session,
     /// from which the driver must pass nothing more.
     pub fn handle_message(&mut self, now: Duration, worker: WorkerId, message: WorkerMessage) {
-        self.now = now;
+        self.context.now = now;
         match message {
             WorkerMessage::Hello(hello) if hello.peer.id == worker => self.connect_worker(hello),
             WorkerMessage::Hello(_) => {}
             WorkerMessage::Heartbeat(heartbeat) => self.receive_heartbeat(worker, *heartbeat),
+            WorkerMessage::RunUpdate(update) => self.receive_run_update(worker, *update),
+            WorkerMessage::Prepared(id) => {
+                if let Some(run) = self.runs.get_mut(&id) {
+                    run.resizing.record_preparation(worker);
+                }
+            }
             WorkerMessage::LinkFailed {
                 run_epoch,
                 peer,
                 cause,
             } => self.receive_link_failure(run_epoch, (worker, peer), cause),
             WorkerMessage::RunEnded { run_epoch, outcome } => {
-                if let Some(run) = find_run(&mut self.run, run_epoch) {
-                    run.outcome.get_or_insert(outcome);
-                    self.reconcile_state();
+                if let Some(run) = find_run(&mut self.runs, run_epoch) {
+                    run.receive_outcome(outcome, &mut self.context);
+                    self.reconcile_runs(vec![run_epoch.run]);
                 }
             }
         }
@@ -172,118 +185,140 @@ impl Scheduler {
         (reporter, peer): (WorkerId, WorkerId),
         cause: LinkFailure,
     ) {
-        let timeouts = self.get_timeouts();
+        let timeouts = self.context.get_timeouts();
         let debounce = match cause {
             LinkFailure::Closed => timeouts.debounce,
             // Timeouts of one partition expire up to a keepalive interval apart.
             LinkFailure::Timeout => timeouts.debounce + timeouts.heartbeat_interval,
         };
-        if let Some(run) = find_run(&mut self.run, run_epoch) {
-            run.link_failures.record_failure(reporter, peer, cause);
-            if run.phase != Phase::Waiting {
-                run.fail_epoch(self.now, debounce);
+        if let Some(run) = find_run(&mut self.runs, run_epoch) {
+            run.epochs
+                .link_failures
+                .record_failure(reporter, peer, cause);
+            if run.epochs.phase != Phase::Resuming {
+                run.epochs.fail_epoch(self.context.now, debounce);
             }
         }
     }
 
     fn connect_worker(&mut self, hello: Hello) {
-        let worker = hello.peer.id;
-        if let Some(previous) = self
-            .registry
-            .entries
-            .get(&worker.node)
-            .map(|entry| entry.hello.peer.id)
-        {
-            let is_in_epoch = hello
-                .run_epoch
-                .is_some_and(|run_epoch| find_run(&mut self.run, run_epoch).is_some());
-            if previous != worker || !is_in_epoch {
-                self.evict_worker(previous, EvictionCause::ConnectionClosed);
+        let (context, worker) = (&mut self.context, hello.peer.id);
+        let previous =
+            (context.registry.entries.get(&worker.node)).map(|entry| entry.hello.peer.id);
+        let mut is_evicted = false;
+        for run in self.runs.values_mut() {
+            let RunEpoch { run: id, epoch } = run.epochs.run_epoch;
+            let is_in_epoch = hello.runs.get(&id) == Some(&Some(epoch));
+            if let Some(previous) = previous.filter(|&previous| previous != worker || !is_in_epoch)
+            {
+                is_evicted |= run.evict_worker(previous, EvictionCause::ConnectionClosed, context);
+                run.holders.remove(&previous);
             }
         }
-        self.registry.connect_worker(hello, self.now);
+        if is_evicted {
+            (context.registry).record_eviction(
+                worker,
+                EvictionCause::ConnectionClosed,
+                context.now,
+            );
+        }
+        for (&id, &epoch) in &hello.runs {
+            let Some(run) = self.runs.get_mut(&id) else {
+                context.assign_role(worker, id, Role::Release { keeps_files: false });
+                continue;
+            };
+            run.holders.insert(worker);
+            let is_member = run.epochs.survivors.contains(&worker)
+                || run.epochs.phase == Phase::Resuming && epoch == Some(run.epochs.run_epoch.epoch);
+            if epoch.is_some() && !is_member {
+                run.assign_standby(worker, context);
+            }
+        }
+        context.registry.connect_worker(hello, context.now);
     }
 
     fn close_session(&mut self, worker: WorkerId, cause: EvictionCause) {
-        self.outputs.push(SchedulerOutput::CloseSession(worker));
+        (self.context.outputs).push(SchedulerOutput::CloseSession(worker));
         self.disconnect_worker(worker, cause);
     }
 
     fn disconnect_worker(&mut self, worker: WorkerId, cause: EvictionCause) {
-        if let Some(entry) = self.registry.find_connected(worker) {
-            entry.is_connected = false;
-            self.registry.changed_at = self.now;
-            self.evict_worker(worker, cause);
+        let context = &mut self.context;
+        let Some(entry) = context.registry.find_connected(worker) else {
+            return;
+        };
+        entry.is_connected = false;
+        context.registry.changed_at = context.now;
+        let mut is_evicted = false;
+        for run in self.runs.values_mut() {
+            is_evicted |= run.evict_worker(worker, cause, context);
+            run.holders.remove(&worker);
+        }
+        if is_evicted {
+            context.registry.record_eviction(worker, cause, context.now);
         }
     }
 
     fn receive_heartbeat(&mut self, worker: WorkerId, heartbeat: Heartbeat) {
-        let worker_count = self.registry.get_worker_count();
-        let Some(entry) = self.registry.find_connected(worker) else {
+        let (now, worker_count) = (self.context.now, self.context.registry.get_worker_count());
+        let Some(entry) = self.context.registry.find_connected(worker) else {
             return;
         };
         let acknowledgment = LeaderMessage::Acknowledgment {
             sent_at: heartbeat.sent_at,
             worker_count,
         };
-        self.outputs
-            .push(SchedulerOutput::Send(worker, acknowledgment));
-        if let Some(run) = self
-            .run
-            .as_mut()
-            .filter(|run| run.survivors.contains(&worker))
-        {
-            run.stragglers.record_heartbeat(worker, &heartbeat.metrics);
-        }
-        let resumed_run = entry.hello.run_epoch.map(|run_epoch| run_epoch.run);
-        if let Some(run) = self
-            .run
-            .as_mut()
-            .filter(|run| Some(run.record.run) == resumed_run)
-        {
-            run.inherit_elapsed_time(&heartbeat.metrics, self.now);
-        }
-        (entry.last_received_at, entry.metrics) = (self.now, heartbeat.metrics);
-        if let Some(update) = heartbeat.run_update {
-            self.receive_run_update(worker, update);
+        (self.context.outputs).push(SchedulerOutput::Send(worker, acknowledgment));
+        (entry.last_received_at, entry.metrics.cpu_time) = (now, heartbeat.cpu_time);
+        entry.metrics.round_trip_time = heartbeat.round_trip_time;
+        entry.memory_bytes = 0;
+        // The oldest run is last, so that its counters represent the worker.
+        for sample in heartbeat.runs.into_iter().rev() {
+            entry.metrics = WorkerMetrics {
+                cpu_time: heartbeat.cpu_time,
+                round_trip_time: heartbeat.round_trip_time,
+                ..sample.metrics
+            };
+            entry.memory_bytes = entry.memory_bytes.max(entry.metrics.memory_bytes);
+            let Some(run) = self.runs.get_mut(&sample.run_epoch.run) else {
+                continue;
+            };
+            if entry.hello.runs.contains_key(&sample.run_epoch.run) {
+                run.epochs.inherit_elapsed_time(&entry.metrics, now);
+            }
+            if run.epochs.survivors.contains(&worker) {
+                (run.epochs.stragglers).record_heartbeat(worker, &entry.metrics);
+                run.member_metrics
+                    .insert(worker.node, entry.metrics.clone());
+            }
         }
     }
 
     fn receive_run_update(&mut self, worker: WorkerId, update: RunUpdate) {
-        let Some((run, status)) =
-            find_run(&mut self.run, update.run_epoch).zip(self.run_status.as_mut())
-        else {
+        let Some(run) = find_run(&mut self.runs, update.run_epoch) else {
             return;
         };
-        if update.ledger.first_level as usize > run.ledger.len() {
+        if update.ledger.first_level as usize > run.epochs.ledger.len() {
             // An earlier update was lost. The worker's next session starts with the whole ledger.
             return self.close_session(worker, EvictionCause::ConnectionClosed);
         }
-        status.progress = update.progress;
+        run.status.progress = update.progress;
         for timing in update.levels {
-            append_level_timing(&mut status.levels, timing);
+            run.claim.record_rounds(&timing);
+            append_level_timing(&mut run.status.levels, timing);
         }
-
-        if let Err(error) = extend_ledger(&mut run.ledger, &update.ledger) {
-            run.outcome = Some(Outcome::Internal(error));
+        if let Err(error) = extend_ledger(&mut run.epochs.ledger, &update.ledger) {
+            run.epochs.outcome = Some(Outcome::Internal(error));
         }
-        if let Some(since) = run.recovering_since.take_if(|_| update.has_new_level) {
-            self.record_event(EventKind::Recovered {
-                duration: self.now - since,
-            });
+        if let Some(since) = (run.epochs.recovering_since).take_if(|_| update.has_new_level) {
+            let duration = self.context.now - since;
+            run.record_event(EventKind::Recovered { duration }, &mut self.context);
         }
-    }
-
-    fn get_timeouts(&self) -> Timeouts {
-        let logged_count = self
-            .run
-            .as_ref()
-            .map_or(0, |run| run.record.members.len() as u32);
-        Timeouts::for_worker_count(self.registry.get_worker_count().max(logged_count))
     }
 }
 
-/// Returns the active run, if `run_epoch` is its current epoch.
-fn find_run(run: &mut Option<ActiveRun>, run_epoch: RunEpoch) -> Option<&mut ActiveRun> {
-    run.as_mut().filter(|run| run.get_run_epoch() == run_epoch)
+/// Returns the run whose current epoch is `run_epoch`.
+fn find_run(runs: &mut Runs, run_epoch: RunEpoch) -> Option<&mut ActiveRun> {
+    let run = runs.get_mut(&run_epoch.run)?;
+    (run.epochs.run_epoch == run_epoch && run.epochs.phase != Phase::Queued).then_some(run)
 }

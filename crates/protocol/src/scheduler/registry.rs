@@ -14,8 +14,8 @@ pub struct Entry {
     pub metrics: WorkerMetrics,
     pub is_connected: bool,
     pub last_received_at: Duration,
-    /// Whether the worker's last directive may be out of date.
-    pub needs_directive: bool,
+    /// The resident memory of the process, or 0 while it has no run.
+    pub memory_bytes: u64,
     /// `None` before the node's first eviction.
     pub backoff: Option<Duration>,
     evicted_at: Duration,
@@ -30,7 +30,7 @@ impl Entry {
     }
 
     /// Doubles the backoff. A node without an eviction in twice `MAX_BACKOFF` starts over.
-    pub fn record_eviction(&mut self, cause: EvictionCause, now: Duration) {
+    fn record_eviction(&mut self, cause: EvictionCause, now: Duration) {
         let min_backoff = match cause {
             // Reconnecting shows that the fault is over.
             EvictionCause::ConnectionClosed | EvictionCause::HeartbeatTimeout => Duration::ZERO,
@@ -65,13 +65,30 @@ impl WorkerRegistry {
             metrics: WorkerMetrics::default(),
             is_connected: true,
             last_received_at: now,
-            needs_directive: true,
+            memory_bytes: 0,
             backoff: previous.and_then(|entry| entry.backoff),
             evicted_at: previous.map_or(Duration::ZERO, |entry| entry.evicted_at),
             connected_at: now,
         };
         self.entries.insert(node, entry);
         self.changed_at = now;
+    }
+
+    pub fn record_eviction(&mut self, worker: WorkerId, cause: EvictionCause, now: Duration) {
+        if let Some(entry) = self.entries.get_mut(&worker.node) {
+            entry.record_eviction(cause, now);
+        }
+    }
+
+    /// `worker` must have connected.
+    pub fn get_hello(&self, worker: WorkerId) -> &Hello {
+        &self.entries[&worker.node].hello
+    }
+
+    /// Returns the share of its memory limit that `worker` uses.
+    pub fn compute_memory_use(&self, worker: WorkerId) -> f64 {
+        let entry = &self.entries[&worker.node];
+        entry.memory_bytes as f64 / entry.hello.memory_limit.max(1) as f64
     }
 
     /// Returns the entry of `worker`, if it is the node's current process and has a session.

@@ -1,225 +1,316 @@
-//! The leader's state of the active run.
+//! Brings the epochs of one run in line with its allotted workers, and the log with its epochs.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use fleetcheck_engine::{LedgerUpdate, Tally};
-
-use super::link_failures::LinkFailures;
-use super::stragglers::StragglerDetector;
-use crate::ledger::copy_ledger_suffix;
-use crate::message::{Outcome, RunEpoch, WorkerId};
-use crate::status::WorkerMetrics;
-use crate::{ClusterOptions, Epoch, NodeId, RunId};
-
-/// A proposal that the log does not reflect is repeated after this long.
-const RETRY_INTERVAL: Duration = Duration::from_secs(2);
-
-/// A stream of failures delays the next epoch by at most this long.
-const MAX_DEBOUNCE: Duration = Duration::from_secs(3);
-
-/// What the replicated log holds about the oldest run that has not ended.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct RunRecord {
-    pub run: RunId,
-    pub spec: Arc<[u8]>,
-    pub options: ClusterOptions,
-    /// 0 before the first epoch.
-    pub epoch: Epoch,
-    pub members: Vec<NodeId>,
-    pub ledger: Vec<Tally>,
-}
-
-/// A command for the replicated log. It may be lost, refused or applied twice.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub enum Proposal {
-    /// To be refused unless the epoch exceeds the one in the log.
-    StartEpoch {
-        run_epoch: RunEpoch,
-        members: Vec<NodeId>,
-    },
-    AppendLedger {
-        run_epoch: RunEpoch,
-        update: LedgerUpdate,
-    },
-    /// To be refused unless the epoch is the one in the log.
-    EndRun {
-        run_epoch: RunEpoch,
-        outcome: Outcome,
-        /// Time that the run was active.
-        elapsed: Duration,
-    },
-}
-
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub enum Phase {
-    /// This leader has neither started nor adopted an epoch.
-    Waiting,
-    Running,
-    /// The epoch cannot continue. The next one starts at `restart_at`.
-    Failed {
-        failed_at: Duration,
-        restart_at: Duration,
-    },
-}
+use super::claim::{Claim, Class};
+use super::context::{Context, SchedulerOutput};
+use super::epochs::{Epochs, Phase};
+use super::proposals::{Proposer, RunRecord};
+use super::resizing::Resizing;
+use crate::message::{Assignment, Outcome, Role, RunEpoch, WorkerId};
+use crate::status::{EventKind, EvictionCause, RunStatus, WorkerMetrics};
+use crate::{Grid, NodeId};
 
 pub struct ActiveRun {
     pub record: RunRecord,
-    pub activated_at: Duration,
-    /// Time that the run was active under earlier leaders, as far as its workers know.
-    inherited_time: Duration,
-    pub phase: Phase,
-    /// The epoch that the workers are in. It may be ahead of the log.
-    pub epoch: Epoch,
-    pub epoch_started_at: Duration,
-    /// By member index.
-    pub members: Vec<WorkerId>,
-    /// The members that have not been evicted.
-    pub survivors: BTreeSet<WorkerId>,
-    /// The committed ledger, followed by levels that are not committed yet.
-    pub ledger: Vec<Tally>,
-    /// When the previous epoch ended, until the current one closes a new level.
-    pub recovering_since: Option<Duration>,
-    /// The minimum age of an epoch that is ended only to add members.
-    pub join_interval: Duration,
-    pub outcome: Option<Outcome>,
-    pub link_failures: LinkFailures,
-    pub stragglers: StragglerDetector,
-    next_epoch_proposal_at: Duration,
-    ledger_proposed_at: Duration,
-    next_outcome_proposal_at: Duration,
+    pub claim: Claim,
+    pub epochs: Epochs,
+    pub resizing: Resizing,
+    /// The connected workers that have a search or files of the run.
+    pub holders: BTreeSet<WorkerId>,
+    pub status: RunStatus,
+    /// As of each member's last heartbeat.
+    pub member_metrics: BTreeMap<NodeId, WorkerMetrics>,
+    proposer: Proposer,
 }
 
 impl ActiveRun {
     pub fn new(record: RunRecord, now: Duration) -> Self {
+        let RunRecord { run, epoch, .. } = record;
         Self {
-            activated_at: now,
-            inherited_time: Duration::ZERO,
-            phase: Phase::Waiting,
-            epoch: record.epoch,
-            epoch_started_at: now,
-            members: Vec::new(),
-            survivors: BTreeSet::new(),
-            ledger: record.ledger.clone(),
-            recovering_since: None,
-            join_interval: Duration::from_secs(2),
-            outcome: None,
-            link_failures: LinkFailures::default(),
-            stragglers: StragglerDetector::new(now),
-            next_epoch_proposal_at: now,
-            ledger_proposed_at: now,
-            next_outcome_proposal_at: now,
+            claim: Claim::new(record.is_full_width || record.options.min_workers > 0),
+            epochs: Epochs::new(RunEpoch { run, epoch }, record.ledger.clone(), now),
+            resizing: Resizing::default(),
+            holders: BTreeSet::new(),
+            status: RunStatus {
+                run,
+                is_active: true,
+                ..RunStatus::default()
+            },
+            member_metrics: BTreeMap::new(),
+            proposer: Proposer::default(),
             record,
         }
     }
 
-    pub fn get_run_epoch(&self) -> RunEpoch {
-        RunEpoch {
-            run: self.record.run,
-            epoch: self.epoch,
+    /// Whether the run uses its workers.
+    pub fn is_computing(&self) -> bool {
+        let has_workers = !self.epochs.survivors.is_empty() || !self.claim.workers.is_empty();
+        has_workers && self.epochs.outcome.is_none()
+    }
+
+    /// Whether the run lacks nothing but a worker. It waits while more are expected to connect.
+    pub fn is_waiting(&self, context: &Context) -> bool {
+        if self.is_computing() || self.epochs.outcome.is_some() {
+            return false;
         }
-    }
-
-    pub fn get_elapsed_time(&self, now: Duration) -> Duration {
-        self.inherited_time.saturating_add(now - self.activated_at)
-    }
-
-    /// `metrics` are those of a worker that was in this run before its session began.
-    pub fn inherit_elapsed_time(&mut self, metrics: &WorkerMetrics, now: Duration) {
-        let member_time = metrics.compute_time.saturating_add(metrics.wait_time);
-        self.inherited_time = self
-            .inherited_time
-            .max(member_time.saturating_sub(now - self.activated_at));
-    }
-
-    pub fn enter_epoch(&mut self, epoch: Epoch, members: Vec<WorkerId>, now: Duration) {
-        self.phase = Phase::Running;
-        self.epoch = epoch;
-        self.epoch_started_at = now;
-        self.survivors = members.iter().copied().collect();
-        self.members = members;
-        self.stragglers = StragglerDetector::new(now);
-        self.next_epoch_proposal_at = now;
-    }
-
-    /// Schedules the next epoch for when no further failure has been reported for `debounce`.
-    pub fn fail_epoch(&mut self, now: Duration, debounce: Duration) {
-        let (failed_at, restart_at) = match self.phase {
-            Phase::Failed {
-                failed_at,
-                restart_at,
-            } => (failed_at, restart_at),
-            Phase::Waiting | Phase::Running => (now, now),
-        };
-        let restart_at = restart_at.max(now + debounce).min(failed_at + MAX_DEBOUNCE);
-        self.phase = Phase::Failed {
-            failed_at,
-            restart_at,
-        };
-    }
-
-    /// Returns the next member list. Survivors keep their index where possible, so that most links
-    /// stay open.
-    pub fn arrange_members(&self, candidates: Vec<WorkerId>) -> Vec<WorkerId> {
-        let mut newcomers: Vec<_> = candidates
-            .into_iter()
-            .rev()
-            .filter(|worker| !self.survivors.contains(worker))
-            .collect();
-        let mut members = self.members.clone();
-        for index in (0..members.len()).rev() {
-            if !self.survivors.contains(&members[index]) {
-                members.extend(newcomers.pop());
-                members.swap_remove(index);
+        let (timeouts, min_workers) = (context.get_timeouts(), self.record.options.min_workers);
+        let quiet_time = context.now - context.registry.changed_at.max(context.elected_at);
+        match self.epochs.phase {
+            Phase::Resuming => false,
+            Phase::Running | Phase::Failed { .. } => true,
+            Phase::Queued if min_workers > 0 => {
+                context.registry.entries.len() >= min_workers || quiet_time >= 3 * timeouts.session
+            }
+            Phase::Queued => {
+                self.claim.class == Class::Small
+                    || context.now >= context.elected_at + timeouts.session
+                    || quiet_time >= timeouts.heartbeat_interval
             }
         }
-        members.extend(newcomers.into_iter().rev());
-        members
     }
 
-    /// Returns the next command that the log lacks. Rounds never wait for any of them.
-    pub fn take_proposal(&mut self, now: Duration, ledger_interval: Duration) -> Option<Proposal> {
-        let run_epoch = self.get_run_epoch();
-        if self.record.epoch < self.epoch {
-            let members = || self.members.iter().map(|worker| worker.node).collect();
-            return restart_timer(&mut self.next_epoch_proposal_at, now).then(|| {
-                Proposal::StartEpoch {
-                    run_epoch,
-                    members: members(),
-                }
-            });
+    pub fn reconcile_state(&mut self, context: &mut Context) {
+        if self.epochs.outcome.is_none() {
+            match self.epochs.phase {
+                Phase::Queued if self.claim.workers.is_empty() => {}
+                Phase::Queued => self.start_epoch(self.claim.workers.clone(), context),
+                Phase::Resuming => self.resume_run(context),
+                Phase::Running => self.resize_run(context),
+                Phase::Failed {
+                    failed_at,
+                    restart_at,
+                } => self.restart_run(failed_at, restart_at, context),
+            }
         }
-        // The ledger of a run without a result is what tells its user how far it got.
-        let is_ledger_ahead = self.ledger.len() > self.record.ledger.len();
-        let needs_ledger = is_ledger_ahead && !matches!(self.outcome, Some(Outcome::Result(_)));
-        if needs_ledger {
-            let interval = if self.outcome.is_some() {
-                RETRY_INTERVAL
+        let interval = context.get_timeouts().ledger_interval;
+        let proposal =
+            (self.proposer).take_proposal(&self.record, &self.epochs, context.now, interval);
+        (context.outputs).extend(proposal.map(SchedulerOutput::Propose));
+    }
+
+    /// Removes `worker` from the epoch, unless the run has an outcome. Returns whether it did.
+    pub fn evict_worker(
+        &mut self,
+        worker: WorkerId,
+        cause: EvictionCause,
+        context: &mut Context,
+    ) -> bool {
+        self.claim.remove_worker(worker);
+        self.resizing.forget_worker(worker);
+        let is_evicted = self.epochs.outcome.is_none() && self.epochs.survivors.remove(&worker);
+        if is_evicted {
+            (self.epochs).fail_epoch(context.now, context.get_timeouts().debounce);
+            self.status.eviction_count += 1;
+            let node = worker.node;
+            self.record_event(EventKind::WorkerEvicted { node, cause }, context);
+        }
+        is_evicted
+    }
+
+    /// Evicts a connected worker that delays the run, and quarantines it. It keeps its states.
+    pub fn quarantine_worker(
+        &mut self,
+        worker: WorkerId,
+        cause: EvictionCause,
+        context: &mut Context,
+    ) {
+        if self.evict_worker(worker, cause, context) {
+            context.registry.record_eviction(worker, cause, context.now);
+            self.assign_standby(worker, context);
+        }
+    }
+
+    /// Makes `worker` leave its epoch, and have a search that is ready for the next.
+    pub fn assign_standby(&mut self, worker: WorkerId, context: &mut Context) {
+        let spec = self.record.spec.clone();
+        context.assign_role(worker, self.record.run, Role::Standby { spec });
+        self.holders.insert(worker);
+    }
+
+    /// Frees the memory and the files of `worker`, unless it is a member.
+    pub fn release_standby(&mut self, worker: WorkerId, context: &mut Context) {
+        let is_needed =
+            self.epochs.phase == Phase::Resuming || self.epochs.survivors.contains(&worker);
+        if !is_needed && self.holders.remove(&worker) {
+            self.resizing.forget_worker(worker);
+            context.assign_role(
+                worker,
+                self.record.run,
+                Role::Release { keeps_files: false },
+            );
+        }
+    }
+
+    pub fn release_holders(&mut self, keeps_files: bool, context: &mut Context) {
+        for &worker in &self.holders {
+            context.assign_role(worker, self.record.run, Role::Release { keeps_files });
+        }
+        self.resizing = Resizing::default();
+    }
+
+    /// Returns the run to the queue. It resumes from its checkpoints if it gets the same workers.
+    pub fn suspend_run(&mut self, context: &mut Context) {
+        self.release_holders(true, context);
+        self.claim.clear_workers();
+        self.epochs.return_to_queue();
+        self.status.member_count = 0;
+        self.record_event(EventKind::RunSuspended, context);
+    }
+
+    /// A run that lacked a resource ends only if no other run can have been the cause.
+    pub fn receive_outcome(&mut self, outcome: Outcome, context: &mut Context) {
+        if self.epochs.outcome.is_some() || self.epochs.phase == Phase::Queued {
+            return;
+        }
+        let worker_count = context.registry.list_candidates(context.now).len();
+        let had_everything = self.claim.class == Class::Exclusive
+            || !self.claim.has_shared_worker && self.epochs.members.len() >= worker_count;
+        if matches!(outcome, Outcome::Exhausted(_)) && !had_everything {
+            let had_share = self.claim.has_share || self.claim.demand == usize::MAX;
+            self.claim.class = if had_share {
+                Class::Exclusive
             } else {
-                ledger_interval
+                Class::Large
             };
-            if now < self.ledger_proposed_at + interval {
-                return None;
-            }
-            self.ledger_proposed_at = now;
-            let update = copy_ledger_suffix(&self.ledger, self.record.ledger.len());
-            return Some(Proposal::AppendLedger { run_epoch, update });
+            self.claim.demand = usize::MAX;
+            return self.suspend_run(context);
         }
-        let outcome = self.outcome.as_ref()?;
-        restart_timer(&mut self.next_outcome_proposal_at, now).then(|| Proposal::EndRun {
-            run_epoch,
-            outcome: outcome.clone(),
-            elapsed: self.get_elapsed_time(now),
-        })
+        self.epochs.outcome = Some(outcome);
     }
-}
 
-/// Returns whether `deadline` has passed, and then moves it `RETRY_INTERVAL` ahead of `now`.
-fn restart_timer(deadline: &mut Duration, now: Duration) -> bool {
-    let is_due = now >= *deadline;
-    if is_due {
-        *deadline = now + RETRY_INTERVAL;
+    /// Adopts the epoch in the log if all its members are still in it, or else starts a new one.
+    fn resume_run(&mut self, context: &mut Context) {
+        let (timeouts, RunEpoch { run, epoch }) = (context.get_timeouts(), self.epochs.run_epoch);
+        let entries =
+            (self.record.members.iter()).filter_map(|node| context.registry.entries.get(node));
+        let entries: Vec<_> = entries.filter(|entry| entry.is_connected).collect();
+        let member_count = self.record.members.len();
+        let is_complete = entries.len() == member_count;
+        let is_intact = is_complete
+            && self.epochs.link_failures.is_empty()
+            && (entries.iter()).all(|entry| entry.hello.runs.get(&run) == Some(&Some(epoch)));
+        let members: Vec<_> = entries.iter().map(|entry| entry.hello.peer.id).collect();
+        // With most members missing, they are more likely starting up than lost.
+        let timeout = match 2 * members.len() + 1 >= member_count {
+            true => timeouts.session / 2,
+            false => 3 * timeouts.session,
+        };
+        let activated_at = self.epochs.activated_at;
+        if !is_complete
+            && context.now < context.registry.changed_at.max(activated_at) + timeout
+            && context.now < activated_at + 4 * timeouts.session
+        {
+            return;
+        }
+        self.claim.workers = members.iter().copied().collect();
+        self.claim.started_at = activated_at;
+        if member_count > 1 || self.claim.class > Class::Small {
+            (self.claim.class, self.claim.has_share) = (Class::Large, !members.is_empty());
+            self.claim.demand = self.claim.demand.max(member_count);
+        }
+        self.epochs.enter_epoch(epoch, members, context.now);
+        if is_intact {
+            self.count_epoch(EventKind::EpochAdopted { member_count }, context);
+        } else {
+            // The allocation that precedes the restart replaces the missing members.
+            self.epochs.fail_epoch(context.now, Duration::ZERO);
+            self.epochs.has_waited_for_members = true;
+        }
     }
-    is_due
+
+    /// Starts the epoch after a failure. If most members are gone, it first waits for them to
+    /// return, because the rest may lack the memory for their states.
+    fn restart_run(&mut self, failed_at: Duration, restart_at: Duration, context: &mut Context) {
+        let (now, timeouts) = (context.now, context.get_timeouts());
+        let connected_count = context.registry.list_connected_workers().len();
+        let has_most_members = 2 * connected_count >= self.epochs.members.len();
+        let deadline = failed_at.max(context.quorum_changed_at) + 3 * timeouts.session;
+        let is_quiet = now >= restart_at.max(context.registry.changed_at + timeouts.debounce);
+        let has_stable_quorum = now >= context.quorum_changed_at + timeouts.heartbeat_interval;
+        let is_ready = has_most_members && is_quiet && has_stable_quorum;
+        if !(is_ready || now >= deadline || self.epochs.has_waited_for_members) {
+            return;
+        }
+        for worker in (self.epochs.link_failures).select_evictions(&self.epochs.survivors) {
+            self.quarantine_worker(worker, EvictionCause::LinkFailure, context);
+        }
+        let workers = &self.epochs.survivors | &self.claim.workers;
+        if !workers.is_empty() {
+            self.start_epoch(workers, context);
+        }
+    }
+
+    /// Adds the workers that the run was allotted. That interrupts no recovery.
+    fn resize_run(&mut self, context: &mut Context) {
+        let (now, member_count) = (context.now, self.epochs.members.len());
+        let epoch_age = now - self.epochs.started_at;
+        let is_full = |&worker: &WorkerId| context.registry.compute_memory_use(worker) > 0.5;
+        let is_short_of_memory = self.claim.has_share && self.epochs.members.iter().any(is_full);
+        (self.claim).update_demand(member_count, epoch_age, is_short_of_memory, now);
+        let newcomers = &self.claim.workers - &self.epochs.survivors;
+        for &worker in &newcomers {
+            if self.resizing.invited.insert(worker) {
+                self.assign_standby(worker, context);
+            }
+        }
+        if self.epochs.recovering_since.is_some() {
+            return;
+        }
+        let joiners = (self.resizing).take_joiners(&newcomers, member_count, epoch_age, now);
+        if !joiners.is_empty() {
+            self.start_epoch(&self.epochs.survivors | &joiners, context);
+        }
+    }
+
+    /// Sends the assignments of a new epoch. Member 0 is first, since it starts the search.
+    fn start_epoch(&mut self, workers: BTreeSet<WorkerId>, context: &mut Context) {
+        let members = self.epochs.arrange_members(&workers);
+        let ended_at = match self.epochs.phase {
+            Phase::Failed { failed_at, .. } => failed_at,
+            _ => context.now,
+        };
+        if self.epochs.phase == Phase::Queued {
+            (self.claim.started_at, self.claim.has_shared_worker) = (context.now, false);
+        } else {
+            self.epochs.recovering_since.get_or_insert(ended_at);
+            for worker in workers.difference(&self.epochs.survivors) {
+                self.record_event(EventKind::WorkerJoined { node: worker.node }, context);
+            }
+        }
+        let (epoch, options) = (context.allocate_epoch(), self.record.options);
+        let grid = Grid::new(members.len() as u32, options.grid_dimensions);
+        let ledger: Arc<[_]> = self.epochs.ledger.as_slice().into();
+        for (member, &worker) in (0..).zip(&members) {
+            let neighbors = grid.list_neighbors(member).into_iter();
+            let peers = neighbors.map(|neighbor| members[neighbor.member as usize]);
+            let assignment = Assignment {
+                spec: self.record.spec.clone(),
+                ledger: ledger.clone(),
+                grid,
+                member,
+                peers: (peers.map(|peer| context.registry.get_hello(peer).peer.clone())).collect(),
+                packet_bytes: options.packet_bytes,
+                worker_count: context.registry.get_worker_count(),
+            };
+            context.send_directive(worker, self.record.run, epoch, Role::Member(assignment));
+        }
+        let member_count = members.len();
+        self.holders.extend(workers);
+        self.epochs.enter_epoch(epoch, members, context.now);
+        self.count_epoch(EventKind::EpochStarted { member_count }, context);
+    }
+
+    fn count_epoch(&mut self, event: EventKind, context: &mut Context) {
+        self.claim.restart_window(context.now);
+        self.status.epoch_count += 1;
+        self.status.member_count = self.epochs.members.len();
+        self.record_event(event, context);
+    }
+
+    pub fn record_event(&self, kind: EventKind, context: &mut Context) {
+        context.record_event(Some(self.record.run), kind);
+    }
 }

@@ -1,58 +1,90 @@
-//! The events and the live status that the scheduler reports.
+//! The live status that the scheduler reports.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
-use super::{Scheduler, SchedulerOutput};
-use crate::status::{Event, EventKind, LiveStatus, WorkerState, WorkerStatus};
+use super::allocation::{Runs, list_queue};
+use super::claim::Class;
+use super::context::Context;
+use super::run::ActiveRun;
+use crate::status::{Event, LiveStatus, RunStatus, WorkerState, WorkerStatus};
+use crate::{NodeId, RunId};
 
-const MAX_EVENT_COUNT: usize = 1000;
+pub fn describe_run(run: &ActiveRun, now: Duration) -> RunStatus {
+    RunStatus {
+        elapsed: run.epochs.get_elapsed_time(now),
+        ..run.status.clone()
+    }
+}
 
-impl Scheduler {
-    pub(super) fn record_event(&mut self, kind: EventKind) {
-        let sequence = self.events.back().map_or(0, |event| event.sequence + 1);
-        let run = self.run.as_ref().map(|run| run.record.run);
-        self.outputs.push(SchedulerOutput::Log(kind.clone()));
-        self.events.push_back(Event {
-            sequence,
-            age: self.now,
-            run,
-            kind,
-        });
-        if self.events.len() > MAX_EVENT_COUNT {
-            self.events.pop_front();
+/// With `selected`, the status has only that run, its members and its events.
+pub fn create_status(
+    runs: &Runs,
+    context: &Context,
+    now: Duration,
+    selected: Option<RunId>,
+) -> LiveStatus {
+    let selected_run = selected.and_then(|id| runs.get(&id));
+    let shown: Vec<_> = match selected {
+        Some(_) => selected_run.into_iter().collect(),
+        None => runs
+            .values()
+            .filter(|run| run.status.member_count > 0)
+            .collect(),
+    };
+    let mut worker_runs = BTreeMap::<NodeId, Vec<RunId>>::new();
+    for run in &shown {
+        for worker in &run.epochs.survivors {
+            let ids = worker_runs.entry(worker.node).or_default();
+            ids.push(run.record.run);
         }
     }
-
-    pub fn get_status(&self, now: Duration) -> LiveStatus {
-        let workers = self.registry.entries.values().map(|entry| {
-            let peer = &entry.hello.peer;
-            let state = match &self.run {
-                _ if !entry.is_connected => WorkerState::Disconnected,
-                Some(run) if run.survivors.contains(&peer.id) => WorkerState::Active,
-                _ if entry.is_eligible(now) => WorkerState::Idle,
-                _ => WorkerState::Quarantined,
-            };
-            WorkerStatus {
-                node: peer.id.node,
-                address: peer.address.clone(),
-                state,
-                thread_count: entry.hello.thread_count,
-                memory_limit: entry.hello.memory_limit,
-                metrics: entry.metrics.clone(),
-            }
+    let workers = context.registry.entries.values().filter_map(|entry| {
+        let peer = &entry.hello.peer;
+        let runs = worker_runs.remove(&peer.id.node);
+        let state = match runs {
+            None if selected.is_some() => return None,
+            _ if !entry.is_connected => WorkerState::Disconnected,
+            Some(_) => WorkerState::Active,
+            None if entry.is_eligible(now) => WorkerState::Idle,
+            None => WorkerState::Quarantined,
+        };
+        let metrics = selected_run.map_or(Some(&entry.metrics), |run| {
+            run.member_metrics.get(&peer.id.node)
         });
-        let events = self.events.iter().map(|event| Event {
+        Some(WorkerStatus {
+            node: peer.id.node,
+            address: peer.address.clone(),
+            state,
+            runs: runs.unwrap_or_default(),
+            thread_count: entry.hello.thread_count,
+            memory_limit: entry.hello.memory_limit,
+            metrics: metrics.cloned().unwrap_or_default(),
+        })
+    });
+    let events = (context.events.iter())
+        .filter(|event| selected.is_none() || event.run.is_none() || event.run == selected)
+        .map(|event| Event {
             age: now - event.age,
             ..event.clone()
         });
-        let mut run_status = self.run_status.clone();
-        if let Some((run, status)) = self.run.as_ref().zip(run_status.as_mut()) {
-            status.elapsed = run.get_elapsed_time(now);
-        }
-        LiveStatus {
-            run: run_status,
-            workers: workers.collect(),
-            events: events.collect(),
-        }
+    let widest = shown.iter().rev().max_by_key(|run| run.status.member_count);
+    LiveStatus {
+        run: widest.map(|run| describe_run(run, now)),
+        runs: shown.iter().map(|run| describe_run(run, now)).collect(),
+        queue: list_waiting_runs(runs, context),
+        workers: workers.collect(),
+        events: events.collect(),
     }
+}
+
+/// Small runs start before large ones. Those that wait for workers to connect are last.
+fn list_waiting_runs(runs: &Runs, context: &Context) -> Vec<RunId> {
+    let mut queue = list_queue(runs, context, |class| class == Class::Small);
+    queue.extend(list_queue(runs, context, |class| class != Class::Small));
+    let is_deferred = |run: &&ActiveRun| {
+        run.epochs.run_epoch.epoch == 0 && !run.is_waiting(context) && !run.is_computing()
+    };
+    queue.extend(runs.values().filter(is_deferred).map(|run| run.record.run));
+    queue
 }

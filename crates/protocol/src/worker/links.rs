@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use super::{Effects, WorkerOutput};
+use super::effects::{Effects, WorkerOutput};
 use crate::Timeouts;
 use crate::message::{Envelope, Item, LinkFailure, Peer, RunEpoch, WorkerId, WorkerMessage};
 
@@ -122,18 +122,21 @@ impl Links {
     }
 
     /// Sends keepalives on links that carried nothing for an interval, and fails silent links.
-    pub fn check_links(&mut self, effects: &mut Effects) {
+    /// Returns the peers of those.
+    pub fn check_links(&mut self, effects: &mut Effects) -> Vec<WorkerId> {
+        let mut silent_peers = Vec::new();
         for index in 0..self.links.len() {
             let link = &self.links[index];
             if link.failure.is_some() {
                 continue;
             }
             if effects.now >= link.last_received_at + self.timeouts.link {
-                effects.outputs.push(WorkerOutput::CloseLink(link.peer));
+                silent_peers.push(link.peer);
                 self.fail_link(index, LinkFailure::Timeout, effects);
             } else if effects.now >= link.last_sent_at + self.timeouts.heartbeat_interval {
                 self.send_items(index, 0, Vec::new(), effects);
             }
         }
+        silent_peers
     }
 }

@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use fleetcheck_engine::{Advance, EngineError, Participant};
 
-use super::Effects;
 use super::barrier::Barrier;
+use super::effects::Effects;
 use super::links::Links;
 use super::reporter::Reporter;
 use super::router::Router;
@@ -15,9 +15,7 @@ use super::task::{Step, StepResult};
 use super::thief::Thief;
 use crate::Timeouts;
 use crate::grid::Neighbor;
-use crate::message::{
-    Assignment, Batch, Envelope, Item, Marker, Outcome, Peer, RoundCost, RunEpoch,
-};
+use crate::message::{Assignment, Batch, Envelope, Item, Marker, Outcome, RoundCost, RunEpoch};
 
 pub struct Member {
     pub run_epoch: RunEpoch,
@@ -49,12 +47,7 @@ pub struct Member {
 }
 
 impl Member {
-    pub fn new(
-        run_epoch: RunEpoch,
-        assignment: Assignment,
-        peers: &[Peer],
-        effects: &Effects,
-    ) -> Self {
+    pub fn new(run_epoch: RunEpoch, assignment: Assignment, effects: &Effects) -> Self {
         let Assignment {
             grid,
             member,
@@ -66,7 +59,7 @@ impl Member {
         let timeouts = Timeouts::for_worker_count(assignment.worker_count);
         Self {
             run_epoch,
-            links: Links::new(run_epoch, timeouts, peers, effects.now),
+            links: Links::new(run_epoch, timeouts, &assignment.peers, effects.now),
             reporter: (member == 0).then(|| Reporter::new(ledger, member_count, effects.now)),
             has_begun: false,
             outcome: None,

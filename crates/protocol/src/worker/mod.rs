@@ -1,154 +1,191 @@
-//! The state machine of a worker process.
+//! The state machine of a worker process, which takes part in any number of runs.
 
 mod barrier;
-mod dispatch;
+mod effects;
 mod links;
 mod member;
 mod reporter;
 mod router;
 mod session;
+mod slot;
 mod task;
 mod thief;
 
-use std::sync::Arc;
+use std::collections::BTreeMap;
 use std::time::Duration;
 
-use fleetcheck_engine::{EngineError, Participant, catch_panic};
-
+pub use self::effects::{BatchRefusal, WorkerOutput};
 use self::member::Member;
 use self::session::Session;
+use self::slot::RunSlot;
 pub use self::task::{Backend, Search, Task, TaskResult};
 use crate::message::{
-    Directive, Envelope, Hello, LinkFailure, Outcome, Peer, RunEpoch, WorkerId, WorkerMessage,
+    Directive, Envelope, Heartbeat, Hello, LeaderMessage, LinkFailure, Peer, Role, RunEpoch,
+    WorkerId, WorkerMessage,
 };
 use crate::status::WorkerMetrics;
-use crate::{Epoch, RunId};
+use crate::{Epoch, RunId, Timeouts};
 
-/// What the driver must do, in order.
-#[derive(Debug)]
-pub enum WorkerOutput {
-    /// Send reliably and in order, or else call [`Worker::handle_link_closed`].
-    SendToPeer(WorkerId, Envelope),
-    /// Send on the current session, if there is one.
-    SendToLeader(WorkerMessage),
-    /// Connect to these peers, where no link exists. Links to others are no longer needed.
-    SetPeers(Vec<Peer>),
-    CloseLink(WorkerId),
-    /// Close the session, find the leader and call [`Worker::open_session`].
-    CloseSession,
-}
-
-/// Why [`Worker::send_batch`] did not take a batch.
-#[derive(Debug)]
-pub enum BatchRefusal {
-    /// Retry with this batch once [`Worker::is_send_blocked`] is false.
-    NoCredit(Vec<u8>),
-    EpochEnded,
-}
-
-/// The time of the current input, and what handling it produces.
-#[derive(Default)]
-struct Effects {
-    now: Duration,
-    outputs: Vec<WorkerOutput>,
-    metrics: WorkerMetrics,
-}
-
-impl Effects {
-    fn send_to_leader(&mut self, message: WorkerMessage) {
-        self.outputs.push(WorkerOutput::SendToLeader(message));
-    }
-}
+/// The interval of ticks, and of member 0's updates, by which the leader sizes a run.
+const TICK_INTERVAL: Duration = Duration::from_millis(250);
+/// The interval of ticks while a thief waits for an answer.
+const POLL_INTERVAL: Duration = Duration::from_millis(2);
 
 /// Every method takes the time of a [`StallFreeClock`](crate::StallFreeClock). After each call,
-/// the driver executes [`Worker::take_outputs`] and polls for a task.
+/// the driver executes [`Worker::take_outputs`] and polls for tasks.
 pub struct Worker {
     hello: Hello,
-    effects: Effects,
+    now: Duration,
+    cpu_time: Duration,
+    next_update_at: Duration,
     session: Option<Session>,
     /// The epoch of the last directive.
     epoch: Epoch,
-    active_run: Option<RunId>,
-    /// Whether the search and files of runs other than `active_run` remain to be released.
-    needs_release: bool,
-    search: Option<(RunId, Arc<dyn Search>)>,
-    /// The specification of the last `Work::Prepare`. A run that restarts has another.
-    prepared_spec: Option<Arc<[u8]>>,
-    member: Option<Member>,
+    slots: BTreeMap<RunId, RunSlot>,
     /// Messages from peers that received their directive first. Flow control bounds them.
     early_envelopes: Vec<(WorkerId, Envelope)>,
-    is_task_running: bool,
+    outputs: Vec<WorkerOutput>,
 }
 
 impl Worker {
-    pub fn new(peer: Peer, thread_count: usize, memory_limit: u64) -> Self {
+    /// `stored_runs` are the runs of which the worker has files.
+    pub fn new(peer: Peer, thread_count: usize, memory_limit: u64, stored_runs: &[RunId]) -> Self {
+        let create_slot = |&run| (run, RunSlot::new(run, Duration::ZERO));
         Self {
             hello: Hello {
                 peer,
                 thread_count,
                 memory_limit,
-                run_epoch: None,
+                runs: BTreeMap::new(),
             },
-            effects: Effects::default(),
+            now: Duration::ZERO,
+            cpu_time: Duration::ZERO,
+            next_update_at: Duration::ZERO,
             session: None,
             epoch: 0,
-            active_run: None,
-            needs_release: false,
-            search: None,
-            prepared_spec: None,
-            member: None,
+            slots: stored_runs.iter().map(create_slot).collect(),
             early_envelopes: Vec::new(),
-            is_task_running: false,
+            outputs: Vec::new(),
         }
     }
 
     pub fn take_outputs(&mut self) -> Vec<WorkerOutput> {
-        std::mem::take(&mut self.effects.outputs)
+        for slot in self.slots.values_mut() {
+            self.outputs.append(&mut slot.effects.outputs);
+        }
+        std::mem::take(&mut self.outputs)
     }
 
-    pub fn get_metrics(&self) -> &WorkerMetrics {
-        &self.effects.metrics
+    pub fn get_metrics(&self, run: RunId) -> Option<&WorkerMetrics> {
+        Some(&self.slots.get(&run)?.effects.metrics)
     }
 
     /// Returns the time until the next call of [`Self::handle_tick`]. Any input may shorten it.
     pub fn get_tick_interval(&self) -> Duration {
-        let is_polling = self
-            .member
-            .as_ref()
-            .is_some_and(|member| member.has_steal_requests() && member.outcome.is_none());
-        Duration::from_millis(if is_polling { 2 } else { 250 })
+        let is_polling = |member: &Member| member.has_steal_requests() && member.outcome.is_none();
+        match self.iterate_members().any(is_polling) {
+            true => POLL_INTERVAL,
+            false => TICK_INTERVAL,
+        }
     }
 
     /// `cpu_time` is the CPU time of the process.
     pub fn handle_tick(&mut self, now: Duration, cpu_time: Duration) {
         self.advance_time(now);
-        self.effects.metrics.cpu_time = cpu_time;
-        self.check_session();
-        if let Some(member) = &mut self.member {
-            member.links.check_links(&mut self.effects);
+        self.cpu_time = cpu_time;
+        match &self.session {
+            Some(session) if session.has_timed_out(now) => self.close_session(),
+            Some(session) if session.is_heartbeat_due(now) => self.send_heartbeat(),
+            _ => {}
         }
-        self.make_progress();
+        if now >= self.next_update_at {
+            self.next_update_at = now + TICK_INTERVAL;
+            self.slots.values_mut().for_each(RunSlot::report_update);
+        }
+        let mut silent_peers = Vec::new();
+        for slot in self.slots.values_mut() {
+            if let Some(member) = &mut slot.member {
+                silent_peers.extend(member.links.check_links(&mut slot.effects));
+            }
+            slot.make_progress();
+        }
+        // Runs share a link.
+        for peer in silent_peers {
+            self.outputs.push(WorkerOutput::CloseLink(peer));
+            self.handle_link_closed(now, peer);
+        }
+    }
+
+    /// Starts a session on a new connection, and repeats whatever an earlier leader may have lost.
+    pub fn open_session(&mut self, now: Duration) {
+        self.advance_time(now);
+        let worker_counts = (self.iterate_members()).map(|member| member.assignment.worker_count);
+        self.session = Some(Session::new(worker_counts.max().unwrap_or(0), now));
+        let get_epoch = |slot: &RunSlot| Some(slot.member.as_ref()?.run_epoch.epoch);
+        let runs = (self.slots.iter()).map(|(&run, slot)| (run, get_epoch(slot)));
+        let hello = Hello {
+            runs: runs.collect(),
+            ..self.hello.clone()
+        };
+        (self.outputs).push(WorkerOutput::SendToLeader(WorkerMessage::Hello(hello)));
+        self.send_heartbeat();
+        (self.slots.values_mut()).for_each(RunSlot::report_to_new_session);
+    }
+
+    /// Epochs continue without a session, so a leader change costs no progress.
+    pub fn handle_session_closed(&mut self) {
+        self.session = None;
+    }
+
+    pub fn handle_leader_message(&mut self, now: Duration, message: LeaderMessage) {
+        self.advance_time(now);
+        let Some(session) = &mut self.session else {
+            return;
+        };
+        session.record_answer();
+        match message {
+            LeaderMessage::Acknowledgment {
+                sent_at,
+                worker_count,
+            } => {
+                session.timeouts = Timeouts::for_worker_count(worker_count);
+                session.round_trip_time = now.saturating_sub(sent_at);
+            }
+            LeaderMessage::Directive(directive) if !directive.is_valid() => self.close_session(),
+            LeaderMessage::Directive(directive) => self.apply_directive(*directive),
+        }
     }
 
     pub fn handle_envelope(&mut self, now: Duration, peer: WorkerId, envelope: Envelope) {
         self.advance_time(now);
-        self.accept_envelope(peer, envelope);
-        self.make_progress();
+        let RunEpoch { run, epoch } = envelope.run_epoch;
+        if epoch > self.epoch {
+            (self.early_envelopes)
+                .retain(|(_, early)| early.run_epoch.run != run || early.run_epoch.epoch >= epoch);
+            self.early_envelopes.push((peer, envelope));
+        } else if let Some(slot) = self.slots.get_mut(&run)
+            && let Some(member) = &mut slot.member
+            && member.run_epoch.epoch == epoch
+            && let Some(link) = member.links.find_link(peer)
+        {
+            member.receive_envelope(link, envelope, &mut slot.effects);
+            slot.make_progress();
+        }
     }
 
     /// Messages to or from `peer` may have been lost.
     pub fn handle_link_closed(&mut self, now: Duration, peer: WorkerId) {
         self.advance_time(now);
-        if let Some(member) = &mut self.member
-            && let Some(link) = member.links.find_link(peer)
-        {
-            member
-                .links
-                .fail_link(link, LinkFailure::Closed, &mut self.effects);
+        for slot in self.slots.values_mut() {
+            if let Some(member) = &mut slot.member
+                && let Some(link) = member.links.find_link(peer)
+            {
+                (member.links).fail_link(link, LinkFailure::Closed, &mut slot.effects);
+            }
         }
     }
 
-    /// Queues a batch of the running task, whose epoch is `run_epoch`.
+    /// Queues a batch of the running task whose epoch is `run_epoch`.
     pub fn send_batch(
         &mut self,
         now: Duration,
@@ -157,128 +194,91 @@ impl Worker {
         batch: Vec<u8>,
     ) -> Result<(), BatchRefusal> {
         self.advance_time(now);
-        let member = find_member(&mut self.member, run_epoch).ok_or(BatchRefusal::EpochEnded)?;
-        if !member.has_capacity() {
-            return Err(BatchRefusal::NoCredit(batch));
-        }
-        match member.send_batch(destination, batch) {
-            Ok(()) => self.make_progress(),
-            Err(error) => self.end_run(error.into()),
-        }
-        Ok(())
+        let slot = (self.slots.get_mut(&run_epoch.run)).ok_or(BatchRefusal::EpochEnded)?;
+        slot.send_batch(run_epoch, destination, batch)
     }
 
-    /// Whether a running task of the current epoch has to wait for credit.
-    pub fn is_send_blocked(&self) -> bool {
-        self.member
-            .as_ref()
-            .is_some_and(|member| member.outcome.is_none() && !member.has_capacity())
+    /// Whether the running task of `run` has to wait for credit.
+    pub fn is_send_blocked(&self, run: RunId) -> bool {
+        self.slots.get(&run).is_some_and(RunSlot::is_send_blocked)
     }
 
-    /// Attributes the time since the last input to computation or to waiting.
+    /// Returns the runs that have tasks now, or may have some later without a new directive.
+    pub fn iterate_active_runs(&self) -> impl Iterator<Item = RunId> {
+        let slots = self.slots.iter().filter(|(_, slot)| slot.is_active());
+        slots.map(|(&run, _)| run)
+    }
+
+    /// Whether [`Self::poll_task`] would return a task.
+    pub fn has_task(&self, run: RunId) -> bool {
+        // Memory that is about to be freed must not count against a new search.
+        let may_prepare = !self.slots.values().any(RunSlot::is_releasing);
+        (self.slots.get(&run)).is_some_and(|slot| slot.has_task(may_prepare))
+    }
+
+    pub fn poll_task(&mut self, now: Duration, run: RunId) -> Option<Task> {
+        if !self.has_task(run) {
+            return None;
+        }
+        self.advance_time(now);
+        let work = self.slots.get_mut(&run)?.take_work()?;
+        Some(Task { run, work })
+    }
+
+    pub fn complete_task(&mut self, now: Duration, TaskResult { run, result }: TaskResult) {
+        self.advance_time(now);
+        let slot = (self.slots.get_mut(&run)).expect("a slot outlives its task");
+        slot.complete_task(result);
+        if slot.is_vacant() {
+            self.slots.remove(&run);
+        }
+    }
+
+    fn iterate_members(&self) -> impl Iterator<Item = &Member> {
+        self.slots.values().filter_map(|slot| slot.member.as_ref())
+    }
+
     fn advance_time(&mut self, now: Duration) {
-        let elapsed = now.saturating_sub(self.effects.now);
-        self.effects.now += elapsed;
-        if self.member.is_none() {
-            return;
-        }
-        if self.is_task_running && !self.is_send_blocked() {
-            self.effects.metrics.compute_time += elapsed;
-        } else {
-            self.effects.metrics.wait_time += elapsed;
-        }
+        self.now = self.now.max(now);
+        (self.slots.values_mut()).for_each(|slot| slot.advance_time(now));
     }
 
-    fn apply_directive(&mut self, directive: Directive) {
-        let Directive {
-            epoch,
-            active_run,
-            peers,
-            assignment,
-        } = directive;
+    fn apply_directive(&mut self, Directive { run, epoch, role }: Directive) {
         if epoch <= self.epoch {
             return;
         }
-        self.abort_epoch();
-        if self.epoch == 0 || active_run != self.active_run {
-            self.needs_release = true;
-            if active_run.is_some() {
-                self.effects.metrics = WorkerMetrics {
-                    cpu_time: self.effects.metrics.cpu_time,
-                    ..WorkerMetrics::default()
-                };
-            }
+        self.epoch = epoch;
+        if matches!(role, Role::Release { .. }) {
+            // The final counters of the run.
+            self.send_heartbeat();
         }
-        (self.epoch, self.active_run) = (epoch, active_run);
-        self.member = active_run.zip(assignment).map(|(run, assignment)| {
-            Member::new(RunEpoch { run, epoch }, assignment, &peers, &self.effects)
-        });
-        self.needs_release |= self.has_run_restarted();
-        self.effects.outputs.push(WorkerOutput::SetPeers(peers));
+        let slot = (self.slots.entry(run)).or_insert_with(|| RunSlot::new(run, self.now));
+        slot.assume_role(epoch, role);
+        let peers = (self.iterate_members()).flat_map(|member| &member.assignment.peers);
+        let peers = peers.cloned().collect();
+        self.outputs.push(WorkerOutput::SetPeers(peers));
         for (peer, envelope) in std::mem::take(&mut self.early_envelopes) {
-            self.accept_envelope(peer, envelope);
+            self.handle_envelope(self.now, peer, envelope);
         }
     }
 
-    fn accept_envelope(&mut self, peer: WorkerId, envelope: Envelope) {
-        let epoch = envelope.run_epoch.epoch;
-        if epoch > self.epoch {
-            self.early_envelopes
-                .retain(|(_, early)| early.run_epoch.epoch >= epoch);
-            self.early_envelopes.push((peer, envelope));
-        } else if let Some(member) = self
-            .member
-            .as_mut()
-            .filter(|member| member.run_epoch == envelope.run_epoch)
-            && let Some(link) = member.links.find_link(peer)
-        {
-            member.receive_envelope(link, envelope, &mut self.effects);
-        }
+    fn close_session(&mut self) {
+        self.session = None;
+        self.outputs.push(WorkerOutput::CloseSession);
     }
 
-    fn make_progress(&mut self) {
-        if let (Some(member), Some((_, search))) = (&mut self.member, &self.search)
-            && member.has_begun
-            && member.outcome.is_none()
-            && let Err(error) = catch_panic::<_, EngineError>(|| {
-                member.make_progress(search.get_participant(), &mut self.effects)
-            })
-        {
-            self.end_run(error.into());
-        }
+    fn send_heartbeat(&mut self) {
+        let Some(session) = &mut self.session else {
+            return;
+        };
+        session.record_heartbeat(self.now);
+        let heartbeat = Heartbeat {
+            sent_at: self.now,
+            cpu_time: self.cpu_time,
+            round_trip_time: session.round_trip_time,
+            runs: (self.slots.values_mut().filter_map(RunSlot::sample_metrics)).collect(),
+        };
+        let message = WorkerMessage::Heartbeat(Box::new(heartbeat));
+        self.outputs.push(WorkerOutput::SendToLeader(message));
     }
-
-    /// Returns the engine, if this worker is a member for which `begin_epoch` has returned.
-    fn get_participant(&self) -> Option<&dyn Participant> {
-        let has_begun = self.member.as_ref()?.has_begun;
-        self.search
-            .as_ref()
-            .filter(|_| has_begun)
-            .map(|(_, search)| search.get_participant())
-    }
-
-    fn abort_epoch(&mut self) {
-        self.sample_progress();
-        if let Some(participant) = self.get_participant() {
-            participant.abort_epoch();
-        }
-    }
-
-    /// Reports the first outcome of the current epoch.
-    fn end_run(&mut self, outcome: Outcome) {
-        if let Some(member) = &mut self.member
-            && member.outcome.is_none()
-        {
-            member.outcome = Some(outcome);
-            self.report_outcome();
-            self.abort_epoch();
-        }
-    }
-}
-
-/// Returns the member of `run_epoch`, unless it has an outcome.
-fn find_member(member: &mut Option<Member>, run_epoch: RunEpoch) -> Option<&mut Member> {
-    member
-        .as_mut()
-        .filter(|member| member.run_epoch == run_epoch && member.outcome.is_none())
 }

@@ -1,6 +1,7 @@
 //! The computations that a worker hands to its compute thread.
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 
 use fleetcheck_engine::{
     Advance, EngineError, Outbox, Participant, Progress, Summary, Tally, catch_panic,
@@ -11,11 +12,17 @@ use crate::message::{Outcome, RunEpoch};
 
 /// Creates searches and owns their files.
 pub trait Backend {
-    /// Compiles `spec`. An error ends the run with that outcome.
-    fn prepare_search(&self, run: RunId, spec: &[u8]) -> Result<Arc<dyn Search>, Outcome>;
+    /// Compiles `spec`. An error ends the run with that outcome. `stop` is set once the search
+    /// is obsolete; all of its computations should then return soon.
+    fn prepare_search(
+        &self,
+        run: RunId,
+        spec: &[u8],
+        stop: &Arc<AtomicBool>,
+    ) -> Result<Arc<dyn Search>, Outcome>;
 
-    /// Removes the files of every run but `active_run`. No search of those runs exists.
-    fn remove_ended_runs(&self, active_run: Option<RunId>);
+    /// Removes the files of `run`. No search of it exists.
+    fn remove_files(&self, run: RunId);
 }
 
 /// One worker's part of a run. It lives across epochs.
@@ -56,11 +63,11 @@ pub(super) enum Work {
     /// Dropping a search frees its memory, which may take long.
     Release {
         search: Option<Arc<dyn Search>>,
-        active_run: Option<RunId>,
+        removes_files: bool,
     },
     Prepare {
-        run: RunId,
         spec: Arc<[u8]>,
+        stop: Arc<AtomicBool>,
     },
     Step {
         run_epoch: RunEpoch,
@@ -71,35 +78,47 @@ pub(super) enum Work {
 
 pub(super) enum WorkResult {
     Released,
-    Prepared(RunId, Result<Arc<dyn Search>, Outcome>),
+    Prepared(Result<Arc<dyn Search>, Outcome>),
     Stepped(RunEpoch, Result<StepResult, EngineError>),
 }
 
-/// A computation that may take long. A worker has at most one at a time.
-pub struct Task(pub(super) Work);
+/// A computation that may take long. A worker has at most one per run at a time.
+pub struct Task {
+    pub(super) run: RunId,
+    pub(super) work: Work,
+}
 
 /// To be passed to [`Worker::complete_task`](super::Worker::complete_task).
-pub struct TaskResult(pub(super) WorkResult);
+pub struct TaskResult {
+    pub(super) run: RunId,
+    pub(super) result: WorkResult,
+}
 
 impl Task {
     /// Returns the epoch to pass to [`Worker::send_batch`](super::Worker::send_batch) for the
     /// batches of this task, or `None` if it sends none.
     pub fn get_run_epoch(&self) -> Option<RunEpoch> {
-        match self.0 {
+        match self.work {
             Work::Step { run_epoch, .. } => Some(run_epoch),
             Work::Release { .. } | Work::Prepare { .. } => None,
         }
     }
 
     pub fn execute(self, backend: &dyn Backend, outbox: &dyn Outbox) -> TaskResult {
-        TaskResult(match self.0 {
-            Work::Release { search, active_run } => {
+        let Self { run, work } = self;
+        let result = match work {
+            Work::Release {
+                search,
+                removes_files,
+            } => {
                 drop(search);
-                backend.remove_ended_runs(active_run);
+                if removes_files {
+                    backend.remove_files(run);
+                }
                 WorkResult::Released
             }
-            Work::Prepare { run, spec } => {
-                WorkResult::Prepared(run, catch_panic(|| backend.prepare_search(run, &spec)))
+            Work::Prepare { spec, stop } => {
+                WorkResult::Prepared(catch_panic(|| backend.prepare_search(run, &spec, &stop)))
             }
             Work::Step {
                 run_epoch,
@@ -109,7 +128,8 @@ impl Task {
                 run_epoch,
                 catch_panic(|| execute_step(step, &*search, outbox)),
             ),
-        })
+        };
+        TaskResult { run, result }
     }
 }
 

@@ -1,9 +1,9 @@
 //! What every simulation must satisfy, and measurements of a finished one.
 
 use fleetcheck_engine::Summary;
-use fleetcheck_protocol::NodeId;
 use fleetcheck_protocol::message::{Outcome, decode_message};
 use fleetcheck_protocol::status::{EventKind, EvictionCause, WorkerMetrics};
+use fleetcheck_protocol::{NodeId, RunId};
 
 use fleetcheck_testkit::seeds::Statistics;
 
@@ -13,11 +13,15 @@ impl World {
     /// Checks that the run ended, that the log holds what the client was told, and that this is
     /// the `expected` result.
     pub fn check_outcome(&self, expected: &Summary) -> Result<(), String> {
-        let outcome = self
+        self.check_run(1, expected)
+    }
+
+    pub fn check_run(&self, run: RunId, expected: &Summary) -> Result<(), String> {
+        let outcome = self.runs[&run]
             .reported_outcome
             .as_ref()
             .ok_or("the run did not end")?;
-        if self.saved_outcome.as_ref() != Some(outcome) {
+        if self.runs[&run].saved_outcome.as_ref() != Some(outcome) {
             return Err("the client was told an outcome that the log lacks".into());
         }
         let Outcome::Result(bytes) = outcome else {
@@ -43,11 +47,12 @@ impl World {
             );
         }
         for (_, event) in &self.scheduler_events {
-            match event {
+            match &event.kind {
                 EventKind::WorkerEvicted { cause, .. } => statistics.count_case(cause.to_string()),
                 EventKind::WorkerJoined { .. } => statistics.count_case("join"),
                 EventKind::EpochAdopted { .. } => statistics.count_case("adopted epoch"),
                 EventKind::EpochStarted { .. } => statistics.count_case("epoch"),
+                EventKind::RunSuspended => statistics.count_case("suspension"),
                 _ => {}
             }
         }
@@ -61,7 +66,8 @@ impl World {
         self.processes
             .iter()
             .flatten()
-            .map(|process| select(process.machine.get_metrics()))
+            .filter_map(|process| process.machine.get_metrics(1))
+            .map(select)
             .sum()
     }
 
@@ -69,7 +75,7 @@ impl World {
         let evictions = self
             .scheduler_events
             .iter()
-            .filter_map(|(_, event)| match *event {
+            .filter_map(|(_, event)| match event.kind {
                 EventKind::WorkerEvicted { node, cause } => Some((node, cause)),
                 _ => None,
             });
@@ -79,7 +85,7 @@ impl World {
     pub fn count_epochs(&self) -> usize {
         self.scheduler_events
             .iter()
-            .filter(|(_, event)| matches!(event, EventKind::EpochStarted { .. }))
+            .filter(|(_, event)| matches!(event.kind, EventKind::EpochStarted { .. }))
             .count()
     }
 }

@@ -30,7 +30,7 @@ fn find_second_epoch_time(world: &World) -> Duration {
     let mut epochs = world
         .scheduler_events
         .iter()
-        .filter(|(_, event)| matches!(event, EventKind::EpochStarted { .. }));
+        .filter(|(_, event)| matches!(event.kind, EventKind::EpochStarted { .. }));
     epochs.nth(1).expect("a second epoch started").0
 }
 
@@ -48,7 +48,10 @@ fn simultaneous_crashes_cost_one_epoch_and_no_timeout() {
             )
         }),
     );
-    assert_eq!((world.count_epochs(), world.record.members.len()), (2, 16));
+    assert_eq!(
+        (world.count_epochs(), world.runs[&1].record.members.len()),
+        (2, 16)
+    );
     assert!(find_second_epoch_time(&world) < SECOND * 41 / 4);
 }
 
@@ -69,7 +72,10 @@ fn a_paused_worker_is_evicted_and_rejoins() {
         [(0, EvictionCause::HeartbeatTimeout)]
     );
     assert!(find_second_epoch_time(&world) < 14 * SECOND);
-    assert_eq!((world.count_epochs(), world.record.members.len()), (3, 6));
+    assert_eq!(
+        (world.count_epochs(), world.runs[&1].record.members.len()),
+        (3, 6)
+    );
 }
 
 #[test]
@@ -102,7 +108,7 @@ fn the_next_epoch_waits_briefly_when_most_members_are_gone() {
     );
     assert_eq!(world.list_evictions().len(), 4);
     assert!(find_second_epoch_time(&world) >= 18 * SECOND);
-    assert_eq!(world.record.members.len(), 6);
+    assert_eq!(world.runs[&1].record.members.len(), 6);
 }
 
 #[test]
@@ -117,7 +123,7 @@ fn a_partition_between_workers_evicts_the_minority() {
                 .take(direction_count)
                 .map(|partition| (10, Fault::Partition(partition)));
             let world = run_with_faults(worker_count, faults);
-            let mut members = world.record.members.clone();
+            let mut members = world.runs[&1].record.members.clone();
             members.sort_unstable();
             assert_eq!(
                 members,
@@ -228,9 +234,12 @@ fn a_new_leader_continues_the_epoch() {
     let adoptions = world
         .scheduler_events
         .iter()
-        .filter(|(_, event)| matches!(event, EventKind::EpochAdopted { .. }));
-    assert_eq!((adoptions.count(), world.record.epoch >> 32), (2, 1));
+        .filter(|(_, event)| matches!(event.kind, EventKind::EpochAdopted { .. }));
+    assert_eq!(
+        (adoptions.count(), world.runs[&1].record.epoch >> 32),
+        (2, 1)
+    );
     let now = world.read_clock(world.find_leader_host(world.term));
-    let status = world.leaders[&world.term].scheduler.get_status(now);
+    let status = world.leaders[&world.term].scheduler.get_status(now, None);
     assert!(status.run.unwrap().elapsed.abs_diff(world.now) < SECOND);
 }

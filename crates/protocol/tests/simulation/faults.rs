@@ -92,9 +92,11 @@ impl World {
             }
             Fault::Start { host, disk_fault } => {
                 if let Some(fault) = disk_fault {
-                    self.scenario
-                        .workload
-                        .damage_disk(host, fault, &mut self.random);
+                    for &run in self.runs.keys() {
+                        self.scenario
+                            .get_workload(run)
+                            .damage_disk(host, fault, &mut self.random);
+                    }
                 }
                 if self.processes[host].is_none() {
                     self.start_process(host);

@@ -4,12 +4,12 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use fleetcheck_protocol::message::{WorkerId, WorkerMessage};
-use fleetcheck_protocol::{NodeId, Proposal, Scheduler, SchedulerOutput};
+use fleetcheck_protocol::{ClusterOptions, NodeId, Proposal, RunId, Scheduler, SchedulerOutput};
 use rand::Rng;
 
 use crate::faults::PlantedFault;
 use crate::network::{Channel, Endpoint, Frame};
-use crate::world::{Event, World};
+use crate::world::{Event, LoggedRun, World};
 
 pub struct Leader {
     pub scheduler: Scheduler,
@@ -27,7 +27,8 @@ impl World {
         self.term += 1;
         let term = self.term;
         let now = self.read_clock(self.find_leader_host(term));
-        let scheduler = Scheduler::new(now, term, Some(self.record.clone()));
+        let runs = self.runs.values().filter(|run| run.saved_outcome.is_none());
+        let scheduler = Scheduler::new(now, term, runs.map(|run| run.record.clone()).collect());
         self.leaders.insert(
             term,
             Leader {
@@ -118,10 +119,14 @@ impl World {
 
     /// Proposals are reordered, and a few are lost.
     fn submit_proposal(&mut self, term: u64, proposal: Proposal) {
-        if let (Proposal::EndRun { outcome, .. }, Some(PlantedFault::ReportBeforeCommit)) =
-            (&proposal, self.scenario.planted_fault)
+        if let (
+            Proposal::EndRun {
+                run_epoch, outcome, ..
+            },
+            Some(PlantedFault::ReportBeforeCommit),
+        ) = (&proposal, self.scenario.planted_fault)
         {
-            self.reported_outcome = Some(outcome.clone());
+            self.report_outcome(run_epoch.run, outcome.clone());
         }
         if self.scenario.faults.is_empty() || !self.random.random_ratio(1, 20) {
             let delay = Duration::from_millis(self.random.random_range(1..200));
@@ -133,7 +138,17 @@ impl World {
         if term != self.term {
             return;
         }
-        let record = &mut self.record;
+        let (Proposal::StartEpoch { run_epoch, .. }
+        | Proposal::AppendLedger { run_epoch, .. }
+        | Proposal::EndRun { run_epoch, .. }) = proposal;
+        let Some(run) = self
+            .runs
+            .get_mut(&run_epoch.run)
+            .filter(|run| run.saved_outcome.is_none())
+        else {
+            return;
+        };
+        let record = &mut run.record;
         match proposal {
             Proposal::StartEpoch { run_epoch, members } if run_epoch.epoch > record.epoch => {
                 (record.epoch, record.members) = (run_epoch.epoch, members);
@@ -154,15 +169,30 @@ impl World {
             Proposal::EndRun {
                 run_epoch, outcome, ..
             } if run_epoch.epoch == record.epoch => {
-                self.saved_outcome = Some(outcome);
-                self.reported_outcome = self.saved_outcome.clone();
+                run.saved_outcome = Some(outcome.clone());
+                self.report_outcome(run_epoch.run, outcome);
+                self.drive_leader(term, |scheduler, now| {
+                    scheduler.handle_log_change(now, Vec::new(), &[run_epoch.run])
+                });
                 return;
             }
             _ => return,
         }
-        let record = self.record.clone();
-        self.drive_leader(term, |scheduler, now| {
-            scheduler.handle_log_change(now, Some(record))
+        self.publish_record(run_epoch.run);
+    }
+
+    pub fn submit_run(&mut self, id: RunId, submitter: &str, options: ClusterOptions) {
+        let mut run = LoggedRun::default();
+        (run.record.run, run.record.submitter, run.record.options) =
+            (id, submitter.into(), options);
+        self.runs.insert(id, run);
+        self.publish_record(id);
+    }
+
+    fn publish_record(&mut self, run: RunId) {
+        let records = vec![self.runs[&run].record.clone()];
+        self.drive_leader(self.term, |scheduler, now| {
+            scheduler.handle_log_change(now, records, &[])
         });
     }
 }

@@ -3,6 +3,7 @@
 //! `FLEETCHECK_FIRST_SEED` and `FLEETCHECK_SEED_COUNT` select the seeds of the randomized tests.
 
 mod checks;
+mod concurrency_tests;
 mod detection_tests;
 mod engine;
 mod exchange_tests;

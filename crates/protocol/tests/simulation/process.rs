@@ -1,7 +1,8 @@
-//! Drives one worker: its connections, its timer and its compute thread.
+//! Drives one worker: its connections, its timer and its compute threads.
 
 use std::cell::RefCell;
 use std::collections::{BTreeMap, VecDeque};
+use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
@@ -62,8 +63,8 @@ pub struct Process {
     pub machine: Worker,
     pub session: Option<Endpoint>,
     pub peers: Vec<WorkerId>,
-    search: RefCell<Option<Arc<dyn SimulatedSearch>>>,
-    task: Option<RunningTask>,
+    searches: RefCell<BTreeMap<RunId, Arc<dyn SimulatedSearch>>>,
+    tasks: BTreeMap<RunId, RunningTask>,
     next_tick_at: Duration,
     cpu_time: Duration,
     epoch: Epoch,
@@ -74,20 +75,26 @@ pub struct Process {
 struct ProcessBackend<'a>(&'a World, &'a Process);
 
 impl Backend for ProcessBackend<'_> {
-    fn prepare_search(&self, _run: RunId, _spec: &[u8]) -> Result<Arc<dyn Search>, Outcome> {
+    fn prepare_search(
+        &self,
+        run: RunId,
+        _spec: &[u8],
+        _stop: &Arc<AtomicBool>,
+    ) -> Result<Arc<dyn Search>, Outcome> {
         let scenario = &self.0.scenario;
         let search = scenario
-            .workload
+            .get_workload(run)
             .create_search(self.1.id.node as usize, scenario.planted_fault);
-        self.1.search.replace(Some(search.clone()));
+        self.1.searches.borrow_mut().insert(run, search.clone());
         Ok(search)
     }
 
-    fn remove_ended_runs(&self, active_run: Option<RunId>) {
-        let is_kept = active_run == Some(self.0.record.run);
+    fn remove_files(&self, run: RunId) {
+        let scenario = &self.0.scenario;
+        let may_be_removed = scenario.mutation_period.is_some() || !scenario.other_runs.is_empty();
         assert!(
-            is_kept || self.0.scenario.mutation_period.is_some(),
-            "the files of the active run were removed"
+            may_be_removed || self.0.runs[&run].saved_outcome.is_some(),
+            "the files of the only run were removed before its end"
         );
     }
 }
@@ -132,11 +139,12 @@ impl World {
                 },
                 1,
                 0,
+                &[],
             ),
             session: None,
             peers: Vec::new(),
-            search: RefCell::new(None),
-            task: None,
+            searches: RefCell::default(),
+            tasks: BTreeMap::new(),
             next_tick_at: self.now,
             cpu_time: Duration::ZERO,
             epoch: 0,
@@ -158,7 +166,9 @@ impl World {
         };
         let now = self.read_clock(host);
         input(self, &mut process, now);
-        self.start_task(&mut process, now);
+        for run in Vec::from_iter(process.machine.iterate_active_runs()) {
+            self.start_task(&mut process, run, now);
+        }
         for output in process.machine.take_outputs() {
             self.execute_output(&mut process, output);
         }
@@ -207,7 +217,7 @@ impl World {
             }
             process.next_tick_at = Duration::MAX;
             let host = worker.node as usize;
-            if process.task.as_ref().is_some_and(|task| !task.is_blocked) {
+            if process.tasks.values().any(|task| !task.is_blocked) {
                 process.cpu_time += process.machine.get_tick_interval()
                     / (1 + world.hosts[host].extra_compute_factor);
             }
@@ -264,43 +274,56 @@ impl World {
     }
 
     /// Executes the next task, or resumes a blocked one.
-    fn start_task(&mut self, process: &mut Process, now: Duration) {
+    fn start_task(&mut self, process: &mut Process, run: RunId, now: Duration) {
         if let Some(task) = process
-            .task
-            .as_mut()
-            .filter(|task| task.is_blocked && !process.machine.is_send_blocked())
+            .tasks
+            .get_mut(&run)
+            .filter(|task| task.is_blocked && !process.machine.is_send_blocked(run))
         {
             task.is_blocked = false;
-            self.schedule_event(Duration::ZERO, Event::ContinueTask(process.id));
-        } else if let Some(task) = process.machine.poll_task(now) {
+            self.schedule_event(Duration::ZERO, Event::ContinueTask(process.id, run));
+        } else if let Some(task) = process.machine.poll_task(now, run) {
             let (run_epoch, outbox) = (task.get_run_epoch(), RecordingOutbox::default());
             let result = task.execute(&ProcessBackend(self, process), &outbox);
-            process.task = Some(RunningTask {
-                run_epoch,
-                outbox,
-                result,
-                is_blocked: false,
-            });
-            self.spend_compute_time(process);
+            process.tasks.insert(
+                run,
+                RunningTask {
+                    run_epoch,
+                    outbox,
+                    result,
+                    is_blocked: false,
+                },
+            );
+            self.spend_compute_time(process, run);
         }
     }
 
-    fn spend_compute_time(&mut self, process: &Process) {
+    fn spend_compute_time(&mut self, process: &Process, run: RunId) {
         let unit_count = process
-            .search
+            .searches
             .borrow()
-            .as_ref()
+            .get(&run)
             .map_or(0, |search| search.take_work_units());
-        let factor = 1 + self.hosts[process.id.node as usize].extra_compute_factor;
+        // The runs of a worker share its processor.
+        let task_count = process
+            .tasks
+            .values()
+            .filter(|task| !task.is_blocked)
+            .count();
+        let factor =
+            task_count as u32 * (1 + self.hosts[process.id.node as usize].extra_compute_factor);
         let duration = (self.scenario.unit_time * unit_count * factor)
             .mul_f64(self.random.random_range(0.8..1.2));
-        self.schedule_event(duration, Event::ContinueTask(process.id));
+        self.schedule_event(duration, Event::ContinueTask(process.id, run));
     }
 
     /// Sends the task's batches as credit allows, then expands a deferred chunk or completes it.
-    pub fn continue_task(&mut self, worker: WorkerId) {
+    pub fn continue_task(&mut self, worker: WorkerId, run: RunId) {
         self.drive_process(worker, |world, process, now| {
-            let task = process.task.as_mut().expect("the event belongs to a task");
+            let task = process
+                .tasks
+                .get_mut(&run)
+                .expect("the event belongs to a task");
             let batches = task.outbox.0.get_mut().unwrap();
             while let Some((member, batch)) = batches.pop_front() {
                 let result =
@@ -314,16 +337,16 @@ impl World {
                 }
             }
             if process
-                .search
+                .searches
                 .get_mut()
-                .as_ref()
+                .get(&run)
                 .is_some_and(|search| search.run_deferred_chunk(&task.outbox))
             {
-                world.spend_compute_time(process);
+                world.spend_compute_time(process, run);
             } else {
                 process
                     .machine
-                    .complete_task(now, process.task.take().unwrap().result);
+                    .complete_task(now, process.tasks.remove(&run).unwrap().result);
             }
         });
     }

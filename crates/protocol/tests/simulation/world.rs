@@ -5,8 +5,8 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use fleetcheck_protocol::message::{Outcome, WorkerId};
-use fleetcheck_protocol::status::EventKind;
-use fleetcheck_protocol::{ClusterOptions, Proposal, RunRecord, StallFreeClock};
+use fleetcheck_protocol::status;
+use fleetcheck_protocol::{ClusterOptions, Proposal, RunId, RunRecord, StallFreeClock};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
@@ -25,6 +25,8 @@ pub struct Scenario {
     pub worker_count: usize,
     pub options: ClusterOptions,
     pub workload: Rc<dyn Workload>,
+    /// The runs from id 2 on.
+    pub other_runs: Vec<OtherRun>,
     /// The simulated time of one unit of work.
     pub unit_time: Duration,
     pub deadline: Duration,
@@ -34,7 +36,32 @@ pub struct Scenario {
     pub mutation_period: Option<u32>,
 }
 
+#[derive(Clone)]
+pub struct OtherRun {
+    pub submitted_at: Duration,
+    pub submitter: &'static str,
+    pub options: ClusterOptions,
+    pub workload: Rc<dyn Workload>,
+}
+
+/// One run in the replicated log, which is modelled as linearizable registers.
+#[derive(Default)]
+pub struct LoggedRun {
+    pub record: RunRecord,
+    pub saved_outcome: Option<Outcome>,
+    /// What the client was told.
+    pub reported_outcome: Option<Outcome>,
+    pub ended_at: Duration,
+}
+
 impl Scenario {
+    pub fn get_workload(&self, run: RunId) -> &dyn Workload {
+        let other = run
+            .checked_sub(2)
+            .and_then(|index| self.other_runs.get(index as usize));
+        other.map_or(&*self.workload, |other| &*other.workload)
+    }
+
     pub fn new(worker_count: usize, workload: impl Workload + 'static) -> Self {
         Self {
             seed: 0,
@@ -44,6 +71,7 @@ impl Scenario {
                 ..ClusterOptions::default()
             },
             workload: Rc::new(workload),
+            other_runs: Vec::new(),
             unit_time: Duration::from_millis(1),
             deadline: Duration::from_secs(3600),
             faults: Vec::new(),
@@ -57,7 +85,8 @@ pub enum Event {
     Deliver(Channel),
     /// Ignored unless the time is the worker's `next_tick_at`.
     WorkerTick(WorkerId, Duration),
-    ContinueTask(WorkerId),
+    ContinueTask(WorkerId, RunId),
+    Submit(RunId),
     LeaderTick {
         term: u64,
     },
@@ -87,23 +116,21 @@ pub struct World {
     pub processes: Vec<Option<Process>>,
     /// By term. Leaders of earlier terms may still run.
     pub leaders: BTreeMap<u64, Leader>,
-    /// The replicated log, modelled as one linearizable register. Only `term` may write it.
-    pub record: RunRecord,
+    /// Only the leader of `term` may change a run.
+    pub runs: BTreeMap<RunId, LoggedRun>,
+    unfinished_count: usize,
     pub term: u64,
-    pub saved_outcome: Option<Outcome>,
-    /// What the client was told.
-    pub reported_outcome: Option<Outcome>,
-    pub scheduler_events: Vec<(Duration, EventKind)>,
+    pub scheduler_events: Vec<(Duration, status::Event)>,
     pub leader_message_count: u64,
     events: BTreeMap<(Duration, u64), Event>,
     last_id: u64,
 }
 
 impl World {
-    /// Runs `scenario` until its client is told an outcome, or until its deadline.
+    /// Runs `scenario` until each client is told an outcome, or until its deadline.
     pub fn run_scenario(scenario: Scenario) -> Self {
         let mut world = Self::new(scenario);
-        while world.reported_outcome.is_none() && world.now < world.scenario.deadline {
+        while world.unfinished_count > 0 && world.now < world.scenario.deadline {
             let ((time, _), event) = world.events.pop_first().expect("ticks never end");
             world.now = time;
             world.handle_event(event);
@@ -122,29 +149,32 @@ impl World {
                 .collect(),
             processes: (0..worker_count).map(|_| None).collect(),
             leaders: BTreeMap::new(),
-            record: RunRecord {
-                run: 1,
-                spec: [].into(),
-                options: scenario.options,
-                epoch: 0,
-                members: Vec::new(),
-                ledger: Vec::new(),
-            },
+            runs: BTreeMap::new(),
+            unfinished_count: 1 + scenario.other_runs.len(),
             term: 0,
-            saved_outcome: None,
-            reported_outcome: None,
             scheduler_events: Vec::new(),
             leader_message_count: 0,
             events: BTreeMap::new(),
             last_id: 0,
             scenario,
         };
+        world.submit_run(1, "first", world.scenario.options);
+        for (id, run) in (2..).zip(world.scenario.other_runs.clone()) {
+            world.schedule_event(run.submitted_at, Event::Submit(id));
+        }
         world.elect_leader();
         (0..worker_count).for_each(|node| world.start_process(node));
         for (time, fault) in world.scenario.faults.clone() {
             world.schedule_event(time, Event::Inject(fault));
         }
         world
+    }
+
+    /// Tells the client of `run` its outcome.
+    pub fn report_outcome(&mut self, run: RunId, outcome: Outcome) {
+        let run = self.runs.get_mut(&run).unwrap();
+        self.unfinished_count -= usize::from(run.reported_outcome.replace(outcome).is_none());
+        run.ended_at = self.now;
     }
 
     pub fn allocate_id(&mut self) -> u64 {
@@ -201,12 +231,13 @@ impl World {
     fn handle_event(&mut self, event: Event) {
         let host = match event {
             Event::Deliver((_, receiver)) => Some(self.find_host(receiver)),
-            Event::WorkerTick(worker, _) | Event::ContinueTask(worker) => {
+            Event::WorkerTick(worker, _) | Event::ContinueTask(worker, _) => {
                 Some(worker.node as usize)
             }
             Event::LeaderTick { term } | Event::Commit { term, .. } => {
                 Some(self.find_leader_host(term))
             }
+            Event::Submit(_) => Some(self.find_leader_host(self.term)),
             Event::Inject(_) => None,
         };
         if let Some(host) = host.filter(|&host| self.hosts[host].paused_until > self.now) {
@@ -217,7 +248,11 @@ impl World {
         match event {
             Event::Deliver(channel) => self.deliver_frame(channel),
             Event::WorkerTick(worker, time) => self.tick_process(worker, time),
-            Event::ContinueTask(worker) => self.continue_task(worker),
+            Event::ContinueTask(worker, run) => self.continue_task(worker, run),
+            Event::Submit(id) => {
+                let run = &self.scenario.other_runs[id as usize - 2];
+                self.submit_run(id, run.submitter, run.options);
+            }
             Event::LeaderTick { term } => self.tick_leader(term),
             Event::Commit { term, proposal } => self.commit_proposal(term, proposal),
             Event::Inject(fault) => self.inject_fault(fault),

@@ -1,0 +1,112 @@
+//! How many workers a run can use, and which ones it is allotted.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use crate::message::WorkerId;
+use crate::status::LevelTiming;
+
+/// A run that keeps its members busy for this long asks for more.
+const GROWTH_INTERVAL: Duration = Duration::from_millis(250);
+const GROWTH_FACTOR: usize = 16;
+/// Members are busy if they compute for this share of the time.
+const MIN_BUSY_SHARE: f64 = 0.5;
+/// After `LONG_EPOCH`, the cost of one more epoch is negligible, and this share is enough.
+const MIN_BUSY_SHARE_OF_LONG_EPOCH: f64 = 0.2;
+const LONG_EPOCH: Duration = Duration::from_secs(5);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Class {
+    /// Every run starts as a guest of one worker, beside whatever else runs there.
+    Small,
+    /// The run competes for a share: workers that no other large run is allotted.
+    Large,
+    /// The run has exhausted a share, and waits to have every worker to itself.
+    Exclusive,
+}
+
+pub struct Claim {
+    pub class: Class,
+    /// The number of workers that the run can use.
+    pub demand: usize,
+    /// The workers that should be the members.
+    pub workers: BTreeSet<WorkerId>,
+    /// Whether `workers` is a share. If not, it holds at most the host of a guest.
+    pub has_share: bool,
+    /// When the run last left the queue.
+    pub started_at: Duration,
+    /// Whether another run has used one of the members since then.
+    pub has_shared_worker: bool,
+    /// The rounds since `window_started_at`.
+    window: LevelTiming,
+    window_started_at: Duration,
+}
+
+impl Claim {
+    pub fn new(is_full_width: bool) -> Self {
+        Self {
+            class: if is_full_width {
+                Class::Large
+            } else {
+                Class::Small
+            },
+            demand: if is_full_width { usize::MAX } else { 1 },
+            workers: BTreeSet::new(),
+            has_share: false,
+            started_at: Duration::ZERO,
+            has_shared_worker: false,
+            window: LevelTiming::default(),
+            window_started_at: Duration::ZERO,
+        }
+    }
+
+    pub fn remove_worker(&mut self, worker: WorkerId) {
+        self.workers.remove(&worker);
+        self.has_share &= !self.workers.is_empty();
+    }
+
+    pub fn clear_workers(&mut self) {
+        self.workers.clear();
+        self.has_share = false;
+    }
+
+    pub fn record_rounds(&mut self, timing: &LevelTiming) {
+        self.window.add_rounds(timing);
+    }
+
+    pub fn restart_window(&mut self, now: Duration) {
+        (self.window, self.window_started_at) = (LevelTiming::default(), now);
+    }
+
+    /// Raises the demand of a run whose `member_count` members are busy or short of memory.
+    pub fn update_demand(
+        &mut self,
+        member_count: usize,
+        epoch_age: Duration,
+        is_short_of_memory: bool,
+        now: Duration,
+    ) {
+        if now < self.window_started_at + GROWTH_INTERVAL {
+            return;
+        }
+        let min_busy_share = match epoch_age >= LONG_EPOCH {
+            true => MIN_BUSY_SHARE_OF_LONG_EPOCH,
+            false => MIN_BUSY_SHARE,
+        };
+        let LevelTiming {
+            wall_time,
+            mean_compute_time,
+            ..
+        } = self.window;
+        let is_measured = wall_time >= GROWTH_INTERVAL / 2;
+        let is_busy = member_count == 1
+            || is_measured && mean_compute_time.div_duration_f64(wall_time) >= min_busy_share;
+        if is_busy || is_short_of_memory {
+            self.class = self.class.max(Class::Large);
+            self.demand = self.demand.max(member_count * GROWTH_FACTOR);
+        }
+        if is_measured {
+            self.restart_window(now);
+        }
+    }
+}

@@ -1,0 +1,76 @@
+//! What all runs of a leader share: the time, the workers, the epoch counter and the outputs.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use super::proposals::Proposal;
+use super::registry::WorkerRegistry;
+use crate::message::{Directive, LeaderMessage, Role, WorkerId};
+use crate::status::{Event, EventKind};
+use crate::{Epoch, RunId, Timeouts};
+
+const MAX_EVENT_COUNT: usize = 1000;
+
+/// What the driver must do, in order.
+#[derive(Debug)]
+pub enum SchedulerOutput {
+    Send(WorkerId, LeaderMessage),
+    CloseSession(WorkerId),
+    Propose(Proposal),
+    /// Also part of the status; for the process log.
+    Log(Event),
+}
+
+#[derive(Default)]
+pub struct Context {
+    pub now: Duration,
+    pub elected_at: Duration,
+    pub has_quorum: bool,
+    pub quorum_changed_at: Duration,
+    pub registry: WorkerRegistry,
+    /// The size of the largest epoch that the log held when this leader was elected.
+    pub logged_member_count: u32,
+    pub last_epoch: Epoch,
+    /// `Event::age` holds the time of the event.
+    pub events: VecDeque<Event>,
+    pub outputs: Vec<SchedulerOutput>,
+}
+
+impl Context {
+    pub fn get_timeouts(&self) -> Timeouts {
+        Timeouts::for_worker_count((self.registry.get_worker_count()).max(self.logged_member_count))
+    }
+
+    pub fn allocate_epoch(&mut self) -> Epoch {
+        self.last_epoch += 1;
+        self.last_epoch
+    }
+
+    pub fn send_directive(&mut self, worker: WorkerId, run: RunId, epoch: Epoch, role: Role) {
+        let directive = Box::new(Directive { run, epoch, role });
+        (self.outputs).push(SchedulerOutput::Send(
+            worker,
+            LeaderMessage::Directive(directive),
+        ));
+    }
+
+    /// Gives `worker` a role outside of any epoch of `run`.
+    pub fn assign_role(&mut self, worker: WorkerId, run: RunId, role: Role) {
+        let epoch = self.allocate_epoch();
+        self.send_directive(worker, run, epoch, role);
+    }
+
+    pub fn record_event(&mut self, run: Option<RunId>, kind: EventKind) {
+        let event = Event {
+            sequence: self.events.back().map_or(0, |event| event.sequence + 1),
+            age: self.now,
+            run,
+            kind,
+        };
+        self.outputs.push(SchedulerOutput::Log(event.clone()));
+        self.events.push_back(event);
+        if self.events.len() > MAX_EVENT_COUNT {
+            self.events.pop_front();
+        }
+    }
+}

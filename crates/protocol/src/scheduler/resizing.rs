@@ -1,0 +1,60 @@
+//! The workers that are about to join or leave a run.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use crate::message::WorkerId;
+
+/// Once one newcomer has compiled the model, the next epoch waits this long for the others.
+const PREPARE_TIMEOUT: Duration = Duration::from_secs(1);
+/// The minimum age of an epoch that ends only for a small gain of members. It doubles with each
+/// such epoch, which bounds their share of the run time.
+const MIN_JOIN_INTERVAL: Duration = Duration::from_secs(2);
+const MAX_JOIN_INTERVAL: Duration = Duration::from_secs(64);
+
+/// A newcomer compiles the model before it joins, so that the members do not wait for that.
+#[derive(Default)]
+pub struct Resizing {
+    /// The workers that were asked to compile the model.
+    pub invited: BTreeSet<WorkerId>,
+    prepared: BTreeSet<WorkerId>,
+    first_prepared_at: Option<Duration>,
+    small_join_count: u32,
+}
+
+impl Resizing {
+    pub fn record_preparation(&mut self, worker: WorkerId) {
+        self.prepared.insert(worker);
+    }
+
+    pub fn forget_worker(&mut self, worker: WorkerId) {
+        self.invited.remove(&worker);
+        self.prepared.remove(&worker);
+    }
+
+    /// Returns the `newcomers` that should join `member_count` members now.
+    pub fn take_joiners(
+        &mut self,
+        newcomers: &BTreeSet<WorkerId>,
+        member_count: usize,
+        epoch_age: Duration,
+        now: Duration,
+    ) -> BTreeSet<WorkerId> {
+        let ready = newcomers & &self.prepared;
+        if ready.is_empty() {
+            self.first_prepared_at = None;
+            return ready;
+        }
+        let deadline = *self.first_prepared_at.get_or_insert(now) + PREPARE_TIMEOUT;
+        let interval = MIN_JOIN_INTERVAL * (1 << self.small_join_count.min(8));
+        let is_small_gain = ready.len() < member_count;
+        if ready.len() < newcomers.len() && now < deadline
+            || is_small_gain && epoch_age < interval.min(MAX_JOIN_INTERVAL)
+        {
+            return BTreeSet::new();
+        }
+        self.small_join_count += u32::from(is_small_gain);
+        self.first_prepared_at = None;
+        ready
+    }
+}

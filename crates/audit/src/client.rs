@@ -12,11 +12,11 @@ use serde_json::Value;
 
 use crate::command::{COMMAND_TIMEOUT, Program, format_path};
 use crate::history::{
-    Event, Exit, Recorder, Request, RunId, get_phase, get_run_id, is_final_phase,
+    Event, Exit, Recorder, Request, RunId, get_phase, get_run_id, is_deletion_error, is_final_phase,
 };
 use crate::workload::Workloads;
 
-const CLIENT_COUNT: usize = 3;
+const CLIENT_COUNT: usize = 4;
 
 /// How long the runs may take to end once the faults stop. It exceeds the first eviction backoffs.
 pub(crate) const COMPLETION_TIMEOUT: Duration = Duration::from_secs(300);
@@ -112,15 +112,25 @@ impl<'a> Session<'a> {
 
     fn run_client(&self, mut rng: Rng) -> Result<()> {
         while self.deadline.get().is_none() {
-            if let Some(run) = self.submit_run(&mut rng)? {
+            // A submission that is still in transit would create its deleted run again.
+            let is_deleted = rng.u8(..4) == 0;
+            let mut runs = Vec::new();
+            for _ in 0..rng.u8(1..=2) {
+                runs.extend(self.submit_run(&mut rng, !is_deleted)?);
+            }
+            for (run, has_failed_attempt) in runs {
                 self.poll_run(run, &mut rng)?;
+                if is_deleted && !has_failed_attempt && !self.is_past_deadline() {
+                    self.send_query(&Request::Delete { run })?;
+                }
             }
         }
         Ok(())
     }
 
     /// Submits a random workload under one key until it is acknowledged, and sometimes again.
-    fn submit_run(&self, rng: &mut Rng) -> Result<Option<RunId>> {
+    /// Returns the run, and whether an attempt was not acknowledged.
+    fn submit_run(&self, rng: &mut Rng, may_interrupt: bool) -> Result<Option<(RunId, bool)>> {
         let (name, workload) = rng.choice(self.workloads).expect("workloads is not empty");
         // The key is not seeded, so that sessions with one seed can share a cluster.
         let key = format!("audit-{:016x}", fastrand::u64(..));
@@ -132,12 +142,18 @@ impl<'a> Session<'a> {
         if rng.u8(..4) == 0 {
             arguments.extend(["--grid-dimensions", "2"]);
         }
+        arguments.extend(["--submitter", ["first", "second"][rng.usize(..2)]]);
+        if rng.u8(..4) == 0 {
+            arguments.extend(["--priority", "1"]);
+        }
+        let mut has_failed_attempt = false;
         let request = Request::Submit {
             key: key.clone(),
             workload: name.clone(),
         };
         while !self.is_past_deadline() {
-            let interrupt_after = (rng.u8(..4) == 0).then(|| Duration::from_millis(rng.u64(5..80)));
+            let interrupt_after =
+                (may_interrupt && rng.u8(..4) == 0).then(|| Duration::from_millis(rng.u64(5..80)));
             if let Some(run) =
                 get_run_id(&self.send_request(&request, &arguments, interrupt_after)?)
             {
@@ -145,8 +161,10 @@ impl<'a> Session<'a> {
                     .workload_by_run
                     .insert(run, name.clone());
                 if rng.u8(..3) != 0 {
-                    return Ok(Some(run));
+                    return Ok(Some((run, has_failed_attempt)));
                 }
+            } else {
+                has_failed_attempt = true;
             }
             thread::sleep(Duration::from_millis(rng.u64(..300)));
         }
@@ -178,7 +196,11 @@ impl<'a> Session<'a> {
     fn read_until_answered(&self, request: &Request, deadline: Instant) -> Result<()> {
         loop {
             let output = self.send_query(request)?;
-            if output.is_array() || get_phase(&output).is_some() || Instant::now() > deadline {
+            if output.is_array()
+                || is_deletion_error(&output)
+                || get_phase(&output).is_some()
+                || Instant::now() > deadline
+            {
                 return Ok(());
             }
             thread::sleep(Duration::from_millis(200));
@@ -191,6 +213,7 @@ impl<'a> Session<'a> {
             Request::Status { run } => ("status", run.to_string()),
             Request::Wait { run } => ("wait", run.to_string()),
             Request::Cancel { run } => ("cancel", run.to_string()),
+            Request::Delete { run } => ("delete", run.to_string()),
             Request::List => ("runs", "--limit=100000".into()),
             Request::Submit { .. } | Request::Replay { .. } => {
                 unreachable!("{request:?} needs a model")

@@ -67,6 +67,7 @@ pub enum Request {
     Status { run: RunId },
     Wait { run: RunId },
     Cancel { run: RunId },
+    Delete { run: RunId },
     List,
     Replay { workload: String, schedule: String },
 }
@@ -108,6 +109,11 @@ pub fn get_phase(output: &Value) -> Option<&str> {
     } else {
         output["phase"].as_str()
     }
+}
+
+/// Whether `output` says that the requested run was deleted.
+pub fn is_deletion_error(output: &Value) -> bool {
+    (output["error"].as_str()).is_some_and(|error| error.ends_with("was deleted"))
 }
 
 pub fn is_final_phase(phase: &str) -> bool {

@@ -194,6 +194,77 @@ fn rejects_stale_read_unless_it_overlaps_the_end_of_the_run() {
 }
 
 #[test]
+fn only_a_run_of_another_class_may_have_an_earlier_queue_position() {
+    let is_rejected = |later: Value| {
+        let earlier = json!({ "id": 1, "phase": "queued", "queue_position": 2 });
+        list_violated_promises(|history| {
+            get_response(history, LISTING).output = json!([later, earlier])
+        })
+        .contains(&Promise::SubmissionOrder)
+    };
+    assert!(is_rejected(
+        json!({ "id": 2, "phase": "queued", "queue_position": 1 })
+    ));
+    assert!(is_rejected(
+        json!({ "id": 2, "phase": "cancelled", "started_at_ms": 1 })
+    ));
+    assert!(!is_rejected(
+        json!({ "id": 2, "phase": "queued", "queue_position": 3 })
+    ));
+    assert!(!is_rejected(
+        json!({ "id": 2, "phase": "running", "priority": 1 })
+    ));
+    assert!(!is_rejected(
+        json!({ "id": 2, "phase": "running", "submitter": "other" })
+    ));
+}
+
+#[test]
+fn a_run_disappears_exactly_when_it_is_deleted() {
+    let append_command = |history: &mut Vec<Entry>, request, code, output| {
+        let (mut response, start) = (
+            get_response(history, CANCEL).clone(),
+            10 * history.len() as u64,
+        );
+        (response.exit, response.output) = (Exit::Code(code), output);
+        history.push(build_entry(
+            start,
+            start + 5,
+            Event::Command { request, response },
+        ));
+    };
+    let deletion = (Request::Delete { run: 2 }, 0, json!({ "deleted": [2] }));
+    let reads = [
+        (
+            Request::Status { run: 2 },
+            2,
+            json!({ "error": "run 2 was deleted" }),
+        ),
+        (Request::List, 0, json!([{ "id": 1, "phase": "violation" }])),
+    ];
+    let stale_read = (
+        Request::Cancel { run: 2 },
+        0,
+        json!({ "id": 2, "phase": "cancelled" }),
+    );
+    let check_commands = |commands: &[&(Request, i32, Value)]| {
+        list_violated_promises(|history| {
+            for (request, code, output) in commands {
+                append_command(history, request.clone(), *code, output.clone());
+            }
+        })
+    };
+    for read in &reads {
+        assert_eq!(check_commands(&[&deletion, read]), []);
+        assert_eq!(check_commands(&[read, &deletion]), [Promise::Durability]);
+    }
+    assert_eq!(
+        check_commands(&[&deletion, &stale_read]),
+        [Promise::Deletion]
+    );
+}
+
+#[test]
 fn rejects_run_that_overtakes_an_earlier_one() {
     assert_rejected(Promise::SubmissionOrder, |history| {
         get_response(history, LISTING).output =

@@ -8,7 +8,7 @@ use fleetcheck_protocol::status::LiveStatus;
 use serde::{Deserialize, Serialize};
 
 use crate::config::{NodeConfig, Role, VoterPolicy};
-use crate::log::{Leader, Run, RunHandle, RunPhase, RunSummary, Submission};
+use crate::log::{Leader, Run, RunHandle, RunPhase, RunSummary, Selection, Submission};
 use crate::{Generation, NodeId, RunId};
 
 /// The limit on a request, and so on a model, in MiB.
@@ -38,6 +38,7 @@ pub(crate) enum Request {
     GetStatus,
     AddNodes(BTreeMap<NodeId, NodeConfig>),
     RemoveNode(NodeId),
+    DeleteRuns(Selection),
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -59,6 +60,7 @@ pub(crate) enum Response {
     Status(Box<ClusterStatus>),
     /// The generation after a change of the nodes.
     Generation(Generation),
+    Deleted(Vec<RunId>),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

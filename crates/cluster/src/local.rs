@@ -11,8 +11,10 @@ use anyhow::{Context, Result};
 use redb::Durability;
 
 use crate::RunId;
-use crate::log::{Outcome, Run, RunSummary, Submission};
-use crate::store::Store;
+use crate::log::{LogState, Outcome, Run, RunIdSet, RunSummary, Selection, Submission};
+use crate::store::{Store, remove_runs, write_record};
+
+const DELETED_RECORD: &str = "deleted";
 
 pub struct LocalLog {
     pub path: PathBuf,
@@ -28,8 +30,7 @@ impl LocalLog {
     /// Saves a run that has ended. It is durable on return.
     pub fn save_run(&self, submission: Submission, outcome: Outcome) -> Result<Run> {
         self.with_store(|store| {
-            let last_run = store.read_summaries(1)?.pop();
-            let id = last_run.map_or(1, |summary| summary.id + 1);
+            let id = read_state(store)?.last_run_id + 1;
             let run = Run {
                 epoch: 1,
                 outcome: Some(outcome),
@@ -46,7 +47,22 @@ impl LocalLog {
 
     /// Returns the last `max_count` runs, newest first.
     pub fn list_runs(&self, max_count: usize) -> Result<Vec<RunSummary>> {
-        self.read_store(|store| store.read_summaries(max_count))
+        self.read_store(|store| store.read_summaries(max_count, &RunIdSet::new()))
+    }
+
+    /// Deletes the runs of `selection` and returns their ids, or else why it is invalid.
+    pub fn delete_runs(&self, selection: &Selection) -> Result<Result<Vec<RunId>, String>> {
+        self.with_store(|store| {
+            let mut state = read_state(store)?;
+            let ids = store.select_runs(&state, selection)?;
+            (state.deleted_runs).extend(ids.iter().flatten().map(|&id| id..=id));
+            store.write(Durability::Immediate, |transaction| {
+                remove_runs(transaction, &state.deleted_runs)?;
+                write_record(transaction, DELETED_RECORD, &state.deleted_runs)
+            })?;
+            store.shrink_file()?;
+            Ok(ids)
+        })
     }
 
     /// A log that does not exist is empty, and is not created.
@@ -66,6 +82,20 @@ impl LocalLog {
         let store = Store::open(&self.path, "local runs")?;
         action(&store).with_context(|| format!("cannot use the log {}", self.path.display()))
     }
+}
+
+fn read_state(store: &Store) -> Result<LogState> {
+    let deleted_runs: RunIdSet = store.read_record(DELETED_RECORD)?.unwrap_or_default();
+    let last_stored = store
+        .read_summaries(1, &deleted_runs)?
+        .pop()
+        .map(|summary| summary.id);
+    let last_deleted = deleted_runs.last().map(|range| *range.end());
+    Ok(LogState {
+        last_run_id: last_stored.max(last_deleted).unwrap_or(0),
+        deleted_runs,
+        ..LogState::default()
+    })
 }
 
 #[cfg(test)]

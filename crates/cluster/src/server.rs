@@ -1,7 +1,7 @@
 //! Answers clients.
 //!
-//! A run that has ended never changes, so it is returned at once. Every other answer waits until a
-//! quorum confirms this leader, so an isolated leader returns nothing that is out of date.
+//! A run that ends during a request is returned at once. Every other answer waits until a quorum
+//! confirms this leader, so an isolated leader returns nothing that is out of date.
 
 use std::io;
 use std::sync::Arc;
@@ -15,7 +15,7 @@ use crate::api::{
     summarize_run,
 };
 use crate::log::{
-    Command, LogState, ProposeError, Rejection, RunHandle, Submission, get_unix_time_ms,
+    Command, LogState, ProposeError, Rejection, RunHandle, Selection, Submission, get_unix_time_ms,
 };
 use crate::net::{Stream, split_into_frames};
 use crate::raft::Member;
@@ -85,7 +85,14 @@ impl Server {
                     false => Response::OutdatedLeader,
                 })
             }
+            Request::DeleteRuns(selection) => self.delete_runs(selection).await,
             Request::Submit(submission) => {
+                // The remaining room is for the results of the runs in the queue, and for deletions.
+                if let Some(nodes) = self.member.find_disk_shortage() {
+                    return Ok(Response::Overloaded(format!(
+                        "the disks of the nodes {nodes:?} are nearly full; free space there, or delete old runs"
+                    )));
+                }
                 let command = Command::create_submit(Submission {
                     submitted_at_ms: get_unix_time_ms(),
                     ..Arc::unwrap_or_clone(submission)
@@ -127,6 +134,12 @@ impl Server {
 
     fn get_run(&self, handle: RunHandle) -> Result<Response, RequestError> {
         let run = (self.member).read_store(|store| store.find_run(&self.get_state(), handle.id))?;
+        if self.get_state().deleted_runs.contains(&handle.id) {
+            return Err(RequestError::Invalid(format!(
+                "run {} was deleted",
+                handle.id
+            )));
+        }
         let run =
             (run.filter(|run| handle.matches(run))).ok_or(RequestError::UnknownRun(handle))?;
         let live = match run.outcome {
@@ -141,6 +154,11 @@ impl Server {
         let has_ended = |state: &Arc<LogState>| {
             (1..=state.last_run_id).contains(&run.id) && state.get_run(run.id).is_none()
         };
+        if has_ended(&state.borrow()) {
+            // Another leader may have deleted it.
+            self.member.confirm_leadership().await?;
+            return self.get_run(run);
+        }
         let confirm_leadership = async {
             tokio::time::sleep(wait).await;
             self.member.confirm_leadership().await
@@ -157,13 +175,28 @@ impl Server {
         self.member.confirm_leadership().await?;
         // A run moves from the state to the store, so reading in this order misses none.
         let state = self.get_state();
-        let mut runs = (self.member).read_store(|store| store.read_summaries(max_count))?;
+        let mut runs = (self.member)
+            .read_store(|store| store.read_summaries(max_count, &state.deleted_runs))?;
         let live = self.scheduler.get_status(None);
+        // The store may be ahead of `state`, and a listing shows one point in time.
+        runs.retain(|run| state.has_ended_run(run.id));
         runs.extend(state.queue.iter().map(|run| summarize_run(run, &live)));
         runs.sort_by_key(|run| std::cmp::Reverse(run.id));
-        runs.dedup_by_key(|run| run.id);
         runs.truncate(max_count);
         Ok(Response::Runs(runs))
+    }
+
+    async fn delete_runs(&self, selection: Selection) -> Result<Response, RequestError> {
+        self.member.confirm_leadership().await?;
+        let (member, state) = (self.member.clone(), self.get_state());
+        let select = move || member.read_store(|store| store.select_runs(&state, &selection));
+        let ids = tokio::task::spawn_blocking(select)
+            .await
+            .map_err(io::Error::other)??;
+        let ids = ids.map_err(RequestError::Invalid)?;
+        let command = Command::DeleteRuns(ids.iter().map(|&id| id..=id).collect());
+        self.member.propose_command(command).await?;
+        Ok(Response::Deleted(ids))
     }
 
     async fn get_status(&self) -> Result<Response, RequestError> {

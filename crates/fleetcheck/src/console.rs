@@ -1,10 +1,23 @@
 //! Standard output and standard error. Control characters in text are escaped.
 
 use std::io::Write;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use anyhow::{Context, Result};
 use fleetcheck_job::escape_controls;
 use serde::Serialize;
+
+static HAS_PRINTED_JSON: AtomicBool = AtomicBool::new(false);
+
+/// Prints an object for a failure if the command line has `--json`, unless one was printed before.
+pub fn print_json_error(message: &str, exit_code: u8) {
+    let mut options = std::env::args_os().take_while(|argument| argument != "--");
+    if options.any(|option| option == "--json") && !HAS_PRINTED_JSON.load(Ordering::Relaxed) {
+        _ = write_stdout(
+            &serde_json::json!({"error": message, "exit_code": exit_code}).to_string(),
+        );
+    }
+}
 
 /// Prints `value` as JSON if `is_json`, and otherwise the text that `format_text` returns.
 pub fn print_value<T: Serialize>(
@@ -13,6 +26,7 @@ pub fn print_value<T: Serialize>(
     format_text: impl FnOnce(T) -> String,
 ) -> Result<()> {
     if is_json {
+        HAS_PRINTED_JSON.store(true, Ordering::Relaxed);
         write_stdout(&serde_json::to_string(&value)?)
     } else {
         print_stdout(&format_text(value))

@@ -49,7 +49,9 @@ pub fn mark_invalid(error: anyhow::Error) -> anyhow::Error {
 pub fn report_error(error: &anyhow::Error) -> ExitStatus {
     let message = format!("{error:#}");
     crate::console::print_stderr(&format!("error: {}", message.trim_end()));
-    classify_error(error)
+    let status = classify_error(error);
+    crate::console::print_json_error(message.trim_end(), status as u8);
+    status
 }
 
 pub fn classify_error(error: &anyhow::Error) -> ExitStatus {

@@ -22,7 +22,17 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 fn main() -> ExitCode {
     fleetcheck_engine::allow_huge_pages(false);
-    let command = commands::CommandLine::parse().command;
+    let command = commands::CommandLine::try_parse()
+        .unwrap_or_else(|error| {
+            if error.use_stderr() {
+                console::print_json_error(
+                    error.to_string().trim_end(),
+                    exit::ExitStatus::Invalid as u8,
+                );
+            }
+            error.exit()
+        })
+        .command;
     let thread = std::thread::Builder::new()
         .stack_size(fleetcheck_job::MODEL_STACK_BYTES)
         .spawn(move || commands::run_command(command))
@@ -30,7 +40,7 @@ fn main() -> ExitCode {
     match thread.join() {
         Ok(Ok(status)) => status,
         Ok(Err(error)) => exit::report_error(&error),
-        Err(_) => exit::ExitStatus::Internal,
+        Err(_) => exit::report_error(&anyhow::anyhow!("internal error: the command panicked")),
     }
     .into()
 }

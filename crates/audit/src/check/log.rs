@@ -2,7 +2,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use super::{Operation, Promise, Report, Submission, Submissions, list_acknowledgements};
+use super::deletions::Deletions;
+use super::{Operation, Promise, Report, Submission, Submissions, list_acknowledgements, order};
 use crate::history::{Entry, Request, RunId, get_run_id, is_final_phase};
 
 /// Groups the attempts by key, and checks that keys and runs correspond one to one.
@@ -39,6 +40,7 @@ pub(super) fn collect_submissions<'a>(
 pub(super) fn check_log(
     operations: &[Operation],
     submissions: &Submissions,
+    deletions: &Deletions,
     out_of_disk_runs: &BTreeSet<RunId>,
     report: &mut Report,
 ) {
@@ -67,10 +69,11 @@ pub(super) fn check_log(
             report.add_violation(Promise::Termination, submission.first_attempt.line, message);
         }
     }
-    check_submission_order(submissions, report);
+    order::check_id_order(submissions, report);
     check_listings(
         &listings,
         submissions,
+        deletions,
         earlier_runs.into_keys().collect(),
         report,
     );
@@ -122,26 +125,11 @@ fn check_end_cause(
     }
 }
 
-fn check_submission_order(submissions: &Submissions, report: &mut Report) {
-    let acknowledgements = list_acknowledgements(submissions);
-    for later in submissions.values() {
-        let Some((later_run, later_reply)) = later.acknowledgement else {
-            continue;
-        };
-        for (&run, reply) in &acknowledgements {
-            if reply.end < later.first_attempt.start && run > later_run {
-                let message =
-                    format!("run {later_run} was submitted after run {run} was acknowledged");
-                report.add_violation(Promise::SubmissionOrder, later_reply.line, message);
-            }
-        }
-    }
-}
-
-/// Checks that `runs` lists every acknowledged run and no other, and that they execute in order.
+/// Checks that `runs` lists every acknowledged run that is not deleted, and no other.
 fn check_listings(
     listings: &[&Operation],
     submissions: &Submissions,
+    deletions: &Deletions,
     mut known_runs: BTreeSet<RunId>,
     report: &mut Report,
 ) {
@@ -150,7 +138,10 @@ fn check_listings(
     for listing in listings {
         let phases = listing.get_phases();
         for (run, reply) in &acknowledgements {
-            if reply.end < listing.start && !phases.contains_key(run) {
+            if reply.end < listing.start
+                && !phases.contains_key(run)
+                && !deletions.may_precede(*run, listing)
+            {
                 let message = format!("run {run} of line {} is not listed", reply.line);
                 report.add_violation(Promise::Durability, listing.line, message);
             }
@@ -161,16 +152,7 @@ fn check_listings(
                 report.add_violation(Promise::OneRunPerKey, listing.line, message);
             }
         }
-        let mut later_phases = phases
-            .iter()
-            .skip_while(|(_, phase)| is_final_phase(phase))
-            .skip(1);
-        if let Some((run, phase)) =
-            later_phases.find(|(_, phase)| !matches!(**phase, "queued" | "cancelled"))
-        {
-            let message = format!("run {run} is {phase} although an earlier run has not ended");
-            report.add_violation(Promise::SubmissionOrder, listing.line, message);
-        }
+        order::check_start_order(listing, submissions, report);
     }
 }
 

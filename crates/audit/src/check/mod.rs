@@ -1,7 +1,9 @@
 //! Checks a history against the promises. It runs no command.
 
+mod deletions;
 mod full_disks;
 mod log;
+mod order;
 mod results;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -10,9 +12,11 @@ use std::time::Duration;
 
 use serde_json::Value;
 
+use self::deletions::Deletions;
 use self::full_disks::FullDisks;
 use crate::history::{
-    Entry, Event, Exit, Request, Response, RunId, get_phase, get_run_id, is_final_phase,
+    Entry, Event, Exit, Request, Response, RunId, get_phase, get_run_id, is_deletion_error,
+    is_final_phase,
 };
 use crate::workload::References;
 
@@ -23,6 +27,7 @@ pub enum Promise {
     ScheduleReplays,
     SavedBeforeReported,
     Durability,
+    Deletion,
     OneRunPerKey,
     SubmissionOrder,
     Termination,
@@ -124,9 +129,17 @@ pub fn check_history(entries: &[Entry], references: &References) -> Report {
     results::check_results(&operations, &submissions, references, &mut report);
     let full_disks = FullDisks::collect(entries);
     let out_of_disk_runs = full_disks.list_out_of_disk_runs(&operations, &submissions);
-    log::check_log(&operations, &submissions, &out_of_disk_runs, &mut report);
+    let deletions = Deletions::collect(&operations);
+    log::check_log(
+        &operations,
+        &submissions,
+        &deletions,
+        &out_of_disk_runs,
+        &mut report,
+    );
     for operation in &operations {
         check_exit_code(operation, &mut report);
+        deletions.check_operation(operation, &mut report);
     }
     check_events(entries, &submissions, &full_disks, &mut report);
     count_runs(entries, &operations, &submissions, &mut report);
@@ -161,6 +174,8 @@ fn check_exit_code(operation: &Operation, report: &mut Report) {
     let expected_code = match (operation.request, output["verdict"].as_str()) {
         (Request::Replay { .. }, _) | (_, Some("violation")) => 1,
         (_, Some("verified" | "witness")) => 0,
+        (_, None) if is_deletion_error(output) => 2,
+        (_, None) if output["error"].is_string() => 3,
         (_, None) if output.is_object() || output.is_array() => 0,
         _ => 3,
     };
@@ -211,6 +226,10 @@ fn check_events(
             Event::SegmentsDamaged { file_count } => {
                 report.add_count("damaged segment files", *file_count)
             }
+            Event::Command {
+                request: Request::Delete { .. },
+                ..
+            } => report.add_count("deletions", 1),
             Event::Command { .. } => report.add_count("commands", 1),
             Event::Header { .. } | Event::FaultsRemoved | Event::DiskFull { .. } => {}
         }

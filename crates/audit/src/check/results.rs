@@ -18,7 +18,14 @@ const RUN_SPECIFIC_FIELDS: [&str; 5] = [
 ];
 
 /// Fields that `status` adds to a result.
-const STATUS_FIELDS: [&str; 2] = ["phase", "live"];
+const STATUS_FIELDS: [&str; 6] = [
+    "phase",
+    "live",
+    "submitter",
+    "priority",
+    "queue_position",
+    "queued_ms",
+];
 
 pub(super) fn check_results(
     operations: &[Operation],

@@ -6,16 +6,18 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::runtime::Runtime;
-use tokio::time::{Instant, timeout_at};
+use tokio::time::{sleep, timeout};
 
 use self::session::Session;
 use crate::api::{ClusterStatus, MAX_REQUEST_MIB, Request, Response, RunStatus};
 use crate::config::{ClusterConfig, NodeConfig};
-use crate::log::{RunHandle, RunSummary, Submission};
+use crate::log::{RunHandle, RunSummary, Selection, Submission};
 use crate::net::{Network, Principal};
-use crate::{Generation, NodeId};
+use crate::{Generation, NodeId, RunId};
 
 pub const DEFAULT_TIMEOUT: Duration = Duration::from_secs(30);
+const MIN_REQUEST_TIME: Duration = Duration::from_millis(800);
+const INTERRUPT_INTERVAL: Duration = Duration::from_millis(50);
 
 #[derive(Debug, thiserror::Error)]
 pub enum ClientError {
@@ -39,6 +41,7 @@ pub struct Client {
     runtime: Runtime,
     session: Session,
     timeout: Duration,
+    is_interrupted: Box<dyn Fn() -> bool + Send>,
 }
 
 impl Client {
@@ -54,12 +57,19 @@ impl Client {
             runtime: (tokio::runtime::Builder::new_current_thread().enable_all()).build()?,
             session: Session::new(config, network),
             timeout: DEFAULT_TIMEOUT,
+            is_interrupted: Box::new(|| false),
         })
     }
 
     /// Sets the time after which a request fails with [`ClientError::Unavailable`].
     pub fn set_timeout(&mut self, timeout: Duration) {
         self.timeout = timeout;
+    }
+
+    /// Makes a request fail as after its timeout once `is_interrupted` holds. Each request still has
+    /// `MIN_REQUEST_TIME`, in which a healthy cluster answers it.
+    pub fn set_interrupt(&mut self, is_interrupted: impl Fn() -> bool + Send + 'static) {
+        self.is_interrupted = Box::new(is_interrupted);
     }
 
     /// Creates a run, or returns the run that already has the key of `submission`.
@@ -98,6 +108,14 @@ impl Client {
         })
     }
 
+    /// Deletes the runs of `selection`, and returns their ids.
+    pub fn delete_runs(&mut self, selection: Selection) -> Result<Vec<RunId>, ClientError> {
+        self.call(Request::DeleteRuns(selection), |response| match response {
+            Response::Deleted(ids) => Some(ids),
+            _ => None,
+        })
+    }
+
     pub fn get_status(&mut self) -> Result<ClusterStatus, ClientError> {
         self.call(Request::GetStatus, |response| match response {
             Response::Status(status) => Some(*status),
@@ -131,9 +149,23 @@ impl Client {
         };
         let session = &mut self.session;
         session.detail = None;
-        let deadline = Instant::now() + wait + self.timeout;
-        let call = async { timeout_at(deadline, session.call(&request, wait, extract)).await };
-        self.runtime.block_on(call).unwrap_or_else(|_| {
+        let wait_for_interrupt = async {
+            sleep(MIN_REQUEST_TIME).await;
+            while !(self.is_interrupted)() {
+                sleep(INTERRUPT_INTERVAL).await;
+            }
+        };
+        let call = async {
+            let call = timeout(
+                wait.saturating_add(self.timeout),
+                session.call(&request, wait, extract),
+            );
+            tokio::select! {
+                result = call => result.ok(),
+                () = wait_for_interrupt => None,
+            }
+        };
+        self.runtime.block_on(call).unwrap_or_else(|| {
             let detail = self.session.detail.take();
             Err(ClientError::Unavailable {
                 timeout: self.timeout,

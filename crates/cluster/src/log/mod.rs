@@ -1,11 +1,13 @@
 //! The replicated log, which holds the runs and their results.
 
+mod deletion;
 mod handle;
 mod run;
 mod state;
 
 use serde::{Deserialize, Serialize};
 
+pub use deletion::Selection;
 pub use handle::RunHandle;
 pub use run::*;
 pub use state::*;

@@ -43,6 +43,21 @@ pub(crate) fn get_unix_time_ms() -> u64 {
     now.unwrap_or_default().as_millis() as u64
 }
 
+/// A longer trace is derived from the model and the schedule whenever it is read.
+const MAX_STORED_CHANGE_COUNT: usize = 1000;
+
+/// Returns the form of `result` that the log stores.
+pub fn remove_long_trace(mut result: RunResult) -> RunResult {
+    let steps = result
+        .violation
+        .iter()
+        .flat_map(|violation| &violation.trace);
+    if steps.map(|step| step.changes.len()).sum::<usize>() > MAX_STORED_CHANGE_COUNT {
+        result.remove_trace();
+    }
+    result
+}
+
 /// How a run ended.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Outcome {
@@ -109,6 +124,9 @@ pub struct RunSummary {
     /// From 1, while the run waits for a worker.
     #[serde(default)]
     pub queue_position: Option<usize>,
+    /// When the first epoch started.
+    #[serde(default)]
+    pub started_at_ms: Option<u64>,
     /// The time from the submission to the first epoch, or to now if the run is still queued.
     #[serde(default)]
     pub queued_ms: Option<u64>,
@@ -163,6 +181,18 @@ impl Run {
             Some(Outcome::Cancelled) => create_incomplete("the run was cancelled"),
             None => create_incomplete(&format!("the run is {}", self.get_phase())),
         };
+        // A later version may refuse the model. The verdict and the schedule remain.
+        if let Err(error) = result.restore_trace(&self.submission.spec)
+            && let Some(violation) = &mut result.violation
+        {
+            let note = format!("the trace cannot be shown: {error}");
+            violation.detail = Some(
+                violation
+                    .detail
+                    .take()
+                    .map_or(note.clone(), |detail| format!("{detail}; {note}")),
+            );
+        }
         result.run_id = Some(self.id);
         Ok(result)
     }
@@ -181,6 +211,7 @@ impl Run {
             submitter: self.submission.submitter.clone(),
             priority: self.submission.options.priority,
             queue_position: None,
+            started_at_ms: self.started_at_ms,
             queued_ms: (self
                 .started_at_ms
                 .or(self.outcome.is_none().then(get_unix_time_ms)))

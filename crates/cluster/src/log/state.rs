@@ -15,6 +15,8 @@ pub const MAX_QUEUE_LENGTH: usize = 4096;
 /// The limit on the total model text of those runs. Every node holds them in memory.
 pub const MAX_QUEUE_MIB: usize = 64;
 
+pub type RunIdSet = rangemap::RangeInclusiveSet<RunId>;
+
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Command {
     Submit {
@@ -49,6 +51,8 @@ pub enum Command {
         epoch: u64,
         outcome: Outcome,
     },
+    /// Every run must have ended.
+    DeleteRuns(RunIdSet),
 }
 
 fn get_version_1_queue_length() -> usize {
@@ -79,6 +83,8 @@ pub enum Rejection {
     KeyConflict(String),
     #[error("the queue is full; it holds at most {MAX_QUEUE_LENGTH} runs and {MAX_QUEUE_MIB} MiB")]
     QueueFull,
+    #[error("only a run that has ended can be deleted")]
+    UnfinishedRun,
 }
 
 /// The effect of a command.
@@ -95,11 +101,19 @@ pub struct LogState {
     pub last_run_id: RunId,
     /// In order of submission.
     pub queue: VecDeque<Arc<Run>>,
+    /// The store drops their rows with the next snapshot, because a replay may need them before.
+    #[serde(default)]
+    pub deleted_runs: RunIdSet,
 }
 
 impl LogState {
     pub fn get_run(&self, id: RunId) -> Option<&Run> {
         Some(&self.queue[self.find_index(id).ok()?])
+    }
+
+    /// Whether run `id` has ended and is not deleted.
+    pub fn has_ended_run(&self, id: RunId) -> bool {
+        id <= self.last_run_id && self.get_run(id).is_none() && !self.deleted_runs.contains(&id)
     }
 
     fn find_index(&self, id: RunId) -> Result<usize, Rejection> {
@@ -114,6 +128,14 @@ impl LogState {
                 submission,
                 max_queue_length,
             } => (self.enqueue_run(submission, max_queue_length)?, None),
+            Command::DeleteRuns(ids) => {
+                let is_unfinished = self.queue.iter().any(|run| ids.contains(&run.id));
+                if is_unfinished || ids.iter().any(|range| *range.end() > self.last_run_id) {
+                    return Err(Rejection::UnfinishedRun);
+                }
+                self.deleted_runs.extend(ids);
+                (self.last_run_id, None)
+            }
             Command::Cancel { run } => (run, Some(Outcome::Cancelled)),
             Command::StartEpoch {
                 run,
@@ -285,6 +307,8 @@ mod tests {
                 outcome,
             },
             Command::Cancel { run: 3 },
+            Command::DeleteRuns([2..=2].into()),
+            Command::DeleteRuns([3..=3].into()),
         ] {
             let mut state = create_state();
             let expected = state.clone();

@@ -14,18 +14,21 @@ use redb::{Durability, ReadableTable};
 
 use super::disk::Disk;
 use super::types::{Entry, LogId, Types, Vote};
-use crate::store::{ENTRIES, Store, decode_row, encode_row, write_record};
+use crate::store::{ENTRIES, Store, decode_row, encode_row, get_decoded_length, write_record};
 
 const VOTE_RECORD: &str = "vote";
 const PURGED_RECORD: &str = "purged";
-/// Entries that stay in memory after their flush, so that all followers share one copy.
+/// Entries that stay in memory besides the last flushed batch, so that all followers share one copy.
 const CACHED_ENTRY_COUNT: u64 = 4;
+/// A request holds this much, and one more entry.
+const MAX_BATCH_BYTES: usize = 1 << 20;
 
 #[derive(Clone)]
 pub struct LogStore {
     disk: Disk,
-    /// A suffix of the log that includes every entry that is not flushed yet.
-    tail: Arc<Mutex<BTreeMap<u64, Entry>>>,
+    /// A suffix of the log that includes every entry that is not flushed yet, each with the length
+    /// of its JSON.
+    tail: Arc<Mutex<BTreeMap<u64, (Entry, usize)>>>,
 }
 
 impl LogStore {
@@ -36,7 +39,8 @@ impl LogStore {
         }
     }
 
-    fn read_entries(&self, range: impl RangeBounds<u64>) -> Result<Vec<Entry>> {
+    /// Stops after the first entry with which the JSON of the entries exceeds `max_bytes`.
+    fn read_entries(&self, range: impl RangeBounds<u64>, max_bytes: usize) -> Result<Vec<Entry>> {
         let start = match range.start_bound() {
             Bound::Included(&index) => index,
             Bound::Excluded(&index) => index + 1,
@@ -50,23 +54,34 @@ impl LogStore {
         .max(start);
         let tail = self.tail.lock();
         let stored_end = tail.keys().next().map_or(end, |&index| index.min(end));
-        let mut entries = Vec::new();
+        let (mut entries, mut byte_count) = (Vec::new(), 0);
         if start < stored_end {
             let table = self.disk.store.begin_read()?.open_table(ENTRIES)?;
             for row in table.range(start..stored_end)? {
-                entries.push(decode_row(row?.1.value())?);
+                let (_, row) = row?;
+                entries.push(decode_row(row.value())?);
+                byte_count += get_decoded_length(row.value())?;
+                if byte_count > max_bytes {
+                    return Ok(entries);
+                }
             }
         }
-        entries.extend(tail.range(start..end).map(|(_, entry)| entry.clone()));
+        for (_, (entry, length)) in tail.range(start..end) {
+            entries.push(entry.clone());
+            byte_count += length;
+            if byte_count > max_bytes {
+                break;
+            }
+        }
         Ok(entries)
     }
 }
 
-fn write_entries(store: &Store, entries: &[Entry]) -> Result<()> {
+fn write_entries(store: &Store, rows: &[(u64, Vec<u8>)]) -> Result<()> {
     store.write(Durability::Immediate, |transaction| {
         let mut table = transaction.open_table(ENTRIES)?;
-        for entry in entries {
-            table.insert(entry.log_id.index, encode_row(entry)?.as_slice())?;
+        for (index, row) in rows {
+            table.insert(index, row.as_slice())?;
         }
         Ok(())
     })
@@ -90,7 +105,11 @@ impl RaftLogReader<Types> for LogStore {
         &mut self,
         range: Range,
     ) -> io::Result<Vec<Entry>> {
-        self.read_entries(range).map_err(io::Error::other)
+        (self.read_entries(range, usize::MAX)).map_err(io::Error::other)
+    }
+
+    async fn limited_get_log_entries(&mut self, start: u64, end: u64) -> io::Result<Vec<Entry>> {
+        (self.read_entries(start..end, MAX_BATCH_BYTES)).map_err(io::Error::other)
     }
 
     async fn read_vote(&mut self) -> io::Result<Option<Vote>> {
@@ -123,17 +142,20 @@ impl RaftLogStorage<Types> for LogStore {
     where
         I: IntoIterator<Item = Entry> + Send,
     {
-        let entries: Vec<Entry> = entries.into_iter().collect();
-        let rows = entries
-            .iter()
-            .map(|entry| (entry.log_id.index, entry.clone()));
-        self.tail.lock().extend(rows);
+        let mut rows = Vec::new();
+        for entry in entries {
+            let index = entry.log_id.index;
+            let row = encode_row(&entry).map_err(io::Error::other)?;
+            let length = get_decoded_length(&row).map_err(io::Error::other)?;
+            self.tail.lock().insert(index, (entry, length));
+            rows.push((index, row));
+        }
         let tail = self.tail.clone();
         self.disk.spawn_task(move |store| {
-            let result = write_entries(store, &entries);
-            if let (Ok(()), Some(last)) = (&result, entries.last()) {
+            let result = write_entries(store, &rows);
+            if let (Ok(()), Some(&(first_index, _))) = (&result, rows.first()) {
                 tail.lock()
-                    .retain(|index, _| index + CACHED_ENTRY_COUNT > last.log_id.index);
+                    .retain(|index, _| index + CACHED_ENTRY_COUNT >= first_index);
             }
             callback.io_completed(result.map_err(io::Error::other));
         })
@@ -163,5 +185,39 @@ impl RaftLogStorage<Types> for LogStore {
         self.disk.run_task(purge).await?;
         self.tail.lock().retain(|&index, _| index > log_id.index);
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use fleetcheck_job::RunSpec;
+    use openraft::EntryPayload;
+    use openraft::storage::RaftLogStorageExt;
+
+    use super::*;
+    use crate::log::{Command, Submission};
+    use crate::raft::types::Payload;
+
+    #[tokio::test]
+    async fn a_request_ends_after_the_entry_that_fills_it() {
+        let directory = tempfile::tempdir().unwrap();
+        let store = Store::open(&directory.path().join("log.redb"), "test").unwrap();
+        let mut log = LogStore::new(Disk::start(store).unwrap());
+        let spec = RunSpec::new("model.m", " ".repeat(MAX_BATCH_BYTES * 2 / 5));
+        for index in 0..16 {
+            let command = Command::create_submit(Submission::new(spec.clone()));
+            let entry = Entry {
+                log_id: LogId::new(Vote::new(1, 1).leader_id, index),
+                payload: EntryPayload::Normal(Payload::Run(command)),
+            };
+            log.blocking_append([entry]).await.unwrap();
+        }
+        // The entries are on disk, partly in memory, and in memory.
+        for start in [0, 10, 12] {
+            assert_eq!(
+                log.limited_get_log_entries(start, 16).await.unwrap().len(),
+                3
+            );
+        }
     }
 }

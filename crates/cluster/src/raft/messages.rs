@@ -8,9 +8,9 @@ use serde::{Deserialize, Serialize};
 
 use super::generation::Generations;
 use super::types::{Applied, LogId, SnapshotMeta, Types, Vote};
-use crate::NodeId;
 use crate::config::NodeConfig;
 use crate::log::{Leader, Run};
+use crate::{NodeId, RunId};
 
 pub const MAX_FRAME_BYTES: usize = 1 << 30;
 
@@ -51,17 +51,24 @@ pub enum Request {
     Campaign,
     /// Asks the leader to replicate to the sender at once, or else to refuse it.
     Announce(NodeId, NodeConfig),
+    /// Asks which ended runs the receiver has, so that a snapshot needs only the others.
+    ListRuns,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Reply {
-    Appended(Option<LogId>),
+    Appended {
+        log_id: Option<LogId>,
+        is_disk_low: bool,
+    },
     Conflict(LogId),
     HigherVote(Vote),
     Vote(VoteResponse<Types>),
     SnapshotInstalled(Vote),
     Position(Position),
     Done,
+    /// Ids with checksums, in order.
+    StoredRuns(Vec<(RunId, u32)>),
     /// The receiver ignores the request until this incarnation is admitted.
     NotAdmitted(Incarnation),
     /// The announced node must stop, for this reason.

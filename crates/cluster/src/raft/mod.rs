@@ -1,6 +1,7 @@
 //! A member of the replicated log, built on openraft.
 
 mod admission;
+mod compaction;
 mod disk;
 mod election;
 mod election_timer;
@@ -32,6 +33,7 @@ use openraft::async_runtime::WatchReceiver;
 use openraft::{ReadPolicy, SnapshotPolicy};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, watch};
+use tokio::time::Instant;
 
 use self::admission::{Gate, Issuer};
 use self::disk::Disk;
@@ -51,9 +53,6 @@ use crate::net::{BuildCheck, Network};
 use crate::store::Store;
 use crate::{Generation, NodeId, RunId};
 
-/// A snapshot is taken after this many entries, and as many entries before it are kept.
-const SNAPSHOT_INTERVAL: u64 = 64;
-
 fn create_raft_config(timing: &Timing) -> Result<openraft::Config> {
     let lease_ms = timing.lease.as_millis() as u64;
     let config = openraft::Config {
@@ -67,9 +66,10 @@ fn create_raft_config(timing: &Timing) -> Result<openraft::Config> {
         // The `admission` module makes a reverted log safe.
         allow_log_reversion: Some(true),
         backoff: Some("50ms 100ms ...2s".to_owned()),
-        snapshot_policy: SnapshotPolicy::LogsSinceLast(SNAPSHOT_INTERVAL),
-        max_in_snapshot_log_to_keep: SNAPSHOT_INTERVAL,
-        max_payload_entries: 16,
+        // The `compaction` module takes snapshots and purges entries.
+        snapshot_policy: SnapshotPolicy::Never,
+        max_in_snapshot_log_to_keep: u64::MAX / 2,
+        max_payload_entries: 512,
         ..Default::default()
     };
     Ok(config.validate()?)
@@ -90,6 +90,8 @@ pub struct Member {
     joined_generation: Mutex<Generation>,
     conflict_warning: Once,
     log_outdated: Notify,
+    /// When the last successful confirmation of this node's leadership began.
+    confirmed_at: tokio::sync::Mutex<Option<Instant>>,
     runs: watch::Receiver<Arc<LogState>>,
     retired_nodes: watch::Receiver<BTreeSet<NodeId>>,
 }
@@ -116,6 +118,7 @@ impl Member {
                 stored: Generation::default(),
                 settled: config.generation.clone(),
             }),
+            low_disk_nodes: Mutex::default(),
             disk: disk.clone(),
             timing: timing.clone(),
         });
@@ -147,6 +150,7 @@ impl Member {
             joined_generation: Mutex::default(),
             conflict_warning: Once::new(),
             log_outdated: Notify::new(),
+            confirmed_at: None.into(),
             runs,
             retired_nodes,
         }))
@@ -162,6 +166,7 @@ impl Member {
             error = self.run_elections() => error,
             error = self.admit_nodes() => error,
             error = self.maintain_membership() => error,
+            error = self.compact_log() => error,
             error = self.hand_over_leadership() => error,
         }
     }
@@ -210,8 +215,28 @@ impl Member {
 
     /// Returns once the applied state holds every entry that was committed before the call.
     pub async fn confirm_leadership(&self) -> Result<(), ProposeError> {
+        // Each confirmation is a message to every voter, so concurrent calls share one.
+        let called_at = Instant::now();
+        let mut confirmed_at = self.confirmed_at.lock().await;
+        if *confirmed_at > Some(called_at) {
+            return Ok(());
+        }
+        let started_at = Instant::now();
         let result = self.raft.ensure_linearizable(ReadPolicy::ReadIndex).await;
-        result.map(drop).map_err(|_| ProposeError::NotLeader)
+        result.map_err(|_| ProposeError::NotLeader)?;
+        *confirmed_at = Some(started_at);
+        Ok(())
+    }
+
+    /// Returns the nodes whose disks are nearly full, if the log could not survive their loss and
+    /// one more.
+    pub fn find_disk_shortage(&self) -> Option<Vec<NodeId>> {
+        let mut nodes = self.transport.low_disk_nodes.lock().clone();
+        nodes.remove(&self.node_id);
+        nodes.extend(self.disk.store.is_disk_low().then_some(self.node_id));
+        let voters = BTreeSet::from_iter(self.get_membership().voter_ids());
+        let nodes = Vec::from_iter(&nodes & &voters);
+        (3 * nodes.len() >= voters.len()).then_some(nodes)
     }
 
     pub fn is_self(&self, leader: &Option<Leader>) -> bool {

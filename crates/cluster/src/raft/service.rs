@@ -122,8 +122,18 @@ impl Member {
                 self.record_leader(request, leader_address);
                 Reply::NotAdmitted(self.gate.incarnation)
             }
-            Request::StoreRuns(_) | Request::InstallSnapshot(..) if !may_store => {
+            Request::ListRuns | Request::StoreRuns(_) | Request::InstallSnapshot(..)
+                if !may_store =>
+            {
                 Reply::NotAdmitted(self.gate.incarnation)
+            }
+            Request::ListRuns => {
+                let list = |store: &Store| {
+                    // The rows must survive a crash that precedes the snapshot.
+                    store.write(Durability::Immediate, |_| Ok(()))?;
+                    store.list_checksums()
+                };
+                Reply::StoredRuns(self.disk.run_task(list).await.ok()?)
             }
             Request::StoreRuns(runs) => {
                 let runs = runs.clone();
@@ -169,7 +179,10 @@ impl Member {
         leader_address: &str,
     ) -> Option<Reply> {
         let reply = match self.raft.append_entries(request.clone()).await.ok()? {
-            Ok(log_id) => Reply::Appended(log_id),
+            Ok(log_id) => Reply::Appended {
+                log_id,
+                is_disk_low: self.disk.store.is_disk_low(),
+            },
             Err(AppendError::Conflict { log_id, .. }) => Reply::Conflict(log_id),
             Err(AppendError::HigherVote(vote)) => return Some(Reply::HigherVote(vote)),
         };

@@ -16,7 +16,7 @@ use tokio::sync::watch;
 use super::disk::Disk;
 use super::types::{Applied, LogId, Payload, Snapshot, SnapshotMeta, StoredMembership, Types};
 use crate::log::{Command, LogState, Rejection};
-use crate::store::{Store, write_record};
+use crate::store::{Store, remove_runs, write_record};
 use crate::{NodeId, RunId};
 
 const SNAPSHOT_RECORD: &str = "snapshot";
@@ -40,16 +40,23 @@ impl StateMachine {
         })
     }
 
-    async fn apply_command(&self, command: Command) -> io::Result<Result<RunId, Rejection>> {
+    /// Applies `commands` in one transaction and publishes one state.
+    async fn apply_commands(
+        &self,
+        commands: Vec<Command>,
+    ) -> io::Result<Vec<Result<RunId, Rejection>>> {
+        if commands.is_empty() {
+            return Ok(Vec::new());
+        }
         let mut state = LogState::clone(&self.runs.borrow());
-        let apply = move |store: &Store| Ok((store.apply_command(&mut state, command)?, state));
-        let (response, state) = self.disk.run_task(apply).await?;
+        let apply = move |store: &Store| Ok((store.apply_commands(&mut state, commands)?, state));
+        let (responses, state) = self.disk.run_task(apply).await?;
         self.runs.send_replace(Arc::new(state));
-        Ok(response)
+        Ok(responses)
     }
 }
 
-fn read_snapshot(store: &Store) -> io::Result<Option<(SnapshotMeta, Applied)>> {
+pub fn read_snapshot(store: &Store) -> io::Result<Option<(SnapshotMeta, Applied)>> {
     store.read_record(SNAPSHOT_RECORD).map_err(io::Error::other)
 }
 
@@ -60,6 +67,7 @@ async fn save_snapshot(disk: &Disk, meta: SnapshotMeta, applied: Applied) -> io:
             return Ok(());
         }
         store.write(Durability::Immediate, |transaction| {
+            remove_runs(transaction, &applied.runs.deleted_runs)?;
             write_record(transaction, SNAPSHOT_RECORD, &(meta, applied))
         })
     })
@@ -78,12 +86,16 @@ impl RaftStateMachine<Types> for StateMachine {
     where
         Entries: Stream<Item = io::Result<EntryResponder<Types>>> + Unpin + Send,
     {
+        let (mut commands, mut responders) = (Vec::new(), Vec::new());
         while let Some((entry, responder)) = entries.try_next().await? {
-            let mut response = None;
+            responders.push((
+                responder,
+                matches!(entry.payload, EntryPayload::Normal(Payload::Run(_))),
+            ));
             match entry.payload {
                 EntryPayload::Blank => {}
                 EntryPayload::Normal(Payload::Run(command)) => {
-                    response = Some(self.apply_command(command).await?);
+                    commands.push(command);
                 }
                 EntryPayload::Normal(Payload::RetireNode(node)) => {
                     self.retired_nodes
@@ -95,6 +107,10 @@ impl RaftStateMachine<Types> for StateMachine {
                 }
             }
             self.meta.last_log_id = Some(entry.log_id);
+        }
+        let mut responses = self.apply_commands(commands).await?.into_iter();
+        for (responder, is_command) in responders {
+            let response = is_command.then(|| responses.next()).flatten();
             if let Some(responder) = responder {
                 responder.send(response);
             }

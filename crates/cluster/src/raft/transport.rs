@@ -1,5 +1,6 @@
 //! openraft's network interface.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -10,6 +11,7 @@ use openraft::raft::{
     TransferLeaderResponse, VoteRequest, VoteResponse,
 };
 use openraft::{AnyError, RaftNetworkFactory, RaftNetworkV2};
+use parking_lot::Mutex;
 use tokio::sync::watch;
 
 use super::admission::Issuer;
@@ -17,6 +19,7 @@ use super::disk::Disk;
 use super::generation::Generations;
 use super::messages::{Message, Reply, Request, Target};
 use super::router::Router;
+use super::state_machine::read_snapshot;
 use super::timing::Timing;
 use super::types::{Applied, Snapshot, Types, Vote};
 use crate::NodeId;
@@ -33,6 +36,8 @@ pub struct Transport {
     pub router: Router,
     pub issuer: Issuer,
     pub generations: watch::Sender<Generations>,
+    /// The followers whose last answer said that their disk is nearly full.
+    pub low_disk_nodes: Mutex<BTreeSet<NodeId>>,
     pub disk: Disk,
     pub timing: Arc<Timing>,
 }
@@ -93,23 +98,54 @@ impl Peer {
         Unreachable::new(&AnyError::error(format!("the reply is {reply:?}")))
     }
 
+    async fn read_store<T: Send + 'static>(
+        &self,
+        read: impl FnOnce(&Store) -> anyhow::Result<T> + Send + 'static,
+    ) -> Result<T, Unreachable<Types>> {
+        let result = self.transport.disk.run_task(read).await;
+        result.map_err(|error| Unreachable::new(&AnyError::error(error)))
+    }
+
     async fn send_snapshot(
         &self,
         vote: Vote,
         Snapshot { meta, snapshot }: Snapshot,
     ) -> Result<SnapshotResponse<Types>, Unreachable<Types>> {
-        let mut first_id = 1;
-        while first_id <= snapshot.runs.last_run_id {
-            let ids = first_id..=snapshot.runs.last_run_id;
-            let read = move |store: &Store| store.read_runs(ids, SNAPSHOT_CHUNK_BYTES);
-            let runs = (self.transport.disk.run_task(read).await)
-                .map_err(|error| Unreachable::new(&AnyError::error(error)))?;
-            let Some(last_run) = runs.last() else { break };
-            first_id = last_run.id + 1;
+        let stored = match self.call(Request::ListRuns, SNAPSHOT_CHUNK_TIMEOUT).await {
+            Some(Reply::StoredRuns(stored)) => stored,
+            reply => return Err(self.create_error(reply)),
+        };
+        let own = self
+            .read_store(Store::list_checksums)
+            .await?
+            .into_iter()
+            .rev();
+        let mut missing: Vec<_> = own
+            .filter(|run| snapshot.runs.has_ended_run(run.0) && stored.binary_search(run).is_err())
+            .map(|(id, _)| id)
+            .collect();
+        while !missing.is_empty() {
+            let read = move |store: &Store| {
+                Ok((
+                    store.take_runs(&mut missing, SNAPSHOT_CHUNK_BYTES)?,
+                    missing,
+                ))
+            };
+            let runs;
+            (runs, missing) = self.read_store(read).await?;
             match (self.call(Request::StoreRuns(runs), SNAPSHOT_CHUNK_TIMEOUT)).await {
                 Some(Reply::Done) => {}
                 reply => return Err(self.create_error(reply)),
             }
+        }
+        // A later snapshot may have removed rows that the entries after this one depend on.
+        let current = self.read_store(|store| Ok(read_snapshot(store)?)).await?;
+        if current
+            .is_some_and(|(_, current)| current.runs.deleted_runs != snapshot.runs.deleted_runs)
+        {
+            return Err(Unreachable::new(&AnyError::error(
+                "the snapshot is outdated",
+            )));
         }
         let request = Request::InstallSnapshot(vote, meta, snapshot);
         match self.call(request, SNAPSHOT_CHUNK_TIMEOUT).await {
@@ -136,7 +172,17 @@ impl RaftNetworkV2<Types> for Peer {
             leader_address: self.transport.own_address.clone(),
         };
         match self.call(request, timeout).await {
-            Some(Reply::Appended(log_id)) => Ok(Ok(log_id)),
+            Some(Reply::Appended {
+                log_id,
+                is_disk_low,
+            }) => {
+                let mut nodes = self.transport.low_disk_nodes.lock();
+                match is_disk_low {
+                    true => nodes.insert(self.node_id),
+                    false => nodes.remove(&self.node_id),
+                };
+                Ok(Ok(log_id))
+            }
             Some(Reply::Conflict(log_id)) => Ok(Err(AppendError::Conflict { log_id, hint: None })),
             Some(Reply::HigherVote(vote)) => Ok(Err(AppendError::HigherVote(vote))),
             reply => Err(self.create_error(reply).into()),

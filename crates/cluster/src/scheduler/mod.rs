@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use fleetcheck_protocol::status::LiveStatus;
-use tokio::sync::watch;
+use tokio::sync::{mpsc, watch};
 use tokio::time::timeout;
 
 pub(crate) use self::records::{convert_job_error, decode_spec};
@@ -55,9 +55,13 @@ async fn lead_terms(log: Arc<Member>, publisher: watch::Sender<Option<Arc<Term>>
     let mut leaders = log.watch_leader();
     let is_local = |leader: &_| log.is_self(leader);
     while let Ok(Some(leader)) = (leaders.wait_for(is_local).await).map(|leader| leader.clone()) {
-        let term = Arc::new(Term::new(log.clone(), leader.term));
+        let (proposals, receiver) = mpsc::unbounded_channel();
+        let term = Arc::new(Term::new(log.clone(), leader.term, proposals));
         publisher.send_replace(Some(term.clone()));
-        term.run_term(&leader).await;
+        tokio::select! {
+            () = term.run_term(&leader) => {}
+            () = term.commit_proposals(receiver) => {}
+        }
         publisher.send_replace(None);
         term.end_term();
     }

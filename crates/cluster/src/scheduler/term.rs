@@ -1,6 +1,6 @@
 //! The scheduler of one term, with its sessions.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::io;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -8,9 +8,10 @@ use std::time::{Duration, Instant};
 use fleetcheck_protocol::message::{LeaderMessage, WorkerId, WorkerMessage};
 use fleetcheck_protocol::status::LiveStatus;
 use fleetcheck_protocol::{self as protocol, Epoch, Proposal, SchedulerOutput, StallFreeClock};
+use futures::StreamExt;
 use futures::future::ready;
 use parking_lot::Mutex;
-use tokio::task::JoinHandle;
+use tokio::sync::mpsc;
 use tokio::time::timeout;
 
 use super::HELLO_TIMEOUT;
@@ -25,6 +26,7 @@ pub struct Term {
     log: Arc<Member>,
     started_at: Instant,
     cache: Mutex<RecordCache>,
+    proposals: mpsc::UnboundedSender<Proposal>,
     state: Mutex<State>,
 }
 
@@ -33,8 +35,8 @@ struct State {
     clock: StallFreeClock,
     sessions: HashMap<NodeId, Session>,
     last_generation: u64,
-    /// The tasks that commit outcomes, by the epoch of each.
-    outcome_tasks: HashMap<Epoch, JoinHandle<()>>,
+    /// The epochs whose outcome is being committed.
+    ending_epochs: HashSet<Epoch>,
     has_ended: bool,
 }
 
@@ -46,7 +48,7 @@ struct Session {
 }
 
 impl Term {
-    pub fn new(log: Arc<Member>, term: u64) -> Self {
+    pub fn new(log: Arc<Member>, term: u64, proposals: mpsc::UnboundedSender<Proposal>) -> Self {
         let mut cache = RecordCache::default();
         let (records, _) = cache.take_changes(&log.watch_state().borrow(), log.get_build_id());
         let state = State {
@@ -54,13 +56,14 @@ impl Term {
             clock: StallFreeClock::default(),
             sessions: HashMap::new(),
             last_generation: 0,
-            outcome_tasks: HashMap::new(),
+            ending_epochs: HashSet::new(),
             has_ended: false,
         };
         Self {
             log,
             started_at: Instant::now(),
             cache: Mutex::new(cache),
+            proposals,
             state: Mutex::new(state),
         }
     }
@@ -179,33 +182,40 @@ impl Term {
                     }
                 }
                 SchedulerOutput::CloseSession(worker) => drop(state.sessions.remove(&worker.node)),
-                SchedulerOutput::Propose(proposal) => self.spawn_proposal(&mut state, proposal),
+                SchedulerOutput::Propose(proposal) => {
+                    // The state machine repeats proposals, and each copy of a large result would delay the first.
+                    if find_ended_epoch(&proposal)
+                        .is_none_or(|epoch| state.ending_epochs.insert(epoch))
+                    {
+                        _ = self.proposals.send(proposal);
+                    }
+                }
                 SchedulerOutput::Log(event) => tracing::info!("{event}"),
             }
         }
         result
     }
 
-    fn spawn_proposal(&self, state: &mut State, proposal: Proposal) {
-        let ended_epoch = match proposal {
-            Proposal::EndRun { run_epoch, .. } => Some(run_epoch.epoch),
-            _ => None,
-        };
-        // The state machine repeats proposals, and each copy of a large result would delay the first.
-        state.outcome_tasks.retain(|_, task| !task.is_finished());
-        if ended_epoch.is_some_and(|epoch| state.outcome_tasks.contains_key(&epoch)) {
-            return;
-        }
-        let log = self.log.clone();
-        let task = tokio::spawn(async move {
-            let log_state = log.watch_state().borrow().clone();
-            let result = log
-                .propose_command(create_command(proposal, &log_state, log.get_build_id()))
-                .await;
+    /// Commands enter the log in the order of their proposals, so runs start in queue order.
+    pub async fn commit_proposals(&self, mut proposals: mpsc::UnboundedReceiver<Proposal>) {
+        let proposals = futures::stream::poll_fn(|context| proposals.poll_recv(context));
+        let commit = async |proposal: Proposal| {
+            let ended_epoch = find_ended_epoch(&proposal);
+            let log_state = self.log.watch_state().borrow().clone();
+            let command = create_command(proposal, &log_state, self.log.get_build_id());
+            let result = self.log.propose_command(command).await;
             tracing::debug!(?result, "proposed a command");
-        });
-        state
-            .outcome_tasks
-            .extend(ended_epoch.map(|epoch| (epoch, task)));
+            if let Some(epoch) = ended_epoch {
+                self.state.lock().ending_epochs.remove(&epoch);
+            }
+        };
+        proposals.for_each_concurrent(None, commit).await;
+    }
+}
+
+fn find_ended_epoch(proposal: &Proposal) -> Option<Epoch> {
+    match proposal {
+        Proposal::EndRun { run_epoch, .. } => Some(run_epoch.epoch),
+        _ => None,
     }
 }

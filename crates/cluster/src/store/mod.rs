@@ -1,30 +1,37 @@
 //! A node's database: the entries of the log, its latest snapshot and the runs that have ended.
 
+mod deletion;
 mod row;
 mod runs;
 mod tables;
 mod version1;
 
 use std::fs::File;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
+use parking_lot::RwLock;
 use redb::{
-    Database, Durability, ReadTransaction, ReadableDatabase, ReadableTable, WriteTransaction,
+    CompactionError, CompactionMode, Database, Durability, ReadTransaction, ReadableDatabase,
+    ReadableTable, WriteTransaction,
 };
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
+pub use self::deletion::remove_runs;
 use self::row::{decode_postcard_row, encode_postcard_row};
-pub use self::row::{decode_row, encode_row};
+pub use self::row::{decode_row, encode_row, get_decoded_length};
 pub use self::tables::ENTRIES;
 use self::tables::RECORDS;
 
 const FORMAT_VERSION: u32 = 2;
+const MAX_RESERVE_BYTES: u64 = 256 << 20;
 const CACHE_BYTES: usize = 1 << 20;
 
 pub struct Store {
-    database: Database,
+    /// Only [`Self::shrink_file`] locks it for writing.
+    database: RwLock<Database>,
+    path: PathBuf,
 }
 
 impl Store {
@@ -44,7 +51,10 @@ impl Store {
         let directory = path.with_file_name(".");
         let file = tempfile::NamedTempFile::new_in(&directory)?;
         let database = create_builder().create(file.path())?;
-        let store = Self { database };
+        let store = Self {
+            database: database.into(),
+            path: path.to_owned(),
+        };
         store.write(Durability::Immediate, |transaction| {
             tables::create_tables(transaction)?;
             write_header(transaction, "version", &FORMAT_VERSION)?;
@@ -57,7 +67,10 @@ impl Store {
 
     fn open_database(path: &Path, owner: &str) -> Result<Self> {
         let database = create_builder().open(path)?;
-        let store = Self { database };
+        let store = Self {
+            database: database.into(),
+            path: path.to_owned(),
+        };
         // After a process crash, the page cache can hold a commit that the disk lacks.
         File::open(path)?.sync_data()?;
         let version: u32 = store.read_header("version")?;
@@ -86,7 +99,7 @@ impl Store {
     }
 
     pub fn begin_read(&self) -> Result<ReadTransaction> {
-        Ok(self.database.begin_read()?)
+        Ok(self.database.read().begin_read()?)
     }
 
     /// Runs `change` in one transaction. A durable commit makes all earlier commits durable too.
@@ -95,10 +108,37 @@ impl Store {
         durability: Durability,
         change: impl FnOnce(&WriteTransaction) -> Result<()>,
     ) -> Result<()> {
-        let mut transaction = self.database.begin_write()?;
+        let mut transaction = self.database.read().begin_write()?;
         transaction.set_durability(durability)?;
         change(&transaction)?;
         Ok(transaction.commit()?)
+    }
+
+    /// Returns free pages to the file system. That blocks reads for a time that grows with the
+    /// remaining data, so it is done only if a quarter of the file is free. New rows reuse the rest.
+    pub fn shrink_file(&self) -> Result<()> {
+        let statistics = self.database.read().begin_write()?.stats()?;
+        let used_bytes =
+            (statistics.leaf_pages() + statistics.branch_pages()) * statistics.page_size() as u64;
+        if 4 * used_bytes.max(statistics.stored_bytes()) > 3 * self.path.metadata()?.len() {
+            return Ok(());
+        }
+        let mut database = self.database.write();
+        loop {
+            match database.compact(CompactionMode::Balanced) {
+                // No read can begin, so the remaining ones end.
+                Err(CompactionError::TransactionInProgress) => std::thread::yield_now(),
+                result => return Ok(result.map(drop)?),
+            }
+        }
+    }
+
+    /// Whether the disk has so little room that it should be kept for the runs in the queue.
+    pub fn is_disk_low(&self) -> bool {
+        rustix::fs::statvfs(&self.path).is_ok_and(|disk| {
+            let reserve_bytes = MAX_RESERVE_BYTES.min(disk.f_blocks * disk.f_frsize / 4);
+            disk.f_bavail * disk.f_frsize < reserve_bytes
+        })
     }
 
     pub fn read_record<T: DeserializeOwned>(&self, name: &str) -> Result<Option<T>> {

@@ -17,6 +17,16 @@ pub fn decode_row<T: DeserializeOwned>(row: &[u8]) -> Result<T> {
     Ok(serde_json::from_slice(&json)?)
 }
 
+/// Returns the length of the JSON in `row`.
+pub fn get_decoded_length(row: &[u8]) -> Result<usize> {
+    Ok(lz4_flex::block::uncompressed_size(row)?.0)
+}
+
+pub(super) fn get_checksum(row: &[u8]) -> u32 {
+    row.last_chunk()
+        .map_or(0, |bytes| u32::from_le_bytes(*bytes))
+}
+
 /// The encoding of every row of version 1, and of the version and the owner in every version.
 pub(super) fn encode_postcard_row(value: &impl Serialize) -> Result<Vec<u8>> {
     Ok(append_checksum(postcard::to_stdvec(value)?))

@@ -1,18 +1,17 @@
-//! The runs that have ended. Rows are immutable and are never removed.
+//! The runs that have ended. Rows are immutable.
 //!
 //! The tables can be ahead of a node's `LogState`, because a restart replays the log from the last
 //! snapshot and because a snapshot's runs arrive before it does.
-
-use std::ops::RangeInclusive;
 
 use anyhow::{Context, Result};
 use redb::{Durability, ReadableMultimapTable, ReadableTable};
 use serde::de::DeserializeOwned;
 
+use super::row::{get_checksum, get_decoded_length};
 use super::tables::{KEYS, RUNS, SUMMARIES};
 use super::{Store, decode_row, encode_row};
 use crate::RunId;
-use crate::log::{Command, LogState, Rejection, Run, RunSummary};
+use crate::log::{Command, LogState, Rejection, Run, RunIdSet, RunSummary};
 
 fn decode_run_row<T: DeserializeOwned>(id: RunId, row: &[u8]) -> Result<T> {
     decode_row(row).with_context(|| format!("cannot read run {id}"))
@@ -21,56 +20,69 @@ fn decode_run_row<T: DeserializeOwned>(id: RunId, row: &[u8]) -> Result<T> {
 impl Store {
     pub fn insert_runs(&self, runs: &[Run], durability: Durability) -> Result<()> {
         self.write(durability, |transaction| {
+            let mut run_rows = transaction.open_table(RUNS)?;
+            let mut summaries = transaction.open_table(SUMMARIES)?;
+            let mut keys = transaction.open_multimap_table(KEYS)?;
             for run in runs {
-                let summary = encode_row(&run.create_summary())?;
-                let row = encode_row(run)?;
-                let key = run.submission.key.as_str();
-                transaction.open_table(RUNS)?.insert(run.id, &*row)?;
-                transaction
-                    .open_table(SUMMARIES)?
-                    .insert(run.id, &*summary)?;
-                transaction.open_multimap_table(KEYS)?.insert(key, run.id)?;
+                run_rows.insert(run.id, &*encode_row(run)?)?;
+                summaries.insert(run.id, &*encode_row(&run.create_summary())?)?;
+                keys.insert(run.submission.key.as_str(), run.id)?;
             }
             Ok(())
         })
     }
 
-    /// Returns the first runs of `ids`, stopping once their rows exceed `max_bytes`.
-    pub fn read_runs(&self, ids: RangeInclusive<RunId>, max_bytes: usize) -> Result<Vec<Run>> {
+    /// Removes runs from the end of `ids` and returns them, until their JSON exceeds `max_bytes`.
+    pub fn take_runs(&self, ids: &mut Vec<RunId>, max_bytes: usize) -> Result<Vec<Run>> {
         let table = self.begin_read()?.open_table(RUNS)?;
-        let mut runs = Vec::new();
-        let mut byte_count = 0;
-        for row in table.range(ids)? {
-            let (id, row) = row?;
-            runs.push(decode_run_row(id.value(), row.value())?);
-            byte_count += row.value().len();
-            if byte_count > max_bytes {
-                break;
+        let (mut runs, mut byte_count) = (Vec::new(), 0);
+        while let Some(id) = ids.pop_if(|_| byte_count <= max_bytes) {
+            if let Some(row) = table.get(id)? {
+                runs.push(decode_run_row(id, row.value())?);
+                byte_count += get_decoded_length(row.value())?;
             }
         }
         Ok(runs)
     }
 
     pub fn read_run(&self, id: RunId) -> Result<Option<Run>> {
-        Ok(self.read_runs(id..=id, 0)?.pop())
+        Ok(self.take_runs(&mut vec![id], 0)?.pop())
     }
 
-    /// Returns the last `max_count` runs, newest first.
-    pub fn read_summaries(&self, max_count: usize) -> Result<Vec<RunSummary>> {
+    /// Returns the id of each run with a checksum of its summary, in order.
+    pub fn list_checksums(&self) -> Result<Vec<(RunId, u32)>> {
         let table = self.begin_read()?.open_table(SUMMARIES)?;
-        let rows = table.iter()?.rev().take(max_count);
-        rows.map(|row| {
+        let rows = table.iter()?.map(|row| {
             let (id, row) = row?;
-            decode_run_row(id.value(), row.value())
-        })
-        .collect()
+            Ok((id.value(), get_checksum(row.value())))
+        });
+        rows.collect()
+    }
+
+    /// Returns the last `max_count` runs that are not in `deleted_runs`, newest first.
+    pub fn read_summaries(
+        &self,
+        max_count: usize,
+        deleted_runs: &RunIdSet,
+    ) -> Result<Vec<RunSummary>> {
+        let table = self.begin_read()?.open_table(SUMMARIES)?;
+        let rows = (table.iter()?.rev()).filter(|row| {
+            !row.as_ref()
+                .is_ok_and(|(id, _)| deleted_runs.contains(&id.value()))
+        });
+        rows.take(max_count)
+            .map(|row| {
+                let (id, row) = row?;
+                decode_run_row(id.value(), row.value())
+            })
+            .collect()
     }
 
     /// Returns run `id` as of `state`, whether or not it has ended.
     pub fn find_run(&self, state: &LogState, id: RunId) -> Result<Option<Run>> {
         match state.get_run(id) {
             Some(run) => Ok(Some(run.clone())),
-            None if id <= state.last_run_id => self.read_run(id),
+            None if state.has_ended_run(id) => self.read_run(id),
             None => Ok(None),
         }
     }
@@ -87,29 +99,38 @@ impl Store {
         Ok(None)
     }
 
-    /// Applies `command` to `state`, deduplicates submissions and stores a run that ends.
-    pub fn apply_command(
+    /// Applies `commands` to `state`, deduplicates submissions and stores the runs that end.
+    pub fn apply_commands(
         &self,
         state: &mut LogState,
-        command: Command,
-    ) -> Result<Result<RunId, Rejection>> {
-        if let Command::Submit { submission, .. } = &command
-            && let Some(run) = self.find_run_by_key(state, &submission.key)?
-        {
-            let is_retry = run.submission.spec.is_same_request(&submission.spec);
-            let conflict = Rejection::KeyConflict(submission.key.clone());
-            return Ok(is_retry.then_some(run.id).ok_or(conflict));
+        commands: Vec<Command>,
+    ) -> Result<Vec<Result<RunId, Rejection>>> {
+        let mut ended_runs = Vec::<Run>::new();
+        let mut responses = Vec::new();
+        for command in commands {
+            if let Command::Submit { submission, .. } = &command {
+                let has_key = |run: &&Run| {
+                    run.submission.key == submission.key && state.has_ended_run(run.id)
+                };
+                let recent_run = ended_runs.iter().find(has_key).cloned();
+                if let Some(run) = recent_run.or(self.find_run_by_key(state, &submission.key)?) {
+                    let is_retry = run.submission.spec.is_same_request(&submission.spec);
+                    let conflict = Rejection::KeyConflict(submission.key.clone());
+                    responses.push(is_retry.then_some(run.id).ok_or(conflict));
+                    continue;
+                }
+            }
+            responses.push(state.apply_command(command).map(|effect| {
+                ended_runs.extend(effect.ended_run);
+                effect.run_id
+            }));
         }
-        let effect = match state.apply_command(command) {
-            Ok(effect) => effect,
-            Err(rejection) => return Ok(Err(rejection)),
-        };
-        if let Some(run) = effect.ended_run {
-            // The log entry is durable, and is purged only after a durable snapshot.
-            self.insert_runs(&[run], Durability::None)
+        if !ended_runs.is_empty() {
+            // The log entries are durable, and are purged only after a durable snapshot.
+            (self.insert_runs(&ended_runs, Durability::None))
                 .context("cannot store an ended run")?;
         }
-        Ok(Ok(effect.run_id))
+        Ok(responses)
     }
 }
 
@@ -134,7 +155,10 @@ mod tests {
         let replay_log = || {
             let mut state = LogState::default();
             commands.clone().map(|command| {
-                assert_eq!(store.apply_command(&mut state, command).unwrap(), Ok(1));
+                assert_eq!(
+                    store.apply_commands(&mut state, vec![command]).unwrap(),
+                    [Ok(1)]
+                );
                 state.clone()
             })
         };

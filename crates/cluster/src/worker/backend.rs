@@ -9,6 +9,7 @@ use fleetcheck_protocol::message::{Outcome, encode_message};
 use fleetcheck_protocol::{Backend, RunId, Search};
 
 use super::WorkerContext;
+use crate::log::remove_long_trace;
 use crate::scheduler::{convert_job_error, decode_spec};
 
 /// A result must fit in one frame, or its worker would resend it forever.
@@ -49,7 +50,7 @@ impl Backend for EngineBackend {
         &self,
         run: RunId,
         spec: &[u8],
-        _stop: &Arc<AtomicBool>,
+        stop: &Arc<AtomicBool>,
     ) -> Result<Arc<dyn Search>, Outcome> {
         let mut spec = decode_spec(spec)?;
         // The compiler uses the thread count too.
@@ -57,7 +58,7 @@ impl Backend for EngineBackend {
             .options
             .thread_count
             .get_or_insert(self.context.thread_count);
-        let job = fleetcheck_job::prepare(&spec).map_err(convert_job_error)?;
+        let job = fleetcheck_job::prepare_until(&spec, stop).map_err(convert_job_error)?;
         let name = self.format_directory_name(run);
         let resources = Resources {
             thread_count,
@@ -96,7 +97,8 @@ impl Search for EngineSearch {
     }
 
     fn encode_result(&self, summary: Summary) -> Result<Vec<u8>, Outcome> {
-        let bytes = encode_message(&self.job.finish(summary).map_err(convert_job_error)?);
+        let result = self.job.finish(summary).map_err(convert_job_error)?;
+        let bytes = encode_message(&remove_long_trace(result));
         if bytes.len() > MAX_RESULT_BYTES {
             return Err(Outcome::Incomplete(format!(
                 "the search found a violation whose result takes {} bytes, but the log accepts at \

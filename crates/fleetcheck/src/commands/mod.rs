@@ -4,6 +4,7 @@ mod check;
 mod cluster;
 mod cluster_arguments;
 mod cluster_shape;
+mod delete;
 mod diff;
 mod export;
 mod init;
@@ -75,6 +76,8 @@ pub enum Command {
     Cancel(runs::CancelArguments),
     /// List runs, newest first
     Runs(runs::RunsArguments),
+    /// Delete saved runs, by id or by age
+    Delete(delete::DeleteArguments),
     /// Print a completion script
     #[command(after_help = "Example:\n  source <(fleetcheck completions bash)")]
     Completions { shell: Shell },
@@ -98,6 +101,7 @@ pub fn run_command(command: Command) -> Result<ExitStatus> {
         Command::Wait(arguments) => wait::run_wait(&arguments),
         Command::Cancel(arguments) => runs::run_cancel(&arguments),
         Command::Runs(arguments) => runs::run_runs(&arguments),
+        Command::Delete(arguments) => delete::run_delete(&arguments),
         Command::Completions { shell } => print_completions(shell),
     }
 }

@@ -6,7 +6,7 @@ use std::time::Instant;
 
 use anyhow::{Context, Result};
 use fleetcheck_cluster::local::LocalLog;
-use fleetcheck_cluster::log::{Outcome, Submission};
+use fleetcheck_cluster::log::{Outcome, Submission, remove_long_trace};
 use fleetcheck_job::{RunResult, Verdict};
 
 use super::directory::{Attempt, RunDirectory};
@@ -88,7 +88,10 @@ fn save_result(
         return Ok(result);
     }
     let run = LocalLog::new(data_directory)
-        .save_run(submission, Outcome::Result(Arc::new(result)))
+        .save_run(
+            submission,
+            Outcome::Result(Arc::new(remove_long_trace(result))),
+        )
         .context(CommandError::Incomplete(
             "the search finished, but its result cannot be saved".to_owned(),
         ))?;

@@ -19,7 +19,7 @@ use crate::progress::{ProgressDisplay, summarize_run};
 /// The longest time for which the leader holds a status request. It answers at once when the run
 /// ends.
 const STATUS_WAIT: Duration = Duration::from_millis(500);
-/// The timeout of a first attempt. It is short, so that a signal takes effect soon.
+/// The timeout of a first attempt. Each one that expires is reported.
 const FIRST_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// Creates a client whose requests wait at most `timeout` for a leader.
@@ -118,6 +118,8 @@ impl RunFollower<'_> {
     ) -> Result<Result<T, String>> {
         let start_time = Instant::now();
         let mut timeout = FIRST_TIMEOUT;
+        let interrupt = stop.clone();
+        (self.get_client()).set_interrupt(move || interrupt.get_reason().is_some());
         loop {
             self.get_client().set_timeout(timeout);
             let detail = match request(self.get_client()) {

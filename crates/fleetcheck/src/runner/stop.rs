@@ -10,6 +10,7 @@ use signal_hook::consts::{SIGINT, SIGTERM};
 
 use crate::exit::ExitStatus;
 
+#[derive(Clone)]
 pub struct StopCondition {
     is_interrupted: Arc<AtomicBool>,
     deadline: Option<Instant>,

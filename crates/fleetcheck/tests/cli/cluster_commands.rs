@@ -191,3 +191,46 @@ fn no_line_end_hides_the_text_after_a_comment() {
         );
     }
 }
+
+#[test]
+fn every_failure_prints_one_json_object() {
+    let sandbox = Sandbox::new("var");
+    sandbox.write_file("valid.m", COUNTER);
+    sandbox.run_command("cluster init cluster", 0);
+    for (command, exit_code) in [
+        ("check model.m", 2),
+        ("check valid.m --unknown-option", 2),
+        ("suite missing.toml", 2),
+        ("replay valid.m missing.json", 2),
+        ("report 1", 2),
+        ("submit valid.m --priority 11 --cluster cluster", 2),
+        ("submit valid.m --cluster cluster --timeout 0s", 3),
+        ("runs --cluster cluster --timeout 0s", 3),
+        ("wait 1 --cluster cluster --timeout 0s", 3),
+        ("cluster status --cluster cluster --timeout 0s", 3),
+    ] {
+        let output = sandbox.run_command(&format!("{command} --json"), exit_code);
+        let object = output.parse_json();
+        assert_eq!(object["exit_code"], exit_code);
+        assert_contains(&output.stderr, object["error"].as_str().unwrap());
+    }
+}
+
+#[test]
+fn a_long_trace_is_derived_and_takes_no_space_in_the_log() {
+    let sandbox = Sandbox::new(
+        "var count: 0 .. 5000; copies: array [0 .. 7] of 0 .. 5000;
+         startstate count := 0; clear copies; end;
+         rule count < 5000 ==> count := count + 1; for i: 0 .. 7 do copies[i] := count; end; end;
+         invariant count < 5000;",
+    );
+    let expected = &sandbox.check_model("", 1)["violation"];
+    assert_eq!(expected["trace"].as_array().unwrap().len(), 5001);
+    let cluster = TestCluster::start(&sandbox, 1);
+    for _ in 0..3 {
+        assert!(cluster.run_command("check model.m", 1)["violation"] == *expected);
+    }
+    for path in [cluster.get_log_path(0), sandbox.get_path("data/runs.redb")] {
+        assert!(path.metadata().unwrap().len() < 2 << 20, "{path:?}");
+    }
+}

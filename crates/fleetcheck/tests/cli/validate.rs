@@ -29,7 +29,8 @@ fn validate_lines(lines: &[&str], options: &str, exit_code: i32) -> Value {
         &format!("validate model.m log.ndjson --json {options}"),
         exit_code,
     );
-    serde_json::from_str(&output.stdout).unwrap_or(output.stderr.into())
+    let report = output.parse_json();
+    report.get("error").cloned().unwrap_or(report)
 }
 
 #[test]

@@ -79,12 +79,12 @@ async fn a_node_stores_once_admitted_and_votes_once_caught_up() {
     let admission = create_admission(incarnation, 1);
     assert!(matches!(
         ask(&create_append(&[1]), admission).await,
-        Reply::Appended(_)
+        Reply::Appended { log_id: _, .. }
     ));
     assert!(matches!(ask(&vote, None).await, Reply::NotAdmitted(_)));
     assert!(matches!(
         ask(&create_append(&[1, 1]), None).await,
-        Reply::Appended(_)
+        Reply::Appended { log_id: _, .. }
     ));
     assert!(matches!(ask(&vote, None).await, Reply::Vote(reply) if reply.vote_granted));
 }

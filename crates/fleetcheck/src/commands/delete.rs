@@ -1,0 +1,56 @@
+//! `fleetcheck delete`.
+
+use std::time::Duration;
+
+use anyhow::Result;
+use clap::Args;
+use fleetcheck_cluster::local::LocalLog;
+use fleetcheck_cluster::log::{RunHandle, Selection};
+use serde_json::json;
+
+use super::cluster_arguments::TimeoutArgument;
+use crate::arguments::LogArguments;
+use crate::console::print_value;
+use crate::exit::{CommandError, ExitStatus};
+use crate::runner::connect_client;
+
+#[derive(Args, Debug)]
+#[command(after_help = "\
+A deleted run cannot be restored. Its id is never used again, but its --key may be.
+
+Examples:
+  fleetcheck delete 12 15
+  fleetcheck delete --older-than 90d --cluster cluster.toml")]
+pub struct DeleteArguments {
+    /// The handles or ids of runs that have ended
+    #[arg(required_unless_present = "older_than")]
+    runs: Vec<RunHandle>,
+    /// Delete every ended run that was submitted more than this long ago, such as 90d
+    #[arg(long, value_name = "DURATION", conflicts_with = "runs", value_parser = humantime::parse_duration)]
+    older_than: Option<Duration>,
+    #[command(flatten)]
+    log: LogArguments,
+    #[command(flatten)]
+    timeout: TimeoutArgument,
+    /// Print one JSON object
+    #[arg(long)]
+    json: bool,
+}
+
+pub fn run_delete(arguments: &DeleteArguments) -> Result<ExitStatus> {
+    let selection = (arguments.older_than).map_or_else(
+        || Selection::Runs(arguments.runs.clone()),
+        Selection::OlderThan,
+    );
+    let ids = match &arguments.log.cluster {
+        Some(file) => connect_client(file, arguments.timeout.timeout)?.delete_runs(selection)?,
+        None => LocalLog::new(&arguments.log.get_data_directory()?)
+            .delete_runs(&selection)?
+            .map_err(CommandError::Invalid)?,
+    };
+    print_value(json!({"deleted": ids}), arguments.json, |_| match ids[..] {
+        [id] => format!("deleted run {id}"),
+        _ => format!("deleted {} runs", ids.len()),
+    })?;
+    Ok(ExitStatus::Success)
+}

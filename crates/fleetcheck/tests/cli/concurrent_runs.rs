@@ -1,0 +1,93 @@
+//! Several runs on one cluster at the same time.
+
+use fleetcheck_cluster::client::ClientError;
+use fleetcheck_cluster::log::{MAX_QUEUE_MIB, Submission};
+use fleetcheck_job::RunSpec;
+use fleetcheck_protocol::status::EventKind;
+use serde_json::json;
+
+use crate::local_cluster::{CLUSTER, TestCluster};
+use crate::support::{COUNTER, Sandbox, assert_contains, wait_until};
+
+/// Its levels have one state each, so it runs for hours on any machine and needs little memory.
+const ENDLESS: &str = "
+var count: 0 .. 999999999; sum: 0 .. 999;
+startstate count := 0; sum := 0; end;
+rule count < 999999999 ==> begin
+  count := count + 1;
+  for i := 1 to 100000 do sum := (sum * 7 + i) % 997; end;
+end;";
+
+fn count_members(cluster: &TestCluster, run: u64) -> usize {
+    let mut runs = cluster.get_status().live.runs.into_iter();
+    runs.find(|status| status.run == run)
+        .map_or(0, |status| status.member_count)
+}
+
+#[test]
+fn a_small_check_passes_large_runs_and_failing_ones() {
+    let sandbox = Sandbox::new(ENDLESS);
+    sandbox.write_file("small.m", COUNTER);
+    let cluster = TestCluster::start(&sandbox, 1);
+    let [first, second] = [(); 2].map(|()| cluster.submit_run("--submitter nightly"));
+    let urgent = cluster.submit_run("--submitter release --priority 2");
+    wait_until(|| count_members(&cluster, first) + count_members(&cluster, urgent) == 1);
+    assert_eq!(cluster.run_command("check small.m", 0)["states"], 4);
+    assert_eq!(
+        cluster.run_command("check small.m --const LIMIT=6", 1)["saved"],
+        true
+    );
+
+    let status = cluster.run_command(&format!("status {second}"), 3);
+    assert_eq!(
+        (&status["phase"], &status["submitter"]),
+        (&json!("queued"), &json!("nightly"))
+    );
+    assert!(status["queue_position"].is_u64() && status["queued_ms"].is_u64());
+    assert_contains(
+        &sandbox.run_command(&format!("runs {CLUSTER}"), 0).stdout,
+        "release",
+    );
+
+    cluster.cancel_run(first);
+    wait_until(|| count_members(&cluster, urgent) == 1);
+    assert_eq!(
+        cluster.run_command(&format!("status {second}"), 3)["queue_position"],
+        1
+    );
+}
+
+#[test]
+fn a_run_that_exhausts_its_memory_beside_another_is_repeated_alone() {
+    let sandbox = Sandbox::new(ENDLESS);
+    let cluster = TestCluster::start(&sandbox, 1);
+    let other = cluster.submit_run("");
+    wait_until(|| count_members(&cluster, other) == 1);
+    let limited = cluster.run_command("submit model.m --memory-limit 1MiB", 0)["run_id"].as_u64();
+    wait_until(|| {
+        let mut events = cluster.get_status().live.events.into_iter();
+        events.any(|event| event.run == limited && event.kind == EventKind::RunSuspended)
+    });
+    assert_eq!(
+        cluster.run_command(&format!("status {other}"), 3)["phase"],
+        "running"
+    );
+    cluster.cancel_run(other);
+    let result = cluster.wait_for_result(limited.unwrap(), 3);
+    assert_contains(result["incomplete_reason"].as_str().unwrap(), "memory");
+}
+
+#[test]
+fn a_full_queue_is_incomplete_and_not_invalid() {
+    let padding = " ".repeat((MAX_QUEUE_MIB << 20) / 5 - COUNTER.len());
+    let sandbox = Sandbox::new(COUNTER);
+    let cluster = TestCluster::start(&sandbox, 1);
+    cluster.kill_node(3);
+    let mut client = cluster.create_client();
+    let spec = RunSpec::new("model.m", format!("{COUNTER}{padding}"));
+    let mut submit = || client.submit_run(&Submission::new(spec.clone()));
+    (0..5).for_each(|_| _ = submit().unwrap());
+    assert!(matches!(submit(), Err(ClientError::Overloaded(_))));
+    let error = cluster.run_command("submit model.m", 3);
+    assert_contains(error["error"].as_str().unwrap(), "the queue is full");
+}

@@ -171,6 +171,9 @@ pub trait Filters: Send + Sync {
 pub trait Symmetry: Send + Sync {
     fn get_layout(&self) -> &ScalarsetLayout;
 
+    /// Lists the distinct images of `state` under the group, itself included.
+    fn list_orbit(&self, state: &[u64]) -> Vec<Vec<u64>>;
+
     /// Returns the state mask of the fields that no permutation moves or changes.
     fn get_fixed_mask(&self) -> &[u64];
 

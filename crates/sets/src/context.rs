@@ -218,11 +218,17 @@ impl SetContext {
         })
     }
 
-    /// Returns the states of `within` that are in `targets`, or reach one that is by steps that
+    /// Returns the states of `within` that are in `targets`, or reach one that is by steps of `rules` that
     /// stay in `within` and keep `core`.
-    pub fn close_backward(&mut self, core: &[u64], within: SetId, targets: SetId) -> SetResult {
+    pub fn close_backward(
+        &mut self,
+        rules: RuleSelection,
+        core: &[u64],
+        within: SetId,
+        targets: SetId,
+    ) -> SetResult {
         self.run_on_set(within.min(targets), |scope, _| {
-            let events = get_lower_events(scope, ALL_RULES, &read_labels(scope, core));
+            let events = get_lower_events(scope, Source::Rules(rules), &read_labels(scope, core));
             let targets = algebra::intersect_sets(scope, within, targets)?;
             backward::close_backward(scope, events, within, targets)
         })

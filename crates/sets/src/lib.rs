@@ -10,11 +10,12 @@
 //! | `symbolic` | Turns the IR into terms |
 //! | `store` | The nodes and memos that threads share |
 //! | `operations` | Unions, images, saturation, selection and counting |
-//! | `space`, `context`, `codec` | The interface to the engine |
+//! | `space`, `context`, `edges`, `codec` | The interface to the engine |
 //! | `planner` | Finds a plan by trials |
 
 mod codec;
 mod context;
+mod edges;
 mod operations;
 mod plan;
 mod planner;
@@ -30,7 +31,7 @@ pub use plan::Plan;
 pub use planner::{Observation, Planner, PlannerOptions, Proposal};
 pub use space::SetSpace;
 pub use store::SetId;
-pub use symbolic::{Predicate, RuleSelection, SymbolicModel};
+pub use symbolic::{CycleClasses, Predicate, RuleSelection, SymbolicModel};
 
 /// Why an operation on sets has no result. The space stays consistent.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]

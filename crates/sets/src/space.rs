@@ -81,9 +81,22 @@ impl SetSpace {
     /// Frees all memos, and every set that is not part of `roots`. Their ids stay valid, and all
     /// others become invalid. It waits for the calls that contexts are in.
     pub fn collect_garbage(&self, roots: impl Iterator<Item = SetId>) {
+        self.collect_nodes(roots, false);
+    }
+
+    /// The same, but the actions of [`SetContext::list_edges`] stay valid.
+    pub fn collect_sets(&self, roots: impl Iterator<Item = SetId>) {
+        self.collect_nodes(roots, true);
+    }
+
+    fn collect_nodes(&self, roots: impl Iterator<Item = SetId>, keeps_terms: bool) {
         let mut tables = self.tables.write().expect("no garbage collection panicked");
         let positions = tables.plan.list_positions(&tables.model);
-        tables.memos = Memos::new(positions, tables.memory_limit, tables.shard_count);
+        let empty_memos = Memos::new(positions, tables.memory_limit, tables.shard_count);
+        let memos = std::mem::replace(&mut tables.memos, empty_memos);
+        if keeps_terms {
+            tables.memos.terms = memos.terms;
+        }
         tables.nodes.retain_nodes(roots);
         tables.collection_count += 1;
         self.live_bytes.store(tables.get_used_bytes(), Relaxed);

@@ -200,7 +200,9 @@ fn check_steps(harness: &mut Harness, graph: &Graph, all: &Sets, seed: u64) {
         reaching.extend(found.into_iter().cloned());
     }
     let closed = harness.map_sets(&target_sets, |context, core, set| {
-        context.close_backward(core, all[core], set).unwrap()
+        context
+            .close_backward(RuleSelection::All, core, all[core], set)
+            .unwrap()
     });
     assert_eq!(closed, harness.create_sets(&reaching));
 }

@@ -99,6 +99,16 @@ pub fn find_difference(
             Ok(())
         }
         (Some(expected), Some(actual)) => compare_violation(graph, expected, actual),
+        // The interpreter has confirmed the lasso.
+        (None, _) if let Some(index) = expected.violated_leadsto => {
+            let instance = graph.interpreter.leadsto[index]
+                .0
+                .describe_instance(graph.interpreter.model);
+            let actual =
+                counterexample.map(|actual| (&actual.property, actual.loop_start.is_some()));
+            require_equal!(actual, Some((&instance.name, true)));
+            Ok(())
+        }
         (None, None) => {
             compare_covers(graph, &expected, result)?;
             if is_stubborn {

@@ -94,11 +94,10 @@ pub(super) fn walk_model(model: &TypedModel, check_liveness: bool) -> Walker<'_>
             "a liveness property in a ruleset over it singles out one value",
         );
     }
+    // The search for fair cycles uses concrete states, so an instance may single out a value.
     for leadsto in model.leadsto.iter().filter(|_| check_liveness) {
-        walker.reject_all(
-            leadsto.premise.header.span,
-            "a cycle of orbits does not show whether each rule instance is treated fairly, which `leadsto` needs",
-        );
+        walker.visit_property(&leadsto.premise);
+        walker.visit_property(&leadsto.goal);
     }
     // These are evaluated for their `cover` statements even if liveness is not checked.
     for (_, property) in model.list_properties() {

@@ -17,6 +17,7 @@ use std::sync::Arc;
 use fleetcheck_model::{
     Canonicalizer, CompileError, Coordinate, Description, Field, ScalarsetLayout, Symmetry,
 };
+use indexmap::IndexSet;
 use itertools::Itertools;
 
 use enumeration::EnumeratingCanonicalizer;
@@ -142,13 +143,18 @@ impl ScalarsetGroup {
 
     /// Whether every permutation of `scalarset` maps `states` onto itself.
     pub fn is_closed(&self, scalarset: usize, states: &HashSet<Vec<u64>>) -> bool {
-        let elements = self.action.element_ranges[scalarset].clone();
-        // The transpositions of adjacent values generate the symmetric group.
-        (elements.start + 1..elements.end).all(|element| {
+        self.list_generators(scalarset).all(|permutation| {
+            (states.iter()).all(|state| states.contains(&self.permute_state(&permutation, state)))
+        })
+    }
+
+    /// Lists the transpositions of adjacent values, which generate the permutations of `scalarset`.
+    fn list_generators(&self, scalarset: usize) -> impl Iterator<Item = Permutation> {
+        let elements = &self.action.element_ranges[scalarset];
+        (elements.start + 1..elements.end).map(|element| {
             let mut labeling: Vec<u8> = (0..self.action.count_elements() as u8).collect();
             labeling.swap(element - 1, element);
-            let permutation = Permutation { labeling };
-            (states.iter()).all(|state| states.contains(&self.permute_state(&permutation, state)))
+            Permutation { labeling }
         })
     }
 
@@ -172,6 +178,21 @@ impl ScalarsetGroup {
 impl Symmetry for ScalarsetGroup {
     fn get_layout(&self) -> &ScalarsetLayout {
         &self.action.layout
+    }
+
+    fn list_orbit(&self, state: &[u64]) -> Vec<Vec<u64>> {
+        let scalarsets = 0..self.action.element_ranges.len();
+        let generators = scalarsets
+            .flat_map(|index| self.list_generators(index))
+            .collect_vec();
+        let (mut orbit, mut index) = (IndexSet::from([state.to_vec()]), 0);
+        while index < orbit.len() {
+            for generator in &generators {
+                orbit.insert(self.permute_state(generator, &orbit[index]));
+            }
+            index += 1;
+        }
+        orbit.into_iter().collect()
     }
 
     fn get_fixed_mask(&self) -> &[u64] {

@@ -10,6 +10,7 @@ use super::flow::Slots;
 use crate::term::{Shape, TermId, Terms};
 
 /// The outcomes of a rule, each as the condition on the state under which it occurs.
+#[derive(Clone)]
 pub struct RuleTerms {
     pub fires: TermId,
     pub is_pruned: TermId,

@@ -1,16 +1,19 @@
 //! A model as terms, independent of any plan.
 
 mod commands;
+mod cycles;
 mod execution;
 mod flow;
 mod symmetry;
 
+use std::sync::OnceLock;
 use std::sync::atomic::AtomicBool;
 
 use fleetcheck_model::ir::Program;
 use fleetcheck_model::{Field, PropertyKind, ScalarsetLayout, StateChecksum};
 
 use self::commands::{ConditionTerms, RuleTerms, Translator};
+pub use self::cycles::CycleClasses;
 pub use self::symmetry::ConjugacyClass;
 use crate::term::{MAX_LAYER_WIDTH, Position, TermId, Terms};
 
@@ -25,6 +28,8 @@ pub enum RuleSelection {
     Rule(usize),
     /// The rules of one fairness constraint.
     Fairness(usize),
+    /// The [cyclic](CycleClasses) steps of all rules, or of those of one fairness constraint.
+    Cyclic(Option<usize>),
 }
 
 /// A condition on one state.
@@ -67,6 +72,7 @@ pub struct SymbolicModel {
     pub(crate) cover_conditions: Vec<(usize, ConditionTerms)>,
     pub(crate) cover_count: usize,
     fairness_rules: Vec<Vec<usize>>,
+    cycle_classes: OnceLock<CycleClasses>,
     /// The classes of the symmetry group, the identity first.
     pub(crate) classes: Vec<ConjugacyClass>,
     pub(crate) checksum: StateChecksum,
@@ -106,6 +112,7 @@ impl SymbolicModel {
             word_count: program.layout.get_word_count(),
             cover_count: program.covers.len(),
             fairness_rules: (program.fairness.iter().map(|entry| entry.rules.clone())).collect(),
+            cycle_classes: OnceLock::new(),
             checksum: StateChecksum::new(fields, scalarsets),
             terms,
         };
@@ -129,9 +136,18 @@ impl SymbolicModel {
         self.classes.iter().map(|class| class.size).sum()
     }
 
+    /// The result depends only on the program.
+    pub fn get_cycle_classes(&self) -> &CycleClasses {
+        self.cycle_classes.get_or_init(|| CycleClasses::new(self))
+    }
+
     pub(crate) fn select_rules(&self, selection: RuleSelection) -> Vec<&RuleTerms> {
         match selection {
             RuleSelection::All => self.rules.iter().collect(),
+            RuleSelection::Cyclic(None) => self.get_cycle_classes().rules.iter().collect(),
+            RuleSelection::Cyclic(Some(index)) => (self.fairness_rules[index].iter())
+                .map(|&rule| &self.get_cycle_classes().rules[rule])
+                .collect(),
             RuleSelection::Rule(rule) => vec![&self.rules[rule]],
             RuleSelection::Fairness(index) => (self.fairness_rules[index]
                 .iter()

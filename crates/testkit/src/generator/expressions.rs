@@ -284,6 +284,6 @@ impl Generator {
 
     /// Whether a call inside an expression may write global variables.
     pub(super) fn allows_nested_side_effects(&self) -> bool {
-        self.profile == Profile::Full && self.has_rare_statements && !self.is_pure
+        self.profile != Profile::Rumur && self.has_rare_statements && !self.is_pure
     }
 }

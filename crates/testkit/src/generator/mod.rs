@@ -11,6 +11,7 @@ mod lvalues;
 mod routines;
 mod rules;
 mod statements;
+mod temporal;
 mod types;
 
 use std::rc::Rc;
@@ -18,6 +19,7 @@ use std::rc::Rc;
 pub use fragments::Fragment;
 use lvalues::Variable;
 use routines::Routine;
+pub use temporal::generate_temporal_model;
 use types::Type;
 
 /// The subset of the language that a generated model may use.
@@ -26,6 +28,8 @@ pub enum Profile {
     Full,
     /// Omits what Rumur leaves to the C compiler, such as the evaluation order of operands.
     Rumur,
+    /// Adds fairness and `leadsto` to `Full`.
+    Temporal,
 }
 
 /// The output of [`generate_model`].

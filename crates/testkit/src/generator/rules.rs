@@ -50,7 +50,14 @@ impl Generator {
                 format!("{first}\n{}", generator.generate_block(2))
             }
         });
-        format!("rule {name} {guard}\n{body}{};", self.choose_closer("rule"))
+        let fairness = match self.profile {
+            Profile::Temporal => self.choose(&["", "fair ", "strong fair ", "strong fair "]),
+            _ => "",
+        };
+        format!(
+            "{fairness}rule {name} {guard}\n{body}{};",
+            self.choose_closer("rule")
+        )
     }
 
     /// Wraps the output of `generate` in a ruleset over the index types in use, and with
@@ -123,8 +130,9 @@ impl Generator {
             ("liveness", 0.25),
             ("liveness", 0.05),
         ];
-        let terminal = (self.profile == Profile::Full).then_some(("terminal", 0.2));
-        for (keyword, probability) in kinds.into_iter().chain(terminal) {
+        let terminal = (self.profile != Profile::Rumur).then_some(("terminal", 0.2));
+        let leadsto = (self.profile == Profile::Temporal).then_some(("leadsto", 0.9));
+        for (keyword, probability) in kinds.into_iter().chain(terminal).chain(leadsto) {
             if self.draw_flag(probability) {
                 let text = self
                     .generate_in_ruleset(0.05, |generator| generator.generate_property(keyword));
@@ -135,6 +143,11 @@ impl Generator {
     }
 
     fn generate_property(&mut self, keyword: &str) -> String {
+        if keyword == "leadsto" {
+            let (premise, goal) = (self.generate_condition(1), self.generate_condition(1));
+            let name = self.create_name("property ");
+            return format!("liveness \"{name}\" {premise} leadsto {goal};");
+        }
         let condition = match keyword {
             "liveness" | "terminal" => format!(
                 "{} | {}",

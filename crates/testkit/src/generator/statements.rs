@@ -87,7 +87,7 @@ impl Generator {
         {
             return Some(call);
         }
-        if depth > 0 && self.profile == Profile::Full && self.draw_flag(0.25) {
+        if depth > 0 && self.profile != Profile::Rumur && self.draw_flag(0.25) {
             let condition = self.generate_condition(0);
             let first = self.generate_aggregate(aggregate, may_be_undefined, depth - 1)?;
             let second = self.generate_aggregate(aggregate, may_be_undefined, depth - 1)?;

@@ -52,6 +52,8 @@ pub struct ExpectedViolation {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Expectation {
     pub violation: Option<ExpectedViolation>,
+    /// The first `leadsto` instance that is violated, if nothing else is.
+    pub violated_leadsto: Option<usize>,
     /// Orbits per level.
     pub level_counts: Vec<u64>,
     pub concrete_state_count: u64,
@@ -94,7 +96,10 @@ impl StateGraph<'_> {
             .chain(checked.iter().flat_map(|node| &node.covers_hit).copied())
             .collect();
         let count_hits = |cover: &Cover| instances_hit.range(cover.instances.clone()).count();
+        let checks_leadsto = options.check_liveness && violation.is_none();
         Expectation {
+            violated_leadsto: (self.list_leadsto_queries().iter())
+                .position(|query| checks_leadsto && self.has_fair_behaviour(query)),
             violation,
             level_counts: levels
                 .dedup_with_count()
@@ -128,8 +133,12 @@ impl StateGraph<'_> {
                 node.violated_invariant
                     .map(|index| (node.level, Cause::Invariant(index))),
             );
-            let has_failing_liveness =
-                options.check_liveness && node.liveness.iter().any(Result::is_err);
+            let has_failing_liveness = options.check_liveness
+                && node
+                    .liveness
+                    .iter()
+                    .chain(&node.predicates)
+                    .any(Result::is_err);
             violations.extend(
                 (node.has_failing_cover || has_failing_liveness)
                     .then_some((node.level, Cause::Failure)),

@@ -2,6 +2,7 @@
 //! the expected result for any options from it.
 
 mod expectation;
+mod fairness;
 mod orbits;
 
 use std::collections::BTreeSet;
@@ -34,6 +35,8 @@ struct Node {
     covers_hit: BTreeSet<usize>,
     is_terminal: bool,
     liveness: Vec<Result<bool, Failure>>,
+    /// The premise and the negated goal of each `leadsto` instance.
+    predicates: Vec<Result<bool, Failure>>,
     expansion: Expansion,
 }
 
@@ -41,6 +44,8 @@ struct Node {
 struct Expansion {
     /// One state index per firing that was not pruned.
     successors: Vec<usize>,
+    /// The rule of each of `successors`.
+    rules: Vec<usize>,
     pruned_count: usize,
     has_failure: bool,
     /// The cover statements that were hit.
@@ -104,6 +109,9 @@ fn evaluate_state(interpreter: &Interpreter, state: &[Slot], level: usize) -> No
         covers_hit: covers.unwrap_or_default(),
         is_terminal: interpreter.is_terminal(state),
         liveness: interpreter.liveness.iter().map(evaluate).collect(),
+        predicates: (interpreter.leadsto.iter())
+            .flat_map(|(premise, goal)| [evaluate(premise), evaluate(goal).map(|holds| !holds)])
+            .collect(),
         expansion: Expansion::default(),
     }
 }
@@ -127,11 +135,14 @@ fn expand_state(
             .collect(),
     };
     let mut expansion = Expansion::default();
-    for firing in firings {
+    for (rule, firing) in firings.into_iter().enumerate() {
         expansion.covers_hit.extend(&firing.covers_hit);
         match firing.effect {
             Effect::Disabled => {}
-            Effect::Fired(successor) => expansion.successors.push(states.insert_full(successor).0),
+            Effect::Fired(successor) => {
+                expansion.successors.push(states.insert_full(successor).0);
+                expansion.rules.push(rule);
+            }
             Effect::Pruned => expansion.pruned_count += 1,
             Effect::Failed(_) => expansion.has_failure = true,
         }

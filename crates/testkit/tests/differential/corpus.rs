@@ -11,6 +11,13 @@ use rayon::prelude::*;
 
 use fleetcheck_testkit::product::{create_plain_options, run_product};
 
+/// The models on which `docs/language.md` documents another verdict than Rumur's.
+const VERDICT_DIFFERENCES: [(&str, &str); 3] = [
+    ("rumur-tests/for-step-1.m", "verified"),
+    ("rumur-tests/for-step-neg-1.m", "verified"),
+    ("rumur-tests/read-slice.m", "rejected"),
+];
+
 type Row = HashMap<String, String>;
 
 fn read_table(path: &Path) -> Vec<Row> {
@@ -86,8 +93,10 @@ fn compare_model(corpus: &Path, row: &Row) -> Vec<String> {
     let file = &row["file"];
     let bytes = std::fs::read(corpus.join(file)).unwrap();
     let describe_problem = |(column, actual): (&str, String)| {
-        let expected = &row[column];
-        let is_equal = *expected == actual || expected == "-";
+        let difference = (VERDICT_DIFFERENCES.iter())
+            .find(|entry| entry.0 == file && column.ends_with("verdict"));
+        let expected = difference.map_or(row[column].as_str(), |entry| entry.1);
+        let is_equal = expected == actual || expected == "-";
         (!is_equal).then(|| format!("{file}: {column} is {actual}, expected {expected}"))
     };
     measure_columns(&String::from_utf8_lossy(&bytes), row)

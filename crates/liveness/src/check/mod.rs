@@ -1,0 +1,283 @@
+//! The state machine that decides the properties one after another. It does no I/O, and every
+//! member runs its own copy on the same merged reports.
+
+mod fixpoint;
+mod lasso;
+mod path;
+
+use serde::{Deserialize, Serialize};
+
+use self::fixpoint::Fixpoint;
+use self::lasso::Lasso;
+use self::path::PathSearch;
+use crate::operation::{Operation, Report, Scope, Search, Sources, Steps, Target};
+use crate::{Error, Problem, Result};
+
+/// What follows a round of a part of the check.
+enum Next<T> {
+    Run(Operation),
+    Finished(T),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ViolationKind {
+    /// No state that satisfies this liveness instance is reachable from the last state.
+    Unreachable(usize),
+    /// The last state equals the one at `loop_start`, and stutters if that is its own index.
+    FairCycle { query: usize, loop_start: usize },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Violation {
+    pub kind: ViolationKind,
+    /// A path from a start state. Under symmetry, `Unreachable` has representatives.
+    pub states: Vec<Vec<u64>>,
+}
+
+/// The decided properties. They depend on the problem alone, so they outlive any member and plan.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Progress {
+    /// Counts the liveness instances, and then the cycle queries.
+    pub decided_count: usize,
+    /// The shortest violation of a liveness instance, or else that of the first cycle query.
+    pub violation: Option<Violation>,
+}
+
+impl Progress {
+    pub fn is_finished(&self, problem: &Problem) -> bool {
+        let description = problem.get_description();
+        let query_count = if self.violation.is_some() {
+            0
+        } else {
+            description.cycle_queries.len()
+        };
+        self.decided_count >= description.liveness.len() + query_count
+    }
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+enum Phase {
+    #[default]
+    Graph,
+    /// Finds the states that cannot reach the goal of a liveness instance.
+    Goal,
+    Path(PathSearch),
+    Fixpoint(Fixpoint),
+    /// Finds the states that lead to a fair cycle, and tests the premise in them.
+    Suffix,
+    Lasso(Box<Lasso>),
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Check {
+    /// What the members do next.
+    pub operation: Operation,
+    phase: Phase,
+    state_count: u128,
+}
+
+impl Check {
+    /// `state_count` is the number of states that the graph must have.
+    pub fn new(state_count: u128) -> Self {
+        Self {
+            state_count,
+            ..Self::default()
+        }
+    }
+
+    pub fn is_constructing_counterexample(&self) -> bool {
+        matches!(self.phase, Phase::Path(_) | Phase::Lasso(_))
+    }
+
+    /// Selects the next operation, unless `progress` becomes finished. `report` is that of all
+    /// members, and `has_traffic` tells whether any of them has sent a batch.
+    pub fn advance(
+        &mut self,
+        report: Report,
+        has_traffic: bool,
+        progress: &mut Progress,
+        problem: &Problem,
+    ) -> Result {
+        if let Operation::Close { is_first, .. } | Operation::Trim { is_first, .. } =
+            &mut self.operation
+            && has_traffic
+        {
+            *is_first = false;
+            return Ok(());
+        }
+        let description = problem.get_description();
+        let next = match progress
+            .decided_count
+            .checked_sub(description.liveness.len())
+        {
+            _ if matches!(self.operation, Operation::Distribute) => Next::Run(Operation::Link),
+            _ if matches!(self.operation, Operation::Link) => {
+                if report.state_count != self.state_count {
+                    return Err(Error::Internal(format!(
+                        "ledger imbalance: the search found {} states, but the liveness graph has {}",
+                        self.state_count, report.state_count
+                    )));
+                }
+                Next::Run(self.start_property(progress, problem))
+            }
+            None => self.advance_goal(report, progress)?,
+            Some(query) => self.advance_query(report, query, problem)?,
+        };
+        self.operation = match next {
+            Next::Run(operation) => operation,
+            Next::Finished(violation) => {
+                let candidates = progress.violation.take().into_iter().chain(violation);
+                progress.violation =
+                    candidates.min_by_key(|violation| rank_violation(violation, problem));
+                progress.decided_count += 1;
+                if progress.is_finished(problem) {
+                    return Ok(());
+                }
+                self.start_property(progress, problem)
+            }
+        };
+        Ok(())
+    }
+
+    fn start_property(&mut self, progress: &Progress, problem: &Problem) -> Operation {
+        let description = problem.get_description();
+        let mut predicates = Vec::new();
+        self.phase = match progress
+            .decided_count
+            .checked_sub(description.liveness.len())
+        {
+            None => Phase::Goal,
+            Some(index) => {
+                let query = &description.cycle_queries[index];
+                predicates.extend(query.suffix.into_iter().chain(query.loop_invariant));
+                Phase::Fixpoint(Fixpoint::new(problem, query))
+            }
+        };
+        Operation::Restrict {
+            predicates,
+            saves_cycles: false,
+        }
+    }
+
+    fn advance_goal(
+        &mut self,
+        report: Report,
+        progress: &Progress,
+    ) -> Result<Next<Option<Violation>>> {
+        let (index, steps) = (progress.decided_count, Steps::default());
+        if let Phase::Path(search) = &mut self.phase {
+            return match search.advance(report)? {
+                Next::Run(operation) => Ok(Next::Run(operation)),
+                Next::Finished(None) if progress.violation.is_none() => Err(
+                    crate::create_internal_error("no start state leads to a violating state"),
+                ),
+                Next::Finished(path) => {
+                    let kind = ViolationKind::Unreachable(index);
+                    Ok(Next::Finished(
+                        path.map(|states| Violation { kind, states }),
+                    ))
+                }
+            };
+        }
+        Ok(Next::Run(match self.operation {
+            _ if !report.has_states => return Ok(Next::Finished(None)),
+            Operation::Restrict { .. } => Operation::Open {
+                target: Target::Goal(index),
+                steps,
+            },
+            Operation::Open { .. } => Operation::Close {
+                steps,
+                is_first: true,
+            },
+            _ => {
+                let search = Search {
+                    scope: Scope::All,
+                    steps,
+                    target: Target::Open,
+                    is_symmetric: true,
+                };
+                let max_level =
+                    (progress.violation.as_ref()).map_or(usize::MAX, |best| best.states.len() - 1);
+                let (search, operation) =
+                    PathSearch::start(Sources::StartStates, search, max_level);
+                self.phase = Phase::Path(search);
+                operation
+            }
+        }))
+    }
+
+    fn advance_query(
+        &mut self,
+        report: Report,
+        index: usize,
+        problem: &Problem,
+    ) -> Result<Next<Option<Violation>>> {
+        let (query, steps) = (
+            &problem.get_description().cycle_queries[index],
+            Steps::default(),
+        );
+        Ok(Next::Run(match (&mut self.phase, &self.operation) {
+            (Phase::Fixpoint(fixpoint), operation) => match fixpoint.advance(operation, &report) {
+                Next::Run(operation) => operation,
+                Next::Finished(false) => return Ok(Next::Finished(None)),
+                Next::Finished(true) => {
+                    self.phase = Phase::Suffix;
+                    let predicates = Vec::from_iter(query.suffix);
+                    Operation::Restrict {
+                        predicates,
+                        saves_cycles: true,
+                    }
+                }
+            },
+            (Phase::Lasso(lasso), _) => match lasso.advance(report, problem)? {
+                Next::Run(operation) => operation,
+                Next::Finished(lasso) => {
+                    return Ok(Next::Finished(lasso.map(|(states, loop_start)| {
+                        Violation {
+                            kind: ViolationKind::FairCycle {
+                                query: index,
+                                loop_start,
+                            },
+                            states,
+                        }
+                    })));
+                }
+            },
+            (_, Operation::Restrict { .. }) => Operation::Open {
+                target: Target::Cycles,
+                steps,
+            },
+            (_, Operation::Open { .. }) => Operation::Close {
+                steps,
+                is_first: true,
+            },
+            (_, Operation::Close { .. }) => Operation::Test {
+                target: Target::Closed(query.premise),
+            },
+            _ if !report.has_states => return Ok(Next::Finished(None)),
+            _ => {
+                let (lasso, operation) = Lasso::start(problem, index);
+                self.phase = Phase::Lasso(lasso.into());
+                operation
+            }
+        }))
+    }
+}
+
+/// Orders the violations of liveness instances as those of invariants are: by length, declaration,
+/// last state and instance.
+fn rank_violation(violation: &Violation, problem: &Problem) -> impl Ord + use<> {
+    let declaration = match violation.kind {
+        ViolationKind::Unreachable(index) => {
+            problem.get_description().liveness[index]
+                .instance
+                .declaration
+        }
+        ViolationKind::FairCycle { .. } => 0,
+    };
+    (
+        violation.states.len(),
+        declaration,
+        violation.states.last().cloned(),
+    )
+}

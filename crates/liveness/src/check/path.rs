@@ -1,0 +1,71 @@
+//! Finds a shortest path: a breadth-first search, then a walk back through its levels.
+//!
+//! The path ends in the least target of the first level that has one, and each state follows the
+//! least of its predecessors. So it depends on no plan and no cluster.
+
+use serde::{Deserialize, Serialize};
+
+use super::Next;
+use crate::operation::{Operation, Report, Search, Sources};
+use crate::{Result, create_internal_error};
+
+pub type Path = Vec<Vec<u64>>;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct PathSearch {
+    search: Search,
+    level: usize,
+    max_level: usize,
+    /// From the target backwards.
+    states: Path,
+}
+
+impl PathSearch {
+    pub fn start(sources: Sources, search: Search, max_level: usize) -> (Self, Operation) {
+        let operation = Operation::Visit {
+            sources: Some(sources),
+            search: search.clone(),
+        };
+        let states = Vec::new();
+        (
+            Self {
+                search,
+                level: 0,
+                max_level,
+                states,
+            },
+            operation,
+        )
+    }
+
+    /// The result is `None` if no target lies within `max_level` steps.
+    pub fn advance(&mut self, report: Report) -> Result<Next<Option<Path>>> {
+        let search = self.search.clone();
+        let Some(state) = report.least_state else {
+            if !self.states.is_empty() {
+                return Err(create_internal_error(
+                    "a state of the path has no predecessor",
+                ));
+            }
+            if !report.has_states || self.level == self.max_level {
+                return Ok(Next::Finished(None));
+            }
+            self.level += 1;
+            return Ok(Next::Run(Operation::Visit {
+                sources: None,
+                search,
+            }));
+        };
+        self.states.push(state.clone());
+        let Some(level) = self.level.checked_sub(1) else {
+            self.states.reverse();
+            return Ok(Next::Finished(Some(std::mem::take(&mut self.states))));
+        };
+        self.level = level;
+        Ok(Next::Run(Operation::FindPredecessor {
+            level,
+            state,
+            search,
+        }))
+    }
+}

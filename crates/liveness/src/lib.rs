@@ -1,0 +1,56 @@
+//! Decides liveness on the reachable states, and constructs its counterexamples.
+//!
+//! The states form a graph whose *nodes* are cores, each with a set of states; in the flat space a
+//! node is one state. Every [`Member`] stores the edges of its nodes once. A target on another
+//! member is a *replica*, which its owner keeps up to date. Both kinds of liveness are backward
+//! fixpoints over those edges, which reach a local fixpoint in each round.
+//!
+//! | Module | Job |
+//! |---|---|
+//! | `check` | The state machine that selects each round's [`Operation`]. Every member runs a copy. |
+//! | `member` | Runs an operation on one member's part of the graph |
+//! | `space` | The two representations of a node's states |
+
+mod check;
+mod member;
+mod operation;
+mod problem;
+mod space;
+
+pub use check::{Check, Progress, Violation, ViolationKind};
+pub use member::{Entries, Host, Member};
+pub use operation::{Operation, Report};
+pub use problem::Problem;
+pub use space::{FlatNodes, LayeredNodes, NodeSpace};
+
+use fleetcheck_sets::SetError;
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Error {
+    #[error("the liveness check was stopped")]
+    Stopped,
+    #[error("the liveness check exceeds the memory limit")]
+    OutOfMemory,
+    #[error("{0}")]
+    Exhausted(String),
+    /// A broken invariant, or a malformed batch.
+    #[error("{0}")]
+    Internal(String),
+}
+
+pub type Result<T = ()> = std::result::Result<T, Error>;
+
+impl From<SetError> for Error {
+    fn from(error: SetError) -> Self {
+        match error {
+            SetError::Stopped => Self::Stopped,
+            SetError::OutOfMemory => Self::OutOfMemory,
+            SetError::CountOverflow => Self::Exhausted(error.to_string()),
+            SetError::Malformed => Self::Internal(error.to_string()),
+        }
+    }
+}
+
+fn create_internal_error(message: &str) -> Error {
+    Error::Internal(format!("liveness: {message}"))
+}

@@ -1,0 +1,227 @@
+//! Runs tasks on a member's threads, and collects garbage between them.
+
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
+use std::time::{Duration, Instant};
+
+use crossbeam_utils::CachePadded;
+use fleetcheck_model::ir::RECURSION_STACK_BYTES;
+use parking_lot::Mutex;
+use rayon::prelude::*;
+use rayon::{ThreadPool, ThreadPoolBuilder};
+
+use super::Round;
+use super::exchange::Outbox;
+use super::graph::Subscription;
+use crate::{Error, NodeSpace, Report, Result};
+
+/// Tasks run on the calling thread until they have taken this long, since waking others costs more.
+const MIN_PARALLEL_WORK: Duration = Duration::from_micros(200);
+const MIN_PARALLEL_LENGTH: usize = 1 << 16;
+
+/// The caches, buffers and results of one thread.
+pub struct Worker<S: NodeSpace> {
+    pub context: S::Context,
+    pub outbox: Outbox<S::Set>,
+    pub report: Report,
+    /// Whether a node has changed in the running sweep.
+    pub has_changed: bool,
+    /// The nodes whose replicas are out of date.
+    pub changed_nodes: Vec<u32>,
+    pub received_nodes: Vec<u32>,
+    pub subscriptions: Vec<Subscription>,
+}
+
+type Slot<S> = CachePadded<Mutex<Option<Worker<S>>>>;
+
+pub struct Threads<S: NodeSpace> {
+    /// Workers and threads are created when they are first needed.
+    workers: Vec<Slot<S>>,
+    pool: Option<ThreadPool>,
+    /// The duration of the longest recent task. If it is long, the next call starts all threads.
+    task_duration: Duration,
+}
+
+/// What the threads share while they run one list of tasks.
+struct Queue {
+    task_count: usize,
+    next_task: AtomicUsize,
+    /// The tasks that ran out of memory, which run again after a garbage collection.
+    failed_tasks: Mutex<Vec<usize>>,
+    is_paused: AtomicBool,
+    max_task_nanos: AtomicUsize,
+}
+
+impl<S: NodeSpace> Threads<S> {
+    pub fn new(thread_count: usize) -> Self {
+        Self {
+            workers: (0..thread_count).map(|_| Slot::default()).collect(),
+            pool: None,
+            task_duration: if S::IS_FLAT {
+                Duration::ZERO
+            } else {
+                4 * MIN_PARALLEL_WORK
+            },
+        }
+    }
+
+    pub fn get_thread_count(&self) -> usize {
+        self.workers.len()
+    }
+
+    pub fn iterate_workers(&mut self) -> impl Iterator<Item = &mut Worker<S>> {
+        (self.workers.iter_mut()).filter_map(|slot| slot.get_mut().as_mut())
+    }
+
+    /// Returns the pool, if `length` elements are worth dividing among threads.
+    fn select_pool(&mut self, length: usize) -> Result<Option<&ThreadPool>> {
+        let is_parallel = self.workers.len() > 1 && length >= MIN_PARALLEL_LENGTH;
+        if is_parallel && self.pool.is_none() {
+            let builder = ThreadPoolBuilder::new().num_threads(self.workers.len());
+            let pool = builder.stack_size(RECURSION_STACK_BYTES).build();
+            self.pool = Some(
+                pool.map_err(|error| Error::Exhausted(format!("cannot start threads: {error}")))?,
+            );
+        }
+        Ok(self.pool.as_ref().filter(|_| is_parallel))
+    }
+
+    /// Appends default values to `vector` until it has `length` elements.
+    pub fn extend_vector<T: Default + Send>(
+        &mut self,
+        vector: &mut Vec<T>,
+        length: usize,
+    ) -> Result {
+        let indexes = vector.len()..length;
+        vector.reserve_exact(indexes.len());
+        match self.select_pool(indexes.len())? {
+            Some(pool) => {
+                pool.install(|| vector.par_extend(indexes.into_par_iter().map(|_| T::default())))
+            }
+            None => vector.resize_with(length, T::default),
+        }
+        Ok(())
+    }
+
+    /// Moves the elements that `get_list` selects in each worker to `list`, which becomes sorted
+    /// and free of duplicates.
+    pub fn gather_list<T: Ord + Send>(
+        &mut self,
+        list: &mut Vec<T>,
+        get_list: impl Fn(&mut Worker<S>) -> &mut Vec<T>,
+    ) -> Result {
+        let old_length = list.len();
+        for worker in self.iterate_workers() {
+            list.extend(std::mem::take(get_list(worker)));
+        }
+        if list.len() > old_length {
+            match self.select_pool(list.len())? {
+                Some(pool) => pool.install(|| list.par_sort_unstable()),
+                None => list.sort_unstable(),
+            }
+            list.dedup();
+        }
+        Ok(())
+    }
+
+    /// Calls `run` on each index below `task_count`, in order but concurrently, and sends what it
+    /// leaves in the outboxes. A task that runs out of memory is repeated, so it must be idempotent.
+    pub fn run_tasks(
+        &mut self,
+        round: Round<S>,
+        task_count: usize,
+        run: impl Fn(&mut Worker<S>, usize) -> Result + Sync,
+    ) -> Result {
+        let mut queue = Queue {
+            task_count,
+            next_task: 0.into(),
+            failed_tasks: Mutex::default(),
+            is_paused: false.into(),
+            max_task_nanos: 0.into(),
+        };
+        while *queue.next_task.get_mut() < task_count {
+            let is_alone = self.workers.len() == 1 || task_count == 1;
+            if is_alone || self.task_duration < MIN_PARALLEL_WORK {
+                let deadline = (!is_alone).then(|| Instant::now() + MIN_PARALLEL_WORK);
+                queue.run_worker(&self.workers[0], round, deadline, &run)?;
+            }
+            if *queue.next_task.get_mut() < task_count && !*queue.is_paused.get_mut() {
+                self.select_pool(usize::MAX)?;
+                let pool = self.pool.as_ref().expect("there are several threads");
+                let slots = self.workers[..task_count.min(self.workers.len())].par_iter();
+                pool.install(|| {
+                    slots
+                        .with_max_len(1)
+                        .try_for_each(|slot| queue.run_worker(slot, round, None, &run))
+                })?;
+            }
+            if std::mem::take(queue.is_paused.get_mut()) {
+                round.host.collect_garbage(round.graph.list_sets());
+            }
+            for task in std::mem::take(queue.failed_tasks.get_mut()) {
+                use_worker(&self.workers[0], round, |worker| run(worker, task))?;
+                round.host.collect_garbage(round.graph.list_sets());
+            }
+        }
+        let longest = Duration::from_nanos(queue.max_task_nanos.into_inner() as u64);
+        self.task_duration = longest.max(self.task_duration * 7 / 8);
+        Ok(())
+    }
+}
+
+impl Queue {
+    fn run_worker<S: NodeSpace>(
+        &self,
+        slot: &Slot<S>,
+        round: Round<S>,
+        deadline: Option<Instant>,
+        run: impl Fn(&mut Worker<S>, usize) -> Result,
+    ) -> Result {
+        let result = use_worker(slot, round, |worker| {
+            let (mut start, mut longest) = (Instant::now(), Duration::ZERO);
+            while !self.is_paused.load(Relaxed) && deadline.is_none_or(|deadline| start < deadline)
+            {
+                let task = self.next_task.fetch_add(1, Relaxed);
+                if task >= self.task_count {
+                    break;
+                }
+                round.space.get_problem().check_stop()?;
+                match run(worker, task) {
+                    Err(Error::OutOfMemory) => {
+                        self.failed_tasks.lock().push(task);
+                        self.is_paused.store(true, Relaxed);
+                    }
+                    result => result?,
+                }
+                let end = Instant::now();
+                let duration = end - std::mem::replace(&mut start, end);
+                longest = longest.max(duration);
+                if round.space.should_collect_garbage() {
+                    self.is_paused.store(true, Relaxed);
+                }
+            }
+            (self.max_task_nanos).fetch_max(longest.as_nanos() as usize, Relaxed);
+            Ok(())
+        });
+        result.inspect_err(|_| self.is_paused.store(true, Relaxed))
+    }
+}
+
+/// Runs `run` and then empties the outbox, whose sets a garbage collection would not keep.
+fn use_worker<S: NodeSpace>(
+    slot: &Slot<S>,
+    round: Round<S>,
+    run: impl FnOnce(&mut Worker<S>) -> Result,
+) -> Result {
+    let mut slot = slot.lock();
+    let worker = slot.get_or_insert_with(|| Worker {
+        context: round.space.create_context(),
+        outbox: Outbox::default(),
+        report: Report::default(),
+        has_changed: false,
+        changed_nodes: Vec::new(),
+        received_nodes: Vec::new(),
+        subscriptions: Vec::new(),
+    });
+    run(worker)?;
+    worker.outbox.send_all_batches(&mut worker.context, round)
+}

@@ -1,7 +1,7 @@
 //! The files that the user names.
 
 use std::fs::{self, File};
-use std::io::Read;
+use std::io::{BufWriter, Read, Write};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
@@ -34,9 +34,18 @@ pub fn read_text_file(path: &Path) -> Result<String> {
 
 /// Writes `content` to `path` and creates missing parent directories.
 pub fn write_file(path: &Path, content: &str) -> Result<()> {
+    stream_file(path, |writer| writer.write_all(content.as_bytes()))
+}
+
+/// As [`write_file`], for the content that `write` produces.
+pub fn stream_file(
+    path: &Path,
+    write: impl FnOnce(&mut dyn Write) -> std::io::Result<()>,
+) -> Result<()> {
     refuse_kept_file(path).with_context(|| create_write_error(path))?;
     create_parent_directory(path)
-        .and_then(|()| fs::write(path, content))
+        .and_then(|()| File::create(path).map(BufWriter::new))
+        .and_then(|mut writer| write(&mut writer).and_then(|()| writer.flush()))
         .with_context(|| create_write_error(path))
 }
 

@@ -57,15 +57,18 @@ impl Value {
         }
     }
 
-    /// Stores `value` at `path`, and appends the components that are missing.
-    pub(crate) fn store_field(&mut self, path: &[Selector], value: Self) {
+    /// Stores `value` at `path`, and appends the components that are missing. With `is_appending`, fields
+    /// arrive in order, so that only the last component can exist.
+    pub(crate) fn store_field(&mut self, path: &[Selector], value: Self, is_appending: bool) {
         let Some((selector, rest)) = path.split_first() else {
             *self = value;
             return;
         };
         let child = match (selector, &mut *self) {
-            (Selector::Field(name), Self::Record(fields)) => find_or_append(fields, name),
-            (Selector::Key(key), Self::Map(entries)) => find_or_append(entries, key),
+            (Selector::Field(name), Self::Record(fields)) => {
+                find_or_append(fields, name, is_appending)
+            }
+            (Selector::Key(key), Self::Map(entries)) => find_or_append(entries, key, is_appending),
             (Selector::Index(index), Self::Sequence(elements)) => {
                 let offset = index.saturating_sub(1).min(elements.len());
                 elements.resize(elements.len().max(offset + 1), Self::Undefined);
@@ -77,15 +80,24 @@ impl Value {
                     Selector::Key(_) => Self::Map(Vec::new()),
                     Selector::Index(_) => Self::Sequence(Vec::new()),
                 };
-                return self.store_field(path, value);
+                return self.store_field(path, value, is_appending);
             }
         };
-        child.store_field(rest, value);
+        child.store_field(rest, value, is_appending);
     }
 }
 
-fn find_or_append<'a, K: Clone + Eq>(entries: &'a mut Vec<(K, Value)>, key: &K) -> &'a mut Value {
-    let index = entries.iter().rposition(|entry| entry.0 == *key);
+fn find_or_append<'a, K: Clone + Eq>(
+    entries: &'a mut Vec<(K, Value)>,
+    key: &K,
+    is_appending: bool,
+) -> &'a mut Value {
+    let first = if is_appending {
+        entries.len().saturating_sub(1)
+    } else {
+        0
+    };
+    let index = (first..entries.len()).find(|&index| entries[index].0 == *key);
     let index = index.unwrap_or_else(|| {
         entries.push((key.clone(), Value::Undefined));
         entries.len() - 1

@@ -1,6 +1,6 @@
 //! The operations on a reference interpreter, with its state type erased.
 
-use std::io::BufRead;
+use std::io::Read;
 
 use crate::replay::{self, ReplayOptions, ReplayReport, SearchStep, Target};
 use crate::{
@@ -39,7 +39,7 @@ pub trait Oracle: Send + Sync {
     /// Decides whether `log` is a behaviour of the model.
     fn validate_log(
         &self,
-        log: &mut dyn BufRead,
+        log: &mut dyn Read,
         options: &ValidationOptions,
     ) -> Result<ValidationReport, ValidationError>;
 }
@@ -82,7 +82,7 @@ impl<I: Interpreter> Oracle for I {
 
     fn validate_log(
         &self,
-        log: &mut dyn BufRead,
+        log: &mut dyn Read,
         options: &ValidationOptions,
     ) -> Result<ValidationReport, ValidationError> {
         validate::validate_log(self, log, options)

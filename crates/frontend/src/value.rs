@@ -4,8 +4,7 @@ use std::fmt::{self, Display, Formatter};
 use std::sync::Arc;
 
 use itertools::Itertools;
-use serde::{Deserialize, Serialize};
-use serde_json::json;
+use serde::{Deserialize, Serialize, Serializer};
 
 /// A front end gives each of its values one form, so that equal values compare equal.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]
@@ -39,23 +38,28 @@ impl Value {
     pub fn format_text(&self, notation: Notation) -> String {
         Notated(self, notation).to_string()
     }
+}
 
-    /// Converts the value to the Informal Trace Format (ITF) of Apalache and Quint.
-    pub fn to_itf(&self) -> serde_json::Value {
-        let convert_all = |values: &[Self]| values.iter().map(Self::to_itf).collect_vec();
-        match self {
-            Self::Undefined => json!({"#unserializable": "undefined"}),
-            Self::Boolean(value) => json!(value),
-            Self::Integer(value) => json!({"#bigint": value.to_string()}),
-            Self::String(text) | Self::Symbol(text) => json!(text),
-            Self::Sequence(elements) => convert_all(elements).into(),
-            Self::Set(elements) => json!({"#set": convert_all(elements)}),
-            Self::Record(fields) => (fields.iter())
-                .map(|(name, value)| (&**name, value.to_itf()))
-                .collect(),
-            Self::Map(entries) => {
-                let pairs = (entries.iter()).map(|(key, value)| [key.to_itf(), value.to_itf()]);
-                json!({"#map": pairs.collect_vec()})
+/// Serializes a value in the Informal Trace Format (ITF) of Apalache and Quint.
+pub struct Itf<'a>(pub &'a Value);
+
+impl Serialize for Itf<'_> {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        match self.0 {
+            Value::Undefined => serializer.collect_map([("#unserializable", "undefined")]),
+            Value::Boolean(value) => value.serialize(serializer),
+            Value::Integer(value) => serializer.collect_map([("#bigint", format_args!("{value}"))]),
+            Value::String(text) | Value::Symbol(text) => text.serialize(serializer),
+            Value::Sequence(elements) => serializer.collect_seq(elements.iter().map(Itf)),
+            Value::Set(elements) => {
+                serializer.collect_map([("#set", elements.iter().map(Itf).collect_vec())])
+            }
+            Value::Record(fields) => {
+                serializer.collect_map(fields.iter().map(|(name, value)| (name, Itf(value))))
+            }
+            Value::Map(entries) => {
+                let pairs = entries.iter().map(|(key, value)| [Itf(key), Itf(value)]);
+                serializer.collect_map([("#map", pairs.collect_vec())])
             }
         }
     }

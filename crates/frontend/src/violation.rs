@@ -134,9 +134,9 @@ impl Violation {
 
 /// Returns the state after each step of `trace`, as a [`Value::Record`] of the variables.
 pub fn list_states(trace: &[TraceStep]) -> impl Iterator<Item = Value> {
-    trace.iter().scan(Value::Record(Vec::new()), |state, step| {
+    (trace.iter().enumerate()).scan(Value::Record(Vec::new()), |state, (index, step)| {
         for change in &step.changes {
-            state.store_field(&change.path, change.value.clone());
+            state.store_field(&change.path, change.value.clone(), index == 0);
         }
         Some(state.clone())
     })

@@ -24,8 +24,8 @@ mod version1;
 pub use error::*;
 pub use fleetcheck_frontend::escape_controls;
 pub use fleetcheck_frontend::{
-    Binding, Candidate, Change, Explanation, PropertyKind, ReplayReport, ReplayStatus, RuleGroup,
-    Schedule, Selector, SourceError, SourceFile, StopFlag, TraceStep, ValidationError,
+    Binding, Candidate, Change, Explanation, Itf, PropertyKind, ReplayReport, ReplayStatus,
+    RuleGroup, Schedule, Selector, SourceError, SourceFile, StopFlag, TraceStep, ValidationError,
     ValidationOptions, ValidationReport, ValidationStatus, Value, Violation, list_states,
 };
 pub use job::{Job, prepare, prepare_until, validate_spec};

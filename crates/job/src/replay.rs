@@ -1,6 +1,6 @@
 //! Replays a schedule file, or the log of a real system, on a model.
 
-use std::io::BufRead;
+use std::io::Read;
 use std::path::PathBuf;
 
 use fleetcheck_frontend::{
@@ -62,7 +62,7 @@ pub fn replay_schedule(
 /// model, and the inner one about the log.
 pub fn validate_log(
     spec: &RunSpec,
-    log: &mut dyn BufRead,
+    log: &mut dyn Read,
     options: &ValidationOptions,
 ) -> Result<Result<ValidationReport, ValidationError>, JobError> {
     let model = LoadedModel::load(spec, &StopFlag::default())?;

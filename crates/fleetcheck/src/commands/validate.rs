@@ -1,7 +1,7 @@
 //! `fleetcheck validate`.
 
 use std::fs::File;
-use std::io::{BufReader, Read};
+use std::io::Read;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
@@ -60,16 +60,12 @@ pub fn run_validate(arguments: &ValidateArguments) -> Result<ExitStatus> {
     let log_name = arguments.log.display();
     let input = open_log(&arguments.log)
         .with_context(|| CommandError::Invalid(format!("cannot read {log_name}")))?;
-    let decoder = DecodeReaderBytesBuilder::new()
+    let mut decoder = DecodeReaderBytesBuilder::new()
         .utf8_passthru(true)
         .strip_bom(true)
         .build(input);
-    let report = validate_log(
-        &spec,
-        &mut BufReader::with_capacity(1 << 16, decoder),
-        &options,
-    )?
-    .with_context(|| CommandError::Invalid(log_name.to_string()))?;
+    let report = validate_log(&spec, &mut decoder, &options)?
+        .with_context(|| CommandError::Invalid(log_name.to_string()))?;
     print_value(&report, arguments.json, |report| {
         format_report(report, &log_name.to_string(), &spec.file_name)
     })?;

@@ -20,7 +20,7 @@ use fleetcheck_job::RunResult;
 use self::text::ScheduleSource;
 use crate::console::{print_stderr, print_value};
 use crate::exit::ExitStatus;
-use crate::files::{validate_outputs, write_file};
+use crate::files::{stream_file, validate_outputs, write_file};
 
 /// How a result is shown and exported.
 #[derive(Args, Clone, Debug, Default)]
@@ -74,8 +74,7 @@ impl OutputArguments {
                 write_file(path, schedule)?;
             }
             if let Some(path) = &self.itf_out {
-                let trace = itf::create_trace(result, violation);
-                write_file(path, &format!("{trace:#}\n"))?;
+                stream_file(path, |writer| itf::write_trace(writer, result, violation))?;
             }
         }
         if let Some(path) = &self.report {

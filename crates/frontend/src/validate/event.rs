@@ -189,6 +189,10 @@ impl Action<'_> {
 }
 
 impl Event<'_> {
+    pub fn has_fields(&self) -> bool {
+        !self.fields.is_empty()
+    }
+
     /// Returns the index of the first logged field that `state` contradicts, and how.
     pub fn find_difference<I: Interpreter>(
         &self,

@@ -1,18 +1,19 @@
 //! Checks that the log of a real system is a behaviour of a model.
 
 mod event;
+mod lines;
 mod monitor;
 mod pattern;
 
-use std::io::{BufRead, Read};
+use std::io::Read;
 
+use rayon::prelude::*;
 use serde::Serialize;
 
 use crate::{Binding, Interpreter};
-use event::{Line, Names};
+use event::Names;
+use lines::{LineReader, ParsedLine, parse_line};
 use monitor::Monitor;
-
-const MAX_LINE_BYTES: u64 = 16 << 20;
 
 #[derive(Clone, Debug)]
 pub struct ValidationOptions {
@@ -81,7 +82,7 @@ pub enum ValidationError {
 
 pub(crate) fn validate_log(
     interpreter: &impl Interpreter,
-    log: &mut dyn BufRead,
+    log: &mut dyn Read,
     options: &ValidationOptions,
 ) -> Result<ValidationReport, ValidationError> {
     let names = Names::new(interpreter.get_outline());
@@ -96,51 +97,47 @@ pub(crate) fn validate_log(
         is_truncated: false,
         max_state_count: 0,
     };
-    let mut bytes = Vec::new();
-    for number in 1.. {
-        bytes.clear();
-        let create_error = |message| ValidationError::Line(number, message);
-        match log.take(MAX_LINE_BYTES).read_until(b'\n', &mut bytes)? as u64 {
-            0 if report.explained_line_count == 0 => return Err(ValidationError::NoEvent),
-            0 => break,
-            MAX_LINE_BYTES => {
-                return Err(create_error(format!(
-                    "it has {} MiB or more",
-                    MAX_LINE_BYTES >> 20
-                )));
+    let mut reader = LineReader::new(log);
+    while let Some((first_number, texts)) = reader.read_batch()? {
+        let lines: Vec<_> = texts.into_par_iter().map(parse_line).collect();
+        let resolved: Vec<_> = (lines.par_iter())
+            .map(|line| match line {
+                ParsedLine::Object(line) => names.resolve_line(line),
+                ParsedLine::Malformed(message) => Err(message.clone()),
+                ParsedLine::Blank | ParsedLine::Truncated => Ok(None),
+            })
+            .collect();
+        let valid_lines = resolved.iter().map_while(|event| event.as_ref().ok());
+        let events =
+            (valid_lines.enumerate()).filter_map(|(index, event)| Some((index, event.as_ref()?)));
+        let failure = monitor.apply_events(&events.collect::<Vec<_>>()).err();
+        report.max_state_count = monitor.max_state_count;
+        let end = failure.as_ref().map_or(lines.len(), |(index, _)| *index);
+        for ((line, event), number) in lines.iter().zip(&resolved).zip(first_number..).take(end) {
+            match (line, event) {
+                (_, Err(message)) => return Err(ValidationError::Line(number, message.clone())),
+                (_, Ok(Some(_))) => report.explained_line_count += 1,
+                (ParsedLine::Object(_), _) => report.ignored_line_count += 1,
+                _ => report.is_truncated |= matches!(line, ParsedLine::Truncated),
             }
-            _ if bytes.trim_ascii().is_empty() => continue,
-            _ => {}
         }
-        let line: Line = match serde_json::from_slice(&bytes) {
-            Err(error) if error.is_eof() && !bytes.ends_with(b"\n") => {
-                report.is_truncated = true;
-                continue;
-            }
-            _ if !bytes.trim_ascii_start().starts_with(b"{") => {
-                return Err(create_error("expected a JSON object".to_owned()));
-            }
-            line => line.map_err(|error| {
-                create_error(error.to_string().replace(" line 1 column", " column"))
-            })?,
-        };
-        let Some(event) = names.resolve_line(&line).map_err(create_error)? else {
-            report.ignored_line_count += 1;
-            continue;
-        };
-        if let Err(candidates) = monitor.apply_event(&event) {
+        if let Some((index, candidates)) = failure {
             report.exhausted_bound = monitor.exhausted_bound;
             report.outcome = match report.exhausted_bound {
                 Some(_) => ValidationStatus::Undecided,
                 None => ValidationStatus::Rejected,
             };
-            (report.line, report.candidates) = (Some(number), candidates);
-            break;
+            (report.line, report.candidates) = (Some(first_number + index as u64), candidates);
+            return Ok(report);
         }
-        report.explained_line_count += 1;
+        // Freeing a line costs as much as firing its rule.
+        resolved.into_par_iter().for_each(drop);
+        lines.into_par_iter().for_each(drop);
     }
-    report.max_state_count = monitor.max_state_count;
-    Ok(report)
+    match report.explained_line_count {
+        0 => Err(ValidationError::NoEvent),
+        _ => Ok(report),
+    }
 }
 
 fn list_unlogged_rules(

@@ -1,6 +1,7 @@
 //! The states in which the model can be after the lines that were read.
 
 use indexmap::{IndexMap, IndexSet};
+use rayon::prelude::*;
 use rustc_hash::FxBuildHasher;
 
 use super::event::Event;
@@ -48,8 +49,48 @@ impl<'a, I: Interpreter> Monitor<'a, I> {
         monitor
     }
 
-    /// Advances by `event`. If no state explains it, returns why each candidate fails.
-    pub fn apply_event(&mut self, event: &Event) -> Result<(), Vec<Candidate>> {
+    /// Advances by `events`, each of which has an index. If no state explains one, returns its
+    /// index and why each candidate fails.
+    pub fn apply_events(
+        &mut self,
+        events: &[(usize, &Event)],
+    ) -> Result<(), (usize, Vec<Candidate>)> {
+        let interpreter = self.interpreter;
+        let snapshot = (self.states.clone(), self.exhausted_bound.clone());
+        // An only successor is assumed to fit its line, and all of them are compared in parallel.
+        let mut assumed = Vec::new();
+        let has_advanced = events.iter().all(|&(_, event)| {
+            self.advance(event, |state| {
+                assumed.extend(event.has_fields().then(|| (event, state.clone())));
+                true
+            });
+            !self.states.is_empty()
+        });
+        if has_advanced
+            && (assumed.into_par_iter())
+                .all(|(event, state)| event.find_difference(interpreter, &state).is_none())
+        {
+            return Ok(());
+        }
+        (self.states, self.exhausted_bound) = snapshot;
+        for &(index, event) in events {
+            let sources = self.advance(event, |state| {
+                event.find_difference(interpreter, state).is_none()
+            });
+            if self.states.is_empty() {
+                return Err((index, list_candidates(interpreter, event, &sources)));
+            }
+        }
+        unreachable!("the same events failed before")
+    }
+
+    /// Replaces the states by their successors that fit `event`, and returns the old ones.
+    /// `accepts_only_successor` decides that if there is exactly one.
+    fn advance(
+        &mut self,
+        event: &Event,
+        accepts_only_successor: impl FnOnce(&I::State) -> bool,
+    ) -> StateSet<I::State> {
         let interpreter = self.interpreter;
         if event.is_start {
             self.exhausted_bound = None;
@@ -57,22 +98,31 @@ impl<'a, I: Interpreter> Monitor<'a, I> {
             self.add_unlogged_steps();
         }
         let sources = std::mem::take(&mut self.states);
-        let is_observed = |state: &I::State| event.find_difference(interpreter, state).is_none();
-        for state in sources
-            .iter()
-            .filter(|state| event.may_stutter && is_observed(state))
-        {
-            self.insert_state(state.clone());
+        let (mut first, mut count) = (None, 0);
+        let mut add_successor = |monitor: &mut Self, state| {
+            count += 1;
+            if count == 1 {
+                first = Some(state);
+                return;
+            }
+            for state in first.take().into_iter().chain([state]) {
+                if event.find_difference(interpreter, &state).is_none() {
+                    monitor.insert_state(state);
+                }
+            }
+        };
+        for state in sources.iter().filter(|_| event.may_stutter) {
+            add_successor(self, state.clone());
         }
         visit_firings(interpreter, event, sources.iter(), |_, _, firing| {
-            self.take_successor(firing)
-                .filter(is_observed)
-                .map(|state| self.insert_state(state));
+            if let Some(state) = self.take_successor(firing) {
+                add_successor(self, state);
+            }
         });
-        match self.states.is_empty() {
-            true => Err(list_candidates(interpreter, event, &sources)),
-            false => Ok(()),
+        if let Some(state) = first.filter(accepts_only_successor) {
+            self.insert_state(state);
         }
+        sources
     }
 
     /// Adds the states that unlogged steps lead to, breadth-first.

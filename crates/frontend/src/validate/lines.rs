@@ -1,0 +1,84 @@
+//! Splits a log into lines, and parses them.
+
+use std::io::{self, BufRead, BufReader, Read};
+
+use super::event::Line;
+
+const MAX_LINE_BYTES: usize = 16 << 20;
+const BUFFER_BYTES: usize = 2 << 20;
+const MAX_BATCH_LINES: usize = 2_048;
+
+pub(super) struct LineReader<R> {
+    reader: BufReader<R>,
+    bytes: Vec<u8>,
+    line_count: u64,
+}
+
+/// The number of a line, and that line and the following ones with their line ends.
+type Batch<'a> = (u64, Vec<&'a [u8]>);
+
+pub(super) enum ParsedLine<'a> {
+    Object(Line<'a>),
+    Blank,
+    /// The log ends within the object.
+    Truncated,
+    Malformed(String),
+}
+
+impl<R: Read> LineReader<R> {
+    pub fn new(log: R) -> Self {
+        Self {
+            reader: BufReader::with_capacity(BUFFER_BYTES, log),
+            bytes: Vec::new(),
+            line_count: 0,
+        }
+    }
+
+    /// Waits for one line, and adds those that have already arrived. Returns `None` at the end.
+    pub fn read_batch(&mut self) -> io::Result<Option<Batch<'_>>> {
+        self.bytes.clear();
+        let mut ranges = Vec::new();
+        while ranges.is_empty()
+            || (ranges.len() < MAX_BATCH_LINES && self.reader.buffer().contains(&b'\n'))
+        {
+            let start = self.bytes.len();
+            if (self.reader.by_ref().take(MAX_LINE_BYTES as u64))
+                .read_until(b'\n', &mut self.bytes)?
+                == 0
+            {
+                return Ok(None);
+            }
+            ranges.push(start..self.bytes.len());
+        }
+        let first_number = self.line_count + 1;
+        self.line_count += ranges.len() as u64;
+        Ok(Some((
+            first_number,
+            ranges.into_iter().map(|range| &self.bytes[range]).collect(),
+        )))
+    }
+}
+
+pub(super) fn parse_line(bytes: &[u8]) -> ParsedLine<'_> {
+    match bytes.trim_ascii_start().first() {
+        _ if bytes.len() >= MAX_LINE_BYTES => {
+            ParsedLine::Malformed(format!("it has {} MiB or more", MAX_LINE_BYTES >> 20))
+        }
+        None => ParsedLine::Blank,
+        Some(b'{') => match serde_json::from_slice(bytes) {
+            Ok(line) => ParsedLine::Object(line),
+            Err(error) if error.is_eof() && !bytes.ends_with(b"\n") => ParsedLine::Truncated,
+            Err(error) => {
+                let message = error.to_string();
+                ParsedLine::Malformed(
+                    message
+                        .split(" at line ")
+                        .next()
+                        .unwrap_or_default()
+                        .to_owned(),
+                )
+            }
+        },
+        Some(_) => ParsedLine::Malformed("expected a JSON object".to_owned()),
+    }
+}

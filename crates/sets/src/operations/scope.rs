@@ -102,7 +102,8 @@ pub struct Local {
     work: u64,
     next_poll: u64,
     insertion_counts: [u64; 2],
-    /// Once the work exceeds this, saturation returns what it has found so far.
+    /// Once the work exceeds this, saturation returns what it has found so far. At twice this, any
+    /// operation stops.
     pub work_limit: Option<u64>,
 }
 
@@ -231,7 +232,8 @@ impl<'a> Scope<'a> {
         });
         memos.results.grow_table(narrow_count);
         memos.wide_results.grow_table(wide_count);
-        if tables.stop.load(Relaxed) {
+        let is_overdue = (self.local.work_limit).is_some_and(|limit| self.local.get_work() / 2 > limit);
+        if is_overdue || tables.stop.load(Relaxed) {
             return Err(SetError::Stopped);
         }
         match tables.get_used_bytes() > tables.memory_limit {

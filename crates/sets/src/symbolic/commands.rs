@@ -2,7 +2,7 @@
 
 use std::sync::atomic::AtomicBool;
 
-use fleetcheck_model::analysis::Analysis;
+use fleetcheck_model::analysis::{Analysis, merge_masks};
 use fleetcheck_model::ir::{Command, Condition, Expr, Operator, Program};
 
 use super::execution::{Executor, disjoin_all};
@@ -41,11 +41,25 @@ pub struct Translator<'a> {
 
 impl<'a> Translator<'a> {
     pub fn new(program: &'a Program, terms: &'a Terms, stop: &'a AtomicBool) -> Self {
+        let analysis = Analysis::new(program);
+        let mut written = vec![0; program.layout.get_word_count()];
+        for rule in &program.rules {
+            merge_masks(&mut written, &analysis.get_command_footprint(rule).write_mask);
+        }
+        let start_codes = find_start_codes(Executor::new(program, terms, stop), program);
+        let fields = program.layout.get_fields().iter().enumerate();
+        let initial_codes = fields.map(|(index, field)| {
+            let start_code = start_codes.as_ref().and_then(|codes| codes[index]);
+            (start_code.filter(|_| field.get_code(&written) == 0))
+                .unwrap_or_else(|| terms.create_term(Shape::Field(index as u32)))
+        });
+        let mut executor = Executor::new(program, terms, stop);
+        executor.flow.initial_codes = initial_codes.collect();
         Self {
             program,
             terms,
-            analysis: Analysis::new(program),
-            executor: Executor::new(program, terms, stop),
+            analysis,
+            executor,
         }
     }
 
@@ -160,4 +174,24 @@ impl<'a> Translator<'a> {
     fn take_failure(&mut self) -> TermId {
         disjoin_all(self.terms, self.executor.failures.drain(..))
     }
+}
+
+/// Returns, per field, the code that it has in every start state, if there is one. A field that no
+/// rule writes is then a constant.
+fn find_start_codes(mut executor: Executor, program: &Program) -> Option<Vec<Option<TermId>>> {
+    let mut common: Option<Vec<Option<TermId>>> = None;
+    for start_state in &program.start_states {
+        executor.begin_routine(Slots::default());
+        executor.execute_expr(&start_state.guard)?;
+        executor.execute_expr(&start_state.body)?;
+        let fields = 0..program.layout.get_fields().len();
+        let codes = fields.map(|field| Some(executor.flow.load_slot(&[(TermId::TRUE, field)], 0)));
+        common = Some(match common {
+            None => codes.collect(),
+            Some(common) => (common.into_iter().zip(codes))
+                .map(|(common, code)| common.filter(|_| common == code))
+                .collect(),
+        });
+    }
+    common
 }

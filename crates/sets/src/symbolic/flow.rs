@@ -2,14 +2,15 @@
 
 use rustc_hash::FxHashMap;
 
-use crate::term::{Shape, TermId, Terms};
+use crate::term::{TermId, Terms};
 
 /// The slots that were written. Any other field has its initial code, and any other local is 0.
 pub type Slots = FxHashMap<usize, TermId>;
 
 pub struct Flow<'a> {
     terms: &'a Terms,
-    field_count: usize,
+    /// The code of each field at the start of a routine.
+    pub initial_codes: Vec<TermId>,
     pub slots: Slots,
     /// Each conjunct of the path condition, and the conjunction up to it.
     path: Vec<(TermId, TermId)>,
@@ -19,7 +20,7 @@ impl<'a> Flow<'a> {
     pub fn new(terms: &'a Terms, field_count: usize) -> Self {
         Self {
             terms,
-            field_count,
+            initial_codes: vec![TermId::FALSE; field_count],
             slots: Slots::default(),
             path: Vec::new(),
         }
@@ -61,11 +62,8 @@ impl<'a> Flow<'a> {
     }
 
     fn read_slot(&self, slots: &Slots, slot: usize) -> TermId {
-        match slots.get(&slot) {
-            Some(&value) => value,
-            None if slot < self.field_count => self.terms.create_term(Shape::Field(slot as u32)),
-            None => TermId::FALSE,
-        }
+        let value = slots.get(&slot).or(self.initial_codes.get(slot));
+        value.copied().unwrap_or(TermId::FALSE)
     }
 
     /// Reads `offset` slots past the candidate whose condition holds.
@@ -99,7 +97,7 @@ impl<'a> Flow<'a> {
     /// Returns the written fields with their new codes, without the locals.
     pub fn get_written_fields(&self) -> Slots {
         let is_written = |&(&slot, &value): &(&usize, &TermId)| {
-            slot < self.field_count && self.terms.get_shape(value) != Shape::Field(slot as u32)
+            self.initial_codes.get(slot).is_some_and(|&initial| initial != value)
         };
         let written = self.slots.iter().filter(is_written);
         written.map(|(&slot, &value)| (slot, value)).collect()

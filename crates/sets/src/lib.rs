@@ -28,7 +28,6 @@ pub use codec::{SetDecoder, SetEncoder};
 pub use context::SetContext;
 pub use operations::SetStatistics;
 pub use plan::Plan;
-pub use planner::experiment;
 pub use planner::{Observation, Planner, PlannerOptions, Proposal};
 pub use space::SetSpace;
 pub use store::SetId;

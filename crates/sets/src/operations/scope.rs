@@ -232,7 +232,8 @@ impl<'a> Scope<'a> {
         });
         memos.results.grow_table(narrow_count);
         memos.wide_results.grow_table(wide_count);
-        let is_overdue = (self.local.work_limit).is_some_and(|limit| self.local.get_work() / 2 > limit);
+        let is_overdue =
+            (self.local.work_limit).is_some_and(|limit| self.local.get_work() / 2 > limit);
         if is_overdue || tables.stop.load(Relaxed) {
             return Err(SetError::Stopped);
         }

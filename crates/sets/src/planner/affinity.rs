@@ -11,19 +11,32 @@ pub type Matrix = Vec<Vec<f32>>;
 
 /// How the kinds of evidence are combined. No setting suits all models, so trials decide.
 #[derive(Clone, Copy, Debug)]
-pub struct Weights {
-    pub information: f32,
-    pub neighbor_count: usize,
-    pub footprint: f32,
-    pub guard: f32,
-    pub source: f32,
-    pub guard_direction: f32,
-    pub source_direction: f32,
-    pub kinship: f32,
-    pub normalization: f32,
-    pub power: i32,
-    pub effort: usize,
-    pub layer_bits: f32,
+struct Weights {
+    information: f32,
+    /// A field is related to only this many others by information, which counts dependencies twice.
+    neighbor_count: usize,
+    footprint: f32,
+    guard: f32,
+    source: f32,
+    /// From 0 to 1, how much it is preferred that a guard lies above the other fields of its rule.
+    guard_direction: f32,
+    /// The same for the inputs of a write.
+    source_direction: f32,
+}
+
+impl Weights {
+    fn draw_weights(random: &mut fastrand::Rng) -> Self {
+        let mut draw_value = |values: &[f32]| values[random.usize(..values.len())];
+        Self {
+            information: draw_value(&[0.0, 0.5, 1.5]),
+            neighbor_count: draw_value(&[3.0, 6.0]) as usize,
+            footprint: draw_value(&[0.05, 0.5]),
+            guard: draw_value(&[0.5, 1.0, 2.0]),
+            source: draw_value(&[0.3, 1.0]),
+            guard_direction: draw_value(&[0.5, 0.9]),
+            source_direction: draw_value(&[0.5, 0.9]),
+        }
+    }
 }
 
 pub struct Affinities {
@@ -35,9 +48,6 @@ pub struct Affinities {
     guard: Matrix,
     /// The row is an input of a value that is written to the column.
     source: Matrix,
-    /// The fields are parts of one record or array.
-    kinship: Matrix,
-    pub bits: Vec<f32>,
 }
 
 impl Affinities {
@@ -52,11 +62,21 @@ impl Affinities {
             touched.extend(&guards);
             touched.sort_unstable();
             touched.dedup();
-            add_pairs(&mut footprint, &touched, &touched, weight / touched.len() as f32);
+            add_pairs(
+                &mut footprint,
+                &touched,
+                &touched,
+                weight / touched.len() as f32,
+            );
             add_pairs(&mut guard, &guards, &touched, weight / guards.len() as f32);
             for &(field, value) in &rule.writes {
                 let inputs = list_fields(model, [value]);
-                add_pairs(&mut source, &inputs, &[field as usize], weight / inputs.len() as f32);
+                add_pairs(
+                    &mut source,
+                    &inputs,
+                    &[field as usize],
+                    weight / inputs.len() as f32,
+                );
             }
         }
         Self {
@@ -64,12 +84,12 @@ impl Affinities {
             footprint,
             guard,
             source,
-            kinship: compute_kinship(model),
-            bits: model.fields.iter().map(|field| (sample.states.iter().map(|state| field.get_code(state)).collect::<FxHashSet<_>>().len() as f32 + 0.2).log2()).collect(),
         }
     }
 
-    pub fn combine_costs(&self, weights: &Weights) -> Matrix {
+    /// Combines the evidence with random weights.
+    pub fn draw_costs(&self, random: &mut fastrand::Rng) -> Matrix {
+        let weights = Weights::draw_weights(random);
         let field_count = self.information.len();
         let mut neighbors = vec![vec![0.0; field_count]; field_count];
         for (field, row) in self.information.iter().enumerate() {
@@ -82,7 +102,6 @@ impl Affinities {
         let mut costs = vec![vec![0.0; field_count]; field_count];
         for (matrix, weight, direction) in [
             (&neighbors, weights.information, 0.0),
-            (&self.kinship, weights.kinship, 0.0),
             (&self.footprint, weights.footprint, 0.0),
             (&self.guard, weights.guard, weights.guard_direction),
             (&self.source, weights.source, weights.source_direction),
@@ -95,23 +114,31 @@ impl Affinities {
                 }
             }
         }
-        for _ in 0..if weights.normalization > 0.0 { 3 } else { 0 } {
-            let scales = Vec::from_iter((0..field_count).map(|field| {
-                let total: f32 = (0..field_count).map(|other| costs[field][other] + costs[other][field]).sum();
-                let target = if weights.normalization > 1.0 { self.bits[field] } else { 1.0 };
-                (target / total.max(1e-6)).sqrt()
-            }));
-            for (row, upper) in costs.iter_mut().zip(&scales) {
-                row.iter_mut().zip(&scales).for_each(|(cost, lower)| *cost *= upper * lower);
-            }
-        }
+        normalize_costs(&mut costs);
         costs
+    }
+}
+
+/// Scales the costs so that each field has about the same total. A dependency that crosses a cut
+/// multiplies the nodes there, however few rules create it.
+fn normalize_costs(costs: &mut Matrix) {
+    for _ in 0..3 {
+        let scales = Vec::from_iter((0..costs.len()).map(|field| {
+            let pairs = (0..costs.len()).map(|other| costs[field][other] + costs[other][field]);
+            pairs.sum::<f32>().max(1e-6).sqrt().recip()
+        }));
+        for (row, upper) in costs.iter_mut().zip(&scales) {
+            row.iter_mut()
+                .zip(&scales)
+                .for_each(|(cost, lower)| *cost *= upper * lower);
+        }
     }
 }
 
 fn add_pairs(matrix: &mut Matrix, rows: &[usize], columns: &[usize], weight: f32) {
     for &row in rows {
-        (columns.iter().filter(|&&column| column != row)).for_each(|&column| matrix[row][column] += weight);
+        (columns.iter().filter(|&&column| column != row))
+            .for_each(|&column| matrix[row][column] += weight);
     }
 }
 
@@ -127,19 +154,4 @@ fn list_fields(model: &SymbolicModel, roots: impl IntoIterator<Item = TermId>) -
         }
     }
     fields
-}
-
-/// Relates the fields below each prefix of their names.
-fn compute_kinship(model: &SymbolicModel) -> Matrix {
-    let mut families = rustc_hash::FxHashMap::<&str, Vec<usize>>::default();
-    for (index, field) in model.fields.iter().enumerate() {
-        for (end, _) in field.name.match_indices(['.', '[']) {
-            families.entry(&field.name[..end]).or_default().push(index);
-        }
-    }
-    let mut kinship = vec![vec![0.0; model.fields.len()]; model.fields.len()];
-    for family in families.values() {
-        add_pairs(&mut kinship, family, family, (family.len() as f32).powf(-1.5));
-    }
-    kinship
 }

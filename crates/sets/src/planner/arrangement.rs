@@ -1,4 +1,4 @@
-//! Local search for an order of the fields, by exchanges of neighbors.
+//! Local search for an order of the fields in which little cost crosses each cut.
 
 use std::ops::Range;
 
@@ -6,15 +6,7 @@ use super::affinity::Matrix;
 
 const MAX_MOVE_DISTANCE: usize = 128;
 
-/// A sequence whose order has a cost.
-pub trait Permutable {
-    /// Exchanges the elements at `position` and after it.
-    fn swap_positions(&mut self, position: usize);
-
-    fn get_objective(&self) -> f32;
-}
-
-/// An order of the fields with the load of each cut. An exchange takes constant time.
+/// An order of the fields with the load of each cut. An exchange of neighbors takes constant time.
 pub struct Arrangement<'a> {
     costs: &'a Matrix,
     pub order: Vec<usize>,
@@ -22,13 +14,12 @@ pub struct Arrangement<'a> {
     balances: Vec<f32>,
     /// Entry `i` is the cost that crosses the cut above position `i`.
     pub loads: Vec<f32>,
-    /// The sum of the squared loads. A diagram's size grows faster than the load.
-    objective: f32,
-    power: i32,
+    /// The sum of the loads.
+    pub objective: f32,
 }
 
 impl<'a> Arrangement<'a> {
-    pub fn new(costs: &'a Matrix, order: Vec<usize>, power: i32) -> Self {
+    pub fn new(costs: &'a Matrix, order: Vec<usize>) -> Self {
         let mut balances = vec![0.0; costs.len()];
         let mut loads = vec![0.0];
         for (position, &upper) in order.iter().enumerate() {
@@ -39,76 +30,77 @@ impl<'a> Arrangement<'a> {
             loads.push(loads[position] + balances[upper]);
         }
         Self {
-            objective: loads.iter().map(|load: &f32| load.powi(power)).sum(), power,
+            objective: loads.iter().sum(),
             costs,
             order,
             balances,
             loads,
         }
     }
-}
 
-impl Permutable for Arrangement<'_> {
+    /// Exchanges the fields at `position` and below it.
     #[inline]
-    fn swap_positions(&mut self, position: usize) {
+    fn swap_fields(&mut self, position: usize) {
         let (upper, lower) = (self.order[position], self.order[position + 1]);
         let both = self.costs[upper][lower] + self.costs[lower][upper];
         self.balances[upper] -= both;
         self.balances[lower] += both;
         self.order.swap(position, position + 1);
         let load = self.loads[position] + self.balances[lower];
-        self.objective += load.powi(self.power) - self.loads[position + 1].powi(self.power);
-        self.loads[position + 1] = load;
+        self.objective += load - std::mem::replace(&mut self.loads[position + 1], load);
     }
 
-    fn get_objective(&self) -> f32 {
-        self.objective
+    /// Moves `block` to start at `target`, and returns the least objective on the way with its start.
+    fn move_block(&mut self, block: &mut Range<usize>, target: usize) -> (f32, usize) {
+        let mut best = (self.objective, block.start);
+        while block.start != target {
+            if block.start < target {
+                block
+                    .clone()
+                    .rev()
+                    .for_each(|position| self.swap_fields(position));
+                *block = block.start + 1..block.end + 1;
+            } else {
+                *block = block.start - 1..block.end - 1;
+                block
+                    .clone()
+                    .for_each(|position| self.swap_fields(position));
+            }
+            if self.objective < best.0 {
+                best = (self.objective, block.start);
+            }
+        }
+        best
     }
-}
 
-/// Moves `block` towards `target` while the objective stays below `max_growth` times the best one,
-/// and updates `best` with each objective and start on the way.
-fn move_block(
-    sequence: &mut impl Permutable,
-    block: &mut Range<usize>,
-    target: usize,
-    max_growth: f32,
-    best: &mut (f32, usize),
-) {
-    while block.start != target && sequence.get_objective() <= max_growth * best.0 {
-        if block.start < target {
-            block.clone().rev().for_each(|position| sequence.swap_positions(position));
-            *block = block.start + 1..block.end + 1;
-        } else {
-            *block = block.start - 1..block.end - 1;
-            block.clone().for_each(|position| sequence.swap_positions(position));
-        }
-        if sequence.get_objective() < best.0 {
-            *best = (sequence.get_objective(), block.start);
+    /// Moves `block` to its best position.
+    pub fn sift_block(&mut self, mut block: Range<usize>) {
+        let last_start = (self.order.len() - block.len()).min(block.start + MAX_MOVE_DISTANCE);
+        let first_start = block.start.saturating_sub(MAX_MOVE_DISTANCE);
+        self.move_block(&mut block, first_start);
+        let (_, best_start) = self.move_block(&mut block, last_start);
+        self.move_block(&mut block, best_start);
+    }
+
+    /// Reverses `block` if that lowers the objective.
+    fn try_reversal(&mut self, block: Range<usize>) {
+        let objective = self.objective;
+        for _ in 0..2 {
+            for end in block.clone().rev() {
+                (block.start..end).for_each(|position| self.swap_fields(position));
+            }
+            if self.objective < objective {
+                break;
+            }
         }
     }
-}
 
-/// Moves `block` to its best position in a `sequence` of `length` elements.
-pub fn sift_block(sequence: &mut impl Permutable, length: usize, mut block: Range<usize>, max_growth: f32) {
-    let (start, mut best) = (block.start, (sequence.get_objective(), block.start));
-    let last_start = (length - block.len()).min(start + MAX_MOVE_DISTANCE);
-    let unlimited = &mut (f32::MAX, 0);
-    move_block(sequence, &mut block, start.saturating_sub(MAX_MOVE_DISTANCE), max_growth, &mut best);
-    move_block(sequence, &mut block, start, f32::MAX, unlimited);
-    move_block(sequence, &mut block, last_start, max_growth, &mut best);
-    move_block(sequence, &mut block, best.1, f32::MAX, unlimited);
-}
-
-/// Reverses `block` if that lowers the objective.
-pub fn try_reversal(sequence: &mut impl Permutable, block: Range<usize>) {
-    let objective = sequence.get_objective();
-    for _ in 0..2 {
-        for end in block.clone().rev() {
-            (block.start..end).for_each(|position| sequence.swap_positions(position));
-        }
-        if sequence.get_objective() < objective {
-            break;
+    pub fn improve_order(&mut self, move_count: usize, random: &mut fastrand::Rng) {
+        for _ in 0..move_count {
+            self.sift_block(draw_block(self.order.len(), 4, random));
+            if random.u8(..4) == 0 {
+                self.try_reversal(draw_block(self.order.len(), 6, random));
+            }
         }
     }
 }

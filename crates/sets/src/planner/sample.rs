@@ -38,7 +38,8 @@ impl Sample {
             firing_counts: vec![0; description.rules.len()],
         };
         let mut rules = Vec::from_iter(0..description.rules.len());
-        let (mut covers, mut successor) = (vec![0; description.covers.len()], start_states[0].clone());
+        let (mut covers, mut successor) =
+            (vec![0; description.covers.len()], start_states[0].clone());
         let mut seen = FxHashSet::default();
         let is_due = || Instant::now() > deadline || stop.load(Relaxed);
         for _ in 0..state_count {
@@ -97,17 +98,22 @@ impl Sample {
             let mut entropy = 0.0;
             for first in &classes[left] {
                 for second in &classes[right] {
-                    let common = first.iter().zip(second).map(|(first, second)| (first & second).count_ones());
+                    let common = first
+                        .iter()
+                        .zip(second)
+                        .map(|(first, second)| (first & second).count_ones());
                     entropy += terms[common.sum::<u32>() as usize];
                 }
             }
             entropy
         };
-        let entropies = Vec::from_iter((0..fields.len()).map(|field| compute_joint_entropy(field, field)));
+        let entropies =
+            Vec::from_iter((0..fields.len()).map(|field| compute_joint_entropy(field, field)));
         let mut information = vec![vec![0.0; fields.len()]; fields.len()];
         for left in (0..fields.len()).filter(|&field| entropies[field] > 0.0) {
             for right in (0..=left).filter(|&field| entropies[field] > 0.0) {
-                let shared = entropies[left] + entropies[right] - compute_joint_entropy(left, right);
+                let shared =
+                    entropies[left] + entropies[right] - compute_joint_entropy(left, right);
                 information[left][right] = shared.max(0.0);
                 information[right][left] = shared.max(0.0);
             }

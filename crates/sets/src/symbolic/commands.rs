@@ -44,7 +44,10 @@ impl<'a> Translator<'a> {
         let analysis = Analysis::new(program);
         let mut written = vec![0; program.layout.get_word_count()];
         for rule in &program.rules {
-            merge_masks(&mut written, &analysis.get_command_footprint(rule).write_mask);
+            merge_masks(
+                &mut written,
+                &analysis.get_command_footprint(rule).write_mask,
+            );
         }
         let start_codes = find_start_codes(Executor::new(program, terms, stop), program);
         let fields = program.layout.get_fields().iter().enumerate();

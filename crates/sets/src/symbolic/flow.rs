@@ -97,7 +97,9 @@ impl<'a> Flow<'a> {
     /// Returns the written fields with their new codes, without the locals.
     pub fn get_written_fields(&self) -> Slots {
         let is_written = |&(&slot, &value): &(&usize, &TermId)| {
-            self.initial_codes.get(slot).is_some_and(|&initial| initial != value)
+            self.initial_codes
+                .get(slot)
+                .is_some_and(|&initial| initial != value)
         };
         let written = self.slots.iter().filter(is_written);
         written.map(|(&slot, &value)| (slot, value)).collect()

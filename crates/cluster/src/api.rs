@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use fleetcheck_job::{JobError, RunResult};
 use fleetcheck_protocol::status::LiveStatus;
 use serde::{Deserialize, Serialize};
 
@@ -71,6 +72,14 @@ pub struct RunStatus {
 }
 
 impl RunStatus {
+    /// See [`Run::get_result`].
+    pub fn get_result(&self) -> Result<RunResult, JobError> {
+        Ok(RunResult {
+            queue_position: self.create_summary().queue_position,
+            ..self.run.get_result()?
+        })
+    }
+
     pub fn create_summary(&self) -> RunSummary {
         summarize_run(&self.run, &self.live)
     }

@@ -27,6 +27,15 @@ pub struct RunResult {
     pub saved: bool,
     /// The id of the run in the log. The reader of the log sets it.
     pub run_id: Option<u64>,
+    /// The reader of the log sets this field and the next two.
+    #[serde(default)]
+    pub submitter: Option<String>,
+    /// From 1, while the run waits for a worker.
+    #[serde(default)]
+    pub queue_position: Option<usize>,
+    /// The time from the submission to the first start on a cluster.
+    #[serde(default)]
+    pub queued_ms: Option<u64>,
     pub incomplete_reason: Option<String>,
     /// The search cannot decide the run, which must start again with these adjustments.
     #[serde(default, skip_serializing_if = "Option::is_none")]
@@ -160,6 +169,9 @@ impl RunResult {
             verdict: Verdict::Incomplete,
             saved: false,
             run_id: None,
+            submitter: None,
+            queue_position: None,
+            queued_ms: None,
             incomplete_reason: Some(reason.into()),
             restart: None,
             states: level_counts.iter().sum(),

@@ -9,7 +9,9 @@ use crate::history::{Request, RunId, get_run_id};
 use crate::workload::References;
 
 /// Fields that may differ between two runs of one workload. Every other field must be equal.
-const RUN_SPECIFIC_FIELDS: [&str; 5] = [
+const RUN_SPECIFIC_FIELDS: [&str; 7] = [
+    "submitter",
+    "queued_ms",
     "run_id",
     "model_file",
     "worker_states",
@@ -18,14 +20,7 @@ const RUN_SPECIFIC_FIELDS: [&str; 5] = [
 ];
 
 /// Fields that `status` adds to a result.
-const STATUS_FIELDS: [&str; 6] = [
-    "phase",
-    "live",
-    "submitter",
-    "priority",
-    "queue_position",
-    "queued_ms",
-];
+const STATUS_FIELDS: [&str; 3] = ["phase", "live", "priority"];
 
 pub(super) fn check_results(
     operations: &[Operation],

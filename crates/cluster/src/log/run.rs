@@ -194,11 +194,20 @@ impl Run {
             );
         }
         result.run_id = Some(self.id);
+        result.submitter = Some(self.submission.submitter.clone()).filter(|name| !name.is_empty());
+        result.queued_ms = self.compute_queued_ms();
         Ok(result)
     }
 
     pub fn get_handle(&self) -> RunHandle {
         RunHandle::new(self.id, &self.submission.key)
+    }
+
+    fn compute_queued_ms(&self) -> Option<u64> {
+        let end_ms = self
+            .started_at_ms
+            .or(self.outcome.is_none().then(get_unix_time_ms))?;
+        Some(end_ms.saturating_sub(self.submission.submitted_at_ms))
     }
 
     pub fn create_summary(&self) -> RunSummary {
@@ -212,10 +221,7 @@ impl Run {
             priority: self.submission.options.priority,
             queue_position: None,
             started_at_ms: self.started_at_ms,
-            queued_ms: (self
-                .started_at_ms
-                .or(self.outcome.is_none().then(get_unix_time_ms)))
-            .map(|time| time.saturating_sub(self.submission.submitted_at_ms)),
+            queued_ms: self.compute_queued_ms(),
             states: match &self.outcome {
                 Some(Outcome::Result(result)) => result.states,
                 _ => self.ledger.iter().map(|level| level.count).sum(),

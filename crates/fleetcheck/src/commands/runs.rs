@@ -86,10 +86,7 @@ struct StatusReport<'a> {
     #[serde(flatten)]
     result: &'a RunResult,
     phase: String,
-    submitter: &'a str,
     priority: i8,
-    queue_position: Option<usize>,
-    queued_ms: Option<u64>,
     live: &'a LiveStatus,
 }
 
@@ -121,21 +118,23 @@ pub fn run_submit(arguments: &SubmitArguments) -> Result<ExitStatus> {
 /// Exits with the code of the run's verdict, which is `incomplete` until the run has ended.
 pub fn run_status(arguments: &StatusArguments) -> Result<ExitStatus> {
     let query = &arguments.query;
+    let start_time = std::time::Instant::now();
     let handle = match arguments.run {
         Some(handle) => handle,
         None => (query.list_runs(1)?.first().map(|run| run.id.into()))
             .context(CommandError::Invalid("the log has no runs".to_owned()))?,
     };
-    let status = load_run(handle, &query.log, query.timeout.timeout)?;
-    let result = status.run.get_result()?;
+    let status = load_run(
+        handle,
+        &query.log,
+        query.timeout.timeout.saturating_sub(start_time.elapsed()),
+    )?;
+    let result = status.get_result()?;
     let summary = status.create_summary();
     let report = StatusReport {
         result: &result,
         phase: summary.phase.to_string(),
-        submitter: &summary.submitter,
         priority: summary.priority,
-        queue_position: summary.queue_position,
-        queued_ms: summary.queued_ms,
         live: &status.live,
     };
     print_value(report, query.json, |_| match status.run.outcome {

@@ -1,19 +1,22 @@
 //! `fleetcheck suite`.
 
+use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use clap::Args;
-use fleetcheck_job::RunResult;
+use fleetcheck_job::{RunResult, Verdict};
 use itertools::Itertools;
 
 use crate::arguments::{ResourceArguments, TargetArguments};
 use crate::console::{print_stdout, print_value};
-use crate::exit::{ExitStatus, classify_error};
+use crate::exit::ExitStatus;
 use crate::files::{remove_output, validate_outputs, write_file};
 use crate::output::OutputArguments;
 use crate::runner::{Runner, StopCondition};
+use crate::suite::execution::Execution;
+use crate::suite::sweep::{SmallestFailure, find_smallest_failures};
 use crate::suite::{Case, CaseReport, CaseStatus, file, junit};
 
 #[derive(Args, Debug)]
@@ -66,36 +69,70 @@ pub fn run_suite(arguments: &SuiteArguments) -> Result<ExitStatus> {
     let mut runner = Runner::new(&arguments.target, &arguments.resources)?;
     // A case without a schedule or a result must not keep the files of an earlier suite run.
     (artifacts.iter().flatten()).try_for_each(|path| remove_output(path))?;
-    let mut reports = Vec::new();
-    for (index, case) in cases.iter().enumerate() {
-        let report = run_case(&mut runner, case, &stop);
+    let mut reports = BTreeMap::new();
+    let start_time = Instant::now();
+    let execution = Execution {
+        cases: &cases,
+        target: &arguments.target,
+        resources: &arguments.resources,
+        stop: &stop,
+    };
+    execution.execute_cases(&mut runner, |index, report| {
         if !arguments.json {
             print_stdout(&format_case(&report))?;
         }
         if let (Some(paths), Some(result)) = (artifacts.get(index), &report.result) {
             write_artifacts(paths.clone(), result)?;
         }
-        reports.push(report);
-    }
+        reports.insert(index, report);
+        Ok(())
+    })?;
+    let reports = reports.into_values().collect_vec();
     if let Some(path) = &arguments.junit {
         let suite_name = arguments.suite.to_string_lossy();
-        write_file(path, &junit::format_junit(&suite_name, &reports, log)?)?;
+        write_file(
+            path,
+            &junit::format_junit(&suite_name, &reports, start_time.elapsed(), log)?,
+        )?;
     }
-    print_summary(&reports, arguments.json)
+    print_summary(&cases, &reports, arguments.json)
 }
 
 /// Prints the count of each status, or all `reports` as JSON, and returns the exit status.
-fn print_summary(reports: &[CaseReport], is_json: bool) -> Result<ExitStatus> {
+fn print_summary(cases: &[Case], reports: &[CaseReport], is_json: bool) -> Result<ExitStatus> {
     let statuses = reports.iter().map(|report| report.status).sorted();
     let status = statuses.clone().max().unwrap_or(CaseStatus::Passed);
+    let failures = cases.iter().zip(reports).filter_map(|(case, report)| {
+        let result = report
+            .result
+            .as_ref()
+            .filter(|result| result.verdict == Verdict::Violation)?;
+        let violation = case.expectation.find_violation(result)?;
+        let key = (case.entry_name.as_str(), violation.property.as_str());
+        (!case.point.ranks.is_empty()).then_some((key, &case.point))
+    });
     let summary = SuiteReport {
+        smallest_failures: find_smallest_failures(failures),
         status,
         runs: reports,
     };
-    print_value(summary, is_json, |_| {
+    print_value(summary, is_json, |summary| {
+        let lines = summary.smallest_failures.iter().map(
+            |SmallestFailure {
+                 name,
+                 property,
+                 point,
+                 ..
+             }| {
+                format!(
+                    "{name}: {property:?} first fails at {}\n",
+                    point.format_constants()
+                )
+            },
+        );
         let mut counts = (statuses.dedup_with_count())
             .map(|(count, status)| format!("{count} {}", status.get_label()));
-        format!("\n{}", counts.join(", "))
+        format!("\n{}{}", lines.format(""), counts.join(", "))
     })?;
     Ok(status.into())
 }
@@ -104,29 +141,7 @@ fn print_summary(reports: &[CaseReport], is_json: bool) -> Result<ExitStatus> {
 struct SuiteReport<'a> {
     status: CaseStatus,
     runs: &'a [CaseReport],
-}
-
-fn run_case(runner: &mut Runner, case: &Case, stop: &StopCondition) -> CaseReport {
-    let start_time = Instant::now();
-    let outcome = runner.execute_run(&case.spec, stop);
-    let (status, message) = match &outcome {
-        Ok(result) => case.expectation.judge_result(result),
-        Err(error) => {
-            let status = match classify_error(error) {
-                ExitStatus::Invalid => CaseStatus::Invalid,
-                ExitStatus::Incomplete => CaseStatus::Incomplete,
-                _ => CaseStatus::Error,
-            };
-            (status, format!("{error:#}"))
-        }
-    };
-    CaseReport {
-        name: case.name.clone(),
-        status,
-        message,
-        duration: start_time.elapsed(),
-        result: outcome.ok(),
-    }
+    smallest_failures: Vec<SmallestFailure<'a>>,
 }
 
 fn format_case(report: &CaseReport) -> String {
@@ -143,11 +158,14 @@ fn format_case(report: &CaseReport) -> String {
 /// Derives portable file names from the case names. A number keeps similar names distinct.
 fn list_artifact_paths(directory: &Path, cases: &[Case]) -> Vec<[PathBuf; 3]> {
     let list_paths = |case: &Case| {
-        let number = case.number;
+        let number = match case.point.ranks.is_empty() {
+            true => format!("{:02}", case.number),
+            false => format!("{:02}.{}", case.number, case.point_number),
+        };
         let words = (case.name).split(|character: char| !character.is_ascii_alphanumeric());
         let stem = words.filter(|word| !word.is_empty()).join("-");
         ARTIFACT_EXTENSIONS
-            .map(|extension| directory.join(format!("{number:02}-{stem:.100}.{extension}")))
+            .map(|extension| directory.join(format!("{number}-{stem:.100}.{extension}")))
     };
     cases.iter().map(list_paths).collect()
 }

@@ -26,6 +26,15 @@ pub struct ClusterProgress {
     pub lost_node_count: u32,
 }
 
+thread_local! {
+    static IS_HIDDEN: std::cell::Cell<bool> = const { std::cell::Cell::new(false) };
+}
+
+/// Hides the progress of this thread's runs, because other threads have runs too.
+pub fn hide_thread_progress() {
+    IS_HIDDEN.set(true);
+}
+
 /// Shows progress until it is dropped.
 pub struct ProgressDisplay {
     /// `None` if stderr is not a terminal.
@@ -37,7 +46,7 @@ pub struct ProgressDisplay {
 
 impl ProgressDisplay {
     pub fn new() -> Self {
-        let line = std::io::stderr().is_terminal().then(|| {
+        let line = (std::io::stderr().is_terminal() && !IS_HIDDEN.get()).then(|| {
             let style = ProgressStyle::with_template("{msg}").expect("the template is valid");
             ProgressBar::no_length().with_style(style)
         });
@@ -60,7 +69,7 @@ impl ProgressDisplay {
         } else {
             LOG_INTERVAL
         };
-        if self.last_update_time.elapsed() < interval {
+        if self.last_update_time.elapsed() < interval || IS_HIDDEN.get() {
             return;
         }
         self.last_update_time = Instant::now();
@@ -85,9 +94,12 @@ pub fn summarize_run(run: &Run, live: &LiveStatus) -> (Progress, ClusterProgress
     let active = live
         .run
         .as_ref()
-        .filter(|active| active.run == run.id && active.epoch_count > 0);
+        .filter(|active| active.run == run.id && active.member_count > 0);
     let Some(active) = active else {
-        let phase = format!("run {} is {}", run.id, run.get_phase());
+        let phase = match live.queue.iter().position(|&id| id == run.id) {
+            Some(index) => format!("run {} is queued at position {}", run.id, index + 1),
+            None => format!("run {} is {}", run.id, run.get_phase()),
+        };
         return (
             Progress {
                 phase,

@@ -38,6 +38,7 @@ pub fn execute_on_machine(
         ..result
     };
     let outcome = match attempt {
+        Ok(Attempt::Resumable(result)) if stop.will_resume() => return Ok(result),
         Ok(Attempt::Resumable(result)) => {
             print_resumption(
                 &directory,

@@ -4,9 +4,10 @@ use std::path::Path;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
+use fleetcheck_cluster::api::RunStatus;
 use fleetcheck_cluster::client::{Client, ClientError, DEFAULT_TIMEOUT};
 use fleetcheck_cluster::launcher::LocalCluster;
-use fleetcheck_cluster::log::{Run, RunHandle, Submission};
+use fleetcheck_cluster::log::{RunHandle, Submission};
 use fleetcheck_job::RunResult;
 
 use super::stop::{StopCondition, StopReason};
@@ -87,7 +88,7 @@ impl RunFollower<'_> {
         &mut self,
         mut handle: RunHandle,
         stop: &StopCondition,
-    ) -> Result<(Option<Run>, Option<String>)> {
+    ) -> Result<(Option<RunStatus>, Option<String>)> {
         let mut display = ProgressDisplay::new();
         let mut last_run = None;
         loop {
@@ -97,15 +98,15 @@ impl RunFollower<'_> {
                 Err(reason) => return Ok((last_run, Some(reason))),
             };
             if status.run.outcome.is_some() {
-                return Ok((Some(status.run), None));
+                return Ok((Some(status), None));
             }
             if let Some(reason) = self.find_stop_reason(stop) {
-                return Ok((Some(status.run), Some(reason)));
+                return Ok((Some(status), Some(reason)));
             }
             handle = status.run.get_handle();
             let (progress, cluster) = summarize_run(&status.run, &status.live);
             display.update(&progress, Some(&cluster));
-            last_run = Some(status.run);
+            last_run = Some(status);
         }
     }
 
@@ -170,8 +171,12 @@ fn print_continuation(handle: RunHandle, file: &Path) {
     ));
 }
 
-fn create_result(run: &Run, stop_reason: Option<String>) -> Result<RunResult> {
-    let result = run.get_result()?;
+fn create_result(status: &RunStatus, stop_reason: Option<String>) -> Result<RunResult> {
+    let result = status.get_result()?;
+    let stop_reason = stop_reason.map(|reason| match result.queue_position {
+        Some(position) => format!("{reason} while the run was queued at position {position}"),
+        None => reason,
+    });
     Ok(RunResult {
         incomplete_reason: stop_reason.or(result.incomplete_reason.clone()),
         ..result

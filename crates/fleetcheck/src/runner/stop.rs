@@ -14,6 +14,8 @@ use crate::exit::ExitStatus;
 pub struct StopCondition {
     is_interrupted: Arc<AtomicBool>,
     deadline: Option<Instant>,
+    /// The end of the time slice of a run that continues later.
+    slice_end: Option<Instant>,
     /// Set by a signal, and at the deadline.
     flag: StopFlag,
 }
@@ -24,6 +26,8 @@ pub enum StopReason {
     Interrupt,
     #[error("the deadline passed")]
     Deadline,
+    #[error("the time slice ended")]
+    TimeSlice,
 }
 
 impl StopCondition {
@@ -48,11 +52,25 @@ impl StopCondition {
         Ok(Self {
             is_interrupted,
             deadline,
+            slice_end: None,
             flag,
         })
     }
 
-    /// Returns a flag that is set once [`Self::get_reason`] has a reason.
+    /// Returns a condition that also ends a search after `duration`. Compilation may take longer.
+    pub fn add_time_slice(self, duration: Duration) -> Self {
+        Self {
+            slice_end: Some(Instant::now() + duration),
+            ..self
+        }
+    }
+
+    /// Whether the caller continues a run that ends as incomplete now.
+    pub fn will_resume(&self) -> bool {
+        self.slice_end.is_some() && !self.flag.load(Ordering::Relaxed)
+    }
+
+    /// Returns a flag that is set by a signal and at the deadline.
     pub fn get_flag(&self) -> StopFlag {
         self.flag.clone()
     }
@@ -64,6 +82,8 @@ impl StopCondition {
         let has_expired = self
             .deadline
             .is_some_and(|deadline| Instant::now() >= deadline);
-        has_expired.then_some(StopReason::Deadline)
+        let has_slice_ended = self.slice_end.is_some_and(|end| Instant::now() >= end);
+        (has_expired.then_some(StopReason::Deadline))
+            .or(has_slice_ended.then_some(StopReason::TimeSlice))
     }
 }

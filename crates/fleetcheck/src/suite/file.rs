@@ -9,6 +9,7 @@ use fleetcheck_job::{PartialOrderReduction, Verdict};
 use itertools::Itertools;
 use serde::Deserialize;
 
+use super::sweep::{Point, format_value, list_points};
 use super::{Case, Expectation};
 use crate::arguments::{ModelArguments, ResourceArguments, RunArguments, Switch};
 use crate::exit::CommandError;
@@ -31,6 +32,10 @@ struct Entry {
     model: String,
     #[serde(default)]
     constants: BTreeMap<String, toml::Value>,
+    #[serde(default)]
+    sweep: BTreeMap<String, Vec<toml::Value>>,
+    #[serde(default)]
+    small_bounds_may_miss_covers: bool,
     #[serde(default)]
     por: PartialOrderReduction,
     symmetry: Option<Switch>,
@@ -78,12 +83,16 @@ fn parse_cases(
     let entries = suite.run.iter().zip(1..);
     for (entry, number) in entries.filter(|(entry, _)| entry.name.contains(filter)) {
         let create_context = || format!("run {:?}", entry.name);
-        let case = entry
-            .create_case(number, directory, resources)
-            .with_context(create_context)?;
-        let field_count = fleetcheck_job::validate_spec(&case.spec).with_context(create_context)?;
-        let state_count = entry.states.or(entry.estimated_states).unwrap_or(0);
-        sized_cases.push(((state_count, field_count), case));
+        let points = list_points(&entry.sweep).with_context(create_context)?;
+        for (point, point_number) in points.into_iter().zip(1..) {
+            let case = entry
+                .create_case((number, point_number), point, directory, resources)
+                .with_context(create_context)?;
+            let field_count = fleetcheck_job::validate_spec(&case.spec)
+                .with_context(|| format!("run {:?}", case.name))?;
+            let state_count = entry.states.or(entry.estimated_states).unwrap_or(0);
+            sized_cases.push(((state_count, field_count), case));
+        }
     }
     ensure!(!sized_cases.is_empty(), "no run name contains {filter:?}");
     sized_cases.sort_by_key(|(size, _)| *size);
@@ -93,7 +102,8 @@ fn parse_cases(
 impl Entry {
     fn create_case(
         &self,
-        number: usize,
+        (number, point_number): (usize, usize),
+        point: Point,
         directory: &Path,
         resources: &ResourceArguments,
     ) -> Result<Case> {
@@ -101,18 +111,21 @@ impl Entry {
             self.verdict != Verdict::Incomplete,
             "verdict must be \"verified\", \"violation\" or \"witness\""
         );
-        let constants = self.constants.iter().map(|(name, value)| {
-            let text = value
-                .as_str()
-                .map_or_else(|| value.to_string(), str::to_owned);
-            (name.clone(), text)
-        });
+        if let Some(name) = self
+            .sweep
+            .keys()
+            .find(|name| self.constants.contains_key(*name))
+        {
+            bail!("{name} is in both constants and sweep");
+        }
+        let constants =
+            (self.constants.iter()).map(|(name, value)| (name.clone(), format_value(value)));
         let arguments = RunArguments {
             // A suite that was written on Windows may separate directories with backslashes.
             model: ModelArguments {
                 path: directory.join(self.model.replace('\\', "/")),
             },
-            constants: constants.collect(),
+            constants: constants.chain(point.constants.clone()).collect(),
             por: self.por,
             symmetry: self.symmetry,
             deadlock: self.deadlock,
@@ -123,15 +136,22 @@ impl Entry {
         };
         Ok(Case {
             number,
-            name: self.name.clone(),
+            name: match self.sweep.is_empty() {
+                true => self.name.clone(),
+                false => format!("{} [{}]", self.name, point.format_constants()),
+            },
+            entry_name: self.name.clone(),
+            point_number,
             spec: arguments.create_spec()?,
             expectation: Expectation {
                 verdict: self.verdict,
+                may_miss_covers: self.small_bounds_may_miss_covers && !point.is_largest,
                 property: self.property.clone(),
                 length: self.length,
                 states: self.states,
                 depth: self.depth,
             },
+            point,
         })
     }
 }

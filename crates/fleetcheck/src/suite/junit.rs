@@ -13,13 +13,14 @@ use crate::output::text::{ScheduleSource, format_result};
 pub fn format_junit(
     suite_name: &str,
     reports: &[CaseReport],
+    duration: std::time::Duration,
     log: &LogArguments,
 ) -> Result<String> {
     let suite_name = &escape_controls(suite_name);
     let mut suite = TestSuite::new(suite_name);
     suite.add_test_cases((reports.iter()).map(|report| create_test_case(suite_name, report, log)));
     let mut junit = Report::new("fleetcheck");
-    junit.set_time(reports.iter().map(|report| report.duration).sum());
+    junit.set_time(duration);
     junit.add_test_suite(suite);
     Ok(junit.to_string()?)
 }
@@ -37,6 +38,22 @@ fn create_test_case(suite_name: &str, report: &CaseReport, log: &LogArguments) -
     if let Some(result) = &report.result {
         let text = format_result(result, ScheduleSource::Log(log));
         case.set_system_out(escape_controls(&text));
+        let properties = [
+            (
+                "submitter",
+                result.submitter.as_deref().map(escape_controls),
+            ),
+            (
+                "queue_position",
+                result.queue_position.map(|position| position.to_string()),
+            ),
+            ("queued_ms", result.queued_ms.map(|time| time.to_string())),
+        ];
+        case.add_properties(
+            properties
+                .into_iter()
+                .filter_map(|(name, value)| Some((name.to_owned(), value?))),
+        );
     }
     case
 }

@@ -1,11 +1,13 @@
 //! Suites: runs with expected results, as a gate for CI.
 
+pub mod execution;
 pub mod file;
 pub mod junit;
+pub mod sweep;
 
 use std::time::Duration;
 
-use fleetcheck_job::{RunResult, RunSpec, Verdict};
+use fleetcheck_job::{PropertyKind, RunResult, RunSpec, Verdict, Violation};
 use itertools::Itertools;
 
 use crate::exit::ExitStatus;
@@ -16,7 +18,12 @@ use crate::output::text::format_headline;
 pub struct Case {
     /// The position in the suite file, from 1.
     pub number: usize,
+    /// The name of the entry, followed by the constants of `point`.
     pub name: String,
+    pub entry_name: String,
+    pub point: sweep::Point,
+    /// The position of `point` in its sweep, from 1.
+    pub point_number: usize,
     pub spec: RunSpec,
     pub expectation: Expectation,
 }
@@ -25,6 +32,8 @@ pub struct Case {
 #[derive(Debug)]
 pub struct Expectation {
     pub verdict: Verdict,
+    /// A result whose only violation is a cover that was never hit counts as verified.
+    pub may_miss_covers: bool,
     pub property: Option<String>,
     pub length: Option<usize>,
     pub states: Option<u64>,
@@ -78,20 +87,28 @@ impl From<CaseStatus> for ExitStatus {
 }
 
 impl Expectation {
+    /// Returns the violation or the witness of `result`, unless it is tolerated.
+    pub fn find_violation<'a>(&self, result: &'a RunResult) -> Option<&'a Violation> {
+        let violation = result.violation.as_ref();
+        violation
+            .filter(|violation| !(self.may_miss_covers && violation.kind == PropertyKind::Cover))
+    }
+
     /// Compares `result` with the expectation, and returns the status and the message.
     pub fn judge_result(&self, result: &RunResult) -> (CaseStatus, String) {
         let headline = format_headline(result);
         if result.verdict == Verdict::Incomplete {
             return (CaseStatus::Incomplete, headline);
         }
-        if result.verdict != self.verdict {
+        let violation = self.find_violation(result);
+        let verdict = violation.map_or(Verdict::Verified, |_| result.verdict);
+        if verdict != self.verdict {
             let expected = format!("{:?}", self.verdict).to_lowercase();
             return (
                 CaseStatus::Failed,
                 format!("expected verdict {expected}. {headline}"),
             );
         }
-        let violation = result.violation.as_ref();
         let property = violation.map(|violation| &violation.property);
         let length = violation.and_then(|violation| violation.length);
         let differences = [

@@ -179,3 +179,84 @@ fn deadline_makes_runs_incomplete_and_cancels_them_on_a_cluster() {
         "{runs}"
     );
 }
+
+const SWEEP: &str = r#"
+version = 1
+[[run]]
+name = "sums"
+model = "model.m"
+sweep = { LEFT = [3, 1, 2], RIGHT = [1, 2, 3] }
+small_bounds_may_miss_covers = true
+verdict = "verified"
+"#;
+
+const SUM: &str = r#"
+const LEFT: 1; RIGHT: 1; MAX_SUM: 6; GOAL: 4;
+var sum: 0 .. LEFT + RIGHT;
+startstate sum := 0; end;
+rule sum := (sum + 1) % (LEFT + RIGHT + 1); end;
+invariant "sum is small" sum <= MAX_SUM;
+cover "sum reaches the goal" sum = GOAL;
+"#;
+
+#[test]
+fn a_sweep_names_the_smallest_bounds_at_which_a_property_fails() {
+    let sandbox = Sandbox::new(SUM);
+    sandbox.write_file("suite.toml", SWEEP);
+    let output = sandbox.run_command("suite suite.toml --artifact-dir out", 0);
+    assert_contains(&output.stdout, "9 passed");
+    assert!(
+        sandbox
+            .get_path("out/01.9-sums-LEFT-3-RIGHT-3.json")
+            .exists()
+    );
+
+    sandbox.write_file(
+        "suite.toml",
+        format!("{SWEEP}constants = {{ MAX_SUM = 4 }}"),
+    );
+    let (_launcher, _) = start_cluster(&sandbox, "--workers 2");
+    for target in ["", CLUSTER] {
+        let command = format!("suite suite.toml --junit junit.xml --submitter ci {target}");
+        let expected = "sums: \"sum is small\" first fails at LEFT=2 RIGHT=3\n\
+                        sums: \"sum is small\" first fails at LEFT=3 RIGHT=2\n6 passed, 3 failed";
+        assert_contains(&sandbox.run_command(&command, 1).stdout, expected);
+        assert_contains(
+            &sandbox.read_file("junit.xml"),
+            r#"name="submitter" value="ci""#,
+        );
+    }
+    assert_contains(&sandbox.read_file("junit.xml"), r#"name="queued_ms""#);
+}
+
+#[test]
+fn only_small_bounds_may_miss_a_cover_and_only_if_the_entry_says_so() {
+    let sandbox = Sandbox::new(SUM);
+    for (suite, expected) in [
+        (
+            format!("{SWEEP}constants = {{ GOAL = 7 }}"),
+            "8 passed, 1 failed",
+        ),
+        (SWEEP.replace("true", "false"), "6 passed, 3 failed"),
+    ] {
+        sandbox.write_file("suite.toml", suite);
+        assert_contains(&sandbox.run_command("suite suite.toml", 1).stdout, expected);
+    }
+    for (suite, cause) in [
+        (
+            SWEEP.replace("[1, 2, 3]", "[]"),
+            "one or more distinct values",
+        ),
+        (
+            SWEEP.replace("[1, 2, 3]", &format!("{:?}", Vec::from_iter(1..9999))),
+            "the limit is 10000",
+        ),
+        (
+            format!("{SWEEP}constants = {{ LEFT = 7 }}"),
+            "both constants and sweep",
+        ),
+    ] {
+        sandbox.write_file("suite.toml", suite);
+        assert_contains(&sandbox.run_command("suite suite.toml", 2).stderr, cause);
+    }
+}

@@ -1,0 +1,147 @@
+//! Executes the cases of a suite concurrently.
+
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::mpsc;
+use std::time::{Duration, Instant};
+
+use anyhow::Result;
+use fleetcheck_job::{MODEL_STACK_BYTES, RunSpec, get_default_thread_count};
+
+use super::{Case, CaseReport, CaseStatus};
+use crate::arguments::{ResourceArguments, TargetArguments};
+use crate::console::print_stderr;
+use crate::exit::{ExitStatus, classify_error};
+use crate::runner::{Runner, StopCondition};
+
+/// The most runs that a suite has on a cluster at once. Each needs a connection.
+const MAX_SUBMITTED_COUNT: usize = 256;
+/// On one machine, a run that needs longer than this continues alone, with all cores and memory.
+const TIME_SLICE: Duration = Duration::from_secs(3);
+const PROGRESS_INTERVAL: Duration = Duration::from_secs(10);
+
+pub struct Execution<'a> {
+    pub cases: &'a [Case],
+    pub target: &'a TargetArguments,
+    pub resources: &'a ResourceArguments,
+    pub stop: &'a StopCondition,
+}
+
+impl Execution<'_> {
+    /// Calls `handle_report` with the index of each case, as soon as it has ended.
+    pub fn execute_cases(
+        &self,
+        runner: &mut Runner,
+        mut handle_report: impl FnMut(usize, CaseReport) -> Result<()>,
+    ) -> Result<()> {
+        let mut remaining = Vec::from_iter(0..self.cases.len());
+        let core_count =
+            (self.resources.node.thread_count).unwrap_or_else(get_default_thread_count);
+        let is_remote = self.target.log.cluster.is_some();
+        let max_count = match self.target.local_cluster {
+            _ if is_remote => MAX_SUBMITTED_COUNT,
+            Some(_) => 1,
+            None => core_count,
+        };
+        let concurrent_count = max_count.min(self.cases.len());
+        if concurrent_count > 1 {
+            remaining.clear();
+            let thread_count = (!is_remote).then_some(core_count / concurrent_count);
+            self.execute_together(concurrent_count, thread_count, |index, report| {
+                if report.status == CaseStatus::Incomplete
+                    && !is_remote
+                    && self.stop.get_reason().is_none()
+                {
+                    remaining.push(index);
+                    return Ok(());
+                }
+                handle_report(index, report)
+            })?;
+            remaining.sort_unstable();
+        }
+        for index in remaining {
+            let case = &self.cases[index];
+            handle_report(index, execute_case(runner, case, &case.spec, self.stop))?;
+        }
+        Ok(())
+    }
+
+    /// With `thread_count`, each case gets that many threads and one time slice.
+    fn execute_together(
+        &self,
+        concurrent_count: usize,
+        thread_count: Option<usize>,
+        mut handle_report: impl FnMut(usize, CaseReport) -> Result<()>,
+    ) -> Result<()> {
+        let next_index = AtomicUsize::new(0);
+        let execute_next_cases = |mut runner: Runner, sender: mpsc::Sender<_>| {
+            crate::progress::hide_thread_progress();
+            loop {
+                let index = next_index.fetch_add(1, Ordering::Relaxed);
+                let Some(case) = self.cases.get(index) else {
+                    return;
+                };
+                let (mut spec, mut stop) = (case.spec.clone(), self.stop.clone());
+                if thread_count.is_some() {
+                    (spec.options.thread_count, stop) =
+                        (thread_count, stop.add_time_slice(TIME_SLICE));
+                }
+                if sender
+                    .send((index, execute_case(&mut runner, case, &spec, &stop)))
+                    .is_err()
+                {
+                    return;
+                }
+            }
+        };
+        std::thread::scope(|scope| {
+            let (sender, receiver) = mpsc::channel();
+            for _ in 0..concurrent_count {
+                let (runner, sender) = (Runner::new(self.target, self.resources)?, sender.clone());
+                (std::thread::Builder::new().stack_size(MODEL_STACK_BYTES))
+                    .spawn_scoped(scope, || execute_next_cases(runner, sender))?;
+            }
+            drop(sender);
+            let mut open_count = self.cases.len();
+            loop {
+                match receiver.recv_timeout(PROGRESS_INTERVAL) {
+                    Ok((index, report)) => {
+                        open_count -= 1;
+                        handle_report(index, report)?;
+                    }
+                    Err(mpsc::RecvTimeoutError::Timeout) => {
+                        print_stderr(&format!("{open_count} runs are running or queued"));
+                    }
+                    Err(mpsc::RecvTimeoutError::Disconnected) => return Ok(()),
+                }
+            }
+        })
+    }
+}
+
+fn execute_case(
+    runner: &mut Runner,
+    case: &Case,
+    spec: &RunSpec,
+    stop: &StopCondition,
+) -> CaseReport {
+    let start_time = Instant::now();
+    let outcome = runner.execute_run(spec, stop);
+    let (status, message) = match &outcome {
+        Ok(result) => case.expectation.judge_result(result),
+        Err(error) => {
+            let status = match classify_error(error) {
+                ExitStatus::Invalid => CaseStatus::Invalid,
+                ExitStatus::Incomplete => CaseStatus::Incomplete,
+                _ => CaseStatus::Error,
+            };
+            (status, format!("{error:#}"))
+        }
+    };
+    CaseReport {
+        name: case.name.clone(),
+        status,
+        message,
+        duration: start_time.elapsed(),
+        result: outcome.ok(),
+    }
+}

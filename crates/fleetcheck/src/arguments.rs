@@ -16,7 +16,7 @@ use serde::Deserialize;
 use serde::de::DeserializeOwned;
 
 use crate::exit::{CommandError, mark_invalid};
-use crate::files::read_text_file;
+use crate::model_files::ModelArguments;
 
 const MAX_PRIORITY: i64 = fleetcheck_protocol::ClusterOptions::MAX_PRIORITY as i64;
 pub const MAX_LOCAL_WORKER_COUNT: u64 = 10_000;
@@ -28,20 +28,12 @@ pub enum Switch {
     On,
 }
 
-/// The files of a model.
-#[derive(Args, Clone, Debug, Default)]
-pub struct ModelArguments {
-    /// The Murphi file
-    #[arg(value_name = "MODEL.m")]
-    pub path: PathBuf,
-}
-
 /// A model and everything that goes into its `RunSpec`.
 #[derive(Args, Clone, Debug, Default)]
 pub struct RunArguments {
     #[command(flatten)]
     pub model: ModelArguments,
-    /// Override a const declaration (repeatable)
+    /// Override a constant (repeatable)
     #[arg(long = "const", value_name = "NAME=VALUE", value_parser = parse_assignment)]
     pub constants: Vec<(String, String)>,
     /// Partial-order reduction
@@ -51,7 +43,7 @@ pub struct RunArguments {
     /// Symmetry reduction [default: on where it is sound]
     #[arg(long, value_enum)]
     pub symmetry: Option<Switch>,
-    /// Deadlock detection [default: stuttering]
+    /// Deadlock detection [default: stuttering; TLA+: stuck]
     #[arg(long, value_parser = create_enum_parser::<DeadlockMode>(&["off", "stuck", "stuttering"]))]
     pub deadlock: Option<DeadlockMode>,
     /// Check safety only
@@ -124,16 +116,6 @@ pub struct LogArguments {
     /// Directory for logs and segments [default: $FLEETCHECK_DATA_DIR, or the user's state directory]
     #[arg(long, value_name = "DIR")]
     pub data_dir: Option<PathBuf>,
-}
-
-impl ModelArguments {
-    /// Reads the files into a specification with default options.
-    pub fn create_spec(&self) -> Result<RunSpec> {
-        Ok(RunSpec::new(
-            self.path.display().to_string(),
-            read_text_file(&self.path)?,
-        ))
-    }
 }
 
 impl RunArguments {

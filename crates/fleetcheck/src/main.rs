@@ -8,6 +8,7 @@ mod dashboard;
 mod exit;
 mod files;
 mod kept_files;
+mod model_files;
 mod output;
 mod progress;
 mod runner;

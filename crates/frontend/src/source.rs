@@ -124,6 +124,12 @@ pub trait Encoding: Send + Sync {
         false
     }
 
+    /// Returns the diagnostic for a limit or an unsupported feature that the search met in or after
+    /// the last state of `path`, if the failure itself has no location.
+    fn locate_limit(&self, _path: &[Vec<u64>], _stop: &StopFlag) -> Option<SourceError> {
+        None
+    }
+
     /// Whether `failure` only means that a value lies outside the layout.
     fn is_overflow(&self, _failure: FailureId) -> bool {
         false

@@ -212,13 +212,22 @@ impl<'a> Confirmation<'a> {
     fn refuse_limit_failure(&self, counterexample: &Counterexample) -> Result<(), JobError> {
         let failures = &self.job.compiled.model.get_description().failures;
         match (self.job.compiled.find_failure(counterexample)).map(|id| &failures[id as usize]) {
-            Some(failure) if failure.is_limit => Err(JobError::Invalid(format!(
-                "{}:{}: {} (in step {})",
-                self.job.spec.file_name,
-                failure.line,
-                failure.message,
-                counterexample.rules.len()
-            ))),
+            Some(failure) if failure.is_limit => {
+                let path = self.job.compiled.list_path_states(counterexample);
+                let located = (self.job.compiled.encoding).locate_limit(&path, &self.job.stop);
+                Err(located.map_or_else(
+                    || {
+                        JobError::Invalid(format!(
+                            "{}:{}: {} (in step {})",
+                            self.job.spec.file_name,
+                            failure.line,
+                            failure.message,
+                            counterexample.rules.len()
+                        ))
+                    },
+                    JobError::from,
+                ))
+            }
             _ => Ok(()),
         }
     }

@@ -1,10 +1,12 @@
 //! Selects the front end of a model.
 
 use fleetcheck_frontend::{Oracle, Outline, SourceModel, Sources, StopFlag};
+use fleetcheck_tla::frontend::CheckedSpecification;
 
+use crate::tla::TlaSource;
 use crate::{JobError, RunSpec, check_format_version};
 
-fn load_source(spec: &RunSpec, _stop: &StopFlag) -> Result<Box<dyn SourceModel>, JobError> {
+fn load_source(spec: &RunSpec, stop: &StopFlag) -> Result<Box<dyn SourceModel>, JobError> {
     let sources = Sources {
         file_name: &spec.file_name,
         text: &spec.model_text,
@@ -12,7 +14,12 @@ fn load_source(spec: &RunSpec, _stop: &StopFlag) -> Result<Box<dyn SourceModel>,
         modules: &spec.modules,
         constants: &spec.constants,
     };
-    Ok(Box::new(fleetcheck_murphi::load_model(&sources)?))
+    Ok(match spec.config {
+        Some(_) => Box::new(TlaSource(
+            CheckedSpecification::load(&sources, stop)?.into(),
+        )),
+        None => Box::new(fleetcheck_murphi::load_model(&sources)?),
+    })
 }
 
 type BoxedOracle<'a> = Box<dyn Oracle + 'a>;

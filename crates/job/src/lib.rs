@@ -19,6 +19,7 @@ mod settings;
 mod sources;
 mod spec;
 mod stop;
+mod tla;
 mod version1;
 
 pub use error::*;
@@ -28,6 +29,7 @@ pub use fleetcheck_frontend::{
     RuleGroup, Schedule, Selector, SourceError, SourceFile, StopFlag, TraceStep, ValidationError,
     ValidationOptions, ValidationReport, ValidationStatus, Value, Violation, list_states,
 };
+pub use fleetcheck_tla::{collect_imports, find_module_path};
 pub use job::{Job, prepare, prepare_until, validate_spec};
 pub use replay::{ReplayLimits, replay_schedule, validate_log};
 pub use resources::*;

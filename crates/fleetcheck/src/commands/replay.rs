@@ -7,12 +7,11 @@ use clap::Args;
 use fleetcheck_engine::DeadlockMode;
 use fleetcheck_job::{ReplayLimits, ReplayReport, ReplayStatus, Schedule, replay_schedule};
 
-use crate::arguments::{
-    ModelArguments, NodeResourceArguments, create_enum_parser, get_default_data_directory,
-};
+use crate::arguments::{NodeResourceArguments, create_enum_parser, get_default_data_directory};
 use crate::console::print_value;
 use crate::exit::{CommandError, ExitStatus};
 use crate::files::read_text_file;
+use crate::model_files::ModelArguments;
 use crate::output::explanation::format_explanation;
 use crate::output::text::format_violation;
 use crate::output::trace::format_trace;

@@ -13,6 +13,7 @@ use crate::arguments::{ResourceArguments, TargetArguments};
 use crate::console::{print_stdout, print_value};
 use crate::exit::ExitStatus;
 use crate::files::{remove_output, validate_outputs, write_file};
+use crate::model_files::list_model_paths;
 use crate::output::OutputArguments;
 use crate::runner::{Runner, StopCondition};
 use crate::suite::execution::Execution;
@@ -61,7 +62,7 @@ pub fn run_suite(arguments: &SuiteArguments) -> Result<ExitStatus> {
         .flat_map(|directory| list_artifact_paths(directory, &cases))
         .collect_vec();
     let outputs = arguments.junit.iter().chain(artifacts.iter().flatten());
-    let models = cases.iter().map(|case| Path::new(&case.spec.file_name));
+    let models = cases.iter().flat_map(|case| list_model_paths(&case.spec));
     let log = &arguments.target.log;
     let inputs = log.list_inputs(models.chain([&*arguments.suite]))?;
     validate_outputs(outputs.map(PathBuf::as_path), &inputs)?;

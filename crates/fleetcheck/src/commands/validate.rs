@@ -12,9 +12,10 @@ use fleetcheck_job::{
 };
 use indicatif::HumanCount;
 
-use crate::arguments::{ModelArguments, create_count_parser, parse_assignment};
+use crate::arguments::{create_count_parser, parse_assignment};
 use crate::console::print_value;
 use crate::exit::{CommandError, ExitStatus};
+use crate::model_files::ModelArguments;
 use crate::output::values::format_bindings;
 
 #[derive(Args, Debug)]

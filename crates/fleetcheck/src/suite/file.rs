@@ -11,9 +11,10 @@ use serde::Deserialize;
 
 use super::sweep::{Point, format_value, list_points};
 use super::{Case, Expectation};
-use crate::arguments::{ModelArguments, ResourceArguments, RunArguments, Switch};
+use crate::arguments::{ResourceArguments, RunArguments, Switch};
 use crate::exit::CommandError;
 use crate::files::read_text_file;
+use crate::model_files::ModelArguments;
 
 const SUITE_VERSION: u32 = 1;
 
@@ -30,6 +31,9 @@ struct SuiteFile {
 struct Entry {
     name: String,
     model: String,
+    config: Option<String>,
+    #[serde(default)]
+    libraries: Vec<String>,
     #[serde(default)]
     constants: BTreeMap<String, toml::Value>,
     #[serde(default)]
@@ -120,10 +124,13 @@ impl Entry {
         }
         let constants =
             (self.constants.iter()).map(|(name, value)| (name.clone(), format_value(value)));
+        // A suite that was written on Windows may separate directories with backslashes.
+        let resolve_path = |path: &String| directory.join(path.replace('\\', "/"));
         let arguments = RunArguments {
-            // A suite that was written on Windows may separate directories with backslashes.
             model: ModelArguments {
-                path: directory.join(self.model.replace('\\', "/")),
+                path: resolve_path(&self.model),
+                config: self.config.as_ref().map(resolve_path),
+                libraries: self.libraries.iter().map(resolve_path).collect(),
             },
             constants: constants.chain(point.constants.clone()).collect(),
             por: self.por,

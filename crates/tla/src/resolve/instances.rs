@@ -5,6 +5,7 @@ use std::rc::Rc;
 
 use super::Resolver;
 use super::modules::{Exports, import_module};
+use super::overrides::separate_overridden_members;
 use super::references::resolve_argument;
 use super::scope::{Binding, Captures, Scope, Target, Visibility};
 use crate::syntax::ast::{Instance, Name};
@@ -91,6 +92,7 @@ pub fn resolve_instance<'a>(
     }
     let mut members = exports.scope.clone();
     (members.entries).retain(|_, (_, visibility)| *visibility == Visibility::Public);
+    separate_overridden_members(resolver, &mut members, instance.module.span);
     let signature = Vec::from_iter(instance.parameters.iter().map(|it| it.arity));
     let target = Target::Instance(parameters.into(), members.into());
     Ok(Binding::new(target, &signature))

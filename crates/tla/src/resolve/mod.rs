@@ -22,6 +22,7 @@ use crate::{
 };
 
 /// Where a definition comes from, which decides the overrides that apply to it.
+#[derive(Clone)]
 struct Origin {
     /// The span of its name. Every instance of a module has its own definition with that span.
     span: Span,
@@ -79,10 +80,6 @@ pub(crate) fn resolve_modules(
 }
 
 impl<'a> Resolver<'a> {
-    fn is_instantiated(&self, binding: &Binding) -> bool {
-        matches!(binding.target, Target::Definition(id, _) if self.origins[id].is_instantiated)
-    }
-
     fn create_local(&mut self, name: &str) -> LocalId {
         self.specification.local_names.push(name.to_owned());
         self.specification.local_names.len() - 1

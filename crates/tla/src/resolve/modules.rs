@@ -270,17 +270,6 @@ impl<'a> ModuleBuilder<'a, '_> {
         let Target::Instance(_, members) = binding.target else {
             unreachable!("an instance has an instance binding");
         };
-        // An override of an imported definition does not affect the instantiated module itself.
-        for entry in &self.resolver.config.overrides {
-            if let Some((member, _)) = members.entries.get(&entry.name.text)
-                && self.resolver.is_instantiated(member)
-                && entry.module.is_none()
-            {
-                let (id, wrapper) = self.declare(&entry.name, &member.signature)?;
-                redirect_definition(self.resolver, id, member, instance.module.span)?;
-                (self.exports.scope).import(&entry.name.text, &wrapper, visibility);
-            }
-        }
         for (text, (member, _)) in &members.entries {
             self.exports.scope.import(text, member, visibility);
         }

@@ -2,9 +2,9 @@
 
 use std::collections::HashMap;
 
-use super::Resolver;
 use super::references::{apply_binding, forward_parameters, get_qualified_binding};
 use super::scope::{Binding, Scope, Target};
+use super::{Origin, Resolver};
 use crate::config::{Override, Replacement};
 use crate::{DefinitionId, Diagnostic, Expr, ExprKind, Result, Span};
 
@@ -70,7 +70,9 @@ fn find_targets(resolver: &Resolver, root: &Scope, entry: &Override) -> Result<V
     };
     let ids = 0..definitions.len();
     Ok(ids
-        .filter(|&it| origins[it].span == origins[id].span)
+        .filter(|&it| {
+            origins[it].span == origins[id].span && definitions[it].name == definitions[id].name
+        })
         .collect())
 }
 
@@ -91,4 +93,34 @@ pub fn redirect_definition(
     let body = apply_binding(resolver, replacement, &HashMap::new(), arguments, span)?;
     resolver.set_body(id, parameters, body);
     Ok(())
+}
+
+/// Gives an instance its own copy of each member with an overridden name. In TLC, an override of
+/// `Op` affects the references to `Op` within every instance of its module, but not `Instance!Op`,
+/// and an override of `Instance!Op` affects nothing else. `Op <- [Module] ...` affects both.
+pub fn separate_overridden_members(resolver: &mut Resolver, members: &mut Scope, span: Span) {
+    let entries = &resolver.config.overrides;
+    for entry in entries {
+        let name = entry.name.text.rsplit('!').next().unwrap_or_default();
+        let Some((
+            Binding {
+                target: Target::Definition(id, _),
+                ..
+            },
+            _,
+        )) = members.entries.get_mut(name)
+        else {
+            continue;
+        };
+        let origin = resolver.origins[*id].clone();
+        let has_module_override = entries
+            .iter()
+            .any(|it| it.module.is_some() && it.name.text == name);
+        if origin.is_instantiated && !has_module_override {
+            let definitions = &mut resolver.specification.definitions;
+            definitions.push(definitions[*id].clone());
+            resolver.origins.push(Origin { span, ..origin });
+            *id = definitions.len() - 1;
+        }
+    }
 }

@@ -1,0 +1,82 @@
+//! Reads a model with its configuration and the modules that it imports.
+
+use std::path::{Path, PathBuf};
+
+use anyhow::{Result, ensure};
+use clap::Args;
+use fleetcheck_job::{RunSpec, SourceFile, collect_imports, find_module_path};
+
+use crate::exit::CommandError;
+use crate::files::read_text_file;
+
+/// The files of a model.
+#[derive(Args, Clone, Debug, Default)]
+pub struct ModelArguments {
+    /// The Murphi file (.m) or the TLA+ module (.tla)
+    #[arg(value_name = "MODEL")]
+    pub path: PathBuf,
+    /// The TLC configuration of a TLA+ module [default: MODEL with the extension .cfg]
+    #[arg(long, value_name = "FILE")]
+    pub config: Option<PathBuf>,
+    /// Also search this directory for TLA+ modules (repeatable)
+    #[arg(long = "library", value_name = "DIR")]
+    pub libraries: Vec<PathBuf>,
+}
+
+fn read_source(path: &Path) -> Result<SourceFile> {
+    Ok(SourceFile {
+        name: path.display().to_string(),
+        text: read_text_file(path)?,
+    })
+}
+
+impl ModelArguments {
+    /// Reads the files into a specification with default options.
+    pub fn create_spec(&self) -> Result<RunSpec> {
+        let root = read_source(&self.path)?;
+        let mut spec = RunSpec::new(&root.name, &root.text);
+        if !(self.path.extension()).is_some_and(|extension| extension.eq_ignore_ascii_case("tla")) {
+            ensure!(
+                self.config.is_none() && self.libraries.is_empty(),
+                CommandError::Invalid(format!(
+                    "--config and --library need a .tla file, not {}",
+                    root.name
+                ))
+            );
+            return Ok(spec);
+        }
+        if let Some(library) = self.libraries.iter().find(|library| !library.is_dir()) {
+            let message = format!("--library {} is not a directory", library.display());
+            return Err(CommandError::Invalid(message).into());
+        }
+        let default_config = self.path.with_extension("cfg");
+        ensure!(
+            self.config.is_some() || default_config.exists(),
+            CommandError::Invalid(format!(
+                "{} does not exist; name the configuration with --config",
+                default_config.display()
+            ))
+        );
+        spec.config = Some(read_source(
+            self.config.as_ref().unwrap_or(&default_config),
+        )?);
+        let find_module = &mut |name: &str| {
+            let path = find_module_path(name, &self.path, &self.libraries);
+            let source = path.as_deref().map(read_source).transpose();
+            source.map_err(|error| format!("{error:#}"))
+        };
+        spec.modules = collect_imports(root, find_module)
+            .map_err(|error| CommandError::Invalid(error.report))?;
+        Ok(spec)
+    }
+}
+
+/// Lists the files that `spec` was read from, which no output may overwrite.
+pub fn list_model_paths(spec: &RunSpec) -> impl Iterator<Item = &Path> {
+    let others = spec
+        .config
+        .iter()
+        .chain(&spec.modules)
+        .map(|file| &file.name);
+    others.chain([&spec.file_name]).map(Path::new)
+}

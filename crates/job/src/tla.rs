@@ -1,0 +1,123 @@
+//! Joins the TLA+ front end and its lowering.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use fleetcheck_frontend::{
+    Encoding, Executable, LowerRequest, Lowered, LoweredSymmetry, Oracle, Outline, SourceError,
+    SourceModel, StopFlag, Value,
+};
+use fleetcheck_model::{FailureId, Instance};
+use fleetcheck_tla::frontend::{CheckedSpecification, export_value};
+use fleetcheck_tla_model::{LoweredSpecification, LoweringOptions, lower_specification};
+
+pub(crate) struct TlaSource(pub Arc<CheckedSpecification>);
+
+impl SourceModel for TlaSource {
+    fn get_outline(&self) -> &Outline {
+        &self.0.outline
+    }
+
+    fn has_symmetry(&self) -> bool {
+        !self.0.specification.symmetry.is_empty()
+    }
+
+    fn normalize_declarations(&self) -> BTreeMap<String, String> {
+        self.0.normalize_definitions()
+    }
+
+    fn create_interpreter(&self, stop: &StopFlag) -> Box<dyn Oracle + '_> {
+        self.0.create_oracle(stop)
+    }
+
+    fn lower_model(&self, request: &LowerRequest, stop: &StopFlag) -> Result<Lowered, SourceError> {
+        let checked = &self.0;
+        let options = LoweringOptions {
+            checks_liveness: request.checks_liveness,
+            uses_symmetry: request.uses_symmetry,
+            layout_hint: request.layout_hint.clone().unwrap_or_default(),
+            stop: stop.clone(),
+            ..LoweringOptions::default()
+        };
+        let name_rule = |definitions: &[usize]| {
+            let index = checked.find_rule(definitions);
+            Instance {
+                name: (checked
+                    .outline
+                    .rules
+                    .get(index)
+                    .map(|rule| rule.name.clone()))
+                .unwrap_or_default(),
+                declaration: index as u32,
+                ..Instance::default()
+            }
+        };
+        let mut lowered = lower_specification(&checked.specification, &options, &name_rule)
+            .map_err(|error| {
+                // The lowering has no location for an error in the initial predicate.
+                let located = error.span.is_none().then(|| checked.find_error(None, stop));
+                located
+                    .flatten()
+                    .unwrap_or_else(|| checked.specification.report_error(&error))
+            })?;
+        Ok(Lowered {
+            executable: match lowered.program.take() {
+                Some(program) => Executable::Program(program.into()),
+                None => Executable::Model(lowered.get_model()),
+            },
+            encoding: Box::new(TlaEncoding {
+                checked: checked.clone(),
+                lowered,
+                is_symmetric: request.uses_symmetry && self.has_symmetry(),
+            }),
+            symmetry: LoweredSymmetry::None,
+            symmetry_off_reason: None,
+        })
+    }
+}
+
+struct TlaEncoding {
+    checked: Arc<CheckedSpecification>,
+    lowered: LoweredSpecification,
+    is_symmetric: bool,
+}
+
+impl Encoding for TlaEncoding {
+    fn decode_state(&self, state: &[u64]) -> Vec<Value> {
+        self.lowered
+            .decode_state(state)
+            .iter()
+            .map(export_value)
+            .collect()
+    }
+
+    fn encode_state(&self, values: &[Value]) -> Option<Vec<u64>> {
+        self.lowered
+            .encode_state(&self.checked.import_state(values)?)
+    }
+
+    fn is_symmetric(&self) -> bool {
+        self.is_symmetric
+    }
+
+    fn is_overflow(&self, failure: FailureId) -> bool {
+        self.lowered.is_overflow(failure)
+    }
+
+    fn widen_layout(
+        &self,
+        _: FailureId,
+        path: &[Vec<u64>],
+        _: &StopFlag,
+    ) -> Result<String, SourceError> {
+        let state = path
+            .last()
+            .ok_or_else(|| SourceError("an initial state does not fit the layout".to_owned()))?;
+        Ok(self.lowered.widen_layout(state))
+    }
+
+    fn locate_limit(&self, path: &[Vec<u64>], stop: &StopFlag) -> Option<SourceError> {
+        let state = path.last().map(|state| self.lowered.decode_state(state));
+        self.checked.find_error(state.as_deref(), stop)
+    }
+}

@@ -196,6 +196,23 @@ impl Job {
             })
             .collect_vec();
         let instances = &self.compiled.model.get_description().rules;
+        if !self.compiled.encoding.has_source_instances() {
+            // A lowered rule may stand for several declarations, so it is reported by its own name.
+            let declarations = instances
+                .iter()
+                .map(|rule| (&rule.instance.name, rule.instance.line));
+            let counts = declarations
+                .clone()
+                .zip(instance_counts.iter().copied())
+                .into_grouping_map()
+                .sum();
+            let create_coverage = |(name, line): (&String, u32)| RuleCoverage {
+                name: name.clone(),
+                line,
+                fired: counts[&(name, line)],
+            };
+            return declarations.unique().map(create_coverage).collect();
+        }
         for (rule, count) in instances.iter().zip(instance_counts) {
             coverage[rule.instance.declaration as usize].fired += count;
         }

@@ -9,6 +9,7 @@ use fleetcheck_frontend::{
 };
 use fleetcheck_model::{FailureId, Instance};
 use fleetcheck_tla::frontend::{CheckedSpecification, export_value};
+use fleetcheck_tla::{Diagnostic, ErrorKind};
 use fleetcheck_tla_model::{LoweredSpecification, LoweringOptions, lower_specification};
 
 pub(crate) struct TlaSource(pub Arc<CheckedSpecification>);
@@ -40,26 +41,36 @@ impl SourceModel for TlaSource {
             ..LoweringOptions::default()
         };
         let name_rule = |definitions: &[usize]| {
-            let index = checked.find_rule(definitions);
+            let specification = &checked.specification;
+            let action = definitions.last().map(|&id| &specification.definitions[id]);
             Instance {
-                name: (checked
-                    .outline
-                    .rules
-                    .get(index)
-                    .map(|rule| rule.name.clone()))
-                .unwrap_or_default(),
-                declaration: index as u32,
+                name: action.map_or("Next", |action| &action.name).to_owned(),
+                line: action.map_or(1, |action| specification.get_line_number(action.span)),
                 ..Instance::default()
             }
         };
         let mut lowered = lower_specification(&checked.specification, &options, &name_rule)
             .map_err(|error| {
                 // The lowering has no location for an error in the initial predicate.
-                let located = error.span.is_none().then(|| checked.find_error(None, stop));
+                let located = (error.span.is_none() && error.kind == ErrorKind::Invalid)
+                    .then(|| checked.find_error(None, stop));
                 located
                     .flatten()
                     .unwrap_or_else(|| checked.specification.report_error(&error))
             })?;
+        if request.checks_liveness
+            && lowered
+                .get_model()
+                .get_description()
+                .key_word_count
+                .is_some()
+        {
+            let span = checked.specification.view.as_ref().map(|view| view.span);
+            let message = "liveness under a VIEW is not supported, because a cycle of views need \
+                not be a cycle of states; remove the VIEW, or give --skip-liveness";
+            let error = Diagnostic::create(ErrorKind::Unsupported, span, message);
+            return Err(checked.specification.report_error(&error));
+        }
         Ok(Lowered {
             executable: match lowered.program.take() {
                 Some(program) => Executable::Program(program.into()),

@@ -51,12 +51,17 @@ fn explore_states(specification: &Specification) -> Result<BTreeSet<State>, TlaE
     let (mut states, mut pending) = (BTreeSet::new(), Vec::new());
     let mut explore = || {
         interpreter.check_assumptions()?;
-        interpreter.visit_initial_states(&mut |state| Ok(pending.push(state)))?;
+        interpreter.visit_initial_states(&mut |state| {
+            pending.push(state);
+            Ok(())
+        })?;
         while let Some(state) = pending.pop() {
             if states.insert(state.clone()) {
                 let next = &specification.behavior.as_ref().unwrap().next;
-                interpreter
-                    .visit_successors(next, &state, &mut |_, state| Ok(pending.push(state)))?;
+                interpreter.visit_successors(next, &state, &mut |_, state| {
+                    pending.push(state);
+                    Ok(())
+                })?;
             }
         }
         fleetcheck_tla::Result::Ok(())

@@ -13,10 +13,7 @@ use itertools::Itertools;
 pub use self::values::{export_value, import_value};
 use crate::source::is_builtin_source;
 use crate::syntax::lexer::tokenize_text;
-use crate::{
-    ActionId, DefinitionId, Diagnostic, Interpreter, Specification, State, Value,
-    load_specification,
-};
+use crate::{ActionId, Diagnostic, Interpreter, Specification, State, Value, load_specification};
 
 /// A specification whose assumptions hold.
 pub struct CheckedSpecification {
@@ -68,17 +65,6 @@ impl CheckedSpecification {
         state
             .collect::<Option<State>>()
             .filter(|it| it.len() == self.specification.variables.len())
-    }
-
-    /// Returns the index of the rule for a step within `definitions`, which are outermost first.
-    pub fn find_rule(&self, definitions: &[DefinitionId]) -> usize {
-        let find = |action| self.actions.iter().position(|it| *it == action);
-        definitions
-            .iter()
-            .rev()
-            .find_map(|&id| find(Some(id)))
-            .or_else(|| find(None))
-            .unwrap_or(0)
     }
 
     /// Maps the label of each definition to its text without comments and layout.

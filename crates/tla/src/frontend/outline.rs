@@ -183,7 +183,6 @@ pub fn create_outline(
             true => DeadlockMode::Stuck,
             false => DeadlockMode::Off,
         },
-        liveness_off_reason: (specification.view.as_ref())
-            .map(|_| "a cycle of views need not be a cycle of states; remove the VIEW".to_owned()),
+        liveness_off_reason: None,
     }
 }

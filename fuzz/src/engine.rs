@@ -48,8 +48,6 @@ pub const TUNING: Target = Target {
             rebalance_threshold: Some(seed),
             widening_threshold: Some(seed % 3),
             spill_threshold: Some(1 << (seed % 32)),
-            leaf_limit: Some(1 << (seed % 13)),
-            random_leaf_seed: Some(seed),
             ..Tuning::default()
         };
         postcard::to_stdvec(&tuning).unwrap()
@@ -134,7 +132,7 @@ fn generate_report(seed: u64) -> Vec<u8> {
 
 fn check_report(input: &[u8]) -> String {
     static CLUSTER: LazyLock<Cluster> = LazyLock::new(|| start_search(0));
-    let result = CLUSTER.members[0].node.merge_reports(&[input.to_vec()]);
+    let result = CLUSTER.members[0].engine.merge_reports(&[input.to_vec()]);
     describe_acceptance(result.is_ok())
 }
 
@@ -142,7 +140,7 @@ fn check_report(input: &[u8]) -> String {
 fn save_checkpoint(selector: u8) -> (Cluster, PathBuf) {
     let mut cluster = start_search(0);
     cluster.run_levels(SAVED_LEVEL_COUNT);
-    (cluster.members.iter()).for_each(|member| member.node.save_checkpoint());
+    (cluster.members.iter()).for_each(|member| member.engine.save_checkpoint());
     let mut paths = cluster.list_files(0, "");
     paths.sort();
     (

@@ -98,7 +98,6 @@ fn check_search(input: &[u8]) -> String {
     let seed = input.len();
     options.por = ALL_REDUCTIONS[seed % 3];
     options.deadlock = Some(DEADLOCK_MODES[seed % 4]);
-    options.tuning.random_leaf_seed = (!seed.is_multiple_of(5)).then_some(seed as u64);
     let result = match (run_product(&text, &options), graph) {
         (Err(JobError::Invalid(_)), _) => return "Invalid".to_owned(),
         (result, None) => result.unwrap_or_else(|error| panic!("{error}")),

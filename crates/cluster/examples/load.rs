@@ -67,7 +67,7 @@ fn check_run(client: &mut Client, size: f64, is_full_width: bool) -> Result<Dura
     };
     let expected: u128 = (0..LEVEL_COUNT).map(|step| width.min(1 << step)).sum();
     ensure!(
-        result.verdict == Verdict::Verified && u128::from(result.states) == expected,
+        result.verdict == Verdict::Verified && result.states == expected,
         "run {handle} has {} states instead of {expected}: {:?}",
         result.states,
         result.incomplete_reason

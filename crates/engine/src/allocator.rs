@@ -1,35 +1,55 @@
-//! Returns memory to the system: that of mimalloc, the allocator of the `fleetcheck` binary, and the
-//! pages of the executable.
+//! The memory policy of the process: mimalloc's free memory, huge pages, and the pages of the
+//! executable. A search changes the last two only in a program that calls [`configure_process`].
 #![allow(unsafe_code)]
 
 use std::cell::Cell;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed};
 
-use libmimalloc_sys::{mi_collect, mi_option_set, mi_option_t};
+use libmimalloc_sys::mi_collect;
 use rustix::mm::{Advice, madvise};
 
-/// `mi_option_purge_delay` in `mimalloc.h`; the bindings do not export it.
-const PURGE_DELAY_OPTION: mi_option_t = 15;
-const DEFAULT_PURGE_DELAY_MS: std::ffi::c_long = 1000;
-
+static IS_CONFIGURED: AtomicBool = AtomicBool::new(false);
 /// The number of calls of [`release_free_memory`].
 static RELEASE_COUNT: AtomicU64 = AtomicU64::new(0);
+static HUGE_PAGE_REQUEST_COUNT: AtomicUsize = AtomicUsize::new(0);
 
-/// Returns free memory to the system, and sets whether memory that is freed later returns at once.
-/// By default it stays resident for a second, which is faster, but a search that spills frees many
-/// times its limit in that time.
-pub fn release_free_memory(is_later_release_immediate: bool) {
-    // SAFETY: Neither function takes a pointer or affects a block that is in use. The option is one
-    // aligned word, and a thread that reads its old value only releases memory earlier or later.
-    unsafe {
-        // With a delay of 0, a collection skips the memory that is already waiting for release.
-        mi_option_set(PURGE_DELAY_OPTION, DEFAULT_PURGE_DELAY_MS);
-        mi_collect(true);
-        if is_later_release_immediate {
-            mi_option_set(PURGE_DELAY_OPTION, 0);
-        }
+/// Lets searches manage the pages of this process. It gets transparent huge pages only while a
+/// search is large, so it stays small otherwise.
+pub fn configure_process() {
+    IS_CONFIGURED.store(true, Relaxed);
+    allow_huge_pages(false);
+}
+
+fn allow_huge_pages(is_allowed: bool) {
+    if IS_CONFIGURED.load(Relaxed)
+        && let Err(error) = rustix::thread::disable_transparent_huge_pages(!is_allowed)
+    {
+        tracing::debug!("cannot configure huge pages: {error}");
     }
+}
+
+/// Huge pages are allowed while a value of this type exists.
+pub struct HugePageRequest(());
+
+impl HugePageRequest {
+    pub fn new() -> Self {
+        HUGE_PAGE_REQUEST_COUNT.fetch_add(1, Relaxed);
+        allow_huge_pages(true);
+        Self(())
+    }
+}
+
+impl Drop for HugePageRequest {
+    fn drop(&mut self) {
+        allow_huge_pages(HUGE_PAGE_REQUEST_COUNT.fetch_sub(1, Relaxed) > 1);
+    }
+}
+
+/// Returns free memory to the system. By itself, mimalloc keeps it for a second, in which a search
+/// that spills frees many times its limit.
+pub fn release_free_memory() {
     RELEASE_COUNT.fetch_add(1, Relaxed);
+    release_thread_memory();
 }
 
 /// Releases the free memory that the calling thread caches, if a search has asked for memory since
@@ -51,6 +71,9 @@ pub fn release_code_pages() {
         /// The linker defines these at the start of the executable and at the end of its code.
         static __executable_start: u8;
         static etext: u8;
+    }
+    if !IS_CONFIGURED.load(Relaxed) {
+        return;
     }
     let start = &raw const __executable_start;
     let length = (&raw const etext).addr() - start.addr();

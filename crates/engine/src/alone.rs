@@ -1,8 +1,10 @@
 //! Drives a search that has one member.
 
-use crate::{Advance, EngineError, LedgerUpdate, Node, Outbox, Participant, Summary, Tally};
+use crate::{
+    Advance, Engine, EngineError, LedgerEntry, LedgerUpdate, Outbox, Participant, Summary,
+};
 
-struct NoPeers;
+pub struct NoPeers;
 
 impl Outbox for NoPeers {
     fn send_batch(&self, member: usize, _batch: Vec<u8>) -> Result<(), EngineError> {
@@ -12,16 +14,16 @@ impl Outbox for NoPeers {
     }
 }
 
-/// Runs a whole search on `node`, and passes each newly closed level to `on_update`.
+/// Runs a whole search on `engine`, and passes the new ledger entries to `on_update`.
 pub fn run_alone(
-    node: &Node,
-    committed: &[Tally],
+    engine: &Engine,
+    committed: &[LedgerEntry],
     mut on_update: impl FnMut(LedgerUpdate),
 ) -> Result<Summary, EngineError> {
-    node.begin_epoch(0, 1, committed)?;
+    engine.begin_epoch(0, 1, committed)?;
     loop {
-        node.run_round(&NoPeers)?;
-        match node.advance_round(&node.take_report())? {
+        engine.run_round(&NoPeers)?;
+        match engine.advance_round(&engine.take_report())? {
             Advance::Finished(summary) => return Ok(*summary),
             Advance::Continue(update) if update.levels.is_empty() => {}
             Advance::Continue(update) => on_update(update),

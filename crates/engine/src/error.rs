@@ -11,8 +11,9 @@ use crate::EngineError;
 pub enum Interruption {
     /// Spilled data could not be read back. Its member's shards are rebuilt.
     DataLoss,
-    /// The leaf dictionary is full. The search is rebuilt with a narrower leaf.
-    LeafOverflow,
+    /// The sets outgrew their memory within one task. The level is repeated after a garbage
+    /// collection, and the plan is abandoned if that does not help.
+    OutOfMemory,
 }
 
 #[derive(Debug)]

@@ -1,4 +1,4 @@
-//! What the engine takes, what it returns, and how a cluster drives it.
+//! What the engine returns, and how a cluster drives it.
 //!
 //! A search is a sequence of bulk-synchronous *rounds* on a fixed list of members. In a round,
 //! every member computes, sends opaque batches to other members and produces a report. Once a
@@ -7,105 +7,10 @@
 //! the next round without a coordinator. Any failure ends the *epoch*: the survivors begin a new
 //! one, whose first rounds find out what they still hold and rebuild the rest.
 
-use std::path::PathBuf;
-use std::sync::Arc;
-
-use fleetcheck_model::{CompileError, FailureId, Model, StubbornSets, Symmetry};
+use fleetcheck_model::{CompileError, FailureId};
 use serde::{Deserialize, Serialize};
 
-pub use fleetcheck_model::DeadlockMode;
-
-/// The transition-level reduction of a search.
-#[derive(Clone)]
-pub enum Reduction {
-    None,
-    EdgeLean,
-    Stubborn(Arc<dyn StubbornSets>),
-}
-
-/// What to search. Identical on every member.
-#[derive(Clone)]
-pub struct Problem {
-    pub model: Arc<dyn Model>,
-    pub reduction: Reduction,
-    pub symmetry: Option<Arc<dyn Symmetry>>,
-    pub deadlock: DeadlockMode,
-    /// Must be false if `max_depth` is set.
-    pub check_liveness: bool,
-    /// Check the states through this level, and expand those below it.
-    pub max_depth: Option<u32>,
-    /// Spread over every member from level 0, instead of starting on one.
-    pub full_width: bool,
-    pub tuning: Tuning,
-}
-
-/// Settings that change cost but never a result. Identical on every member.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(default)]
-pub struct Tuning {
-    /// Place states by their whole value instead of by their core.
-    pub whole_state_placement: bool,
-    /// Whether idle members take expansion work from busy ones. `None` decides per level from
-    /// the measured cost of a state.
-    pub stealing: Option<bool>,
-    /// Map most states into one narrow hash range, to test shard splitting.
-    pub skewed_hash: bool,
-    /// Send batches uncompressed. That saves a few percent of the processor time on loopback and
-    /// multiplies the traffic, so it suits only a network faster than LZ4. See
-    /// `journal/locality.md`.
-    pub uncompressed_batches: bool,
-    /// Do not log sent batches on disk. That saves one write of each batch, but every recovery
-    /// then re-expands all surviving states, so it suits only very slow disks. See
-    /// `journal/recovery.md`.
-    pub no_sender_log: bool,
-    /// Never resize shards by the measured speed of their members. A simulation needs this to be
-    /// deterministic. See `journal/balancing.md`.
-    pub ignore_speeds: bool,
-    /// Milliseconds between checkpoints; 10,000 by default. With 0, every level is saved before
-    /// the next begins.
-    pub checkpoint_interval_ms: Option<u64>,
-    /// The excess of states on one member or shard from which shards split and move.
-    pub rebalance_threshold: Option<u64>,
-    /// The level size from which a search leaves its first, single shard.
-    pub widening_threshold: Option<u64>,
-    /// The bytes that shards and inboxes may use, instead of what the memory limit leaves. Tests
-    /// use it to spill regardless of the resident size.
-    pub spill_threshold: Option<u64>,
-    /// A lower capacity for the leaf dictionary, to test its overflow.
-    pub leaf_limit: Option<usize>,
-    /// Choose the leaf at random, to test splits that the planner would not choose. Unlike the
-    /// other settings, this changes the transition count and the digest under symmetry.
-    pub random_leaf_seed: Option<u64>,
-}
-
-/// The resources of one member.
-#[derive(Clone, Debug)]
-pub struct Resources {
-    /// At least 1. With 1, all computation happens on the calling thread.
-    pub thread_count: usize,
-    /// Bound on the memory of the process, in bytes.
-    pub memory_limit: u64,
-    /// Directory for this run's segments and spill files; `None` keeps everything in memory.
-    pub directory: Option<PathBuf>,
-    /// Identifies the run, model, options and checker version. Segments that carry another
-    /// identity are ignored.
-    pub identity: [u8; 32],
-}
-
-/// A count and an order-independent checksum of a multiset of states.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Tally {
-    pub count: u64,
-    pub checksum: u128,
-}
-
-/// Consecutive ledger entries: the states of levels `first_level..first_level + levels.len()`.
-/// They are a function of the problem alone, so entries of different epochs must be equal.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct LedgerUpdate {
-    pub first_level: u32,
-    pub levels: Vec<Tally>,
-}
+use crate::{LedgerEntry, LedgerUpdate, Tally};
 
 /// Why a state is the end of a counterexample.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -129,26 +34,28 @@ pub struct Counterexample {
     pub start_state: u32,
     /// Indexes into `Description::rules`.
     pub rules: Vec<u32>,
+    /// The state after the start state and after each rule. A failing last step has none.
+    pub states: Vec<Vec<u64>>,
 }
 
 /// The result of a finished search.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Summary {
     pub counterexample: Option<Counterexample>,
-    /// States per non-empty level.
-    pub level_counts: Vec<u64>,
+    /// States per non-empty level. `None` in closure order, unless there is a counterexample.
+    pub level_counts: Option<Vec<u128>>,
     /// All states; the checksum is the state digest.
     pub states: Tally,
     /// The sum of orbit sizes; equal to `states.count` without symmetry.
     pub concrete_state_count: u128,
-    /// Firings per rule instance; their sum is the transition count. Under symmetry only the sum
-    /// over an orbit of instances is meaningful.
-    pub rule_counts: Vec<u64>,
+    /// Firings per rule instance; their sum is the transition count. Under symmetry the least
+    /// instance of an orbit has the firings of all.
+    pub rule_counts: Vec<u128>,
     pub covers_hit: Vec<bool>,
     /// The search stopped at `max_depth` with a non-empty level.
     pub reached_depth_bound: bool,
     /// States owned by each member at the end.
-    pub member_states: Vec<u64>,
+    pub member_states: Vec<u128>,
     /// Chunks that a member expanded for another.
     pub stolen_chunk_count: u64,
 }
@@ -158,18 +65,18 @@ pub struct Summary {
 pub struct Progress {
     /// Such as `exploring`, `rebuilding`, `liveness` or `counterexample`.
     pub phase: String,
-    /// The last complete level of the whole search.
+    /// The last complete level of the whole search, which is a round in closure order.
     pub depth: u32,
     /// Distinct states of the whole search.
-    pub state_count: u64,
-    /// Successors that wait for the next level, in the whole search.
+    pub state_count: u128,
+    /// Entries that were sent for the next level, in the whole search; duplicates included.
     pub queued_count: u64,
-    pub transition_count: u64,
+    pub transition_count: u128,
     /// States owned by this member.
-    pub owned_state_count: u64,
+    pub owned_state_count: u128,
     /// Resident memory of this process.
     pub memory_bytes: u64,
-    /// Bytes that this member wrote to disk.
+    /// The size of this member's files.
     pub disk_bytes: u64,
 }
 
@@ -210,12 +117,13 @@ pub trait Outbox: Sync {
 /// after `begin_epoch` has returned. Rounds count from 0 in each epoch.
 pub trait Participant: Send + Sync {
     /// Starts an epoch as `member` of `member_count`, and discards all batches of earlier epochs.
-    /// `committed` is the ledger in the replicated log; recomputed levels must match it.
+    /// `committed` is the whole ledger of the run so far. Recomputed levels must match it, and the
+    /// updates of this epoch extend it.
     fn begin_epoch(
         &self,
         member: usize,
         member_count: usize,
-        committed: &[Tally],
+        committed: &[LedgerEntry],
     ) -> Result<(), EngineError>;
 
     /// Makes a running `run_round` or `run_chunk` return [`EngineError::Aborted`] soon.

@@ -1,34 +1,37 @@
-//! Level-synchronous breadth-first search over hash shards.
+//! Bulk-synchronous search over hash shards.
 //!
 //! | Module | Job |
 //! |---|---|
-//! | `plan` | Derives the split of the state into core and leaf, and the rule order |
-//! | `space` | Represents states under that split, and memoizes what depends on the leaf alone |
+//! | `space` | Represents and expands states: whole, or as cores with sets |
 //! | `store` | Holds a member's shards in memory and on disk |
-//! | `work` | Does one member's part of a round |
+//! | `work` | Does one member's part of a round, in either space |
 //! | `search` | Checks the ledger and decides the next round; replicated on every member |
-//! | `node` | Joins them into a [`Participant`] |
+//! | `strategies` | Creates the space of a plan, and proposes plans |
+//! | `driver`, `engine` | Join them into a [`Participant`] |
 
 mod allocator;
 mod alone;
-mod bits;
-mod checksum;
-mod cpu;
+mod driver;
+mod engine;
 mod error;
+mod hooks;
 mod interface;
-mod node;
-mod plan;
+mod ledger_entry;
+mod problem;
 mod search;
 mod space;
 mod store;
+mod strategies;
 mod work;
 
-pub use allocator::release_thread_memory;
+pub use allocator::{configure_process, release_thread_memory};
 pub use alone::run_alone;
+pub use engine::Engine;
 pub use error::catch_panic;
+pub use hooks::*;
 pub use interface::*;
-pub use node::Node;
-pub use store::allow_huge_pages;
+pub use ledger_entry::*;
+pub use problem::*;
 
 /// The stack size of a thread that runs a model. Generated code bounds its recursion to fit.
 pub const STACK_SIZE: usize = 16 << 20;

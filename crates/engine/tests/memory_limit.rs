@@ -1,7 +1,7 @@
 //! The memory limit bounds the whole process, so this test has a process of its own.
 #![cfg(target_os = "linux")]
 
-use fleetcheck_engine::{DeadlockMode, Node, Resources, run_alone};
+use fleetcheck_engine::{DeadlockMode, Engine, Resources, run_alone};
 use fleetcheck_job::{RunSpec, prepare};
 
 #[global_allocator]
@@ -25,19 +25,17 @@ fn get_peak_resident_bytes() -> u64 {
 
 #[test]
 fn a_search_larger_than_the_memory_limit_finishes_within_it() {
-    fleetcheck_engine::allow_huge_pages(false);
+    fleetcheck_engine::configure_process();
     let mut spec = RunSpec::new("model.m", WIDE_STATES);
     spec.options.thread_count = Some(2);
     spec.options.deadlock = Some(DeadlockMode::Off);
     spec.options.tuning.whole_state_placement = true;
     let directory = tempfile::TempDir::new().unwrap();
     let resources = Resources {
-        thread_count: 2,
-        memory_limit: MEMORY_LIMIT,
         directory: Some(directory.path().into()),
-        identity: [0; 32],
+        ..Resources::new(2, MEMORY_LIMIT)
     };
-    let node = Node::new(prepare(&spec).unwrap().get_problem(), resources).unwrap();
+    let node = Engine::new(prepare(&spec).unwrap().get_problem(), resources).unwrap();
     let summary = run_alone(&node, &[], drop).unwrap();
     assert_eq!(summary.states.count, 1 << 21);
     let peak_bytes = get_peak_resident_bytes();

@@ -10,7 +10,7 @@ use fleetcheck_cluster::config::ClusterConfig;
 use fleetcheck_cluster::local::LocalLog;
 use fleetcheck_cluster::log::Submission;
 use fleetcheck_cluster::net::list_credential_paths;
-use fleetcheck_engine::{DeadlockMode, Tuning};
+use fleetcheck_engine::{DeadlockMode, SearchOrder, Tuning};
 use fleetcheck_job::{PartialOrderReduction, RunOptions, RunSpec};
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
@@ -37,9 +37,12 @@ pub struct RunArguments {
     #[arg(long = "const", value_name = "NAME=VALUE", value_parser = parse_assignment)]
     pub constants: Vec<(String, String)>,
     /// Partial-order reduction
-    #[arg(long, default_value = "edge-lean")]
-    #[arg(value_parser = create_enum_parser::<PartialOrderReduction>(&["none", "edge-lean", "stubborn"]))]
+    #[arg(long, default_value = "closure")]
+    #[arg(value_parser = create_enum_parser::<PartialOrderReduction>(&["none", "closure", "edge-lean", "stubborn"]))]
     pub por: PartialOrderReduction,
+    /// Search order; only levels give a depth [default: closure, unless an option needs levels]
+    #[arg(long, value_name = "ORDER", value_parser = create_enum_parser::<SearchOrder>(&["closure", "levels"]))]
+    pub search: Option<SearchOrder>,
     /// Symmetry reduction [default: on where it is sound]
     #[arg(long, value_enum)]
     pub symmetry: Option<Switch>,
@@ -64,6 +67,9 @@ pub struct RunArguments {
 pub struct ResourceArguments {
     #[command(flatten)]
     pub node: NodeResourceArguments,
+    /// Disk space per node, such as 20GiB [default: half of the free space]
+    #[arg(long, value_name = "SIZE", value_parser = |text: &str| text.parse().map(|ByteSize(bytes)| bytes))]
+    pub disk_limit: Option<u64>,
     /// Spread over every worker from level 0
     #[arg(long)]
     pub full_width: bool,
@@ -125,6 +131,7 @@ impl RunArguments {
         spec.constants = self.constants.iter().cloned().collect();
         spec.options = RunOptions {
             por: self.por,
+            search: self.search,
             symmetry: self.symmetry.map(|switch| switch == Switch::On),
             deadlock: self.deadlock,
             skip_liveness: self.skip_liveness,
@@ -134,7 +141,9 @@ impl RunArguments {
             tuning: parse_tuning(&self.resources.tuning)?,
             thread_count: self.resources.node.thread_count,
             memory_limit: self.resources.node.memory_limit,
+            disk_limit: self.resources.disk_limit,
         };
+        spec.options.por = spec.options.select_reduction();
         Ok(spec)
     }
 }

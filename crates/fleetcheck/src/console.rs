@@ -19,6 +19,23 @@ pub fn print_json_error(message: &str, exit_code: u8) {
     }
 }
 
+/// Displays a count of any width with thousands separators.
+pub struct HumanCount<T>(pub T);
+
+impl<T: Copy + Into<u128>> std::fmt::Display for HumanCount<T> {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter) -> std::fmt::Result {
+        match self.0.into() {
+            count @ ..1000 => write!(formatter, "{count}"),
+            count => write!(
+                formatter,
+                "{},{:03}",
+                HumanCount(count / 1000),
+                count % 1000
+            ),
+        }
+    }
+}
+
 /// Prints `value` as JSON if `is_json`, and otherwise the text that `format_text` returns.
 pub fn print_value<T: Serialize>(
     value: T,

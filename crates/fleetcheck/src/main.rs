@@ -22,7 +22,7 @@ use clap::Parser;
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 fn main() -> ExitCode {
-    fleetcheck_engine::allow_huge_pages(false);
+    fleetcheck_engine::configure_process();
     let command = commands::CommandLine::try_parse()
         .unwrap_or_else(|error| {
             if error.use_stderr() {

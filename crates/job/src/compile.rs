@@ -55,7 +55,7 @@ pub fn compile_model(
     }
     compiled.reduction = match settings.por {
         PartialOrderReduction::None => Reduction::None,
-        PartialOrderReduction::EdgeLean => Reduction::EdgeLean,
+        PartialOrderReduction::Closure | PartialOrderReduction::EdgeLean => Reduction::Closure,
         PartialOrderReduction::Stubborn => {
             compiled.create_stubborn_sets(settings.checks_liveness())?
         }
@@ -109,6 +109,9 @@ impl Compiled {
             max_depth: options.max_depth,
             full_width: options.full_width,
             tuning: options.tuning.clone(),
+            order: options.select_order(),
+            oracle: None,
+            hooks: Default::default(),
         }
     }
 

@@ -72,7 +72,10 @@ impl<'a> Confirmation<'a> {
             rules: (counterexample.rules.iter())
                 .map(|&rule| group.permute_rule(&permutation, rule as usize) as u32)
                 .collect(),
-            ..counterexample.clone()
+            states: (counterexample.states.iter())
+                .map(|state| group.permute_state(&permutation, state))
+                .collect(),
+            kind: counterexample.kind,
         };
         let images = group.sample_permutations(DRAW_COUNT).map(permute_path);
         (images.take_while(|_| !self.job.stop.load(Relaxed))).find_map(|image| {

@@ -135,7 +135,7 @@ impl Job {
             states: summary.states.count,
             concrete_states: summary.concrete_state_count,
             transitions: summary.rule_counts.iter().sum(),
-            depth: compute_depth(&summary.level_counts),
+            depth: summary.level_counts.as_deref().map(compute_depth),
             level_counts: summary.level_counts,
             state_digest: format_digest(summary.states.checksum),
             worker_states: summary.member_states,
@@ -159,7 +159,8 @@ impl Job {
             self.compiled.model.get_description().covers.len(),
             summary.states.count,
         );
-        let level_total = summary.level_counts.iter().sum();
+        let level_total = (summary.level_counts.as_ref())
+            .map_or(summary.states.count, |counts| counts.iter().sum());
         let actual = (
             summary.rule_counts.len(),
             summary.covers_hit.len(),
@@ -187,7 +188,7 @@ impl Job {
     }
 
     /// Sums the firings of rule instances by declaration.
-    fn sum_rule_counts(&self, instance_counts: &[u64]) -> Vec<RuleCoverage> {
+    fn sum_rule_counts(&self, instance_counts: &[u128]) -> Vec<RuleCoverage> {
         let mut coverage = (self.model.get_outline().rules.iter())
             .map(|rule| RuleCoverage {
                 name: rule.name.clone(),

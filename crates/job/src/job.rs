@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
-use fleetcheck_engine::{Problem, Tally};
+use fleetcheck_engine::{LedgerEntry, Problem};
 use fleetcheck_frontend::StopFlag;
 use fleetcheck_model::Oracle;
 use sha2::{Digest, Sha256};
@@ -72,11 +72,15 @@ fn parse_spec(spec: &RunSpec, stop: &StopFlag) -> Result<(LoadedModel, Settings)
 impl Job {
     pub fn get_problem(&self) -> Problem {
         let settings = &self.settings;
-        (self.compiled).create_problem(
+        let problem = (self.compiled).create_problem(
             settings.deadlock,
             settings.checks_liveness(),
             &self.spec.options,
-        )
+        );
+        Problem {
+            oracle: Some(self.create_oracle()),
+            ..problem
+        }
     }
 
     /// Returns what compares the compiled model with the interpreter.
@@ -89,7 +93,11 @@ impl Job {
     }
 
     /// Creates the result of a run that ended after the ledger entries in `levels`.
-    pub fn create_incomplete(&self, levels: &[Tally], reason: impl Into<String>) -> RunResult {
+    pub fn create_incomplete(
+        &self,
+        levels: &[LedgerEntry],
+        reason: impl Into<String>,
+    ) -> RunResult {
         let mut result = RunResult::create_incomplete(&self.spec, levels, reason);
         let outline = self.model.get_outline();
         result.bounds.constants = outline

@@ -4,7 +4,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::mpsc::{self, RecvTimeoutError};
 
 use fleetcheck_engine::{
-    DeadlockMode, Node, Participant, Problem, Resources, Summary, ViolationKind, run_alone,
+    DeadlockMode, Engine, Participant, Problem, Resources, Summary, ViolationKind, run_alone,
 };
 use fleetcheck_frontend::{
     Binding, Executable, LowerRequest, RegionAnswer, RegionQuery, SourceModel,
@@ -61,7 +61,7 @@ impl RegionSearch<'_> {
                 (rule.instance.declaration as usize, values.collect())
             });
             return Ok(RegionAnswer::Unreachable {
-                state_count: summary.states.count.into(),
+                state_count: summary.states.count,
                 fired_rules: fired_rules.collect(),
             });
         };
@@ -94,10 +94,12 @@ impl RegionSearch<'_> {
             directory: directory
                 .as_ref()
                 .map(|directory| directory.path().to_owned()),
+            disk_limit: self.spec.options.disk_limit,
+            plan_directory: None,
             identity: [0; 32],
         };
-        let node = &Node::new(problem, resources).map_err(|error| error.to_string())?;
-        let has_excess = || u128::from(node.get_progress().state_count) > state_limit;
+        let node = &Engine::new(problem, resources).map_err(|error| error.to_string())?;
+        let has_excess = || node.get_progress().state_count > state_limit;
         std::thread::scope(|scope| {
             let (sender, receiver) = mpsc::channel();
             let search = move || _ = sender.send(run_alone(node, &[], |_| {}));
@@ -107,7 +109,7 @@ impl RegionSearch<'_> {
             loop {
                 match receiver.recv_timeout(POLL_INTERVAL) {
                     Ok(Ok(summary)) if summary.counterexample.is_some() => return Ok(summary),
-                    Ok(Ok(summary)) if u128::from(summary.states.count) <= state_limit => {
+                    Ok(Ok(summary)) if summary.states.count <= state_limit => {
                         return Ok(summary);
                     }
                     Ok(Err(_)) if self.limits.stop.load(Relaxed) => {

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use fleetcheck_engine::{DeadlockMode, Tally};
+use fleetcheck_engine::{DeadlockMode, LedgerEntry, SearchOrder, Tally, find_current_levels};
 use fleetcheck_frontend::{Binding, PropertyKind, Violation};
 use serde::{Deserialize, Serialize};
 
@@ -41,16 +41,16 @@ pub struct RunResult {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub restart: Option<Adjustments>,
     /// Distinct states, which are orbits under symmetry.
-    pub states: u64,
+    pub states: u128,
     /// The sum of the orbit sizes; equal to `states` without symmetry.
     pub concrete_states: u128,
-    pub transitions: u64,
-    /// The last complete level; start states are level 0.
-    pub depth: u32,
-    pub level_counts: Vec<u64>,
+    pub transitions: u128,
+    /// The last complete level; start states are level 0. Closure order has no levels.
+    pub depth: Option<u32>,
+    pub level_counts: Option<Vec<u128>>,
     /// The checksum of all states, in hexadecimal.
     pub state_digest: String,
-    pub worker_states: Vec<u64>,
+    pub worker_states: Vec<u128>,
     /// Chunks that a worker expanded for another.
     pub stolen_chunks: u64,
     pub violation: Option<Violation>,
@@ -140,7 +140,7 @@ pub struct RuleCoverage {
     pub name: String,
     pub line: u32,
     /// Firings of all instances, after reduction.
-    pub fired: u64,
+    pub fired: u128,
 }
 
 impl RunResult {
@@ -159,11 +159,18 @@ impl RunResult {
     }
 
     /// Creates the result of a run that ended after the ledger entries in `levels`.
-    pub fn create_incomplete(spec: &RunSpec, levels: &[Tally], reason: impl Into<String>) -> Self {
-        let level_counts: Vec<u64> = levels.iter().map(|level| level.count).collect();
-        let checksum = levels
-            .iter()
-            .fold(0u128, |sum, level| sum.wrapping_add(level.checksum));
+    pub fn create_incomplete(
+        spec: &RunSpec,
+        levels: &[LedgerEntry],
+        reason: impl Into<String>,
+    ) -> Self {
+        let (strategy, levels) = find_current_levels(levels);
+        let checksum = (levels.iter()).fold(0u128, |sum, level| sum.wrapping_add(level.checksum));
+        // Version 0.1.0 logged no strategy, and always searched in level order.
+        let is_old_run = strategy.is_none()
+            && (!levels.is_empty() || spec.options.por == PartialOrderReduction::EdgeLean);
+        let level_counts = (is_old_run || spec.options.select_order() == SearchOrder::Levels)
+            .then(|| Vec::from_iter(levels.iter().map(|level| level.count)));
         Self {
             format_version: FORMAT_VERSION,
             verdict: Verdict::Incomplete,
@@ -174,10 +181,10 @@ impl RunResult {
             queued_ms: None,
             incomplete_reason: Some(reason.into()),
             restart: None,
-            states: level_counts.iter().sum(),
+            states: levels.into_iter().sum::<Tally>().count,
             concrete_states: 0,
             transitions: 0,
-            depth: compute_depth(&level_counts),
+            depth: level_counts.as_deref().map(compute_depth),
             level_counts,
             state_digest: format_digest(checksum),
             worker_states: Vec::new(),
@@ -208,7 +215,7 @@ impl RunResult {
     }
 }
 
-pub(crate) fn compute_depth(level_counts: &[u64]) -> u32 {
+pub(crate) fn compute_depth(level_counts: &[u128]) -> u32 {
     level_counts.len().saturating_sub(1) as u32
 }
 

@@ -64,7 +64,7 @@ impl Settings {
             witness: (options.witness.as_deref())
                 .map(|name| find_cover(outline, name))
                 .transpose()?,
-            por: options.por,
+            por: options.select_reduction(),
             por_off_reason: None,
             symmetry_off_reason: None,
         };

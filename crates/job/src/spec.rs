@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use fleetcheck_engine::{DeadlockMode, Tuning};
+use fleetcheck_engine::{DeadlockMode, SearchOrder, Tuning};
 use fleetcheck_frontend::SourceFile;
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
@@ -44,6 +44,8 @@ pub struct Adjustments {
 #[serde(default)]
 pub struct RunOptions {
     pub por: PartialOrderReduction,
+    #[serde(default)]
+    pub search: Option<SearchOrder>,
     pub symmetry: Option<bool>,
     pub deadlock: Option<DeadlockMode>,
     pub skip_liveness: bool,
@@ -56,6 +58,26 @@ pub struct RunOptions {
     pub thread_count: Option<usize>,
     /// Memory per node, in bytes.
     pub memory_limit: Option<u64>,
+    /// Disk space per node, in bytes.
+    #[serde(default)]
+    pub disk_limit: Option<u64>,
+}
+
+impl RunOptions {
+    pub fn select_reduction(&self) -> PartialOrderReduction {
+        match self.por {
+            PartialOrderReduction::EdgeLean => PartialOrderReduction::Closure,
+            other => other,
+        }
+    }
+
+    /// Options that need levels select them, whatever `search` is.
+    pub fn select_order(&self) -> SearchOrder {
+        match self.max_depth.is_some() || self.witness.is_some() {
+            true => SearchOrder::Levels,
+            false => self.search.unwrap_or_default(),
+        }
+    }
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -63,6 +85,8 @@ pub struct RunOptions {
 pub enum PartialOrderReduction {
     None,
     #[default]
+    Closure,
+    /// The default of version 0.1.0, which its results name. As an option it selects `Closure`.
     EdgeLean,
     /// Stores far fewer states of processes that mostly take private steps; turn it on for those.
     /// It is off by default because a state costs many times as much, and it excludes symmetry.
@@ -95,7 +119,11 @@ impl RunSpec {
 
     /// Whether both specifications are equal except for their adjustments.
     pub fn is_same_request(&self, other: &Self) -> bool {
-        *self == other.replace_adjustments(self.adjustments.clone())
+        let mut other = other.replace_adjustments(self.adjustments.clone());
+        if other.options.select_reduction() == self.options.select_reduction() {
+            other.options.por = self.options.por;
+        }
+        *self == other
     }
 
     /// Lists the texts of the model file, the configuration and the modules.
@@ -115,6 +143,7 @@ impl RunSpec {
         let options = RunOptions {
             thread_count: None,
             memory_limit: None,
+            disk_limit: None,
             ..self.options.clone()
         };
         let input = (

@@ -16,8 +16,9 @@ fn finish_with_path(kind: ViolationKind, length: usize) -> Result<RunResult, Job
             kind,
             start_state: 0,
             rules: vec![0; length],
+            states: (1..=length as u64 + 1).map(|code| vec![code]).collect(),
         }),
-        level_counts: vec![1, 1, 1],
+        level_counts: Some(vec![1, 1, 1]),
         states: Tally {
             count: 3,
             checksum: u128::MAX,

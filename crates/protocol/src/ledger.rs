@@ -1,10 +1,10 @@
 //! Operations on a copy of the ledger.
 
-use fleetcheck_engine::{LedgerUpdate, Tally};
+use fleetcheck_engine::{LedgerEntry, LedgerUpdate};
 
 /// Appends the new levels of `update`. Levels that `ledger` already holds must be equal.
 /// An error describes a broken invariant.
-pub fn extend_ledger(ledger: &mut Vec<Tally>, update: &LedgerUpdate) -> Result<(), String> {
+pub fn extend_ledger(ledger: &mut Vec<LedgerEntry>, update: &LedgerUpdate) -> Result<(), String> {
     if update.levels.is_empty() {
         return Ok(());
     }
@@ -26,12 +26,12 @@ pub fn extend_ledger(ledger: &mut Vec<Tally>, update: &LedgerUpdate) -> Result<(
         ));
     }
     let overlap_length = overlap.len();
-    ledger.extend(update.levels.iter().skip(overlap_length));
+    ledger.extend(update.levels.iter().skip(overlap_length).cloned());
     Ok(())
 }
 
 /// Returns the levels of `ledger` from `first_level` on.
-pub fn copy_ledger_suffix(ledger: &[Tally], first_level: usize) -> LedgerUpdate {
+pub fn copy_ledger_suffix(ledger: &[LedgerEntry], first_level: usize) -> LedgerUpdate {
     LedgerUpdate {
         first_level: first_level as u32,
         levels: ledger.get(first_level..).unwrap_or_default().to_vec(),

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use fleetcheck_engine::{EngineError, LedgerUpdate, Progress, Tally};
+use fleetcheck_engine::{EngineError, LedgerEntry, LedgerUpdate, Progress};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
@@ -223,7 +223,7 @@ impl Directive {
 pub struct Assignment {
     /// Opaque; passed to [`Backend::prepare_search`](crate::Backend::prepare_search).
     pub spec: Arc<[u8]>,
-    pub ledger: Arc<[Tally]>,
+    pub ledger: Arc<[LedgerEntry]>,
     pub grid: Grid,
     pub member: u32,
     /// The neighbors in the grid, in index order.

@@ -99,7 +99,7 @@ pub enum WorkerState {
 /// One worker's counters for its current or last run.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct WorkerMetrics {
-    pub owned_state_count: u64,
+    pub owned_state_count: u128,
     pub memory_bytes: u64,
     pub disk_bytes: u64,
     /// Bytes of batches and stolen chunks, forwarded ones included.

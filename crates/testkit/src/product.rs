@@ -1,6 +1,9 @@
 //! Runs the product on one machine and compares its result with the reference checker's.
 
-use fleetcheck_engine::{DeadlockMode, Node, Problem, Resources, Summary, run_alone};
+use fleetcheck_engine::{
+    DeadlockMode, Engine, Hook, Problem, RandomPlans, Resources, SearchOrder, Summary, TestHooks,
+    run_alone,
+};
 use fleetcheck_job::{
     Job, JobError, PartialOrderReduction, PropertyKind, RunOptions, RunResult, RunSpec, Verdict,
     Violation, prepare,
@@ -11,14 +14,15 @@ use crate::reference::{Cause, Expectation, ExpectedViolation, Options, StateGrap
 
 pub const ALL_REDUCTIONS: [PartialOrderReduction; 3] = [
     PartialOrderReduction::None,
-    PartialOrderReduction::EdgeLean,
+    PartialOrderReduction::Closure,
     PartialOrderReduction::Stubborn,
 ];
 
-/// Returns options for one thread with no reduction and no deadlock detection.
+/// Returns options for one thread in level order, with no reduction and no deadlock detection.
 pub fn create_plain_options() -> RunOptions {
     RunOptions {
         por: PartialOrderReduction::None,
+        search: Some(SearchOrder::Levels),
         symmetry: Some(false),
         deadlock: Some(DeadlockMode::Off),
         thread_count: Some(1),
@@ -26,14 +30,27 @@ pub fn create_plain_options() -> RunOptions {
     }
 }
 
+/// Draws hooks under which a small model changes plans, and takes the other paths of a large one.
+pub fn draw_hooks(random: &mut fastrand::Rng) -> TestHooks {
+    let hooks = [
+        Hook::SkewedHash,
+        Hook::CollectGarbage,
+        Hook::SampleEveryBatch,
+    ];
+    TestHooks {
+        enabled: Vec::from_iter(hooks.into_iter().filter(|_| random.u8(..8) == 0)),
+        set_memory_limit: None,
+        random_plans: Some(RandomPlans {
+            seed: random.u64(..),
+            level_count: random.u32(..6).saturating_sub(3),
+            plan_count: random.choice([0, 1, 1, 1, 2]).expect("there are choices"),
+        }),
+    }
+}
+
 pub fn search_problem(problem: Problem, thread_count: usize) -> Summary {
-    let resources = Resources {
-        thread_count,
-        memory_limit: 8 << 30,
-        directory: None,
-        identity: [0; 32],
-    };
-    let result = Node::new(problem, resources).and_then(|node| run_alone(&node, &[], drop));
+    let resources = Resources::new(thread_count, 8 << 30);
+    let result = Engine::new(problem, resources).and_then(|node| run_alone(&node, &[], drop));
     result.unwrap_or_else(|error| panic!("{error}"))
 }
 
@@ -205,8 +222,10 @@ fn compare_counts(
     options: &RunOptions,
     result: &RunResult,
 ) -> Result<(), String> {
-    require_equal!(result.level_counts, expected.level_counts);
-    require_equal!(result.states, expected.level_counts.iter().sum::<u64>());
+    let level_counts = Vec::from_iter(expected.level_counts.iter().map(|&count| u128::from(count)));
+    require_equal!(result.states, level_counts.iter().sum::<u128>());
+    let has_levels = options.select_order() == SearchOrder::Levels;
+    require_equal!(result.level_counts, has_levels.then_some(level_counts));
     require_equal!(
         result.concrete_states,
         u128::from(expected.concrete_state_count)
@@ -215,9 +234,6 @@ fn compare_counts(
         result.bounds.reached_max_depth,
         expected.reached_depth_bound
     );
-    require_equal!(result.transitions <= expected.transition_count, true);
-    if options.por == PartialOrderReduction::None {
-        require_equal!(result.transitions, expected.transition_count);
-    }
+    require_equal!(result.transitions, u128::from(expected.transition_count));
     Ok(())
 }

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::{SystemTime, UNIX_EPOCH};
 
-use fleetcheck_engine::Tally;
+use fleetcheck_engine::{LedgerEntry, count_ledger_states};
 use fleetcheck_job::{JobError, RunResult, RunSpec, Verdict};
 use fleetcheck_protocol::ClusterOptions;
 use serde::{Deserialize, Serialize};
@@ -78,8 +78,8 @@ pub struct Run {
     pub undecided_epoch: Option<u64>,
     /// The members of `epoch`.
     pub members: Vec<NodeId>,
-    /// The states of each complete level.
-    pub ledger: Vec<Tally>,
+    /// Each strategy, followed by the states of its complete levels.
+    pub ledger: Vec<LedgerEntry>,
     pub outcome: Option<Outcome>,
     /// The build that computed `ledger`.
     #[serde(default)]
@@ -131,7 +131,7 @@ pub struct RunSummary {
     #[serde(default)]
     pub queued_ms: Option<u64>,
     /// Distinct states of the result, or else of the complete levels.
-    pub states: u64,
+    pub states: u128,
 }
 
 impl Run {
@@ -224,7 +224,7 @@ impl Run {
             queued_ms: self.compute_queued_ms(),
             states: match &self.outcome {
                 Some(Outcome::Result(result)) => result.states,
-                _ => self.ledger.iter().map(|level| level.count).sum(),
+                _ => count_ledger_states(&self.ledger),
             },
         }
     }

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use fleetcheck_engine::{LedgerUpdate, Tally};
+use fleetcheck_engine::{LedgerEntry, LedgerUpdate};
 use fleetcheck_job::JobError;
 use serde::{Deserialize, Serialize};
 
@@ -231,7 +231,7 @@ impl LogState {
 
 /// Appends the new levels of `update`. Returns an outcome if `update` contradicts `ledger`.
 fn apply_ledger_update(
-    ledger: &mut Vec<Tally>,
+    ledger: &mut Vec<LedgerEntry>,
     update: &LedgerUpdate,
 ) -> Result<Option<Outcome>, Rejection> {
     if update.first_level as usize > ledger.len() {
@@ -270,7 +270,12 @@ mod tests {
     fn append_levels(epoch: u64, first_level: u32, counts: &[u64]) -> Command {
         let levels = counts
             .iter()
-            .map(|&count| Tally { count, checksum: 0 })
+            .map(|&count| {
+                LedgerEntry::Level(fleetcheck_engine::Tally {
+                    count: count.into(),
+                    checksum: 0,
+                })
+            })
             .collect();
         let update = LedgerUpdate {
             first_level,
@@ -325,7 +330,7 @@ mod tests {
             state.queue[0]
                 .ledger
                 .iter()
-                .map(|level| level.count)
+                .map(|level| fleetcheck_engine::count_ledger_states(std::slice::from_ref(level)))
                 .eq([1, 2, 3])
         );
         let effect = state.apply_command(append_levels(5, 2, &[9])).unwrap();

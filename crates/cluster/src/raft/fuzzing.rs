@@ -95,7 +95,11 @@ pub fn generate_frames(seed: u64) -> Vec<u8> {
 
 /// Returns the entries of one whole run.
 fn create_append(submission: Arc<Submission>) -> CallFrame {
-    let (run, epoch, levels) = (1, 1, vec![Default::default()]);
+    let (run, epoch, levels) = (
+        1,
+        1,
+        vec![fleetcheck_engine::LedgerEntry::Strategy(Default::default())],
+    );
     let result = RunResult::create_incomplete(&submission.spec, &levels, "reason");
     let members = vec![1];
     let update = LedgerUpdate {

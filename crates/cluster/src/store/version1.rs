@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 
 use anyhow::{Context, Result};
-use fleetcheck_engine::Tally;
+use fleetcheck_engine::LedgerEntry;
 use fleetcheck_job::{JobError, RunResult, RunSpec};
 use redb::{ReadableTable, TableDefinition, WriteTransaction};
 use serde::de::DeserializeOwned;
@@ -78,7 +78,7 @@ struct Run {
     epoch: u64,
     undecided_epoch: Option<u64>,
     members: Vec<u64>,
-    ledger: Vec<Tally>,
+    ledger: Vec<LedgerEntry>,
     outcome: Option<Outcome>,
 }
 
@@ -157,7 +157,7 @@ enum Command {
 #[derive(Serialize, Deserialize)]
 struct LedgerUpdate {
     first_level: u32,
-    levels: Vec<Tally>,
+    levels: Vec<LedgerEntry>,
 }
 
 #[derive(Serialize, Deserialize)]

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 
-use fleetcheck_engine::{Node, Participant, Resources, Summary};
+use fleetcheck_engine::{Engine, Participant, Resources, Summary};
 use fleetcheck_job::Job;
 use fleetcheck_protocol::message::{Outcome, encode_message};
 use fleetcheck_protocol::{Backend, RunId, Search};
@@ -66,10 +66,12 @@ impl Backend for EngineBackend {
                 .options
                 .memory_limit
                 .unwrap_or(self.context.memory_limit),
+            disk_limit: spec.options.disk_limit,
+            plan_directory: Some(self.context.segment_directory.with_file_name("plans")),
             identity: spec.compute_identity(&format!("{name} {}", self.context.log.get_build_id())),
             directory: Some(self.context.segment_directory.join(name)),
         };
-        let node = Node::new(job.get_problem(), resources)?;
+        let node = Engine::new(job.get_problem(), resources)?;
         Ok(Arc::new(EngineSearch { job, node }))
     }
 
@@ -88,7 +90,7 @@ impl Backend for EngineBackend {
 
 struct EngineSearch {
     job: Job,
-    node: Node,
+    node: Engine,
 }
 
 impl Search for EngineSearch {

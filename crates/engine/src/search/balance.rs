@@ -1,15 +1,22 @@
 //! Decides when a search widens, when shards split or move, and when members steal.
 
+use std::collections::BTreeSet;
+
 use serde::{Deserialize, Serialize};
 
-use super::Ledger;
+use super::ledger::Ledger;
+use super::load::{Effort, Load};
 use super::placement::{Capacity, compute_weights};
-use super::report::{Effort, Load};
 use crate::Tuning;
 
-/// Below this, a level is cheaper on one thread than with a barrier.
+/// Below this, a level of whole states is cheaper on one shard.
 const MIN_WIDE_LEVEL: u64 = 4096;
-const WIDE_LEVEL_PER_MEMBER: u64 = 256;
+/// A search takes more members once a level takes this long, which is several barriers.
+const MIN_WIDENING_MICROS: u64 = 20_000;
+/// It also takes more once each member stores this many entries.
+const MAX_NARROW_ENTRIES: u64 = 1 << 22;
+/// Each widening moves all entries, so there are few of them.
+const WIDENING_FACTOR: usize = 16;
 const DEFAULT_REBALANCE_THRESHOLD: u64 = 500_000;
 const MAX_EXCESS_PERCENTAGE: u64 = 12;
 /// Speed raises a member's share by at most this. Together with `MAX_EXCESS_PERCENTAGE`, the
@@ -18,17 +25,20 @@ const MAX_SPEED_BONUS: f64 = 1.1;
 /// Shards are resized once the others have waited this long for the slowest member, and for a
 /// quarter of their own time.
 const MIN_STRAGGLER_DELAY_MICROS: u64 = 500_000;
-/// A stolen state crosses the network twice. That pays only if expanding it costs more.
-const MIN_STEALING_NANOS_PER_STATE: u64 = 1000;
+/// A stolen entry crosses the network twice. That pays only if expanding it costs more.
+const MIN_STEALING_NANOS_PER_ENTRY: u64 = 1000;
 const MIN_STEALING_GAIN_MICROS: u64 = 20_000;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Balancer {
+    /// Of every member, in use or not.
     pub capacities: Vec<Capacity>,
+    /// 0 for the members that are not in use.
     pub weights: Vec<u64>,
     total_weight: u64,
+    used_count: u64,
     /// The search must grow by a quarter between two attempts to rebalance.
-    states_at_last_attempt: u64,
+    entries_at_last_attempt: u64,
     sizing: Sizing,
 }
 
@@ -43,26 +53,52 @@ enum Sizing {
 
 impl Balancer {
     pub fn new(capacities: Vec<Capacity>) -> Self {
-        let weights = compute_weights(&capacities);
         Self {
-            total_weight: weights.iter().sum(),
-            weights,
             capacities,
             ..Self::default()
         }
     }
 
-    fn get_member_count(&self) -> u64 {
-        self.capacities.len() as u64
+    /// Uses `width` members, or more if the `owners` of shards are more. Returns the capacities in
+    /// use.
+    pub fn select_members(&mut self, width: usize, owners: BTreeSet<usize>) -> Vec<Capacity> {
+        let others = (0..self.capacities.len()).filter(|member| !owners.contains(member));
+        let others = others.take(width.saturating_sub(owners.len()));
+        let mut capacities = vec![Capacity::default(); self.capacities.len()];
+        self.used_count = 0;
+        for member in owners.iter().copied().chain(others) {
+            capacities[member] = self.capacities[member];
+            self.used_count += 1;
+        }
+        self.weights = compute_weights(&capacities);
+        self.total_weight = self.weights.iter().sum();
+        self.sizing = Sizing::Capacity;
+        capacities
     }
 
-    pub fn is_level_wide(&self, state_count: u64, tuning: &Tuning) -> bool {
-        let threshold = MIN_WIDE_LEVEL.max(WIDE_LEVEL_PER_MEMBER * self.get_member_count());
-        state_count >= tuning.widening_threshold.unwrap_or(threshold)
+    /// Returns the entries in a level from which a search leaves its single shard.
+    pub fn get_widening_threshold(tuning: &Tuning) -> u64 {
+        tuning.widening_threshold.unwrap_or(MIN_WIDE_LEVEL)
     }
 
-    /// Compares a member's shards with its share of the `total` states of the closed levels. The
-    /// shards also hold `open_count` states of the current level.
+    /// Returns the width after the last level of `ledger`, if it exceeds the current one.
+    pub fn request_width(&self, load: Load, ledger: &Ledger, tuning: &Tuning) -> Option<usize> {
+        let entry_count = ledger.levels.last()?.entry_count;
+        let is_wide = entry_count >= Self::get_widening_threshold(tuning);
+        let is_large = ledger.entry_count > MAX_NARROW_ENTRIES * self.used_count;
+        let is_slow = load.max_busy_micros >= MIN_WIDENING_MICROS
+            && entry_count >= WIDENING_FACTOR as u64 * self.used_count;
+        let width = match ledger.width {
+            _ if tuning.widening_threshold.is_some() => is_wide.then_some(usize::MAX),
+            0 => (is_wide || is_large || is_slow).then_some(1),
+            width => (is_large || is_slow).then_some(width.saturating_mul(WIDENING_FACTOR)),
+        };
+        let has_spare_member = self.used_count < self.capacities.len() as u64;
+        width.filter(|_| ledger.width == 0 || has_spare_member)
+    }
+
+    /// Compares a member's shards with its share of the `total` entries of the closed levels. The
+    /// shards also hold `open_count` entries of the current level.
     pub fn measure_load(
         &self,
         member: usize,
@@ -88,7 +124,7 @@ impl Balancer {
 
     /// Returns the size of the pieces into which shards should be cut, if they should move now.
     pub fn request_pieces(&mut self, load: Load, ledger: &Ledger, tuning: &Tuning) -> Option<u64> {
-        let total = ledger.total.count;
+        let total = ledger.entry_count;
         if self.sizing == Sizing::Capacity
             && !tuning.ignore_speeds
             && self.has_straggler(load)
@@ -101,21 +137,19 @@ impl Balancer {
             .unwrap_or(DEFAULT_REBALANCE_THRESHOLD);
         let is_uneven = load.excess_percentage > MAX_EXCESS_PERCENTAGE && load.excess > threshold
             || load.shortfall > threshold / 8
-            || load.oversized_shard > 4 * threshold;
-        let may_retry = total > self.states_at_last_attempt + self.states_at_last_attempt / 4;
+            || load.oversized_shard / 4 > threshold;
+        let may_retry = total > self.entries_at_last_attempt + self.entries_at_last_attempt / 4;
         (is_uneven && may_retry || self.sizing == Sizing::AwaitingSpeeds).then(|| {
-            self.states_at_last_attempt = total;
-            let thread_count: u64 = self
-                .capacities
-                .iter()
-                .map(|c| u64::from(c.thread_count))
-                .sum();
+            self.entries_at_last_attempt = total;
+            let members = self.capacities.iter().zip(&self.weights);
+            let used = members.filter(|(_, weight)| **weight > 0);
+            let thread_count: u64 = used.map(|(used, _)| u64::from(used.thread_count)).sum();
             (total / (12 * thread_count)).max(1)
         })
     }
 
     fn has_straggler(&self, load: Load) -> bool {
-        let mean_micros = load.total_effort_micros / self.get_member_count();
+        let mean_micros = load.total_effort_micros / self.used_count;
         load.max_effort_micros > mean_micros + (mean_micros / 4).max(MIN_STRAGGLER_DELAY_MICROS)
     }
 
@@ -128,12 +162,13 @@ impl Balancer {
         // A member that explored too little to be timed counts as fast.
         let mut speeds = vec![f64::INFINITY; self.weights.len()];
         for &(member, effort) in efforts {
-            if effort.state_count > 0 {
-                speeds[member as usize] = effort.state_count as f64 / effort.micros as f64;
+            if effort.entry_count > 0 {
+                speeds[member as usize] = effort.entry_count as f64 / effort.micros as f64;
             }
         }
         // The fastest come first, so that what exceeds their bonus goes to the slower ones.
         let mut members = Vec::from_iter(self.weights.iter_mut().zip(&speeds));
+        members.retain(|(weight, _)| **weight > 0);
         members.sort_by(|left, right| {
             (right.1 / *right.0 as f64).total_cmp(&(left.1 / *left.0 as f64))
         });
@@ -150,13 +185,13 @@ impl Balancer {
         self.total_weight = self.weights.iter().sum();
     }
 
-    /// Decides from the previous level, which had `state_count` states, whether to steal.
-    pub fn should_steal(&self, load: Load, state_count: u64, tuning: &Tuning) -> bool {
-        let mean_micros = load.total_busy_micros / self.get_member_count();
+    /// Decides from the previous level, which had `entry_count` entries, whether to steal.
+    pub fn should_steal(&self, load: Load, entry_count: u64, tuning: &Tuning) -> bool {
+        let mean_micros = load.total_busy_micros / self.used_count;
         let is_profitable = 1000 * load.total_busy_micros
-            > MIN_STEALING_NANOS_PER_STATE * state_count
+            > MIN_STEALING_NANOS_PER_ENTRY * entry_count
             && load.max_busy_micros > mean_micros + (mean_micros / 2).max(MIN_STEALING_GAIN_MICROS);
-        self.get_member_count() > 1 && tuning.stealing.unwrap_or(is_profitable)
+        self.used_count > 1 && tuning.stealing.unwrap_or(is_profitable)
     }
 }
 
@@ -167,14 +202,14 @@ fn is_mostly_unexplored(ledger: &Ledger) -> bool {
     let [.., previous, last] = ledger.levels[..] else {
         return false;
     };
-    let growth_rate = 1.0 - previous.count as f64 / last.count as f64;
-    growth_rate > 0.4 * last.count as f64 / ledger.total.count as f64
+    let growth_rate = 1.0 - previous.entry_count as f64 / last.entry_count as f64;
+    growth_rate > 0.4 * last.entry_count as f64 / ledger.entry_count as f64
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::Tally;
+    use crate::search::ledger::Level;
 
     /// Returns the shares, relative to the mean, after levels of `level_counts` states in which
     /// the members took `seconds` for equal work.
@@ -184,11 +219,13 @@ mod tests {
             memory_limit: 1 << 30,
         };
         let mut balancer = Balancer::new(vec![capacity; seconds.len()]);
-        let levels = level_counts
-            .iter()
-            .map(|&count| Tally { count, checksum: 0 });
+        balancer.select_members(usize::MAX, BTreeSet::new());
+        let levels = level_counts.iter().map(|&entry_count| Level {
+            entry_count,
+            ..Level::default()
+        });
         let ledger = Ledger {
-            total: levels.clone().sum(),
+            entry_count: level_counts.iter().sum(),
             levels: levels.collect(),
             ..Ledger::default()
         };
@@ -203,7 +240,7 @@ mod tests {
             .is_some()
         {
             let efforts = micros.map(|micros| Effort {
-                state_count: 1000,
+                entry_count: 1000,
                 micros,
             });
             balancer.apply_speeds(&Vec::from_iter((0..).zip(efforts)));

@@ -1,64 +1,231 @@
 //! The ledger: the evidence from which a verdict is computed.
 
+use std::sync::Arc;
+
 use serde::{Deserialize, Serialize};
 
-use super::report::{Candidate, Report, Statistics};
+use super::findings::{Candidate, Findings, Statistics};
+use super::report::LevelReport;
 use crate::error::ensure;
-use crate::{EngineError, Tally};
+use crate::{EngineError, LedgerEntry, LedgerUpdate, Strategy, Tally, find_current_levels};
 
-/// The closed levels. A ledger is a function of the problem and its own length, so the longest
-/// one that any member holds is valid for all.
+/// One level, or a member's part of it.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Level {
+    /// The stored states: representatives in the flat space, concrete states in the layered one.
+    pub tally: Tally,
+    pub entry_count: u64,
+    /// The number of orbits times [`Ledger::weight_divisor`].
+    pub state_weight: u128,
+}
+
+impl Level {
+    pub fn merge(&mut self, other: Self) {
+        self.tally += other.tally;
+        self.entry_count += other.entry_count;
+        self.state_weight = self.state_weight.saturating_add(other.state_weight);
+    }
+}
+
+/// The closed levels of one strategy. They are a function of the problem and the strategy, so the
+/// longest ledger of the greatest strategy is valid for all members.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Ledger {
-    pub levels: Vec<Tally>,
+    pub strategy: Arc<Strategy>,
+    pub levels: Vec<Level>,
     pub total: Tally,
+    pub entry_count: u64,
+    pub state_weight: u128,
+    /// The weight of one orbit, and of one firing in it; 0 before the first level.
+    pub weight_divisor: u128,
     pub statistics: Statistics,
     /// The least violation of the last level. No level follows one that has a violation.
     pub violation: Option<Candidate>,
+    /// The number of members that the search uses; 0 while it has a single shard.
+    pub width: usize,
+    /// The duration of the levels.
+    pub elapsed_micros: u64,
 }
 
 impl Ledger {
+    pub fn new(strategy: Arc<Strategy>) -> Self {
+        Self {
+            strategy,
+            ..Self::default()
+        }
+    }
+
     pub fn get_level_count(&self) -> u32 {
         self.levels.len() as u32
     }
 
-    /// Checks a level's report. A new, non-empty level is appended. A level that was closed before,
-    /// in this ledger or in the `committed` one, must have exactly the same states.
-    pub fn close_level(
-        &mut self,
-        level: u32,
-        is_expanded: bool,
-        report: Report,
-        committed: &[Tally],
-    ) -> Result<(), EngineError> {
-        let inserted = report.inserted;
-        ensure!(
-            !is_expanded || report.expanded == inserted,
-            "ledger imbalance at level {level}: inserted {inserted:?}, but expanded {:?}",
-            report.expanded
-        );
-        for recorded in [&self.levels, committed].map(|levels| levels.get(level as usize)) {
-            ensure!(
-                recorded.is_none_or(|recorded| *recorded == inserted),
-                "ledger imbalance at level {level}: recorded {recorded:?}, but rebuilt {inserted:?}"
-            );
+    /// Converts a weight into a count. It is rounded up, since only a level of level order or a
+    /// complete search holds whole orbits.
+    pub fn convert_weight(&self, weight: u128) -> u128 {
+        weight.div_ceil(self.weight_divisor.max(1))
+    }
+
+    /// Converts a part of the stored states into a part of the orbits. The layered space stores
+    /// concrete states, so under symmetry this is an estimate.
+    pub fn scale_stored_count(&self, stored_count: u128) -> u128 {
+        match self.convert_weight(self.state_weight) {
+            orbit_count if orbit_count == self.total.count => stored_count,
+            orbit_count => {
+                (stored_count as f64 / self.total.count as f64 * orbit_count as f64) as u128
+            }
         }
-        if level == self.get_level_count() && inserted.count > 0 {
-            self.levels.push(inserted);
-            self.total += inserted;
-            self.statistics.merge(&report.statistics);
-            self.violation = report.violation;
+    }
+
+    /// Returns `level` as the replicated log holds it.
+    fn get_logged_tally(&self, level: &Level) -> Tally {
+        Tally {
+            count: self.convert_weight(level.state_weight),
+            ..level.tally
+        }
+    }
+
+    /// Checks the report of the levels from `first_level` on. New, non-empty levels are appended.
+    /// A level that was closed before must have exactly the same states.
+    pub fn close_levels(
+        &mut self,
+        first_level: u32,
+        report: LevelReport,
+    ) -> Result<(), EngineError> {
+        let previous_count = self.levels.len();
+        for (index, (level, expanded)) in (first_level as usize..).zip(report.levels) {
+            let inserted = level.tally;
+            ensure!(
+                expanded == inserted,
+                "ledger imbalance at level {index}: inserted {inserted:?}, but expanded {expanded:?}"
+            );
+            let recorded = self.levels.get(index).map(|recorded| recorded.tally);
+            ensure!(
+                recorded.is_none_or(|recorded| recorded == inserted),
+                "ledger imbalance at level {index}: recorded {recorded:?}, but rebuilt {inserted:?}"
+            );
+            if index == self.levels.len() && inserted.count > 0 {
+                self.levels.push(level);
+                self.total += inserted;
+                self.entry_count += level.entry_count;
+                self.state_weight = self.state_weight.saturating_add(level.state_weight);
+            }
+        }
+        if self.levels.len() > previous_count {
+            let Findings {
+                statistics,
+                violation,
+                ..
+            } = report.findings;
+            self.weight_divisor = report.weight_divisor;
+            self.statistics.merge(&statistics);
+            self.violation = violation;
+            self.elapsed_micros += report.load.max_busy_micros;
+        }
+        if self.total.count.max(self.state_weight) == u128::MAX {
+            return Err(EngineError::Exhausted(
+                "the state count exceeds 2^128 - 2".into(),
+            ));
         }
         Ok(())
     }
 
     /// Checks a scan of every visited set against the levels.
     pub fn check_audit(&self, stored: Tally) -> Result<(), EngineError> {
-        let expected: Tally = self.levels.iter().copied().sum();
+        let expected: Tally = self.levels.iter().map(|level| level.tally).sum();
         ensure!(
             stored == expected && self.total == expected,
             "ledger imbalance: the levels hold {expected:?}, but the store holds {stored:?}"
         );
         Ok(())
+    }
+
+    /// Returns the ledger with what the space counted only in the audit.
+    pub fn add_audit_findings(&self, findings: Option<&Findings>) -> Result<Self, EngineError> {
+        let mut ledger = self.clone();
+        if let Some(findings) = findings {
+            ledger.state_weight = findings.state_weight;
+            ledger.statistics.merge(&findings.statistics);
+        }
+        if ledger
+            .state_weight
+            .max(ledger.statistics.sum_rule_weights())
+            == u128::MAX
+        {
+            let message = "the count of states or transitions exceeds 2^128 - 2";
+            return Err(EngineError::Exhausted(message.into()));
+        }
+        ensure!(
+            (ledger.state_weight).is_multiple_of(ledger.weight_divisor.max(1)),
+            "the states are not closed under the symmetry: their weight is {}, and an orbit's is {}",
+            ledger.state_weight,
+            ledger.weight_divisor
+        );
+        Ok(ledger)
+    }
+}
+
+/// What the replicated log holds, or has been told, about the ledger.
+#[derive(Default)]
+pub struct LoggedLedger {
+    entry_count: usize,
+    pub strategy: Option<Arc<Strategy>>,
+    levels: Vec<Tally>,
+    /// The levels that have been compared with those of the search.
+    checked_count: usize,
+}
+
+impl LoggedLedger {
+    pub fn new(committed: &[LedgerEntry]) -> Self {
+        let (strategy, levels) = find_current_levels(committed);
+        Self {
+            entry_count: committed.len(),
+            strategy: strategy.cloned(),
+            levels,
+            checked_count: 0,
+        }
+    }
+
+    pub fn create_empty_update(&self) -> LedgerUpdate {
+        LedgerUpdate {
+            first_level: self.entry_count as u32,
+            levels: Vec::new(),
+        }
+    }
+
+    /// Returns the entries that `ledger` adds. Its levels must equal the logged ones, and include
+    /// them all if it `is_complete`.
+    pub fn extend(
+        &mut self,
+        ledger: &Ledger,
+        is_complete: bool,
+    ) -> Result<LedgerUpdate, EngineError> {
+        let mut update = self.create_empty_update();
+        if self.strategy.as_ref() != Some(&ledger.strategy) {
+            let entry = LedgerEntry::Strategy(Arc::clone(&ledger.strategy));
+            self.strategy = Some(Arc::clone(&ledger.strategy));
+            (self.levels, self.checked_count) = (Vec::new(), 0);
+            update.levels.push(entry);
+        }
+        for (index, level) in ledger.levels.iter().enumerate().skip(self.checked_count) {
+            let tally = ledger.get_logged_tally(level);
+            if index == self.levels.len() {
+                self.levels.push(tally);
+                update.levels.push(LedgerEntry::Level(tally));
+            }
+            ensure!(
+                self.levels[index] == tally,
+                "ledger imbalance at level {index}: the log holds {:?}, but the search {tally:?}",
+                self.levels[index]
+            );
+        }
+        self.checked_count = ledger.levels.len();
+        self.entry_count += update.levels.len();
+        ensure!(
+            !is_complete || ledger.levels.len() == self.levels.len(),
+            "the search ended after {} levels, but the log holds {}",
+            ledger.levels.len(),
+            self.levels.len()
+        );
+        Ok(update)
     }
 }

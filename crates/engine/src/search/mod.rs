@@ -1,318 +1,330 @@
 //! The state machine that decides each round. It does no I/O, and every member runs its own copy
 //! on the same merged reports.
 //!
-//! A level's round inserts the successors that the previous round sent, and expands the new
-//! states. Recovery uses the same rounds: it repeats closed levels, in which the shards that
-//! already hold a level re-expand it and send only to the shards that lack the next.
+//! A level's round closes the level that the previous round sent, and expands it. Recovery uses the
+//! same rounds: it repeats closed levels, in which the shards that already hold a level re-expand
+//! it and send only to the shards that lack the next.
 
-mod balance;
+pub mod balance;
+mod conclusion;
 mod counterexample;
-mod ledger;
-mod liveness;
-mod placement;
-mod report;
-mod shard_map;
-mod step;
+pub mod findings;
+pub mod ledger;
+pub mod liveness;
+pub mod load;
+pub mod placement;
+pub mod planning;
+pub mod report;
+pub mod shard_map;
+pub mod step;
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-pub use counterexample::find_violated_invariant;
-pub use ledger::Ledger;
-pub use liveness::SweepStep;
-pub use placement::{Capacity, Piece};
-use report::Candidate;
-pub use report::{Effort, Inventory, Load, Priority, Report, Statistics, keep_least};
-pub use shard_map::{Assignment, ShardMap};
-pub use step::{LevelStep, Step};
+use balance::Balancer;
+use conclusion::{Conclusion, Continuation};
+use ledger::Ledger;
+use report::{InventoryReport, LevelReport, Report, StepResult, Traffic};
+use shard_map::{Assignment, HASH_LIMIT, MAX_SHARD_COUNT, ShardMap};
+use step::{LevelStep, Step};
 
-use crate::checksum::HASH_LIMIT;
 use crate::error::{Interruption, ensure};
-use crate::plan::Plan;
-use crate::{Counterexample, EngineError, Problem, Summary, Tally, ViolationKind};
-
-/// What a search knows besides its own state.
-#[derive(Clone, Copy)]
-pub struct Context<'a> {
-    pub problem: &'a Problem,
-    pub plan: &'a Plan,
-    /// The ledger in the replicated log.
-    pub committed: &'a [Tally],
-}
+use crate::space::CompiledProblem;
+use crate::{Counterexample, EngineError, Problem, Reduction, SearchOrder, Strategy};
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Search {
     pub step: Step,
-    pub generation: u32,
     pub map: Arc<ShardMap>,
     pub ledger: Ledger,
-    pub balancer: balance::Balancer,
+    pub balancer: Balancer,
     /// What the previous round sent.
-    pub in_flight: Tally,
-    liveness: liveness::Liveness,
-    /// The counterexample so far, from the violation backwards.
-    trace: Option<(ViolationKind, Vec<Vec<u64>>)>,
-    member_states: Vec<u64>,
+    pub in_flight: Traffic,
+    pub planning: planning::PlanningSchedule,
+    conclusion: Conclusion,
     stolen_chunk_count: u64,
 }
 
 impl Search {
-    /// Returns the member that runs the next rounds alone, while the search is narrow.
+    /// Returns the member that runs the next rounds alone, because it owns every shard.
     pub fn get_solo_member(&self) -> Option<u32> {
-        let involves_all = matches!(self.step, Step::Inventory | Step::Finished(_));
+        let involves_all = matches!(
+            self.step,
+            Step::Inventory
+                | Step::Plan { .. }
+                | Step::Transfer
+                | Step::Install
+                | Step::Finished(_)
+        );
         (self.map.get_sole_owner()).filter(|_| !involves_all && self.balancer.capacities.len() > 1)
     }
 
-    pub fn advance(&mut self, report: Report, context: Context) -> Result<(), EngineError> {
-        if let Some(search) = report.search {
-            *self = *search;
-            return Ok(());
-        }
-        let step = std::mem::take(&mut self.step);
+    pub fn advance(
+        &mut self,
+        report: Report,
+        compiled: &CompiledProblem,
+    ) -> Result<(), EngineError> {
+        let (step, problem) = (std::mem::take(&mut self.step), &compiled.problem);
         if let Some(interruption) = report.interruption {
-            tracing::info!(?interruption, self.generation, "rebuilding shards");
-            self.generation += u32::from(interruption == Interruption::LeafOverflow);
-            return Ok(());
+            return self.handle_interruption(interruption);
         }
-        let expected = std::mem::replace(&mut self.in_flight, report.sent);
         ensure!(
-            !step.consumes_traffic() || report.received == expected,
-            "ledger imbalance before {step:?}: sent {expected:?}, but received {:?}",
+            !step.consumes_traffic() || report.received == self.in_flight,
+            "ledger imbalance before {step:?}: sent {:?}, but received {:?}",
+            self.in_flight,
             report.received
         );
-        self.step = match step {
-            Step::Inventory => {
-                let fingerprint = context.plan.fingerprint;
-                ensure!(
-                    (report.inventories.iter()).all(|held| held.plan_fingerprint == fingerprint),
-                    "the members derived different plans; all nodes must run the same build"
-                );
-                self.recover_shards(report, context)
+        if !matches!(step, Step::Plan { .. }) {
+            self.in_flight = report.sent;
+        }
+        self.step = match (step, report.result) {
+            (Step::Inventory, StepResult::Inventory(inventory)) => {
+                self.recover_shards(inventory, compiled)?
             }
-            Step::Seed => match report.failed_start_state {
+            (Step::Seed, StepResult::Seed(seed)) => match seed.failed_start_state {
                 Some((start_state, kind)) => {
                     let counterexample = Counterexample {
                         kind,
                         start_state,
                         rules: Vec::new(),
+                        states: Vec::new(),
                     };
-                    self.finish(Some(counterexample), context)
+                    self.follow_conclusion(Continuation::Finished(Some(counterexample)), compiled)?
                 }
                 None => {
                     // No later round need report the covers that the start states hit.
-                    self.ledger.statistics.merge(&report.statistics);
-                    self.create_level_step(0, false, context)
+                    if self.ledger.levels.is_empty() {
+                        self.ledger.statistics.covers = seed.covers;
+                    }
+                    self.schedule_level(0, false, problem)
                 }
             },
-            Step::Level(level) => self.close_level(level, report, context)?,
-            Step::Survey { .. } => {
-                self.balancer.apply_speeds(&report.efforts);
-                if report.pieces.len() <= shard_map::MAX_SHARD_COUNT {
+            (Step::Level(step), StepResult::Level(report)) => {
+                self.close_level(step, report, problem)?
+            }
+            (Step::Plan { next }, StepResult::Plan(None)) => Step::Level(next),
+            (Step::Plan { .. }, StepResult::Plan(Some(proposal))) => {
+                self.change_strategy(proposal.plan, problem)
+            }
+            (Step::Survey { .. }, StepResult::Survey(survey)) => {
+                self.balancer.apply_speeds(&survey.efforts);
+                if survey.pieces.len() <= MAX_SHARD_COUNT {
                     self.map =
-                        placement::balance_pieces(report.pieces, &self.balancer.weights).into();
+                        placement::balance_pieces(survey.pieces, &self.balancer.weights).into();
                 }
                 Step::Transfer
             }
-            Step::Transfer => Step::Install,
-            Step::Install => {
-                self.create_level_step(self.ledger.get_level_count() - 1, false, context)
+            (Step::Transfer, StepResult::None) => Step::Install,
+            (Step::Install, StepResult::None) => {
+                self.schedule_level(self.ledger.get_level_count() - 1, false, problem)
             }
-            Step::Audit => self.close_audit(report, context)?,
-            Step::Sweep(sweep) => {
-                let property_count = count_liveness_properties(context.problem);
-                let next = self
-                    .liveness
-                    .advance(&sweep, report, property_count, &self.ledger)?;
-                self.continue_liveness(next, context)?
+            (Step::Audit, StepResult::Audit(audit)) => {
+                let next = self.conclusion.start(audit, &self.ledger, compiled)?;
+                self.follow_conclusion(next, compiled)?
             }
-            Step::FindPredecessor { level, .. } => {
-                let (Some(predecessor), Some((_, path))) = (report.predecessor, &mut self.trace)
-                else {
-                    return Err(EngineError::Internal(format!(
-                        "no predecessor at level {level}"
-                    )));
-                };
-                path.push(predecessor);
-                self.continue_trace(level, context)?
+            (Step::Sweep(step), StepResult::Sweep(sweep)) => {
+                let (conclusion, ledger) = (&mut self.conclusion, &self.ledger);
+                let sweep = (conclusion.liveness).advance(step, sweep, self.in_flight, ledger)?;
+                let next = conclusion.continue_liveness(sweep, ledger, compiled)?;
+                self.follow_conclusion(next, compiled)?
             }
-            Step::Finished(_) => {
-                return Err(EngineError::Internal("the search has finished".into()));
+            (Step::FindPredecessor { level, .. }, StepResult::Predecessor(state)) => {
+                let next = self.conclusion.extend_trace(level, state, compiled)?;
+                self.follow_conclusion(next, compiled)?
+            }
+            (step, _) => {
+                let message = format!("the report does not belong to {step:?}");
+                return Err(EngineError::Internal(message));
             }
         };
         Ok(())
     }
 
-    /// Adopts the longest ledger and the best surviving shards, and goes back to the last level
-    /// that every shard holds.
-    fn recover_shards(&mut self, mut report: Report, context: Context) -> Step {
-        report.inventories.sort_by_key(|inventory| inventory.member);
-        let inventories = report.inventories;
-        let generations = inventories.iter().map(|inventory| inventory.generation);
-        let capacities = inventories.iter().map(|inventory| inventory.capacity);
+    /// Makes the next round an inventory.
+    fn handle_interruption(&mut self, interruption: Interruption) -> Result<(), EngineError> {
+        tracing::info!(?interruption, "rebuilding shards");
+        let limits = self.balancer.capacities.iter();
+        let memory_limit = limits.map(|member| u128::from(member.memory_limit)).sum();
+        if interruption == Interruption::OutOfMemory
+            && self.planning.record_shortage(&self.ledger, memory_limit)?
+        {
+            self.replace_ledger(None, SearchOrder::Levels);
+        }
+        Ok(())
+    }
+
+    fn replace_ledger(&mut self, plan: Option<Vec<u8>>, order: SearchOrder) {
+        let previous = &self.ledger.strategy;
+        let is_layered = plan.is_some();
+        tracing::info!(is_layered, ?order, "restarting with another strategy");
+        self.ledger = Ledger::new(Arc::new(Strategy {
+            sequence: previous.sequence + 1,
+            plan,
+            order,
+            fingerprint: previous.fingerprint,
+        }));
+    }
+
+    /// Restarts the search with `plan`, in closure order unless something needs levels.
+    fn change_strategy(&mut self, plan: Option<Vec<u8>>, problem: &Problem) -> Step {
+        let mut order = self.select_order(problem);
+        if plan.is_none() {
+            order = SearchOrder::Levels;
+            self.planning.record_abandoned_plan();
+        }
+        self.replace_ledger(plan, order);
+        self.assign_shards(Vec::new(), problem);
+        Step::Seed
+    }
+
+    /// Returns the order of the next layered strategy. The flat space has only level order.
+    pub fn select_order(&self, problem: &Problem) -> SearchOrder {
+        let strategy = &self.ledger.strategy;
+        match problem.reduction {
+            Reduction::Closure if strategy.plan.is_none() => problem.order,
+            Reduction::Closure => strategy.order,
+            Reduction::None | Reduction::Stubborn(_) => SearchOrder::Levels,
+        }
+    }
+
+    fn follow_conclusion(
+        &mut self,
+        continuation: Continuation,
+        compiled: &CompiledProblem,
+    ) -> Result<Step, EngineError> {
+        Ok(match continuation {
+            Continuation::Step(step) => step,
+            Continuation::NeedsLevels => self.restart_in_level_order(&compiled.problem),
+            Continuation::Finished(counterexample) => {
+                let member_count = self.balancer.capacities.len();
+                let mut summary = (self.conclusion).create_summary(
+                    counterexample,
+                    &self.ledger,
+                    member_count,
+                    compiled,
+                )?;
+                summary.stolen_chunk_count = self.stolen_chunk_count;
+                Step::Finished(Box::new(summary))
+            }
+        })
+    }
+
+    fn restart_in_level_order(&mut self, problem: &Problem) -> Step {
+        self.replace_ledger(self.ledger.strategy.plan.clone(), SearchOrder::Levels);
+        self.assign_shards(Vec::new(), problem);
+        Step::Seed
+    }
+
+    /// Adopts the best ledger and surviving shards, and goes back to the last level that every
+    /// shard holds.
+    fn recover_shards(
+        &mut self,
+        mut inventory: InventoryReport,
+        compiled: &CompiledProblem,
+    ) -> Result<Step, EngineError> {
+        ensure!(
+            (inventory.members.iter()).all(|member| member.2 == compiled.fingerprint),
+            "the members compiled different programs; all nodes must run the same build"
+        );
+        inventory.members.sort_by_key(|member| member.0);
         *self = Self {
-            generation: generations.fold(self.generation, u32::max),
-            ledger: *report.ledger.unwrap_or_default(),
-            balancer: balance::Balancer::new(capacities.collect()),
-            stolen_chunk_count: self.stolen_chunk_count,
+            ledger: inventory.ledger,
+            balancer: Balancer::new(inventory.members.iter().map(|member| member.1).collect()),
+            planning: inventory.planning,
             ..Self::default()
         };
-        let current = inventories
-            .into_iter()
-            .filter(|held| held.generation == self.generation);
-        let mut survivors = Vec::from_iter(current.flat_map(|inventory| inventory.shards));
+        let mut survivors = inventory.shards;
         for shard in &mut survivors {
             shard.level_count = shard.level_count.min(self.ledger.get_level_count());
         }
         survivors.retain(|shard| shard.level_count > 0);
-
-        let is_whole = |shard: &Assignment| shard.range == (0..HASH_LIMIT);
-        let tuning = &context.problem.tuning;
-        let is_wide = |level: &Tally| self.balancer.is_level_wide(level.count, tuning);
-        self.map = Arc::new(
-            if context.problem.full_width || self.ledger.levels.iter().any(is_wide) {
-                survivors.retain(|shard| !is_whole(shard));
-                placement::assign_shards(survivors, &self.balancer.capacities)
-            } else {
-                let best = survivors
-                    .into_iter()
-                    .filter(is_whole)
-                    .max_by_key(|shard| shard.level_count);
-                let empty = Assignment {
-                    range: 0..HASH_LIMIT,
-                    owner: 0,
-                    level_count: 0,
-                };
-                ShardMap::new(vec![best.unwrap_or(empty)])
-            },
-        );
-        match self.map.get_least_level_count() {
+        self.assign_shards(survivors, &compiled.problem);
+        Ok(match self.map.get_least_level_count() {
             0 => Step::Seed,
-            level_count => self.create_level_step(level_count - 1, false, context),
-        }
+            level_count => self.schedule_level(level_count - 1, false, &compiled.problem),
+        })
     }
 
-    fn create_level_step(&self, level: u32, may_steal: bool, context: Context) -> Step {
+    /// Makes a map of the ledger's width that keeps what it can of `survivors`.
+    fn assign_shards(&mut self, mut survivors: Vec<Assignment>, problem: &Problem) {
+        // A few cores already keep several threads busy, and a shard has one thread at a time.
+        let min_width = usize::from(self.ledger.strategy.plan.is_some());
+        let min_width = if problem.full_width {
+            usize::MAX
+        } else {
+            min_width
+        };
+        let width = self.ledger.width.max(min_width);
+        self.ledger.width = width;
+        survivors.retain(|shard| (shard.range == (0..HASH_LIMIT)) == (width == 0));
+        if width == 0 {
+            let best = survivors
+                .into_iter()
+                .max_by_key(|shard| (shard.level_count, shard.owner));
+            survivors = vec![best.unwrap_or(Assignment {
+                range: 0..HASH_LIMIT,
+                owner: 0,
+                level_count: 0,
+            })];
+        }
+        let owners = BTreeSet::from_iter(survivors.iter().map(|shard| shard.owner as usize));
+        let capacities = self.balancer.select_members(width, owners);
+        self.map = Arc::new(placement::assign_shards(survivors, &capacities));
+    }
+
+    fn schedule_level(&mut self, level: u32, may_steal: bool, problem: &Problem) -> Step {
         let is_replay = level < self.ledger.get_level_count();
-        Step::Level(LevelStep {
+        let next = LevelStep {
             level,
             is_replay,
-            is_expanded: context.problem.max_depth != Some(level),
             is_stealing: may_steal && !is_replay && self.map.get_sole_owner().is_none(),
-        })
+        };
+        match !is_replay && self.planning.take_due_round(&self.ledger, problem) {
+            true => Step::Plan { next },
+            false => Step::Level(next),
+        }
     }
 
     fn close_level(
         &mut self,
         step: LevelStep,
-        report: Report,
-        context: Context,
+        report: LevelReport,
+        problem: &Problem,
     ) -> Result<Step, EngineError> {
-        let (load, state_count) = (report.load, report.inserted.count);
-        let tuning = &context.problem.tuning;
+        let (load, tuning) = (report.load, &problem.tuning);
+        let next_level = step.level + report.levels.len() as u32;
+        let entry_count = report.levels.last().map_or(0, |level| level.0.entry_count);
         self.stolen_chunk_count += report.stolen_chunk_count;
-        (self.ledger).close_level(step.level, step.is_expanded, report, context.committed)?;
+        self.ledger.close_levels(step.level, report)?;
         let level_count = self.ledger.get_level_count();
-        let is_latest = step.level + 1 >= level_count;
-        if is_latest && (self.ledger.violation.is_some() || self.in_flight.count == 0) {
+        let has_violation = self.ledger.violation.is_some();
+        if has_violation && self.ledger.strategy.order == SearchOrder::Closure {
+            return Ok(self.restart_in_level_order(problem));
+        }
+        if next_level >= level_count && (has_violation || self.in_flight.count == 0) {
             return Ok(Step::Audit);
         }
-        if !step.is_replay && self.map.get_sole_owner().is_some() {
-            if self.balancer.is_level_wide(state_count, tuning) {
-                let mut map = placement::assign_shards(Vec::new(), &self.balancer.capacities);
-                map.shards
+        if !step.is_replay {
+            if let Some(width) = self.balancer.request_width(load, &self.ledger, tuning) {
+                tracing::info!(width, level_count, "widening the search");
+                self.ledger.width = width;
+                self.assign_shards(Vec::new(), problem);
+                let shards = &mut Arc::make_mut(&mut self.map).shards;
+                shards
                     .iter_mut()
                     .for_each(|shard| shard.level_count = level_count);
-                self.map = Arc::new(map);
                 return Ok(Step::Transfer);
             }
-        } else if !step.is_replay
-            && let Some(piece_size) = self.balancer.request_pieces(load, &self.ledger, tuning)
-        {
-            tracing::info!(?load, step.level, "rebalancing shards");
-            return Ok(Step::Survey { piece_size });
+            if self.ledger.width > 0
+                && let Some(piece_size) = self.balancer.request_pieces(load, &self.ledger, tuning)
+            {
+                tracing::info!(?load, step.level, "rebalancing shards");
+                return Ok(Step::Survey { piece_size });
+            }
         }
-        let may_steal = self.balancer.should_steal(load, state_count, tuning);
-        Ok(self.create_level_step(step.level + 1, may_steal, context))
+        let may_steal = self.balancer.should_steal(load, entry_count, tuning);
+        Ok(self.schedule_level(next_level, may_steal, problem))
     }
-
-    fn close_audit(&mut self, report: Report, context: Context) -> Result<Step, EngineError> {
-        self.ledger.check_audit(report.inserted)?;
-        ensure!(
-            self.ledger.levels.len() >= context.committed.len(),
-            "the search ended after {} levels, but the log holds {}",
-            self.ledger.levels.len(),
-            context.committed.len()
-        );
-        self.member_states = vec![0; self.balancer.capacities.len()];
-        for (member, state_count) in report.member_states {
-            self.member_states[member as usize] = state_count;
-        }
-        if let Some(violation) = self.ledger.violation.clone() {
-            return self.start_trace(self.ledger.get_level_count() - 1, violation, context);
-        }
-        let property_count = count_liveness_properties(context.problem);
-        let sweep = self.liveness.start_batch(property_count, &self.ledger);
-        self.continue_liveness(sweep, context)
-    }
-
-    fn continue_liveness(
-        &mut self,
-        sweep: Option<SweepStep>,
-        context: Context,
-    ) -> Result<Step, EngineError> {
-        match (sweep, self.liveness.stranded.clone()) {
-            (Some(sweep), _) => Ok(Step::Sweep(sweep)),
-            (None, Some((level, violation))) => self.start_trace(level, violation, context),
-            (None, None) => Ok(self.finish(None, context)),
-        }
-    }
-
-    fn start_trace(
-        &mut self,
-        level: u32,
-        violation: Candidate,
-        context: Context,
-    ) -> Result<Step, EngineError> {
-        self.trace = Some((violation.kind, vec![violation.state]));
-        self.continue_trace(level, context)
-    }
-
-    /// Continues from the end of the trace, which is at `level`.
-    fn continue_trace(&mut self, level: u32, context: Context) -> Result<Step, EngineError> {
-        let (kind, path) = self.trace.as_mut().expect("a trace was started");
-        if let Some(level) = level.checked_sub(1) {
-            let target = path[path.len() - 1].clone();
-            return Ok(Step::FindPredecessor { level, target });
-        }
-        path.reverse();
-        let model = &*context.problem.model;
-        let found = counterexample::build_counterexample(model, context.plan, path, *kind)?;
-        Ok(self.finish(Some(found), context))
-    }
-
-    fn finish(&self, counterexample: Option<Counterexample>, context: Context) -> Step {
-        let description = context.problem.model.get_description();
-        let mut statistics = self.ledger.statistics.clone();
-        statistics.rule_counts.resize(description.rules.len(), 0);
-        statistics.covers.resize(description.covers.len(), 0);
-        let mut member_states = self.member_states.clone();
-        member_states.resize(self.balancer.capacities.len(), 0);
-        let last_level = self.ledger.get_level_count().checked_sub(1);
-        Step::Finished(Box::new(Summary {
-            counterexample,
-            level_counts: self.ledger.levels.iter().map(|level| level.count).collect(),
-            states: self.ledger.total,
-            concrete_state_count: statistics.concrete_state_count,
-            rule_counts: statistics.rule_counts,
-            covers_hit: statistics.covers.iter().map(|&hit| hit != 0).collect(),
-            reached_depth_bound: last_level.is_some() && last_level == context.problem.max_depth,
-            member_states,
-            stolen_chunk_count: self.stolen_chunk_count,
-        }))
-    }
-}
-
-fn count_liveness_properties(problem: &Problem) -> usize {
-    usize::from(problem.check_liveness) * problem.model.get_description().liveness.len()
 }

@@ -6,12 +6,11 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
-use super::shard_map::{Assignment, MAX_SHARD_COUNT, ShardMap};
-use crate::checksum::HASH_LIMIT;
+use super::shard_map::{Assignment, HASH_LIMIT, MAX_SHARD_COUNT, ShardMap};
 
 const SHARDS_PER_THREAD: u64 = 8;
 
-/// What a member can take on.
+/// What a member can take on. The default is that of a member which the search does not use.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct Capacity {
     pub thread_count: u32,
@@ -22,10 +21,10 @@ pub struct Capacity {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Piece {
     pub assignment: Assignment,
-    pub state_count: u64,
+    pub entry_count: u64,
 }
 
-/// Returns each member's share of the states: by threads, but at most twice its share of memory.
+/// Returns each member's share of the entries: by threads, but at most twice its share of memory.
 pub fn compute_weights(capacities: &[Capacity]) -> Vec<u64> {
     let total_threads: u64 = capacities.iter().map(|c| u64::from(c.thread_count)).sum();
     let total_memory: u128 = capacities.iter().map(|c| u128::from(c.memory_limit)).sum();
@@ -34,17 +33,17 @@ pub fn compute_weights(capacities: &[Capacity]) -> Vec<u64> {
         let by_threads = 1024 * u64::from(capacity.thread_count);
         by_threads
             .min((by_memory / total_memory.max(1)) as u64)
-            .max(1)
+            .max(by_threads.min(1))
     });
     weights.collect()
 }
 
 /// Returns how many shards a member gets. More shards balance threads and make spilling finer;
 /// fewer keep the map of a large cluster small, and the buffers between threads few and full.
-pub fn count_member_shards(capacities: &[Capacity], member: usize) -> u64 {
-    let minimum = if capacities.len() <= 64 { 64 } else { 1 };
-    let maximum = (MAX_SHARD_COUNT / 4 / capacities.len()).max(1) as u64;
-    (SHARDS_PER_THREAD * u64::from(capacities[member].thread_count))
+fn count_member_shards(capacity: Capacity, member_count: usize) -> u64 {
+    let minimum = if member_count <= 64 { 64 } else { 1 };
+    let maximum = (MAX_SHARD_COUNT / 4 / member_count).max(1) as u64;
+    (SHARDS_PER_THREAD * u64::from(capacity.thread_count))
         .max(minimum)
         .min(maximum)
 }
@@ -71,8 +70,9 @@ pub fn assign_shards(mut survivors: Vec<Assignment>, capacities: &[Capacity]) ->
     let targets = Vec::from_iter(
         weights
             .iter()
-            .map(|&w| scale(HASH_LIMIT, w, total_weight) + 1),
+            .map(|&w| scale(HASH_LIMIT, w, total_weight) + w.min(1)),
     );
+    let member_count = weights.iter().filter(|&&weight| weight > 0).count();
     let mut deficits = targets.clone();
     for shard in &shards {
         let deficit = &mut deficits[shard.owner as usize];
@@ -89,7 +89,8 @@ pub fn assign_shards(mut survivors: Vec<Assignment>, capacities: &[Capacity]) ->
     {
         let mut quota = scale(gap_size, deficit, total_deficit) + 1;
         // A member rebuilds with all its threads, however small its quota is.
-        let shard_size = (targets[member].div_ceil(count_member_shards(capacities, member)) + 1)
+        let shard_count = count_member_shards(capacities[member], member_count);
+        let shard_size = (targets[member].div_ceil(shard_count) + 1)
             .min(quota.div_ceil(capacities[member].thread_count.into()));
         while let Some(gap) = gaps.last_mut().filter(|_| quota > 0) {
             let start = gap.end - (gap.end - gap.start).min(quota).min(shard_size);
@@ -120,20 +121,20 @@ fn find_gaps(sorted_shards: &[Assignment]) -> Vec<Range<u64>> {
 
 /// Moves pieces from members above their share to those below it, largest first.
 pub fn balance_pieces(mut pieces: Vec<Piece>, weights: &[u64]) -> ShardMap {
-    let state_count = pieces.iter().map(|piece| piece.state_count).sum();
+    let entry_count = pieces.iter().map(|piece| piece.entry_count).sum();
     let total_weight = weights.iter().sum();
     let targets = weights
         .iter()
-        .map(|&weight| scale(state_count, weight, total_weight) as i64);
+        .map(|&weight| scale(entry_count, weight, total_weight) as i64);
     let mut deficits = Vec::from_iter(targets);
     for piece in &pieces {
-        deficits[piece.assignment.owner as usize] -= piece.state_count as i64;
+        deficits[piece.assignment.owner as usize] -= piece.entry_count as i64;
     }
     let receivers = deficits.iter().copied().zip(0_u32..);
     let mut receivers = BinaryHeap::from_iter(receivers.filter(|(deficit, _)| *deficit > 0));
-    pieces.sort_by_key(|piece| (Reverse(piece.state_count), piece.assignment.range.start));
+    pieces.sort_by_key(|piece| (Reverse(piece.entry_count), piece.assignment.range.start));
     for piece in &mut pieces {
-        let size = piece.state_count as i64;
+        let size = piece.entry_count as i64;
         let donor_deficit = &mut deficits[piece.assignment.owner as usize];
         if let Some(mut receiver) = receivers.peek_mut()
             && size > 0

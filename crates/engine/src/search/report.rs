@@ -1,176 +1,227 @@
 //! What members report about a round. Merging is associative and commutative.
 
+use std::cmp::max_by_key;
+use std::ops::{AddAssign, SubAssign};
+
 use serde::{Deserialize, Serialize};
 
+use super::findings::{Findings, keep_least};
+use super::ledger::{Ledger, Level};
+use super::liveness::SweepReport;
+use super::load::{Effort, Load};
 use super::placement::{Capacity, Piece};
+use super::planning::{PlanningSchedule, Proposal};
 use super::shard_map::Assignment;
-use super::{Ledger, Search};
 use crate::error::Interruption;
-use crate::{Tally, ViolationKind};
+use crate::{EngineError, Tally, ViolationKind};
+
+/// A result that the threads of a member, and the members, combine.
+pub trait Merge: Default + Send {
+    fn merge(&mut self, other: Self);
+}
+
+impl Merge for () {
+    fn merge(&mut self, (): Self) {}
+}
+
+impl<T: Send> Merge for Vec<T> {
+    fn merge(&mut self, other: Self) {
+        self.extend(other);
+    }
+}
+
+/// The least value wins.
+impl<T: Ord + Send> Merge for Option<T> {
+    fn merge(&mut self, other: Self) {
+        keep_least(self, other);
+    }
+}
+
+impl<A: Merge, B: Merge> Merge for (A, B) {
+    fn merge(&mut self, other: Self) {
+        self.0.merge(other.0);
+        self.1.merge(other.1);
+    }
+}
+
+impl Merge for Tally {
+    fn merge(&mut self, other: Self) {
+        *self += other;
+    }
+}
+
+/// The number of messages between shards, and a checksum of the batches that carry them between
+/// members.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Traffic {
+    pub count: u64,
+    pub checksum: u64,
+}
+
+impl AddAssign for Traffic {
+    fn add_assign(&mut self, other: Self) {
+        self.count = self.count.wrapping_add(other.count);
+        self.checksum = self.checksum.wrapping_add(other.checksum);
+    }
+}
+
+impl SubAssign for Traffic {
+    fn sub_assign(&mut self, other: Self) {
+        self.count = self.count.wrapping_sub(other.count);
+        self.checksum = self.checksum.wrapping_sub(other.checksum);
+    }
+}
 
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct Report {
     pub interruption: Option<Interruption>,
-    /// Entries sent for the next round.
-    pub sent: Tally,
-    /// Entries of the previous round that were consumed.
-    pub received: Tally,
-    /// The states of the level, or in an audit all stored states.
-    pub inserted: Tally,
-    pub expanded: Tally,
-    pub statistics: Statistics,
-    pub violation: Option<Candidate>,
-    pub failed_start_state: Option<(u32, ViolationKind)>,
-    pub predecessor: Option<Vec<u64>>,
-    pub load: Load,
-    pub stolen_chunk_count: u64,
-    /// Liveness: states found to reach every goal, and marks that were added.
-    pub resolved_count: u64,
-    pub changed_count: u64,
-    pub inventories: Vec<Inventory>,
-    pub ledger: Option<Box<Ledger>>,
-    pub pieces: Vec<Piece>,
-    /// In a survey, each member with its effort.
-    pub efforts: Vec<(u32, Effort)>,
-    pub member_states: Vec<(u32, u64)>,
-    /// The search after the rounds that one member ran alone.
-    pub search: Option<Box<Search>>,
+    /// What was sent for the next round.
+    pub sent: Traffic,
+    /// What was consumed of the previous round.
+    pub received: Traffic,
+    pub result: StepResult,
+}
+
+/// The result of each kind of step.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub enum StepResult {
+    /// The step has no result, or the member took no part in it.
+    #[default]
+    None,
+    Inventory(InventoryReport),
+    Seed(SeedReport),
+    Level(LevelReport),
+    Plan(Option<Proposal>),
+    Survey(SurveyReport),
+    Audit(AuditReport),
+    Sweep(SweepReport),
+    Predecessor(Option<Vec<u64>>),
+    /// The encoded search after the rounds that one member ran alone.
+    Solo(Vec<u8>),
 }
 
 impl Report {
-    #[cold]
-    pub fn record_violation(&mut self, priority: Priority, kind: ViolationKind, state: &[u64]) {
-        let is_least = |least: &Candidate| {
-            (priority, state, kind) < (least.priority, &least.state, least.kind)
-        };
-        if self.violation.as_ref().is_none_or(is_least) {
-            self.violation = Some(Candidate {
-                priority,
-                state: state.to_vec(),
-                kind,
-            });
-        }
-    }
-
-    pub fn merge(&mut self, other: Self) {
+    pub fn merge(&mut self, other: Self) -> Result<(), EngineError> {
+        use StepResult::*;
         self.interruption = self.interruption.max(other.interruption);
         self.sent += other.sent;
         self.received += other.received;
-        self.inserted += other.inserted;
-        self.expanded += other.expanded;
-        self.statistics.merge(&other.statistics);
-        keep_least(&mut self.violation, other.violation);
-        keep_least(&mut self.failed_start_state, other.failed_start_state);
-        keep_least(&mut self.predecessor, other.predecessor);
+        match (&mut self.result, other.result) {
+            (_, None) => {}
+            (result @ None, other) => *result = other,
+            (Inventory(result), Inventory(other)) => result.merge(other),
+            (Level(result), Level(other)) => result.merge(other),
+            (Plan(result), Plan(other)) => *result = result.take().max(other),
+            (Survey(result), Survey(other)) => result.merge(other),
+            (Audit(result), Audit(other)) => result.merge(other),
+            (Sweep(result), Sweep(other)) => result.merge(other),
+            (Predecessor(result), Predecessor(other)) => result.merge(other),
+            _ => {
+                let message = "the members reported different steps";
+                return Err(EngineError::Internal(message.into()));
+            }
+        }
+        Ok(())
+    }
+}
+
+/// What the members hold at the start of an epoch.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct InventoryReport {
+    pub ledger: Ledger,
+    pub planning: PlanningSchedule,
+    /// The shards of the ledger's strategy.
+    pub shards: Vec<Assignment>,
+    /// Each member with its capacity and its program's fingerprint.
+    pub members: Vec<(u32, Capacity, u64)>,
+}
+
+impl InventoryReport {
+    fn merge(&mut self, mut other: Self) {
+        self.members.append(&mut other.members);
+        self.planning = self.planning.max(other.planning);
+        if self.ledger.strategy < other.ledger.strategy {
+            self.shards.clear();
+        }
+        if self.ledger.strategy <= other.ledger.strategy {
+            self.shards.append(&mut other.shards);
+        }
+        let get_rank = |ledger: &Ledger| {
+            let progress = (ledger.levels.len(), ledger.width, ledger.elapsed_micros);
+            (ledger.strategy.clone(), progress)
+        };
+        self.ledger = max_by_key(std::mem::take(&mut self.ledger), other.ledger, get_rank);
+    }
+}
+
+/// The report of the one member that runs the start states.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct SeedReport {
+    pub covers: Vec<u8>,
+    pub failed_start_state: Option<(u32, ViolationKind)>,
+}
+
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct LevelReport {
+    /// For each level of the round, what was inserted and what was expanded. Only a search on a
+    /// single shard has more than one.
+    pub levels: Vec<(Level, Tally)>,
+    pub findings: Findings,
+    pub weight_divisor: u128,
+    pub load: Load,
+    pub stolen_chunk_count: u64,
+}
+
+impl Merge for LevelReport {
+    fn merge(&mut self, mut other: Self) {
+        let level_count = self.levels.len().max(other.levels.len());
+        self.levels.resize_with(level_count, Default::default);
+        for (level, (inserted, expanded)) in self.levels.iter_mut().zip(other.levels) {
+            level.0.merge(inserted);
+            level.1 += expanded;
+        }
+        self.findings.drain_from(&mut other.findings);
+        self.weight_divisor = self.weight_divisor.max(other.weight_divisor);
         self.load.merge(other.load);
         self.stolen_chunk_count += other.stolen_chunk_count;
-        self.resolved_count += other.resolved_count;
-        self.changed_count += other.changed_count;
-        self.inventories.extend(other.inventories);
-        let ledgers = self.ledger.take().into_iter().chain(other.ledger);
-        self.ledger = ledgers.max_by_key(|ledger| ledger.get_level_count());
+    }
+}
+
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct SurveyReport {
+    pub pieces: Vec<Piece>,
+    pub efforts: Vec<(u32, Effort)>,
+}
+
+impl Merge for SurveyReport {
+    fn merge(&mut self, other: Self) {
         self.pieces.extend(other.pieces);
         self.efforts.extend(other.efforts);
-        self.member_states.extend(other.member_states);
-        self.search = self.search.take().or(other.search);
     }
 }
 
-pub fn keep_least<T: Ord>(least: &mut Option<T>, other: Option<T>) {
-    *least = least.take().into_iter().chain(other).min();
-}
-
-/// A violation in a level. The least one is reported.
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct Candidate {
-    pub priority: Priority,
-    pub state: Vec<u64>,
-    pub kind: ViolationKind,
-}
-
-/// Properties rank by declaration. A failing rule adds a step to the schedule, so it comes last.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub enum Priority {
-    Property { declaration: u32 },
-    PropertyFailed,
-    Deadlock,
-    StepFailed,
-}
-
+/// A scan of visited sets.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct Statistics {
-    pub concrete_state_count: u128,
-    pub rule_counts: Vec<u64>,
-    pub covers: Vec<u8>,
+pub struct AuditReport {
+    /// Comparable with the levels of the ledger.
+    pub stored: Tally,
+    /// The concrete states with their digest, which is the same in every space.
+    pub concrete: Tally,
+    /// If the space counts only in the audit, these replace the weight and firings of the levels.
+    pub findings: Option<Findings>,
+    /// Each member with the count of its part of `stored`.
+    pub member_states: Vec<(u32, u128)>,
 }
 
-impl Statistics {
-    pub fn merge(&mut self, other: &Self) {
-        self.add_concrete_states(other.concrete_state_count);
-        combine_elements(&mut self.rule_counts, &other.rule_counts, |a, b| a + b);
-        combine_elements(&mut self.covers, &other.covers, |a, b| a | b);
-    }
-
-    #[inline]
-    pub fn add_concrete_states(&mut self, count: u128) {
-        self.concrete_state_count = self.concrete_state_count.saturating_add(count);
-    }
-}
-
-fn combine_elements<T: Copy + Default>(
-    target: &mut Vec<T>,
-    other: &[T],
-    combine: impl Fn(T, T) -> T,
-) {
-    target.resize(target.len().max(other.len()), T::default());
-    for (target, &other) in target.iter_mut().zip(other) {
-        *target = combine(*target, other);
-    }
-}
-
-/// How evenly states and work are spread.
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
-pub struct Load {
-    /// The most states that a member holds above its share, and the greatest such percentage.
-    pub excess: u64,
-    pub excess_percentage: u64,
-    /// The most states that a member holds below half of its share.
-    pub shortfall: u64,
-    /// The states of the largest shard that keeps its member's other threads idle.
-    pub oversized_shard: u64,
-    pub max_busy_micros: u64,
-    pub total_busy_micros: u64,
-    /// The same over all new levels under the current map. Noise in single levels cancels here.
-    pub max_effort_micros: u64,
-    pub total_effort_micros: u64,
-}
-
-/// The new states that a member explored under the current map, and the time that they took.
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
-pub struct Effort {
-    pub state_count: u64,
-    pub micros: u64,
-}
-
-impl Load {
+impl Merge for AuditReport {
     fn merge(&mut self, other: Self) {
-        self.excess = self.excess.max(other.excess);
-        self.excess_percentage = self.excess_percentage.max(other.excess_percentage);
-        self.shortfall = self.shortfall.max(other.shortfall);
-        self.oversized_shard = self.oversized_shard.max(other.oversized_shard);
-        self.max_busy_micros = self.max_busy_micros.max(other.max_busy_micros);
-        self.total_busy_micros += other.total_busy_micros;
-        self.max_effort_micros = self.max_effort_micros.max(other.max_effort_micros);
-        self.total_effort_micros += other.total_effort_micros;
+        self.stored += other.stored;
+        self.concrete += other.concrete;
+        if let Some(mut findings) = other.findings {
+            self.findings
+                .get_or_insert_default()
+                .drain_from(&mut findings);
+        }
+        self.member_states.extend(other.member_states);
     }
-}
-
-/// What a member holds at the start of an epoch.
-#[derive(Debug, Serialize, Deserialize)]
-pub struct Inventory {
-    pub member: u32,
-    pub capacity: Capacity,
-    pub plan_fingerprint: u64,
-    pub generation: u32,
-    pub shards: Vec<Assignment>,
 }

@@ -4,9 +4,8 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
-use crate::checksum::HASH_LIMIT;
-
-/// A liveness query names its shard in 16 bits.
+/// Placement hashes lie in `0..HASH_LIMIT`.
+pub const HASH_LIMIT: u64 = 1 << 48;
 pub const MAX_SHARD_COUNT: usize = 1 << 16;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -24,6 +23,7 @@ pub struct ShardMap {
     /// For each equal slice of the hash space, the first shard that overlaps it.
     first_shards: Vec<u32>,
     slice_shift: u32,
+    sole_owner: Option<u32>,
 }
 
 impl ShardMap {
@@ -45,6 +45,8 @@ impl ShardMap {
         Self {
             first_shards: first_shards.collect(),
             slice_shift,
+            sole_owner: Some(shards[0].owner)
+                .filter(|&owner| shards.iter().all(|shard| shard.owner == owner)),
             shards,
         }
     }
@@ -62,9 +64,9 @@ impl ShardMap {
         shards.iter().map(|shard| shard.owner)
     }
 
-    /// Returns the owner of the only shard, while the search is narrow.
+    /// Returns the owner of all shards, if one member has them.
     pub fn get_sole_owner(&self) -> Option<u32> {
-        (self.shards.len() == 1).then(|| self.shards[0].owner)
+        self.sole_owner
     }
 
     pub fn get_least_level_count(&self) -> u32 {

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::SweepStep;
+use super::liveness::SweepStep;
 use crate::Summary;
 
 /// What the members do in a round.
@@ -14,13 +14,17 @@ pub enum Step {
     /// Send the start states.
     Seed,
     Level(LevelStep),
-    /// Report shards as pieces of about this many states.
+    /// Propose a better plan. Without one, the search goes on with `next`.
+    Plan {
+        next: LevelStep,
+    },
+    /// Report shards as pieces of about this many entries.
     Survey {
         piece_size: u64,
     },
-    /// Send the states of the shards that the new map splits or moves.
+    /// Send the entries of the shards that the new map splits or moves.
     Transfer,
-    /// Insert the transferred states.
+    /// Insert the transferred entries.
     Install,
     /// Scan the visited sets.
     Audit,
@@ -38,12 +42,12 @@ pub struct LevelStep {
     pub level: u32,
     /// The level is closed already, so its states need no checks.
     pub is_replay: bool,
-    pub is_expanded: bool,
     pub is_stealing: bool,
 }
 
 impl Step {
-    /// Whether the round consumes what the previous one sent. Other rounds discard it.
+    /// Whether the round consumes what earlier ones sent. A planning round keeps that for the next
+    /// one, and the others discard it.
     pub fn consumes_traffic(&self) -> bool {
         matches!(self, Self::Level(_) | Self::Install | Self::Sweep(_))
     }
@@ -53,6 +57,7 @@ impl Step {
         match self {
             Self::Level(step) if step.is_replay => "rebuilding",
             Self::Inventory | Self::Seed | Self::Level(_) => "exploring",
+            Self::Plan { .. } => "planning",
             Self::Survey { .. } | Self::Transfer | Self::Install => "rebalancing",
             Self::Audit | Self::Finished(_) => "auditing",
             Self::Sweep(_) => "liveness",

@@ -1,150 +1,259 @@
-//! The state space as one generation of the plan represents it.
+//! The two representations of states, behind one trait.
 //!
-//! A state is a core and a leaf id. An *entry* is a leaf id and a tag in 32 bits, and a *group*
-//! is all states with one core.
+//! An *entry* is a fixed number of words that stands for a *core* and a set of states with that
+//! core. In the flat space a core is a whole state. Entries mean something only on the member that
+//! made them, so they are encoded for the network and the disk. Every argument named `entries` is a
+//! concatenation of them.
 
-mod leaves;
-mod rows;
-mod split;
+mod compiled;
+pub mod flat;
+pub mod layered;
 
-use std::sync::Arc;
+use std::ops::Range;
 
-use fleetcheck_model::{Description, Filters, Outcome, Part};
-use parking_lot::RwLock;
+use fleetcheck_model::PropertyKind;
 
-pub use leaves::LeafTable;
-pub use rows::{Class, GroupRows, RowCache};
+pub use compiled::CompiledProblem;
 
-use crate::bits::{compute_union, create_set, intersects, is_subset};
-use crate::checksum::StateHasher;
-use crate::plan::Plan;
-use crate::{EngineError, Problem, Reduction};
+use crate::Tally;
+use crate::error::RoundResult;
+use crate::search::findings::Findings;
+use crate::search::report::AuditReport;
 
-pub struct Space {
-    pub problem: Problem,
-    pub plan: Arc<Plan>,
-    pub generation: u32,
-    pub word_count: usize,
-    pub format: EntryFormat,
-    pub split: split::Split,
-    pub hasher: StateHasher,
-    pub filters: Box<dyn Filters>,
-    /// Rules that read and write only the leaf, and whose effect is memoized.
-    pub local_rules: Vec<u64>,
-    /// Rules whose effect is the same on every state of a group.
-    pub core_rules: Vec<u64>,
-    /// Rules whose successor may be in another group.
-    pub crossing_rules: Vec<u64>,
-    /// Packed leaves by id; append-only.
-    pub dictionary: RwLock<Vec<u64>>,
-    leaf_limit: usize,
+/// What to do with the states of a level.
+#[derive(Clone, Copy, Debug)]
+pub struct Visit {
+    /// Evaluate the properties. A level that was closed before needs no checks.
+    pub is_checked: bool,
+    /// Fire the rules. The level at the depth bound is only checked.
+    pub is_expanded: bool,
 }
 
-impl Space {
-    pub fn new(problem: &Problem, plan: &Arc<Plan>, generation: u32) -> Result<Self, EngineError> {
-        let description = problem.model.get_description();
-        let leaf_mask = &plan.leaf_masks[generation as usize];
-        let rules = &description.rules;
-        let footprints = Vec::from_iter(
-            (rules.iter()).map(|rule| compute_union(&rule.read_mask, &rule.write_mask)),
-        );
-        let is_symmetric = problem.symmetry.is_some();
-        // The canonicalizer keeps a canonical core only under the leaf mask that it was built for.
-        let keeps_core = !is_symmetric || generation == 0;
-        let is_memoized = keeps_core && !matches!(problem.reduction, Reduction::Stubborn(_));
-        let touches_leaf = |rule: usize| intersects(&footprints[rule], leaf_mask);
-        let leaf_limit = problem.tuning.leaf_limit.unwrap_or(usize::MAX);
-        Ok(Self {
-            problem: problem.clone(),
-            plan: Arc::clone(plan),
-            generation,
-            word_count: description.word_count,
-            format: EntryFormat {
-                tag_bits: plan.order.tag_bits,
-            },
-            split: split::Split::new(leaf_mask),
-            hasher: StateHasher::new(description.word_count, problem.tuning.skewed_hash),
-            filters: problem.model.create_filters(leaf_mask)?,
-            local_rules: create_set(rules.len(), |rule| {
-                is_memoized && touches_leaf(rule) && is_subset(&footprints[rule], leaf_mask)
-            }),
-            core_rules: create_set(rules.len(), |rule| !is_symmetric && !touches_leaf(rule)),
-            crossing_rules: create_set(rules.len(), |rule| {
-                !keeps_core || !is_subset(&rules[rule].write_mask, leaf_mask)
-            }),
-            // Id 0 is always valid, for messages that carry no leaf.
-            dictionary: RwLock::new(vec![0]),
-            leaf_limit: leaf_limit.clamp(1, leaves::MAX_LEAF_COUNT),
-        })
-    }
+/// A way to store and expand states. One value is shared by a member's threads.
+pub trait StateSpace: Send + Sync + Sized + 'static {
+    /// The caches and buffers of one thread.
+    type Context: Send;
+    /// The visited set of one shard. Inserted states form its *open level* until that is closed.
+    type Table: Send;
+    /// A set of the states with one core. The default is the empty set.
+    type Set: Copy + Default + Eq + Send + Sync;
 
-    pub fn get_description(&self) -> &Description {
-        self.problem.model.get_description()
-    }
+    /// A task for one thread has at least this many entries, if its level does.
+    const MIN_TASK_LENGTH: usize;
+    /// Garbage is collected only between tasks, and the last task delays the round.
+    const MAX_TASK_LENGTH: usize;
 
-    pub fn create_state(&self) -> Vec<u64> {
-        vec![0; self.word_count]
-    }
+    fn get_compiled(&self) -> &CompiledProblem;
+    fn create_context(&self) -> Self::Context;
+    /// Returns the length of an entry in words.
+    fn get_entry_length(&self) -> usize;
+    /// Returns the weight of one orbit in [`Findings`].
+    fn get_weight_divisor(&self) -> u128;
 
-    pub fn create_rule_set(&self) -> Vec<u64> {
-        vec![0; self.plan.order.rule_word_count]
-    }
+    /// Returns a uniform hash of the entry's core that is the same on every member.
+    fn hash_core(&self, context: &mut Self::Context, entry: &[u64]) -> u64;
+    /// Returns the entry that stands for the concrete `state`.
+    fn create_entry(&self, context: &mut Self::Context, state: &[u64]) -> RoundResult<Vec<u64>>;
+    /// Returns a tally that is the same on every member, however the states are cut into entries.
+    fn tally_entries(&self, context: &mut Self::Context, entries: &[u64]) -> RoundResult<Tally>;
 
-    pub fn create_covers(&self) -> Vec<u8> {
-        vec![0; self.get_description().covers.len()]
-    }
-
-    /// Returns the part of the state that a condition with `read_mask` reads.
-    pub fn classify_mask(&self, read_mask: &[u64]) -> Part {
-        if !intersects(read_mask, &self.split.leaf_mask) {
-            Part::Core
-        } else if is_subset(read_mask, &self.split.leaf_mask) {
-            Part::Leaf
-        } else {
-            Part::Mixed
-        }
-    }
-
-    #[inline(always)]
-    pub fn fire_rule(
+    /// Checks and expands `entries`, and calls `emit` with the core hash and entry of each
+    /// successor. Its duration should be proportional to the length of `entries`.
+    fn expand_entries(
         &self,
-        rule: usize,
-        state: &[u64],
-        successor: &mut [u64],
-        covers: &mut [u8],
-    ) -> Outcome {
-        self.problem.model.fire_rule(rule, state, successor, covers)
+        context: &mut Self::Context,
+        entries: &[u64],
+        visit: Visit,
+        findings: &mut Findings,
+        emit: impl FnMut(u64, &[u64]),
+    ) -> RoundResult;
+
+    /// Adds the weight of the expanded `entries`, whose tally is `tally`, to `findings`, and any
+    /// statistics that neither their expansion nor the audit adds.
+    fn count_entries(
+        &self,
+        _context: &mut Self::Context,
+        _entries: &[u64],
+        tally: Tally,
+        _visit: Visit,
+        findings: &mut Findings,
+    ) -> RoundResult {
+        findings.state_weight += tally.count;
+        Ok(())
     }
 
-    /// Replaces `state` by its representative, and returns its tag given that `rule` led to it.
-    #[inline(always)]
-    pub fn canonicalize_state(&self, state: &mut [u64], mut rule: Option<usize>) -> u32 {
-        if let Some(canonicalizer) = &self.plan.canonicalizer {
-            rule = canonicalizer.canonicalize_state(state, rule);
-        }
-        rule.map_or(0, |rule| self.plan.order.get_tag(rule))
+    /// Returns one state of `entry` for the oracle. A space that does not expand with the model's
+    /// native code first compares itself with that on the state.
+    fn select_sample(
+        &self,
+        context: &mut Self::Context,
+        entry: &[u64],
+        _visit: Visit,
+        _seed: u64,
+    ) -> RoundResult<Vec<u64>> {
+        self.find_least_state(context, entry)
     }
+
+    /// Returns the least representative in `entries` from which a rule leads to the orbit of the
+    /// representative `target`.
+    fn find_predecessor(
+        &self,
+        context: &mut Self::Context,
+        entries: &[u64],
+        target: &[u64],
+    ) -> RoundResult<Option<Vec<u64>>>;
+
+    fn create_table(&self) -> Self::Table;
+    fn get_table_bytes(&self, table: &Self::Table) -> usize;
+    /// Adds the states that `table` lacks to its open level.
+    fn insert_entries(
+        &self,
+        context: &mut Self::Context,
+        table: &mut Self::Table,
+        entries: &[u64],
+    ) -> RoundResult;
+    /// Closes the open level and returns its entries. If it `is_complete`, it is a level that was
+    /// closed before, so closure order adds nothing to it. An error invalidates `table`.
+    fn close_level(
+        &self,
+        context: &mut Self::Context,
+        table: &mut Self::Table,
+        is_complete: bool,
+    ) -> RoundResult<Vec<u64>>;
+    fn discard_open_level(&self, context: &mut Self::Context, table: &mut Self::Table);
+    /// Removes the entries that were closed last. An error invalidates `table`.
+    fn remove_entries(
+        &self,
+        context: &mut Self::Context,
+        table: &mut Self::Table,
+        entries: &[u64],
+    ) -> RoundResult;
+    /// Scans `table`, which has no open level.
+    fn audit_table(
+        &self,
+        context: &mut Self::Context,
+        table: &Self::Table,
+    ) -> RoundResult<AuditReport>;
+
+    /// Returns the weight and statistics of the tables that were audited since the last call, if
+    /// the space counts them only then. Those of an audit that failed are discarded instead.
+    fn take_audit_findings(
+        &self,
+        _context: &mut Self::Context,
+        _is_complete: bool,
+    ) -> RoundResult<Option<Findings>> {
+        Ok(None)
+    }
+
+    /// Returns a compact form of `entries` for the history in memory.
+    fn pack_entries(&self, _context: &mut Self::Context, entries: &[u64]) -> Box<[u64]> {
+        entries.into()
+    }
+    /// Appends the entries of `packed` whose indexes are in `range` to `entries`.
+    fn unpack_entries(
+        &self,
+        _context: &mut Self::Context,
+        packed: &[u64],
+        range: Range<usize>,
+        entries: &mut Vec<u64>,
+    ) {
+        let length = self.get_entry_length();
+        entries.extend_from_slice(&packed[length * range.start..length * range.end]);
+    }
+    /// Appends a form of `entries` that any member can decode, in the same order.
+    fn encode_entries(
+        &self,
+        context: &mut Self::Context,
+        entries: &[u64],
+        bytes: &mut Vec<u8>,
+    ) -> RoundResult;
+    /// Appends the result of one call of `encode_entries` to `entries`. Malformed bytes are an error.
+    fn decode_entries(
+        &self,
+        context: &mut Self::Context,
+        bytes: &[u8],
+        entries: &mut Vec<u64>,
+    ) -> RoundResult;
+    /// Returns a form of `table`, which has no open level, that this member can decode. It keeps
+    /// the indexes of `find_core`.
+    fn encode_table(
+        &self,
+        context: &mut Self::Context,
+        table: &Self::Table,
+    ) -> RoundResult<Vec<u8>>;
+    fn decode_table(&self, context: &mut Self::Context, bytes: &[u8]) -> RoundResult<Self::Table>;
+
+    /// Returns a bound on the indexes of `find_core`.
+    fn get_core_capacity(&self, table: &Self::Table) -> usize;
+    /// Returns the index and the visited set of the entry's core. Insertions may change the index.
+    fn find_core(
+        &self,
+        context: &mut Self::Context,
+        table: &Self::Table,
+        entry: &[u64],
+    ) -> Option<(usize, Self::Set)>;
+    fn get_set(&self, entry: &[u64]) -> Self::Set;
+    /// Replaces the set of `entry` by `set`, which is not empty.
+    fn replace_set(&self, entry: &mut [u64], set: Self::Set);
+    fn combine_sets(
+        &self,
+        context: &mut Self::Context,
+        operation: SetOperation,
+        left: Self::Set,
+        right: Self::Set,
+    ) -> RoundResult<Self::Set>;
+    fn count_states(&self, context: &mut Self::Context, set: Self::Set) -> RoundResult<u128>;
+    /// Returns the least representative of the states of `entry`.
+    fn find_least_state(&self, context: &mut Self::Context, entry: &[u64])
+    -> RoundResult<Vec<u64>>;
+    /// Returns the states of `entry` in which a property is true.
+    fn select_states(
+        &self,
+        context: &mut Self::Context,
+        entry: &[u64],
+        property: (PropertyKind, usize),
+    ) -> RoundResult<Self::Set>;
+    /// Appends the stored successors of `entry` to `entries`, except those with the same core.
+    fn list_successors(
+        &self,
+        context: &mut Self::Context,
+        entry: &[u64],
+        entries: &mut Vec<u64>,
+    ) -> RoundResult;
+    /// Returns the states of `source` with a successor in `target`, which is a non-empty subset of
+    /// a successor that `list_successors` gave for `source`.
+    fn select_predecessors(
+        &self,
+        context: &mut Self::Context,
+        source: &[u64],
+        target: &[u64],
+    ) -> RoundResult<Self::Set>;
+    /// Returns the states of `within` that reach its subset `targets` by steps that keep the core
+    /// of `entry`.
+    fn close_backward(
+        &self,
+        context: &mut Self::Context,
+        entry: &[u64],
+        within: Self::Set,
+        targets: Self::Set,
+    ) -> RoundResult<Self::Set>;
+
+    /// Returns the memory that belongs to no table and cannot be spilled.
+    fn get_shared_bytes(&self) -> usize {
+        0
+    }
+    fn should_collect_garbage(&self) -> bool {
+        false
+    }
+    /// Appends the sets that `table` refers to.
+    fn list_sets(&self, _table: &Self::Table, _sets: &mut Vec<Self::Set>) {}
+    /// Frees all sets but those that `list_roots` returns. No context may be in use meanwhile.
+    fn collect_garbage(&self, _list_roots: impl FnOnce() -> Vec<Self::Set>) {}
 }
 
-/// The layout of an entry: the leaf id above the tag.
-#[derive(Clone, Copy)]
-pub struct EntryFormat {
-    pub tag_bits: u32,
-}
-
-impl EntryFormat {
-    #[inline(always)]
-    pub fn create_entry(self, leaf: u32, tag: u32) -> u32 {
-        leaf << self.tag_bits | tag
-    }
-
-    #[inline(always)]
-    pub fn get_leaf(self, entry: u32) -> u32 {
-        entry >> self.tag_bits
-    }
-
-    #[inline(always)]
-    pub fn get_tag(self, entry: u32) -> u32 {
-        entry & ((1 << self.tag_bits) - 1)
-    }
+#[derive(Clone, Copy, Debug)]
+pub enum SetOperation {
+    Union,
+    Intersection,
+    Difference,
 }

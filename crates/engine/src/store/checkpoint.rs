@@ -1,4 +1,4 @@
-//! Saves shards in the background, and loads them after a restart.
+//! Makes saved shards durable in the background, and finds them after a restart.
 //!
 //! Everything here is derived data. A checkpoint that fails, lags or is damaged costs only
 //! recomputation.
@@ -12,99 +12,44 @@ use std::{fs, io};
 
 use serde::{Deserialize, Serialize};
 
-use super::{OwnedShard, RunDirectory, Storage};
-use crate::search::Ledger;
-use crate::space::{LeafTable, Space};
+use super::directory::{Importance, RunDirectory};
+use super::format_segment_name;
+use super::record_file::RecordFile;
+use crate::Tally;
+use crate::search::ledger::Ledger;
 
 const MANIFEST_NAME: &str = "manifest";
 const DEFAULT_INTERVAL_MS: u64 = 10_000;
 
-#[derive(Serialize, Deserialize)]
-struct SavedShard {
-    range: Range<u64>,
-    level_count: u32,
-    state_count: u64,
+/// The levels of a shard that its segment holds.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct SavedShard {
+    pub range: Range<u64>,
+    pub level_count: u32,
+    pub total: Tally,
 }
 
-/// The root of a checkpoint. It replaces the previous one after the segments are durable.
+/// The root of a checkpoint. It replaces the previous one after the segments are written.
 #[derive(Serialize, Deserialize)]
 pub struct Manifest {
-    pub generation: u32,
     pub ledger: Ledger,
-    dictionary: Vec<u64>,
-    shards: Vec<SavedShard>,
-}
-
-impl Manifest {
-    fn describe(space: &Space, shards: &[Arc<OwnedShard>], ledger: &Ledger) -> Self {
-        let shards = shards.iter().map(|shard| {
-            let level_count = shard.level_count.load(Relaxed);
-            let states = shard.states.lock();
-            let headers = states.history.iterate_headers();
-            let complete = headers.filter(|header| header.level < level_count);
-            SavedShard {
-                range: shard.range.clone(),
-                level_count,
-                state_count: complete.map(|header| header.tally.count).sum(),
-            }
-        });
-        Self {
-            generation: space.generation,
-            ledger: ledger.clone(),
-            dictionary: space.dictionary.read().clone(),
-            shards: shards.collect(),
-        }
-    }
-
-    pub fn read(directory: &RunDirectory) -> Option<Self> {
-        let bytes = directory.get_file(MANIFEST_NAME, 0).read_record(&mut 0);
-        postcard::from_bytes(&bytes.ok()?).ok()
-    }
-
-    fn write(&self, directory: &RunDirectory) -> io::Result<()> {
-        let mut file = directory.get_file(MANIFEST_NAME, 0);
-        let final_path = file.path.clone();
-        file.path.set_extension("new");
-        file.append_record(&postcard::to_stdvec(self).map_err(io::Error::other)?)?;
-        file.synchronize()?;
-        fs::rename(&file.path, final_path)
-    }
-
-    /// Returns the shards, still empty, and gives a fresh `space` the saved dictionary.
-    pub fn create_shards(&self, storage: &Storage, space: &Arc<Space>) -> Vec<Arc<OwnedShard>> {
-        space.dictionary.write().clone_from(&self.dictionary);
-        let ranges = self.shards.iter().map(|saved| saved.range.clone());
-        ranges
-            .map(|range| storage.create_shard(space, range))
-            .collect()
-    }
-
-    /// Loads as much of shard `index` as is intact.
-    pub fn restore_shard(&self, index: usize, shard: &OwnedShard, leaves: &mut LeafTable) {
-        let saved = &self.shards[index];
-        let restored = (shard.states.lock()).restore(saved.level_count, saved.state_count, leaves);
-        match restored {
-            Ok(level_count) => shard.level_count.store(level_count, Relaxed),
-            Err(error) => {
-                tracing::warn!("shard {:x?} will be recomputed: {error}", shard.range);
-                shard.clear();
-            }
-        }
-    }
+    pub shards: Vec<SavedShard>,
 }
 
 pub struct Checkpointer {
-    directory: RunDirectory,
-    interval: Duration,
+    directory: Arc<RunDirectory>,
+    fingerprint: u64,
+    pub interval: Duration,
     last_start: Instant,
     writer: Option<JoinHandle<()>>,
     is_cancelled: Arc<AtomicBool>,
 }
 
 impl Checkpointer {
-    pub fn new(directory: RunDirectory, interval_ms: Option<u64>) -> Self {
+    pub fn new(directory: Arc<RunDirectory>, fingerprint: u64, interval_ms: Option<u64>) -> Self {
         Self {
             directory,
+            fingerprint,
             interval: Duration::from_millis(interval_ms.unwrap_or(DEFAULT_INTERVAL_MS)),
             last_start: Instant::now(),
             writer: None,
@@ -112,66 +57,81 @@ impl Checkpointer {
         }
     }
 
+    fn create_manifest_view(&self) -> RecordFile {
+        RecordFile::new(&self.directory, MANIFEST_NAME, self.fingerprint)
+    }
+
+    /// Returns the checkpoint of an earlier process, and deletes every file that it does not name.
+    pub fn read_manifest(&self) -> Option<Manifest> {
+        let bytes = self.create_manifest_view().read_record(&mut 0).ok();
+        let manifest = bytes.and_then(|bytes| postcard::from_bytes::<Manifest>(&bytes).ok());
+        let shards = manifest.iter().flat_map(|manifest| &manifest.shards);
+        let names =
+            foldhash::HashSet::from_iter(shards.map(|shard| format_segment_name(&shard.range)));
+        (self.directory).remove_files(|name| name != MANIFEST_NAME && !names.contains(name));
+        manifest
+    }
+
+    /// Deletes the checkpoint, which belongs to an earlier strategy.
+    pub fn remove_checkpoint(&mut self) {
+        self.cancel_writer();
+        (self.directory).remove_files(|name| name == MANIFEST_NAME || name.ends_with(".segment"));
+    }
+
     pub fn is_due(&self) -> bool {
         self.last_start.elapsed() >= self.interval
             && self.writer.as_ref().is_none_or(JoinHandle::is_finished)
     }
 
-    /// Starts a checkpoint. Call it between rounds.
-    pub fn start_checkpoint(
-        &mut self,
-        space: &Space,
-        shards: Vec<Arc<OwnedShard>>,
-        ledger: &Ledger,
-    ) {
-        self.wait_for_writer();
+    /// Writes `manifest` once its segments are durable. If it `is_urgent`, it is written at once:
+    /// that survives the process, and the checksums tell what survives a power loss.
+    pub fn write_manifest(&mut self, manifest: Manifest, is_urgent: bool) {
+        self.cancel_writer();
         self.last_start = Instant::now();
-        let manifest = Manifest::describe(space, &shards, ledger);
-        let (directory, is_cancelled) = (self.directory.clone(), Arc::clone(&self.is_cancelled));
-        let write = move || {
-            let saved =
-                save_shards(&shards, &is_cancelled).and_then(|()| manifest.write(&directory));
-            if let Err(error) = saved
-                && !is_cancelled.load(Relaxed)
+        let (directory, mut file) = (Arc::clone(&self.directory), self.create_manifest_view());
+        let is_cancelled = Arc::clone(&self.is_cancelled);
+        let is_urgent = is_urgent || self.interval.is_zero();
+        let mut write_files = move || -> io::Result<()> {
+            for shard in
+                (manifest.shards.iter()).filter(|shard| !is_urgent && shard.total.count > 0)
             {
-                tracing::warn!("checkpoint in {} failed: {error}", directory.path.display());
+                if is_cancelled.load(Relaxed) {
+                    return Ok(());
+                }
+                RecordFile::new(&directory, &format_segment_name(&shard.range), 0).synchronize()?;
+            }
+            let final_path = file.path.clone();
+            file.path.set_extension("new");
+            let bytes = postcard::to_stdvec(&manifest).map_err(io::Error::other)?;
+            file.append_record(&bytes, Importance::Required)?;
+            if !is_urgent {
+                file.synchronize()?;
+            }
+            fs::rename(&file.path, final_path)
+        };
+        let mut write = move || {
+            if let Err(error) = write_files() {
+                tracing::warn!("a checkpoint failed: {error}");
             }
         };
-        if self.interval.is_zero() {
+        if is_urgent {
             write();
         } else {
             self.writer = Some(std::thread::spawn(write));
         }
     }
 
-    pub fn wait_for_writer(&mut self) {
+    fn cancel_writer(&mut self) {
+        self.is_cancelled.store(true, Relaxed);
         if let Some(Err(panic)) = self.writer.take().map(JoinHandle::join) {
             tracing::warn!("the checkpoint thread panicked: {panic:?}");
         }
+        self.is_cancelled.store(false, Relaxed);
     }
 }
 
 impl Drop for Checkpointer {
     fn drop(&mut self) {
-        self.is_cancelled.store(true, Relaxed);
-        self.wait_for_writer();
+        self.cancel_writer();
     }
-}
-
-fn save_shards(shards: &[Arc<OwnedShard>], is_cancelled: &AtomicBool) -> io::Result<()> {
-    for shard in shards {
-        if is_cancelled.load(Relaxed) {
-            return Err(io::ErrorKind::Interrupted.into());
-        }
-        let mut states = shard.states.lock();
-        states.save_history()?;
-        let segment = states
-            .history
-            .segment
-            .clone()
-            .filter(|file| file.length > 0);
-        drop(states);
-        segment.map_or(Ok(()), |file| file.synchronize())?;
-    }
-    Ok(())
 }

@@ -1,87 +1,131 @@
-//! Buffers that wait for the next round, in memory or on disk: a shard's runs, or a member's
-//! undecoded batches.
+//! Messages that wait at a shard for the next round, in memory or on disk.
 
-use std::borrow::Cow;
-use std::io;
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use bytemuck::Pod;
+use serde::{Deserialize, Serialize};
 
-use super::memory::{MemoryBudget, Pressure, describe_spill_error};
+use super::directory::Importance;
+use super::memory::{MemoryAccount, MemoryBudget, Pressure, describe_spill_error};
 use super::record_file::RecordFile;
-use crate::EngineError;
+use crate::error::RoundResult;
+use crate::space::StateSpace;
 
-pub struct Inbox<T: Pod = u64> {
-    buffers: Vec<Vec<T>>,
-    spill_file: Option<RecordFile>,
-    spilled_offsets: Vec<u64>,
-    budget: Arc<MemoryBudget>,
-    accounted_bytes: usize,
-    /// The total length of all buffers, spilled ones included.
-    pub word_count: usize,
+/// The meaning of a message. A message goes to the shard of its first entry.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Channel {
+    /// A successor for this level. It waits only if its shard cannot insert it at once.
+    Successors(u32),
+    /// An entry of this level of a shard that moves.
+    Transfers(u32),
+    /// A target and its source. The source asks which states of the target are marked.
+    Queries,
+    /// A source and the marked part of its target.
+    Replies,
 }
 
-impl<T: Pod> Inbox<T> {
-    pub fn new(spill_file: Option<RecordFile>, budget: Arc<MemoryBudget>) -> Self {
+impl Channel {
+    /// Returns the entries in one message.
+    pub fn get_entry_count(self) -> usize {
+        match self {
+            Self::Successors(_) | Self::Transfers(_) => 1,
+            Self::Queries | Self::Replies => 2,
+        }
+    }
+}
+
+/// Buffers of entries, and the offsets of those that are spilled.
+#[derive(Default)]
+struct Queue {
+    buffers: Vec<Vec<u64>>,
+    offsets: Vec<u64>,
+}
+
+pub struct Inbox {
+    queues: BTreeMap<Channel, Queue>,
+    spill_file: Option<RecordFile>,
+    memory: MemoryAccount,
+}
+
+impl Inbox {
+    pub fn new(spill_file: Option<RecordFile>, budget: &Arc<MemoryBudget>) -> Self {
         Self {
-            buffers: Vec::new(),
+            queues: BTreeMap::new(),
             spill_file,
-            spilled_offsets: Vec::new(),
-            budget,
-            accounted_bytes: 0,
-            word_count: 0,
+            memory: MemoryAccount::new(budget),
         }
     }
 
-    pub fn push_buffer(&mut self, buffer: Vec<T>) -> Result<(), EngineError> {
-        self.word_count += buffer.len();
-        let bytes = self.accounted_bytes + size_of::<T>() * buffer.capacity();
-        self.budget.update_usage(&mut self.accounted_bytes, bytes);
-        self.buffers.push(buffer);
-        if self.budget.get_pressure()? == Pressure::Inboxes
+    pub fn push_buffer<S: StateSpace>(
+        &mut self,
+        space: &S,
+        context: &mut S::Context,
+        channel: Channel,
+        entries: &[u64],
+    ) -> RoundResult {
+        let queue = self.queues.entry(channel).or_default();
+        queue.buffers.push(entries.to_vec());
+        self.memory
+            .set_bytes(self.memory.get_bytes() + size_of_val(entries));
+        if self.memory.budget.update_pressure()? == Pressure::Inboxes
             && let Some(file) = &mut self.spill_file
         {
-            for buffer in self.buffers.drain(..) {
-                let offset = file.append_record(&buffer).map_err(describe_spill_error)?;
-                self.spilled_offsets.push(offset);
+            for buffer in queue.buffers.drain(..) {
+                let mut bytes = Vec::new();
+                space.encode_entries(context, &buffer, &mut bytes)?;
+                let offset = file.append_record(&bytes, Importance::Required);
+                queue.offsets.push(offset.map_err(describe_spill_error)?);
+                self.memory
+                    .set_bytes(self.memory.get_bytes() - 8 * buffer.len());
             }
-            self.budget.update_usage(&mut self.accounted_bytes, 0);
         }
         Ok(())
     }
 
-    pub fn count_buffers(&self) -> usize {
-        self.spilled_offsets.len() + self.buffers.len()
+    /// Returns the least channel that has had messages since it was last emptied.
+    pub fn get_first_channel(&self) -> Option<Channel> {
+        self.queues.keys().next().copied()
     }
 
-    /// Returns the buffer with `index` below [`Self::count_buffers`].
-    pub fn read_buffer(&self, index: usize) -> io::Result<Cow<'_, [T]>> {
-        Ok(match (self.spilled_offsets.get(index), &self.spill_file) {
-            (Some(offset), Some(file)) => file.read_record(&mut offset.clone())?.into(),
-            _ => (&self.buffers[index - self.spilled_offsets.len()]).into(),
-        })
-    }
-
-    /// Removes and returns all buffers.
-    pub fn take_buffers(&mut self) -> io::Result<Vec<Vec<T>>> {
-        for index in 0..self.spilled_offsets.len() {
-            self.buffers.push(self.read_buffer(index)?.into_owned());
+    /// Removes and returns any buffer of `channel`.
+    pub fn pop_buffer<S: StateSpace>(
+        &mut self,
+        space: &S,
+        context: &mut S::Context,
+        channel: Channel,
+    ) -> RoundResult<Option<Vec<u64>>> {
+        let Some(queue) = self.queues.get_mut(&channel) else {
+            return Ok(None);
+        };
+        if let Some(buffer) = queue.buffers.pop() {
+            self.memory
+                .set_bytes(self.memory.get_bytes() - 8 * buffer.len());
+            return Ok(Some(buffer));
         }
-        let buffers = std::mem::take(&mut self.buffers);
-        self.clear();
-        Ok(buffers)
+        if let (Some(mut offset), Some(file)) = (queue.offsets.pop(), &self.spill_file) {
+            let mut entries = Vec::new();
+            space.decode_entries(context, &file.read_record(&mut offset)?, &mut entries)?;
+            return Ok(Some(entries));
+        }
+        self.queues.remove(&channel);
+        if self.queues.is_empty() {
+            self.clear();
+        }
+        Ok(None)
+    }
+
+    pub fn iterate_buffers(&self) -> impl Iterator<Item = &Vec<u64>> {
+        self.queues.values().flat_map(|queue| &queue.buffers)
     }
 
     pub fn clear(&mut self) {
-        self.buffers.clear();
-        self.spilled_offsets.clear();
-        self.word_count = 0;
+        self.queues.clear();
         self.spill_file.iter_mut().for_each(RecordFile::remove);
-        self.budget.update_usage(&mut self.accounted_bytes, 0);
+        self.memory.set_bytes(0);
     }
 }
 
-impl<T: Pod> Drop for Inbox<T> {
+impl Drop for Inbox {
     fn drop(&mut self) {
         self.clear();
     }

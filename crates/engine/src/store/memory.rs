@@ -1,11 +1,13 @@
 //! The memory budget of a member.
 
 use std::io;
-use std::sync::Once;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, OnceLock};
 
 use crate::EngineError;
-use crate::allocator::{release_code_pages, release_free_memory};
+use crate::allocator::{
+    HugePageRequest, release_code_pages, release_free_memory, release_thread_memory,
+};
 
 /// The resident size is read again after this share of the limit has been allocated.
 const MEASUREMENT_DIVISOR: u64 = 128;
@@ -29,87 +31,101 @@ pub enum Pressure {
 pub struct MemoryBudget {
     limit: u64,
     /// The part of the limit that was free when the search began.
+    free_bytes: u64,
+    /// The same, unless the tuning overrides it for spilling.
     available: u64,
     can_spill: bool,
     used: AtomicU64,
     allocated_since_measurement: AtomicU64,
     is_nearly_full: AtomicBool,
     huge_page_threshold: u64,
-    huge_pages: Once,
+    huge_pages: OnceLock<HugePageRequest>,
 }
 
 pub fn get_resident_bytes() -> u64 {
     memory_stats::memory_stats().map_or(0, |statistics| statistics.physical_mem as u64)
 }
 
-/// Sets whether this process may get transparent huge pages. A search allows them once it is
-/// large, so a program that disallows them at its start stays small until then.
-pub fn allow_huge_pages(is_allowed: bool) {
-    if let Err(error) = rustix::thread::disable_transparent_huge_pages(!is_allowed) {
-        tracing::debug!("cannot configure huge pages: {error}");
-    }
-}
-
 impl MemoryBudget {
     pub fn new(limit: u64, available: Option<u64>, can_spill: bool, thread_count: usize) -> Self {
-        // Neither an earlier search nor the compiler may count against this limit.
-        release_free_memory(false);
-        release_code_pages();
-        let resident_bytes = get_resident_bytes();
+        let resident_bytes = match get_resident_bytes() {
+            // Neither an earlier search nor the compiler may count against a small limit.
+            bytes if bytes > limit / 16 => {
+                release_free_memory();
+                release_code_pages();
+                get_resident_bytes()
+            }
+            bytes => bytes,
+        };
         tracing::debug!(limit, resident_bytes, "created the memory budget");
+        let free_bytes = limit.saturating_sub(resident_bytes).max(limit / 8);
         Self {
             limit,
-            available: available.unwrap_or(limit.saturating_sub(resident_bytes).max(limit / 8)),
+            free_bytes,
+            available: available.unwrap_or(free_bytes),
             can_spill,
             used: AtomicU64::new(0),
             allocated_since_measurement: AtomicU64::new(0),
             is_nearly_full: AtomicBool::new(false),
             huge_page_threshold: MIN_HUGE_PAGE_USAGE / thread_count as u64,
-            huge_pages: Once::new(),
+            huge_pages: OnceLock::new(),
         }
     }
 
-    /// Records that an allocation changed from `*accounted` to `bytes`.
-    pub fn update_usage(&self, accounted: &mut usize, bytes: usize) {
+    /// Records that an allocation changed from `previous` to `bytes`.
+    fn update_usage(&self, previous: usize, bytes: usize) {
         // Rounding keeps most updates away from the counters that all threads share.
-        let granule = (self.available / GRANULE_DIVISOR).clamp(1, MAX_GRANULE_BYTES);
-        let round = |bytes: usize| (bytes as u64 + granule / 2) / granule * granule;
-        let (previous, bytes) = (round(std::mem::replace(accounted, bytes)), round(bytes));
+        let shift = (self.available / GRANULE_DIVISOR)
+            .clamp(1, MAX_GRANULE_BYTES)
+            .ilog2();
+        let round = |bytes: usize| (bytes as u64 + (1 << shift >> 1)) >> shift << shift;
+        let (previous, bytes) = (round(previous), round(bytes));
         if bytes == previous {
             return;
         }
         let used = self.used.fetch_add(bytes.wrapping_sub(previous), Relaxed);
         (self.allocated_since_measurement).fetch_add(bytes.saturating_sub(previous), Relaxed);
         if used > self.huge_page_threshold && self.limit >= MIN_HUGE_PAGE_LIMIT {
-            self.huge_pages.call_once(|| allow_huge_pages(true));
+            self.huge_pages.get_or_init(HugePageRequest::new);
         }
     }
 
-    pub fn get_used_percentage(&self) -> u64 {
-        100 * self.used.load(Relaxed) / self.available.max(1)
+    /// Returns the part of the limit that was free when the search began.
+    pub fn get_available_bytes(&self) -> u64 {
+        self.free_bytes
     }
 
-    pub fn get_pressure(&self) -> Result<Pressure, EngineError> {
+    /// Measures the process if that is due, and returns the pressure.
+    pub fn update_pressure(&self) -> Result<Pressure, EngineError> {
         if self.allocated_since_measurement.load(Relaxed) > self.limit / MEASUREMENT_DIVISOR {
             self.allocated_since_measurement.store(0, Relaxed);
             self.measure_process()?;
         }
-        Ok(match self.get_used_percentage() {
+        release_thread_memory();
+        Ok(self.get_pressure())
+    }
+
+    pub fn get_pressure(&self) -> Pressure {
+        match 100 * self.used.load(Relaxed) / self.available.max(1) {
             _ if !self.can_spill => Pressure::None,
-            _ if self.is_nearly_full.load(Relaxed) => Pressure::Inboxes,
+            _ if self.is_nearly_full.load(Relaxed) || self.available == 0 => Pressure::Inboxes,
             0..45 => Pressure::None,
             45..55 => Pressure::History,
             55..65 => Pressure::Tables,
             65.. => Pressure::Inboxes,
-        })
+        }
+    }
+
+    /// Returns freed memory to the system, if the process is large enough for that to matter.
+    pub fn release_freed_memory(&self) {
+        if get_resident_bytes() > self.limit / 2 {
+            release_free_memory();
+        }
     }
 
     fn measure_process(&self) -> Result<(), EngineError> {
+        self.release_freed_memory();
         let mut resident = get_resident_bytes();
-        if resident > self.limit / 2 {
-            release_free_memory(true);
-            resident = get_resident_bytes();
-        }
         self.is_nearly_full
             .store(resident > self.limit / 4 * 3, Relaxed);
         // The margin covers what is allocated before the next measurement.
@@ -134,11 +150,39 @@ impl MemoryBudget {
 
 impl Drop for MemoryBudget {
     fn drop(&mut self) {
-        release_free_memory(false);
-        release_code_pages();
-        if self.huge_pages.is_completed() {
-            allow_huge_pages(false);
+        release_free_memory();
+    }
+}
+
+/// The memory of one owner, which counts towards a budget until it is dropped.
+pub struct MemoryAccount {
+    pub budget: Arc<MemoryBudget>,
+    bytes: usize,
+}
+
+impl MemoryAccount {
+    pub fn new(budget: &Arc<MemoryBudget>) -> Self {
+        Self {
+            budget: Arc::clone(budget),
+            bytes: 0,
         }
+    }
+
+    pub fn get_bytes(&self) -> usize {
+        self.bytes
+    }
+
+    #[inline]
+    pub fn set_bytes(&mut self, bytes: usize) {
+        if bytes != self.bytes {
+            (self.budget).update_usage(std::mem::replace(&mut self.bytes, bytes), bytes);
+        }
+    }
+}
+
+impl Drop for MemoryAccount {
+    fn drop(&mut self) {
+        self.set_bytes(0);
     }
 }
 

@@ -1,101 +1,92 @@
 //! Append-only files of checksummed records.
 //!
 //! A record is its length (8 bytes), its checksum (8 bytes) and its payload. The checksum covers
-//! the format version, the run's identity, the plan, the generation, the file name and the record's
+//! the format version, the run's fingerprint, the strategy, the file name and the record's
 //! offset, so a record from anywhere else reads as corrupt.
 
-use std::fs::{self, File, OpenOptions};
+use std::fs::{File, OpenOptions};
 use std::hash::{BuildHasher, RandomState};
-use std::io;
+use std::io::{self, BufWriter, Seek, SeekFrom, Write};
 use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
 
-use bytemuck::Pod;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-const FORMAT_VERSION: u32 = 1;
+use super::directory::{Importance, RunDirectory};
+
+const FORMAT_VERSION: u64 = 2;
 const HEADER_SIZE: u64 = 16;
-/// This much of the disk is left to the replicated log, whose data cannot be recomputed.
-const RESERVED_BYTES: u64 = 64 << 20;
 
-/// The directory of one member's files for one run.
-#[derive(Clone)]
-pub struct RunDirectory {
-    pub path: PathBuf,
-    pub identity: [u8; 32],
-    pub plan_fingerprint: u64,
-    pub written_bytes: Arc<AtomicU64>,
-}
-
-impl RunDirectory {
-    /// Returns an empty view of the file. Its first append overwrites what the file holds.
-    pub fn get_file(&self, name: &str, generation: u32) -> RecordFile {
-        let versions = [FORMAT_VERSION, generation].map(u32::to_le_bytes);
-        RecordFile {
-            path: self.path.join(name),
-            seed: xxh3_64_with_seed(
-                &[&self.identity, versions.as_flattened(), name.as_bytes()].concat(),
-                self.plan_fingerprint,
-            ),
-            is_temporary: false,
-            length: 0,
-            written_bytes: Arc::clone(&self.written_bytes),
-        }
-    }
-
-    /// Like [`Self::get_file`], for a file that only this view reads. Other members and earlier
-    /// contents have the same name, so the checksum also covers a random number.
-    pub fn get_temporary_file(&self, name: &str) -> RecordFile {
-        RecordFile {
-            is_temporary: true,
-            ..self.get_file(name, 0)
-        }
-    }
-}
-
+/// A view of a file. Its first append overwrites what the file holds.
 #[derive(Clone)]
 pub struct RecordFile {
+    directory: Arc<RunDirectory>,
     pub path: PathBuf,
     seed: u64,
     is_temporary: bool,
     /// The offset of the next record. Lowering it discards records.
     pub length: u64,
-    written_bytes: Arc<AtomicU64>,
 }
 
 impl RecordFile {
-    /// Appends a record and returns its offset.
-    pub fn append_record<T: Pod>(&mut self, payload: &[T]) -> io::Result<u64> {
-        self.append_with_reserve(bytemuck::cast_slice(payload), 0)
+    /// Only a view with the same `name` and `identity` can read the records.
+    pub fn new(directory: &Arc<RunDirectory>, name: &str, identity: u64) -> Self {
+        Self {
+            directory: Arc::clone(directory),
+            path: directory.path.join(name),
+            seed: xxh3_64_with_seed(name.as_bytes(), identity ^ FORMAT_VERSION),
+            is_temporary: false,
+            length: 0,
+        }
     }
 
-    /// Like [`Self::append_record`], but fails unless a further `reserve` bytes stay free.
-    pub fn append_with_reserve(&mut self, payload: &[u8], reserve: u64) -> io::Result<u64> {
-        let offset = self.length;
-        if self.is_temporary && offset == 0 {
+    /// Creates a view of a file that only this view reads. Other members and earlier contents have
+    /// the same name, so the checksum also covers a random number.
+    pub fn create_temporary(directory: &Arc<RunDirectory>, name: &str) -> Self {
+        Self {
+            is_temporary: true,
+            ..Self::new(directory, name, 0)
+        }
+    }
+
+    /// Appends a record and returns its offset.
+    pub fn append_record(&mut self, payload: &[u8], importance: Importance) -> io::Result<u64> {
+        Ok(self.append_records(&[payload], importance)?[0])
+    }
+
+    /// Appends all records or none, and returns their offsets.
+    pub fn append_records(
+        &mut self,
+        payloads: &[impl AsRef<[u8]>],
+        importance: Importance,
+    ) -> io::Result<Vec<u64>> {
+        if self.is_temporary && self.length == 0 {
             self.seed = RandomState::new().hash_one(self.seed);
         }
-        let checksum = xxh3_64_with_seed(payload, self.seed ^ offset);
-        let header = [payload.len() as u64, checksum].map(u64::to_le_bytes);
-        let file =
+        let sizes = payloads.iter().map(|payload| payload.as_ref().len() as u64);
+        let end = self.length + sizes.map(|size| HEADER_SIZE + size).sum::<u64>();
+        self.directory.reserve_space(&self.path, end, importance)?;
+        let mut file =
             (OpenOptions::new().write(true).create(true).truncate(false)).open(&self.path)?;
-        let disk = rustix::fs::fstatvfs(&file)?;
-        let free_bytes = disk.f_bavail.saturating_mul(disk.f_frsize);
-        if free_bytes < RESERVED_BYTES + reserve + payload.len() as u64 {
-            return Err(io::ErrorKind::StorageFull.into());
+        file.seek(SeekFrom::Start(self.length))?;
+        let (mut writer, mut offset) = (BufWriter::new(file), self.length);
+        let mut offsets = Vec::new();
+        for payload in payloads.iter().map(AsRef::as_ref) {
+            let checksum = xxh3_64_with_seed(payload, self.seed ^ offset);
+            let header = [payload.len() as u64, checksum].map(u64::to_le_bytes);
+            writer.write_all(header.as_flattened())?;
+            writer.write_all(payload)?;
+            offsets.push(offset);
+            offset += HEADER_SIZE + payload.len() as u64;
         }
-        file.write_all_at(header.as_flattened(), offset)?;
-        file.write_all_at(payload, offset + HEADER_SIZE)?;
-        self.length += HEADER_SIZE + payload.len() as u64;
-        self.written_bytes
-            .fetch_add(self.length - offset, Ordering::Relaxed);
-        Ok(offset)
+        writer.flush()?;
+        self.length = end;
+        Ok(offsets)
     }
 
     /// Reads the record at `offset`, and advances `offset` past it.
-    pub fn read_record<T: Pod>(&self, offset: &mut u64) -> io::Result<Vec<T>> {
+    pub fn read_record(&self, offset: &mut u64) -> io::Result<Vec<u8>> {
         let file = File::open(&self.path)?;
         let mut header = [[0; 8]; 2];
         file.read_exact_at(header.as_flattened_mut(), *offset)?;
@@ -109,24 +100,29 @@ impl RecordFile {
         if length > file.metadata()?.len() {
             return Err(describe_corruption());
         }
-        let mut payload = vec![T::zeroed(); length as usize / size_of::<T>()];
-        let bytes = bytemuck::cast_slice_mut(&mut payload);
-        file.read_exact_at(bytes, *offset + HEADER_SIZE)?;
-        if xxh3_64_with_seed(bytes, self.seed ^ *offset) != checksum {
+        let mut payload = vec![0; length as usize];
+        file.read_exact_at(&mut payload, *offset + HEADER_SIZE)?;
+        if xxh3_64_with_seed(&payload, self.seed ^ *offset) != checksum {
             return Err(describe_corruption());
         }
         *offset += HEADER_SIZE + length;
         Ok(payload)
     }
 
+    /// Whether the file is long enough for the records of this view.
+    pub fn is_present(&self) -> bool {
+        self.length == 0
+            || (self.path.metadata()).is_ok_and(|metadata| metadata.len() >= self.length)
+    }
+
     pub fn synchronize(&self) -> io::Result<()> {
         File::open(&self.path)?.sync_data()
     }
 
-    /// Deletes the file if this view has written to it. A file that stays behind is harmless.
+    /// Deletes the file if this view has written to it.
     pub fn remove(&mut self) {
         if std::mem::take(&mut self.length) > 0 {
-            let _ = fs::remove_file(&self.path);
+            self.directory.remove_file(&self.path);
         }
     }
 }
@@ -138,20 +134,18 @@ mod tests {
     #[test]
     fn a_temporary_file_refuses_the_records_of_another_view_or_time() {
         let temporary_directory = tempfile::tempdir().unwrap();
-        let directory = RunDirectory {
-            path: temporary_directory.path().to_owned(),
-            identity: [0; 32],
-            plan_fingerprint: 0,
-            written_bytes: Arc::default(),
-        };
-        let mut file = directory.get_temporary_file("sent");
-        file.append_record(&[1_u8]).unwrap();
-        assert_eq!(file.read_record::<u8>(&mut 0).unwrap(), [1]);
+        let directory = Arc::new(RunDirectory::open(temporary_directory.path().into(), None));
+        let mut file = RecordFile::create_temporary(&directory, "sent");
+        file.append_record(&[1_u8], Importance::Required).unwrap();
+        assert_eq!(file.read_record(&mut 0).unwrap(), [1]);
         let mut reused_file = file.clone();
         reused_file.remove();
-        for mut other in [directory.get_temporary_file("sent"), reused_file] {
-            other.append_record(&[2_u8]).unwrap();
-            assert!(file.read_record::<u8>(&mut 0).is_err());
+        for mut other in [
+            RecordFile::create_temporary(&directory, "sent"),
+            reused_file,
+        ] {
+            other.append_record(&[2_u8], Importance::Required).unwrap();
+            assert!(file.read_record(&mut 0).is_err());
         }
     }
 }

@@ -12,13 +12,12 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 
+use super::directory::Importance;
 use super::record_file::RecordFile;
-use crate::search::ShardMap;
+use crate::search::shard_map::ShardMap;
 
 /// Batches are collected into records of this size.
 const RECORD_SIZE: usize = 256 << 10;
-/// The log is deleted unless the disk has room for this many more copies, which spilling may need.
-const FREE_SPACE_FACTOR: u64 = 2;
 
 #[derive(Clone)]
 struct LoggedLevel {
@@ -78,6 +77,11 @@ impl SenderLog {
         }
     }
 
+    /// Deletes the log for good.
+    pub fn discard_levels(&self) {
+        *self.0.lock() = State::default();
+    }
+
     /// Returns the part of the log that the shards of `map` without `level + 1` need. Returns
     /// `None` if the sender owned any of them, because successors within a member are not logged.
     pub fn plan_replay(&self, level: u32, map: &ShardMap) -> Option<Replay> {
@@ -102,7 +106,7 @@ impl State {
         if self.record.is_empty() {
             return;
         }
-        match file.append_with_reserve(&self.record, FREE_SPACE_FACTOR * file.length) {
+        match file.append_record(&self.record, Importance::Optional) {
             Ok(offset) => logged.offsets.push(offset),
             Err(error) => {
                 tracing::warn!("recovery will be slower without the sender log: {error}");
@@ -138,7 +142,7 @@ impl Replay {
 
     /// Returns the needed batches of the record at `offset`.
     pub fn read_batches(&self, mut offset: u64) -> io::Result<Vec<Vec<u8>>> {
-        let record: Vec<u8> = self.file.read_record(&mut offset)?;
+        let record = self.file.read_record(&mut offset)?;
         let (mut rest, mut batches) = (&record[..], Vec::new());
         while !rest.is_empty() {
             let (receiver, batch): (u32, &[u8]);

@@ -1,232 +1,286 @@
 //! A shard's states: its visited set and its history, each in memory or on disk.
 
-use std::io;
 use std::sync::Arc;
 
-use super::history::{BlockHeader, History};
-use super::memory::{MemoryBudget, Pressure, describe_spill_error};
+use super::directory::Importance;
+use super::history::{ChunkSource, History};
+use super::memory::{MemoryAccount, MemoryBudget, Pressure, describe_spill_error};
 use super::record_file::RecordFile;
-use super::{Frontier, GroupTable};
-use crate::space::{LeafTable, Space};
-use crate::{EngineError, Tally};
+use crate::error::{Interruption, RoundResult};
+use crate::search::ledger::Level;
+use crate::space::StateSpace;
+use crate::{Hook, Tally};
 
-/// The visited set always holds exactly the states of the history.
-pub struct Shard {
-    /// `None` while spilled.
-    table: Option<GroupTable>,
+/// Apart from its open level, the visited set holds exactly the states of the history.
+pub struct Shard<S: StateSpace> {
+    space: Arc<S>,
+    /// `None` while it is spilled, or after an operation on it failed. It is then read from the
+    /// spill file if that is current, and otherwise rebuilt from the history.
+    table: Option<S::Table>,
     pub history: History,
-    space: Arc<Space>,
+    /// For liveness: a subset of the states of each core, by the index of `find_core`.
+    pub marks: Vec<S::Set>,
+    /// The entries that were inserted since the last level was closed.
+    open_count: u64,
     spill_file: Option<RecordFile>,
-    /// The spill file holds the current table.
     is_spill_current: bool,
-    budget: Arc<MemoryBudget>,
-    accounted_bytes: usize,
+    memory: MemoryAccount,
 }
 
-impl Shard {
+impl<S: StateSpace> Shard<S> {
     pub fn new(
-        space: Arc<Space>,
-        budget: Arc<MemoryBudget>,
+        space: &Arc<S>,
+        budget: &Arc<MemoryBudget>,
         segment: Option<RecordFile>,
         spill_file: Option<RecordFile>,
     ) -> Self {
         Self {
-            table: Some(GroupTable::new(space.word_count)),
+            space: Arc::clone(space),
+            table: Some(space.create_table()),
             history: History::new(segment),
-            space,
+            marks: Vec::new(),
+            open_count: 0,
             spill_file,
             is_spill_current: false,
-            budget,
-            accounted_bytes: 0,
+            memory: MemoryAccount::new(budget),
         }
     }
 
-    /// Returns the visited set, which is read back first if it was spilled, and the history.
-    pub fn load_table(&mut self) -> io::Result<(&GroupTable, &History)> {
-        if let Some(file) = self.spill_file.as_ref().filter(|_| self.table.is_none()) {
-            let offset = &mut 0;
-            self.table = Some(GroupTable::from_arrays(
-                self.space.word_count,
-                file.read_record(offset)?,
-                file.read_record(offset)?,
-                file.read_record(offset)?,
-            ));
-        }
-        let table = self.table.as_ref().expect("a spilled table has a file");
-        Ok((table, &self.history))
+    pub fn is_loaded(&self) -> bool {
+        self.table.is_some()
     }
 
-    /// Adds a level. `insert` adds its states to the table, and returns their tally with the
-    /// same states in `frontier`.
-    pub fn add_level(
+    /// Removes the visited set, so that it is discarded unless the caller succeeds in changing it.
+    fn take_table(&mut self, context: &mut S::Context) -> RoundResult<S::Table> {
+        if let Some(table) = self.table.take() {
+            return Ok(table);
+        }
+        if let Some(file) = self.spill_file.as_ref().filter(|_| self.is_spill_current) {
+            self.memory.budget.release_freed_memory();
+            let table = self.space.decode_table(context, &file.read_record(&mut 0)?);
+            self.memory.budget.release_freed_memory();
+            return table;
+        }
+        let (space, mut entries) = (&*self.space, Vec::new());
+        let mut table = space.create_table();
+        for index in 0..self.history.get_chunk_count() {
+            space.get_compiled().check_abort()?;
+            (self.history.get_chunk(index)).read_entries(space, context, &mut entries)?;
+            space.insert_entries(context, &mut table, &entries)?;
+            space.close_level(context, &mut table, true)?;
+        }
+        Ok(table)
+    }
+
+    /// Returns the visited set, which is read back first if it was spilled, and the marks.
+    pub fn load_table(
         &mut self,
-        level: u32,
-        frontier: &mut Frontier,
-        insert: impl FnOnce(&mut GroupTable, &mut Frontier) -> Tally,
-    ) -> io::Result<()> {
-        let table = self.load_table_mut()?;
-        let tally = insert(table, frontier);
-        let header = BlockHeader {
-            level,
-            group_count: table.get_group_count(),
-            tally,
-        };
-        if !frontier.entries.is_empty() {
-            self.history.push_block(header, frontier.pack());
-        }
-        Ok(())
+        context: &mut S::Context,
+    ) -> RoundResult<(&S::Table, &mut Vec<S::Set>)> {
+        let table = self.take_table(context)?;
+        Ok((self.table.insert(table), &mut self.marks))
     }
 
-    fn load_table_mut(&mut self) -> io::Result<&mut GroupTable> {
-        self.load_table()?;
+    /// Adds `entries` to the open level.
+    pub fn insert_entries(&mut self, context: &mut S::Context, entries: &[u64]) -> RoundResult {
+        if self.table.is_none() {
+            self.table = Some(self.take_table(context)?);
+        }
+        let table = self.table.as_mut().expect("the table was just loaded");
         self.is_spill_current = false;
-        Ok(self.table.as_mut().expect("the table was just loaded"))
-    }
-
-    /// Removes the levels from `level_count` on.
-    pub fn roll_back(&mut self, level_count: u32) -> io::Result<()> {
-        let format = self.space.format;
-        let mut frontier = Frontier::default();
-        let get_last = |history: &History| history.iterate_headers().next_back();
-        while let Some(last) = get_last(&self.history).filter(|last| last.level >= level_count) {
-            self.history.read_level(last.level, &mut frontier)?;
-            self.history.pop_block();
-            let group_count = get_last(&self.history).map_or(0, |header| header.group_count);
-            let table = self.load_table_mut()?;
-            for (group, entries) in frontier.iterate_groups() {
-                table.remove_entries(group, entries, format);
-            }
-            table.truncate_groups(group_count);
-        }
+        self.open_count += (entries.len() / self.space.get_entry_length()) as u64;
+        self.space.insert_entries(context, table, entries)?;
+        self.account_memory();
         Ok(())
     }
 
-    /// Computes the tally of the visited set.
-    pub fn scan_table(&mut self, leaves: &mut LeafTable) -> io::Result<Tally> {
-        let space = Arc::clone(&self.space);
-        let (table, _) = self.load_table()?;
-        let mut tally = Tally::default();
-        for group in 0..table.get_group_count() {
-            table.prefetch_leaves((group + 2).min(table.get_group_count() - 1));
-            let prehash = space.hasher.compute_prehash(table.get_core(group));
-            table.for_each_leaf(group, |leaf| {
-                tally.add_state(prehash.wrapping_add(leaves.get_leaf(leaf).prehash));
-            });
-        }
-        Ok(tally)
+    /// Returns the entries that were inserted into the open level.
+    pub fn get_open_count(&self) -> u64 {
+        self.open_count
     }
 
-    /// Loads the levels below `level_count` from the segment, as far as they are readable, and
-    /// returns how many levels the shard then holds. `state_count` is their expected size.
-    ///
-    /// A segment can be older or newer than the leaf dictionary, so the loaded states themselves
-    /// are checked against the checksums in their headers.
-    pub fn restore(
+    /// Makes the open level `level` of the history, and returns it with its entries. See
+    /// [`StateSpace::close_level`] for `is_complete`.
+    pub fn close_level(
         &mut self,
-        level_count: u32,
-        state_count: u64,
-        leaves: &mut LeafTable,
-    ) -> io::Result<u32> {
-        let space = Arc::clone(&self.space);
-        let leaf_count = space.dictionary.read().len() as u32;
-        let mut frontier = Frontier::default();
-        let mut restored_count = 0;
-        while self.history.get_total().count < state_count {
-            let Ok((header, cores)) = self.history.load_block() else {
-                break;
-            };
-            self.history.read_level(header.level, &mut frontier)?;
-            let table = self.load_table_mut()?;
-            table.append_cores(&cores, &space.hasher);
-            let mut leaf_ids = frontier
-                .entries
-                .iter()
-                .map(|&entry| space.format.get_leaf(entry));
-            if !(restored_count..level_count).contains(&header.level)
-                || table.get_group_count() != header.group_count
-                || leaf_ids.any(|leaf| leaf >= leaf_count)
-            {
-                return Err(io::Error::other(
-                    "the segment does not match the checkpoint",
-                ));
-            }
-            for (group, entries) in frontier.iterate_groups() {
-                table.insert_entries(group, &mut entries.to_vec(), space.format);
-            }
-            restored_count = header.level + 1;
+        context: &mut S::Context,
+        level: u32,
+        is_complete: bool,
+    ) -> RoundResult<(Level, Vec<u64>)> {
+        if std::mem::take(&mut self.open_count) == 0 {
+            return Ok(Default::default());
         }
-        let total = self.history.get_total();
-        if self.scan_table(leaves)? != total || total.count > state_count {
-            return Err(io::Error::other(
-                "the segment's states do not match their checksums",
-            ));
-        }
-        Ok(if total.count == state_count {
-            level_count
-        } else {
-            restored_count
-        })
+        let (mut table, space) = (self.take_table(context)?, &*self.space);
+        let entries = space.close_level(context, &mut table, is_complete)?;
+        let tally = space.tally_entries(context, &entries)?;
+        self.history
+            .push_level(space, context, level, &entries, tally);
+        self.table = Some(table);
+        let closed = Level {
+            tally,
+            entry_count: (entries.len() / space.get_entry_length()) as u64,
+            state_weight: 0,
+        };
+        Ok((closed, entries))
     }
 
-    pub fn save_history(&mut self) -> io::Result<()> {
-        // A table is spilled only after its history is saved.
-        (self.table.as_ref()).map_or(Ok(()), |table| self.history.save_blocks(table))
+    pub fn discard_open_level(&mut self, context: &mut S::Context) {
+        if let (1.., Some(table)) = (std::mem::take(&mut self.open_count), &mut self.table) {
+            self.space.discard_open_level(context, table);
+        }
+    }
+
+    /// Removes the open level, and the levels from `level_count` on.
+    pub fn roll_back(&mut self, context: &mut S::Context, level_count: u32) -> RoundResult {
+        self.discard_open_level(context);
+        self.marks = Vec::new();
+        let kept_count = self.history.count_chunks_below(level_count);
+        let indexes = kept_count..self.history.get_chunk_count();
+        if indexes.is_empty() {
+            return Ok(());
+        }
+        let (mut table, mut entries) = (self.take_table(context)?, Vec::new());
+        self.is_spill_current = false;
+        let is_skipped = (self.space.get_compiled().problem.hooks).contains(Hook::SkipRollback);
+        for index in indexes.rev().filter(|_| !is_skipped) {
+            self.space.get_compiled().check_abort()?;
+            (self.history.get_chunk(index)).read_entries(&*self.space, context, &mut entries)?;
+            self.space.remove_entries(context, &mut table, &entries)?;
+        }
+        self.history.truncate_chunks(kept_count);
+        self.table = Some(table);
+        Ok(())
+    }
+
+    /// Loads the levels below `level_count` from the segment, as far as they are intact, and
+    /// returns how many levels the shard then holds. `expected` is the tally of all of them.
+    ///
+    /// A segment can be older or newer than its manifest, or a mixture, so the loaded states
+    /// themselves are checked against the totals in the headers.
+    pub fn restore_levels(
+        &mut self,
+        context: &mut S::Context,
+        level_count: u32,
+        expected: Tally,
+    ) -> RoundResult<u32> {
+        let (mut total, mut restored_count, mut kept_count) = (Tally::default(), 0, 0);
+        while total != expected {
+            match self.restore_level(context, &mut total) {
+                Ok(level) if (restored_count..level_count).contains(&level) => {
+                    (restored_count, kept_count) = (level + 1, self.history.get_chunk_count());
+                }
+                Err(error) if !error.is_data_loss() => return Err(error),
+                _ => {
+                    self.history.truncate_chunks(kept_count);
+                    (self.table, self.open_count) = (None, 0);
+                    return Ok(restored_count);
+                }
+            }
+        }
+        Ok(level_count)
+    }
+
+    /// Loads the next level of the segment, adds it to `total`, and returns its number.
+    fn restore_level(&mut self, context: &mut S::Context, total: &mut Tally) -> RoundResult<u32> {
+        let (space, mut entries, mut level) = (Arc::clone(&self.space), Vec::new(), None);
+        loop {
+            space.get_compiled().check_abort()?;
+            let header = self.history.load_chunk(&*space, context, &mut entries)?;
+            let mut table = self.take_table(context)?;
+            space.insert_entries(context, &mut table, &entries)?;
+            let inserted = space.close_level(context, &mut table, true)?;
+            self.table = Some(table);
+            let tally = space.tally_entries(context, &inserted)?;
+            *total += tally;
+            if *level.get_or_insert(header.level) != header.level
+                || tally != space.tally_entries(context, &entries)?
+                || header.total.is_some_and(|recorded| recorded != *total)
+            {
+                return Err(Interruption::DataLoss.into());
+            }
+            if header.total.is_some() {
+                return Ok(header.level);
+            }
+        }
     }
 
     /// Accounts for the shard's memory, and moves to disk what the budget has no room for.
-    pub fn relieve_pressure(&mut self) -> Result<(), EngineError> {
+    pub fn spill_if_over_budget(&mut self, context: &mut S::Context) -> RoundResult {
         self.account_memory();
-        let pressure = self.budget.get_pressure()?;
-        if pressure >= Pressure::History {
-            self.save_history().map_err(describe_spill_error)?;
-            self.history.evict_blocks();
-            self.account_memory();
+        if self.memory.budget.update_pressure()? < Pressure::History {
+            return Ok(());
         }
-        if pressure >= Pressure::Tables && self.budget.get_pressure()? >= Pressure::Tables {
-            self.spill_table().map_err(describe_spill_error)?;
+        while self.history.get_unsaved_level().is_some() {
+            self.space.get_compiled().check_abort()?;
+            let saved =
+                (self.history).save_next_chunks(&*self.space, context, Importance::Required)?;
+            saved.map_err(describe_spill_error)?;
+        }
+        self.history.evict_chunks();
+        self.account_memory();
+        if self.memory.budget.get_pressure() >= Pressure::Tables
+            && self.open_count == 0
+            && let (Some(table), Some(file)) = (&self.table, &mut self.spill_file)
+        {
+            if !self.is_spill_current {
+                let bytes = self.space.encode_table(context, table)?;
+                file.length = 0;
+                (file.append_record(&bytes, Importance::Required)).map_err(describe_spill_error)?;
+            }
+            (self.table, self.is_spill_current) = (None, true);
+            // The next table to be loaded must not add to what this one left resident.
+            self.memory.budget.release_freed_memory();
             self.account_memory();
         }
         Ok(())
     }
 
-    fn spill_table(&mut self) -> io::Result<()> {
-        let (Some(table), Some(file)) = (&self.table, &mut self.spill_file) else {
-            return Ok(());
-        };
-        if !self.is_spill_current {
-            let (index, records, arena) = table.get_arrays();
-            file.length = 0;
-            file.append_record(index)?;
-            file.append_record(records)?;
-            file.append_record(arena)?;
-        }
-        self.is_spill_current = true;
-        self.table = None;
-        Ok(())
+    /// Whether a file that holds the only copy of some states is missing or truncated.
+    pub fn has_lost_file(&self) -> bool {
+        let spill_file = self.spill_file.as_ref().filter(|_| self.table.is_none());
+        let segment = self
+            .history
+            .segment
+            .as_ref()
+            .filter(|_| self.history.has_evicted_chunks());
+        !spill_file
+            .into_iter()
+            .chain(segment)
+            .all(RecordFile::is_present)
     }
 
     fn account_memory(&mut self) {
-        let table_bytes = self.table.as_ref().map_or(0, GroupTable::get_byte_count);
-        let bytes = table_bytes + self.history.get_byte_count();
-        self.budget.update_usage(&mut self.accounted_bytes, bytes);
+        let table_bytes =
+            (self.table.as_ref()).map_or(0, |table| self.space.get_table_bytes(table));
+        let mark_bytes = size_of_val(&self.marks[..]);
+        (self.memory).set_bytes(table_bytes + mark_bytes + self.history.get_byte_count());
+    }
+
+    /// Appends the sets that the shard holds in memory.
+    pub fn list_sets(
+        &self,
+        context: &mut S::Context,
+        sets: &mut Vec<S::Set>,
+        includes_history: bool,
+    ) {
+        let (space, mut entries) = (&*self.space, Vec::new());
+        (self.table.iter()).for_each(|table| space.list_sets(table, sets));
+        sets.extend(&self.marks);
+        for index in (0..self.history.get_chunk_count()).filter(|_| includes_history) {
+            let chunk = self.history.get_chunk(index);
+            if let ChunkSource::Packed(packed) = &chunk.source {
+                entries.clear();
+                space.unpack_entries(context, packed, chunk.range, &mut entries);
+                let entries = entries.chunks_exact(space.get_entry_length());
+                sets.extend(entries.map(|entry| space.get_set(entry)));
+            }
+        }
     }
 
     /// Empties the shard and deletes its files.
     pub fn clear(&mut self) {
-        let mut segment = self.history.segment.take();
-        segment
-            .iter_mut()
-            .chain(&mut self.spill_file)
-            .for_each(RecordFile::remove);
-        self.history = History::new(segment);
-        self.table = Some(GroupTable::new(self.space.word_count));
-        self.is_spill_current = false;
-        self.account_memory();
-    }
-}
-
-impl Drop for Shard {
-    fn drop(&mut self) {
-        self.budget.update_usage(&mut self.accounted_bytes, 0);
+        let (mut segment, mut spill_file) = (self.history.segment.take(), self.spill_file.take());
+        (segment.iter_mut().chain(&mut spill_file)).for_each(RecordFile::remove);
+        *self = Self::new(&self.space, &self.memory.budget, segment, spill_file);
     }
 }

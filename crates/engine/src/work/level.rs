@@ -1,188 +1,271 @@
-//! A thread's tasks in exploration: start states, arriving batches, shards and chunks.
+//! A member's part of a level: it closes the level in every shard, and then expands it.
 
-use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
-use fleetcheck_model::Outcome;
-
-use super::expand::Expansion;
+use super::round::Round;
 use super::router::Destinations;
 use super::stealing::ChunkQueue;
-use super::{Worker, wire};
+use super::threads::ThreadState;
+use super::wire;
+use crate::Tally;
 use crate::error::{RoundResult, ensure};
-use crate::search::{LevelStep, keep_least};
-use crate::space::Space;
-use crate::store::{Frontier, OwnedShard, Replay, Run, Shard, iterate_runs};
-use crate::{DeadlockMode, ViolationKind};
+use crate::search::balance::Balancer;
+use crate::search::ledger::Level;
+use crate::search::report::LevelReport;
+use crate::search::step::LevelStep;
+use crate::space::{StateSpace, Visit};
+use crate::store::OwnedShard;
+use crate::store::inbox::Channel;
+use crate::store::sender_log::Replay;
 
-fn create_expansion<'a>(
-    space: &'a Space,
-    step: LevelStep,
-    destinations: &'a Destinations,
-) -> Expansion<'a> {
-    Expansion {
-        space,
-        destinations,
-        next_level: u64::from(step.level) + 1,
-        is_crossing_only: false,
-        detects_deadlock: !step.is_replay && space.problem.deadlock != DeadlockMode::Off,
+/// A search on a single shard ends its round after about this many entries, so that it reports
+/// progress, plans and saves checkpoints.
+const MAX_NARROW_ENTRIES: u64 = 1 << 14;
+const MAX_NARROW_TIME: std::time::Duration = std::time::Duration::from_millis(20);
+
+/// Inserts what waits in the inbox of `shard`, and closes `level`. Returns it with its entries.
+fn close_level<S: StateSpace>(
+    state: &mut ThreadState<S>,
+    space: &S,
+    shard: &OwnedShard<S>,
+    level: u32,
+) -> RoundResult<(Level, Vec<u64>)> {
+    let (mut states, mut inbox) = (shard.states.lock(), shard.inbox.lock());
+    let context = &mut state.context;
+    while let Some(entries) = inbox.pop_buffer(space, context, Channel::Successors(level))? {
+        space.get_compiled().check_abort()?;
+        states.insert_entries(context, &entries)?;
     }
+    state.router.received.count += states.get_open_count();
+    let closed = states.close_level(context, level, false)?;
+    states.spill_if_over_budget(context)?;
+    Ok(closed)
 }
 
-impl Worker {
-    pub fn send_start_states(&mut self, destinations: &Destinations) -> RoundResult {
-        let space = Arc::clone(&self.space);
-        for index in 0..space.get_description().start_states.len() {
-            let covers = &mut self.statistics.covers;
-            match space
-                .problem
-                .model
-                .run_start_state(index, &mut self.state, covers)
-            {
-                Outcome::Disabled | Outcome::Pruned => {}
-                Outcome::Failed(failure) => {
-                    let failed = (index as u32, ViolationKind::StepFailed(failure));
-                    keep_least(&mut self.report.failed_start_state, Some(failed));
-                    break;
-                }
-                Outcome::Fired => {
-                    let tag = space.canonicalize_state(&mut self.state, None);
-                    let leaf = self
-                        .leaves
-                        .intern_leaf(space.split.take_leaf(&mut self.state))?;
-                    let entries = &[space.format.create_entry(leaf, tag)];
-                    let run = Run {
-                        core: &self.state,
-                        key: 0,
-                        entries,
-                    };
-                    self.router
-                        .send_states::<0>(run, &mut self.leaves, destinations)?;
-                }
-            }
-        }
-        Ok(())
-    }
-
-    /// Moves the runs of another member's batch into the inboxes of their shards.
-    pub fn receive_batch(&mut self, batch: &[u8], destinations: &Destinations) -> RoundResult {
-        let previously_sent = std::mem::take(&mut self.router.sent);
-        self.report.received +=
-            wire::decode_batch(&self.space, &mut self.leaves, batch, |shard, run| {
-                let is_owned = destinations.shards.get(shard).is_some_and(Option::is_some);
-                ensure!(
-                    is_owned,
-                    "received a run for shard {shard}, which another member owns"
-                );
-                (self.router).send_local_run(
-                    (shard, self.space.hasher.hash_core(run.core)),
-                    run,
-                    destinations,
-                )
-            })?;
-        // The shards will count these runs again when they consume them.
-        self.report.received -= std::mem::replace(&mut self.router.sent, previously_sent);
-        Ok(())
-    }
-
-    /// Sends the logged runs of the record at `offset` to the shards that lack them.
-    pub fn replay_record(
-        &mut self,
-        replay: &Replay,
-        offset: u64,
-        destinations: &Destinations,
-    ) -> RoundResult {
-        let mut runs = Vec::new();
-        for batch in replay.read_batches(offset)? {
-            self.decode_runs(&batch, &mut runs)?;
-            for run in iterate_runs(&runs, self.space.word_count) {
-                (self.router).send_states::<0>(run, &mut self.leaves, destinations)?;
-            }
-        }
-        Ok(())
-    }
-
-    /// Inserts the runs of `level` into a shard, and leaves its new states in `frontier`.
-    pub(super) fn insert_level(
-        &mut self,
-        states: &mut Shard,
-        level: u32,
-        buffers: &[Vec<u64>],
-        is_replay: bool,
-        frontier: &mut Frontier,
-    ) -> RoundResult {
-        Ok(states.add_level(level, frontier, |table, frontier| {
-            let first_new_group = table.get_group_count();
-            self.report.received +=
-                self.absorber
-                    .absorb_runs(&self.space, table, buffers, level, frontier);
-            let inserted = self.check_frontier(table, frontier, first_new_group, is_replay);
-            self.report.inserted += inserted;
-            inserted
-        })?)
-    }
-
-    /// Does a shard's part of a level. If members steal, its states go to `chunks` unexpanded.
-    pub fn explore_shard(
-        &mut self,
-        shard: &OwnedShard,
-        step: LevelStep,
-        chunks: &ChunkQueue,
-        destinations: &Destinations,
-    ) -> RoundResult {
-        let space = Arc::clone(&self.space);
-        let level_count = shard.level_count.load(Relaxed);
-        let mut states = shard.states.lock();
-        let mut frontier = std::mem::take(&mut self.frontier);
-        if level_count > step.level {
-            self.report.inserted += states.history.read_level(step.level, &mut frontier)?;
-        } else {
-            let buffers = destinations.lock_arrivals(shard).take_buffers()?;
-            self.insert_level(
-                &mut states,
-                step.level,
-                &buffers,
-                step.is_replay,
-                &mut frontier,
-            )?;
-            shard.publish_state_count(&states);
-        }
-        if step.is_expanded && !frontier.entries.is_empty() {
-            let (table, _) = states.load_table()?;
-            let expansion = Expansion {
-                is_crossing_only: level_count > step.level + 1,
-                ..create_expansion(&space, step, destinations)
-            };
-            if step.is_stealing && chunks.has_room() {
-                chunks.push_frontier(table, &frontier);
-            } else {
-                let groups = table.iterate_frontier(&frontier);
-                self.expand_groups(groups.map(|(_, core, entries)| (core, entries)), &expansion)?;
-            }
-        }
-        self.frontier = frontier;
-        Ok(states.relieve_pressure()?)
-    }
-
-    pub fn expand_chunk(
-        &mut self,
-        chunk: &[u64],
-        step: LevelStep,
-        destinations: &Destinations,
-    ) -> RoundResult {
-        let space = Arc::clone(&self.space);
-        let expansion = create_expansion(&space, step, destinations);
-        let runs = iterate_runs(chunk, space.word_count);
-        self.expand_groups(runs.map(|run| (run.core, run.entries)), &expansion)
-    }
-
-    /// Overwrites `runs` with those of `batch`, translated to this member's leaf ids.
-    pub fn decode_runs(&mut self, batch: &[u8], runs: &mut Vec<u64>) -> RoundResult {
-        runs.clear();
-        wire::decode_batch(&self.space, &mut self.leaves, batch, |_, run| {
-            run.append_to(runs);
-            Ok(())
+/// Checks and expands `entries`, which belong to `step`. Returns their tally.
+fn expand_entries<S: StateSpace>(
+    state: &mut ThreadState<S>,
+    entries: &[u64],
+    step: LevelStep,
+    destinations: &Destinations<S>,
+) -> RoundResult<Tally> {
+    let (space, table) = (destinations.space, &destinations.table);
+    let ThreadState {
+        context,
+        router,
+        pacer,
+        sampler,
+        findings,
+    } = state;
+    let visit = Visit {
+        is_checked: !step.is_replay,
+        is_expanded: space.get_compiled().problem.max_depth != Some(step.level),
+    };
+    router.select_channel(Channel::Successors(step.level + 1), context, destinations)?;
+    pacer.run_batches(space, entries, |batch| {
+        space.expand_entries(context, batch, visit, findings, |hash, entry| {
+            router.push_message(table, hash, entry);
         })?;
-        Ok(())
+        router.flush_full_buffers(context, destinations)
+    })?;
+    let tally = space.tally_entries(context, entries)?;
+    if visit.is_checked && !entries.is_empty() {
+        space.count_entries(context, entries, tally, visit, findings)?;
+        // The interpreter replays a violation anyway.
+        if findings.violation.is_none() {
+            sampler.sample_entries(space, context, entries, visit, pacer.busy_time)?;
+        }
+    }
+    Ok(tally)
+}
+
+fn expand_encoded_chunk<S: StateSpace>(
+    state: &mut ThreadState<S>,
+    chunk: &[u8],
+    step: LevelStep,
+    destinations: &Destinations<S>,
+) -> RoundResult<Tally> {
+    let mut entries = Vec::new();
+    wire::decode_batch(destinations.space, &mut state.context, chunk, &mut entries)?;
+    expand_entries(state, &entries, step, destinations)
+}
+
+/// Creates the report of one level, with the findings of all threads.
+fn create_report<S: StateSpace>(
+    round: &mut Round<S>,
+    mut inserted: Level,
+    expanded: Tally,
+) -> LevelReport {
+    let mut report = LevelReport::default();
+    for state in round.threads.iterate_states() {
+        report.findings.drain_from(&mut state.findings);
+    }
+    inserted.state_weight = report.findings.state_weight;
+    report.levels.push((inserted, expanded));
+    report
+}
+
+/// Expands the chunks that this member took from another.
+pub fn expand_stolen_chunks<S: StateSpace>(
+    round: &mut Round<S>,
+    chunks: &[Vec<u8>],
+    step: LevelStep,
+) -> RoundResult<LevelReport> {
+    let destinations = round.destinations;
+    let expanded = round.run_tasks(chunks, |state, chunk| {
+        expand_encoded_chunk(state, chunk, step, destinations)
+    })?;
+    Ok(LevelReport {
+        stolen_chunk_count: 1,
+        ..create_report(round, Level::default(), expanded)
+    })
+}
+
+/// Sends what the log holds of `level`. Returns the replay if it was complete.
+fn replay_level<S: StateSpace>(round: &mut Round<S>, level: u32) -> RoundResult<Option<Replay>> {
+    let destinations = round.destinations;
+    let Some(replay) = destinations
+        .log
+        .plan_replay(level, &destinations.shards.map)
+    else {
+        return Ok(None);
+    };
+    let is_damaged = AtomicBool::new(false);
+    // Re-expansion repeats the successors that were read before the damage, which is harmless.
+    round.run_tasks(
+        replay.get_offsets(),
+        |ThreadState {
+             context, router, ..
+         },
+         &offset| {
+            let batches = replay.read_batches(offset);
+            is_damaged.fetch_or(batches.is_err(), Relaxed);
+            let mut entries = Vec::new();
+            for batch in batches.unwrap_or_default() {
+                let channel =
+                    wire::decode_batch(destinations.space, context, &batch, &mut entries)?;
+                router.send_messages(channel, &entries, false, context, destinations)?;
+            }
+            Ok(())
+        },
+    )?;
+    Ok((!is_damaged.into_inner()).then_some(replay))
+}
+
+/// Runs `step` on all threads. If members steal, they share its entries through `queue`.
+pub fn explore_level<S: StateSpace>(
+    round: &mut Round<S>,
+    step: LevelStep,
+    queue: &ChunkQueue,
+) -> RoundResult<LevelReport> {
+    let destinations = round.destinations;
+    let (space, shards, level) = (destinations.space, destinations.shards, step.level);
+    round.visit_shards(
+        |state, shard| match shard.level_count.load(Relaxed) > level {
+            true => Ok(()),
+            false => close_level(state, space, shard, level).map(drop),
+        },
+    )?;
+
+    let replay = replay_level(round, level)?;
+    let (mut inserted, mut expanded, mut chunks) = (Level::default(), Tally::default(), Vec::new());
+    for shard in &shards.owned {
+        let history = &shard.states.lock().history;
+        let mut tally = history.get_total_below(level + 1);
+        tally -= history.get_total_below(level);
+        inserted.tally += tally;
+        match &replay {
+            Some(replay) if replay.covers_range(&shard.range) => expanded += tally,
+            _ => chunks.extend(history.list_chunks(level)),
+        }
+    }
+    inserted.entry_count = chunks.iter().map(|chunk| chunk.range.len() as u64).sum();
+
+    let sends_every_successor = !step.is_stealing
+        && replay.is_none()
+        && (shards.map.shards.iter()).all(|shard| shard.level_count <= level + 1);
+    if sends_every_successor && shards.map.get_sole_owner().is_none() {
+        destinations.log.open_level(&shards.map, shards.member);
+    }
+    let result = round.run_tasks(&round.split_chunks(chunks), |state, slice| {
+        let mut entries = Vec::new();
+        slice.read_entries(space, &mut state.context, &mut entries)?;
+        if !step.is_stealing || !queue.has_room() {
+            return expand_entries(state, &entries, step, destinations);
+        }
+        let channel = Channel::Successors(level);
+        queue.push_chunk(wire::encode_batch(
+            space,
+            &mut state.context,
+            channel,
+            &entries,
+        )?);
+        Ok(Tally::default())
+    });
+    destinations.log.close_level(level, result.is_ok());
+    expanded += result?;
+    if step.is_stealing {
+        queue.mark_complete();
+        expanded += (round.threads).run_until_idle(usize::MAX, destinations, |state| {
+            Some(expand_encoded_chunk(
+                state,
+                &queue.pop_chunk()?,
+                step,
+                destinations,
+            ))
+        })?;
+    }
+    Ok(create_report(round, inserted, expanded))
+}
+
+/// Runs new levels from `step` on, on the only shard and the calling thread, until one is wide,
+/// has a violation or has no successors. A level then costs no barrier, report or task.
+pub fn explore_narrow_levels<S: StateSpace>(
+    round: &mut Round<S>,
+    mut step: LevelStep,
+) -> RoundResult<LevelReport> {
+    let destinations = round.destinations;
+    let (space, shard) = (destinations.space, &destinations.shards.owned[0]);
+    let problem = &space.get_compiled().problem;
+    let wide_count = Balancer::get_widening_threshold(&problem.tuning);
+    // With a fixed threshold, the rounds of a search do not depend on the clock.
+    let is_timed = problem.tuning.widening_threshold.is_none();
+    let max_level_count = match problem.hooks.get_random_plans() {
+        Some(plans) => plans.level_count.max(1) as usize,
+        None => usize::MAX,
+    };
+    let state = round.threads.get_first_state(space);
+    state.router.reset();
+    let (mut report, mut entry_count) = (LevelReport::default(), 0);
+    let start = std::time::Instant::now();
+    loop {
+        let previous_count = state.router.received.count;
+        let (mut inserted, entries) = close_level(state, space, shard, step.level)?;
+        if !report.levels.is_empty() {
+            let sent_count = std::mem::take(&mut state.router.sent.count);
+            let received_count =
+                std::mem::replace(&mut state.router.received.count, previous_count)
+                    - previous_count;
+            ensure!(
+                sent_count == received_count,
+                "ledger imbalance before {step:?}: sent {sent_count}, but received {received_count}"
+            );
+        }
+        let expanded = expand_entries(state, &entries, step, destinations)?;
+        (state.router).flush_all_buffers(&mut state.context, destinations)?;
+        inserted.state_weight = std::mem::take(&mut state.findings.state_weight);
+        report.levels.push((inserted, expanded));
+        entry_count += inserted.entry_count;
+        step.level += 1;
+        if state.router.sent.count == 0
+            || state.findings.violation.is_some()
+            || inserted.entry_count >= wide_count
+            || entry_count >= MAX_NARROW_ENTRIES
+            || report.levels.len() >= max_level_count
+            || is_timed && start.elapsed() > MAX_NARROW_TIME
+        {
+            report.findings.drain_from(&mut state.findings);
+            return Ok(report);
+        }
     }
 }

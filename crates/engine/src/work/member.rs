@@ -1,153 +1,153 @@
 //! Executes the search's steps on one member's shards.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::time::{Duration, Instant};
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Instant;
 
-use super::ChunkQueue;
-use super::holdings::Holdings;
-use super::predecessor::PredecessorFilter;
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::owned_shards::OwnedShards;
 use super::round::Round;
-use super::router::Destinations;
+use super::router::{Destinations, RoutingTable};
+use super::stealing::ChunkQueue;
 use super::threads::Threads;
-use crate::error::{Interruption, RoundError, RoundResult};
-use crate::search::{Capacity, Effort, Inventory, LevelStep, Load, Report, Search, Step};
-use crate::space::Space;
-use crate::store::{Inbox, Manifest, OwnedShard, SenderLog, Storage};
-use crate::{EngineError, Outbox};
+use super::{audit, level, persistence, sweep, transfer};
+use crate::alone::NoPeers;
+use crate::error::{Interruption, RoundError, RoundResult, describe_error};
+use crate::search::Search;
+use crate::search::findings::Findings;
+use crate::search::load::{Effort, Load};
+use crate::search::placement::Capacity;
+use crate::search::report::{InventoryReport, LevelReport, Report, StepResult, SurveyReport};
+use crate::search::step::{LevelStep, Step};
+use crate::space::StateSpace;
+use crate::store::Storage;
+use crate::store::batch_store::RoundBatches;
+use crate::store::checkpoint::SavedShard;
+use crate::store::memory::MemoryAccount;
+use crate::store::sender_log::SenderLog;
+use crate::{EngineError, Outbox, Strategy, catch_panic};
 
 /// After this many recoveries from unreadable files, a member ends the run.
 const MAX_DATA_LOSS_COUNT: u32 = 8;
 
-/// A member's connection to the others in a round.
+/// What a member knows of the current round.
 #[derive(Clone, Copy)]
-pub struct Link<'a> {
+pub struct RoundInput<'a> {
+    pub search: &'a Search,
+    pub member: u32,
     pub outbox: &'a dyn Outbox,
     pub chunks: &'a ChunkQueue,
-    pub is_aborted: &'a AtomicBool,
+    /// What other members have sent since the last round that consumed or discarded traffic.
+    pub batches: &'a [Arc<RoundBatches>],
 }
 
-pub struct Member {
-    pub index: u32,
-    pub space: Arc<Space>,
-    pub storage: Storage,
-    pub holdings: Holdings,
+/// A member's shards under one strategy, in whichever state space that selects.
+pub trait Executor: Send {
+    fn run_step(&mut self, input: RoundInput) -> Result<Report, EngineError>;
+    fn run_chunk(&mut self, input: RoundInput, chunk: &[u8]) -> Result<Report, EngineError>;
+    /// Records that every shard holds the levels below `level_count`.
+    fn complete_levels(&mut self, level_count: u32);
+    /// Returns the states that this member stores, which are concrete in the layered space.
+    fn count_stored_states(&self) -> u128;
+    /// Writes segments until `deadline`. Returns `None` if no new manifest should describe them.
+    fn save_shards(&mut self, deadline: Option<Instant>) -> Option<Vec<SavedShard>>;
+    /// Empties the shards and deletes their files.
+    fn clear_shards(&mut self);
+}
+
+pub struct ShardExecutor<S: StateSpace> {
+    shards: OwnedShards<S>,
     /// A checkpoint that the next inventory loads.
-    pub manifest: Option<Manifest>,
+    saved_shards: Vec<SavedShard>,
     capacity: Capacity,
-    threads: Threads,
+    threads: Threads<S>,
     log: SenderLog,
-    /// The index of the inboxes that the current round fills.
-    inbox: usize,
-    report: Report,
+    shared_memory: MemoryAccount,
     effort: Effort,
     data_loss_count: u32,
-    /// A planted fault for tests: the states of an aborted level stay in the store.
-    pub skips_rollback: bool,
 }
 
-impl Member {
-    pub fn new(space: Space, storage: Storage, capacity: Capacity) -> Self {
-        let space = Arc::new(space);
+impl<S: StateSpace> ShardExecutor<S> {
+    pub fn new(
+        space: S,
+        strategy: &Strategy,
+        storage: &Storage,
+        capacity: Capacity,
+        saved_shards: Vec<SavedShard>,
+    ) -> Self {
+        let identity = xxh3_64(&postcard::to_stdvec(strategy).expect("a strategy is serializable"));
         Self {
-            index: 0,
-            threads: Threads::new(&space, capacity.thread_count as usize),
-            log: storage.create_sender_log(&space),
-            space,
-            storage,
-            holdings: Holdings::default(),
-            manifest: None,
+            log: storage.create_sender_log(!space.get_compiled().problem.tuning.no_sender_log),
+            shards: OwnedShards::new(Arc::new(space), storage.clone(), identity),
+            saved_shards,
             capacity,
-            inbox: 0,
-            report: Report::default(),
+            threads: Threads::new(capacity.thread_count as usize),
+            shared_memory: MemoryAccount::new(&storage.budget),
             effort: Effort::default(),
             data_loss_count: 0,
-            skips_rollback: false,
         }
     }
 
-    /// Runs the search's current step. `batches` is what other members sent in the previous round.
-    pub fn run_step(
+    /// Calls `run` with a round in which the shards that hold `level` get no messages.
+    fn open_round<R>(
         &mut self,
-        search: &Search,
-        batches: Option<Inbox<u8>>,
-        link: Link,
-    ) -> Result<(), EngineError> {
-        self.report = Report::default();
-        self.inbox = 1 - self.inbox;
-        let start = Instant::now();
-        let result = self.dispatch_step(search, batches, link);
-        link.chunks.mark_complete();
-        match search.step {
-            Step::Level(step) => self.measure_load(search, step, start.elapsed()),
-            _ => self.report.statistics.rule_counts.clear(),
-        }
-        if matches!(search.step, Step::Survey { .. }) {
-            self.report.efforts.push((self.index, self.effort));
-        }
-        self.record_interruption(result)
-    }
-
-    fn measure_load(&mut self, search: &Search, step: LevelStep, busy_time: Duration) {
-        let (state_count, micros) = (self.report.inserted.count, busy_time.as_micros() as u64);
-        if !step.is_replay && !step.is_stealing {
-            self.effort.state_count += state_count;
-            self.effort.micros += micros;
-        }
-        let (sizes, total) = (self.holdings.get_shard_sizes(), search.ledger.total.count);
-        self.report.load = Load {
-            max_busy_micros: micros,
-            total_busy_micros: micros,
-            max_effort_micros: self.effort.micros,
-            total_effort_micros: self.effort.micros,
-            ..(search.balancer).measure_load(self.index as usize, &sizes, state_count, total)
+        input: Option<RoundInput>,
+        level: Option<u32>,
+        run: impl FnOnce(&mut Round<S>) -> RoundResult<R>,
+    ) -> RoundResult<R> {
+        let member_count = input.map_or(0, |input| input.search.balancer.capacities.len());
+        let destinations = &Destinations {
+            space: &*self.shards.space,
+            shards: &self.shards,
+            table: RoutingTable::new(&self.shards, member_count, level),
+            outbox: input.map_or(&NoPeers, |input| input.outbox),
+            log: &self.log,
+            budget: &self.shards.storage.budget,
         };
+        let threads = &mut self.threads;
+        catch_panic(|| {
+            run(&mut Round {
+                threads,
+                destinations,
+            })
+        })
     }
 
-    pub fn run_chunk(
-        &mut self,
-        search: &Search,
-        bytes: &[u8],
-        link: Link,
-    ) -> Result<(), EngineError> {
-        let Step::Level(step) = search.step else {
-            return Err(EngineError::Internal(
-                "a chunk was stolen outside a level".into(),
-            ));
-        };
-        let mut round = self.create_round(search, link);
-        let destinations = round.destinations;
-        let result = round.run_tasks(&[bytes], |worker, bytes| {
-            let mut chunk = Vec::new();
-            worker.decode_runs(bytes, &mut chunk)?;
-            worker.report.stolen_chunk_count += 1;
-            worker.expand_chunk(&chunk, step, &destinations)
-        });
-        self.record_interruption(result)
-    }
-
-    pub fn take_report(&mut self) -> Report {
-        std::mem::take(&mut self.report)
-    }
-
-    fn record_interruption(&mut self, result: RoundResult) -> Result<(), EngineError> {
-        match result {
-            Ok(()) => {}
-            Err(RoundError::Fatal(error)) => return Err(*error),
-            Err(RoundError::Interrupted(interruption)) => {
-                if interruption == Interruption::DataLoss {
-                    self.discard_shards()?;
-                }
-                self.report.interruption = self.report.interruption.max(Some(interruption));
+    fn create_report(&mut self, result: RoundResult<StepResult>) -> Result<Report, EngineError> {
+        let mut report = Report::default();
+        for state in self.threads.iterate_states() {
+            report.sent += std::mem::take(&mut state.router.sent);
+            report.received += std::mem::take(&mut state.router.received);
+            if result.is_err() {
+                Findings::default().drain_from(&mut state.findings);
             }
         }
-        Ok(())
+        (self.shared_memory).set_bytes(self.shards.space.get_shared_bytes());
+        let directory = self.shards.storage.directory.as_ref();
+        if directory.is_some_and(|directory| !directory.has_room_for_optional_data()) {
+            self.log.discard_levels();
+        }
+        match result {
+            Ok(result) => report.result = result,
+            Err(RoundError::Fatal(error)) => return Err(*error),
+            Err(RoundError::Interrupted(interruption)) => {
+                self.handle_interruption(interruption)?;
+                report.interruption = Some(interruption);
+            }
+        }
+        Ok(report)
     }
 
-    /// Empties every shard after a failed read. Other files are then likely to be lost too, and
-    /// finding them one by one would cost a recovery each.
-    fn discard_shards(&mut self) -> Result<(), EngineError> {
-        self.holdings.clear_shards();
+    fn handle_interruption(&mut self, interruption: Interruption) -> Result<(), EngineError> {
+        if interruption == Interruption::OutOfMemory {
+            let context = &mut self.threads.get_first_state(&self.shards.space).context;
+            self.shards.collect_garbage(context);
+            return Ok(());
+        }
+        // After a failed read other files are likely to be lost too, and finding them one by one
+        // would cost a recovery each.
+        self.shards.clear_all_shards();
         self.data_loss_count += 1;
         if self.data_loss_count > MAX_DATA_LOSS_COUNT {
             return Err(EngineError::Exhausted(format!(
@@ -158,154 +158,206 @@ impl Member {
         Ok(())
     }
 
-    fn create_round<'a>(&'a mut self, search: &Search, link: Link<'a>) -> Round<'a> {
-        Round {
-            threads: &mut self.threads,
-            report: &mut self.report,
-            holdings: &self.holdings,
-            chunks: link.chunks,
-            destinations: Destinations {
-                map: &self.holdings.map,
-                shards: &self.holdings.by_index,
-                owned_count: self.holdings.owned.len(),
-                member_count: search.balancer.capacities.len(),
-                inbox: self.inbox,
-                outbox: link.outbox,
-                log: &self.log,
-                is_aborted: link.is_aborted,
-            },
+    fn dispatch_step(&mut self, input: RoundInput) -> RoundResult<StepResult> {
+        let (step, start) = (&input.search.step, Instant::now());
+        if matches!(step, Step::Inventory) {
+            return self.take_inventory(input).map(StepResult::Inventory);
         }
+        self.prepare_shards(input)?;
+        if step.consumes_traffic() && !input.batches.is_empty() {
+            self.open_round(Some(input), None, |round| {
+                round.insert_batches(input.batches)
+            })?;
+        }
+        let level = match step {
+            Step::Seed if input.search.map.shards[0].owner != input.member => {
+                return Ok(StepResult::None);
+            }
+            Step::Seed => Some(0),
+            Step::Level(step) => Some(step.level + 1),
+            _ => None,
+        };
+        let effort = self.effort;
+        let mut result =
+            self.open_round(Some(input), level, |round| run_step(round, input, effort))?;
+        if let (Step::Level(step), StepResult::Level(report)) = (step, &mut result) {
+            self.measure_load(input, *step, start, report);
+        }
+        self.shards.clear_retired_shards();
+        Ok(result)
     }
 
-    fn dispatch_step(
+    fn measure_load(
         &mut self,
-        search: &Search,
-        batches: Option<Inbox<u8>>,
-        link: Link,
-    ) -> RoundResult {
-        if !search.step.consumes_traffic() {
-            self.holdings.discard_traffic();
+        input: RoundInput,
+        step: LevelStep,
+        start: Instant,
+        report: &mut LevelReport,
+    ) {
+        let entry_count = report.levels.iter().map(|level| level.0.entry_count).sum();
+        let micros = start.elapsed().as_micros() as u64;
+        if !step.is_replay && !step.is_stealing {
+            self.effort.entry_count += entry_count;
+            self.effort.micros += micros;
         }
-        if search.generation > self.space.generation {
-            self.start_generation(search.generation)?;
-        }
-        if matches!(search.step, Step::Inventory) {
-            return self.take_inventory(search, link);
-        }
-        let retired = self.follow_map(search, link)?;
-        let index = self.index;
-        let mut round = self.create_round(search, link);
-        let destinations = &round.destinations.clone();
-        if let Some(batches) = batches.filter(|_| search.step.consumes_traffic()) {
-            let indexes = Vec::from_iter(0..batches.count_buffers());
-            let arrivals = Destinations {
-                inbox: 1 - destinations.inbox,
-                ..*destinations
-            };
-            (round.threads).run_tasks(&indexes, &arrivals, round.report, |worker, &index| {
-                worker.receive_batch(&batches.read_buffer(index)?, &arrivals)
-            })?;
-        }
-        match &search.step {
-            Step::Seed if destinations.shards[0].is_some() => {
-                round.run_tasks(&[()], |worker, ()| worker.send_start_states(destinations))
-            }
-            Step::Level(step) => round.explore_level(*step, index),
-            Step::Survey { piece_size } => round
-                .visit_shards(|worker, _, shard| worker.survey_shard(shard, index, *piece_size)),
-            Step::Transfer => round.run_tasks(&retired, |worker, shard| {
-                worker.dissolve_shard(shard, destinations)
-            }),
-            Step::Install => {
-                round.visit_shards(|worker, _, shard| worker.install_shard(shard, destinations))
-            }
-            Step::Audit => self.audit_shards(search, link),
-            Step::Sweep(step) => round.visit_shards(|worker, index, shard| {
-                worker.sweep_shard(index, shard, step, destinations)
-            }),
-            Step::FindPredecessor { level, target } => {
-                let filter = PredecessorFilter::new(round.threads.get_space(), target);
-                round.visit_shards(|worker, _, shard| {
-                    worker.find_predecessor(shard, *level, &filter)
-                })
-            }
-            Step::Inventory | Step::Seed | Step::Finished(_) => Ok(()),
-        }
+        let (sizes, total) = (
+            self.shards.measure_shards().0,
+            input.search.ledger.entry_count,
+        );
+        report.weight_divisor = self.shards.space.get_weight_divisor();
+        report.load = Load {
+            max_busy_micros: micros,
+            total_busy_micros: micros,
+            max_effort_micros: self.effort.micros,
+            total_effort_micros: self.effort.micros,
+            ..(input.search.balancer).measure_load(
+                input.member as usize,
+                &sizes,
+                entry_count,
+                total,
+            )
+        };
     }
 
-    fn audit_shards(&mut self, search: &Search, link: Link) -> RoundResult {
-        self.create_round(search, link)
-            .visit_shards(|worker, _, shard| {
-                let mut states = shard.states.lock();
-                worker.report.inserted += states.scan_table(&mut worker.leaves)?;
-                Ok(states.relieve_pressure()?)
-            })?;
-        let leaf_count = self.space.dictionary.read().len();
-        tracing::debug!(leaf_count, "audited the shards");
-        let state_count = self.report.inserted.count;
-        self.report.member_states.push((self.index, state_count));
-        Ok(())
-    }
-
-    /// Drops all shards, whose leaf ids mean nothing under another split.
-    fn start_generation(&mut self, generation: u32) -> Result<(), EngineError> {
-        self.holdings.clear_shards();
-        self.holdings = Holdings::default();
-        self.manifest = None;
-        self.space = Arc::new(Space::new(
-            &self.space.problem,
-            &self.space.plan,
-            generation,
-        )?);
-        self.threads = Threads::new(&self.space, self.threads.get_thread_count());
-        self.log = self.storage.create_sender_log(&self.space);
-        Ok(())
-    }
-
-    fn take_inventory(&mut self, search: &Search, link: Link) -> RoundResult {
-        if let Some(manifest) = self.manifest.take() {
-            self.holdings =
-                Holdings::from_shards(manifest.create_shards(&self.storage, &self.space));
-            self.create_round(search, link)
-                .visit_shards(|worker, index, shard| {
-                    manifest.restore_shard(index, shard, &mut worker.leaves);
-                    Ok(shard.states.lock().relieve_pressure()?)
-                })?;
-        }
-        self.report.ledger = Some(Box::new(search.ledger.clone()));
-        self.report.inventories.push(Inventory {
-            member: self.index,
-            capacity: self.capacity,
-            plan_fingerprint: self.space.plan.fingerprint,
-            generation: self.space.generation,
-            shards: self.holdings.list_shards(self.index),
-        });
-        Ok(())
-    }
-
-    /// Adopts a new map and rolls the kept shards back to it. Returns the shards to transfer.
-    fn follow_map(&mut self, search: &Search, link: Link) -> RoundResult<Vec<Arc<OwnedShard>>> {
-        if Arc::ptr_eq(&search.map, &self.holdings.map) {
-            return Ok(Vec::new());
-        }
-        link.chunks.set_space(&self.space);
-        self.effort = Effort::default();
-        let mut retired =
-            self.holdings
-                .apply_map(&search.map, self.index, &self.storage, &self.space);
-        if !matches!(search.step, Step::Transfer) {
-            retired.drain(..).for_each(|shard| shard.clear());
-        }
-        let skips_rollback = self.skips_rollback;
-        self.create_round(search, link)
-            .visit_shards(|_, _, shard| {
-                let mut states = shard.states.lock();
-                if !skips_rollback {
-                    states.roll_back(shard.level_count.load(Relaxed))?;
+    fn take_inventory(&mut self, input: RoundInput) -> RoundResult<InventoryReport> {
+        let saved_shards = std::mem::take(&mut self.saved_shards);
+        if !saved_shards.is_empty() {
+            let ranges = saved_shards.iter().map(|saved| saved.range.clone());
+            self.shards.owned = ranges
+                .map(|range| self.shards.create_shard(range))
+                .collect();
+            let result = self.open_round(None, None, |round| {
+                persistence::restore_shards(round, &saved_shards)
+            });
+            match &result {
+                // The next epoch loads them again.
+                Err(RoundError::Fatal(_)) => {
+                    (self.saved_shards, self.shards.owned) = (saved_shards, Vec::new())
                 }
-                shard.publish_state_count(&states);
-                Ok(states.relieve_pressure()?)
+                Err(RoundError::Interrupted(_)) => self.shards.clear_all_shards(),
+                Ok(()) => {}
+            }
+            result?;
+        }
+        self.shards.clear_retired_shards();
+        // A loss that shows only later would cost another recovery.
+        if (self.shards.owned.iter()).any(|shard| shard.states.lock().has_lost_file()) {
+            self.shards.clear_all_shards();
+        }
+        let fingerprint = self.shards.space.get_compiled().fingerprint;
+        Ok(InventoryReport {
+            ledger: input.search.ledger.clone(),
+            planning: input.search.planning,
+            shards: self.shards.list_assignments(input.member),
+            members: vec![(input.member, self.capacity, fingerprint)],
+        })
+    }
+
+    /// Adopts a new map and rolls the kept shards back to it, and discards unwanted traffic.
+    fn prepare_shards(&mut self, input: RoundInput) -> RoundResult {
+        let search = input.search;
+        let is_new_map = !Arc::ptr_eq(&search.map, &self.shards.map);
+        if is_new_map {
+            self.effort = Effort::default();
+            self.shards.apply_map(&search.map, input.member);
+        } else if search.step.consumes_traffic() || search.in_flight.count == 0 {
+            return Ok(());
+        }
+        if !matches!(search.step, Step::Transfer) {
+            self.shards.clear_retired_shards();
+        }
+        self.open_round(Some(input), None, |round| {
+            round.visit_shards(|state, shard| {
+                shard.inbox.lock().clear();
+                let mut states = shard.states.lock();
+                states.discard_open_level(&mut state.context);
+                if is_new_map {
+                    states.roll_back(&mut state.context, shard.level_count.load(Relaxed))?;
+                }
+                states.spill_if_over_budget(&mut state.context)
+            })
+        })
+    }
+}
+
+fn run_step<S: StateSpace>(
+    round: &mut Round<S>,
+    input: RoundInput,
+    effort: Effort,
+) -> RoundResult<StepResult> {
+    let (destinations, space) = (round.destinations, round.destinations.space);
+    Ok(match &input.search.step {
+        Step::Seed => StepResult::Seed(round.send_start_states()?),
+        Step::Level(step) if input.search.ledger.width == 0 && !step.is_replay => {
+            StepResult::Level(level::explore_narrow_levels(round, *step)?)
+        }
+        Step::Level(step) => StepResult::Level(level::explore_level(round, *step, input.chunks)?),
+        Step::Survey { piece_size } => StepResult::Survey(SurveyReport {
+            pieces: round.visit_shards(|state, shard| {
+                transfer::survey_shard(&mut state.context, shard, *piece_size, destinations)
+            })?,
+            efforts: vec![(input.member, effort)],
+        }),
+        Step::Transfer => {
+            round.run_tasks(&destinations.shards.retired, |state, shard| {
+                transfer::redistribute_shard(state, shard, destinations)
             })?;
-        Ok(retired)
+            StepResult::None
+        }
+        Step::Install => {
+            round.visit_shards(|state, shard| transfer::install_shard(state, shard, space))?;
+            StepResult::None
+        }
+        Step::Audit => StepResult::Audit(audit::audit_shards(round)?),
+        Step::Sweep(step) => StepResult::Sweep(sweep::run_sweep(round, *step)?),
+        Step::FindPredecessor { level, target } => {
+            StepResult::Predecessor(round.find_predecessor(*level, target)?)
+        }
+        Step::Inventory | Step::Plan { .. } | Step::Finished(_) => StepResult::None,
+    })
+}
+
+impl<S: StateSpace> Executor for ShardExecutor<S> {
+    fn run_step(&mut self, input: RoundInput) -> Result<Report, EngineError> {
+        let result = self.dispatch_step(input);
+        self.create_report(result)
+    }
+
+    fn run_chunk(&mut self, input: RoundInput, chunk: &[u8]) -> Result<Report, EngineError> {
+        let Step::Level(step) = input.search.step else {
+            let message = "a chunk was stolen outside a level";
+            return Err(EngineError::Internal(message.into()));
+        };
+        let chunks: Vec<_> =
+            postcard::from_bytes(chunk).map_err(describe_error("malformed chunk"))?;
+        let result = self.open_round(Some(input), Some(step.level + 1), |round| {
+            level::expand_stolen_chunks(round, &chunks, step)
+        });
+        self.create_report(result.map(StepResult::Level))
+    }
+
+    fn complete_levels(&mut self, level_count: u32) {
+        self.shards.complete_levels(level_count);
+    }
+
+    fn count_stored_states(&self) -> u128 {
+        self.shards.measure_shards().1
+    }
+
+    fn save_shards(&mut self, deadline: Option<Instant>) -> Option<Vec<SavedShard>> {
+        // A checkpoint that has not been loaded yet is better than the empty shards.
+        if !self.saved_shards.is_empty() {
+            return None;
+        }
+        let result = self.open_round(None, None, |round| {
+            persistence::save_shards(round, deadline)
+        });
+        result
+            .inspect_err(|error| tracing::warn!("a checkpoint failed: {error:?}"))
+            .ok()
+    }
+
+    fn clear_shards(&mut self) {
+        self.shards.clear_all_shards();
     }
 }

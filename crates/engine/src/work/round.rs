@@ -1,100 +1,161 @@
 //! Spreads a round's tasks over a member's threads.
 
-use std::cmp::Reverse;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
-use super::holdings::Holdings;
+use fleetcheck_model::Outcome;
+
 use super::router::Destinations;
-use super::threads::Threads;
-use super::{ChunkQueue, Worker};
+use super::threads::{ThreadState, Threads};
+use super::wire;
+use crate::ViolationKind;
 use crate::error::RoundResult;
-use crate::search::{LevelStep, Report};
-use crate::store::{OwnedShard, Replay};
+use crate::search::report::{Merge, SeedReport};
+use crate::space::StateSpace;
+use crate::store::OwnedShard;
+use crate::store::batch_store::RoundBatches;
+use crate::store::history::{ChunkSlice, ChunkSource};
+use crate::store::inbox::Channel;
+
+/// Short tasks at the end of a level let the threads finish together.
+const TASKS_PER_THREAD: usize = 16;
 
 /// The parts of a member that run tasks.
-pub struct Round<'a> {
-    pub threads: &'a mut Threads,
-    pub report: &'a mut Report,
-    pub holdings: &'a Holdings,
-    pub destinations: Destinations<'a>,
-    pub chunks: &'a ChunkQueue,
+pub struct Round<'a, S: StateSpace> {
+    pub threads: &'a mut Threads<S>,
+    pub destinations: &'a Destinations<'a, S>,
 }
 
-impl Round<'_> {
-    pub fn run_tasks<T: Sync>(
+impl<S: StateSpace> Round<'_, S> {
+    /// Calls `run` on each of `tasks`, in order but concurrently, and merges the results.
+    pub fn run_tasks<T: Sync, R: Merge>(
         &mut self,
         tasks: &[T],
-        run: impl Fn(&mut Worker, &T) -> RoundResult + Sync,
-    ) -> RoundResult {
-        self.threads
-            .run_tasks(tasks, &self.destinations, self.report, run)
-    }
-
-    pub fn visit_shards(
-        &mut self,
-        visit: impl Fn(&mut Worker, usize, &OwnedShard) -> RoundResult + Sync,
-    ) -> RoundResult {
-        self.run_tasks(&self.holdings.owned, |worker, (index, shard)| {
-            visit(worker, *index, shard)
+        run: impl Fn(&mut ThreadState<S>, &T) -> RoundResult<R> + Sync,
+    ) -> RoundResult<R> {
+        let (next_index, compiled) = (AtomicUsize::new(0), self.destinations.space.get_compiled());
+        (self.threads).run_until_idle(tasks.len(), self.destinations, |state| {
+            let task = tasks.get(next_index.fetch_add(1, Relaxed))?;
+            Some(
+                compiled
+                    .check_abort()
+                    .map_err(Into::into)
+                    .and_then(|()| run(state, task)),
+            )
         })
     }
 
-    /// Sends what the log holds of `step`. Returns the replay if it was complete.
-    fn replay_level(&mut self, step: LevelStep) -> RoundResult<Option<Replay>> {
-        let destinations = self.destinations;
-        let Some(replay) = destinations.log.plan_replay(step.level, destinations.map) else {
-            return Ok(None);
-        };
-        let is_damaged = AtomicBool::new(false);
-        // Re-expansion repeats the successors that were read before the damage, which is harmless.
-        self.run_tasks(replay.get_offsets(), |worker, &offset| {
-            match worker.replay_record(&replay, offset, &destinations) {
-                Err(error) if error.is_data_loss() => is_damaged.store(true, Relaxed),
-                result => result?,
-            }
-            Ok(())
-        })?;
-        Ok((!is_damaged.into_inner()).then_some(replay))
+    pub fn visit_shards<R: Merge>(
+        &mut self,
+        visit: impl Fn(&mut ThreadState<S>, &OwnedShard<S>) -> RoundResult<R> + Sync,
+    ) -> RoundResult<R> {
+        self.run_tasks(&self.destinations.shards.owned, |state, shard| {
+            visit(state, shard)
+        })
     }
 
-    /// Does the part of `member` in a level.
-    pub fn explore_level(&mut self, step: LevelStep, member: u32) -> RoundResult {
-        let (destinations, chunks) = (self.destinations, self.chunks);
-        let count_words = |shard: &OwnedShard| destinations.lock_arrivals(shard).word_count;
-        let mut active = self.holdings.owned.clone();
-        active.retain(|(_, shard)| step.is_replay || count_words(shard) > 0);
-        if let Some(replay) = self.replay_level(step)? {
-            for (_, shard) in active.extract_if(.., |(_, shard)| replay.covers_range(&shard.range))
-            {
-                let tally = shard.states.lock().history.get_level_tally(step.level);
-                self.report.inserted += tally;
-                self.report.expanded += tally;
-            }
+    /// Cuts `chunks` so that every thread gets several.
+    pub fn split_chunks(&self, chunks: Vec<ChunkSlice>) -> Vec<ChunkSlice> {
+        let entry_count: usize = chunks.iter().map(|chunk| chunk.range.len()).sum();
+        let task_count = TASKS_PER_THREAD * self.threads.get_thread_count();
+        let task_length = (entry_count / task_count).clamp(S::MIN_TASK_LENGTH, S::MAX_TASK_LENGTH);
+        let mut slices = Vec::new();
+        for ChunkSlice { source, range } in chunks {
+            let is_saved = matches!(source, ChunkSource::Saved(..));
+            let length = if is_saved { range.len() } else { task_length };
+            slices.extend(range.clone().step_by(length).map(|start| ChunkSlice {
+                source: source.clone(),
+                range: start..range.end.min(start + length),
+            }));
         }
-        // The largest go first, so that the threads finish together.
-        active.sort_by_cached_key(|(_, shard)| Reverse(count_words(shard)));
-        let map = &self.holdings.map;
-        let sends_every_successor = !step.is_stealing
-            && (!step.is_replay
-                || map
-                    .shards
-                    .iter()
-                    .all(|shard| shard.level_count <= step.level + 1));
-        if sends_every_successor && map.get_sole_owner().is_none() {
-            destinations.log.open_level(map, member);
+        slices
+    }
+
+    /// Passes the messages of other members to their shards.
+    pub fn insert_batches(&mut self, batches: &[Arc<RoundBatches>]) -> RoundResult {
+        let destinations = self.destinations;
+        for batches in batches {
+            self.run_tasks(&vec![(); batches.count_batches()], |state, ()| {
+                let (Some(batch), mut entries) = (batches.pop_batch()?, Vec::new()) else {
+                    return Ok(());
+                };
+                let ThreadState {
+                    context, router, ..
+                } = state;
+                router.received += wire::tally_batch(&batch);
+                let channel =
+                    wire::decode_batch(destinations.space, context, &batch, &mut entries)?;
+                router.send_messages(channel, &entries, true, context, destinations)
+            })?;
         }
-        let result = self.run_tasks(&active, |worker, (_, shard)| {
-            worker.explore_shard(shard, step, chunks, &destinations)
-        });
-        destinations.log.close_level(step.level, result.is_ok());
-        result?;
-        if !step.is_stealing {
-            return Ok(());
-        }
-        chunks.mark_complete();
-        self.threads
-            .run_until_idle(usize::MAX, &destinations, self.report, |worker| {
-                Some(worker.expand_chunk(&chunks.pop_chunk()?, step, &destinations))
-            })
+        Ok(())
+    }
+
+    pub fn send_start_states(&mut self) -> RoundResult<SeedReport> {
+        let (destinations, space) = (self.destinations, self.destinations.space);
+        let compiled = space.get_compiled();
+        let description = compiled.get_description();
+        let mut reports = self.run_tasks(
+            &[()],
+            |ThreadState {
+                 context, router, ..
+             },
+             ()| {
+                let mut report = SeedReport {
+                    covers: vec![0; description.covers.len()],
+                    failed_start_state: None,
+                };
+                let mut state = vec![0; description.word_count];
+                for index in 0..description.start_states.len() {
+                    compiled.check_abort()?;
+                    match (compiled.problem.model).run_start_state(
+                        index,
+                        &mut state,
+                        &mut report.covers,
+                    ) {
+                        Outcome::Disabled | Outcome::Pruned => {}
+                        Outcome::Failed(failure) => {
+                            report.failed_start_state =
+                                Some((index as u32, ViolationKind::StepFailed(failure)));
+                            break;
+                        }
+                        Outcome::Fired => {
+                            let entry = space.create_entry(context, &state)?;
+                            router.send_messages(
+                                Channel::Successors(0),
+                                &entry,
+                                false,
+                                context,
+                                destinations,
+                            )?;
+                        }
+                    }
+                }
+                Ok(vec![report])
+            },
+        )?;
+        Ok(reports.remove(0))
+    }
+
+    /// Returns the least state of `level` from which a rule leads to `target`.
+    pub fn find_predecessor(
+        &mut self,
+        level: u32,
+        target: &[u64],
+    ) -> RoundResult<Option<Vec<u64>>> {
+        let (space, shards) = (self.destinations.space, &self.destinations.shards.owned);
+        let chunks = shards
+            .iter()
+            .flat_map(|shard| shard.states.lock().history.list_chunks(level));
+        let slices = self.split_chunks(chunks.collect());
+        self.run_tasks(&slices, |ThreadState { context, pacer, .. }, slice| {
+            let (mut entries, mut least) = (Vec::new(), None);
+            slice.read_entries(space, context, &mut entries)?;
+            pacer.run_batches(space, &entries, |batch| {
+                least.merge(space.find_predecessor(context, batch, target)?);
+                Ok(())
+            })?;
+            Ok(least)
+        })
     }
 }

@@ -1,228 +1,275 @@
-//! One thread's outgoing runs.
+//! One thread's outgoing messages.
+//!
+//! Successors for a local shard are inserted as soon as a buffer of them is full, so only new
+//! states wait for the next round.
 
-use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-
-use parking_lot::MutexGuard;
-
+use super::owned_shards::OwnedShards;
 use super::wire;
-use crate::bits::fix_length;
-use crate::checksum::CoreHash;
-use crate::error::RoundResult;
-use crate::search::ShardMap;
-use crate::space::{LeafTable, Space};
-use crate::store::{Inbox, OwnedShard, Run, SenderLog};
-use crate::{EngineError, Outbox, Tally};
+use crate::error::{RoundResult, ensure};
+use crate::search::report::Traffic;
+use crate::search::shard_map::{HASH_LIMIT, ShardMap};
+use crate::space::StateSpace;
+use crate::store::inbox::Channel;
+use crate::store::memory::{MemoryBudget, Pressure};
+use crate::store::sender_log::SenderLog;
+use crate::{Hook, Outbox};
 
-/// The memory of one thread's buffers for local shards, and likewise for other members.
-const BUFFER_BYTES: usize = 1 << 20;
-const MIN_FLUSH_BYTES: usize = 2 << 10;
-const MAX_FLUSH_BYTES: usize = 128 << 10;
-/// Longer runs are cut, to bound the size of a batch.
-const MAX_REMOTE_RUN_LENGTH: usize = 1 << 14;
+/// The words in one thread's buffers for local shards, and the bounds on each buffer.
+const LOCAL_WORDS: usize = 1 << 16;
+const LOCAL_FLUSH_WORDS: (usize, usize) = (256, 4096);
+/// Likewise for other members.
+const REMOTE_WORDS: usize = 1 << 18;
+const REMOTE_FLUSH_WORDS: (usize, usize) = (512, 1 << 15);
+/// A thread waits for a shard's lock only once its buffer is this many times too full.
+const MAX_OVERFLOW_FACTOR: usize = 4;
 
-/// Where a round's runs go.
-#[derive(Clone, Copy)]
-pub struct Destinations<'a> {
-    pub map: &'a ShardMap,
-    /// For each shard of the map, the shard itself if this member owns it.
-    pub shards: &'a [Option<Arc<OwnedShard>>],
-    pub owned_count: usize,
-    pub member_count: usize,
-    /// The index of the inboxes to fill.
-    pub inbox: usize,
-    pub outbox: &'a dyn Outbox,
-    pub log: &'a SenderLog,
-    pub is_aborted: &'a AtomicBool,
+/// Maps a core hash to its buffer. The buffers are those of the owned shards, then those of the
+/// members, and then one for messages that are not needed.
+pub struct RoutingTable<'a> {
+    map: &'a ShardMap,
+    buffer_indexes: Vec<u32>,
+    owned_count: usize,
+    member_count: usize,
+    is_skewed: bool,
 }
 
-impl Destinations<'_> {
-    /// Locks the inbox that the previous round filled for `shard`.
-    pub fn lock_arrivals<'a>(&self, shard: &'a OwnedShard) -> MutexGuard<'a, Inbox> {
-        shard.inboxes[1 - self.inbox].lock()
+impl<'a> RoutingTable<'a> {
+    /// The shards that already hold `level` get nothing.
+    pub fn new<S: StateSpace>(
+        shards: &'a OwnedShards<S>,
+        member_count: usize,
+        level: Option<u32>,
+    ) -> Self {
+        let (map, owned_count) = (&*shards.map, shards.owned.len());
+        let mut owned_indexes = 0..;
+        let buffer_indexes = map.shards.iter().map(|shard| {
+            let index = match shard.owner == shards.member {
+                true => owned_indexes.next().expect("the range is unbounded"),
+                false => owned_count as u32 + shard.owner,
+            };
+            match level.is_some_and(|level| shard.level_count > level) {
+                true => (owned_count + member_count) as u32,
+                false => index,
+            }
+        });
+        let hooks = &shards.space.get_compiled().problem.hooks;
+        Self {
+            map,
+            buffer_indexes: buffer_indexes.collect(),
+            owned_count,
+            member_count,
+            is_skewed: hooks.contains(Hook::SkewedHash),
+        }
+    }
+
+    /// Returns the position of a core in the shard map.
+    #[inline(always)]
+    pub fn get_placement(&self, hash: u64) -> u64 {
+        match cfg!(feature = "planted-faults") && self.is_skewed && !hash.is_multiple_of(16) {
+            true => hash >> 32,
+            false => hash >> (64 - HASH_LIMIT.ilog2()),
+        }
     }
 
     #[inline(always)]
-    pub fn check_abort(&self) -> Result<(), EngineError> {
-        match self.is_aborted.load(Relaxed) {
-            true => Err(EngineError::Aborted),
-            false => Ok(()),
+    fn find_buffer(&self, hash: u64) -> usize {
+        match self.buffer_indexes[..] {
+            [index] => index as usize,
+            _ => self.buffer_indexes[self.map.find_shard(self.get_placement(hash))] as usize,
         }
+    }
+
+    pub fn is_local(&self, hash: u64) -> bool {
+        self.find_buffer(hash) < self.owned_count
     }
 }
 
-/// Buffers by destination, and which of them may hold data.
+/// Where a round's messages go.
+pub struct Destinations<'a, S: StateSpace> {
+    pub space: &'a S,
+    pub shards: &'a OwnedShards<S>,
+    pub table: RoutingTable<'a>,
+    pub outbox: &'a dyn Outbox,
+    pub log: &'a SenderLog,
+    pub budget: &'a MemoryBudget,
+}
+
 #[derive(Default)]
-struct Buffers<T> {
-    buffers: Vec<Vec<T>>,
-    used: Vec<usize>,
+struct Buffer {
+    entries: Vec<u64>,
+    /// A multiple of the length of a message.
     flush_length: usize,
 }
 
-impl<T> Buffers<T> {
-    fn reset(&mut self, index_count: usize, destination_count: usize) {
-        self.used
-            .drain(..)
-            .for_each(|index| self.buffers[index].clear());
-        self.buffers.resize_with(index_count, Vec::new);
-        let bytes = BUFFER_BYTES / destination_count.max(1);
-        self.flush_length = bytes.clamp(MIN_FLUSH_BYTES, MAX_FLUSH_BYTES) / size_of::<T>();
-    }
-
-    #[inline(always)]
-    fn get_buffer(&mut self, index: usize) -> &mut Vec<T> {
-        if self.buffers[index].is_empty() {
-            self.used.push(index);
-        }
-        &mut self.buffers[index]
-    }
-}
-
+#[derive(Default)]
 pub struct Router {
-    space: Arc<Space>,
-    local: Buffers<u64>,
-    remote: Buffers<u8>,
-    pub sent: Tally,
+    /// `None` while all buffers are empty.
+    channel: Option<Channel>,
+    buffers: Vec<Buffer>,
+    full_indexes: Vec<usize>,
+    pub sent: Traffic,
+    pub received: Traffic,
 }
 
 impl Router {
-    pub fn new(space: Arc<Space>) -> Self {
-        Self {
-            space,
-            local: Buffers::default(),
-            remote: Buffers::default(),
-            sent: Tally::default(),
+    /// Discards what an interrupted round left behind.
+    pub fn reset(&mut self) {
+        if self.channel.take().is_some() {
+            self.buffers.clear();
+            self.full_indexes.clear();
         }
     }
 
-    /// Discards what an interrupted round left behind.
-    pub fn reset(&mut self, destinations: &Destinations) {
-        self.local
-            .reset(destinations.shards.len(), destinations.owned_count);
-        self.remote
-            .reset(destinations.member_count, destinations.member_count);
-    }
-
-    /// Returns the shard of a core.
-    #[inline(always)]
-    pub fn locate_core(&self, core: &[u64], destinations: &Destinations) -> (usize, CoreHash) {
-        let hash = self.space.hasher.hash_core(core);
-        (
-            destinations
-                .map
-                .find_shard(self.space.hasher.get_placement(hash)),
-            hash,
-        )
-    }
-
-    /// Sends states of level `run.key` to their shard, unless it holds that level already. `W` is
-    /// the length of the core, as in [`fix_length`].
-    #[inline(never)]
-    pub fn send_states<const W: usize>(
+    /// Sets the channel of the following messages.
+    pub fn select_channel<S: StateSpace>(
         &mut self,
-        mut run: Run,
-        leaves: &mut LeafTable,
-        destinations: &Destinations,
+        channel: Channel,
+        context: &mut S::Context,
+        destinations: &Destinations<S>,
     ) -> RoundResult {
-        run.core = fix_length::<W, _>(run.core);
-        let (shard, hash) = self.locate_core(run.core, destinations);
-        if u64::from(destinations.map.shards[shard].level_count) > run.key {
+        if self.channel == Some(channel) {
             return Ok(());
         }
-        self.send_run((shard, hash), run, leaves, destinations)
+        self.flush_all_buffers(context, destinations)?;
+        self.channel = Some(channel);
+        let table = &destinations.table;
+        let message_length = channel.get_entry_count() * destinations.space.get_entry_length();
+        let [local_length, remote_length] = [
+            (LOCAL_WORDS / table.owned_count.max(1), LOCAL_FLUSH_WORDS),
+            (REMOTE_WORDS / table.member_count.max(1), REMOTE_FLUSH_WORDS),
+        ]
+        .map(|(length, (min, max))| length.clamp(min, max).next_multiple_of(message_length));
+        (self.buffers).resize_with(table.owned_count + table.member_count + 1, Buffer::default);
+        let (local, remote) = self.buffers.split_at_mut(table.owned_count);
+        local
+            .iter_mut()
+            .for_each(|buffer| buffer.flush_length = local_length);
+        remote
+            .iter_mut()
+            .for_each(|buffer| buffer.flush_length = remote_length);
+        Ok(())
     }
 
+    /// Queues `message` for the shard of the core with `hash`.
     #[inline(always)]
-    pub fn send_run(
-        &mut self,
-        (shard, hash): (usize, CoreHash),
-        run: Run,
-        leaves: &mut LeafTable,
-        destinations: &Destinations,
-    ) -> RoundResult {
-        if destinations.shards[shard].is_some() {
-            return self.send_local_run((shard, hash), run, destinations);
+    pub fn push_message(&mut self, table: &RoutingTable, hash: u64, message: &[u64]) {
+        let index = table.find_buffer(hash);
+        let buffer = &mut self.buffers[index];
+        match *message {
+            [word] => buffer.entries.push(word),
+            [first, second] => buffer.entries.extend([first, second]),
+            _ => buffer.entries.extend_from_slice(message),
         }
-        self.send_remote_run(shard, run, leaves, destinations)
+        self.sent.count = self.sent.count.wrapping_add(1);
+        if buffer.entries.len() == buffer.flush_length {
+            self.full_indexes.push(index);
+        }
     }
 
-    fn send_remote_run(
+    /// Sends `messages` on `channel`. If they `have_arrived`, all must be for local shards, and
+    /// their sender has counted them.
+    pub fn send_messages<S: StateSpace>(
         &mut self,
-        shard: usize,
-        run: Run,
-        leaves: &mut LeafTable,
-        destinations: &Destinations,
+        channel: Channel,
+        messages: &[u64],
+        have_arrived: bool,
+        context: &mut S::Context,
+        destinations: &Destinations<S>,
     ) -> RoundResult {
-        let member = destinations.map.shards[shard].owner as usize;
-        for entries in run.entries.chunks(MAX_REMOTE_RUN_LENGTH) {
-            let buffer = self.remote.get_buffer(member);
-            self.sent +=
-                wire::encode_run(&self.space, leaves, shard, Run { entries, ..run }, buffer);
-            if buffer.len() >= self.remote.flush_length {
-                self.flush_member(member, destinations)?;
+        self.select_channel(channel, context, destinations)?;
+        let (space, table) = (destinations.space, &destinations.table);
+        let (entry_length, previous_count) = (space.get_entry_length(), self.sent.count);
+        for message in messages.chunks_exact(channel.get_entry_count() * entry_length) {
+            let hash = space.hash_core(context, &message[..entry_length]);
+            ensure!(
+                !have_arrived || table.is_local(hash),
+                "received a message for a shard that another member owns"
+            );
+            self.push_message(table, hash, message);
+        }
+        if have_arrived {
+            self.sent.count = previous_count;
+        }
+        self.flush_full_buffers(context, destinations)
+    }
+
+    #[inline]
+    pub fn flush_full_buffers<S: StateSpace>(
+        &mut self,
+        context: &mut S::Context,
+        destinations: &Destinations<S>,
+    ) -> RoundResult {
+        for position in (0..self.full_indexes.len()).rev() {
+            let index = self.full_indexes[position];
+            let buffer = &self.buffers[index];
+            let may_wait = buffer.entries.len() >= MAX_OVERFLOW_FACTOR * buffer.flush_length;
+            if self.flush_buffer(index, may_wait, context, destinations)? {
+                self.full_indexes.swap_remove(position);
             }
         }
         Ok(())
     }
 
-    #[inline(always)]
-    pub fn send_local_run(
+    pub fn flush_all_buffers<S: StateSpace>(
         &mut self,
-        (shard, hash): (usize, CoreHash),
-        run: Run,
-        destinations: &Destinations,
+        context: &mut S::Context,
+        destinations: &Destinations<S>,
     ) -> RoundResult {
-        self.sent += run.compute_tally(hash);
-        let buffer = self.local.get_buffer(shard);
-        run.append_to(buffer);
-        if buffer.len() >= self.local.flush_length {
-            self.flush_shard(shard, destinations)?;
+        if self.channel.is_none() {
+            return Ok(());
         }
+        // Threads finish together. Without the first pass they would queue at each shard in turn.
+        for may_wait in [false, true] {
+            for index in 0..self.buffers.len() {
+                if !self.buffers[index].entries.is_empty() {
+                    self.flush_buffer(index, may_wait, context, destinations)?;
+                }
+            }
+        }
+        self.full_indexes.clear();
+        self.channel = None;
         Ok(())
     }
 
-    pub fn flush_buffers(&mut self, destinations: &Destinations) -> RoundResult {
-        while let Some(shard) = self.local.used.pop() {
-            self.flush_shard(shard, destinations)?;
-        }
-        while let Some(member) = self.remote.used.pop() {
-            self.flush_member(member, destinations)?;
-        }
-        Ok(())
-    }
-
-    fn flush_shard(
+    /// Returns false if the buffer's shard is busy, unless the thread `may_wait`.
+    fn flush_buffer<S: StateSpace>(
         &mut self,
-        shard: usize,
-        destinations: &Destinations,
-    ) -> Result<(), EngineError> {
-        let buffer = &mut self.local.buffers[shard];
-        let Some(owned) = destinations.shards[shard]
-            .as_ref()
-            .filter(|_| !buffer.is_empty())
-        else {
-            return Ok(());
-        };
-        let contents = buffer.clone();
-        buffer.clear();
-        buffer.shrink_to(2 * self.local.flush_length);
-        owned.inboxes[destinations.inbox]
-            .lock()
-            .push_buffer(contents)
-    }
-
-    fn flush_member(
-        &mut self,
-        member: usize,
-        destinations: &Destinations,
-    ) -> Result<(), EngineError> {
-        let buffer = &mut self.remote.buffers[member];
-        if buffer.is_empty() {
-            return Ok(());
+        index: usize,
+        may_wait: bool,
+        context: &mut S::Context,
+        destinations: &Destinations<S>,
+    ) -> RoundResult<bool> {
+        let channel = self.channel.expect("messages have a channel");
+        let (space, table) = (destinations.space, &destinations.table);
+        let buffer = &mut self.buffers[index];
+        let entries = &buffer.entries[..];
+        if let Some(shard) = destinations.shards.owned.get(index) {
+            let mut states = None;
+            if matches!(channel, Channel::Successors(_))
+                && destinations.budget.update_pressure()? < Pressure::Tables
+            {
+                states =
+                    (shard.states.try_lock()).or_else(|| may_wait.then(|| shard.states.lock()));
+                if states.is_none() {
+                    return Ok(false);
+                }
+            }
+            match states.filter(|states| states.is_loaded()) {
+                Some(mut states) => states.insert_entries(context, entries)?,
+                None => (shard.inbox.lock()).push_buffer(space, context, channel, entries)?,
+            }
+        } else if index < table.owned_count + table.member_count {
+            let member = index - table.owned_count;
+            let batch = wire::encode_batch(space, context, channel, entries)?;
+            self.sent += wire::tally_batch(&batch);
+            destinations.log.append_batch(member, &batch);
+            destinations.outbox.send_batch(member, batch)?;
+        } else {
+            let count = entries.len() / space.get_entry_length();
+            self.sent.count = self.sent.count.wrapping_sub(count as u64);
         }
-        let batch = wire::seal_batch(&self.space, buffer);
-        buffer.clear();
-        destinations.log.append_batch(member, &batch);
-        destinations.outbox.send_batch(member, batch)
+        buffer.entries.clear();
+        buffer.entries.shrink_to(2 * buffer.flush_length);
+        Ok(true)
     }
 }

@@ -1,173 +1,195 @@
 //! Runs tasks on a member's threads.
 
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use rayon::{Scope, ThreadPool, ThreadPoolBuilder};
 
-use super::Worker;
-use super::router::Destinations;
-use crate::EngineError;
-use crate::catch_panic;
+use super::pacer::Pacer;
+use super::router::{Destinations, Router};
+use super::sampler::Sampler;
 use crate::error::{RoundError, RoundResult};
-use crate::search::Report;
-use crate::space::Space;
+use crate::search::findings::Findings;
+use crate::search::report::Merge;
+use crate::space::StateSpace;
+use crate::{EngineError, Hook, catch_panic};
 
 /// With less work than this in a round, waking a thread and warming its caches does not pay.
 /// It must be well above the cost of a wake-up, about 40 µs, which counts as work too.
-const MIN_WORK_PER_THREAD: Duration = Duration::from_micros(500);
+const MIN_WORK_PER_THREAD: Duration = Duration::from_micros(200);
 
-/// Keeps each worker's frequently written fields on cache lines of their own.
-#[derive(Default)]
+/// The caches, buffers and results of one thread. The alignment keeps them on cache lines of
+/// their own.
 #[repr(align(128))]
-struct WorkerCell(Mutex<Option<Worker>>);
+pub struct ThreadState<S: StateSpace> {
+    pub context: S::Context,
+    pub router: Router,
+    pub pacer: Pacer,
+    pub sampler: Sampler,
+    pub findings: Findings,
+}
 
-pub struct Threads {
-    space: Arc<Space>,
-    /// The first worker belongs to the calling thread. Threads and workers are created when they
-    /// are first needed, so a small search starts none.
-    workers: Vec<WorkerCell>,
+impl<S: StateSpace> ThreadState<S> {
+    fn new(space: &S, is_first: bool) -> Self {
+        Self {
+            context: space.create_context(),
+            router: Router::default(),
+            pacer: Pacer::new(),
+            sampler: Sampler::new(is_first),
+            findings: Findings::new(space.get_compiled().get_description()),
+        }
+    }
+}
+
+pub struct Threads<S: StateSpace> {
+    /// The first belongs to the calling thread. Threads and their states are created when they are
+    /// first needed, so a small search starts none.
+    states: Vec<Mutex<Option<ThreadState<S>>>>,
     pool: Option<ThreadPool>,
-    /// The busy time of all threads in recent rounds, which predicts that of the next.
+    /// The busy time of all threads in recent calls, which predicts that of the next.
     expected_work: Duration,
 }
 
-impl Threads {
-    pub fn new(space: &Arc<Space>, thread_count: usize) -> Self {
+impl<S: StateSpace> Threads<S> {
+    pub fn new(thread_count: usize) -> Self {
         Self {
-            space: Arc::clone(space),
-            workers: (0..thread_count).map(|_| WorkerCell::default()).collect(),
+            states: (0..thread_count).map(|_| Mutex::default()).collect(),
             pool: None,
             expected_work: Duration::ZERO,
         }
     }
 
-    pub fn get_space(&self) -> &Space {
-        &self.space
-    }
-
     pub fn get_thread_count(&self) -> usize {
-        self.workers.len()
+        self.states.len()
     }
 
-    /// Calls `run` on each of `tasks`, in order but concurrently.
-    pub fn run_tasks<T: Sync>(
-        &mut self,
-        tasks: &[T],
-        destinations: &Destinations,
-        report: &mut Report,
-        run: impl Fn(&mut Worker, &T) -> RoundResult + Sync,
-    ) -> RoundResult {
-        let next_index = AtomicUsize::new(0);
-        self.run_until_idle(tasks.len(), destinations, report, |worker| {
-            let task = tasks.get(next_index.fetch_add(1, Relaxed));
-            task.map(|task| run(worker, task))
-        })
+    /// Returns the state of the calling thread.
+    pub fn get_first_state(&mut self, space: &S) -> &mut ThreadState<S> {
+        (self.states[0].get_mut()).get_or_insert_with(|| ThreadState::new(space, true))
     }
 
-    /// Calls `run_next` on up to `max_threads` threads until it returns `None` or fails. Then all
-    /// runs have been sent, and the results are in `report`.
-    pub fn run_until_idle(
+    pub fn iterate_states(&mut self) -> impl Iterator<Item = &mut ThreadState<S>> {
+        (self.states.iter_mut()).filter_map(|state| state.get_mut().as_mut())
+    }
+
+    /// Calls `run_next` on up to `max_threads` threads until it returns `None` or fails, and merges
+    /// its results. Then all messages have been sent. Garbage is collected between calls.
+    pub fn run_until_idle<R: Merge>(
         &mut self,
         max_threads: usize,
-        destinations: &Destinations,
-        report: &mut Report,
-        run_next: impl Fn(&mut Worker) -> Option<RoundResult> + Sync,
-    ) -> RoundResult {
-        let thread_count = max_threads.min(self.workers.len());
+        destinations: &Destinations<S>,
+        run_next: impl Fn(&mut ThreadState<S>) -> Option<RoundResult<R>> + Sync,
+    ) -> RoundResult<R> {
+        let thread_count = max_threads.min(self.states.len());
         if thread_count > 1 && self.pool.is_none() {
-            let builder = ThreadPoolBuilder::new().num_threads(self.workers.len() - 1);
+            let builder = ThreadPoolBuilder::new().num_threads(self.states.len() - 1);
             let pool = builder.stack_size(crate::STACK_SIZE).build();
             self.pool = Some(pool.map_err(|error| {
                 EngineError::Exhausted(format!("cannot start threads: {error}"))
             })?);
         }
-        let execution = Execution {
-            space: &self.space,
-            workers: &self.workers[..thread_count],
-            destinations,
-            run_next,
-            start: Instant::now(),
-            expected_work: self.expected_work,
-            started_count: AtomicUsize::new(thread_count.min(1)),
-            has_failed: AtomicBool::new(false),
-            work: Mutex::default(),
-            errors: Mutex::default(),
-        };
-        match (execution.workers, &self.pool) {
-            ([first, _, ..], Some(pool)) => {
-                pool.in_place_scope(|scope| execution.run_worker(first, Some(scope)));
+        let mut merged = R::default();
+        loop {
+            let execution = Execution {
+                states: &self.states[..thread_count],
+                destinations,
+                run_next: &run_next,
+                start: Instant::now(),
+                expected_work: self.expected_work,
+                started_count: AtomicUsize::new(thread_count.min(1)),
+                is_stopping: AtomicBool::new(false),
+                results: Mutex::default(),
+            };
+            match (execution.states, &self.pool) {
+                ([first, _, ..], Some(pool)) => {
+                    pool.in_place_scope(|scope| execution.run_thread(first, Some(scope)));
+                }
+                (states, _) => (states.iter()).for_each(|state| execution.run_thread(state, None)),
             }
-            (cells, _) => (cells.iter()).for_each(|cell| execution.run_worker(cell, None)),
+            let (is_paused, mut results) = (
+                execution.is_stopping.into_inner(),
+                execution.results.into_inner(),
+            );
+            let work: Duration = results.iter().map(|(_, busy_time)| *busy_time).sum();
+            self.expected_work = work.max(self.expected_work / 2);
+            results.sort_by_key(|(result, _)| !matches!(result, Err(RoundError::Fatal(_))));
+            for (result, _) in results {
+                merged.merge(result?);
+            }
+            if !is_paused {
+                return Ok(merged);
+            }
+            let context = &mut self.get_first_state(destinations.space).context;
+            destinations.shards.collect_garbage(context);
         }
-        self.expected_work = execution.work.into_inner().max(self.expected_work / 2);
-        for cell in &execution.workers[..execution.started_count.into_inner()] {
-            (cell.0.lock().iter_mut()).for_each(|worker| worker.drain_results(report));
-        }
-        let errors = execution.errors.into_inner().into_iter();
-        errors
-            .max_by_key(|error| matches!(error, RoundError::Fatal(_)))
-            .map_or(Ok(()), Err)
     }
 }
 
-/// The state that the threads share in one call of [`Threads::run_until_idle`].
-struct Execution<'a, F> {
-    space: &'a Arc<Space>,
-    workers: &'a [WorkerCell],
-    destinations: &'a Destinations<'a>,
+/// The state that the threads share until they are idle or pause for a garbage collection.
+struct Execution<'a, S: StateSpace, R, F> {
+    states: &'a [Mutex<Option<ThreadState<S>>>],
+    destinations: &'a Destinations<'a, S>,
     run_next: F,
     start: Instant,
     expected_work: Duration,
-    /// The length of the prefix of `workers` that has been started.
+    /// The length of the prefix of `states` that has been started.
     started_count: AtomicUsize,
-    has_failed: AtomicBool,
-    /// The busy time of the threads that have finished.
-    work: Mutex<Duration>,
-    errors: Mutex<Vec<RoundError>>,
+    is_stopping: AtomicBool,
+    /// The result and busy time of each thread that has finished.
+    results: Mutex<Vec<(RoundResult<R>, Duration)>>,
 }
 
-impl<F: Fn(&mut Worker) -> Option<RoundResult> + Sync> Execution<'_, F> {
-    fn run_worker<'scope>(&'scope self, cell: &WorkerCell, scope: Option<&Scope<'scope>>) {
-        let start = Instant::now();
-        let mut slot = cell.0.lock();
-        let worker = slot.get_or_insert_with(|| Worker::new(self.space));
-        worker.router.reset(self.destinations);
-        worker.expander.reset();
+impl<S, R, F> Execution<'_, S, R, F>
+where
+    S: StateSpace,
+    R: Merge,
+    F: Fn(&mut ThreadState<S>) -> Option<RoundResult<R>> + Sync,
+{
+    fn run_thread<'scope>(
+        &'scope self,
+        slot: &Mutex<Option<ThreadState<S>>>,
+        scope: Option<&Scope<'scope>>,
+    ) {
+        let (start, space) = (Instant::now(), self.destinations.space);
+        let always_collects = (space.get_compiled().problem.hooks).contains(Hook::CollectGarbage);
+        let (is_first, mut slot) = (std::ptr::eq(slot, &self.states[0]), slot.lock());
         let result = catch_panic(|| {
-            while !self.has_failed.load(Relaxed) {
+            let state = slot.get_or_insert_with(|| ThreadState::new(space, is_first));
+            state.router.reset();
+            let mut merged = R::default();
+            while !self.is_stopping.load(Relaxed) {
                 if let Some(scope) = scope {
-                    self.spawn_workers(scope);
+                    self.spawn_threads(scope);
                 }
-                let Some(result) = (self.run_next)(worker) else {
+                let Some(result) = (self.run_next)(state) else {
                     break;
                 };
-                result?;
-                self.destinations.check_abort()?;
+                merged.merge(result?);
+                if always_collects || space.should_collect_garbage() {
+                    self.is_stopping.store(true, Relaxed);
+                }
             }
-            worker.router.flush_buffers(self.destinations)
+            (state.router).flush_all_buffers(&mut state.context, self.destinations)?;
+            Ok(merged)
         });
-        if let Err(error) = result {
-            self.has_failed.store(true, Relaxed);
-            self.errors.lock().push(error);
+        if result.is_err() {
+            self.is_stopping.store(true, Relaxed);
         }
-        *self.work.lock() += start.elapsed();
+        self.results.lock().push((result, start.elapsed()));
     }
 
-    /// Starts more workers if the expected work or the elapsed time pays for them.
-    fn spawn_workers<'scope>(&'scope self, scope: &Scope<'scope>) {
+    /// Starts more threads if the expected work or the elapsed time pays for them.
+    fn spawn_threads<'scope>(&'scope self, scope: &Scope<'scope>) {
+        if self.started_count.load(Relaxed) == self.states.len() {
+            return;
+        }
         let work = self.expected_work.max(self.start.elapsed());
-        let limit = (work.div_duration_f64(MIN_WORK_PER_THREAD) as usize).min(self.workers.len());
+        let limit = (work.div_duration_f64(MIN_WORK_PER_THREAD) as usize).min(self.states.len());
         let increment = |count| (count < limit).then_some(count + 1);
-        let claim_index = || {
-            self.started_count
-                .try_update(Relaxed, Relaxed, increment)
-                .ok()
-        };
+        let claim_index = || (self.started_count.try_update(Relaxed, Relaxed, increment)).ok();
         for index in std::iter::from_fn(claim_index) {
-            scope.spawn(move |scope| self.run_worker(&self.workers[index], Some(scope)));
+            scope.spawn(move |scope| self.run_thread(&self.states[index], Some(scope)));
         }
     }
 }

@@ -1,103 +1,105 @@
 //! A thread's tasks when shards split or move. The ledger checks a transfer like any traffic.
 
-use std::collections::BTreeMap;
-use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
-use super::Worker;
 use super::router::Destinations;
+use super::threads::ThreadState;
 use crate::error::RoundResult;
-use crate::search::{Assignment, Piece};
-use crate::store::{Frontier, OwnedShard, Run, iterate_runs};
+use crate::search::placement::Piece;
+use crate::search::shard_map::Assignment;
+use crate::space::StateSpace;
+use crate::store::OwnedShard;
+use crate::store::inbox::Channel;
 
-impl Worker {
-    /// Reports a shard as pieces of about `piece_size` states. A group is never cut.
-    pub fn survey_shard(&mut self, shard: &OwnedShard, owner: u32, piece_size: u64) -> RoundResult {
-        let level_count = shard.level_count.load(Relaxed);
-        let mut remaining_count = shard.state_count.load(Relaxed);
-        let mut start = shard.range.start;
-        let mut add_piece = |range, state_count| {
-            let assignment = Assignment {
-                range,
-                owner,
-                level_count,
-            };
-            self.report.pieces.push(Piece {
-                assignment,
-                state_count,
-            });
-        };
-        if remaining_count > 2 * piece_size {
-            let mut states = shard.states.lock();
-            let (table, _) = states.load_table()?;
-            let hasher = &self.space.hasher;
-            let mut groups = Vec::from_iter((0..table.get_group_count()).map(|group| {
-                let placement = hasher.get_placement(hasher.hash_core(table.get_core(group)));
-                (placement, table.count_leaves(group))
-            }));
-            groups.sort_unstable();
-            let mut piece_count = 0;
-            for (placement, state_count) in groups {
-                if piece_count >= piece_size && placement > start {
-                    add_piece(start..placement, piece_count);
-                    remaining_count -= std::mem::take(&mut piece_count);
-                    start = placement;
-                }
-                piece_count += state_count;
-            }
-            states.relieve_pressure()?;
-        }
-        add_piece(start..shard.range.end, remaining_count);
-        Ok(())
-    }
+/// A shard is cut by the placements of at most about this many of its entries.
+const MAX_SAMPLE_COUNT: u64 = 1 << 16;
 
-    /// Sends every level of a shard that the map no longer has, and empties the shard.
-    pub fn dissolve_shard(
-        &mut self,
-        shard: &OwnedShard,
-        destinations: &Destinations,
-    ) -> RoundResult {
-        let mut states = shard.states.lock();
-        let (table, history) = states.load_table()?;
-        for header in history.iterate_headers() {
-            destinations.check_abort()?;
-            history.read_level(header.level, &mut self.frontier)?;
-            for (group, entries) in self.frontier.iterate_groups() {
-                let run = Run {
-                    core: table.get_core(group),
-                    key: header.level.into(),
-                    entries,
-                };
-                let location = self.router.locate_core(run.core, destinations);
-                self.router
-                    .send_run(location, run, &mut self.leaves, destinations)?;
-            }
+/// Returns a shard as pieces of about `piece_size` entries. A core is never cut.
+pub fn survey_shard<S: StateSpace>(
+    context: &mut S::Context,
+    shard: &OwnedShard<S>,
+    piece_size: u64,
+    destinations: &Destinations<S>,
+) -> RoundResult<Vec<Piece>> {
+    let (space, history) = (destinations.space, &shard.states.lock().history);
+    let mut remaining_count = history.get_entry_count();
+    let stride = remaining_count.div_ceil(MAX_SAMPLE_COUNT);
+    let (mut placements, mut entries, mut position) = (Vec::new(), Vec::new(), 0..);
+    for index in (0..history.get_chunk_count()).filter(|_| remaining_count > 2 * piece_size) {
+        space.get_compiled().check_abort()?;
+        history
+            .get_chunk(index)
+            .read_entries(space, context, &mut entries)?;
+        let entries = entries
+            .chunks_exact(space.get_entry_length())
+            .zip(&mut position);
+        for (entry, _) in entries.filter(|(_, position)| position % stride == 0) {
+            placements.push((destinations.table).get_placement(space.hash_core(context, entry)));
         }
-        drop(states);
-        shard.clear();
-        Ok(())
     }
+    placements.sort_unstable();
 
-    /// Inserts the transferred levels of a new shard.
-    pub fn install_shard(
-        &mut self,
-        shard: &OwnedShard,
-        destinations: &Destinations,
-    ) -> RoundResult {
-        let space = Arc::clone(&self.space);
-        let buffers = destinations.lock_arrivals(shard).take_buffers()?;
-        let mut levels = BTreeMap::<u64, Vec<u64>>::new();
-        for buffer in buffers {
-            for run in iterate_runs(&buffer, space.word_count) {
-                run.append_to(levels.entry(run.key).or_default());
-            }
+    let create_piece = |range, entry_count| Piece {
+        assignment: Assignment {
+            range,
+            owner: destinations.shards.member,
+            level_count: shard.level_count.load(Relaxed),
+        },
+        entry_count,
+    };
+    let (mut pieces, mut start, mut entry_count) = (Vec::new(), shard.range.start, 0);
+    for equal_placements in placements.chunk_by(u64::eq) {
+        if entry_count >= piece_size {
+            pieces.push(create_piece(start..equal_placements[0], entry_count));
+            remaining_count -= std::mem::take(&mut entry_count);
+            start = equal_placements[0];
         }
-        let mut states = shard.states.lock();
-        let mut frontier = Frontier::default();
-        for (level, buffer) in levels {
-            self.insert_level(&mut states, level as u32, &[buffer], true, &mut frontier)?;
-        }
-        shard.publish_state_count(&states);
-        Ok(states.relieve_pressure()?)
+        entry_count += stride * equal_placements.len() as u64;
     }
+    pieces.push(create_piece(start..shard.range.end, remaining_count));
+    Ok(pieces)
+}
+
+/// Sends every level of a shard that the map no longer has, and empties the shard.
+pub fn redistribute_shard<S: StateSpace>(
+    ThreadState {
+        context, router, ..
+    }: &mut ThreadState<S>,
+    shard: &OwnedShard<S>,
+    destinations: &Destinations<S>,
+) -> RoundResult {
+    let (states, mut entries) = (shard.states.lock(), Vec::new());
+    for index in 0..states.history.get_chunk_count() {
+        destinations.space.get_compiled().check_abort()?;
+        (states.history.get_chunk(index)).read_entries(
+            destinations.space,
+            context,
+            &mut entries,
+        )?;
+        let channel = Channel::Transfers(states.history.get_header(index).level);
+        router.send_messages(channel, &entries, false, context, destinations)?;
+    }
+    drop(states);
+    shard.clear();
+    Ok(())
+}
+
+/// Inserts the transferred levels of a new shard.
+pub fn install_shard<S: StateSpace>(
+    ThreadState {
+        context, router, ..
+    }: &mut ThreadState<S>,
+    shard: &OwnedShard<S>,
+    space: &S,
+) -> RoundResult {
+    let (mut states, mut inbox) = (shard.states.lock(), shard.inbox.lock());
+    while let Some(channel @ Channel::Transfers(level)) = inbox.get_first_channel() {
+        while let Some(entries) = inbox.pop_buffer(space, context, channel)? {
+            space.get_compiled().check_abort()?;
+            states.insert_entries(context, &entries)?;
+        }
+        router.received.count += states.get_open_count();
+        states.close_level(context, level, true)?;
+    }
+    states.spill_if_over_budget(context)
 }

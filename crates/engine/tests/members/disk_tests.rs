@@ -3,7 +3,7 @@
 use std::fs;
 use std::path::Path;
 
-use fleetcheck_engine::{EngineError, Problem, Tuning};
+use fleetcheck_engine::{EngineError, Hook, LedgerEntry, Problem, Tuning};
 
 use fleetcheck_testkit::members::models::{FAILING_LIVENESS, HOLDING_LIVENESS, create_counters};
 use fleetcheck_testkit::members::{Cluster, search_alone};
@@ -56,7 +56,7 @@ fn create_plain_problem() -> Problem {
 fn save_levels(problem: &Problem, level_count: usize) -> Cluster {
     let mut cluster = Cluster::new(problem, 3);
     cluster.run_levels(level_count);
-    (cluster.members.iter()).for_each(|member| member.node.save_checkpoint());
+    (cluster.members.iter()).for_each(|member| member.engine.save_checkpoint());
     cluster
 }
 
@@ -81,7 +81,7 @@ fn a_checkpoint_that_becomes_due_during_liveness_saves_the_last_level() {
     let mut cluster = Cluster::new(&problem, 3);
     cluster.run_until(|cluster| cluster.get_phase() == "liveness");
     assert!(cluster.list_files(0, "manifest").is_empty());
-    (cluster.members.iter()).for_each(|member| member.node.clear_checkpoint_interval());
+    (cluster.members.iter()).for_each(|member| member.engine.clear_checkpoint_interval());
     assert_eq!(cluster.run_round().unwrap(), None);
     assert_eq!(cluster.get_phase(), "liveness");
     assert_eq!(resume_search(&mut cluster, &problem), 1);
@@ -132,7 +132,10 @@ fn files_of_another_run_are_ignored() {
 fn a_rebuilt_level_that_differs_from_the_log_is_an_internal_error() {
     let mut cluster = Cluster::new(&create_plain_problem(), 3);
     cluster.run_levels(SAVED_LEVEL_COUNT);
-    cluster.committed[3].checksum ^= 1;
+    let LedgerEntry::Level(tally) = &mut cluster.committed[4] else {
+        panic!("the ledger has several strategies");
+    };
+    tally.checksum ^= 1;
     cluster.remove_member(0);
     let result = cluster.finish_search();
     assert!(
@@ -186,7 +189,7 @@ fn create_spilling_problem() -> Problem {
 #[test]
 fn a_search_that_spills_everything_has_the_same_result() {
     let mut problem = create_spilling_problem();
-    problem.tuning.skewed_hash = true;
+    problem.hooks.enabled.push(Hook::SkewedHash);
     problem.tuning.rebalance_threshold = Some(50);
     let mut cluster = Cluster::new(&problem, 2);
     cluster.add_member(|resources| resources.thread_count = 3);
@@ -218,7 +221,7 @@ fn a_wiped_directory_in_any_phase_is_recomputed() {
         cluster.run_until(|cluster| cluster.get_phase() == phase);
         damage_files(&cluster, "", DAMAGES[0]);
         cluster.expect_result(&search_alone(&problem));
-        assert_eq!(cluster.count_rounds("rebuilding"), cluster.committed.len());
+        assert_eq!(cluster.count_rounds("rebuilding"), cluster.count_levels());
     }
 }
 

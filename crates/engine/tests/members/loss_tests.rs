@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use fleetcheck_engine::{Node, Participant, Problem, Reduction, Tuning};
+use fleetcheck_engine::{Engine, Hook, Participant, Problem, Reduction, Tuning};
 
 use fleetcheck_testkit::members::models::{
     FAILING_INVARIANT, FAILING_LIVENESS, HOLDING_LIVENESS, create_counters, create_problem,
@@ -28,7 +28,7 @@ fn lose_members_in_every_round(problem: &Problem) -> BTreeSet<String> {
         cluster.run_until(|cluster| cluster.phases.len() == round);
         let report = cluster.compute_round().unwrap();
         // One member closes the round, and the others never learn of it.
-        let advanced = &cluster.members[round / 2 % 4].node;
+        let advanced = &cluster.members[round / 2 % 4].engine;
         advanced.advance_round(&report).unwrap();
         cluster.remove_member(round % 4);
         if round % 3 == 0 && (0..round % 7).all(|_| cluster.run_round().unwrap().is_none()) {
@@ -44,12 +44,9 @@ fn lose_members_in_every_round(problem: &Problem) -> BTreeSet<String> {
 
 #[test]
 fn a_loss_in_any_round_of_a_skewed_search_keeps_the_counterexample() {
-    let tuning = Tuning {
-        skewed_hash: true,
-        whole_state_placement: true,
-        ..create_tuning()
-    };
-    let phases = lose_members_in_every_round(&create_counters(FAILING_INVARIANT, tuning));
+    let mut problem = create_counters(FAILING_INVARIANT, create_tuning());
+    problem.hooks.enabled.push(Hook::SkewedHash);
+    let phases = lose_members_in_every_round(&problem);
     let expected = ["rebalancing", "auditing", "counterexample"];
     assert!(expected.iter().all(|&phase| phases.contains(phase)));
 }
@@ -64,9 +61,8 @@ fn a_loss_in_any_round_keeps_the_liveness_verdict() {
 }
 
 #[test]
-fn a_loss_in_any_round_of_a_widening_search_with_leaf_overflow_keeps_the_result() {
+fn a_loss_in_any_round_of_a_widening_search_keeps_the_result() {
     let tuning = Tuning {
-        leaf_limit: Some(3),
         widening_threshold: Some(40),
         ..create_tuning()
     };
@@ -75,18 +71,6 @@ fn a_loss_in_any_round_of_a_widening_search_with_leaf_overflow_keeps_the_result(
         ..create_counters("", tuning)
     };
     lose_members_in_every_round(&problem);
-}
-
-#[test]
-fn leaf_overflow_rebuilds_the_search() {
-    let tuning = Tuning {
-        leaf_limit: Some(3),
-        ..Tuning::default()
-    };
-    let problem = create_counters(HOLDING_LIVENESS, tuning);
-    let mut cluster = Cluster::new(&problem, 3);
-    cluster.expect_result(&search_alone(&problem));
-    assert!(cluster.count_rounds("rebuilding") > 0);
 }
 
 #[test]
@@ -104,7 +88,7 @@ fn added_and_returning_members_take_load() {
     cluster.add_member(|_| {});
     let summary = cluster.expect_result(&search_alone(&problem));
     let mean = summary.states.count / 4;
-    let is_loaded = |&state_count: &u64| state_count > mean / 2;
+    let is_loaded = |&state_count: &u128| state_count > mean / 2;
     assert!(summary.member_states.iter().all(is_loaded), "{summary:?}");
 }
 
@@ -121,18 +105,17 @@ fn a_cover_in_a_start_state_is_hit_on_any_member_count() {
     }
 }
 
-/// Edge-lean reduction loses states if the members of one level use different rule orders.
 #[test]
-fn a_member_with_another_plan_stops_the_search() {
+fn a_member_with_another_program_stops_the_search() {
     let problem = create_counters("", Tuning::default());
     let mut cluster = Cluster::new(&problem, 2);
     let other_problem = Problem {
         reduction: Reduction::None,
         ..problem
     };
-    cluster.members[1].node =
-        Node::new(other_problem, cluster.members[1].resources.clone()).unwrap();
+    cluster.members[1].engine =
+        Engine::new(other_problem, cluster.members[1].resources.clone()).unwrap();
     cluster.begin_epoch();
     let error = cluster.finish_search().unwrap_err().to_string();
-    assert!(error.contains("different plans"), "{error}");
+    assert!(error.contains("different programs"), "{error}");
 }

@@ -1,6 +1,6 @@
 //! How evenly the states are spread.
 
-use fleetcheck_engine::{Problem, Summary, Tuning};
+use fleetcheck_engine::{Hook, Problem, Summary, Tuning};
 
 use fleetcheck_testkit::members::models::{HOT_CORE, create_problem};
 use fleetcheck_testkit::members::{Cluster, search_alone};
@@ -12,35 +12,30 @@ fn search_on_members(problem: &Problem, member_count: usize) -> Summary {
 #[track_caller]
 fn assert_balanced(summary: &Summary) {
     let states = &summary.member_states;
-    let fullest = states.iter().max().unwrap() * states.len() as u64;
+    let fullest = states.iter().max().unwrap() * states.len() as u128;
     assert!(4 * fullest <= 5 * summary.states.count, "{states:?}");
 }
 
 #[test]
 fn a_skewed_hash_ends_balanced() {
     let tuning = Tuning {
-        skewed_hash: true,
-        whole_state_placement: true,
         rebalance_threshold: Some(100),
         ..Tuning::default()
     };
     for member_count in [2, 5, 8] {
-        let problem = create_problem(HOT_CORE, tuning.clone());
+        let mut problem = create_problem(HOT_CORE, tuning.clone());
+        problem.hooks.enabled.push(Hook::SkewedHash);
         assert_balanced(&search_on_members(&problem, member_count));
     }
 }
 
 #[test]
 fn states_that_share_one_core_end_balanced() {
-    // The dictionary's capacity is scaled down with the model.
-    for leaf_limit in [None, Some(1000)] {
-        let tuning = Tuning {
-            rebalance_threshold: Some(100),
-            leaf_limit,
-            ..Tuning::default()
-        };
-        assert_balanced(&search_on_members(&create_problem(HOT_CORE, tuning), 6));
-    }
+    let tuning = Tuning {
+        rebalance_threshold: Some(100),
+        ..Tuning::default()
+    };
+    assert_balanced(&search_on_members(&create_problem(HOT_CORE, tuning), 6));
 }
 
 #[test]
@@ -62,14 +57,14 @@ fn states_of_all_zero_and_all_one_bits_are_stored() {
         var words: array [0 .. 7] of 0 .. 65534;
         startstate undefine words; end;
         ruleset i: 0 .. 7 do rule isundefined(words[i]) ==> words[i] := 65534; end; end;";
-    for (skewed_hash, whole_state_placement) in [(false, false), (false, true), (true, true)] {
+    for hooks in [vec![], vec![Hook::SkewedHash]] {
         let tuning = Tuning {
-            skewed_hash,
-            whole_state_placement,
             rebalance_threshold: Some(1),
             ..Tuning::default()
         };
-        let summary = search_on_members(&create_problem(text, tuning), 3);
-        assert_eq!(summary.level_counts, [1, 8, 28, 56, 70, 56, 28, 8, 1]);
+        let mut problem = create_problem(text, tuning);
+        problem.hooks.enabled = hooks;
+        let level_counts = search_on_members(&problem, 3).level_counts.unwrap();
+        assert_eq!(level_counts, [1, 8, 28, 56, 70, 56, 28, 8, 1]);
     }
 }

@@ -3,11 +3,11 @@
 use anyhow::{Result, ensure};
 use clap::Args;
 use fleetcheck_job::{RunResult, Verdict};
-use indicatif::HumanCount;
 use itertools::{EitherOrBoth, Itertools, chain};
 use serde::Serialize;
 
 use crate::arguments::LogArguments;
+use crate::console::HumanCount;
 use crate::console::print_value;
 use crate::exit::{CommandError, ExitStatus};
 use crate::output::facts::{format_facts, format_reductions};
@@ -48,8 +48,8 @@ impl<T> Pair<T> {
 #[derive(Serialize)]
 struct Comparison {
     verdict: Pair<Verdict>,
-    states: Pair<u64>,
-    depth: Pair<u32>,
+    states: Pair<u128>,
+    depth: Pair<Option<u32>>,
     same_state_digest: bool,
     added: Vec<String>,
     removed: Vec<String>,
@@ -171,7 +171,10 @@ fn format_comparison(old: &RunResult, new: &RunResult, comparison: Comparison) -
         ("removed", comparison.removed),
         ("changed", comparison.changed),
         ("states", vec![states]),
-        ("depth", vec![format!("{} -> {}", old.depth, new.depth)]),
+        (
+            "depth",
+            Vec::from_iter((old.depth.zip(new.depth)).map(|(old, new)| format!("{old} -> {new}"))),
+        ),
         ("rules no longer fired", comparison.rules_no_longer_fired),
         ("rules newly fired", comparison.rules_newly_fired),
         ("witnesses lost", comparison.witnesses_lost),

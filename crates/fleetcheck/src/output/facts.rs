@@ -4,10 +4,11 @@ use fleetcheck_job::{
     AssumedFairness, CheckedProperty, LivenessKind, PartialOrderReduction, PropertyKind, RunResult,
     Verdict,
 };
-use indicatif::HumanCount;
 use itertools::Itertools;
 
 use super::values::format_overrides;
+
+use crate::console::HumanCount;
 
 const VALUE_WIDTH: usize = 76;
 
@@ -154,6 +155,7 @@ fn format_property(kind: PropertyKind, name: &str) -> String {
 pub fn format_reductions(result: &RunResult) -> String {
     let por = match result.reductions.por {
         PartialOrderReduction::None => "no partial-order reduction",
+        PartialOrderReduction::Closure => "closure",
         PartialOrderReduction::EdgeLean => "edge-lean",
         PartialOrderReduction::Stubborn => "stubborn sets",
     };

@@ -1,9 +1,10 @@
 //! What the report and the live page share. `maud` escapes every interpolated value.
 
-use indicatif::HumanCount;
 use maud::{DOCTYPE, Markup, PreEscaped, html};
 
 use super::facts::Fact;
+
+use crate::console::HumanCount;
 
 const STYLE: &str = include_str!("../../web/style.css");
 
@@ -56,9 +57,9 @@ pub fn render_facts(facts: &[Fact]) -> Markup {
 const MAX_BAR_COUNT: usize = 120;
 
 /// Renders a bar chart of the states per level.
-pub fn render_levels(level_counts: &[u64]) -> Markup {
+pub fn render_levels(level_counts: &[u128]) -> Markup {
     let levels_per_bar = level_counts.len().div_ceil(MAX_BAR_COUNT).max(1);
-    let bars: Vec<u64> = (level_counts.chunks(levels_per_bar))
+    let bars: Vec<u128> = (level_counts.chunks(levels_per_bar))
         .map(|levels| levels.iter().sum())
         .collect();
     let Some(&maximum) = bars.iter().max() else {
@@ -89,10 +90,11 @@ pub fn render_levels(level_counts: &[u64]) -> Markup {
 }
 
 /// Renders a horizontal bar of length `part / whole`.
-pub fn render_bar(part: u64, whole: u64) -> Markup {
+pub fn render_bar<T: Into<u128>>(part: T, whole: T) -> Markup {
     html! { div.bar { div.fill style={ "width:" (format_percent(part, whole)) } {} } }
 }
 
-pub fn format_percent(part: u64, whole: u64) -> String {
+pub fn format_percent<T: Into<u128>>(part: T, whole: T) -> String {
+    let (part, whole) = (part.into(), whole.into());
     format!("{:.1}%", 100.0 * part as f64 / whole.max(1) as f64)
 }

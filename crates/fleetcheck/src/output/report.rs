@@ -1,13 +1,14 @@
 //! The self-contained HTML report of a run.
 
 use fleetcheck_job::{RunResult, Verdict};
-use indicatif::HumanCount;
 use maud::{Markup, html};
 
 use super::facts::list_facts;
 use super::html::{REPORT_ASSETS, render_bar, render_facts, render_levels, render_page};
 use super::schedule_viewer::render_schedule;
 use super::text::format_headline;
+
+use crate::console::HumanCount;
 
 pub fn render_report(result: &RunResult) -> Markup {
     let headline = format_headline(result);
@@ -26,7 +27,7 @@ pub fn render_report(result: &RunResult) -> Markup {
             @if let Some(violation) = traced { (render_schedule(violation, &result.model_file)) }
         }
         section #facts { h2 { "Run" } (render_facts(&list_facts(result))) }
-        (render_levels(&result.level_counts))
+        (render_levels(result.level_counts.as_deref().unwrap_or_default()))
         @if !result.rule_coverage.is_empty() { (render_coverage(result)) }
     };
     let title = format!("{}: {headline}", result.model_file);

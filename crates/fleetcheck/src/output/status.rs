@@ -7,10 +7,12 @@ use comfy_table::Table;
 use fleetcheck_cluster::api::{ClusterStatus, MemberStatus, RunStatus};
 use fleetcheck_cluster::log::RunSummary;
 use fleetcheck_protocol::status::{LevelTiming, LiveStatus, WorkerState, WorkerStatus};
-use indicatif::{HumanBytes, HumanCount};
+use indicatif::HumanBytes;
 use itertools::Itertools;
 
 use super::values::format_overrides;
+
+use crate::console::HumanCount;
 
 /// The number of recent levels and of recent events that are shown.
 const RECENT_COUNT: usize = 10;

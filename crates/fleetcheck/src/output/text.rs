@@ -4,7 +4,6 @@ use std::ffi::OsStr;
 use std::path::Path;
 
 use fleetcheck_job::{PropertyKind, RunResult, Verdict, Violation};
-use indicatif::HumanCount;
 use itertools::Itertools;
 
 use super::explanation::format_explanation;
@@ -12,6 +11,7 @@ use super::facts::{format_facts, list_facts};
 use super::trace::format_trace;
 use super::values::format_bindings;
 use crate::arguments::LogArguments;
+use crate::console::HumanCount;
 
 /// Where the printed `replay` command gets its schedule.
 #[derive(Clone, Copy)]
@@ -49,13 +49,12 @@ pub fn format_headline(result: &RunResult) -> String {
     };
     if result.verdict != Verdict::Verified {
         let reason = result.incomplete_reason.as_deref().unwrap_or_default();
-        return if result.level_counts.is_empty() {
-            format!("Incomplete: {reason}; no level is finished")
-        } else {
-            format!(
-                "Incomplete: {reason}; finished depth {} with {extent}",
-                result.depth
-            )
+        return match (result.states, result.depth) {
+            (0, _) => format!("Incomplete: {reason}; no level is finished"),
+            (_, Some(depth)) => {
+                format!("Incomplete: {reason}; finished depth {depth} with {extent}")
+            }
+            (_, None) => format!("Incomplete: {reason}; found {extent}"),
         };
     }
     let mut qualifiers = String::new();
@@ -65,7 +64,11 @@ pub fn format_headline(result: &RunResult) -> String {
     if result.bounds.safety_only {
         qualifiers += ", safety only";
     }
-    format!("Verified{qualifiers}: {extent}, depth {}", result.depth)
+    let depth = result.depth.map(|depth| format!(", depth {depth}"));
+    format!(
+        "Verified{qualifiers}: {extent}{}",
+        depth.unwrap_or_default()
+    )
 }
 
 pub fn format_violation(violation: &Violation) -> String {

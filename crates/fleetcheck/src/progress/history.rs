@@ -12,7 +12,7 @@ const RATE_WINDOW: Duration = Duration::from_secs(10);
 #[derive(Clone, Copy, Debug)]
 pub struct Sample {
     pub time: Duration,
-    pub state_count: u64,
+    pub state_count: u128,
 }
 
 #[derive(Default)]
@@ -69,7 +69,7 @@ impl ProgressHistory {
 mod tests {
     use super::*;
 
-    fn record(history: &mut ProgressHistory, seconds: u64, phase: &str, state_count: u64) {
+    fn record(history: &mut ProgressHistory, seconds: u64, phase: &str, state_count: u128) {
         let progress = Progress {
             phase: phase.to_owned(),
             state_count,
@@ -97,7 +97,7 @@ mod tests {
     #[test]
     fn long_history_is_bounded_and_evenly_spaced() {
         let mut history = ProgressHistory::default();
-        (0..100_000).for_each(|seconds| record(&mut history, seconds, "exploring", seconds));
+        (0..100_000).for_each(|seconds| record(&mut history, seconds, "exploring", seconds.into()));
         let samples = history.get_samples();
         assert!((MAX_SAMPLE_COUNT / 2..=MAX_SAMPLE_COUNT).contains(&samples.len()));
         assert_eq!(samples[0].state_count, 0);

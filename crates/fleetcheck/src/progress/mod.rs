@@ -10,9 +10,10 @@ use fleetcheck_cluster::log::Run;
 use fleetcheck_engine::Progress;
 use fleetcheck_job::escape_controls;
 use fleetcheck_protocol::status::{LiveStatus, WorkerState};
-use indicatif::{HumanBytes, HumanCount, ProgressBar, ProgressStyle};
+use indicatif::{HumanBytes, ProgressBar, ProgressStyle};
 
 pub use self::history::{ProgressHistory, Sample};
+use crate::console::HumanCount;
 use crate::console::print_stderr;
 
 const TERMINAL_INTERVAL: Duration = Duration::from_millis(500);

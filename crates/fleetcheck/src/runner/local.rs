@@ -1,10 +1,13 @@
 //! A search in this process.
 
+use std::path::Path;
 use std::sync::mpsc::{self, RecvTimeoutError};
 use std::time::Duration;
 
 use anyhow::Result;
-use fleetcheck_engine::{EngineError, Node, Participant, Resources, Summary, Tally, run_alone};
+use fleetcheck_engine::{
+    Engine, EngineError, LedgerEntry, Participant, Resources, Summary, run_alone,
+};
 use fleetcheck_job::{
     JobError, MODEL_STACK_BYTES, RunResult, RunSpec, get_default_memory_limit,
     get_default_thread_count,
@@ -20,6 +23,7 @@ const POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// Searches until there is a verdict, a resource is exhausted, or `stop` applies.
 pub fn search_locally(
     spec: &RunSpec,
+    data_directory: &Path,
     directory: &RunDirectory,
     stop: &StopCondition,
 ) -> Result<Attempt> {
@@ -43,9 +47,11 @@ pub fn search_locally(
         memory_limit: (options.memory_limit).unwrap_or_else(get_default_memory_limit),
         directory: Some(directory.path.join("engine")),
         identity: directory.identity,
+        disk_limit: options.disk_limit,
+        plan_directory: Some(data_directory.join("plans")),
     };
     let mut ledger = Vec::new();
-    let outcome = Node::new(job.get_problem(), resources)
+    let outcome = Engine::new(job.get_problem(), resources)
         .and_then(|node| supervise_search(&node, &mut ledger, stop));
     let reason = match (outcome, stop.get_reason()) {
         (Ok(summary), _) => match job.finish(summary) {
@@ -61,8 +67,8 @@ pub fn search_locally(
 
 /// Runs the search on another thread. This one shows progress and watches `stop`.
 fn supervise_search(
-    node: &Node,
-    ledger: &mut Vec<Tally>,
+    node: &Engine,
+    ledger: &mut Vec<LedgerEntry>,
     stop: &StopCondition,
 ) -> Result<Summary, EngineError> {
     std::thread::scope(|scope| {

@@ -28,7 +28,7 @@ pub fn execute_on_machine(
     let target = describe_target(&submission, worker_count);
     let directory = RunDirectory::acquire(data_directory, &submission.spec, &target)?;
     let attempt = match worker_count {
-        None => search_locally(&submission.spec, &directory, stop),
+        None => search_locally(&submission.spec, data_directory, &directory, stop),
         Some(count) => {
             search_on_local_cluster(&submission, count, data_directory, &directory, stop)
         }
@@ -61,7 +61,11 @@ pub fn execute_on_machine(
 /// The log of a local cluster holds the whole submission, so all of it must match.
 fn describe_target(submission: &Submission, worker_count: Option<usize>) -> String {
     let Submission { spec, options, .. } = submission;
-    let resources = (spec.options.thread_count, spec.options.memory_limit);
+    let resources = (
+        spec.options.thread_count,
+        spec.options.memory_limit,
+        spec.options.disk_limit,
+    );
     worker_count.map_or("process".to_owned(), |count| {
         format!("{:?}", (count, &spec.file_name, resources, options))
     })
@@ -69,7 +73,7 @@ fn describe_target(submission: &Submission, worker_count: Option<usize>) -> Stri
 
 fn print_resumption(directory: &RunDirectory, is_exhausted: bool) {
     let action = if is_exhausted {
-        "raise --memory-limit or free disk space, and run the command again"
+        "raise --memory-limit or --disk-limit, or free disk space, and run the command again"
     } else {
         "run the same command again"
     };

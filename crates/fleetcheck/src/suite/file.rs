@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::path::Path;
 
 use anyhow::{Context, Result, bail, ensure};
-use fleetcheck_engine::DeadlockMode;
+use fleetcheck_engine::{DeadlockMode, SearchOrder};
 use fleetcheck_job::{PartialOrderReduction, Verdict};
 use itertools::Itertools;
 use serde::Deserialize;
@@ -42,6 +42,7 @@ struct Entry {
     small_bounds_may_miss_covers: bool,
     #[serde(default)]
     por: PartialOrderReduction,
+    search: Option<SearchOrder>,
     symmetry: Option<Switch>,
     deadlock: Option<DeadlockMode>,
     #[serde(default)]
@@ -115,6 +116,10 @@ impl Entry {
             self.verdict != Verdict::Incomplete,
             "verdict must be \"verified\", \"violation\" or \"witness\""
         );
+        ensure!(
+            self.depth.is_none() || self.search != Some(SearchOrder::Closure),
+            "depth cannot be combined with search = \"closure\", which has no levels"
+        );
         if let Some(name) = self
             .sweep
             .keys()
@@ -134,6 +139,7 @@ impl Entry {
             },
             constants: constants.chain(point.constants.clone()).collect(),
             por: self.por,
+            search: self.search.or(self.depth.map(|_| SearchOrder::Levels)),
             symmetry: self.symmetry,
             deadlock: self.deadlock,
             skip_liveness: self.skip_liveness,

@@ -114,8 +114,8 @@ impl Expectation {
         let differences = [
             compare_field("property", self.property.as_ref(), property),
             compare_field("length", self.length, length),
-            compare_field("states", self.states, Some(result.states)),
-            compare_field("depth", self.depth, Some(result.depth)),
+            compare_field("states", self.states.map(u128::from), Some(result.states)),
+            compare_field("depth", self.depth, result.depth),
         ];
         match differences.into_iter().flatten().join("; ") {
             text if text.is_empty() => (CaseStatus::Passed, headline),

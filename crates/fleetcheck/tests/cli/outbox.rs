@@ -12,15 +12,8 @@ fn parse_number(text: &str) -> Value {
     text.parse::<u64>().unwrap().into()
 }
 
-fn assert_same_states(actual: &Value, expected: &Value) {
-    for field in ["states", "depth", "level_counts", "state_digest"] {
-        assert_eq!(actual[field], expected[field], "{field}");
-    }
-}
-
-/// Checks the row `name` of the size table with and without each reduction, and returns the
-/// result of edge-lean without symmetry.
-fn check_size(name: &str) -> Value {
+/// Checks the row `name` of the size table with and without each reduction.
+fn check_size(name: &str) {
     let mut rows = SIZES.lines().map(|line| line.split('\t').collect_vec());
     let row = rows.find(|row| row[0] == name).unwrap();
     let constants = row[1]
@@ -30,15 +23,18 @@ fn check_size(name: &str) -> Value {
     let sandbox = Sandbox::new(OUTBOX);
     let check = |options: &str| sandbox.check_model(&format!("{constants} {options}"), 0);
 
-    let unreduced = check("--symmetry off --skip-liveness --por none --threads 3");
+    let unreduced = check("--symmetry off --skip-liveness --por none --search levels --threads 3");
     assert_eq!(unreduced["verdict"], "verified");
     assert_eq!(unreduced["saved"], true);
     assert_eq!(unreduced["states"], parse_number(row[2]));
     assert_eq!(unreduced["transitions"], parse_number(row[3]));
     assert_eq!(unreduced["depth"], parse_number(row[4]));
 
-    let edge_lean = check("--symmetry off --skip-liveness --threads 1");
-    assert_same_states(&edge_lean, &unreduced);
+    let closure = check("--symmetry off --skip-liveness --threads 1");
+    for field in ["states", "transitions", "rule_coverage", "state_digest"] {
+        assert_eq!(closure[field], unreduced[field], "{field}");
+    }
+    assert!(closure["depth"].is_null() && closure["level_counts"].is_null());
 
     let default = check("");
     assert_eq!(default["bounds"]["safety_only"], false);
@@ -46,7 +42,6 @@ fn check_size(name: &str) -> Value {
     if row[5] != "-" {
         assert_eq!(default["states"], parse_number(row[5]));
     }
-    edge_lean
 }
 
 #[test]
@@ -61,10 +56,8 @@ fn small_has_the_expected_counts() {
 
 #[test]
 #[ignore = "explores 40 million states three times"]
-fn medium_has_the_expected_counts_and_few_transitions() {
-    let edge_lean = check_size("medium");
-    let ratio = edge_lean["transitions"].as_f64().unwrap() / edge_lean["states"].as_f64().unwrap();
-    assert!(ratio <= 2.3, "{ratio} transitions per state");
+fn medium_has_the_expected_counts() {
+    check_size("medium");
 }
 
 /// Returns the constant, the property and the schedule length of each defect of the outbox model.

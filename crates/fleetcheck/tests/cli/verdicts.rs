@@ -22,7 +22,7 @@ fn list_unchecked_kinds(result: &Value) -> Vec<&str> {
 
 #[test]
 fn verified_result_has_the_contract_fields() {
-    let result = Sandbox::new(COUNTER).check_model("--const LIMIT=4 --por none", 0);
+    let result = Sandbox::new(COUNTER).check_model("--const LIMIT=4 --por none --search levels", 0);
     let expected = json!({
         "verdict": "verified",
         "saved": true,

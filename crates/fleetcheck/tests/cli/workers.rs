@@ -119,10 +119,12 @@ fn a_restarted_worker_rejoins_and_a_second_loss_changes_nothing() {
 #[test]
 fn killing_a_worker_that_holds_two_million_unexpanded_states_changes_nothing() {
     let sandbox = Sandbox::new(WIDE);
-    let expected = sandbox.check_model("--deadlock off", 0);
+    // Sets would hold these states in a few entries.
+    let options = "--deadlock off --search levels --tuning whole_state_placement=true";
+    let expected = sandbox.check_model(options, 0);
     assert_eq!(expected["level_counts"][3], 4_913_000);
     let cluster = TestCluster::start(&sandbox, 2);
-    let (run, faulty_worker) = (cluster.submit_run("--deadlock off"), cluster.workers[1]);
+    let (run, faulty_worker) = (cluster.submit_run(options), cluster.workers[1]);
     let status = cluster.step_run_until(faulty_worker, |run| run.progress.depth >= 4);
     let progress = status.live.run.unwrap().progress;
     let survivor_share = progress.owned_state_count as f64 / progress.state_count as f64;

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use fleetcheck_engine::Tally;
+use fleetcheck_engine::LedgerEntry;
 
 use super::link_failures::LinkFailures;
 use super::stragglers::StragglerDetector;
@@ -40,7 +40,7 @@ pub struct Epochs {
     /// The members that have not been evicted.
     pub survivors: BTreeSet<WorkerId>,
     /// The committed ledger, followed by entries that are not committed yet.
-    pub ledger: Vec<Tally>,
+    pub ledger: Vec<LedgerEntry>,
     /// When the previous epoch ended, until the current one closes a new level.
     pub recovering_since: Option<Duration>,
     /// Whether the next epoch need not wait for lost members to return.
@@ -53,7 +53,7 @@ pub struct Epochs {
 }
 
 impl Epochs {
-    pub fn new(run_epoch: RunEpoch, ledger: Vec<Tally>, now: Duration) -> Self {
+    pub fn new(run_epoch: RunEpoch, ledger: Vec<LedgerEntry>, now: Duration) -> Self {
         Self {
             phase: match run_epoch.epoch {
                 0 => Phase::Queued,

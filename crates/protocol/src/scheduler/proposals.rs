@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use fleetcheck_engine::{LedgerUpdate, Tally};
+use fleetcheck_engine::{LedgerEntry, LedgerUpdate};
 
 use super::epochs::Epochs;
 use crate::ledger::copy_ledger_suffix;
@@ -25,7 +25,7 @@ pub struct RunRecord {
     /// 0 before the first epoch.
     pub epoch: Epoch,
     pub members: Vec<NodeId>,
-    pub ledger: Vec<Tally>,
+    pub ledger: Vec<LedgerEntry>,
 }
 
 /// A command for the replicated log. It may be lost, refused or applied twice.

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use fleetcheck_engine::{EngineError, LedgerUpdate, Progress, Tally};
+use fleetcheck_engine::{EngineError, LedgerEntry, LedgerUpdate, Progress};
 
 use crate::ledger::{copy_ledger_suffix, extend_ledger};
 use crate::message::{RoundCost, RunEpoch, RunUpdate};
@@ -10,7 +10,7 @@ use crate::status::{LevelTiming, append_level_timing};
 
 pub struct Reporter {
     member_count: u32,
-    ledger: Vec<Tally>,
+    ledger: Vec<LedgerEntry>,
     /// Levels of `ledger` that the leader of the current session has.
     sent_level_count: usize,
     /// The length of `ledger` after round 0, in which the members pool what they have.
@@ -20,7 +20,7 @@ pub struct Reporter {
 }
 
 impl Reporter {
-    pub fn new(ledger: &[Tally], member_count: u32, now: Duration) -> Self {
+    pub fn new(ledger: &[LedgerEntry], member_count: u32, now: Duration) -> Self {
         Self {
             member_count,
             ledger: ledger.to_vec(),

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 
 use fleetcheck_engine::{
-    Advance, EngineError, Outbox, Participant, Progress, Summary, Tally, catch_panic,
+    Advance, EngineError, LedgerEntry, Outbox, Participant, Progress, Summary, catch_panic,
 };
 
 use crate::RunId;
@@ -38,7 +38,7 @@ pub(super) enum Step {
     BeginEpoch {
         member: u32,
         member_count: u32,
-        ledger: Arc<[Tally]>,
+        ledger: Arc<[LedgerEntry]>,
     },
     RunRound,
     RunChunk(Vec<u8>),

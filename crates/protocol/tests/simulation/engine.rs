@@ -5,13 +5,15 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use fleetcheck_engine::{
-    DeadlockMode, Node, Outbox, Participant, Problem, Resources, StealReply, Summary, Tuning,
-    run_alone,
+    DeadlockMode, Engine, Hook, Outbox, Participant, Problem, Resources, SearchOrder, StealReply,
+    Summary, Tuning,
 };
 use fleetcheck_job::{JobError, PartialOrderReduction, RunSpec, prepare};
 use fleetcheck_protocol::Search;
 use fleetcheck_protocol::message::{Outcome, encode_message};
 use fleetcheck_testkit::generator::{Profile, generate_model};
+use fleetcheck_testkit::members::search_alone;
+use fleetcheck_testkit::product::draw_hooks;
 use rand::Rng;
 use rand::seq::IndexedRandom;
 use rand_chacha::ChaCha8Rng;
@@ -57,27 +59,23 @@ fn generate_spec(random: &mut ChaCha8Rng) -> RunSpec {
     options.por = match random.random_range(0..6) {
         0 => PartialOrderReduction::None,
         1 => PartialOrderReduction::Stubborn,
-        _ => PartialOrderReduction::EdgeLean,
+        _ => PartialOrderReduction::Closure,
     };
     options.symmetry = random.random::<bool>().then_some(false);
     options.deadlock = random.random_ratio(3, 4).then_some(DeadlockMode::Off);
     options.max_depth = random
         .random_ratio(1, 10)
         .then(|| random.random_range(0..12));
+    options.search = random.random::<bool>().then_some(SearchOrder::Levels);
     options.full_width = random.random_ratio(2, 3);
     // Every setting that would otherwise depend on the wall clock is fixed.
     options.tuning = Tuning {
         stealing: Some(random.random()),
         checkpoint_interval_ms: Some(0),
         ignore_speeds: true,
-        whole_state_placement: random.random_ratio(1, 4),
-        skewed_hash: random.random_ratio(1, 4),
         rebalance_threshold: random
             .random::<bool>()
             .then(|| random.random_range(20..500)),
-        leaf_limit: random
-            .random_ratio(1, 8)
-            .then(|| random.random_range(2..20)),
         widening_threshold: Some(random.random_range(1..300)),
         ..Tuning::default()
     };
@@ -86,7 +84,7 @@ fn generate_spec(random: &mut ChaCha8Rng) -> RunSpec {
 
 impl EngineWorkload {
     pub fn generate(random: &mut ChaCha8Rng) -> Self {
-        let problem = loop {
+        let mut problem = loop {
             match prepare(&generate_spec(random)) {
                 Ok(job) => break job.get_problem(),
                 // Stubborn sets refuse some combinations of options.
@@ -94,6 +92,7 @@ impl EngineWorkload {
                 Err(error) => panic!("{error}"),
             }
         };
+        problem.hooks = draw_hooks(&mut fastrand::Rng::with_seed(random.random()));
         Self {
             problem,
             disks: random.random_ratio(1, 3).then(|| TempDir::new().unwrap()),
@@ -110,9 +109,14 @@ impl EngineWorkload {
 
     /// Returns the summary of a search without a cluster, and about how many rounds it takes.
     pub fn search_alone(&self) -> (Summary, u32) {
-        let summary = run_alone(&self.create_node(None), &[], drop).unwrap();
+        let summary = search_alone(&self.problem);
+        let levels = search_alone(&Problem {
+            order: SearchOrder::Levels,
+            ..self.problem.clone()
+        });
+        let level_count = levels.level_counts.unwrap().len() as u32;
         let sweeps_levels = self.problem.check_liveness || summary.counterexample.is_some();
-        let round_count = 4 + summary.level_counts.len() as u32 * (1 + u32::from(sweeps_levels));
+        let round_count = 4 + level_count * (1 + u32::from(sweeps_levels));
         (
             Summary {
                 member_states: Vec::new(),
@@ -120,16 +124,6 @@ impl EngineWorkload {
             },
             round_count,
         )
-    }
-
-    fn create_node(&self, directory: Option<PathBuf>) -> Node {
-        let resources = Resources {
-            thread_count: 1,
-            memory_limit: 1 << 40,
-            directory,
-            identity: [1; 32],
-        };
-        Node::new(self.problem.clone(), resources).unwrap()
     }
 
     fn find_directory(&self, host: Host) -> Option<PathBuf> {
@@ -145,11 +139,16 @@ impl Workload for EngineWorkload {
         host: Host,
         planted_fault: Option<PlantedFault>,
     ) -> Arc<dyn SimulatedSearch> {
-        let node = self.create_node(self.find_directory(host));
-        node.defer_chunks();
+        let mut problem = self.problem.clone();
+        problem.hooks.enabled.push(Hook::DeferChunks);
         if planted_fault == Some(PlantedFault::KeepAbortedInserts) {
-            node.skip_rollback();
+            problem.hooks.enabled.push(Hook::SkipRollback);
         }
+        let resources = Resources {
+            directory: self.find_directory(host),
+            ..Resources::new(1, 1 << 40)
+        };
+        let node = Engine::new(problem, resources).unwrap();
         Arc::new(EngineSearch { node })
     }
 
@@ -198,7 +197,7 @@ fn list_files(directory: &Path) -> Vec<PathBuf> {
 }
 
 struct EngineSearch {
-    node: Node,
+    node: Engine,
 }
 
 impl Search for EngineSearch {

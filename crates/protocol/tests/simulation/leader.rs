@@ -162,9 +162,14 @@ impl World {
                         .all(|(old, new)| old == new),
                     "a committed level changed"
                 );
-                record
-                    .ledger
-                    .extend(update.levels.iter().skip(overlap.len()).collect::<Vec<_>>());
+                record.ledger.extend(
+                    update
+                        .levels
+                        .iter()
+                        .skip(overlap.len())
+                        .cloned()
+                        .collect::<Vec<_>>(),
+                );
             }
             Proposal::EndRun {
                 run_epoch, outcome, ..

@@ -6,7 +6,8 @@
 use std::sync::{Arc, Mutex};
 
 use fleetcheck_engine::{
-    Advance, EngineError, LedgerUpdate, Outbox, Participant, Progress, StealReply, Summary, Tally,
+    Advance, EngineError, LedgerEntry, LedgerUpdate, Outbox, Participant, Progress, StealReply,
+    Summary, Tally,
 };
 use fleetcheck_protocol::Search;
 use fleetcheck_protocol::message::{Outcome, decode_message, encode_message};
@@ -40,7 +41,10 @@ impl SyntheticWorkload {
     /// Returns the summary of every run that does not end with an error.
     pub fn compute_summary(&self) -> Summary {
         Summary {
-            level_counts: vec![self.chunks_per_level; self.level_count as usize],
+            level_counts: Some(vec![
+                self.chunks_per_level.into();
+                self.level_count as usize
+            ]),
             ..Summary::default()
         }
     }
@@ -48,7 +52,7 @@ impl SyntheticWorkload {
     fn compute_tally(&self, level: u64) -> Tally {
         let (first, count) = (level * self.chunks_per_level, self.chunks_per_level);
         Tally {
-            count,
+            count: count.into(),
             checksum: sum_squares(first + count) - sum_squares(first),
         }
     }
@@ -127,7 +131,7 @@ impl Participant for SyntheticSearch {
         &self,
         member: usize,
         member_count: usize,
-        committed: &[Tally],
+        committed: &[LedgerEntry],
     ) -> Result<(), EngineError> {
         let (member, member_count, first_level) =
             (member as u64, member_count as u64, committed.len() as u64);
@@ -241,7 +245,7 @@ impl Participant for SyntheticSearch {
         } else {
             Advance::Continue(LedgerUpdate {
                 first_level: level as u32 - 1,
-                levels: vec![received],
+                levels: vec![LedgerEntry::Level(received)],
             })
         })
     }

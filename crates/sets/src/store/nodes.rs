@@ -32,6 +32,18 @@ impl SetId {
         self == Self::EMPTY
     }
 
+    /// Lets an id be stored among plain words.
+    #[inline(always)]
+    pub fn to_bits(self) -> u32 {
+        self.0
+    }
+
+    /// The inverse of [`Self::to_bits`].
+    #[inline(always)]
+    pub fn from_bits(bits: u32) -> Self {
+        Self(bits)
+    }
+
     fn is_node(self) -> bool {
         self.0 > Self::UNIT.0
     }

@@ -6,19 +6,20 @@ use std::fs;
 use std::path::PathBuf;
 
 use fleetcheck_engine::{
-    Advance, EngineError, Node, Outbox, Participant, Problem, Resources, Summary, Tally, run_alone,
+    Advance, Engine, EngineError, LedgerEntry, Outbox, Participant, Problem, Resources, Summary,
+    Tuning, find_current_levels, run_alone,
 };
 use tempfile::TempDir;
 
 pub struct Member {
-    pub node: Node,
+    pub engine: Engine,
     pub resources: Resources,
 }
 
 pub struct Cluster {
     problem: Problem,
     pub members: Vec<Member>,
-    pub committed: Vec<Tally>,
+    pub committed: Vec<LedgerEntry>,
     /// The phase of each round since the epoch began.
     pub phases: Vec<String>,
     directories: Vec<TempDir>,
@@ -26,27 +27,31 @@ pub struct Cluster {
 
 impl Outbox for Cluster {
     fn send_batch(&self, member: usize, batch: Vec<u8>) -> Result<(), EngineError> {
-        (self.members[member].node).deliver_batch(self.phases.len() as u64, batch)
+        (self.members[member].engine).deliver_batch(self.phases.len() as u64, batch)
     }
 }
 
 fn create_resources() -> Resources {
-    Resources {
-        thread_count: 1,
-        memory_limit: 1 << 40,
-        directory: None,
-        identity: [1; 32],
-    }
+    Resources::new(1, 1 << 40)
 }
 
-/// Returns the result of one member with one thread, no files and no tuning.
+/// Returns the result of one member with one thread, no files and no plan.
 pub fn search_alone(problem: &Problem) -> Summary {
     let problem = Problem {
         full_width: false,
-        tuning: Default::default(),
+        tuning: Tuning {
+            whole_state_placement: true,
+            ..Tuning::default()
+        },
+        hooks: Default::default(),
         ..problem.clone()
     };
-    run_alone(&Node::new(problem, create_resources()).unwrap(), &[], drop).unwrap()
+    run_alone(
+        &Engine::new(problem, create_resources()).unwrap(),
+        &[],
+        drop,
+    )
+    .unwrap()
 }
 
 #[track_caller]
@@ -81,8 +86,8 @@ impl Cluster {
         };
         configure(&mut resources);
         self.directories.push(directory);
-        let node = Node::new(self.problem.clone(), resources.clone()).unwrap();
-        self.members.push(Member { node, resources });
+        let engine = Engine::new(self.problem.clone(), resources.clone()).unwrap();
+        self.members.push(Member { engine, resources });
         self.begin_epoch();
     }
 
@@ -93,10 +98,10 @@ impl Cluster {
         member
     }
 
-    /// Replaces every node by a new one with the same resources, and begins an epoch.
+    /// Replaces every engine by a new one with the same resources, and begins an epoch.
     pub fn restart_members(&mut self) {
         for member in &mut self.members {
-            member.node = Node::new(self.problem.clone(), member.resources.clone()).unwrap();
+            member.engine = Engine::new(self.problem.clone(), member.resources.clone()).unwrap();
         }
         self.begin_epoch();
     }
@@ -105,14 +110,19 @@ impl Cluster {
         self.phases.clear();
         for (index, member) in self.members.iter().enumerate() {
             (member
-                .node
+                .engine
                 .begin_epoch(index, self.members.len(), &self.committed))
             .unwrap();
         }
     }
 
     pub fn get_phase(&self) -> String {
-        self.members[0].node.get_progress().phase
+        self.members[0].engine.get_progress().phase
+    }
+
+    /// Returns the committed levels of the current strategy.
+    pub fn count_levels(&self) -> usize {
+        find_current_levels(&self.committed).1.len()
     }
 
     pub fn count_rounds(&self, phase: &str) -> usize {
@@ -139,10 +149,10 @@ impl Cluster {
     pub fn compute_round_through(&self, outbox: &dyn Outbox) -> Result<Vec<u8>, EngineError> {
         let mut reports = Vec::new();
         for member in &self.members {
-            member.node.run_round(outbox)?;
-            reports.push(member.node.take_report());
+            member.engine.run_round(outbox)?;
+            reports.push(member.engine.take_report());
         }
-        self.members[0].node.merge_reports(&reports)
+        self.members[0].engine.merge_reports(&reports)
     }
 
     /// Returns the summary after the last round.
@@ -152,9 +162,9 @@ impl Cluster {
 
     pub fn close_round(&mut self, report: &[u8]) -> Result<Option<Summary>, EngineError> {
         self.phases.push(self.get_phase());
-        let advance = self.members[0].node.advance_round(report)?;
+        let advance = self.members[0].engine.advance_round(report)?;
         for member in &self.members[1..] {
-            assert_eq!(member.node.advance_round(report)?, advance);
+            assert_eq!(member.engine.advance_round(report)?, advance);
         }
         match advance {
             Advance::Finished(summary) => return Ok(Some(*summary)),
@@ -170,7 +180,7 @@ impl Cluster {
     }
 
     pub fn run_levels(&mut self, level_count: usize) {
-        self.run_until(|cluster| cluster.committed.len() >= level_count);
+        self.run_until(|cluster| cluster.count_levels() >= level_count);
     }
 
     pub fn finish_search(&mut self) -> Result<Summary, EngineError> {

@@ -1,6 +1,6 @@
 //! Models with a known shape.
 
-use fleetcheck_engine::{DeadlockMode, Problem, Tuning};
+use fleetcheck_engine::{DeadlockMode, Problem, RandomPlans, SearchOrder, Tuning};
 use fleetcheck_job::{RunSpec, prepare};
 
 /// 4,096 states in 19 levels, with local rules and rules that couple all counters.
@@ -24,14 +24,17 @@ pub const HOLDING_LIVENESS: &str = "liveness counters[0] = 3;";
 pub const FAILING_LIVENESS: &str = "liveness counters[4] < 2;";
 pub const FAILING_INVARIANT: &str = "invariant counters[0] + counters[3] + counters[5] < 9;";
 
-/// Returns a problem that uses every member from level 0.
+/// Returns a problem that uses every member from level 0, in level order and without a plan.
 pub fn create_problem(text: &str, tuning: Tuning) -> Problem {
     let mut spec = RunSpec::new("model.m", text);
     spec.options.thread_count = Some(1);
     spec.options.deadlock = Some(DeadlockMode::Off);
     spec.options.full_width = true;
     spec.options.tuning = tuning;
-    prepare(&spec).unwrap().get_problem()
+    spec.options.search = Some(SearchOrder::Levels);
+    let mut problem = prepare(&spec).unwrap().get_problem();
+    problem.hooks.random_plans = Some(RandomPlans::default());
+    problem
 }
 
 pub fn create_counters(property: &str, tuning: Tuning) -> Problem {

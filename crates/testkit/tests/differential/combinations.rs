@@ -2,7 +2,7 @@
 
 use std::collections::HashMap;
 
-use fleetcheck_engine::{DeadlockMode, Tuning};
+use fleetcheck_engine::{DeadlockMode, SearchOrder, Tuning};
 use fleetcheck_job::{JobError, PartialOrderReduction, RunOptions, RunResult, Verdict};
 use fleetcheck_murphi::TypedModel;
 use fleetcheck_murphi::symmetry::analyze_symmetry;
@@ -14,7 +14,7 @@ use itertools::iproduct;
 use crate::job_cache::JobCache;
 use crate::{STATE_LIMIT, parse_text};
 use fleetcheck_testkit::product::{
-    ALL_REDUCTIONS, create_plain_options, expect_reference_result, run_product,
+    ALL_REDUCTIONS, create_plain_options, draw_hooks, expect_reference_result, run_product,
 };
 
 /// Lists every permitted combination that can make a difference to `model`.
@@ -48,12 +48,8 @@ fn list_combinations(model: &TypedModel, max_depth: u32) -> Vec<RunOptions> {
 }
 
 /// Draws settings under which a small model takes the paths of a large one.
-fn draw_tuning(seed: u64, random: &mut fastrand::Rng) -> Tuning {
+fn draw_tuning(random: &mut fastrand::Rng) -> Tuning {
     Tuning {
-        random_leaf_seed: Some(2 * seed + random.u64(..2)),
-        leaf_limit: (random.u8(..8) == 0).then(|| random.usize(2..20)),
-        whole_state_placement: random.u8(..8) == 0,
-        skewed_hash: random.u8(..8) == 0,
         widening_threshold: (random.u8(..4) == 0).then(|| random.u64(1..50)),
         rebalance_threshold: (random.u8(..8) == 0).then(|| random.u64(5..200)),
         ..Tuning::default()
@@ -61,7 +57,7 @@ fn draw_tuning(seed: u64, random: &mut fastrand::Rng) -> Tuning {
 }
 
 /// Compares the product with `graph` under each combination, with random tuning. About one run in
-/// `unshared_period` takes the exact path of `fleetcheck check`: its own job and the planner's leaf.
+/// `unshared_period` takes the exact path of `fleetcheck check`: its own job and the planner.
 pub fn check_combinations(
     graph: &StateGraph,
     seed: u64,
@@ -74,12 +70,17 @@ pub fn check_combinations(
     let mut canonical_outputs = HashMap::new();
     for mut options in list_combinations(model, random.u32(..7)) {
         options.thread_count = Some(if random.u8(..16) == 0 { 3 } else { 1 });
+        options.search = random.choice([
+            SearchOrder::Closure,
+            SearchOrder::Closure,
+            SearchOrder::Levels,
+        ]);
         let result = if random.u32(..unshared_period) == 0 {
             statistics.count_case("unshared runs");
             run_product(&model.source, &options)
         } else {
-            options.tuning = draw_tuning(seed, &mut random);
-            jobs.run_product(&options)
+            options.tuning = draw_tuning(&mut random);
+            jobs.run_product(&options, draw_hooks(&mut random))
         };
         let result = expect_reference_result(graph, &options, result);
         count_result(graph, &result, statistics);
@@ -110,7 +111,7 @@ fn count_result(graph: &StateGraph, result: &RunResult, statistics: &Statistics)
     });
     if result.verdict == Verdict::Verified
         && !result.bounds.reached_max_depth
-        && result.states < graph.states.len() as u64
+        && result.states < graph.states.len() as u128
     {
         statistics.count_case(if result.reductions.symmetry {
             "reduced by symmetry"

@@ -41,7 +41,7 @@ fn format_verdict(result: &Result<RunResult, JobError>) -> String {
 fn measure_columns(text: &str, row: &Row) -> Vec<(&'static str, String)> {
     let plain = run_product(text, &create_plain_options());
     let reduced_options = RunOptions {
-        por: PartialOrderReduction::EdgeLean,
+        por: PartialOrderReduction::Closure,
         ..create_plain_options()
     };
     let mut columns = vec![("verdict", format_verdict(&plain))];
@@ -78,12 +78,7 @@ fn measure_columns(text: &str, row: &Row) -> Vec<(&'static str, String)> {
             },
         )
         .unwrap();
-        assert_eq!(
-            symmetric.concrete_states,
-            u128::from(plain.states),
-            "{}",
-            row["file"]
-        );
+        assert_eq!(symmetric.concrete_states, plain.states, "{}", row["file"]);
         columns.push(("symmetric_states", symmetric.states.to_string()));
     }
     columns

@@ -4,13 +4,9 @@
 //! only the engine reads are applied to the `Problem` of a shared job.
 
 use std::collections::HashMap;
-use std::sync::{Arc, Mutex};
 
-use fleetcheck_engine::{DeadlockMode, Problem, Reduction};
+use fleetcheck_engine::{DeadlockMode, Problem, Reduction, TestHooks};
 use fleetcheck_job::{Job, JobError, PartialOrderReduction, RunOptions, RunResult};
-use fleetcheck_model::{
-    CompileError, Description, FailureId, Filters, Model, Outcome, Part, PropertyKind,
-};
 use fleetcheck_murphi::TypedModel;
 
 use fleetcheck_testkit::product::{create_plain_options, prepare_job, search_problem};
@@ -18,7 +14,7 @@ use fleetcheck_testkit::product::{create_plain_options, prepare_job, search_prob
 pub struct JobCache<'m> {
     model: &'m TypedModel,
     /// By whether symmetry is on and whether liveness is checked.
-    jobs: HashMap<(bool, bool), (Job, Arc<CachingModel>)>,
+    jobs: HashMap<(bool, bool), Job>,
 }
 
 impl<'m> JobCache<'m> {
@@ -30,12 +26,16 @@ impl<'m> JobCache<'m> {
     }
 
     /// Like `run_product`, but the result states the shared job's options instead of `options`.
-    pub fn run_product(&mut self, options: &RunOptions) -> Result<RunResult, JobError> {
+    pub fn run_product(
+        &mut self,
+        options: &RunOptions,
+        hooks: TestHooks,
+    ) -> Result<RunResult, JobError> {
         let symmetry = options.symmetry == Some(true);
         let check_liveness = !self.model.liveness.is_empty()
             && !options.skip_liveness
             && options.max_depth.is_none();
-        let (job, model) = self
+        let job = self
             .jobs
             .entry((symmetry, check_liveness))
             .or_insert_with(|| {
@@ -51,19 +51,17 @@ impl<'m> JobCache<'m> {
                     skip_liveness: !check_liveness,
                     ..create_plain_options()
                 };
-                let job = prepare_job(&self.model.source, &shared_options).unwrap();
-                let model = CachingModel {
-                    model: job.get_problem().model,
-                    filters: Mutex::default(),
-                };
-                (job, Arc::new(model))
+                prepare_job(&self.model.source, &shared_options).unwrap()
             });
         let shared = job.get_problem();
         let problem = Problem {
-            model: model.clone(),
+            order: options.select_order(),
+            hooks,
             reduction: match options.por {
                 PartialOrderReduction::None => Reduction::None,
-                PartialOrderReduction::EdgeLean => Reduction::EdgeLean,
+                PartialOrderReduction::Closure | PartialOrderReduction::EdgeLean => {
+                    Reduction::Closure
+                }
                 PartialOrderReduction::Stubborn => shared.reduction,
             },
             deadlock: options.deadlock.unwrap(),
@@ -72,72 +70,5 @@ impl<'m> JobCache<'m> {
             ..shared
         };
         job.finish(search_problem(problem, options.thread_count.unwrap()))
-    }
-}
-
-/// Compiles the filters of each leaf mask once.
-struct CachingModel {
-    model: Arc<dyn Model>,
-    filters: Mutex<HashMap<Vec<u64>, SharedFilters>>,
-}
-
-#[derive(Clone)]
-struct SharedFilters(Arc<dyn Filters>);
-
-impl Model for CachingModel {
-    fn get_description(&self) -> &Description {
-        self.model.get_description()
-    }
-
-    fn run_start_state(&self, index: usize, state: &mut [u64], covers: &mut [u8]) -> Outcome {
-        self.model.run_start_state(index, state, covers)
-    }
-
-    fn fire_rule(
-        &self,
-        rule: usize,
-        state: &[u64],
-        successor: &mut [u64],
-        covers: &mut [u8],
-    ) -> Outcome {
-        self.model.fire_rule(rule, state, successor, covers)
-    }
-
-    fn create_expander(self: Arc<Self>) -> Box<dyn fleetcheck_model::Expander> {
-        self.model.clone().create_expander()
-    }
-
-    fn evaluate_property(
-        &self,
-        kind: PropertyKind,
-        index: usize,
-        state: &[u64],
-    ) -> Result<bool, FailureId> {
-        self.model.evaluate_property(kind, index, state)
-    }
-
-    fn create_filters(&self, leaf_mask: &[u64]) -> Result<Box<dyn Filters>, CompileError> {
-        let mut filters = self.filters.lock().unwrap();
-        let compile = || SharedFilters(self.model.create_filters(leaf_mask).unwrap().into());
-        Ok(Box::new(
-            filters
-                .entry(leaf_mask.to_vec())
-                .or_insert_with(compile)
-                .clone(),
-        ))
-    }
-}
-
-impl Filters for SharedFilters {
-    fn filter_rules(&self, part: Part, state: &[u64], possible: &mut [u64], failing: &mut [u64]) {
-        self.0.filter_rules(part, state, possible, failing);
-    }
-
-    fn check_state(&self, part: Part, state: &[u64], covers: &mut [u8]) -> Result<bool, FailureId> {
-        self.0.check_state(part, state, covers)
-    }
-
-    fn get_mixed_read_mask(&self) -> &[u64] {
-        self.0.get_mixed_read_mask()
     }
 }

@@ -21,14 +21,14 @@ fn run_model(
 /// Checks that default options agree with no reduction, and returns their result.
 fn compare_with_unreduced(text: &str) -> RunResult {
     let expected = run_model(text, Some(false), PartialOrderReduction::None).unwrap();
-    let result = run_model(text, None, PartialOrderReduction::EdgeLean).unwrap();
+    let result = run_model(text, None, PartialOrderReduction::Closure).unwrap();
     let get_length = |result: &RunResult| result.violation.as_ref().map(|entry| entry.length);
     assert_eq!(
         (result.verdict, get_length(&result)),
         (expected.verdict, get_length(&expected))
     );
     if expected.verdict == Verdict::Verified {
-        assert_eq!(result.concrete_states, expected.states.into());
+        assert_eq!(result.concrete_states, expected.states);
     }
     result
 }
@@ -84,7 +84,7 @@ fn gives_no_verdict_on_a_failure_that_every_order_hides() {
         "{BITS} var unset: boolean; startstate begin clear bits; end;
          invariant exists p: P do exists q: P do p = q | unset end end;"
     );
-    let result = run_model(&text, None, PartialOrderReduction::EdgeLean).unwrap();
+    let result = run_model(&text, None, PartialOrderReduction::Closure).unwrap();
     assert_eq!(result.verdict, Verdict::Incomplete);
     assert!(result.restart.as_ref().unwrap().is_symmetry_undecided);
     assert!(result.incomplete_reason.unwrap().contains("--symmetry off"));

@@ -3,10 +3,11 @@
 use std::time::Duration;
 
 use fleetcheck_protocol::status::{LevelTiming, LiveStatus, RunStatus};
-use indicatif::{HumanBytes, HumanCount};
+use indicatif::HumanBytes;
 use itertools::Itertools;
 use maud::{Markup, html};
 
+use crate::console::HumanCount;
 use crate::dashboard::monitor::{ListedRun, Monitor};
 use crate::output::facts::Fact;
 use crate::output::html::render_facts;

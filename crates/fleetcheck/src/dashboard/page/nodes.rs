@@ -4,10 +4,11 @@ use std::collections::HashMap;
 
 use fleetcheck_cluster::api::{ClusterStatus, MemberStatus};
 use fleetcheck_protocol::status::{WorkerState, WorkerStatus};
-use indicatif::{HumanBytes, HumanCount};
+use indicatif::HumanBytes;
 use itertools::Itertools;
 use maud::{Markup, html};
 
+use crate::console::HumanCount;
 use crate::output::html::{format_percent, render_bar};
 
 /// Renders the leader, the number of nodes that are up, and the names of the others.

@@ -24,7 +24,7 @@ fn check_model(text: &str) -> RunResult {
         &Statistics::default(),
     );
     let options = RunOptions {
-        por: PartialOrderReduction::EdgeLean,
+        por: PartialOrderReduction::Closure,
         symmetry: Some(true),
         ..create_plain_options()
     };

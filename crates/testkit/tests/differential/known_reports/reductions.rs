@@ -134,7 +134,7 @@ fn reductions_work_above_64_rules_on_several_threads() {
         startstate begin clear count; end;
         ruleset p: 0 .. 2; k: 0 .. 69 do rule count[p] + 66 = k & k < 69 ==> begin count[p] := count[p] + 1; end; end;";
     check_model(text);
-    let [plain, edge_lean, stubborn] = ALL_REDUCTIONS.map(|por| {
+    let [plain, closure, stubborn] = ALL_REDUCTIONS.map(|por| {
         let result = run_product(
             text,
             &RunOptions {
@@ -147,5 +147,5 @@ fn reductions_work_above_64_rules_on_several_threads() {
         assert_eq!(result.reductions.por, por);
         (result.states, result.transitions)
     });
-    assert_eq!([plain, edge_lean, stubborn], [(64, 144), (64, 63), (10, 9)]);
+    assert_eq!([plain, closure, stubborn], [(64, 144), (64, 144), (10, 9)]);
 }

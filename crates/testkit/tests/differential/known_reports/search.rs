@@ -1,10 +1,10 @@
 //! Reports about threads, liveness, state storage and memory.
 
-use fleetcheck_engine::{EngineError, Node, Resources, run_alone};
+use fleetcheck_engine::{Engine, EngineError, Hook, Resources, run_alone};
 use fleetcheck_job::{PartialOrderReduction, PropertyKind, RunOptions, Verdict};
 
 use super::{check_model, create_counters, expect_violation};
-use fleetcheck_testkit::product::{create_plain_options, prepare_job, run_product};
+use fleetcheck_testkit::product::{create_plain_options, prepare_job, run_product, search_problem};
 
 /// tlaplus/tlaplus#361, #971, #45 and #572, Smattr/rumur#131: threads changed counts, the diameter,
 /// the trace or the liveness verdict, and trace reconstruction inflated the counts.
@@ -19,14 +19,17 @@ fn thread_counts_change_no_result() {
         let text = create_counters(5, 6, &declarations);
         let results = [1, 2, 7].map(|thread_count| {
             let mut options = RunOptions {
-                por: PartialOrderReduction::EdgeLean,
+                por: PartialOrderReduction::Closure,
                 thread_count: Some(thread_count),
                 ..create_plain_options()
             };
             options.tuning.widening_threshold = Some(16);
             run_product(&text, &options).unwrap()
         });
-        assert_eq!((results[0].states, results[0].depth), (7u64.pow(5), 30));
+        assert_eq!(
+            (results[0].states, results[0].depth),
+            (7u128.pow(5), Some(30))
+        );
         assert_eq!(
             results[0]
                 .violation
@@ -136,17 +139,16 @@ fn a_skewed_hash_loses_no_state() {
     let mut options = create_plain_options();
     let expected_digest = run_product(&text, &options).unwrap().state_digest;
     (
-        options.tuning.skewed_hash,
-        options.tuning.whole_state_placement,
-    ) = (true, true);
-    (
         options.tuning.widening_threshold,
         options.tuning.rebalance_threshold,
     ) = (Some(1), Some(100));
-    let result = run_product(&text, &options).unwrap();
+    let job = prepare_job(&text, &options).unwrap();
+    let mut problem = job.get_problem();
+    problem.hooks.enabled.push(Hook::SkewedHash);
+    let result = job.finish(search_problem(problem, 1)).unwrap();
     assert_eq!(
         (result.states, result.state_digest),
-        (8u64.pow(5), expected_digest)
+        (8u128.pow(5), expected_digest)
     );
 }
 
@@ -157,13 +159,8 @@ fn exhausted_memory_gives_no_verdict() {
     let problem = prepare_job(&text, &create_plain_options())
         .unwrap()
         .get_problem();
-    let resources = Resources {
-        thread_count: 1,
-        memory_limit: 1 << 20,
-        directory: None,
-        identity: [0; 32],
-    };
-    let result = Node::new(problem, resources).and_then(|node| run_alone(&node, &[], drop));
+    let resources = Resources::new(1, 1 << 20);
+    let result = Engine::new(problem, resources).and_then(|node| run_alone(&node, &[], drop));
     assert!(
         matches!(&result, Err(EngineError::Exhausted(reason)) if reason.contains("memory")),
         "{result:?}"

@@ -1,0 +1,268 @@
+//! The computing thread of a member: it runs each step of the search in the space that the
+//! strategy selects.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+
+use crate::error::describe_error;
+use crate::search::Search;
+use crate::search::ledger::{Ledger, LoggedLedger};
+use crate::search::report::{Report, StepResult};
+use crate::search::step::Step;
+use crate::space::CompiledProblem;
+use crate::store::Storage;
+use crate::store::batch_store::RoundBatches;
+use crate::store::checkpoint::{Checkpointer, Manifest, SavedShard};
+use crate::strategies::Strategies;
+use crate::work::member::{Executor, RoundInput};
+use crate::work::stealing::ChunkQueue;
+use crate::{
+    Advance, EngineError, LedgerEntry, Outbox, Progress, Resources, SearchOrder, Strategy,
+};
+
+/// The segments of one checkpoint are written for at most this long. The rest waits for the next.
+const MAX_CHECKPOINT_TIME: Duration = Duration::from_secs(1);
+
+pub struct Driver {
+    /// First, so that its writer stops before the shards are dropped.
+    pub checkpointer: Option<Checkpointer>,
+    has_unsaved_levels: bool,
+    compiled: Arc<CompiledProblem>,
+    strategies: Strategies,
+    /// The strategy of `executor`, `saved_shards` and the checkpoint.
+    strategy: Arc<Strategy>,
+    /// `None` until this member has a part in the strategy.
+    executor: Option<Box<dyn Executor>>,
+    saved_shards: Vec<SavedShard>,
+    pub search: Search,
+    logged: LoggedLedger,
+    member: u32,
+    pub round: u64,
+    pub report: Report,
+    /// This member has advanced `search` by itself in the current round.
+    has_run_alone: bool,
+    chunks: Arc<ChunkQueue>,
+    pub progress: Arc<Mutex<Progress>>,
+}
+
+impl Driver {
+    pub fn new(
+        compiled: &Arc<CompiledProblem>,
+        resources: &Resources,
+        storage: &Storage,
+        chunks: &Arc<ChunkQueue>,
+    ) -> Self {
+        let interval_ms = compiled.problem.tuning.checkpoint_interval_ms;
+        let checkpointer = (storage.directory.clone())
+            .map(|directory| Checkpointer::new(directory, compiled.fingerprint, interval_ms));
+        let manifest = checkpointer.as_ref().and_then(Checkpointer::read_manifest);
+        let manifest = manifest.unwrap_or_else(|| Manifest {
+            ledger: Ledger::new(Arc::new(Strategy {
+                order: SearchOrder::Levels,
+                fingerprint: compiled.fingerprint,
+                ..Strategy::default()
+            })),
+            shards: Vec::new(),
+        });
+        let mut search = Search::default();
+        search.ledger = manifest.ledger;
+        Self {
+            checkpointer,
+            has_unsaved_levels: false,
+            compiled: Arc::clone(compiled),
+            strategies: Strategies::new(compiled, resources, storage),
+            strategy: Arc::clone(&search.ledger.strategy),
+            executor: None,
+            saved_shards: manifest.shards,
+            search,
+            logged: LoggedLedger::default(),
+            member: 0,
+            round: 0,
+            report: Report::default(),
+            has_run_alone: false,
+            chunks: Arc::clone(chunks),
+            progress: Arc::default(),
+        }
+    }
+
+    pub fn begin_epoch(&mut self, member: u32, committed: &[LedgerEntry]) {
+        self.logged = LoggedLedger::new(committed);
+        if let Some(strategy) = &self.logged.strategy
+            && strategy.fingerprint == self.compiled.fingerprint
+            && *strategy > self.search.ledger.strategy
+        {
+            self.search.ledger = Ledger::new(Arc::clone(strategy));
+        }
+        (self.member, self.round, self.search.step) = (member, 0, Step::Inventory);
+        (self.report, self.has_run_alone) = (Report::default(), false);
+        self.publish_progress();
+    }
+
+    pub fn run_round(
+        &mut self,
+        outbox: &dyn Outbox,
+        batches: &[Arc<RoundBatches>],
+    ) -> Result<(), EngineError> {
+        self.report = Report::default();
+        match self.search.get_solo_member() {
+            None => self.report = self.run_step(outbox, batches)?,
+            Some(member) if member != self.member => self.discard_shards(),
+            Some(member) => {
+                while self.search.get_solo_member() == Some(member) {
+                    let report = self.run_step(outbox, &[])?;
+                    self.advance_search(report)?;
+                }
+                let search = postcard::to_stdvec(&self.search).expect("a search is serializable");
+                (self.report.result, self.has_run_alone) = (StepResult::Solo(search), true);
+            }
+        }
+        Ok(())
+    }
+
+    fn run_step(
+        &mut self,
+        outbox: &dyn Outbox,
+        batches: &[Arc<RoundBatches>],
+    ) -> Result<Report, EngineError> {
+        let strategy = Arc::clone(&self.search.ledger.strategy);
+        if self.strategy != strategy {
+            self.discard_shards();
+            self.strategy = strategy;
+        }
+        if matches!(self.search.step, Step::Plan { .. }) {
+            let proposal = self.strategies.propose_plan(&self.search, self.member)?;
+            return Ok(Report {
+                result: StepResult::Plan(proposal),
+                ..Report::default()
+            });
+        }
+        if matches!(self.search.step, Step::Audit) {
+            self.strategies.remember_plan(&self.strategy);
+        }
+        let executor = match &mut self.executor {
+            Some(executor) => executor,
+            empty => {
+                let executor =
+                    (self.strategies).create_executor(&self.strategy, &mut self.saved_shards)?;
+                empty.insert(executor)
+            }
+        };
+        executor.run_step(RoundInput {
+            search: &self.search,
+            member: self.member,
+            outbox,
+            chunks: &self.chunks,
+            batches,
+        })
+    }
+
+    pub fn run_chunk(&mut self, chunk: &[u8], outbox: &dyn Outbox) -> Result<(), EngineError> {
+        let describe_misuse =
+            || EngineError::Internal("a chunk was stolen before its round".into());
+        let input = RoundInput {
+            search: &self.search,
+            member: self.member,
+            outbox,
+            chunks: &self.chunks,
+            batches: &[],
+        };
+        let executor = self.executor.as_mut().ok_or_else(describe_misuse)?;
+        self.report.merge(executor.run_chunk(input, chunk)?)
+    }
+
+    /// Drops the shards and the checkpoint, which the search no longer uses.
+    fn discard_shards(&mut self) {
+        (self.checkpointer.iter_mut()).for_each(Checkpointer::remove_checkpoint);
+        (self.executor.take().iter_mut()).for_each(|executor| executor.clear_shards());
+        self.saved_shards.clear();
+    }
+
+    pub fn advance_round(&mut self, report: Report) -> Result<Advance, EngineError> {
+        match report.result {
+            StepResult::Solo(_) if std::mem::take(&mut self.has_run_alone) => {}
+            StepResult::Solo(search) => {
+                self.search =
+                    postcard::from_bytes(&search).map_err(describe_error("malformed report"))?;
+                self.publish_progress();
+            }
+            _ => self.advance_search(report)?,
+        }
+        self.round += 1;
+        // Until an inventory has succeeded, the members may hold different ledgers.
+        if matches!(self.search.step, Step::Inventory) {
+            return Ok(Advance::Continue(self.logged.create_empty_update()));
+        }
+        let is_finished = matches!(self.search.step, Step::Finished(_));
+        let update = self.logged.extend(&self.search.ledger, is_finished)?;
+        Ok(match &self.search.step {
+            Step::Finished(summary) => Advance::Finished(summary.clone()),
+            _ => Advance::Continue(update),
+        })
+    }
+
+    fn advance_search(&mut self, report: Report) -> Result<(), EngineError> {
+        let level_count = match (&self.search.step, &report.result) {
+            _ if report.interruption.is_some() => None,
+            (Step::Level(step), StepResult::Level(closed)) => {
+                Some(step.level + closed.levels.len() as u32)
+            }
+            (Step::Install, _) => Some(u32::MAX),
+            _ => None,
+        };
+        self.search.advance(report, &self.compiled)?;
+        tracing::trace!(next = ?self.search.step, "closed a round");
+        let ledger = &self.search.ledger;
+        if let (Some(level_count), Some(executor)) = (level_count, &mut self.executor)
+            && self.strategy == ledger.strategy
+        {
+            executor.complete_levels(level_count.min(ledger.get_level_count()));
+            self.has_unsaved_levels = true;
+        }
+        // The last levels are saved during liveness, which can take longer than the exploration.
+        let is_consistent = level_count.is_some() || matches!(self.search.step, Step::Sweep(_));
+        let is_due = (self.checkpointer.as_ref()).is_some_and(Checkpointer::is_due);
+        if is_consistent && is_due && self.has_unsaved_levels {
+            self.save_checkpoint(false);
+        }
+        self.publish_progress();
+        Ok(())
+    }
+
+    /// See [`Checkpointer::write_manifest`] for `is_urgent`.
+    pub fn save_checkpoint(&mut self, is_urgent: bool) {
+        let (Some(checkpointer), Some(executor)) = (&mut self.checkpointer, &mut self.executor)
+        else {
+            return;
+        };
+        let is_timed = is_urgent || !checkpointer.interval.is_zero();
+        let deadline = is_timed.then(|| Instant::now() + MAX_CHECKPOINT_TIME);
+        if self.strategy == self.search.ledger.strategy
+            && let Some(shards) = executor.save_shards(deadline)
+        {
+            self.has_unsaved_levels = deadline.is_some_and(|deadline| Instant::now() >= deadline);
+            let ledger = self.search.ledger.clone();
+            checkpointer.write_manifest(Manifest { ledger, shards }, is_urgent);
+        }
+    }
+
+    fn publish_progress(&self) {
+        let ledger = &self.search.ledger;
+        let state_count = ledger.convert_weight(ledger.state_weight);
+        let executor = self
+            .executor
+            .as_ref()
+            .filter(|_| self.strategy == ledger.strategy);
+        let stored_count = executor.map_or(0, |executor| executor.count_stored_states());
+        *self.progress.lock() = Progress {
+            phase: self.search.step.get_phase().into(),
+            depth: ledger.get_level_count().saturating_sub(1),
+            state_count,
+            queued_count: self.search.in_flight.count,
+            transition_count: ledger.convert_weight(ledger.statistics.sum_rule_weights()),
+            owned_state_count: ledger.scale_stored_count(stored_count),
+            ..Progress::default()
+        };
+    }
+}

@@ -1,0 +1,171 @@
+//! One member of a search, as a cluster drives it.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+
+use parking_lot::Mutex;
+
+use crate::driver::Driver;
+use crate::error::describe_error;
+use crate::search::report::Report;
+use crate::search::step::Step;
+use crate::space::CompiledProblem;
+use crate::store::Storage;
+use crate::store::batch_store::BatchStore;
+use crate::store::directory::RunDirectory;
+use crate::store::memory::{MemoryBudget, get_resident_bytes};
+use crate::work::stealing::ChunkQueue;
+use crate::{
+    Advance, EngineError, Hook, LedgerEntry, Outbox, Participant, Problem, Progress, Resources,
+    StealReply,
+};
+
+/// The [`Participant`] that searches a [`Problem`].
+pub struct Engine {
+    /// Held by the computing thread. Everything else is for other threads too.
+    driver: Mutex<Driver>,
+    compiled: Arc<CompiledProblem>,
+    batches: Arc<BatchStore>,
+    directory: Option<Arc<RunDirectory>>,
+    chunks: Arc<ChunkQueue>,
+    progress: Arc<Mutex<Progress>>,
+    is_stealing: AtomicBool,
+}
+
+impl Engine {
+    /// A checkpoint in `resources.directory` with the same identity is loaded in the first round.
+    pub fn new(problem: Problem, mut resources: Resources) -> Result<Self, EngineError> {
+        resources.thread_count = resources.thread_count.max(1);
+        let compiled = Arc::new(CompiledProblem::new(problem, resources.identity)?);
+        let open_directory = |path| Arc::new(RunDirectory::open(path, resources.disk_limit));
+        let directory = resources.directory.clone().map(open_directory);
+        let budget = MemoryBudget::new(
+            resources.memory_limit,
+            compiled.problem.tuning.spill_threshold,
+            directory.is_some(),
+            resources.thread_count,
+        );
+        let storage = Storage {
+            budget: Arc::new(budget),
+            directory: directory.clone(),
+        };
+        let defers_chunks = compiled.problem.hooks.contains(Hook::DeferChunks);
+        let chunks = Arc::new(ChunkQueue::new(resources.memory_limit, defers_chunks));
+        let driver = Driver::new(&compiled, &resources, &storage, &chunks);
+        Ok(Self {
+            progress: Arc::clone(&driver.progress),
+            driver: Mutex::new(driver),
+            compiled,
+            batches: BatchStore::new(storage),
+            directory,
+            chunks,
+            is_stealing: AtomicBool::new(false),
+        })
+    }
+
+    /// Saves the closed levels now, as far as that takes under a second, so that a later engine
+    /// with the same resources resumes there.
+    pub fn save_checkpoint(&self) {
+        self.driver.lock().save_checkpoint(true);
+    }
+
+    /// Takes a chunk of the current round, for this member's own `run_chunk`.
+    #[cfg(feature = "planted-faults")]
+    pub fn take_deferred_chunk(&self) -> StealReply {
+        self.take_chunk(self.driver.lock().round)
+    }
+
+    /// Makes a checkpoint due in every further round, so that a test does not depend on the clock.
+    #[cfg(feature = "planted-faults")]
+    pub fn clear_checkpoint_interval(&self) {
+        if let Some(checkpointer) = &mut self.driver.lock().checkpointer {
+            checkpointer.interval = std::time::Duration::ZERO;
+        }
+    }
+}
+
+fn encode_report(report: &Report) -> Vec<u8> {
+    postcard::to_stdvec(report).expect("a report is serializable")
+}
+
+fn decode_report(bytes: &[u8]) -> Result<Report, EngineError> {
+    postcard::from_bytes(bytes).map_err(describe_error("malformed report"))
+}
+
+impl Participant for Engine {
+    fn begin_epoch(
+        &self,
+        member: usize,
+        _member_count: usize,
+        committed: &[LedgerEntry],
+    ) -> Result<(), EngineError> {
+        self.driver.lock().begin_epoch(member as u32, committed);
+        self.batches.take_batches_before(u64::MAX);
+        self.chunks.open_round(0);
+        self.is_stealing.store(false, Relaxed);
+        self.compiled.is_aborted.store(false, Relaxed);
+        Ok(())
+    }
+
+    fn abort_epoch(&self) {
+        self.compiled.is_aborted.store(true, Relaxed);
+    }
+
+    fn run_round(&self, outbox: &dyn Outbox) -> Result<(), EngineError> {
+        let driver = &mut *self.driver.lock();
+        let batches = match driver.search.step {
+            Step::Plan { .. } => Vec::new(),
+            _ => self.batches.take_batches_before(driver.round),
+        };
+        let result = driver.run_round(outbox, &batches);
+        self.chunks.mark_complete();
+        result
+    }
+
+    fn deliver_batch(&self, round: u64, batch: Vec<u8>) -> Result<(), EngineError> {
+        self.batches.push_batch(round, batch);
+        Ok(())
+    }
+
+    fn is_stealing_enabled(&self) -> bool {
+        self.is_stealing.load(Relaxed)
+    }
+
+    fn take_chunk(&self, round: u64) -> StealReply {
+        self.chunks.steal_chunks(round)
+    }
+
+    fn run_chunk(&self, chunk: &[u8], outbox: &dyn Outbox) -> Result<(), EngineError> {
+        self.driver.lock().run_chunk(chunk, outbox)
+    }
+
+    fn take_report(&self) -> Vec<u8> {
+        encode_report(&std::mem::take(&mut self.driver.lock().report))
+    }
+
+    fn merge_reports(&self, reports: &[Vec<u8>]) -> Result<Vec<u8>, EngineError> {
+        let mut merged = Report::default();
+        for report in reports {
+            merged.merge(decode_report(report)?)?;
+        }
+        Ok(encode_report(&merged))
+    }
+
+    fn advance_round(&self, merged_report: &[u8]) -> Result<Advance, EngineError> {
+        let driver = &mut *self.driver.lock();
+        let advance = driver.advance_round(decode_report(merged_report)?)?;
+        self.chunks.open_round(driver.round);
+        let is_stealing = matches!(driver.search.step, Step::Level(step) if step.is_stealing);
+        self.is_stealing.store(is_stealing, Relaxed);
+        self.batches.spill_if_over_budget()?;
+        Ok(advance)
+    }
+
+    fn get_progress(&self) -> Progress {
+        Progress {
+            memory_bytes: get_resident_bytes(),
+            disk_bytes: (self.directory.as_ref()).map_or(0, |directory| directory.get_used_bytes()),
+            ..self.progress.lock().clone()
+        }
+    }
+}

@@ -1,0 +1,69 @@
+//! Switches for tests. Without the feature `planted-faults`, none can be set.
+
+/// A behaviour that only a test asks for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Hook {
+    /// Maps most entries into one narrow hash range.
+    SkewedHash,
+    /// Plants a fault: the entries of an aborted level stay in the store.
+    SkipRollback,
+    /// Makes `run_round` leave its chunks in the queue, so that a single-threaded simulator can
+    /// interleave thieves with `Engine::take_deferred_chunk`.
+    DeferChunks,
+    /// Collects garbage after every task.
+    CollectGarbage,
+    /// Plants a fault: a garbage collection ignores the histories.
+    ForgetRoots,
+    /// Compares a state of every batch with the oracle, whatever that costs.
+    SampleEveryBatch,
+}
+
+/// Replaces the planner by random plans, which do not depend on the clock. The default is no plan.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct RandomPlans {
+    pub seed: u64,
+    /// The levels that a strategy closes before the next plan replaces it.
+    pub level_count: u32,
+    pub plan_count: u32,
+}
+
+#[derive(Clone, Debug, Default)]
+pub struct TestHooks {
+    #[cfg(feature = "planted-faults")]
+    pub enabled: Vec<Hook>,
+    #[cfg(feature = "planted-faults")]
+    pub random_plans: Option<RandomPlans>,
+    /// The bytes that sets may use, whatever the memory limit is.
+    #[cfg(feature = "planted-faults")]
+    pub set_memory_limit: Option<u64>,
+}
+
+#[cfg(feature = "planted-faults")]
+impl TestHooks {
+    pub(crate) fn contains(&self, hook: Hook) -> bool {
+        self.enabled.contains(&hook)
+    }
+
+    pub(crate) fn get_random_plans(&self) -> Option<RandomPlans> {
+        self.random_plans
+    }
+
+    pub(crate) fn get_set_memory_limit(&self) -> Option<u64> {
+        self.set_memory_limit
+    }
+}
+
+#[cfg(not(feature = "planted-faults"))]
+impl TestHooks {
+    pub(crate) fn contains(&self, _hook: Hook) -> bool {
+        false
+    }
+
+    pub(crate) fn get_random_plans(&self) -> Option<RandomPlans> {
+        None
+    }
+
+    pub(crate) fn get_set_memory_limit(&self) -> Option<u64> {
+        None
+    }
+}

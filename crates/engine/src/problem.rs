@@ -1,0 +1,118 @@
+//! What the engine takes: the problem, its tuning, and the resources of a member.
+
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use fleetcheck_model::{Model, Oracle, StubbornSets, Symmetry};
+use serde::{Deserialize, Serialize};
+
+use crate::TestHooks;
+
+pub use fleetcheck_model::DeadlockMode;
+
+/// The partial-order reduction of a search.
+#[derive(Clone)]
+pub enum Reduction {
+    None,
+    /// In closure order, a set is closed under the steps that keep its core before it is expanded.
+    Closure,
+    Stubborn(Arc<dyn StubbornSets>),
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum SearchOrder {
+    /// Any order. It gives the verdict and the counts, but no levels.
+    #[default]
+    Closure,
+    /// Breadth-first.
+    Levels,
+}
+
+/// What to search. Identical on every member.
+#[derive(Clone)]
+pub struct Problem {
+    pub model: Arc<dyn Model>,
+    pub reduction: Reduction,
+    pub symmetry: Option<Arc<dyn Symmetry>>,
+    /// Must be `Levels` if `max_depth` is set.
+    pub order: SearchOrder,
+    pub deadlock: DeadlockMode,
+    /// Must be false if `max_depth` is set.
+    pub check_liveness: bool,
+    /// Check the states through this level, and expand those below it.
+    pub max_depth: Option<u32>,
+    /// Spread over every member from level 0, instead of starting on one.
+    pub full_width: bool,
+    pub tuning: Tuning,
+    /// Receives a sample of the expanded states.
+    pub oracle: Option<Arc<dyn Oracle>>,
+    pub hooks: TestHooks,
+}
+
+/// Settings that change cost but never a result. Identical on every member.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct Tuning {
+    /// Never plan, so that every state is stored and placed by its whole value. That saves the
+    /// planner's trials on a model without structure. See `journal/state-spaces.md`.
+    pub whole_state_placement: bool,
+    /// Whether idle members take expansion work from busy ones. `None` decides per level from
+    /// the measured cost of a state.
+    pub stealing: Option<bool>,
+    /// Send batches uncompressed. That saves a few percent of the processor time on loopback and
+    /// multiplies the traffic, so it suits only a network faster than LZ4. See
+    /// `journal/locality.md`.
+    pub uncompressed_batches: bool,
+    /// Do not log sent batches on disk. That saves one write of each batch, but every recovery
+    /// then re-expands all surviving states, so it suits only very slow disks. See
+    /// `journal/recovery.md`.
+    pub no_sender_log: bool,
+    /// Never resize shards by the measured speed of their members. A simulation needs this to be
+    /// deterministic. See `journal/balancing.md`.
+    pub ignore_speeds: bool,
+    /// Milliseconds between checkpoints; 10,000 by default. With 0, every level is saved before
+    /// the next begins.
+    pub checkpoint_interval_ms: Option<u64>,
+    /// The excess of entries on one member or shard from which shards split and move.
+    pub rebalance_threshold: Option<u64>,
+    /// The entries in a level from which a search spreads over all members. By default it takes
+    /// more members as its rounds get longer.
+    pub widening_threshold: Option<u64>,
+    /// The bytes that shards and inboxes may use, instead of what the memory limit leaves. Tests
+    /// use it to spill regardless of the resident size.
+    pub spill_threshold: Option<u64>,
+}
+
+/// The resources of one member.
+#[derive(Clone, Debug)]
+pub struct Resources {
+    /// At least 1. With 1, all computation happens on the calling thread.
+    pub thread_count: usize,
+    /// Bound on the memory of the process, in bytes.
+    pub memory_limit: u64,
+    /// Bound on the size of the files in `directory`, in bytes. `None` selects half of the space
+    /// that is free when the search begins.
+    pub disk_limit: Option<u64>,
+    /// Directory for this run's segments and spill files; `None` keeps everything in memory.
+    pub directory: Option<PathBuf>,
+    /// Directory in which the planner remembers plans across runs.
+    pub plan_directory: Option<PathBuf>,
+    /// Identifies the run, model, options and build. Segments that carry another
+    /// identity are ignored.
+    pub identity: [u8; 32],
+}
+
+impl Resources {
+    /// Returns resources without any directory.
+    pub fn new(thread_count: usize, memory_limit: u64) -> Self {
+        Self {
+            thread_count,
+            memory_limit,
+            disk_limit: None,
+            directory: None,
+            plan_directory: None,
+            identity: [0; 32],
+        }
+    }
+}

@@ -1,0 +1,147 @@
+//! The rounds after the exploration: liveness, the walk back from a violation, and the summary.
+
+use serde::{Deserialize, Serialize};
+
+use super::counterexample::build_counterexample;
+use super::findings::Candidate;
+use super::ledger::Ledger;
+use super::liveness::{Liveness, SweepStep};
+use super::report::AuditReport;
+use super::step::Step;
+use crate::space::CompiledProblem;
+use crate::{Counterexample, EngineError, SearchOrder, Summary, Tally, ViolationKind};
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Conclusion {
+    audit: AuditReport,
+    pub liveness: Liveness,
+    /// The counterexample so far, from the violation backwards.
+    trace: Option<(ViolationKind, Vec<Vec<u64>>)>,
+}
+
+/// What follows a round of the conclusion.
+pub enum Continuation {
+    Step(Step),
+    /// There is a violation, but only a search in level order can give its schedule.
+    NeedsLevels,
+    Finished(Option<Counterexample>),
+}
+
+impl Conclusion {
+    pub fn start(
+        &mut self,
+        audit: AuditReport,
+        ledger: &Ledger,
+        compiled: &CompiledProblem,
+    ) -> Result<Continuation, EngineError> {
+        ledger.check_audit(audit.stored)?;
+        let property_count = compiled.get_description().liveness.len();
+        *self = Self {
+            audit,
+            liveness: Liveness::new(usize::from(compiled.problem.check_liveness) * property_count),
+            trace: None,
+        };
+        if let Some(violation) = ledger.violation.clone() {
+            return self.start_trace(ledger.get_level_count() - 1, violation, ledger, compiled);
+        }
+        let sweep = self.liveness.start_property(ledger);
+        self.continue_liveness(sweep, ledger, compiled)
+    }
+
+    pub fn continue_liveness(
+        &mut self,
+        sweep: Option<SweepStep>,
+        ledger: &Ledger,
+        compiled: &CompiledProblem,
+    ) -> Result<Continuation, EngineError> {
+        match (sweep, self.liveness.violation.clone()) {
+            (_, Some(_)) if ledger.strategy.order == SearchOrder::Closure => {
+                Ok(Continuation::NeedsLevels)
+            }
+            (Some(sweep), _) => Ok(Continuation::Step(Step::Sweep(sweep))),
+            (None, Some((level, violation))) => {
+                self.start_trace(level, violation, ledger, compiled)
+            }
+            (None, None) => Ok(Continuation::Finished(None)),
+        }
+    }
+
+    fn start_trace(
+        &mut self,
+        level: u32,
+        violation: Candidate,
+        ledger: &Ledger,
+        compiled: &CompiledProblem,
+    ) -> Result<Continuation, EngineError> {
+        if ledger.strategy.order == SearchOrder::Closure {
+            return Ok(Continuation::NeedsLevels);
+        }
+        self.trace = Some((violation.kind, Vec::new()));
+        self.extend_trace(level, Some(violation.state), compiled)
+    }
+
+    /// Adds `state`, which is at `level`, to the trace.
+    pub fn extend_trace(
+        &mut self,
+        level: u32,
+        state: Option<Vec<u64>>,
+        compiled: &CompiledProblem,
+    ) -> Result<Continuation, EngineError> {
+        let (Some(target), Some((kind, path))) = (state, &mut self.trace) else {
+            let message = format!("no predecessor at level {level}");
+            return Err(EngineError::Internal(message));
+        };
+        path.push(target.clone());
+        if let Some(level) = level.checked_sub(1) {
+            return Ok(Continuation::Step(Step::FindPredecessor { level, target }));
+        }
+        path.reverse();
+        let counterexample = build_counterexample(compiled, path, *kind)?;
+        Ok(Continuation::Finished(Some(counterexample)))
+    }
+
+    pub fn create_summary(
+        &self,
+        counterexample: Option<Counterexample>,
+        ledger: &Ledger,
+        member_count: usize,
+        compiled: &CompiledProblem,
+    ) -> Result<Summary, EngineError> {
+        let problem = &compiled.problem;
+        let ledger = &ledger.add_audit_findings(self.audit.findings.as_ref())?;
+        let has_levels = problem.order == SearchOrder::Levels || counterexample.is_some();
+        let weights = ledger.levels.iter().map(|level| level.state_weight);
+        let level_counts = weights.map(|weight| ledger.convert_weight(weight));
+        let last_level = ledger.get_level_count().checked_sub(1);
+        let state_count = ledger.convert_weight(ledger.state_weight);
+        let (rule_counts, covers_hit) = compiled.convert_statistics(ledger);
+        Ok(Summary {
+            counterexample,
+            level_counts: has_levels.then(|| level_counts.collect()),
+            states: Tally {
+                count: state_count,
+                ..self.audit.concrete
+            },
+            concrete_state_count: self.audit.concrete.count,
+            rule_counts,
+            covers_hit,
+            reached_depth_bound: last_level.is_some() && last_level == problem.max_depth,
+            member_states: self.apportion_states(ledger, member_count),
+            stolen_chunk_count: 0,
+        })
+    }
+
+    /// Divides the orbits among the members by what they store.
+    fn apportion_states(&self, ledger: &Ledger, member_count: usize) -> Vec<u128> {
+        let mut counts = vec![0; member_count];
+        for &(member, count) in &self.audit.member_states {
+            counts[member as usize] = ledger.scale_stored_count(count);
+        }
+        let state_count = ledger.convert_weight(ledger.state_weight);
+        let error = state_count.wrapping_sub(counts.iter().sum());
+        if let Some(greatest) = counts.iter_mut().max() {
+            *greatest = greatest.wrapping_add(error);
+        }
+        counts
+    }
+}

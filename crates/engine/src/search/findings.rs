@@ -1,0 +1,105 @@
+//! What the expansion of states reveals besides their successors.
+
+use fleetcheck_model::Description;
+use serde::{Deserialize, Serialize};
+
+use crate::ViolationKind;
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Findings {
+    /// The orbits among the expanded states, times the space's weight divisor.
+    pub state_weight: u128,
+    pub statistics: Statistics,
+    pub violation: Option<Candidate>,
+}
+
+impl Findings {
+    /// Creates findings with a counter for each rule and cover.
+    pub fn new(description: &Description) -> Self {
+        let statistics = Statistics {
+            rule_weights: vec![0; description.rules.len()],
+            covers: vec![0; description.covers.len()],
+        };
+        Self {
+            statistics,
+            ..Self::default()
+        }
+    }
+
+    #[cold]
+    pub fn record_violation(&mut self, priority: Priority, kind: ViolationKind, state: &[u64]) {
+        let is_least = |least: &Candidate| {
+            (priority, state, kind) < (least.priority, &least.state, least.kind)
+        };
+        if self.violation.as_ref().is_none_or(is_least) {
+            self.violation = Some(Candidate {
+                priority,
+                state: state.to_vec(),
+                kind,
+            });
+        }
+    }
+
+    /// Moves the contents of `other` into `self`. The covers stay in `other` too, because a
+    /// memoized evaluation hits them only once.
+    pub fn drain_from(&mut self, other: &mut Self) {
+        let state_weight = std::mem::take(&mut other.state_weight);
+        self.state_weight = self.state_weight.saturating_add(state_weight);
+        self.statistics.merge(&other.statistics);
+        other.statistics.rule_weights.fill(0);
+        keep_least(&mut self.violation, other.violation.take());
+    }
+}
+
+pub fn keep_least<T: Ord>(least: &mut Option<T>, other: Option<T>) {
+    *least = least.take().into_iter().chain(other).min();
+}
+
+/// A violation in a level. The least one is reported.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Candidate {
+    pub priority: Priority,
+    /// A representative under symmetry.
+    pub state: Vec<u64>,
+    pub kind: ViolationKind,
+}
+
+/// Properties rank by declaration. A failing rule adds a step to the schedule, so it comes last.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Priority {
+    Property { declaration: u32 },
+    PropertyFailed,
+    Deadlock,
+    StepFailed,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Statistics {
+    /// The firings of each rule, times the space's weight divisor. They saturate.
+    pub rule_weights: Vec<u128>,
+    pub covers: Vec<u8>,
+}
+
+impl Statistics {
+    pub fn merge(&mut self, other: &Self) {
+        let weights = &mut self.rule_weights;
+        combine_elements(weights, &other.rule_weights, u128::saturating_add);
+        combine_elements(&mut self.covers, &other.covers, |a, b| a | b);
+    }
+
+    pub fn sum_rule_weights(&self) -> u128 {
+        let weights = self.rule_weights.iter().copied();
+        weights.fold(0, u128::saturating_add)
+    }
+}
+
+fn combine_elements<T: Copy + Default>(
+    target: &mut Vec<T>,
+    other: &[T],
+    combine: impl Fn(T, T) -> T,
+) {
+    target.resize(target.len().max(other.len()), T::default());
+    for (target, &other) in target.iter_mut().zip(other) {
+        *target = combine(*target, other);
+    }
+}

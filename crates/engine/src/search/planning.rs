@@ -1,0 +1,90 @@
+//! Decides when the members plan, and when a plan is abandoned for lack of memory.
+
+use serde::{Deserialize, Serialize};
+
+use super::ledger::Ledger;
+use crate::{EngineError, Problem, Reduction};
+
+/// A search that ends sooner never plans.
+const FIRST_PLANNING_MICROS: u64 = 15_000;
+/// A layered plan has won its trials, so it runs this long before the planner looks at it again.
+const FIRST_REPLANNING_MICROS: u64 = 500_000;
+/// The elapsed time grows by this factor between two planning rounds.
+const PLANNING_INTERVAL_FACTOR: u64 = 4;
+/// After this many abandoned plans, the search stays flat.
+const MAX_ABANDONED_COUNT: u32 = 3;
+/// The flat space takes over only if it could hold the states found so far, at one byte each, in
+/// this multiple of the members' memory.
+const MAX_SPILL_FACTOR: u128 = 4;
+
+/// A plan that is worth a restart. The greatest proposal wins.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Proposal {
+    pub score: u64,
+    /// `None` returns to the flat space.
+    pub plan: Option<Vec<u8>>,
+}
+
+/// Each member has its own copy, so an inventory takes the greatest.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct PlanningSchedule {
+    /// The sequence number and elapsed time of the strategy at the last planning round.
+    last_round: Option<(u32, u64)>,
+    /// The sequence number and level count of the strategy when its sets last ran out of memory.
+    last_shortage: Option<(u32, u32)>,
+    abandoned_count: u32,
+}
+
+impl PlanningSchedule {
+    /// Returns whether a planning round precedes the next level, and then counts it as done.
+    pub fn take_due_round(&mut self, ledger: &Ledger, problem: &Problem) -> bool {
+        let strategy = &ledger.strategy;
+        let previous = self.last_round.filter(|last| last.0 == strategy.sequence);
+        let is_due = match (problem.hooks.get_random_plans(), previous) {
+            (Some(plans), _) => {
+                previous.is_none()
+                    && strategy.sequence < plans.plan_count
+                    && ledger.get_level_count() >= plans.level_count
+            }
+            (None, Some((_, micros))) => ledger.elapsed_micros > PLANNING_INTERVAL_FACTOR * micros,
+            (None, None) if strategy.plan.is_none() => {
+                ledger.elapsed_micros > FIRST_PLANNING_MICROS
+            }
+            (None, None) => ledger.elapsed_micros > FIRST_REPLANNING_MICROS,
+        };
+        let is_due = is_due
+            && self.abandoned_count < MAX_ABANDONED_COUNT
+            && !problem.tuning.whole_state_placement
+            && !matches!(problem.reduction, Reduction::Stubborn(_))
+            && problem.model.get_program().is_some();
+        if is_due {
+            self.last_round = Some((strategy.sequence, ledger.elapsed_micros));
+        }
+        is_due
+    }
+
+    pub fn record_abandoned_plan(&mut self) {
+        self.abandoned_count += 1;
+    }
+
+    /// Records that the sets ran out of memory, and returns whether to abandon their plan.
+    /// `memory_limit` is that of all members.
+    pub fn record_shortage(
+        &mut self,
+        ledger: &Ledger,
+        memory_limit: u128,
+    ) -> Result<bool, EngineError> {
+        let position = (ledger.strategy.sequence, ledger.get_level_count());
+        if self.last_shortage.replace(position) != Some(position) {
+            return Ok(false);
+        }
+        if ledger.convert_weight(ledger.state_weight) > MAX_SPILL_FACTOR * memory_limit {
+            return Err(EngineError::Exhausted(format!(
+                "out of memory: the sets of states need more than the memory limit, which is \
+                 {memory_limit} bytes on all nodes together"
+            )));
+        }
+        self.record_abandoned_plan();
+        Ok(true)
+    }
+}

@@ -1,0 +1,170 @@
+//! What both state spaces need of a problem: its native code for single states.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+
+use fleetcheck_model::{Canonicalizer, Description, Expander, PropertyKind};
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::search::findings::Priority;
+use crate::search::ledger::Ledger;
+use crate::{EngineError, Problem, Reduction, ViolationKind};
+
+pub struct CompiledProblem {
+    pub problem: Problem,
+    pub canonicalizer: Option<Box<dyn Canonicalizer>>,
+    /// A hash of the run's identity, which covers the build, and of the compiled program. Members,
+    /// checkpoints and logged levels with another one are not used.
+    pub fingerprint: u64,
+    pub is_aborted: Arc<AtomicBool>,
+}
+
+impl CompiledProblem {
+    pub fn new(problem: Problem, identity: [u8; 32]) -> Result<Self, EngineError> {
+        let word_count = problem.model.get_description().word_count;
+        let symmetry = problem.symmetry.as_ref();
+        let canonicalizer = symmetry.map(|group| group.create_canonicalizer(&vec![0; word_count]));
+        Ok(Self {
+            canonicalizer: canonicalizer.transpose()?,
+            fingerprint: compute_fingerprint(&problem, identity),
+            problem,
+            is_aborted: Arc::default(),
+        })
+    }
+
+    #[inline]
+    pub fn get_description(&self) -> &Description {
+        self.problem.model.get_description()
+    }
+
+    pub fn create_expander(&self) -> Box<dyn Expander> {
+        Arc::clone(&self.problem.model).create_expander()
+    }
+
+    #[inline]
+    pub fn check_abort(&self) -> Result<(), EngineError> {
+        match self.is_aborted.load(Relaxed) {
+            true => Err(EngineError::Aborted),
+            false => Ok(()),
+        }
+    }
+
+    /// Replaces `state` by the representative of its orbit.
+    #[inline]
+    pub fn canonicalize_state(&self, state: &mut [u64]) {
+        if let Some(canonicalizer) = &self.canonicalizer {
+            canonicalizer.canonicalize_state(state, None);
+        }
+    }
+
+    /// Returns the first declared invariant that is false or fails in `state`.
+    pub fn find_violated_invariant(
+        &self,
+        expander: &mut dyn Expander,
+        state: &[u64],
+    ) -> Option<(Priority, ViolationKind)> {
+        let invariants = self.get_description().invariants.iter().enumerate();
+        let violated = invariants.filter(|(index, _)| {
+            expander.evaluate_property(PropertyKind::Invariant, *index, state) != Ok(true)
+        });
+        let violations = violated.map(|(index, invariant)| {
+            let declaration = invariant.instance.declaration;
+            (
+                Priority::Property { declaration },
+                ViolationKind::Invariant(index as u32),
+            )
+        });
+        violations.min()
+    }
+
+    /// Lists the conditions of liveness properties, which must not fail in any state.
+    pub fn list_liveness_conditions(&self) -> Vec<(PropertyKind, usize)> {
+        let description = self.get_description();
+        let lists = [
+            (PropertyKind::Liveness, description.liveness.len()),
+            (PropertyKind::Predicate, description.predicates.len()),
+        ];
+        let checked = lists.into_iter().filter(|_| self.problem.check_liveness);
+        let conditions =
+            checked.flat_map(|(kind, count)| (0..count).map(move |index| (kind, index)));
+        conditions.collect()
+    }
+
+    /// Evaluates the invariants, the covers and `liveness_conditions` in `state`, and returns the
+    /// violation with the highest priority.
+    #[inline]
+    pub fn check_properties(
+        &self,
+        expander: &mut dyn Expander,
+        state: &[u64],
+        liveness_conditions: &[(PropertyKind, usize)],
+        covers: &mut [u8],
+    ) -> Result<Option<(Priority, ViolationKind)>, EngineError> {
+        let result = expander.check_state(state, covers);
+        if result == Ok(false) {
+            let message = "the fused checks and the invariants disagree";
+            let violation = self.find_violated_invariant(expander, state);
+            return violation
+                .map(Some)
+                .ok_or(EngineError::Internal(message.into()));
+        }
+        let failure = result.err().or_else(|| {
+            let mut conditions = liveness_conditions.iter();
+            conditions
+                .find_map(|&(kind, index)| expander.evaluate_property(kind, index, state).err())
+        });
+        Ok(failure.map(|failure| {
+            (
+                Priority::PropertyFailed,
+                ViolationKind::PropertyFailed(failure),
+            )
+        }))
+    }
+
+    /// Whether the model declares `state` to be an intended end.
+    pub fn is_terminal(&self, expander: &mut dyn Expander, state: &[u64]) -> bool {
+        (0..self.get_description().terminals.len()).any(|index| {
+            expander.evaluate_property(PropertyKind::Terminal, index, state) == Ok(true)
+        })
+    }
+
+    /// Returns the firings of each rule, and whether each cover was hit. Under symmetry the spaces
+    /// agree only on orbits of instances.
+    pub fn convert_statistics(&self, ledger: &Ledger) -> (Vec<u128>, Vec<bool>) {
+        let (description, statistics) = (self.get_description(), &ledger.statistics);
+        let symmetry = self.problem.symmetry.as_ref();
+        let mut weights = vec![0; description.rules.len()];
+        for (rule, weight) in statistics.rule_weights.iter().enumerate() {
+            weights[symmetry.map_or(rule, |group| group.get_rule_orbit(rule))] += weight;
+        }
+        let rule_counts = weights.iter().map(|&weight| ledger.convert_weight(weight));
+        let mut covers_hit = Vec::from_iter(statistics.covers.iter().map(|&hit| hit != 0));
+        covers_hit.resize(description.covers.len(), false);
+        (rule_counts.collect(), covers_hit)
+    }
+}
+
+fn compute_fingerprint(problem: &Problem, identity: [u8; 32]) -> u64 {
+    let description = problem.model.get_description();
+    let fields = description.fields.iter();
+    let fields = Vec::from_iter(fields.map(|field| (field.word, field.shift, field.width)));
+    let rules = Vec::from_iter(description.rules.iter().map(|rule| &rule.instance));
+    let reduction: u8 = match problem.reduction {
+        Reduction::None => 0,
+        Reduction::Closure => 1,
+        Reduction::Stubborn(_) => 2,
+    };
+    let input = (
+        (identity, fields, rules, &description.start_states),
+        (&description.covers, &description.failures),
+        (description.invariants.len(), description.terminals.len()),
+        (
+            reduction,
+            problem.order,
+            problem.deadlock,
+            problem.max_depth,
+        ),
+        (problem.check_liveness, problem.symmetry.is_some()),
+    );
+    xxh3_64(&postcard::to_stdvec(&input).expect("a description is serializable"))
+}

@@ -1,0 +1,506 @@
+//! The layered space: an entry is a core and the id of a set of the other fields' values.
+//!
+//! It holds concrete states, also under symmetry. Each then weighs as much as its stabilizer has
+//! permutations, so every orbit weighs as much as the whole group.
+
+mod checks;
+mod table;
+
+use std::sync::Arc;
+
+use fleetcheck_model::PropertyKind;
+use fleetcheck_sets::{
+    Plan, Predicate, RuleSelection, SetContext, SetDecoder, SetEncoder, SetError, SetId, SetSpace,
+    SymbolicModel,
+};
+
+use table::{CoreTable, hash_core, push_entry, split_entry};
+
+use super::flat::Evaluator;
+use super::{CompiledProblem, SetOperation, StateSpace, Visit};
+use crate::error::{Interruption, RoundError, RoundResult, ensure};
+use crate::search::findings::{Findings, Statistics};
+use crate::search::report::AuditReport;
+use crate::{EngineError, SearchOrder, Tally};
+
+impl From<SetError> for RoundError {
+    fn from(error: SetError) -> Self {
+        match error {
+            SetError::Stopped => EngineError::Aborted.into(),
+            SetError::OutOfMemory => Interruption::OutOfMemory.into(),
+            SetError::CountOverflow => EngineError::Exhausted(error.to_string()).into(),
+            SetError::Malformed => EngineError::Internal(error.to_string()).into(),
+        }
+    }
+}
+
+pub struct LayeredSpace {
+    compiled: Arc<CompiledProblem>,
+    sets: Arc<SetSpace>,
+    core_mask: Vec<u64>,
+    order: SearchOrder,
+    group_order: u128,
+}
+
+pub struct Context {
+    sets: SetContext,
+    /// Created for the first violation or sample.
+    evaluator: Option<Evaluator>,
+    entry: Vec<u64>,
+    /// The audited entries that await their statistics.
+    audited: Vec<u64>,
+}
+
+impl Context {
+    fn get_evaluator(&mut self, compiled: &Arc<CompiledProblem>) -> &mut Evaluator {
+        self.evaluator
+            .get_or_insert_with(|| Evaluator::new(compiled))
+    }
+}
+
+impl LayeredSpace {
+    pub fn new(
+        compiled: &Arc<CompiledProblem>,
+        model: &Arc<SymbolicModel>,
+        plan: &Plan,
+        order: SearchOrder,
+        memory_limit: u64,
+    ) -> Self {
+        let stop = Arc::clone(&compiled.is_aborted);
+        Self {
+            compiled: Arc::clone(compiled),
+            sets: Arc::new(SetSpace::new(Arc::clone(model), plan, memory_limit, stop)),
+            core_mask: plan.get_core_mask(compiled.get_description()),
+            order,
+            group_order: model.get_group_order(),
+        }
+    }
+
+    fn extract_core(&self, state: &[u64]) -> Vec<u64> {
+        state
+            .iter()
+            .zip(&self.core_mask)
+            .map(|(word, mask)| word & mask)
+            .collect()
+    }
+
+    #[inline]
+    fn iterate_entries<'a>(
+        &self,
+        entries: &'a [u64],
+    ) -> impl Iterator<Item = (&'a [u64], SetId)> + use<'a> {
+        entries
+            .chunks_exact(self.get_entry_length())
+            .map(split_entry)
+    }
+
+    /// Rules and covers are counted once, on the final sets, unless a level stays unexpanded.
+    fn counts_in_audit(&self) -> bool {
+        self.compiled.problem.max_depth.is_none()
+    }
+
+    fn compute_findings(
+        &self,
+        sets: &mut SetContext,
+        entries: &[u64],
+        is_expanded: bool,
+    ) -> RoundResult<Findings> {
+        let entries = Vec::from_iter(self.iterate_entries(entries));
+        let statistics = sets.compute_statistics(&entries, is_expanded)?;
+        Ok(Findings {
+            state_weight: statistics.stabilizer_sum,
+            statistics: Statistics {
+                rule_weights: statistics.rule_counts,
+                covers: statistics.covers,
+            },
+            violation: None,
+        })
+    }
+
+    /// Calls `visit` with each core and set of the result of `encode_entries`.
+    fn decode_sets(
+        &self,
+        sets: &mut SetContext,
+        mut bytes: &[u8],
+        mut visit: impl FnMut(&[u64], SetId) -> RoundResult,
+    ) -> RoundResult {
+        let (mut decoder, mut core) = (SetDecoder::default(), self.core_mask.clone());
+        while !bytes.is_empty() {
+            for (word, mask) in core
+                .iter_mut()
+                .zip(&self.core_mask)
+                .filter(|(_, mask)| **mask != 0)
+            {
+                let (encoded, rest) = bytes.split_first_chunk().ok_or(SetError::Malformed)?;
+                (*word, bytes) = (u64::from_le_bytes(*encoded) & mask, rest);
+            }
+            visit(&core, decoder.decode_set(sets, &mut bytes)?)?;
+        }
+        Ok(())
+    }
+}
+
+impl StateSpace for LayeredSpace {
+    type Context = Context;
+    type Table = CoreTable;
+    type Set = SetId;
+
+    const MIN_TASK_LENGTH: usize = 1;
+    const MAX_TASK_LENGTH: usize = 256;
+
+    fn get_compiled(&self) -> &CompiledProblem {
+        &self.compiled
+    }
+
+    fn create_context(&self) -> Context {
+        Context {
+            sets: self.sets.create_context(),
+            evaluator: None,
+            entry: Vec::new(),
+            audited: Vec::new(),
+        }
+    }
+
+    #[inline]
+    fn get_entry_length(&self) -> usize {
+        self.core_mask.len() + 1
+    }
+
+    fn get_weight_divisor(&self) -> u128 {
+        self.group_order
+    }
+
+    #[inline]
+    fn hash_core(&self, _: &mut Context, entry: &[u64]) -> u64 {
+        hash_core(split_entry(entry).0)
+    }
+
+    fn create_entry(&self, context: &mut Context, state: &[u64]) -> RoundResult<Vec<u64>> {
+        let mut entry = Vec::new();
+        push_entry(
+            &mut entry,
+            &self.extract_core(state),
+            context.sets.create_singleton(state)?,
+        );
+        Ok(entry)
+    }
+
+    fn tally_entries(&self, context: &mut Context, entries: &[u64]) -> RoundResult<Tally> {
+        let tallies = self.iterate_entries(entries).map(|(core, set)| {
+            Ok(Tally {
+                count: context.sets.count_states(set)?,
+                checksum: context.sets.compute_checksum(core, set)?,
+            })
+        });
+        tallies.sum()
+    }
+
+    fn expand_entries(
+        &self,
+        context: &mut Context,
+        entries: &[u64],
+        visit: Visit,
+        findings: &mut Findings,
+        mut emit: impl FnMut(u64, &[u64]),
+    ) -> RoundResult {
+        for (core, set) in self.iterate_entries(entries) {
+            if visit.is_checked {
+                let violations = self.select_violations(&mut context.sets, (core, set), visit)?;
+                if !violations.is_empty() {
+                    self.record_violation(context, (core, violations), visit, findings)?;
+                }
+            }
+            // A level with a violation is the last, and only the statistics need its firings.
+            if visit.is_expanded && findings.violation.is_none() {
+                let (entry, is_closed) = (&mut context.entry, self.order == SearchOrder::Closure);
+                context.sets.expand_set(core, set, is_closed, |core, set| {
+                    entry.clear();
+                    push_entry(entry, core, set);
+                    emit(hash_core(core), entry);
+                })?;
+            }
+        }
+        Ok(())
+    }
+
+    fn count_entries(
+        &self,
+        context: &mut Context,
+        entries: &[u64],
+        tally: Tally,
+        visit: Visit,
+        findings: &mut Findings,
+    ) -> RoundResult {
+        let needs_orbits = self.group_order > 1 && self.order == SearchOrder::Levels;
+        if self.counts_in_audit() && !needs_orbits {
+            // Under symmetry this is a lower bound, until the audit.
+            findings.state_weight = findings.state_weight.saturating_add(tally.count);
+        } else {
+            let is_expanded = visit.is_expanded && !self.counts_in_audit();
+            findings.drain_from(&mut self.compute_findings(
+                &mut context.sets,
+                entries,
+                is_expanded,
+            )?);
+        }
+        Ok(())
+    }
+
+    fn select_sample(
+        &self,
+        context: &mut Context,
+        entry: &[u64],
+        visit: Visit,
+        seed: u64,
+    ) -> RoundResult<Vec<u64>> {
+        self.compare_sample(context, split_entry(entry), visit, seed)
+    }
+
+    fn find_predecessor(
+        &self,
+        context: &mut Context,
+        entries: &[u64],
+        target: &[u64],
+    ) -> RoundResult<Option<Vec<u64>>> {
+        let sets = &mut context.sets;
+        let (target_core, targets) = (self.extract_core(target), sets.create_singleton(target)?);
+        let mut states = Vec::new();
+        for (core, set) in self.iterate_entries(entries) {
+            let sources =
+                sets.select_predecessors(RuleSelection::All, core, set, &target_core, targets)?;
+            if !sources.is_empty() {
+                states.push(self.find_least_representative(sets, core, sources)?);
+            }
+        }
+        Ok(states.into_iter().min())
+    }
+
+    fn create_table(&self) -> CoreTable {
+        CoreTable::new(self.get_entry_length())
+    }
+
+    fn get_table_bytes(&self, table: &CoreTable) -> usize {
+        table.get_byte_count()
+    }
+
+    fn insert_entries(
+        &self,
+        context: &mut Context,
+        table: &mut CoreTable,
+        entries: &[u64],
+    ) -> RoundResult {
+        Ok(table.insert_entries(&mut context.sets, entries)?)
+    }
+
+    fn close_level(
+        &self,
+        context: &mut Context,
+        table: &mut CoreTable,
+        is_complete: bool,
+    ) -> RoundResult<Vec<u64>> {
+        Ok(table.close_level(
+            &mut context.sets,
+            self.order == SearchOrder::Closure && !is_complete,
+        )?)
+    }
+
+    fn discard_open_level(&self, _: &mut Context, table: &mut CoreTable) {
+        table.discard_open_level();
+    }
+
+    fn remove_entries(
+        &self,
+        context: &mut Context,
+        table: &mut CoreTable,
+        entries: &[u64],
+    ) -> RoundResult {
+        Ok(table.remove_entries(&mut context.sets, entries)?)
+    }
+
+    fn audit_table(&self, context: &mut Context, table: &CoreTable) -> RoundResult<AuditReport> {
+        let stored = self.tally_entries(context, table.get_entries())?;
+        if self.counts_in_audit() {
+            context.audited.extend(table.get_entries());
+        }
+        Ok(AuditReport {
+            stored,
+            concrete: stored,
+            ..AuditReport::default()
+        })
+    }
+
+    fn take_audit_findings(
+        &self,
+        context: &mut Context,
+        is_complete: bool,
+    ) -> RoundResult<Option<Findings>> {
+        let entries = std::mem::take(&mut context.audited);
+        let is_needed = is_complete && self.counts_in_audit();
+        (is_needed.then(|| self.compute_findings(&mut context.sets, &entries, true))).transpose()
+    }
+
+    fn encode_entries(
+        &self,
+        context: &mut Context,
+        entries: &[u64],
+        bytes: &mut Vec<u8>,
+    ) -> RoundResult {
+        let mut encoder = SetEncoder::default();
+        for (core, set) in self.iterate_entries(entries) {
+            let words = core
+                .iter()
+                .zip(&self.core_mask)
+                .filter(|(_, mask)| **mask != 0);
+            bytes.extend(words.flat_map(|(word, _)| word.to_le_bytes()));
+            encoder.encode_set(&mut context.sets, set, bytes)?;
+        }
+        Ok(())
+    }
+
+    fn decode_entries(
+        &self,
+        context: &mut Context,
+        bytes: &[u8],
+        entries: &mut Vec<u64>,
+    ) -> RoundResult {
+        self.decode_sets(&mut context.sets, bytes, |core, set| {
+            ensure!(!set.is_empty(), "malformed entry: its set is empty");
+            push_entry(entries, core, set);
+            Ok(())
+        })
+    }
+
+    fn encode_table(&self, context: &mut Context, table: &CoreTable) -> RoundResult<Vec<u8>> {
+        let mut bytes = Vec::new();
+        self.encode_entries(context, table.get_entries(), &mut bytes)?;
+        Ok(bytes)
+    }
+
+    fn decode_table(&self, context: &mut Context, bytes: &[u8]) -> RoundResult<CoreTable> {
+        let mut table = self.create_table();
+        self.decode_sets(&mut context.sets, bytes, |core, set| {
+            table.add_core(core, set);
+            Ok(())
+        })?;
+        Ok(table)
+    }
+
+    fn get_core_capacity(&self, table: &CoreTable) -> usize {
+        table.get_entries().len() / self.get_entry_length()
+    }
+
+    fn find_core(
+        &self,
+        _: &mut Context,
+        table: &CoreTable,
+        entry: &[u64],
+    ) -> Option<(usize, SetId)> {
+        let (index, visited) = table.find_core(split_entry(entry).0)?;
+        Some((index as usize, visited))
+    }
+
+    fn get_set(&self, entry: &[u64]) -> SetId {
+        split_entry(entry).1
+    }
+
+    fn replace_set(&self, entry: &mut [u64], set: SetId) {
+        entry[self.core_mask.len()] = set.to_bits().into();
+    }
+
+    fn combine_sets(
+        &self,
+        context: &mut Context,
+        operation: SetOperation,
+        left: SetId,
+        right: SetId,
+    ) -> RoundResult<SetId> {
+        Ok(match operation {
+            SetOperation::Union => context.sets.unite(left, right),
+            SetOperation::Intersection => context.sets.intersect(left, right),
+            SetOperation::Difference => context.sets.subtract(left, right),
+        }?)
+    }
+
+    fn count_states(&self, context: &mut Context, set: SetId) -> RoundResult<u128> {
+        Ok(context.sets.count_states(set)?)
+    }
+
+    fn find_least_state(&self, context: &mut Context, entry: &[u64]) -> RoundResult<Vec<u64>> {
+        let (core, set) = split_entry(entry);
+        match self.order {
+            SearchOrder::Levels => self.find_least_representative(&mut context.sets, core, set),
+            // The search will be repeated in level order, so any state will do.
+            SearchOrder::Closure => Ok(context.sets.find_least_state(core, set)?),
+        }
+    }
+
+    fn select_states(
+        &self,
+        context: &mut Context,
+        entry: &[u64],
+        (kind, index): (PropertyKind, usize),
+    ) -> RoundResult<SetId> {
+        let (core, set) = split_entry(entry);
+        Ok((context.sets).select_states(core, set, Predicate::Property(kind, index))?)
+    }
+
+    fn list_successors(
+        &self,
+        context: &mut Context,
+        entry: &[u64],
+        entries: &mut Vec<u64>,
+    ) -> RoundResult {
+        let (core, set) = split_entry(entry);
+        Ok((context.sets)
+            .expand_set(core, set, true, |core, set| push_entry(entries, core, set))?)
+    }
+
+    fn select_predecessors(
+        &self,
+        context: &mut Context,
+        source: &[u64],
+        target: &[u64],
+    ) -> RoundResult<SetId> {
+        let [(core, sources), (target_core, targets)] = [source, target].map(split_entry);
+        Ok((context.sets).select_predecessors(
+            RuleSelection::All,
+            core,
+            sources,
+            target_core,
+            targets,
+        )?)
+    }
+
+    fn close_backward(
+        &self,
+        context: &mut Context,
+        entry: &[u64],
+        within: SetId,
+        targets: SetId,
+    ) -> RoundResult<SetId> {
+        Ok((context.sets).close_backward(
+            RuleSelection::All,
+            split_entry(entry).0,
+            within,
+            targets,
+        )?)
+    }
+
+    fn should_collect_garbage(&self) -> bool {
+        self.sets.should_collect_garbage()
+    }
+
+    fn list_sets(&self, table: &CoreTable, sets: &mut Vec<SetId>) {
+        sets.extend(table.iterate_sets());
+    }
+
+    fn collect_garbage(&self, list_roots: impl FnOnce() -> Vec<SetId>) {
+        let previous_bytes = self.sets.get_used_bytes();
+        self.sets.collect_garbage(list_roots().into_iter());
+        tracing::debug!(
+            previous_bytes,
+            bytes = self.sets.get_used_bytes(),
+            "collected garbage"
+        );
+    }
+}

@@ -1,0 +1,100 @@
+//! The directory of one member's files for one run, and its disk limit.
+
+use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::{fs, io};
+
+use foldhash::HashMap;
+use parking_lot::Mutex;
+
+/// This much of the disk is left to the replicated log, whose data cannot be recomputed.
+const RESERVED_BYTES: u64 = 64 << 20;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Importance {
+    /// The data only speeds up a recovery. It is written while under half of the limit is used.
+    Optional,
+    /// The data does not fit in memory.
+    Required,
+}
+
+pub struct RunDirectory {
+    pub path: PathBuf,
+    limit: u64,
+    file_sizes: Mutex<HashMap<PathBuf, u64>>,
+    used_bytes: AtomicU64,
+}
+
+fn get_free_bytes(path: &Path) -> io::Result<u64> {
+    let disk = rustix::fs::statvfs(path)?;
+    Ok(disk.f_bavail.saturating_mul(disk.f_frsize))
+}
+
+impl RunDirectory {
+    /// Creates the directory if needed. The default `limit` is half of the space that is free, or
+    /// that its files hold. A failure shows only when a file is written.
+    pub fn open(path: PathBuf, limit: Option<u64>) -> Self {
+        if let Err(error) = fs::create_dir_all(&path) {
+            tracing::warn!("cannot create {}: {error}", path.display());
+        }
+        let entries = fs::read_dir(&path).into_iter().flatten().flatten();
+        let sizes = entries.filter_map(|entry| Some((entry.path(), entry.metadata().ok()?.len())));
+        let file_sizes = HashMap::from_iter(sizes);
+        let used_bytes = file_sizes.values().sum();
+        Self {
+            limit: limit.unwrap_or_else(|| (get_free_bytes(&path).unwrap_or(0) + used_bytes) / 2),
+            path,
+            file_sizes: Mutex::new(file_sizes),
+            used_bytes: AtomicU64::new(used_bytes),
+        }
+    }
+
+    pub fn get_used_bytes(&self) -> u64 {
+        self.used_bytes.load(Relaxed)
+    }
+
+    pub fn has_room_for_optional_data(&self) -> bool {
+        self.get_used_bytes() <= self.limit / 2
+    }
+
+    /// Accounts for the growth of the file at `path` to `size`, or refuses it.
+    pub fn reserve_space(&self, path: &Path, size: u64, importance: Importance) -> io::Result<()> {
+        let free_bytes = get_free_bytes(&self.path)?;
+        let mut file_sizes = self.file_sizes.lock();
+        let growth = size.saturating_sub(file_sizes.get(path).copied().unwrap_or(0));
+        let used_bytes = self.get_used_bytes() + growth;
+        // Optional data leaves as much room as is used, on a disk that others fill too.
+        let slack = if importance == Importance::Optional {
+            used_bytes
+        } else {
+            0
+        };
+        if used_bytes + slack > self.limit {
+            let message = format!("the disk limit is {} bytes (--disk-limit)", self.limit);
+            return Err(io::Error::new(io::ErrorKind::StorageFull, message));
+        }
+        if free_bytes < RESERVED_BYTES + growth + slack {
+            return Err(io::ErrorKind::StorageFull.into());
+        }
+        *file_sizes.entry(path.into()).or_default() += growth;
+        self.used_bytes.store(used_bytes, Relaxed);
+        Ok(())
+    }
+
+    /// A file that stays behind is harmless, so a failure is ignored.
+    pub fn remove_file(&self, path: &Path) {
+        let _ = fs::remove_file(path);
+        let mut file_sizes = self.file_sizes.lock();
+        (self.used_bytes).fetch_sub(file_sizes.remove(path).unwrap_or(0), Relaxed);
+    }
+
+    /// Removes the files whose names satisfy `predicate`.
+    pub fn remove_files(&self, predicate: impl Fn(&str) -> bool) {
+        let paths = Vec::from_iter(self.file_sizes.lock().keys().cloned());
+        for path in paths {
+            if predicate(&path.file_name().unwrap_or_default().to_string_lossy()) {
+                self.remove_file(&path);
+            }
+        }
+    }
+}

@@ -1,0 +1,45 @@
+//! The scan of a member's visited sets after the exploration.
+
+use std::sync::Arc;
+
+use super::round::Round;
+use crate::error::RoundResult;
+use crate::search::report::{AuditReport, Merge};
+use crate::space::StateSpace;
+use crate::store::OwnedShard;
+
+/// Statistics on sets share work within a task, so there are few tasks.
+const TASKS_PER_THREAD: usize = 2;
+
+pub fn audit_shards<S: StateSpace>(round: &mut Round<S>) -> RoundResult<AuditReport> {
+    let (space, shards) = (round.destinations.space, round.destinations.shards);
+    let task_count = TASKS_PER_THREAD * round.threads.get_thread_count() - 1;
+    let tasks = shards
+        .owned
+        .chunks(shards.owned.len().div_ceil(task_count).max(1));
+    let mut audit = round.run_tasks(&Vec::from_iter(tasks), |state, shards| {
+        let audit = audit_tables(space, &mut state.context, shards);
+        let findings = space.take_audit_findings(&mut state.context, audit.is_ok())?;
+        Ok(AuditReport { findings, ..audit? })
+    })?;
+    audit
+        .member_states
+        .push((shards.member, audit.stored.count));
+    Ok(audit)
+}
+
+fn audit_tables<S: StateSpace>(
+    space: &S,
+    context: &mut S::Context,
+    shards: &[Arc<OwnedShard<S>>],
+) -> RoundResult<AuditReport> {
+    let mut audit = AuditReport::default();
+    for shard in shards {
+        space.get_compiled().check_abort()?;
+        let mut states = shard.states.lock();
+        let (table, _) = states.load_table(context)?;
+        audit.merge(space.audit_table(context, table)?);
+        states.spill_if_over_budget(context)?;
+    }
+    Ok(audit)
+}

@@ -1,0 +1,113 @@
+//! The shards that a member holds, and how they follow the shard map.
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+
+use foldhash::HashMap;
+
+use crate::Hook;
+use crate::search::shard_map::{Assignment, ShardMap};
+use crate::space::StateSpace;
+use crate::store::{OwnedShard, Storage};
+
+pub struct OwnedShards<S: StateSpace> {
+    pub space: Arc<S>,
+    pub storage: Storage,
+    /// Identifies the strategy in segments.
+    identity: u64,
+    pub map: Arc<ShardMap>,
+    /// The index of this member in `map`.
+    pub member: u32,
+    /// In the order of `map`.
+    pub owned: Vec<Arc<OwnedShard<S>>>,
+    /// The shards that `map` no longer has, until they are transferred.
+    pub retired: Vec<Arc<OwnedShard<S>>>,
+}
+
+impl<S: StateSpace> OwnedShards<S> {
+    pub fn new(space: Arc<S>, storage: Storage, identity: u64) -> Self {
+        Self {
+            space,
+            storage,
+            identity,
+            map: Arc::default(),
+            member: 0,
+            owned: Vec::new(),
+            retired: Vec::new(),
+        }
+    }
+
+    pub fn create_shard(&self, range: Range<u64>) -> Arc<OwnedShard<S>> {
+        self.storage.create_shard(&self.space, range, self.identity)
+    }
+
+    pub fn list_assignments(&self, owner: u32) -> Vec<Assignment> {
+        let assignments = self.owned.iter().map(|shard| Assignment {
+            range: shard.range.clone(),
+            owner,
+            level_count: shard.level_count.load(Relaxed),
+        });
+        assignments.collect()
+    }
+
+    /// Keeps the shards that `map` gives to `member` unchanged, creates its others empty, and
+    /// retires the rest.
+    pub fn apply_map(&mut self, map: &Arc<ShardMap>, member: u32) {
+        let previous = self.owned.drain(..);
+        let mut previous = HashMap::from_iter(previous.map(|shard| (shard.range.clone(), shard)));
+        (self.map, self.member) = (Arc::clone(map), member);
+        for assignment in map.shards.iter().filter(|shard| shard.owner == member) {
+            let kept = previous.remove(&assignment.range);
+            let shard = kept.unwrap_or_else(|| self.create_shard(assignment.range.clone()));
+            shard.level_count.fetch_min(assignment.level_count, Relaxed);
+            self.owned.push(shard);
+        }
+        self.retired.extend(previous.into_values());
+        self.retired.sort_by_key(|shard| shard.range.start);
+    }
+
+    pub fn clear_retired_shards(&mut self) {
+        self.retired.drain(..).for_each(|shard| shard.clear());
+    }
+
+    pub fn clear_all_shards(&mut self) {
+        self.owned.iter().for_each(|shard| shard.clear());
+        self.clear_retired_shards();
+    }
+
+    /// Records that every shard holds the levels below `level_count`.
+    pub fn complete_levels(&self, level_count: u32) {
+        for shard in &self.owned {
+            shard.level_count.fetch_max(level_count, Relaxed);
+        }
+    }
+
+    /// Returns the entries of each shard, and the stored states of all.
+    pub fn measure_shards(&self) -> (Vec<u64>, u128) {
+        let mut state_count = 0;
+        let entry_counts = Vec::from_iter(self.owned.iter().map(|shard| {
+            let history = &shard.states.lock().history;
+            state_count += history.get_total_below(u32::MAX).count;
+            history.get_entry_count()
+        }));
+        (entry_counts, state_count)
+    }
+
+    /// Frees the sets that no shard refers to. No task may be running.
+    pub fn collect_garbage(&self, context: &mut S::Context) {
+        let space = &*self.space;
+        let includes_history = !(space.get_compiled().problem.hooks).contains(Hook::ForgetRoots);
+        space.collect_garbage(|| {
+            let mut sets = Vec::new();
+            for shard in self.owned.iter().chain(&self.retired) {
+                (shard.states.lock()).list_sets(context, &mut sets, includes_history);
+                for buffer in shard.inbox.lock().iterate_buffers() {
+                    let entries = buffer.chunks_exact(space.get_entry_length());
+                    sets.extend(entries.map(|entry| space.get_set(entry)));
+                }
+            }
+            sets
+        });
+    }
+}

@@ -81,6 +81,8 @@ fn start_server(
     let runtime = tokio::runtime::Builder::new_current_thread()
         .enable_all()
         .max_blocking_threads(1)
+        // A report derives a long trace from the model.
+        .thread_stack_size(fleetcheck_job::MODEL_STACK_BYTES)
         .build()?;
     runtime.spawn(sample_status(monitor));
     std::thread::spawn(move || {

@@ -4,17 +4,18 @@ use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use fleetcheck_cluster::RunId;
-use fleetcheck_cluster::api::ClusterStatus;
+use fleetcheck_cluster::api::{ClusterStatus, RunStatus};
 use fleetcheck_cluster::client::{Client, ClientError};
-use fleetcheck_cluster::log::{Run, RunSummary};
+use fleetcheck_cluster::log::{RunPhase, RunSummary};
+use itertools::Itertools;
 
 use super::faults::FaultHistory;
 use crate::output::text::format_headline;
 use crate::output::values::list_changed_options;
 use crate::progress::ProgressHistory;
 
-/// The number of runs that are listed besides those that have not ended.
-const ENDED_RUN_COUNT: usize = 30;
+/// The most queued runs that are listed, and the most that have ended.
+const LISTED_RUN_COUNT: usize = 30;
 
 pub struct ListedRun {
     pub summary: RunSummary,
@@ -27,9 +28,10 @@ pub struct ListedRun {
 pub struct Monitor {
     pub client: Client,
     start_time: Instant,
-    /// Newest first. They remain while the cluster is unavailable.
+    /// Running, queued in their order, and then ended, newest first. They remain while the cluster
+    /// is unavailable.
     pub runs: Vec<ListedRun>,
-    /// By active run.
+    /// By unfinished run.
     pub progress: BTreeMap<RunId, ProgressHistory>,
     pub faults: FaultHistory,
 }
@@ -56,9 +58,9 @@ impl Monitor {
         let now = self.get_time();
         let status = status.inspect_err(|_| self.faults.record_outage(now))?;
         self.faults.record_status(&status, now);
-        let active_runs = Vec::from_iter(status.live.run.iter().filter(|run| run.is_active));
-        (self.progress).retain(|id, _| active_runs.iter().any(|run| run.run == *id));
-        for run in active_runs.into_iter().filter(|run| run.epoch_count > 0) {
+        (self.progress).retain(|&id, _| is_unfinished(&status, id));
+        // A new leader has no progress until a worker reports it.
+        for run in (status.live.runs.iter()).filter(|run| run.progress.state_count > 0) {
             let history = self.progress.entry(run.run).or_default();
             history.record_progress(&run.progress, now);
         }
@@ -67,11 +69,17 @@ impl Monitor {
 
     /// Fetches the list of runs. A run itself is fetched only when its phase has changed.
     pub fn update_runs(&mut self, status: &ClusterStatus) -> Result<(), ClientError> {
-        let mut summaries = (self.client).list_runs(status.queue.len() + ENDED_RUN_COUNT)?;
-        // A long run can be older than every run in the list.
-        let oldest_id = summaries.last().map_or(RunId::MAX, |run| run.id);
-        let older_runs = status.queue.iter().rev().filter(|run| run.id < oldest_id);
-        summaries.extend(older_runs.cloned());
+        let is_listed = |run: &&RunSummary| run.queue_position <= Some(LISTED_RUN_COUNT);
+        let unfinished = status.queue.iter().filter(is_listed).cloned();
+        let unfinished = unfinished.sorted_by_key(|run| run.queue_position);
+        let recent = (self.client).list_runs(status.queue.len() + LISTED_RUN_COUNT)?;
+        // The status may be older than the list, so it decides which runs are unfinished.
+        let has_ended = |run: &RunSummary| {
+            !matches!(run.phase, RunPhase::Queued | RunPhase::Running)
+                && !is_unfinished(status, run.id)
+        };
+        let summaries =
+            unfinished.chain(recent.into_iter().filter(has_ended).take(LISTED_RUN_COUNT));
         let get_key = |run: &RunSummary| (run.id, run.submitted_at_ms, run.phase);
         let list_run = |summary: RunSummary| {
             let known = (self.runs.iter()).find(|run| get_key(&run.summary) == get_key(&summary));
@@ -82,17 +90,25 @@ impl Monitor {
                     headline: run.headline.clone(),
                 }),
                 None => (self.client.wait_for_run(summary.id.into(), Duration::ZERO))
-                    .map(|status| describe_run(&status.run)),
+                    .map(|status| describe_run(&status)),
             }
         };
-        self.runs = (summaries.into_iter().map(list_run)).collect::<Result<_, _>>()?;
+        // The leader refuses a run that has been deleted since it was listed.
+        let runs =
+            (summaries.map(list_run)).filter(|run| !matches!(run, Err(ClientError::Refused(_))));
+        self.runs = runs.collect::<Result<_, _>>()?;
         Ok(())
     }
 }
 
-fn describe_run(run: &Run) -> ListedRun {
+fn is_unfinished(status: &ClusterStatus, id: RunId) -> bool {
+    (status.queue.binary_search_by_key(&id, |run| run.id)).is_ok()
+}
+
+fn describe_run(status: &RunStatus) -> ListedRun {
+    let run = &status.run;
     ListedRun {
-        summary: run.create_summary(),
+        summary: status.create_summary(),
         options: list_changed_options(&run.submission.spec.options),
         headline: run.outcome.as_ref().map(|_| match run.get_result() {
             Ok(result) => format_headline(&result),

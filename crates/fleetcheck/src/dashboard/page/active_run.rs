@@ -18,9 +18,10 @@ const SHOWN_LEVEL_COUNT: usize = 12;
 /// Renders the figures of `run`, if the leader has any yet.
 pub fn render_progress(run: &ListedRun, monitor: &Monitor, live: &LiveStatus) -> Markup {
     let id = run.summary.id;
-    let status = live.run.iter().find(|status| status.run == id);
+    let status =
+        (live.runs.iter()).find(|status| status.run == id && status.progress.state_count > 0);
     let Some((status, history)) = status.zip(monitor.progress.get(&id)) else {
-        return html! { p { "The run waits for workers." } };
+        return html! { p { "Its workers have not reported progress yet." } };
     };
     html! {
         div.columns {

@@ -25,8 +25,7 @@ pub fn render_live_page(
     status: &Result<ClusterStatus, ClientError>,
     query: Option<&str>,
 ) -> Markup {
-    let list_runs =
-        |phase| (monitor.runs.iter().rev()).filter(move |run| run.summary.phase == phase);
+    let list_runs = |phase| (monitor.runs.iter()).filter(move |run| run.summary.phase == phase);
     let (running, queued) = (list_runs(RunPhase::Running), list_runs(RunPhase::Queued));
     let ended = monitor.runs.iter().filter(|run| run.headline.is_some());
     let body = html! {
@@ -34,7 +33,7 @@ pub fn render_live_page(
         main {
             @match status {
                 Ok(status) => {
-                    h1 { (running.clone().count()) " running, " (queued.clone().count()) " queued" }
+                    h1 { (running.clone().count()) " running, " (status.queue.len().saturating_sub(running.clone().count())) " queued" }
                     (render_health(status))
                     @for run in running {
                         section.active id={ "run-" (run.summary.id) } {
@@ -96,7 +95,11 @@ fn render_submission(run: &ListedRun) -> Markup {
     let submitted_at = UNIX_EPOCH + Duration::from_millis(run.summary.submitted_at_ms);
     html! {
         div { (settings.join(" ")) }
-        small { "submitted " (humantime::format_rfc3339_seconds(submitted_at)) }
+        small {
+            "submitted " (humantime::format_rfc3339_seconds(submitted_at))
+            @if !run.summary.submitter.is_empty() { " by " (run.summary.submitter) }
+            @if run.summary.priority != 0 { ", priority " (run.summary.priority) }
+        }
     }
 }
 

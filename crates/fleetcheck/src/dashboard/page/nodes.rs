@@ -82,6 +82,10 @@ fn render_work(worker: &WorkerStatus) -> Markup {
     html! {
         div { "load " (format_percent(compute_ms, total_ms)) }
         (render_bar(compute_ms, total_ms))
-        div title=(tooltip) { (HumanCount(metrics.owned_state_count)) " states" }
+        div title=(tooltip) {
+            (HumanCount(metrics.owned_state_count)) " states"
+            @if let Some(run) = worker.runs.first() { " of run " (run) }
+            @if worker.runs.len() > 1 { ", also in run " (worker.runs[1..].iter().join(", ")) }
+        }
     }
 }

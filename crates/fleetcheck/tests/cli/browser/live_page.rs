@@ -77,6 +77,7 @@ fn live_page_keeps_runs_and_faults_through_lost_nodes_and_a_restart() {
     browser.wait_for_text("#run-6", "--por none");
     assert_contains(&browser.get_text("#run-4"), "MULTIPLIER=16807");
     assert_contains(&browser.get_text("#run-5"), "--max-depth 99");
+    wait_until(|| browser.get_text(".active figcaption").lines().count() > 1);
     browser.wait_for_text("#node-6", "load");
     browser.run_script(SCROLL_AND_SELECT, "");
     let expected_view = browser.run_script(GET_SCROLL_AND_SELECTION, "");

@@ -2,6 +2,7 @@
 
 use std::collections::HashMap;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
 use fleetcheck_codegen::{CompiledModel, compile_program};
 use fleetcheck_engine::{Counterexample, DeadlockMode, Problem, Reduction, ViolationKind};
@@ -44,7 +45,11 @@ pub fn compile_model(
         ..LowerRequest::default()
     };
     let mut compiled = loop {
-        let compiled = Compiled::new(model.lower_model(&request, stop)?, thread_count)?;
+        let lowered = model.lower_model(&request, stop)?;
+        if stop.load(Relaxed) {
+            return Err(JobError::Stopped);
+        }
+        let compiled = Compiled::new(lowered, thread_count)?;
         match compiled.list_unsound_scalarsets() {
             rejected if rejected.is_empty() => break compiled,
             rejected => request.rejected_scalarsets.extend(rejected),

@@ -1,7 +1,6 @@
 //! A run that is parsed and compiled.
 
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
 
 use fleetcheck_engine::{LedgerEntry, Problem};
 use fleetcheck_frontend::StopFlag;
@@ -45,9 +44,6 @@ pub fn validate_spec(spec: &RunSpec) -> Result<usize, JobError> {
 
 fn create_job(spec: RunSpec, stop: StopFlag) -> Result<Job, JobError> {
     let (model, settings) = parse_spec(&spec, &stop)?;
-    if stop.load(Relaxed) {
-        return Err(JobError::Stopped);
-    }
     let compiled = compile_model(model.get_source(), &settings, &spec, &stop)?;
     Ok(Job {
         spec,

@@ -2,6 +2,7 @@
 
 use std::io::Read;
 use std::path::PathBuf;
+use std::sync::atomic::Ordering::Relaxed;
 
 use fleetcheck_frontend::{
     ReplayOptions, ReplayReport, Schedule, SourceModel, StopFlag, ValidationError,
@@ -52,6 +53,9 @@ pub fn replay_schedule(
         search_region: &|query| search.answer_query(query),
     };
     let mut report = loaded.get_oracle().replay_schedule(schedule, &options);
+    if limits.stop.load(Relaxed) {
+        return Err(JobError::Stopped);
+    }
     if let Some(violation) = &mut report.violation {
         add_sources(violation, spec, model.get_outline());
     }

@@ -79,7 +79,7 @@ fn format_report(report: &ReplayReport, model_file: &str) -> String {
             format!("Reproduced. {}", format_violation(violation))
         }
         (Some(violation), _) => format!("Another property fails. {}", format_violation(violation)),
-        (None, ReplayStatus::Undecided) => report.message.replacen('u', "U", 1),
+        (None, ReplayStatus::Undecided) => report.message.replacen("undecided", "Undecided", 1),
         (None, _) => format!("Not reproduced: {}", report.message),
     };
     let violation = report.violation.as_ref();

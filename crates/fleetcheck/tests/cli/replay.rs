@@ -1,8 +1,9 @@
 //! `replay` on edited models, and on liveness violations.
 
+use rustix::process::{Pid, Signal, kill_process};
 use serde_json::{Value, json};
 
-use crate::support::{OUTBOX, Sandbox, TINY, assert_contains};
+use crate::support::{ChildGuard, OUTBOX, Sandbox, TINY, assert_contains, wait_until};
 
 const INCREMENT: &str = r#"
 type Worker: scalarset(2);
@@ -152,4 +153,40 @@ fn a_stranded_update_names_the_conjunct_that_it_waits_for() {
     let (_, explanation) = stdout.split_once("can never fire again").unwrap();
     let (_, rule) = explanation.split_once("\"relay loads row\"").unwrap();
     assert_contains(rule.lines().nth(1).unwrap(), "row_author");
+}
+
+#[test]
+fn a_signal_ends_a_replay_that_would_take_hours() {
+    let sandbox = create_schedule(
+        &INCREMENT
+            .replace("0 .. 3", "0 .. 5000")
+            .replace("% 4", "% 5001")
+            .replace("x < 2;", "x < 5000;"),
+    );
+    let slow_rule = "begin for i: 1 .. 9000000 do owner := w; end;";
+    sandbox.write_file(
+        "slow.m",
+        sandbox.read_file("model.m").replace("begin", slow_rule),
+    );
+    let mut replay = ChildGuard(
+        sandbox
+            .create_command("replay slow.m schedule.json")
+            .spawn()
+            .unwrap(),
+    );
+    let pid = Pid::from_child(&replay.0);
+    wait_until(|| {
+        let status = std::fs::read_to_string(format!("/proc/{}/status", replay.0.id())).unwrap();
+        let mask = status
+            .split_once("SigCgt:\t")
+            .unwrap()
+            .1
+            .lines()
+            .next()
+            .unwrap();
+        u64::from_str_radix(mask, 16).unwrap() >> (Signal::TERM.as_raw() - 1) & 1 == 1
+    });
+    kill_process(pid, Signal::TERM).unwrap();
+    wait_until(|| replay.0.try_wait().unwrap().is_some());
+    assert_eq!(replay.0.wait().unwrap().code(), Some(3));
 }

@@ -99,7 +99,7 @@ pub(crate) fn check_lasso<I: Interpreter>(
     }
     let mut finding = create_finding(interpreter, index, PropertyKind::Liveness);
     let violation = &mut finding.violation;
-    violation.explanation = Some(explain_lasso(&lasso, &violation.parameters));
+    violation.explanation = Some(explain_lasso(&lasso, &violation.parameters)?);
     violation.loop_start = Some(loop_start);
     violation.detail = Some(match walk.path.get_length() {
         length if length == loop_start => {
@@ -189,7 +189,7 @@ fn find_unreachable_goal<I: Interpreter>(
             region.states.iter(),
             &violation.parameters,
             has_fired,
-        );
+        )?;
         explanation.is_exhaustive = fired_rules.is_some();
         (violation.detail, violation.explanation) = (Some(detail), Some(explanation));
         return Ok(Some(finding));

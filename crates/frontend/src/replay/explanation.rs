@@ -3,6 +3,7 @@
 use indexmap::IndexMap;
 use itertools::Itertools;
 
+use super::checks::Decided;
 use super::lasso::Lasso;
 use super::path::Step;
 use crate::{Binding, Conjunct, Effect, Explanation, Interpreter, RuleGroup};
@@ -17,12 +18,12 @@ pub(crate) fn explain_region<'a, I: Interpreter<State: 'a>>(
     states: impl ExactSizeIterator<Item = &'a I::State> + Clone,
     parameters: &[Binding],
     is_ever_enabled: impl Fn(&Step) -> bool,
-) -> Explanation {
+) -> Decided<Explanation> {
     let mut is_enabled = IndexMap::<Step, bool>::new();
     for state in states.clone() {
         visit_firings(interpreter, state, |step, effect| {
             *is_enabled.entry(step).or_default() |= !matches!(effect, Effect::Disabled);
-        });
+        })?;
     }
     let disabled = (is_enabled.into_iter())
         .filter(|(step, is_enabled)| !is_enabled && !is_ever_enabled(step))
@@ -32,18 +33,18 @@ pub(crate) fn explain_region<'a, I: Interpreter<State: 'a>>(
             let conjunct = (states.clone().filter_map(find)).max_by_key(|conjunct| conjunct.index);
             (step, conjunct)
         });
-    Explanation {
+    Ok(Explanation {
         state_count: states.len(),
         is_exhaustive: true,
         disabled_rules: group_instances(interpreter, disabled, parameters),
         untaken_rules: Vec::new(),
-    }
+    })
 }
 
 pub(crate) fn explain_lasso<I: Interpreter>(
     lasso: &Lasso<I>,
     parameters: &[Binding],
-) -> Explanation {
+) -> Decided<Explanation> {
     let mut is_taken = IndexMap::<Step, bool>::new();
     for (state, index) in lasso.get_loop().iter().zip(lasso.loop_start..) {
         visit_firings(lasso.interpreter, state, |step, effect| match effect {
@@ -51,28 +52,33 @@ pub(crate) fn explain_lasso<I: Interpreter>(
                 *is_taken.entry(step).or_default() |= next == *lasso.get_successor(index);
             }
             _ => {}
-        });
+        })?;
     }
     let untaken =
         (is_taken.into_iter()).filter_map(|(step, is_taken)| (!is_taken).then_some((step, None)));
-    Explanation {
+    Ok(Explanation {
         untaken_rules: group_instances(lasso.interpreter, untaken, parameters),
         ..explain_region(
             lasso.interpreter,
             lasso.get_loop().iter(),
             parameters,
             |_| false,
-        )
-    }
+        )?
+    })
 }
 
 fn visit_firings<I: Interpreter>(
     interpreter: &I,
     state: &I::State,
     mut visit: impl FnMut(Step, Effect<I::State>),
-) {
+) -> Decided<()> {
     for declaration in 0..interpreter.get_outline().rules.len() {
         for firing in interpreter.fire_declaration(declaration, &[], Some(state)) {
+            if let Effect::Failed(error) = &firing.effect
+                && error.is_limit
+            {
+                return Err(error.describe_limit());
+            }
             let arguments = firing.arguments;
             visit(
                 Step {
@@ -83,6 +89,7 @@ fn visit_firings<I: Interpreter>(
             );
         }
     }
+    Ok(())
 }
 
 /// Groups `instances` by rule and conjunct. Those that share the values of `property_parameters`

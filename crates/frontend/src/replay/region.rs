@@ -1,5 +1,7 @@
 //! Searches the states that one state leads to for the goals of "stays possible" properties.
 
+use std::time::{Duration, Instant};
+
 use indexmap::IndexSet;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
@@ -8,11 +10,14 @@ use rustc_hash::FxBuildHasher;
 use super::checks::Decided;
 use crate::{Effect, EvaluationError, Form, Interpreter};
 
+/// Ends the exploration of a model whose rules are very slow or very many.
+const TIME_LIMIT: Duration = Duration::from_secs(3);
+
 pub(crate) struct Region<State> {
     /// The states that were found. Without `is_complete`, they are a sample.
     pub states: IndexSet<State, FxBuildHasher>,
     pub is_complete: bool,
-    /// The properties whose goal holds in none of `states`.
+    /// The properties whose goal holds in no state that was found.
     pub unmet_goals: Vec<usize>,
 }
 
@@ -33,7 +38,15 @@ pub(crate) fn explore_region<I: Interpreter>(
     region.insert_state(interpreter, origin.clone())?;
     let mut random = SmallRng::seed_from_u64(0);
     let (mut frontier, mut new_count) = (vec![0], 1);
+    let start_time = Instant::now();
     while !frontier.is_empty() {
+        if start_time.elapsed() > TIME_LIMIT {
+            // The caller evaluates the guards in each state again.
+            region
+                .states
+                .truncate((region.states.len() - frontier.len()).max(1));
+            return Ok(region);
+        }
         if region.unmet_goals.is_empty() || region.states.len() > state_limit {
             return Ok(region);
         }

@@ -64,6 +64,7 @@ impl<'a> Evaluation<'a> {
     }
 
     pub fn bind_header(&mut self, header: &Header, arguments: &[i64]) -> Evaluated<()> {
+        self.check_stop_flag(header.span)?;
         for (parameter, &argument) in header.parameters.iter().zip(arguments) {
             self.bind_value(parameter.variable, &[Some(argument)]);
         }
@@ -143,10 +144,15 @@ impl<'a> Evaluation<'a> {
         target[..slots.len()].copy_from_slice(slots);
     }
 
-    pub fn count_step(&mut self, span: Span) -> Evaluated<()> {
-        if self.stop.load(Ordering::Relaxed) {
-            return exceed_limit(span, "interrupted".to_owned());
+    fn check_stop_flag(&self, span: Span) -> Evaluated<()> {
+        match self.stop.load(Ordering::Relaxed) {
+            true => exceed_limit(span, "interrupted".to_owned()),
+            false => Ok(()),
         }
+    }
+
+    pub fn count_step(&mut self, span: Span) -> Evaluated<()> {
+        self.check_stop_flag(span)?;
         self.step_count += 1;
         if self.step_count > MAX_STEP_COUNT {
             return exceed_limit(

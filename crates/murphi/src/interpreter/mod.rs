@@ -89,7 +89,7 @@ pub struct Interpreter<'m> {
     assumptions: Vec<Instantiation<'m, Property>>,
     /// The canonical encoding, for callers that store many states. Evaluation does not use it.
     pub layout: Layout,
-    /// Once it is set, every loop and call fails as if it had reached a limit.
+    /// Once it is set, every evaluation fails as if it had reached a limit.
     pub stop: StopFlag,
 }
 

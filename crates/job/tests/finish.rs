@@ -87,3 +87,15 @@ fn identity_ignores_resources_but_not_options() {
     spec.options.skip_liveness = true;
     assert_ne!(spec.compute_identity("1"), original.compute_identity("1"));
 }
+
+#[test]
+fn a_removed_trace_is_derived_again() {
+    let expected = finish_with_path(ViolationKind::Invariant(0), 2).unwrap();
+    let mut result = expected.clone();
+    result.remove_trace();
+    assert_ne!(result, expected);
+    result
+        .restore_trace(&RunSpec::new("counter.m", MODEL))
+        .unwrap();
+    assert_eq!(result, expected);
+}

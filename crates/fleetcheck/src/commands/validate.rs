@@ -18,6 +18,8 @@ use crate::exit::{CommandError, ExitStatus};
 use crate::model_files::ModelArguments;
 use crate::output::values::format_bindings;
 
+const TRIAL_STATE_LIMITS: [usize; 4] = [8, 64, 512, 8_192];
+
 #[derive(Args, Debug)]
 #[command(
     after_help = r#"Exit code 0 means accepted, 1 rejected, and 3 that a bound was exhausted.
@@ -42,7 +44,7 @@ pub struct ValidateArguments {
     /// The most unlogged steps before one line; without --unlogged, they may be of any rule
     #[arg(long, value_name = "N")]
     max_unlogged_steps: Option<usize>,
-    /// The most states to track at once
+    /// The most states to keep after a line
     #[arg(long, value_name = "N", default_value_t = 100_000, value_parser = create_count_parser(u32::MAX.into()))]
     max_states: usize,
     /// Print one JSON object on stdout
@@ -53,20 +55,27 @@ pub struct ValidateArguments {
 pub fn run_validate(arguments: &ValidateArguments) -> Result<ExitStatus> {
     let mut spec = arguments.model.create_spec()?;
     spec.constants = arguments.constants.iter().cloned().collect();
-    let options = ValidationOptions {
-        unlogged_rules: arguments.unlogged_rules.clone(),
-        max_unlogged_steps: arguments.max_unlogged_steps,
-        max_states: arguments.max_states,
-    };
     let log_name = arguments.log.display();
-    let input = open_log(&arguments.log)
-        .with_context(|| CommandError::Invalid(format!("cannot read {log_name}")))?;
-    let mut decoder = DecodeReaderBytesBuilder::new()
-        .utf8_passthru(true)
-        .strip_bom(true)
-        .build(input);
-    let report = validate_log(&spec, &mut decoder, &options)?
-        .with_context(|| CommandError::Invalid(log_name.to_string()))?;
+    // Any behaviour suffices to accept a log, so a file is first read with few states.
+    let is_file = arguments.log != Path::new("-") && arguments.log.is_file();
+    let mut limits = TRIAL_STATE_LIMITS
+        .into_iter()
+        .filter(|&limit| is_file && limit < arguments.max_states);
+    let report = loop {
+        let max_states = limits.next().unwrap_or(arguments.max_states);
+        let options = ValidationOptions {
+            unlogged_rules: arguments.unlogged_rules.clone(),
+            max_unlogged_steps: arguments.max_unlogged_steps,
+            max_states,
+        };
+        let mut log = open_log(&arguments.log)
+            .with_context(|| CommandError::Invalid(format!("cannot read {log_name}")))?;
+        let report = validate_log(&spec, &mut log, &options)?
+            .with_context(|| CommandError::Invalid(log_name.to_string()))?;
+        if !report.has_exceeded_max_states || max_states == arguments.max_states {
+            break report;
+        }
+    };
     print_value(&report, arguments.json, |report| {
         format_report(report, &log_name.to_string(), &spec.file_name)
     })?;
@@ -77,11 +86,15 @@ pub fn run_validate(arguments: &ValidateArguments) -> Result<ExitStatus> {
     })
 }
 
-fn open_log(path: &Path) -> std::io::Result<Box<dyn Read>> {
-    Ok(match path.to_str() {
+fn open_log(path: &Path) -> std::io::Result<impl Read> {
+    let input: Box<dyn Read> = match path.to_str() {
         Some("-") => Box::new(std::io::stdin().lock()),
         _ => Box::new(File::open(path)?),
-    })
+    };
+    Ok((DecodeReaderBytesBuilder::new()
+        .utf8_passthru(true)
+        .strip_bom(true))
+    .build(input))
 }
 
 fn format_report(report: &ValidationReport, log_name: &str, model_file: &str) -> String {

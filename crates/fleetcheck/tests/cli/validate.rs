@@ -198,6 +198,12 @@ fn the_trace_of_a_defect_is_accepted_only_by_the_defective_model() {
         });
     sandbox.write_file("log.ndjson", lines.collect::<String>());
     sandbox.run_command(&format!("validate model.m log.ndjson {defect}"), 0);
+    let sparse_log = itertools::join(sandbox.read_file("log.ndjson").lines().step_by(3), "\n");
+    sandbox.write_file("sparse.ndjson", sparse_log);
+    sandbox.run_command(
+        &format!("validate model.m sparse.ndjson {defect} --max-unlogged-steps 2"),
+        0,
+    );
     let output = sandbox.run_command(&format!("validate model.m log.ndjson {TINY}"), 1);
     assert_contains(
         &output.stdout,

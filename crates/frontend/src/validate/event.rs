@@ -8,7 +8,7 @@ use serde::Deserialize;
 
 use super::pattern::{Expectation, Pattern, split_name};
 use crate::catalog::Catalogs;
-use crate::{Interpreter, Outline, Selector, Value, format_path};
+use crate::{Firing, Interpreter, Outline, Selector, Value, format_path};
 
 #[derive(Deserialize)]
 #[serde(expecting = "an object")]
@@ -24,7 +24,7 @@ pub(super) struct Line<'a> {
 pub(super) struct Event<'a> {
     /// Whether `actions` are start states, with which a new behaviour begins.
     pub is_start: bool,
-    pub actions: Vec<Action<'a>>,
+    actions: Vec<Action<'a>>,
     /// The line names no step, so the state may have stayed as it was.
     pub may_stutter: bool,
     /// A variable, a path within it, and the value there after the step.
@@ -32,10 +32,10 @@ pub(super) struct Event<'a> {
 }
 
 /// A declaration whose instances may explain an event.
-pub(super) struct Action<'a> {
-    pub declaration: usize,
+struct Action<'a> {
+    declaration: usize,
     /// As [`Interpreter::fire_declaration`] takes it.
-    pub selection: Vec<Option<usize>>,
+    selection: Vec<Option<usize>>,
     /// The logged parameters, by position.
     parameters: Vec<(usize, &'a Pattern<'a>)>,
 }
@@ -179,16 +179,30 @@ fn suggest_name<'a>(name: &str, candidates: impl Iterator<Item = &'a &'a str>) -
     })
 }
 
-impl Action<'_> {
-    pub fn matches_arguments(&self, arguments: &[Value], outline: &Outline) -> bool {
-        (self.parameters.iter()).all(|&(position, pattern)| {
-            (arguments.get(position))
-                .is_none_or(|argument| pattern.matches_value(argument, outline.notation))
-        })
-    }
-}
-
 impl Event<'_> {
+    /// Calls `visit` with the declaration and each firing from `source` that the event selects.
+    pub fn visit_firings<I: Interpreter>(
+        &self,
+        interpreter: &I,
+        source: Option<&I::State>,
+        mut visit: impl FnMut(usize, Firing<I::State>),
+    ) {
+        let notation = interpreter.get_outline().notation;
+        for action in &self.actions {
+            for firing in
+                interpreter.fire_declaration(action.declaration, &action.selection, source)
+            {
+                let has_arguments = action.parameters.iter().all(|&(position, pattern)| {
+                    (firing.arguments.get(position))
+                        .is_none_or(|argument| pattern.matches_value(argument, notation))
+                });
+                if has_arguments {
+                    visit(action.declaration, firing);
+                }
+            }
+        }
+    }
+
     pub fn has_fields(&self) -> bool {
         !self.fields.is_empty()
     }

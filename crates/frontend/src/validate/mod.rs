@@ -1,5 +1,6 @@
 //! Checks that the log of a real system is a behaviour of a model.
 
+mod diagnosis;
 mod event;
 mod lines;
 mod monitor;
@@ -22,7 +23,7 @@ pub struct ValidationOptions {
     pub unlogged_rules: Vec<String>,
     /// The most unlogged steps before one line.
     pub max_unlogged_steps: Option<usize>,
-    /// The most states that are tracked at once.
+    /// The most states that are kept after a line, and that unlogged steps add to them.
     pub max_states: usize,
 }
 
@@ -46,6 +47,8 @@ pub struct ValidationReport {
     pub candidates: Vec<Candidate>,
     /// The bound that made the outcome undecided.
     pub exhausted_bound: Option<String>,
+    /// Whether a larger `max_states` could change the outcome.
+    pub has_exceeded_max_states: bool,
     pub explained_line_count: u64,
     /// Objects without a rule, parameters or state.
     pub ignored_line_count: u64,
@@ -92,6 +95,7 @@ pub(crate) fn validate_log(
         line: None,
         candidates: Vec::new(),
         exhausted_bound: None,
+        has_exceeded_max_states: false,
         explained_line_count: 0,
         ignored_line_count: 0,
         is_truncated: false,
@@ -122,7 +126,8 @@ pub(crate) fn validate_log(
             }
         }
         if let Some((index, candidates)) = failure {
-            report.exhausted_bound = monitor.exhausted_bound;
+            report.has_exceeded_max_states = monitor.losses.has_exceeded_max_states;
+            report.exhausted_bound = monitor.losses.exhausted_bound;
             report.outcome = match report.exhausted_bound {
                 Some(_) => ValidationStatus::Undecided,
                 None => ValidationStatus::Rejected,

@@ -1,28 +1,37 @@
 //! The states in which the model can be after the lines that were read.
 
-use indexmap::{IndexMap, IndexSet};
+use std::cmp::Reverse;
+use std::collections::BinaryHeap;
+
+use indexmap::IndexMap;
+use indexmap::map::Entry;
 use rayon::prelude::*;
 use rustc_hash::FxBuildHasher;
 
+use super::diagnosis::list_candidates;
 use super::event::Event;
 use super::{Candidate, ValidationOptions};
 use crate::{Effect, Firing, Interpreter};
 
-/// The states in which a rejected line is examined, and the candidates that are reported.
-const MAX_EXAMINED_STATES: usize = 1_000;
-const MAX_CANDIDATES: usize = 12;
-
-type StateSet<State> = IndexSet<State, FxBuildHasher>;
+/// Maps each state to its *cost*: the unlogged steps that it needs since the start state.
+type Costs<State> = IndexMap<State, u64, FxBuildHasher>;
 
 pub(super) struct Monitor<'a, I: Interpreter> {
     interpreter: &'a I,
     options: &'a ValidationOptions,
     unlogged_rules: Vec<usize>,
-    /// Those that need fewer unlogged steps come first.
-    states: StateSet<I::State>,
-    /// The bound that first kept a possible state out of `states`.
-    pub exhausted_bound: Option<String>,
+    /// By ascending cost.
+    states: Costs<I::State>,
+    pub losses: Losses,
     pub max_state_count: usize,
+}
+
+/// What has kept a possible state from being tracked.
+#[derive(Clone, Default)]
+pub(super) struct Losses {
+    /// The first bound that did.
+    pub exhausted_bound: Option<String>,
+    pub has_exceeded_max_states: bool,
 }
 
 impl<'a, I: Interpreter> Monitor<'a, I> {
@@ -35,15 +44,15 @@ impl<'a, I: Interpreter> Monitor<'a, I> {
             interpreter,
             options,
             unlogged_rules,
-            states: StateSet::default(),
-            exhausted_bound: None,
+            states: Costs::default(),
+            losses: Losses::default(),
             max_state_count: 0,
         };
         for declaration in 0..interpreter.get_outline().start_states.len() {
             for firing in interpreter.fire_declaration(declaration, &[], None) {
-                monitor
-                    .take_successor(firing)
-                    .map(|state| monitor.insert_state(state));
+                if let Some(state) = monitor.losses.take_successor(firing) {
+                    monitor.insert_state(state, 0);
+                }
             }
         }
         monitor
@@ -56,32 +65,33 @@ impl<'a, I: Interpreter> Monitor<'a, I> {
         events: &[(usize, &Event)],
     ) -> Result<(), (usize, Vec<Candidate>)> {
         let interpreter = self.interpreter;
-        let snapshot = (self.states.clone(), self.exhausted_bound.clone());
-        // An only successor is assumed to fit its line, and all of them are compared in parallel.
-        let mut assumed = Vec::new();
-        let has_advanced = events.iter().all(|&(_, event)| {
-            self.advance(event, |state| {
-                assumed.extend(event.has_fields().then(|| (event, state.clone())));
-                true
+        let fits_event =
+            |event: &Event, state: &I::State| event.find_difference(interpreter, state).is_none();
+        if self.unlogged_rules.is_empty() {
+            // An only successor is assumed to fit its line, and all are compared in parallel.
+            let snapshot = (self.states.clone(), self.losses.clone());
+            let mut assumed = Vec::new();
+            let has_advanced = events.iter().all(|&(_, event)| {
+                self.advance(event, |state| {
+                    assumed.extend(event.has_fields().then(|| (event, state.clone())));
+                    true
+                });
+                !self.states.is_empty()
             });
-            !self.states.is_empty()
-        });
-        if has_advanced
-            && (assumed.into_par_iter())
-                .all(|(event, state)| event.find_difference(interpreter, &state).is_none())
-        {
-            return Ok(());
+            if has_advanced
+                && (assumed.into_par_iter()).all(|(event, state)| fits_event(event, &state))
+            {
+                return Ok(());
+            }
+            (self.states, self.losses) = snapshot;
         }
-        (self.states, self.exhausted_bound) = snapshot;
         for &(index, event) in events {
-            let sources = self.advance(event, |state| {
-                event.find_difference(interpreter, state).is_none()
-            });
+            let sources = self.advance(event, |state| fits_event(event, state));
             if self.states.is_empty() {
-                return Err((index, list_candidates(interpreter, event, &sources)));
+                return Err((index, list_candidates(interpreter, event, sources.keys())));
             }
         }
-        unreachable!("the same events failed before")
+        Ok(())
     }
 
     /// Replaces the states by their successors that fit `event`, and returns the old ones.
@@ -90,188 +100,125 @@ impl<'a, I: Interpreter> Monitor<'a, I> {
         &mut self,
         event: &Event,
         accepts_only_successor: impl FnOnce(&I::State) -> bool,
-    ) -> StateSet<I::State> {
+    ) -> Costs<I::State> {
         let interpreter = self.interpreter;
         if event.is_start {
-            self.exhausted_bound = None;
-        } else {
-            self.add_unlogged_steps();
+            self.losses = Losses::default();
+            self.states.clear();
         }
-        let sources = std::mem::take(&mut self.states);
+        self.add_unlogged_steps();
+        let old_states = std::mem::take(&mut self.states);
         let (mut first, mut count) = (None, 0);
-        let mut add_successor = |monitor: &mut Self, state| {
+        let mut add_successor = |monitor: &mut Self, state, cost| {
             count += 1;
             if count == 1 {
-                first = Some(state);
+                first = Some((state, cost));
                 return;
             }
-            for state in first.take().into_iter().chain([state]) {
+            for (state, cost) in first.take().into_iter().chain([(state, cost)]) {
                 if event.find_difference(interpreter, &state).is_none() {
-                    monitor.insert_state(state);
+                    monitor.insert_state(state, cost);
                 }
             }
         };
-        for state in sources.iter().filter(|_| event.may_stutter) {
-            add_successor(self, state.clone());
-        }
-        visit_firings(interpreter, event, sources.iter(), |_, _, firing| {
-            if let Some(state) = self.take_successor(firing) {
-                add_successor(self, state);
+        let sources = old_states.iter().map(|(state, &cost)| (Some(state), cost));
+        for (source, cost) in sources.chain(event.is_start.then_some((None, 0))) {
+            if let Some(state) = source.filter(|_| event.may_stutter) {
+                add_successor(self, state.clone(), cost);
             }
-        });
-        if let Some(state) = first.filter(accepts_only_successor) {
-            self.insert_state(state);
+            event.visit_firings(interpreter, source, |_, firing| {
+                if let Some(state) = self.losses.take_successor(firing) {
+                    add_successor(self, state, cost);
+                }
+            });
         }
-        sources
+        if let Some((state, cost)) = first.filter(|(state, _)| accepts_only_successor(state)) {
+            self.insert_state(state, cost);
+        }
+        old_states
     }
 
-    /// Adds the states that unlogged steps lead to, breadth-first.
+    /// Adds up to `max_states` states that unlogged steps lead to, the cheapest first.
     fn add_unlogged_steps(&mut self) {
         if self.unlogged_rules.is_empty() {
             return;
         }
-        let (mut index, mut level_end, mut depth) = (0, self.states.len(), 0);
-        while let Some(state) = self.states.get_index(index).cloned() {
-            if index == level_end {
-                (level_end, depth) = (self.states.len(), depth + 1);
+        let max_depth = self.options.max_unlogged_steps;
+        let capacity = self.states.len() + self.options.max_states;
+        // The fewest unlogged steps to each state since the last line, if those are bounded.
+        let mut depths = vec![0; self.states.len()];
+        let mut queue: BinaryHeap<_> =
+            (self.states.values().copied().zip(0..).map(Reverse)).collect();
+        while let Some(Reverse((cost, index))) = queue.pop() {
+            if Some(depths[index]) == max_depth {
+                continue;
             }
-            index += 1;
-            for position in 0..self.unlogged_rules.len() {
-                for firing in (self.interpreter).fire_declaration(
-                    self.unlogged_rules[position],
-                    &[],
-                    Some(&state),
-                ) {
-                    let Some(successor) = self
-                        .take_successor(firing)
-                        .filter(|next| !self.states.contains(next))
-                    else {
-                        continue;
-                    };
-                    if Some(depth) == self.options.max_unlogged_steps {
-                        return self.note_bound(|| format!("--max-unlogged-steps {depth}"));
+            let depth = max_depth.map_or(0, |_| depths[index] + 1);
+            for successor in self.list_unlogged_successors(index) {
+                match self.states.entry(successor) {
+                    Entry::Occupied(mut entry) if depth < depths[entry.index()] => {
+                        depths[entry.index()] = depth;
+                        *entry.get_mut() = (cost + 1).min(*entry.get());
+                        queue.push(Reverse((*entry.get(), entry.index())));
                     }
-                    if !self.insert_state(successor) {
-                        return;
+                    Entry::Occupied(_) => {}
+                    Entry::Vacant(_) if depths.len() == capacity => {
+                        self.losses.note_excess(self.options.max_states);
+                        queue.clear();
+                    }
+                    Entry::Vacant(entry) => {
+                        queue.push(Reverse((cost + 1, entry.index())));
+                        entry.insert(cost + 1);
+                        depths.push(depth);
                     }
                 }
             }
         }
+        for (index, depth) in depths.into_iter().enumerate() {
+            if Some(depth) == max_depth
+                && self.losses.exhausted_bound.is_none()
+                && (self.list_unlogged_successors(index).iter())
+                    .any(|next| !self.states.contains_key(next))
+            {
+                self.losses.exhausted_bound = Some(format!("--max-unlogged-steps {depth}"));
+            }
+        }
+        self.states.sort_by(|_, left, _, right| left.cmp(right));
     }
 
-    fn take_successor(&mut self, firing: Firing<I::State>) -> Option<I::State> {
+    fn list_unlogged_successors(&mut self, index: usize) -> Vec<I::State> {
+        let state = self.states.get_index(index).map(|(state, _)| state);
+        (self.unlogged_rules.iter())
+            .flat_map(|&rule| self.interpreter.fire_declaration(rule, &[], state))
+            .filter_map(|firing| self.losses.take_successor(firing))
+            .collect()
+    }
+
+    fn insert_state(&mut self, state: I::State, cost: u64) {
+        if self.states.len() < self.options.max_states {
+            self.states.entry(state).or_insert(cost);
+            self.max_state_count = self.max_state_count.max(self.states.len());
+        } else if !self.states.contains_key(&state) {
+            self.losses.note_excess(self.options.max_states);
+        }
+    }
+}
+
+impl Losses {
+    fn note_excess(&mut self, max_states: usize) {
+        self.has_exceeded_max_states = true;
+        (self.exhausted_bound).get_or_insert_with(|| format!("--max-states {max_states}"));
+    }
+
+    fn take_successor<State>(&mut self, firing: Firing<State>) -> Option<State> {
         match firing.effect {
             Effect::Fired(state) | Effect::Pruned(Some(state)) => return Some(state),
             Effect::Failed(error) if error.is_limit => {
-                self.note_bound(|| format!("an evaluation limit ({})", error.describe_limit()));
+                let describe = || format!("an evaluation limit ({})", error.describe_limit());
+                self.exhausted_bound.get_or_insert_with(describe);
             }
             _ => {}
         }
         None
     }
-
-    /// Returns false if the set is full.
-    fn insert_state(&mut self, state: I::State) -> bool {
-        let limit = self.options.max_states;
-        if self.states.len() >= limit && !self.states.contains(&state) {
-            self.note_bound(|| format!("--max-states {limit}"));
-            return false;
-        }
-        self.states.insert(state);
-        self.max_state_count = self.max_state_count.max(self.states.len());
-        true
-    }
-
-    fn note_bound(&mut self, describe: impl FnOnce() -> String) {
-        self.exhausted_bound.get_or_insert_with(describe);
-    }
-}
-
-/// Calls `visit` with the source state, the declaration and each firing that `event` selects.
-fn visit_firings<'s, I: Interpreter<State: 's>>(
-    interpreter: &I,
-    event: &Event,
-    states: impl Iterator<Item = &'s I::State>,
-    mut visit: impl FnMut(Option<&I::State>, usize, Firing<I::State>),
-) {
-    let sources = (event.is_start.then_some(None).into_iter())
-        .chain(states.take_while(|_| !event.is_start).map(Some));
-    for source in sources {
-        for action in &event.actions {
-            for firing in
-                interpreter.fire_declaration(action.declaration, &action.selection, source)
-            {
-                if action.matches_arguments(&firing.arguments, interpreter.get_outline()) {
-                    visit(source, action.declaration, firing);
-                }
-            }
-        }
-    }
-}
-
-/// Lists the instances that `event` selects, each with the cause from the state in which it gets
-/// furthest. Those that get furthest come first.
-fn list_candidates<I: Interpreter>(
-    interpreter: &I,
-    event: &Event,
-    states: &StateSet<I::State>,
-) -> Vec<Candidate> {
-    let outline = interpreter.get_outline();
-    let declarations = if event.is_start {
-        &outline.start_states
-    } else {
-        &outline.rules
-    };
-    let mut candidates = IndexMap::new();
-    visit_firings(
-        interpreter,
-        event,
-        states.iter().take(MAX_EXAMINED_STATES),
-        |source, index, firing| {
-            let declaration = &declarations[index];
-            let (mut location, mut conjunct) = (declaration.location.clone(), None);
-            let (progress, cause) = match firing.effect {
-                Effect::Disabled => match source.and_then(|state| {
-                    interpreter.find_false_conjunct(index, &firing.arguments, state)
-                }) {
-                    Some(found) => {
-                        let cause = format!("`{}` is false", found.text);
-                        (location, conjunct) = (found.location, Some(found.text));
-                        ((0, found.index), cause)
-                    }
-                    None => ((0, usize::MAX), "it is not enabled".to_owned()),
-                },
-                Effect::Failed(error) => {
-                    location = error.location;
-                    ((1, 0), format!("it fails: {}", error.message))
-                }
-                Effect::Pruned(None) => ((2, 0), "an assumption excludes its successor".to_owned()),
-                Effect::Fired(state) | Effect::Pruned(Some(state)) => {
-                    let (field, difference) = event
-                        .find_difference(interpreter, &state)
-                        .unwrap_or_default();
-                    ((3, field), format!("after it, {difference}"))
-                }
-            };
-            let candidate = Candidate {
-                rule: declaration.name.clone(),
-                parameters: declaration.bind_parameters(&firing.arguments, outline.notation),
-                file: location.file,
-                line: location.line,
-                conjunct,
-                cause,
-            };
-            let best = (candidates.entry((index, firing.arguments)))
-                .or_insert_with(|| (progress, candidate.clone()));
-            if progress > best.0 {
-                *best = (progress, candidate);
-            }
-        },
-    );
-    candidates.sort_by(|_, left, _, right| right.0.cmp(&left.0));
-    (candidates
-        .into_values()
-        .take(MAX_CANDIDATES)
-        .map(|(_, candidate)| candidate))
-    .collect()
 }

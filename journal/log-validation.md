@@ -1,0 +1,33 @@
+# Log validation
+
+## Problem
+
+A log must be checked against a model in memory that does not grow with it, at 100,000 lines a second when
+every step is logged, and without a blow-up when some are not.
+
+## Decision
+
+`validate` keeps the set of states that are possible after the last line, and runs the reference interpreter, so that
+it serves every language and can name the false conjunct. A depth-first search finds an accepting behaviour sooner, but
+must keep the log for backtracking. The set has a bound, and the outcome is undecided only if a bound dropped a state and
+the log then fails: any behaviour that is found is a proof, whatever was dropped.
+
+## Unlogged steps
+
+Measured on 100 episodes of the outbox model with `--max-unlogged-steps 2`, in the development profile:
+
+| Version | Every second line, with its changed fields | Two lines in three, with no fields |
+|---|---|---|
+| Breadth-first closure, 100,000 states | 9.6 s | over 20 s |
+| Cheapest first; 8 states, then more | 0.42 s | 0.19 s |
+
+The first version had a worse fault than its time. Once the set was full, no unlogged step could be added at all, although
+most members needed far more unlogged steps than the missing one. Now each state carries the unlogged steps that it
+needs in total, the closure extends the cheapest first, and it has its own allowance. With that order a small set
+usually holds the real behaviour, so a file is read with 8 states, and again with more only if that is undecided.
+
+## Fully logged steps
+
+With all 87 fields of the outbox model in each line (1.7 kB), parsing took 55% of the time and comparing most of the rest.
+Lines are therefore parsed in batches on all cores. If a line has exactly one successor, it is assumed to fit, and the
+batch's comparisons also run in parallel; a batch in which one fails is run again in order.

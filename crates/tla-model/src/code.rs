@@ -100,6 +100,8 @@ pub struct Routines {
     pub register_count: usize,
     pub cell_count: usize,
     pub variable_count: usize,
+    /// The additional primed variables under `ENABLED`.
+    pub mapped_variable_count: usize,
     pub symbols: fleetcheck_tla::SymbolTable,
 }
 

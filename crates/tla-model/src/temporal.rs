@@ -269,7 +269,7 @@ pub fn compile_temporal_checks<'a>(
     for fairness in &behavior.fairness {
         let enabled = add_predicate(
             &mut checks.state_predicates,
-            compiler.compile_enabled(&fairness.action)?,
+            compiler.compile_formula(&fairness.enabled)?,
         );
         let taken = add_predicate(
             &mut checks.step_predicates,

@@ -93,7 +93,14 @@ pub enum Builtin {
 
     Prime,
     Unchanged,
+    /// The action and, if the operator is written in an instantiated module, the number of that
+    /// instance as an integer constant.
     Enabled,
+    /// A variable of an instantiated module: the expression that stands for it, then the number of
+    /// the instance and the index of the variable in it, as integer constants. It equals the
+    /// expression, except that under an `Enabled` of the same instance its primed form is a
+    /// variable of its own.
+    MappedVariable,
     /// `A \cdot B`.
     Compose,
     /// `[A]_v`: action and subscript.
@@ -105,9 +112,8 @@ pub enum Builtin {
     Always,
     Eventually,
     LeadsTo,
-    /// Action and subscript.
+    /// Action, subscript and, as for `Enabled`, an optional instance.
     WeakFairness,
-    /// Action and subscript.
     StrongFairness,
 
     /// Evaluation fails with `ErrorKind::Unsupported`. The operand is a string constant that

@@ -146,7 +146,7 @@ fn update_levels(
                 }
             }
         }
-        ExprKind::Variable(_) => Level::State,
+        ExprKind::Variable(_) | ExprKind::Builtin(Builtin::MappedVariable, _) => Level::State,
         ExprKind::Call(id, _) => get_level(*id),
         ExprKind::Local(local, _) => local_levels.get(local).copied().unwrap_or(Level::Constant),
         ExprKind::Builtin(builtin, _) => match builtin {

@@ -16,6 +16,8 @@ pub struct Specification {
     pub sources: Vec<SourceFile>,
     pub symbols: SymbolTable,
     pub variables: Vec<String>,
+    /// Exceeds the index of every `Builtin::MappedVariable`.
+    pub mapped_variable_count: usize,
     /// Includes the constants, which are definitions with the configured value as their body.
     pub definitions: Vec<Definition>,
     /// The definitions that stand for the declared constants.
@@ -69,6 +71,8 @@ pub struct Fairness {
     pub is_strong: bool,
     /// `<<A>>_v`.
     pub action: Expr,
+    /// `ENABLED <<A>>_v`.
+    pub enabled: Expr,
 }
 
 /// A temporal formula with constant quantifiers expanded and `~>`, `=>`, `WF` and `SF` rewritten.

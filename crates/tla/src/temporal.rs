@@ -34,9 +34,16 @@ pub(crate) struct Decomposer<'a> {
     depth: usize,
 }
 
-fn create_builtin<const COUNT: usize>(builtin: Builtin, operands: [Expr; COUNT]) -> Expr {
-    let span = operands[0].span;
-    Expr::new(ExprKind::Builtin(builtin, operands.into()), span)
+/// Returns `<<A>>_v` and `ENABLED <<A>>_v` for the operands of `WF_v(A)` or `SF_v(A)`.
+fn split_fairness(operands: &[Expr], span: Span) -> (Expr, Expr) {
+    let (action_operands, instance) = operands.split_at(2);
+    let create = |builtin, operands| Expr::new(ExprKind::Builtin(builtin, operands), span);
+    let change = create(Builtin::ActionAndChange, action_operands.to_vec());
+    let enabled = create(
+        Builtin::Enabled,
+        [std::slice::from_ref(&change), instance].concat(),
+    );
+    (change, enabled)
 }
 
 impl<'a> Decomposer<'a> {
@@ -247,9 +254,8 @@ impl<'a> Decomposer<'a> {
         };
         let recur = |formula: Temporal| Always(Eventually(formula.into()).into());
         if let Builtin::WeakFairness | Builtin::StrongFairness = builtin {
-            let change = ExprKind::Builtin(Builtin::ActionAndChange, operands);
-            let change = Expr::new(change, formula.span);
-            let enabled = State(create_builtin(Builtin::Enabled, [change.clone()]));
+            let (change, enabled) = split_fairness(&operands, formula.span);
+            let enabled = State(enabled);
             let is_disabled = match builtin {
                 Builtin::WeakFairness => recur(Not(enabled.into())),
                 _ => Eventually(Always(Not(enabled.into()).into()).into()),
@@ -291,6 +297,7 @@ impl<'a> Decomposer<'a> {
             }
             _ => (specification.get_source_line(operands[0].span), Vec::new()),
         };
+        let (action, enabled) = split_fairness(operands, span);
         Fairness {
             name: match arguments.len() {
                 0 => action_name.clone(),
@@ -302,10 +309,8 @@ impl<'a> Decomposer<'a> {
             action_name,
             arguments,
             is_strong,
-            action: Expr::new(
-                ExprKind::Builtin(Builtin::ActionAndChange, operands.to_vec()),
-                span,
-            ),
+            action,
+            enabled,
         }
     }
 }

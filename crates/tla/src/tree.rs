@@ -153,6 +153,18 @@ impl Expr {
         Self { kind, span }
     }
 
+    /// The value of an integer constant that stands for an index.
+    pub fn get_index(&self) -> usize {
+        match self.kind {
+            ExprKind::Constant(Value::Int(index)) => index as usize,
+            _ => unreachable!("the operand is an index"),
+        }
+    }
+
+    pub(crate) fn create_index(index: usize, span: Span) -> Self {
+        Self::new(ExprKind::Constant(Value::Int(index as i32)), span)
+    }
+
     /// Whether `predicate` holds for this node or one below it. Does not follow calls.
     pub fn contains_node(&self, predicate: &impl Fn(&Expr) -> bool) -> bool {
         let mut is_found = predicate(self);

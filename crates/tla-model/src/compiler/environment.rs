@@ -15,6 +15,8 @@ pub struct Context {
     pub is_primed: bool,
     /// Each operand of `ENABLED` and of `\cdot` has its own primed variables.
     pub step_id: usize,
+    /// The instance of the innermost `ENABLED`, whose primed variables are variables of their own.
+    pub instance: Option<usize>,
 }
 
 /// An expression with parameters, in the environment of its free locals.

@@ -36,6 +36,7 @@ impl<'a> Compiler<'a> {
             store: Store::default(),
             routines: Routines {
                 variable_count: specification.variables.len(),
+                mapped_variable_count: specification.mapped_variable_count,
                 symbols: specification.symbols.clone(),
                 ..Routines::default()
             },
@@ -55,16 +56,9 @@ impl<'a> Compiler<'a> {
     pub fn compile_primed_formula(&mut self, formula: &'a Expr) -> Result<Code> {
         let context = Context {
             is_primed: true,
-            step_id: 0,
+            ..Context::default()
         };
         self.compile_expression(formula, &Environment::default(), context)
-    }
-
-    /// Compiles `ENABLED action`.
-    pub fn compile_enabled(&mut self, action: &'a Expr) -> Result<Code> {
-        let context = get_enabled_context(Context::default());
-        let action = self.compile_expression(action, &Environment::default(), context)?;
-        Ok(create_builtin(Builtin::Enabled, [action]))
     }
 
     fn add_register(&mut self) -> Register {
@@ -346,7 +340,18 @@ impl<'a> Compiler<'a> {
             }
             Prime => compile(0, primed)?,
             Unchanged => create_unchanged(&compile(0, context)?, &compile(0, primed)?, false),
-            Enabled => create_builtin(Enabled, [compile(0, get_enabled_context(context))?]),
+            Enabled => create_builtin(
+                Enabled,
+                [compile(0, get_enabled_context(context, operands))?],
+            ),
+            MappedVariable
+                if context.is_primed && context.instance == Some(operands[1].get_index()) =>
+            {
+                create_node(NodeKind::Primed(
+                    self.routines.variable_count + operands[2].get_index(),
+                ))
+            }
+            MappedVariable => compile(0, context)?,
             Compose => {
                 let create_context = |index| Context {
                     step_id: (last_step_id + index) << 16,
@@ -394,9 +399,10 @@ impl<'a> Compiler<'a> {
 }
 
 /// Operands of `ENABLED` at one depth share their code, since their evaluations never overlap.
-fn get_enabled_context(context: Context) -> Context {
+fn get_enabled_context(context: Context, operands: &[Expr]) -> Context {
     Context {
         step_id: context.step_id + 1,
+        instance: operands.get(1).map(Expr::get_index),
         ..context
     }
 }

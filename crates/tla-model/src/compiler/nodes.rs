@@ -156,7 +156,9 @@ pub fn finish_node(
 pub fn create_unchanged(old: &Code, new: &Code, is_negated: bool) -> Code {
     fn add_conjuncts(old: &Code, new: &Code, variables: &mut Vec<usize>, others: &mut Vec<Code>) {
         match (&remove_caches(old).kind, &remove_caches(new).kind) {
-            (NodeKind::Variable(variable), _) => variables.push(*variable),
+            (NodeKind::Variable(variable), new) if !matches!(new, NodeKind::Primed(other) if other != variable) => {
+                variables.push(*variable)
+            }
             (NodeKind::Record(_, old_items), NodeKind::Record(_, new_items)) => {
                 for (old, new) in old_items.iter().zip(new_items) {
                     add_conjuncts(old, new, variables, others);

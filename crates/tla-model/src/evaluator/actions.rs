@@ -94,7 +94,8 @@ fn test_reachability(
 }
 
 pub(super) fn test_enabled(evaluator: &mut Evaluator, action: &Node) -> Fallible<bool> {
-    let unassigned = vec![Value::NONE; evaluator.primed.len()];
+    let routines = &evaluator.routines;
+    let unassigned = vec![Value::NONE; routines.variable_count + routines.mapped_variable_count];
     test_reachability(evaluator, unassigned, |evaluator, rest| {
         run_action(evaluator, action, rest)
     })

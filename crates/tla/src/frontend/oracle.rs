@@ -10,8 +10,8 @@ use itertools::Itertools;
 use super::outline::get_location;
 use super::{CheckedSpecification, export_value, import_value};
 use crate::{
-    ActionLabel, Builtin, Diagnostic, ErrorKind, Expr, ExprKind, Interpreter, Named, Result,
-    Specification, State, Temporal, Value,
+    ActionLabel, Diagnostic, ErrorKind, Expr, Interpreter, Named, Result, Specification, State,
+    Temporal, Value,
 };
 
 pub struct TlaOracle<'a> {
@@ -102,18 +102,12 @@ impl<'a> TlaOracle<'a> {
             .behavior
             .iter()
             .flat_map(|it| &it.fairness)
-            .map(|fairness| {
-                let enabled = ExprKind::Builtin(Builtin::Enabled, vec![fairness.action.clone()]);
-                neutral::Fairness {
-                    name: fairness.action_name.clone(),
-                    parameters: fairness.arguments.clone(),
-                    is_strong: fairness.is_strong,
-                    enabled: add_condition(
-                        &mut conditions,
-                        Expr::new(enabled, fairness.action.span),
-                    ),
-                    taken: add_condition(&mut conditions, fairness.action.clone()),
-                }
+            .map(|fairness| neutral::Fairness {
+                name: fairness.action_name.clone(),
+                parameters: fairness.arguments.clone(),
+                is_strong: fairness.is_strong,
+                enabled: add_condition(&mut conditions, fairness.enabled.clone()),
+                taken: add_condition(&mut conditions, fairness.action.clone()),
             });
         Self {
             checked,

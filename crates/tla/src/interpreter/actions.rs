@@ -154,6 +154,7 @@ pub fn solve_conjuncts(
         .context
         .get_newest_assignment()
         .is_some_and(|it| it.count == variable_count)
+        && environment.context.instance.is_none()
     {
         // Disjunctions short-circuit once there is nothing to assign.
         let holds = super::expressions::test_all(conjuncts, |it| evaluate_bool(it, environment))?;
@@ -208,10 +209,9 @@ fn solve_universal(
 fn find_unassigned(expression: &Expr, environment: Environment) -> Result<Option<VariableId>> {
     let context = environment.context;
     match &expression.kind {
-        ExprKind::Variable(variable) => Ok(Some(*variable).filter(|it| {
-            matches!(context.current, StateView::Partial(_))
-                && context.current.get_variable(*it).is_none()
-        })),
+        _ if let Some(variable) = environment.find_next_variable(expression) => {
+            Ok(context.current.is_unassigned(variable).then_some(variable))
+        }
         ExprKind::Builtin(Builtin::Prime, operands) => {
             find_unassigned(&operands[0], environment.with_context(&context.prime()))
         }
@@ -250,12 +250,11 @@ fn solve_unchanged(
 ) -> Result<bool> {
     let context = environment.context;
     match &expression.kind {
-        ExprKind::Variable(variable)
-            if matches!(context.next, StateView::Partial(_))
-                && context.next.get_variable(*variable).is_none() =>
+        _ if let Some(variable) = environment.find_next_variable(expression)
+            && context.next.is_unassigned(variable) =>
         {
             assign_variable(
-                *variable,
+                variable,
                 evaluate(expression, environment)?,
                 environment,
                 proceed,
@@ -291,11 +290,7 @@ fn solve_all_unchanged(
 fn can_change(subscript: &Expr, environment: Environment) -> Result<bool> {
     let next = environment.context.next;
     match &subscript.kind {
-        ExprKind::Variable(variable)
-            if matches!(next, StateView::Partial(_)) && next.get_variable(*variable).is_none() =>
-        {
-            Ok(true)
-        }
+        ExprKind::Variable(variable) if next.is_unassigned(*variable) => Ok(true),
         ExprKind::Builtin(Builtin::Tuple, elements) => {
             test_any(elements, |it| can_change(it, environment))
         }
@@ -327,20 +322,25 @@ pub fn complete_state(environment: Environment) -> Result<State> {
     values.collect()
 }
 
-/// `ENABLED action`.
-pub fn is_enabled(action: &Expr, environment: Environment) -> Result<bool> {
+/// `operands` are those of `Builtin::Enabled`.
+pub fn is_enabled(operands: &[Expr], environment: Environment) -> Result<bool> {
     let evaluator = environment.evaluator;
     if let StateView::Partial(_) = environment.context.current {
         let state = complete_state(environment)?;
         // Counts as a read of the partial state.
         (0..state.len()).try_for_each(|variable| environment.read_variable(variable).map(drop))?;
         let context = evaluator.create_context(StateView::Complete(&state), StateView::Absent);
-        return is_enabled(action, environment.with_context(&context));
+        return is_enabled(operands, environment.with_context(&context));
     }
-    let context = evaluator.create_context(environment.context.current, StateView::Partial(None));
-    solve_formula(action, environment.with_context(&context), &mut |_| {
-        Ok(true)
-    })
+    let context = Context {
+        instance: operands.get(1).map(Expr::get_index),
+        ..evaluator.create_context(environment.context.current, StateView::Partial(None))
+    };
+    solve_formula(
+        &operands[0],
+        environment.with_context(&context),
+        &mut |_| Ok(true),
+    )
 }
 
 /// Whether `action` holds, without assigning a variable of the next state.

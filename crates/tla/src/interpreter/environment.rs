@@ -153,6 +153,10 @@ pub enum StateView<'a> {
 }
 
 impl<'a> StateView<'a> {
+    pub fn is_unassigned(self, variable: VariableId) -> bool {
+        matches!(self, Self::Partial(_)) && self.get_variable(variable).is_none()
+    }
+
     pub fn get_variable(self, variable: VariableId) -> Option<&'a Value> {
         match self {
             Self::Absent => None,
@@ -171,6 +175,8 @@ pub struct Context<'a> {
     pub next: StateView<'a>,
     /// Differs between contexts that differ in more than their assignments. Odd under a prime.
     pub id: u64,
+    /// The instance of the innermost `ENABLED`.
+    pub instance: Option<usize>,
 }
 
 impl<'a> Context<'a> {
@@ -183,6 +189,7 @@ impl<'a> Context<'a> {
             current: self.next,
             next: StateView::Absent,
             id: self.id | 1,
+            instance: self.instance,
         }
     }
 

@@ -11,7 +11,8 @@ use super::expressions::evaluate;
 use crate::limits::{RECURSION_LIMIT, grow_stack};
 use crate::source::is_builtin_source;
 use crate::{
-    Diagnostic, ErrorKind, Expr, ExprKind, Level, Result, Span, Specification, Value, VariableId,
+    Builtin, Diagnostic, ErrorKind, Expr, ExprKind, Level, Result, Span, Specification, Value,
+    VariableId,
 };
 
 pub struct Evaluator<'a> {
@@ -50,7 +51,12 @@ impl<'a> Evaluator<'a> {
 
     pub fn create_context<'b>(&self, current: StateView<'b>, next: StateView<'b>) -> Context<'b> {
         let id = self.create_id();
-        Context { current, next, id }
+        Context {
+            current,
+            next,
+            id,
+            instance: None,
+        }
     }
 
     /// Runs `body` one level deeper, and gives `span` to an error that has none.
@@ -99,7 +105,8 @@ impl<'a> Environment<'a> {
             self.evaluator.partial_read_count.update(|count| count + 1);
         }
         state.get_variable(variable).cloned().ok_or_else(|| {
-            let name = &self.evaluator.specification.variables[variable];
+            let name = self.evaluator.specification.variables.get(variable);
+            let name = name.map_or("this instance's variable", String::as_str);
             let prime = if self.context.is_primed() { "'" } else { "" };
             let reason = match state {
                 StateView::Partial(_) => "is read before it is assigned",
@@ -107,6 +114,20 @@ impl<'a> Environment<'a> {
             };
             Diagnostic::invalid(None, format!("{name}{prime} {reason}"))
         })
+    }
+
+    /// Returns the variable that `expression` is in a next state. Those of the instance of the
+    /// innermost `ENABLED` are numbered after the variables of the specification.
+    pub fn find_next_variable(self, expression: &Expr) -> Option<VariableId> {
+        match &expression.kind {
+            ExprKind::Variable(variable) => Some(*variable),
+            ExprKind::Builtin(Builtin::MappedVariable, operands)
+                if self.context.instance == Some(operands[1].get_index()) =>
+            {
+                Some(self.evaluator.specification.variables.len() + operands[2].get_index())
+            }
+            _ => None,
+        }
     }
 
     /// Returns the operator and the arguments if `expression` is a call, or a local that is no
@@ -125,13 +146,18 @@ impl<'a> Environment<'a> {
         }
     }
 
-    /// Runs `visit` on the body of `expression` if that is a call or a `LET`.
+    /// Runs `visit` on the body of `expression` if that is a call, a `LET`, or a mapped variable
+    /// that is no variable of its own.
     pub fn enter_body<T>(
         self,
         expression: &'a Expr,
         visit: impl FnOnce(&Expr, Environment) -> Result<T>,
     ) -> Option<Result<T>> {
         let (frame, body) = match &expression.kind {
+            ExprKind::Builtin(Builtin::MappedVariable, operands) => {
+                let is_mapped = self.find_next_variable(expression).is_none();
+                return is_mapped.then(|| visit(&operands[0], self));
+            }
             ExprKind::Let(definitions, body) => {
                 (Frame::bind_definitions(self.scope, definitions), &**body)
             }

@@ -334,12 +334,20 @@ fn evaluate_builtin(
         (Builtin::Prime, [operand]) => return evaluate_primed(operand, environment),
         (Builtin::Unchanged, [operand]) => is_unchanged(operand, environment)?,
         (Builtin::ActionOrStutter, [action, subscript]) => {
-            test(action)? || is_unchanged(subscript, environment)?
+            is_unchanged(subscript, environment)? || test(action)?
         }
         (Builtin::ActionAndChange, [action, subscript]) => {
             !is_unchanged(subscript, environment)? && test(action)?
         }
-        (Builtin::Enabled, [action]) => is_enabled(action, environment)?,
+        (Builtin::Enabled, _) => is_enabled(operands, environment)?,
+        (Builtin::MappedVariable, _) => {
+            return match environment.find_next_variable(expression) {
+                Some(variable) if environment.context.is_primed() => {
+                    environment.read_variable(variable)
+                }
+                _ => get_value(&operands[0]),
+            };
+        }
         (Builtin::Compose, _) => is_step_possible(expression, environment)?,
         (
             Builtin::Always

@@ -8,8 +8,8 @@ use super::{Resolver, instances};
 use crate::limits::grow_stack;
 use crate::syntax::ast::{self, Name, Syntax, SyntaxKind, Unit};
 use crate::{
-    Binder, Bound, Definition, Diagnostic, Expr, ExprKind, Level, LocalId, Pattern, Result, Symbol,
-    Update, Value,
+    Binder, Bound, Builtin, Definition, Diagnostic, Expr, ExprKind, Level, LocalId, Pattern,
+    Result, Symbol, Update, Value,
 };
 
 pub fn resolve_expression<'a>(
@@ -20,7 +20,16 @@ pub fn resolve_expression<'a>(
     let local_count = scope.locals.len();
     let result = grow_stack(|| resolve_syntax(resolver, scope, syntax));
     scope.locals.truncate(local_count);
-    result
+    let mut expression = result?;
+    if let ExprKind::Builtin(
+        Builtin::Enabled | Builtin::WeakFairness | Builtin::StrongFairness,
+        operands,
+    ) = &mut expression.kind
+        && expression.span == syntax.span
+    {
+        operands.extend(scope.instance.map(|it| Expr::create_index(it, syntax.span)));
+    }
+    Ok(expression)
 }
 
 fn resolve_list<'a>(

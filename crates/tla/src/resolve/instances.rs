@@ -6,15 +6,18 @@ use std::rc::Rc;
 use super::Resolver;
 use super::modules::{Exports, import_module};
 use super::overrides::separate_overridden_members;
-use super::references::resolve_argument;
+use super::references::{apply_binding, resolve_argument};
 use super::scope::{Binding, Captures, Scope, Target, Visibility};
 use crate::syntax::ast::{Instance, Name};
-use crate::{DefinitionId, Diagnostic, ExprKind, Result, Span};
+use crate::{Builtin, DefinitionId, Diagnostic, Expr, ExprKind, Result, Span};
 
 /// The context in which a module and those that it extends are resolved.
 #[derive(Default)]
 pub struct Instantiation<'a> {
     pub captures: Captures,
+    /// Unique in the specification. `None` for the root module.
+    pub number: Option<usize>,
+    mapped_variable_count: usize,
     /// The `INSTANCE` and the scope around it. `None` for the root module.
     site: Option<(&'a Instance, Scope<'a>)>,
     /// The modules that were resolved in this context, by the span of their name.
@@ -33,27 +36,50 @@ impl<'a> Instantiation<'a> {
         Ok((id, binding))
     }
 
-    /// Returns what stands for the constant or variable `name`, or `None` in the root module.
+    /// Returns what stands for the constant of `arity`, or the variable, `name`. Returns `None` in
+    /// the root module.
     pub fn substitute_parameter(
         &mut self,
         resolver: &mut Resolver<'a>,
         name: &Name,
-        arity: usize,
+        arity: Option<usize>,
     ) -> Result<Option<Binding<'a>>> {
-        let Some((instance, scope)) = &mut self.site else {
+        let (Some((instance, scope)), Some(number)) = (&mut self.site, self.number) else {
             return Ok(None);
         };
+        let signature = vec![0; arity.unwrap_or(0)];
         let mut substitutions = instance.substitutions.iter();
-        let Some((target, syntax)) = substitutions.find(|(it, _)| it.text == name.text) else {
-            let binding = scope.find_binding(&name.text);
-            let binding = binding.filter(|binding| binding.signature.len() == arity);
-            return binding.map(Some).ok_or_else(|| {
-                let message = format!("this instance needs `WITH {} <- ...`", name.text);
-                Diagnostic::invalid(instance.module.span, message)
-            });
+        let mut expression = match substitutions.find(|(it, _)| it.text == name.text) {
+            Some((_, syntax)) => resolve_argument(resolver, scope, syntax, signature.len())?,
+            None => {
+                let span = instance.module.span;
+                let binding = scope.find_binding(&name.text);
+                let Some(binding) = binding.filter(|it| it.signature.len() == signature.len())
+                else {
+                    let message = format!("this instance needs `WITH {} <- ...`", name.text);
+                    return Err(Diagnostic::invalid(span, message));
+                };
+                if arity.is_some() || matches!(binding.target, Target::Variable(_)) {
+                    return Ok(Some(binding));
+                }
+                apply_binding(resolver, &binding, &HashMap::new(), Vec::new(), span)?
+            }
         };
-        let expression = resolve_argument(resolver, scope, syntax, arity)?;
-        let (id, binding) = resolver.declare_definition(target, &self.captures, &vec![0; arity])?;
+        let span = expression.span;
+        if arity.is_none() {
+            let indexes =
+                [number, self.mapped_variable_count].map(|it| Expr::create_index(it, span));
+            let operands = [expression].into_iter().chain(indexes).collect();
+            expression = Expr::new(ExprKind::Builtin(Builtin::MappedVariable, operands), span);
+            self.mapped_variable_count += 1;
+            let greatest_count = &mut resolver.specification.mapped_variable_count;
+            *greatest_count = self.mapped_variable_count.max(*greatest_count);
+        }
+        let name = Name {
+            span,
+            ..name.clone()
+        };
+        let (id, binding) = resolver.declare_definition(&name, &self.captures, &signature)?;
         match expression.kind {
             ExprKind::Lambda(parameters, body) => resolver.set_body(id, parameters, *body),
             _ => resolver.set_body(id, Vec::new(), expression),
@@ -76,7 +102,10 @@ pub fn resolve_instance<'a>(
             captures.push((local, binding.signature.clone()));
         }
     }
+    resolver.instance_count += 1;
     let mut instantiation = Instantiation {
+        number: Some(resolver.instance_count),
+        mapped_variable_count: 0,
         captures: captures.into(),
         site: Some((instance, site_scope)),
         modules: HashMap::new(),

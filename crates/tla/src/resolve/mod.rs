@@ -41,6 +41,7 @@ pub(crate) struct Resolver<'a> {
     config: &'a Config,
     /// Parallel to `specification.definitions`.
     origins: Vec<Origin>,
+    instance_count: usize,
     /// The label of each labelled expression.
     labels: HashMap<Span, String>,
     /// The modules without constants and variables, which all instances share.
@@ -63,6 +64,7 @@ pub(crate) fn resolve_modules(
         module_set,
         config,
         origins: Vec::new(),
+        instance_count: 0,
         labels: HashMap::new(),
         shared_modules: HashMap::new(),
         module_scopes: HashMap::new(),

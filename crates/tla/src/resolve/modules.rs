@@ -104,6 +104,7 @@ fn resolve_module<'a>(
     replacements: Option<&Scope<'a>>,
 ) -> Result<Exports<'a>> {
     scope.captures = instantiation.captures.clone();
+    scope.instance = instantiation.number;
     let mut builder = ModuleBuilder {
         resolver,
         instantiation,
@@ -200,8 +201,7 @@ impl<'a> ModuleBuilder<'a, '_> {
 
     /// Declares a constant of `arity`, or a variable.
     fn add_parameter(&mut self, name: &Name, arity: Option<usize>) -> Result<()> {
-        let substitution =
-            (self.instantiation).substitute_parameter(self.resolver, name, arity.unwrap_or(0))?;
+        let substitution = (self.instantiation).substitute_parameter(self.resolver, name, arity)?;
         let binding = match (substitution, arity) {
             (Some(binding), _) => binding,
             (None, Some(arity)) => {

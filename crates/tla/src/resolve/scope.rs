@@ -48,6 +48,8 @@ pub struct Scope<'a> {
     pub locals: Vec<(String, Binding<'a>)>,
     /// Those of the module's instance.
     pub captures: Captures,
+    /// The number of the module's instance, unless it is the root or has no parameters.
+    pub instance: Option<usize>,
 }
 
 impl<'a> Binding<'a> {

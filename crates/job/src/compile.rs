@@ -164,40 +164,15 @@ impl Compiled {
         Some(states)
     }
 
-    /// Returns the state after each step of `counterexample`, up to the first that does not fire.
-    pub fn list_path_states(&self, counterexample: &Counterexample) -> Vec<Vec<u64>> {
-        let description = self.model.get_description();
-        let mut covers = vec![0; description.covers.len()];
-        let mut state = vec![0; description.word_count];
-        let mut outcome = (self.model).run_start_state(
-            counterexample.start_state as usize,
-            &mut state,
-            &mut covers,
-        );
-        let (mut states, mut rules) = (Vec::new(), counterexample.rules.iter());
-        while outcome == Outcome::Fired {
-            states.push(state.clone());
-            outcome = rules.next().map_or(Outcome::Disabled, |&rule| {
-                (self.model).fire_rule(
-                    rule as usize,
-                    &states[states.len() - 1],
-                    &mut state,
-                    &mut covers,
-                )
-            });
-        }
-        states
-    }
-
     /// Returns the run-time failure that ends `counterexample`, if one does.
     pub fn find_failure(&self, counterexample: &Counterexample) -> Option<FailureId> {
         match counterexample.kind {
             ViolationKind::StepFailed(id) | ViolationKind::PropertyFailed(id) => Some(id),
             ViolationKind::Invariant(index) => {
-                let state = self.list_path_states(counterexample).pop()?;
+                let state = counterexample.states.last()?;
                 (self
                     .model
-                    .evaluate_property(PropertyKind::Invariant, index as usize, &state))
+                    .evaluate_property(PropertyKind::Invariant, index as usize, state))
                 .err()
             }
             _ => None,

@@ -63,12 +63,9 @@ impl<'a> Confirmation<'a> {
     ) -> Option<Violation> {
         let compiled = &self.job.compiled;
         let start_states = compiled.list_start_states()?;
-        let start_state = compiled
-            .list_path_states(counterexample)
-            .into_iter()
-            .next()?;
+        let start_state = counterexample.states.first()?;
         let permute_path = |permutation: Permutation| Counterexample {
-            start_state: start_states[&group.permute_state(&permutation, &start_state)],
+            start_state: start_states[&group.permute_state(&permutation, start_state)],
             rules: (counterexample.rules.iter())
                 .map(|&rule| group.permute_rule(&permutation, rule as usize) as u32)
                 .collect(),
@@ -92,16 +89,14 @@ impl<'a> Confirmation<'a> {
     /// A permutation also renames invariant instances, so any violated one may end `image`.
     fn list_candidate_kinds(&self, image: &Counterexample) -> Vec<ViolationKind> {
         let compiled = &self.job.compiled;
-        let (ViolationKind::Invariant(_), Some(state)) =
-            (image.kind, compiled.list_path_states(image).pop())
-        else {
+        let (ViolationKind::Invariant(_), Some(state)) = (image.kind, image.states.last()) else {
             return vec![image.kind];
         };
         (0..compiled.model.get_description().invariants.len())
             .filter(|&index| {
                 compiled
                     .model
-                    .evaluate_property(PropertyKind::Invariant, index, &state)
+                    .evaluate_property(PropertyKind::Invariant, index, state)
                     != Ok(true)
             })
             .map(|index| ViolationKind::Invariant(index as u32))
@@ -191,7 +186,7 @@ impl<'a> Confirmation<'a> {
     ) -> Result<Schedule, String> {
         let compiled = &self.job.compiled;
         let (description, encoding) = (compiled.model.get_description(), &compiled.encoding);
-        let states = compiled.list_path_states(counterexample);
+        let states = &counterexample.states;
         let rules =
             (counterexample.rules.iter()).map(|&rule| &description.rules[rule as usize].instance);
         let instances =
@@ -216,8 +211,8 @@ impl<'a> Confirmation<'a> {
         let failures = &self.job.compiled.model.get_description().failures;
         match (self.job.compiled.find_failure(counterexample)).map(|id| &failures[id as usize]) {
             Some(failure) if failure.is_limit => {
-                let path = self.job.compiled.list_path_states(counterexample);
-                let located = (self.job.compiled.encoding).locate_limit(&path, &self.job.stop);
+                let path = &counterexample.states;
+                let located = (self.job.compiled.encoding).locate_limit(path, &self.job.stop);
                 Err(located.map_or_else(
                     || {
                         JobError::Invalid(format!(

@@ -1,6 +1,7 @@
 //! Converts the engine's summary into the result of a run.
 
 use fleetcheck_engine::{Counterexample, Summary};
+use fleetcheck_frontend::Notation;
 use fleetcheck_model::{Instance, Symmetry};
 use itertools::Either::{Left, Right};
 use itertools::Itertools;
@@ -46,13 +47,8 @@ impl Job {
         let compiled = &self.compiled;
         let overflow = (compiled.find_failure(counterexample))
             .filter(|&failure| compiled.encoding.is_overflow(failure));
-        let widen = |failure| {
-            (compiled.encoding).widen_layout(
-                failure,
-                &compiled.list_path_states(counterexample),
-                &self.stop,
-            )
-        };
+        let widen =
+            |failure| (compiled.encoding).widen_layout(failure, &counterexample.states, &self.stop);
         Ok(overflow.map(widen).transpose()?)
     }
 
@@ -176,11 +172,23 @@ impl Job {
 
     /// Refuses a model whose start states are all discarded, in which every invariant would hold.
     fn refuse_empty_search(&self, summary: &Summary) -> Result<(), JobError> {
-        match self.model.get_outline().start_states.first() {
+        let outline = self.model.get_outline();
+        let cause = match outline.notation {
+            Notation::Murphi => "`assume` discards every start state",
+            // The configuration only checks assumptions.
+            Notation::Tla if outline.rules.is_empty() => return Ok(()),
+            Notation::Tla => "no state satisfies the initial predicate and the constraints",
+        };
+        match outline.start_states.first() {
             Some(start_state) if summary.states.count == 0 && summary.counterexample.is_none() => {
                 Err(JobError::Invalid(format!(
-                    "{}:{}: `assume` discards every start state, so the model has no state to check",
-                    self.spec.file_name, start_state.location.line
+                    "{}:{}: {cause}, so the model has no state to check",
+                    start_state
+                        .location
+                        .file
+                        .as_ref()
+                        .unwrap_or(&self.spec.file_name),
+                    start_state.location.line
                 )))
             }
             _ => Ok(()),

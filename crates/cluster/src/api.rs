@@ -76,7 +76,10 @@ impl RunStatus {
     pub fn get_result(&self) -> Result<RunResult, JobError> {
         Ok(RunResult {
             queue_position: self.create_summary().queue_position,
-            ..self.run.get_result()?
+            ..match self.run.outcome {
+                Some(_) => self.run.get_result()?,
+                None => (self.run).create_result(self.live.get_progress(self.run.id))?,
+            }
         })
     }
 

@@ -15,7 +15,8 @@ use crate::api::{
     summarize_run,
 };
 use crate::log::{
-    Command, LogState, ProposeError, Rejection, RunHandle, Selection, Submission, get_unix_time_ms,
+    Command, Ending, LogState, ProposeError, Rejection, RunHandle, Selection, Submission,
+    get_unix_time_ms,
 };
 use crate::net::{Stream, split_into_frames};
 use crate::raft::Member;
@@ -104,11 +105,12 @@ impl Server {
             Request::GetRun { run, wait } => self.wait_for_run(run, wait.min(IDLE_TIMEOUT)).await,
             Request::Cancel(run) => {
                 self.wait_for_run(run, Duration::ZERO).await?;
-                match self
-                    .member
-                    .propose_command(Command::Cancel { run: run.id })
-                    .await
-                {
+                let live = self.scheduler.get_status(Some(run.id));
+                let command = Command::Cancel {
+                    run: run.id,
+                    ending: Some(Ending::new(live.get_progress(run.id).cloned())),
+                };
+                match self.member.propose_command(command).await {
                     Ok(_) | Err(ProposeError::Rejected(Rejection::InactiveRun(_))) => {
                         self.get_run(run)
                     }

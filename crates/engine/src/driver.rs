@@ -9,6 +9,7 @@ use parking_lot::Mutex;
 use crate::error::describe_error;
 use crate::search::Search;
 use crate::search::ledger::{Ledger, LoggedLedger};
+use crate::search::progress::{describe_coverage, describe_progress};
 use crate::search::report::{Report, StepResult};
 use crate::search::step::Step;
 use crate::space::CompiledProblem;
@@ -19,7 +20,7 @@ use crate::strategies::Strategies;
 use crate::work::member::{Executor, RoundInput};
 use crate::work::stealing::ChunkQueue;
 use crate::{
-    Advance, EngineError, LedgerEntry, Outbox, Progress, Resources, SearchOrder, Strategy,
+    Advance, Coverage, EngineError, LedgerEntry, Outbox, Progress, Resources, SearchOrder, Strategy,
 };
 
 /// The segments of one checkpoint are written for at most this long. The rest waits for the next.
@@ -247,22 +248,20 @@ impl Driver {
         }
     }
 
+    pub fn describe_coverage(&self) -> Option<Coverage> {
+        describe_coverage(&self.search, &self.compiled)
+    }
+
     fn publish_progress(&self) {
         let ledger = &self.search.ledger;
-        let state_count = ledger.convert_weight(ledger.state_weight);
         let executor = self
             .executor
             .as_ref()
             .filter(|_| self.strategy == ledger.strategy);
         let stored_count = executor.map_or(0, |executor| executor.count_stored_states());
         *self.progress.lock() = Progress {
-            phase: self.search.step.get_phase().into(),
-            depth: ledger.get_level_count().saturating_sub(1),
-            state_count,
-            queued_count: self.search.in_flight.count,
-            transition_count: ledger.convert_weight(ledger.statistics.sum_rule_weights()),
             owned_state_count: ledger.scale_stored_count(stored_count),
-            ..Progress::default()
+            ..describe_progress(&self.search, &self.compiled)
         };
     }
 }

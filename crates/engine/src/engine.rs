@@ -69,6 +69,11 @@ impl Engine {
         self.driver.lock().save_checkpoint(true);
     }
 
+    /// Returns the coverage of the closed levels, if it is known. Waits for a running round.
+    pub fn describe_coverage(&self) -> Option<crate::Coverage> {
+        self.driver.lock().describe_coverage()
+    }
+
     /// Takes a chunk of the current round, for this member's own `run_chunk`.
     #[cfg(feature = "planted-faults")]
     pub fn take_deferred_chunk(&self) -> StealReply {

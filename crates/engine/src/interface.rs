@@ -62,22 +62,44 @@ pub struct Summary {
 
 /// A snapshot of one member's view of the search.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
 pub struct Progress {
     /// Such as `exploring`, `rebuilding`, `liveness` or `counterexample`.
     pub phase: String,
+    /// The search is restoring levels that it had closed before, so its counts are no progress.
+    pub is_replaying: bool,
+    /// Every state has been expanded, and none violates a safety property.
+    pub is_safety_complete: bool,
+    /// The search has found a violation or a witness, but has not returned it yet.
+    pub has_counterexample: bool,
+    pub has_symmetry: bool,
+    /// The search is in level order.
+    pub has_levels: bool,
     /// The last complete level of the whole search, which is a round in closure order.
     pub depth: u32,
-    /// Distinct states of the whole search.
+    /// Distinct states of the whole search. Under symmetry, a lower bound until the audit.
     pub state_count: u128,
     /// Entries that were sent for the next level, in the whole search; duplicates included.
     pub queued_count: u64,
-    pub transition_count: u128,
+    /// `None` while the firings have not been counted.
+    pub transition_count: Option<u128>,
+    /// The work so far. An entry is a state in the flat space, and a set in the layered one.
+    pub expanded_entry_count: u64,
+    /// An estimate of the work that remains, unless the levels show no end yet.
+    pub remaining_entry_count: Option<u64>,
     /// States owned by this member.
     pub owned_state_count: u128,
     /// Resident memory of this process.
     pub memory_bytes: u64,
     /// The size of this member's files.
     pub disk_bytes: u64,
+}
+
+/// The firings per rule instance and the cover instances hit, as in [`Summary`].
+#[derive(Clone, Debug)]
+pub struct Coverage {
+    pub rule_counts: Vec<u128>,
+    pub covers_hit: Vec<bool>,
 }
 
 /// What follows a round.

@@ -103,34 +103,25 @@ impl Job {
             Some(violation) if violation.kind == PropertyKind::Witness => Verdict::Witness,
             Some(_) => Verdict::Violation,
         };
-        let mut covers_hit = vec![true; outline.covers.len()];
-        for (instance, is_hit) in
-            (self.compiled.model.get_description().covers.iter()).zip(summary.covers_hit)
-        {
-            covers_hit[instance.declaration as usize] &= is_hit;
-        }
+        let mut covers_hit = self.merge_cover_instances(&summary.covers_hit);
         if let (Verdict::Witness, Some(cover)) = (verdict, self.settings.witness) {
             covers_hit[cover] = true;
         }
-        let (hit_names, missed_names) = (outline.covers.iter().zip(&covers_hit))
-            .map(|(cover, &is_hit)| (cover.name.clone(), is_hit))
-            .partition_map(|(name, is_hit)| if is_hit { Left(name) } else { Right(name) });
         let has_stopped = violation
             .as_ref()
             .is_some_and(Violation::has_stopped_search);
         let (properties_checked, properties_not_checked) =
             self.settings
                 .classify_properties(outline, &covers_hit, has_stopped);
-        let rule_coverage = self.sum_rule_counts(&summary.rule_counts);
-        let unfired_rules = rule_coverage.iter().filter(|rule| rule.fired == 0);
         let mut common = self.create_incomplete(&[], "");
+        self.add_coverage(&mut common, &summary.rule_counts, &covers_hit);
         common.bounds.reached_max_depth = summary.reached_depth_bound;
         RunResult {
             verdict,
             incomplete_reason: None,
             states: summary.states.count,
-            concrete_states: summary.concrete_state_count,
-            transitions: summary.rule_counts.iter().sum(),
+            concrete_states: Some(summary.concrete_state_count),
+            transitions: Some(summary.rule_counts.iter().sum()),
             depth: summary.level_counts.as_deref().map(compute_depth),
             level_counts: summary.level_counts,
             state_digest: format_digest(summary.states.checksum),
@@ -139,12 +130,35 @@ impl Job {
             violation,
             properties_checked,
             properties_not_checked,
-            rules_never_fired: unfired_rules.map(|rule| rule.name.clone()).collect(),
-            rule_coverage,
-            covers_hit: hit_names,
-            covers_never_hit: missed_names,
             ..common
         }
+    }
+
+    /// Returns, for each cover declaration, whether all of its instances are hit.
+    pub(crate) fn merge_cover_instances(&self, instances_hit: &[bool]) -> Vec<bool> {
+        let mut covers_hit = vec![true; self.model.get_outline().covers.len()];
+        for (instance, is_hit) in
+            (self.compiled.model.get_description().covers.iter()).zip(instances_hit)
+        {
+            covers_hit[instance.declaration as usize] &= is_hit;
+        }
+        covers_hit
+    }
+
+    /// `rule_counts` are by instance, and `covers_hit` by declaration.
+    pub(crate) fn add_coverage(
+        &self,
+        result: &mut RunResult,
+        rule_counts: &[u128],
+        covers_hit: &[bool],
+    ) {
+        result.rule_coverage = self.sum_rule_counts(rule_counts);
+        let unfired_rules = result.rule_coverage.iter().filter(|rule| rule.fired == 0);
+        result.rules_never_fired = unfired_rules.map(|rule| rule.name.clone()).collect();
+        (result.covers_hit, result.covers_never_hit) =
+            (self.model.get_outline().covers.iter().zip(covers_hit))
+                .map(|(cover, &is_hit)| (cover.name.clone(), is_hit))
+                .partition_map(|(name, is_hit)| if is_hit { Left(name) } else { Right(name) });
     }
 
     /// Refuses a summary whose lists do not fit the model; a short one could hide a missed cover.

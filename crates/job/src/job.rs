@@ -54,7 +54,10 @@ fn create_job(spec: RunSpec, stop: StopFlag) -> Result<Job, JobError> {
     })
 }
 
-fn parse_spec(spec: &RunSpec, stop: &StopFlag) -> Result<(LoadedModel, Settings), JobError> {
+pub(crate) fn parse_spec(
+    spec: &RunSpec,
+    stop: &StopFlag,
+) -> Result<(LoadedModel, Settings), JobError> {
     let model = LoadedModel::load(spec, stop)?;
     let settings = Settings::resolve(&model, spec)?;
     if settings.checks_cycles() {
@@ -95,25 +98,30 @@ impl Job {
         reason: impl Into<String>,
     ) -> RunResult {
         let mut result = RunResult::create_incomplete(&self.spec, levels, reason);
-        let outline = self.model.get_outline();
-        result.bounds.constants = outline
-            .constants
-            .iter()
-            .cloned()
-            .map(Binding::from)
-            .collect();
-        result.bounds.assumptions = outline.assumptions.clone();
-        result.bounds.safety_only = self.settings.is_safety_only();
-        result.bounds.fairness = self.settings.list_fairness(&self.model);
-        result.reductions.por = self.settings.por;
-        result.reductions.por_off_reason = self.settings.por_off_reason.map(str::to_owned);
+        describe_model(&mut result, &self.model, &self.settings);
         result.reductions.symmetry =
             self.compiled.symmetry.is_some() || self.compiled.encoding.is_symmetric();
         result.reductions.symmetry_off_reason = self.compiled.symmetry_off_reason.clone();
-        result.deadlock = self.settings.deadlock;
-        result.declaration_hashes = (self.model.get_source().normalize_declarations().into_iter())
-            .map(|(label, text)| (label, hex::encode(&Sha256::digest(text)[..8])))
-            .collect();
         result
     }
+}
+
+/// Sets the fields of `result` that need neither compilation nor a search.
+pub(crate) fn describe_model(result: &mut RunResult, model: &LoadedModel, settings: &Settings) {
+    let outline = model.get_outline();
+    result.bounds.constants = outline
+        .constants
+        .iter()
+        .cloned()
+        .map(Binding::from)
+        .collect();
+    result.bounds.assumptions = outline.assumptions.clone();
+    result.bounds.safety_only = settings.is_safety_only();
+    result.bounds.fairness = settings.list_fairness(model);
+    result.reductions.por = settings.por;
+    result.reductions.por_off_reason = settings.por_off_reason.map(str::to_owned);
+    result.deadlock = settings.deadlock;
+    result.declaration_hashes = (model.get_source().normalize_declarations().into_iter())
+        .map(|(label, text)| (label, hex::encode(&Sha256::digest(text)[..8])))
+        .collect();
 }

@@ -9,6 +9,7 @@ mod counterexample;
 mod envelope;
 mod error;
 mod finish;
+mod incomplete;
 mod job;
 mod language;
 mod region;

@@ -37,14 +37,19 @@ pub struct RunResult {
     #[serde(default)]
     pub queued_ms: Option<u64>,
     pub incomplete_reason: Option<String>,
+    /// The run stopped after its search had found a violation or a witness, and before the schedule
+    /// was built and confirmed.
+    #[serde(default)]
+    pub has_unconfirmed_violation: bool,
     /// The search cannot decide the run, which must start again with these adjustments.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub restart: Option<Adjustments>,
     /// Distinct states, which are orbits under symmetry.
     pub states: u128,
-    /// The sum of the orbit sizes; equal to `states` without symmetry.
-    pub concrete_states: u128,
-    pub transitions: u128,
+    /// The sum of the orbit sizes; equal to `states` without symmetry. `None` if incomplete.
+    pub concrete_states: Option<u128>,
+    /// `None` if the run stopped before they were counted.
+    pub transitions: Option<u128>,
     /// The last complete level; start states are level 0. Closure order has no levels.
     pub depth: Option<u32>,
     pub level_counts: Option<Vec<u128>>,
@@ -180,10 +185,11 @@ impl RunResult {
             queue_position: None,
             queued_ms: None,
             incomplete_reason: Some(reason.into()),
+            has_unconfirmed_violation: false,
             restart: None,
             states: levels.into_iter().sum::<Tally>().count,
-            concrete_states: 0,
-            transitions: 0,
+            concrete_states: None,
+            transitions: None,
             depth: level_counts.as_deref().map(compute_depth),
             level_counts,
             state_digest: format_digest(checksum),

@@ -169,6 +169,14 @@ pub enum EvictionCause {
     Straggler,
 }
 
+impl LiveStatus {
+    /// Returns the progress of `run`, if it has workers and one of them has reported any.
+    pub fn get_progress(&self, run: RunId) -> Option<&Progress> {
+        let status = (self.run.iter().chain(&self.runs)).find(|status| status.run == run)?;
+        (status.progress.state_count > 0).then_some(&status.progress)
+    }
+}
+
 impl LevelTiming {
     pub(crate) fn add_rounds(&mut self, other: &Self) {
         self.round_count = self.round_count.saturating_add(other.round_count);

@@ -228,12 +228,12 @@ fn compare_counts(
     require_equal!(result.level_counts, has_levels.then_some(level_counts));
     require_equal!(
         result.concrete_states,
-        u128::from(expected.concrete_state_count)
+        Some(expected.concrete_state_count.into())
     );
     require_equal!(
         result.bounds.reached_max_depth,
         expected.reached_depth_bound
     );
-    require_equal!(result.transitions, u128::from(expected.transition_count));
+    require_equal!(result.transitions, Some(expected.transition_count.into()));
     Ok(())
 }

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::{SystemTime, UNIX_EPOCH};
 
-use fleetcheck_engine::{LedgerEntry, count_ledger_states};
+use fleetcheck_engine::{LedgerEntry, Progress, count_ledger_states};
 use fleetcheck_job::{JobError, RunResult, RunSpec, Verdict};
 use fleetcheck_protocol::ClusterOptions;
 use serde::{Deserialize, Serialize};
@@ -68,6 +68,23 @@ pub enum Outcome {
     Cancelled,
 }
 
+/// What the leader knew when it ended a run.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Ending {
+    /// Milliseconds since the Unix epoch.
+    pub time_ms: u64,
+    pub progress: Option<Box<Progress>>,
+}
+
+impl Ending {
+    pub fn new(progress: Option<Progress>) -> Self {
+        Self {
+            time_ms: get_unix_time_ms(),
+            progress: progress.map(Box::new),
+        }
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Run {
     pub id: RunId,
@@ -81,6 +98,8 @@ pub struct Run {
     /// Each strategy, followed by the states of its complete levels.
     pub ledger: Vec<LedgerEntry>,
     pub outcome: Option<Outcome>,
+    #[serde(default)]
+    pub ending: Option<Ending>,
     /// The build that computed `ledger`.
     #[serde(default)]
     pub build_id: String,
@@ -145,6 +164,7 @@ impl Run {
             members: Vec::new(),
             ledger: Vec::new(),
             outcome: None,
+            ending: None,
             build_id: String::new(),
             started_at_ms: None,
         }
@@ -168,12 +188,30 @@ impl Run {
 
     /// Returns the saved result. Without one, returns an incomplete result that is not saved.
     pub fn get_result(&self) -> Result<RunResult, JobError> {
-        let create_incomplete = |reason: &str| {
-            RunResult::create_incomplete(&self.submission.spec, &self.ledger, reason)
+        let ending = self.ending.as_ref();
+        self.create_result(ending.and_then(|ending| ending.progress.as_deref()))
+    }
+
+    /// As [`Self::get_result`], for a search that has reached `progress`.
+    pub(crate) fn create_result(&self, progress: Option<&Progress>) -> Result<RunResult, JobError> {
+        let Submission {
+            spec,
+            submitted_at_ms,
+            ..
+        } = &*self.submission;
+        // Earlier versions did not log when a run ended.
+        let end_ms = (self.ending.as_ref().map(|ending| ending.time_ms))
+            .or(self.outcome.is_none().then(get_unix_time_ms));
+        let create_incomplete = |reason: &str| match end_ms {
+            None => RunResult::create_incomplete(spec, &self.ledger, reason),
+            Some(end_ms) => RunResult {
+                elapsed_seconds: end_ms.saturating_sub(*submitted_at_ms) as f64 / 1e3,
+                ..RunResult::describe_remote_search(spec, &self.ledger, progress, reason)
+            },
         };
         let mut result = match &self.outcome {
             Some(Outcome::Result(result)) => RunResult {
-                saved: true,
+                saved: result.verdict != Verdict::Incomplete,
                 ..RunResult::clone(result)
             },
             Some(Outcome::Failed(error)) => return Err(error.clone()),

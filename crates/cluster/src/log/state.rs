@@ -7,7 +7,7 @@ use fleetcheck_engine::{LedgerEntry, LedgerUpdate};
 use fleetcheck_job::JobError;
 use serde::{Deserialize, Serialize};
 
-use super::{Outcome, Run, Submission};
+use super::{Ending, Outcome, Run, Submission};
 use crate::{NodeId, RunId};
 
 /// The limit on runs that are queued or running.
@@ -27,6 +27,8 @@ pub enum Command {
     },
     Cancel {
         run: RunId,
+        #[serde(default)]
+        ending: Option<Ending>,
     },
     /// `epoch` must be greater than the epoch of `run`.
     StartEpoch {
@@ -50,6 +52,8 @@ pub enum Command {
         run: RunId,
         epoch: u64,
         outcome: Outcome,
+        #[serde(default)]
+        ending: Option<Ending>,
     },
     /// Every run must have ended.
     DeleteRuns(RunIdSet),
@@ -123,6 +127,10 @@ impl LogState {
 
     /// Applies `command`. A rejected command changes nothing.
     pub fn apply_command(&mut self, command: Command) -> Result<Effect, Rejection> {
+        let ending = match &command {
+            Command::Cancel { ending, .. } | Command::FinishRun { ending, .. } => ending.clone(),
+            _ => None,
+        };
         let (run_id, outcome) = match command {
             Command::Submit {
                 submission,
@@ -136,7 +144,7 @@ impl LogState {
                 self.deleted_runs.extend(ids);
                 (self.last_run_id, None)
             }
-            Command::Cancel { run } => (run, Some(Outcome::Cancelled)),
+            Command::Cancel { run, .. } => (run, Some(Outcome::Cancelled)),
             Command::StartEpoch {
                 run,
                 epoch,
@@ -161,6 +169,7 @@ impl LogState {
                 run,
                 epoch,
                 outcome,
+                ..
             } => {
                 let active_run = self.get_fenced_run(run, epoch, u64::eq)?;
                 match outcome {
@@ -176,7 +185,7 @@ impl LogState {
                 }
             }
         };
-        let ended_run = outcome.map(|outcome| self.end_run(run_id, outcome));
+        let ended_run = outcome.map(|outcome| self.end_run(run_id, outcome, ending));
         Ok(Effect {
             run_id,
             ended_run: ended_run.transpose()?,
@@ -220,10 +229,16 @@ impl LogState {
         Ok(Arc::make_mut(run))
     }
 
-    fn end_run(&mut self, id: RunId, outcome: Outcome) -> Result<Run, Rejection> {
+    fn end_run(
+        &mut self,
+        id: RunId,
+        outcome: Outcome,
+        ending: Option<Ending>,
+    ) -> Result<Run, Rejection> {
         let run = self.queue.remove(self.find_index(id)?);
         Ok(Run {
             outcome: Some(outcome),
+            ending,
             ..Arc::unwrap_or_clone(run.expect("the index is in the queue"))
         })
     }
@@ -310,8 +325,12 @@ mod tests {
                 run: 1,
                 epoch: 4,
                 outcome,
+                ending: None,
             },
-            Command::Cancel { run: 3 },
+            Command::Cancel {
+                run: 3,
+                ending: None,
+            },
             Command::DeleteRuns([2..=2].into()),
             Command::DeleteRuns([3..=3].into()),
         ] {

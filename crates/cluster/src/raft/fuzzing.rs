@@ -121,6 +121,7 @@ fn create_append(submission: Arc<Submission>) -> CallFrame {
             run,
             epoch,
             outcome,
+            ending: None,
         },
     ];
     let vote = Vote::new_committed(1, 1);

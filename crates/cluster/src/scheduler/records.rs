@@ -9,7 +9,7 @@ use fleetcheck_protocol::message::{self, RunEpoch, decode_message, encode_messag
 use fleetcheck_protocol::{Proposal, RunRecord};
 
 use crate::RunId;
-use crate::log::{Command, LogState, Outcome, Run, get_unix_time_ms};
+use crate::log::{Command, Ending, LogState, Outcome, Run, get_unix_time_ms};
 
 /// The leader sends the specification to every worker, so it is compressed.
 fn encode_spec(spec: &RunSpec) -> Arc<[u8]> {
@@ -109,6 +109,7 @@ pub(super) fn create_command(proposal: Proposal, state: &LogState, build_id: &st
                 run,
                 epoch,
                 outcome: convert_outcome(outcome, elapsed.max(Duration::from_millis(age_ms))),
+                ending: Some(Ending::new(None)),
             }
         }
     }

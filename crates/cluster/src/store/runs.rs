@@ -149,7 +149,10 @@ mod tests {
         let commands = [
             submit.clone(),
             submit.clone(),
-            Command::Cancel { run: 1 },
+            Command::Cancel {
+                run: 1,
+                ending: None,
+            },
             submit,
         ];
         let replay_log = || {

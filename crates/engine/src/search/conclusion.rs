@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use super::counterexample::build_counterexample;
-use super::findings::Candidate;
+use super::findings::{Candidate, Findings};
 use super::ledger::Ledger;
 use super::liveness::{Liveness, SweepStep};
 use super::report::AuditReport;
@@ -98,6 +98,11 @@ impl Conclusion {
         path.reverse();
         let counterexample = build_counterexample(compiled, path, *kind)?;
         Ok(Continuation::Finished(Some(counterexample)))
+    }
+
+    /// Returns what the space counted only in the last audit.
+    pub fn get_audit_findings(&self) -> Option<&Findings> {
+        self.audit.findings.as_ref()
     }
 
     pub fn create_summary(

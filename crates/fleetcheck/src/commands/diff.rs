@@ -131,7 +131,7 @@ fn list_warnings(old: &RunResult, new: &RunResult) -> Vec<String> {
     let mut warnings = Vec::new();
     if !is_exhaustive(old) || !is_exhaustive(new) {
         warnings.push("a run stopped early, so its counts and coverage are partial".to_owned());
-    } else if new.concrete_states < old.concrete_states / 2 {
+    } else if new.concrete_states < old.concrete_states.map(|count| count / 2) {
         warnings.push(
             "the state count fell by more than half; check for a guard that is too strong"
                 .to_owned(),

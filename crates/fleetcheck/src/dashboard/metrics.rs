@@ -28,8 +28,8 @@ const RUN_METRICS: &[Metric<RunStatus>] = &[
     ("run_elapsed_seconds", "Time under this leader", |run| run.elapsed.as_secs_f64()),
     ("run_depth", "Last complete level", |run| run.progress.depth.into()),
     ("run_states", "Distinct states", |run| run.progress.state_count as f64),
-    ("run_queued_states", "Successors that wait for the next level", |run| run.progress.queued_count as f64),
-    ("run_transitions", "Rule firings", |run| run.progress.transition_count as f64),
+    ("run_queued_states", "Successors or sets of them that were sent for the next level, with duplicates", |run| run.progress.queued_count as f64),
+    ("run_transitions", "Rule firings, or NaN until they are counted", |run| run.progress.transition_count.map_or(f64::NAN, |count| count as f64)),
     ("run_epochs", "Epochs under this leader", |run| run.epoch_count.into()),
     ("run_evictions", "Workers evicted under this leader", |run| run.eviction_count.into()),
 ];

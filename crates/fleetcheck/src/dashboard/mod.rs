@@ -130,7 +130,7 @@ async fn serve_page(State(monitor): State<SharedMonitor>, RawQuery(query): RawQu
 async fn serve_report(State(monitor): State<SharedMonitor>, Path(id): Path<RunId>) -> Response {
     let fetch = move |monitor: &mut Monitor| monitor.client.wait_for_run(id.into(), Duration::ZERO);
     let status = use_monitor(monitor, fetch).await;
-    let (status_code, message) = match status.map(|status| status.run.get_result()) {
+    let (status_code, message) = match status.map(|status| status.get_result()) {
         Ok(Ok(result)) => return Html(render_report(&result).into_string()).into_response(),
         Ok(Err(error)) => (StatusCode::NOT_FOUND, format!("run {id} failed: {error}")),
         Err(error @ ClientError::Unavailable { .. }) => {

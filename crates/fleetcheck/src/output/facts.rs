@@ -28,16 +28,18 @@ pub fn list_facts(result: &RunResult) -> Vec<Fact> {
         ("overrides", join_words(format_overrides(&result.constants))),
         ("other constants", join_words(defaults)),
     ];
-    if result.verdict != Verdict::Incomplete {
+    if result.verdict != Verdict::Incomplete || result.states > 0 {
         facts.extend(list_search_facts(result));
         facts.extend(list_coverage_facts(result));
     }
     let run = match &result.run_id {
         Some(run_id) if result.saved => format!("saved as run {run_id}"),
-        _ => "not saved".to_owned(),
+        Some(run_id) => format!("no verdict, listed as run {run_id}"),
+        None => "not saved".to_owned(),
     };
     let (seconds, version) = (result.elapsed_seconds, &result.checker_version);
-    let summary = format!("{run}, {seconds:.2} s, fleetcheck {version}");
+    let time = (seconds > 0.0).then(|| format!(", {seconds:.2} s"));
+    let summary = format!("{run}{}, fleetcheck {version}", time.unwrap_or_default());
     facts.push(("result", vec![summary]));
     facts
 }
@@ -53,18 +55,17 @@ fn join_words(words: impl Iterator<Item = String>) -> Vec<String> {
 
 fn list_search_facts(result: &RunResult) -> Vec<Fact> {
     let mut states = HumanCount(result.states).to_string();
-    if result.reductions.symmetry {
-        let concrete_count = u64::try_from(result.concrete_states).map_or_else(
-            |_| result.concrete_states.to_string(),
-            |count| HumanCount(count).to_string(),
-        );
-        states += &format!(" orbits of {concrete_count} concrete states");
+    if let Some(count) = (result.concrete_states).filter(|_| result.reductions.symmetry) {
+        states += &format!(" orbits of {} concrete states", HumanCount(count));
     }
-    let transitions = HumanCount(result.transitions).to_string();
+    let transitions = result
+        .transitions
+        .map(|count| HumanCount(count).to_string());
+    let digest = (result.verdict != Verdict::Incomplete).then(|| result.state_digest.clone());
     vec![
         ("states", vec![states]),
-        ("transitions", vec![transitions]),
-        ("state digest", vec![result.state_digest.clone()]),
+        ("transitions", Vec::from_iter(transitions)),
+        ("state digest", Vec::from_iter(digest)),
         ("reductions", vec![format_reductions(result)]),
         ("assumptions", quote_names(&result.bounds.assumptions)),
     ]
@@ -75,12 +76,16 @@ fn list_coverage_facts(result: &RunResult) -> Vec<Fact> {
     let covers = quote_names(&result.covers_never_hit);
     let violation = (result.violation.as_ref()).filter(|_| result.verdict == Verdict::Violation);
     let violated = violation.map(|violation| format_property(violation.kind, &violation.property));
+    let (rules_label, covers_label) = match result.is_partial() {
+        true => ("rules not yet fired", "covers not yet hit"),
+        false => ("rules never fired", "covers never hit"),
+    };
     // A search that stopped at a counterexample says nothing about the other properties.
-    if result.is_partial() {
+    if result.is_partial() && result.verdict != Verdict::Incomplete {
         return vec![
             ("violated", Vec::from_iter(violated)),
-            ("rules not yet fired", rules),
-            ("covers not yet hit", covers),
+            (rules_label, rules),
+            (covers_label, covers),
         ];
     }
     let mut violated = Vec::from_iter(violated);
@@ -120,8 +125,8 @@ fn list_coverage_facts(result: &RunResult) -> Vec<Fact> {
         ("undecided", undecided),
         ("assumed fairness", list_fairness(result)),
         ("not checked", unchecked.collect()),
-        ("rules never fired", rules),
-        ("covers never hit", covers),
+        (rules_label, rules),
+        (covers_label, covers),
     ]
 }
 

@@ -13,6 +13,7 @@ use itertools::Itertools;
 use super::values::format_overrides;
 
 use crate::console::HumanCount;
+use crate::progress::format_extent;
 
 /// The number of recent levels and of recent events that are shown.
 const RECENT_COUNT: usize = 10;
@@ -78,11 +79,8 @@ pub fn format_live_run(status: &RunStatus) -> String {
     if let Some(status) = live.run.as_ref().filter(|status| status.run == run.id) {
         let progress = &status.progress;
         sections.push(format!(
-            "{}: depth {}, {} distinct, {} queued, workers: {} in the run, {} lost",
-            progress.phase,
-            progress.depth,
-            HumanCount(progress.state_count),
-            HumanCount(progress.queued_count),
+            "{}, workers: {} in the run, {} lost",
+            format_extent(progress),
             status.member_count,
             status.eviction_count
         ));

@@ -49,13 +49,18 @@ pub fn format_headline(result: &RunResult) -> String {
     };
     if result.verdict != Verdict::Verified {
         let reason = result.incomplete_reason.as_deref().unwrap_or_default();
-        return match (result.states, result.depth) {
-            (0, _) => format!("Incomplete: {reason}; no level is finished"),
-            (_, Some(depth)) => {
-                format!("Incomplete: {reason}; finished depth {depth} with {extent}")
-            }
-            (_, None) => format!("Incomplete: {reason}; found {extent}"),
+        let is_safe = (result.properties_checked.iter())
+            .any(|property| property.kind == PropertyKind::Assertion);
+        let mut extent = match (result.states, result.depth) {
+            (0, _) => "no level is finished".to_owned(),
+            _ if is_safe => format!("safety holds in all {extent}"),
+            (_, Some(depth)) => format!("finished depth {depth} with {extent}"),
+            (_, None) => format!("found {extent}"),
         };
+        if result.has_unconfirmed_violation {
+            extent += "; a possible counterexample was not confirmed yet";
+        }
+        return format!("Incomplete: {reason}; {extent}");
     }
     let mut qualifiers = String::new();
     if let Some(max_depth) = result.bounds.max_depth {

@@ -8,11 +8,14 @@ use fleetcheck_engine::Progress;
 const MAX_SAMPLE_COUNT: usize = 512;
 /// The rate covers at least this much of the recent past, if the search has run for so long.
 const RATE_WINDOW: Duration = Duration::from_secs(10);
+/// The range around the estimated time. See `journal/forecast.md`.
+const ESTIMATE_FACTORS: [f64; 2] = [0.5, 2.0];
 
 #[derive(Clone, Copy, Debug)]
 pub struct Sample {
     pub time: Duration,
     pub state_count: u128,
+    entry_count: u64,
 }
 
 #[derive(Default)]
@@ -23,15 +26,21 @@ pub struct ProgressHistory {
     /// The samples at which the count rose, since the search last began to find new states. The
     /// count of a resumed search first jumps to that of its saved states, which is no progress.
     increases: Vec<Sample>,
+    remaining_entry_count: Option<u64>,
 }
 
 impl ProgressHistory {
     /// Adds `progress` at `time`, which is later than that of every earlier call.
     pub fn record_progress(&mut self, progress: &Progress, time: Duration) {
         let state_count = progress.state_count;
-        let sample = Sample { time, state_count };
+        let sample = Sample {
+            time,
+            state_count,
+            entry_count: progress.expanded_entry_count,
+        };
+        self.remaining_entry_count = progress.remaining_entry_count;
         let last_count = self.increases.last().map_or(0, |last| last.state_count);
-        if progress.phase != "exploring" || state_count < last_count {
+        if progress.is_replaying || progress.is_safety_complete || state_count < last_count {
             self.increases.clear();
         } else if state_count > last_count {
             self.increases.push(sample);
@@ -63,6 +72,23 @@ impl ProgressHistory {
         let seconds = (last.time - first.time).as_secs_f64();
         Some(((last.state_count - first.state_count) as f64 / seconds) as u64)
     }
+
+    /// Returns a range for the seconds until every state is found, if the search shows an end.
+    pub fn estimate_remaining_seconds(&self) -> Option<[f64; 2]> {
+        let [first, .., last] = self.increases[..] else {
+            return None;
+        };
+        let entry_count = last
+            .entry_count
+            .checked_sub(first.entry_count)
+            .filter(|&count| count > 0)?;
+        let entry_seconds = (last.time - first.time).as_secs_f64() / entry_count as f64;
+        let seconds = self.remaining_entry_count? as f64 * entry_seconds;
+        // The estimate dates from the end of the last level.
+        let age = (self.samples.last()?.time - last.time).as_secs_f64();
+        let [low, high] = ESTIMATE_FACTORS.map(|factor| seconds * factor - age);
+        (high > 0.0).then_some([low.max(0.0), high])
+    }
 }
 
 #[cfg(test)]
@@ -71,7 +97,8 @@ mod tests {
 
     fn record(history: &mut ProgressHistory, seconds: u64, phase: &str, state_count: u128) {
         let progress = Progress {
-            phase: phase.to_owned(),
+            is_replaying: phase == "rebuilding",
+            is_safety_complete: phase == "liveness",
             state_count,
             ..Progress::default()
         };

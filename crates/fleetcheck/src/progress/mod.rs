@@ -74,7 +74,7 @@ impl ProgressDisplay {
             return;
         }
         self.last_update_time = Instant::now();
-        let text = format_progress(progress, cluster, elapsed, self.history.compute_rate());
+        let text = format_progress(progress, cluster, elapsed, &self.history);
         match &self.line {
             Some(line) => line.set_message(escape_controls(&text)),
             None => print_stderr(&text),
@@ -131,22 +131,60 @@ pub fn format_duration(seconds: f64) -> String {
     format!("{:.0} {name}", seconds / size)
 }
 
+/// Formats the phase of a search and how far it is.
+pub fn format_extent(progress: &Progress) -> String {
+    if progress.state_count == 0 {
+        return progress.phase.clone();
+    }
+    let unit = if progress.has_levels {
+        "depth"
+    } else {
+        "round"
+    };
+    let (depth, states) = (progress.depth, HumanCount(progress.state_count));
+    let finding = match (progress.has_counterexample, progress.is_safety_complete) {
+        (true, _) => ", possible counterexample",
+        (false, true) => ", safety holds",
+        (false, false) => "",
+    };
+    format!(
+        "{}: {unit} {depth}, {states} distinct{finding}",
+        progress.phase
+    )
+}
+
+/// Formats the time until every state is found, if the search is finding states for a verdict.
+pub fn format_forecast(progress: &Progress, history: &ProgressHistory) -> Option<String> {
+    history
+        .compute_rate()
+        .filter(|_| !progress.has_counterexample)?;
+    Some(
+        match (
+            history.estimate_remaining_seconds(),
+            progress.remaining_entry_count,
+        ) {
+            (Some([low, high]), _) => {
+                let [low, high] = [low.floor(), high.ceil()].map(format_duration);
+                format!("{low} to {high} to explore the rest")
+            }
+            (None, Some(_)) => "slower than estimated".to_owned(),
+            (None, None) => "still growing".to_owned(),
+        },
+    )
+}
+
 fn format_progress(
     progress: &Progress,
     cluster: Option<&ClusterProgress>,
     elapsed: Duration,
-    states_per_second: Option<u64>,
+    history: &ProgressHistory,
 ) -> String {
-    let mut text = format!(
-        "[{} s] {}: depth {}, {} distinct, {} queued",
-        elapsed.as_secs(),
-        progress.phase,
-        progress.depth,
-        HumanCount(progress.state_count),
-        HumanCount(progress.queued_count),
-    );
-    if let Some(rate) = states_per_second {
+    let mut text = format!("[{} s] {}", elapsed.as_secs(), format_extent(progress));
+    if let Some(rate) = history.compute_rate() {
         text += &format!(", {} states/s", HumanCount(rate));
+    }
+    if let Some(forecast) = format_forecast(progress, history) {
+        text += &format!(", {forecast}");
     }
     text += &format!(", {}", HumanBytes(progress.memory_bytes));
     if let Some(cluster) = cluster {
@@ -163,28 +201,34 @@ mod tests {
     use super::*;
 
     #[test]
-    fn progress_line_has_counts_rate_and_cluster_health() {
-        let progress = Progress {
-            phase: "exploring".to_owned(),
-            depth: 7,
-            state_count: 2_000_000,
-            queued_count: 1500,
-            memory_bytes: 3 << 20,
-            ..Progress::default()
-        };
+    fn progress_line_has_counts_rate_forecast_and_cluster_health() {
         let cluster = ClusterProgress {
             fullest_node: Some((3, 2 << 20)),
             lost_node_count: 2,
         };
+        let mut history = ProgressHistory::default();
+        let mut format_line = |seconds: u64, depth: u32, remaining_entry_count| {
+            let progress = Progress {
+                phase: "exploring".to_owned(),
+                has_levels: true,
+                depth,
+                state_count: 500_000 * u128::from(depth),
+                expanded_entry_count: 1000 * u64::from(depth),
+                remaining_entry_count,
+                memory_bytes: 3 << 20,
+                ..Progress::default()
+            };
+            let elapsed = Duration::from_secs(seconds);
+            history.record_progress(&progress, elapsed);
+            format_progress(&progress, Some(&cluster), elapsed, &history)
+        };
         assert_eq!(
-            format_progress(
-                &progress,
-                Some(&cluster),
-                Duration::from_secs(4),
-                Some(500_000)
-            ),
-            "[4 s] exploring: depth 7, 2,000,000 distinct, 1,500 queued, 500,000 states/s, \
-             3.00 MiB, fullest node 3 (2.00 MiB), 2 node losses"
+            format_line(1, 1, None),
+            "[1 s] exploring: depth 1, 500,000 distinct, 3.00 MiB, fullest node 3 (2.00 MiB), \
+             2 node losses"
         );
+        assert!(format_line(2, 2, None).contains("500,000 states/s, still growing"));
+        assert!(format_line(3, 3, Some(90_000)).contains(", 45 s to 3 min to explore the rest"));
+        assert!(format_line(200, 3, Some(90_000)).contains(", slower than estimated"));
     }
 }

@@ -51,8 +51,16 @@ pub fn search_locally(
         plan_directory: Some(data_directory.join("plans")),
     };
     let mut ledger = Vec::new();
-    let outcome = Engine::new(job.get_problem(), resources)
-        .and_then(|node| supervise_search(&node, &mut ledger, stop));
+    let (mut progress, mut coverage) = Default::default();
+    let outcome = Engine::new(job.get_problem(), resources).and_then(|engine| {
+        let outcome = supervise_search(&engine, &mut ledger, stop);
+        progress = engine.get_progress();
+        coverage = outcome
+            .is_err()
+            .then(|| engine.describe_coverage())
+            .flatten();
+        outcome
+    });
     let reason = match (outcome, stop.get_reason()) {
         (Ok(summary), _) => match job.finish(summary) {
             Err(JobError::Stopped) => describe_stop(),
@@ -62,7 +70,8 @@ pub fn search_locally(
         (Err(EngineError::Exhausted(message)), _) => message,
         (Err(error), _) => return Err(error.into()),
     };
-    Ok(Attempt::Resumable(job.create_incomplete(&ledger, reason)))
+    let result = job.describe_stopped_search(&ledger, &progress, coverage, reason);
+    Ok(Attempt::Resumable(result))
 }
 
 /// Runs the search on another thread. This one shows progress and watches `stop`.

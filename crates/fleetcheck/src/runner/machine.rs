@@ -44,7 +44,11 @@ pub fn execute_on_machine(
                 &directory,
                 stop.get_reason().is_none() && worker_count.is_none(),
             );
-            return Ok(add_elapsed_time(result));
+            return Ok(record_incomplete(
+                data_directory,
+                submission,
+                add_elapsed_time(result),
+            ));
         }
         Ok(Attempt::Ended(result)) => Ok(save_result(
             data_directory,
@@ -83,14 +87,33 @@ fn print_resumption(directory: &RunDirectory, is_exhausted: bool) {
     ));
 }
 
-/// Saves `result` in the log of this machine, unless it is incomplete.
+/// Lists the incomplete `result` in the log of this machine. It is no verdict, so a failure to do
+/// so is a warning.
+fn record_incomplete(
+    data_directory: &Path,
+    submission: Submission,
+    result: RunResult,
+) -> RunResult {
+    let outcome = Outcome::Result(Arc::new(result.clone()));
+    let run = (LocalLog::new(data_directory).save_run(submission, outcome))
+        .inspect_err(|error| print_stderr(&format!("warning: cannot list the run: {error:#}")));
+    RunResult {
+        run_id: run.ok().map(|run| run.id),
+        ..result
+    }
+}
+
+/// Saves `result` in the log of this machine, unless it asks for a restart.
 fn save_result(
     data_directory: &Path,
     submission: Submission,
     result: RunResult,
 ) -> Result<RunResult> {
-    if result.verdict == Verdict::Incomplete {
+    if result.restart.is_some() {
         return Ok(result);
+    }
+    if result.verdict == Verdict::Incomplete {
+        return Ok(record_incomplete(data_directory, submission, result));
     }
     let run = LocalLog::new(data_directory)
         .save_run(

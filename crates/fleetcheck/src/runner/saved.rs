@@ -55,9 +55,7 @@ impl From<OsString> for RunReference {
 impl RunReference {
     pub fn load_result(&self, log: &LogArguments) -> Result<RunResult> {
         match self {
-            Self::Handle(handle) => {
-                Ok(load_run(*handle, log, DEFAULT_TIMEOUT)?.run.get_result()?)
-            }
+            Self::Handle(handle) => Ok(load_run(*handle, log, DEFAULT_TIMEOUT)?.get_result()?),
             Self::File(path) => parse_result(&read_text_file(path)?).with_context(|| {
                 let path = path.display();
                 CommandError::Invalid(format!("{path} does not hold the result of a run"))

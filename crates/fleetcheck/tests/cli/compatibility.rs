@@ -41,7 +41,13 @@ fn assert_includes(actual: &Value, expected: &Value, path: &str) {
 fn assert_output(sandbox: &Sandbox, command: &str, name: &str) {
     let expected = sandbox.read_file(&format!("results/{name}.json"));
     let actual = sandbox.run_command(&format!("{command} --json"), 0);
-    let expected = serde_json::from_str(&expected).unwrap();
+    let mut expected: Value = serde_json::from_str(&expected).unwrap();
+    // The log holds neither count for an incomplete run. Version 1 printed 0 for them.
+    if expected["verdict"] == "incomplete" && command.contains("--cluster") {
+        for field in ["transitions", "concrete_states"] {
+            assert_eq!(expected[field].take(), 0);
+        }
+    }
     assert_includes(&actual.parse_json(), &expected, name);
 }
 

@@ -21,6 +21,7 @@ mod output_files;
 mod replay;
 mod replicated_log;
 mod saved_runs;
+mod stopped_runs;
 mod suite;
 mod support;
 mod tutorial;

@@ -32,6 +32,22 @@ fair rule "clock ticks" begin is_odd := !is_odd; end;
 liveness "request is served" is_waiting leadsto !is_waiting;
 "#;
 
+/// Has 2^31 states without structure, and each one is slow to expand.
+pub const LONG_RUNNING: &str = r#"
+const MULTIPLIER: 48271;
+var value: 0 .. 2147483646;
+startstate begin value := 1; end;
+ruleset offset: 1 .. 2 do rule "mix"
+var round: 0 .. 1000;
+begin
+  round := 0;
+  while round < 500 + value % 7 do
+    value := (value * MULTIPLIER + offset) % 2147483647;
+    round := round + 1;
+  end;
+end; end;
+"#;
+
 pub struct Sandbox {
     directory: TempDir,
 }

@@ -48,7 +48,7 @@ fn measure_columns(text: &str, row: &Row) -> Vec<(&'static str, String)> {
     let Ok(plain) = plain else { return columns };
     if plain.verdict == Verdict::Verified {
         columns.push(("states", plain.states.to_string()));
-        columns.push(("rules_fired", plain.transitions.to_string()));
+        columns.push(("rules_fired", plain.transitions.unwrap().to_string()));
     }
     if let Some(violation) = plain
         .violation
@@ -78,7 +78,12 @@ fn measure_columns(text: &str, row: &Row) -> Vec<(&'static str, String)> {
             },
         )
         .unwrap();
-        assert_eq!(symmetric.concrete_states, plain.states, "{}", row["file"]);
+        assert_eq!(
+            symmetric.concrete_states,
+            Some(plain.states),
+            "{}",
+            row["file"]
+        );
         columns.push(("symmetric_states", symmetric.states.to_string()));
     }
     columns

@@ -28,7 +28,7 @@ fn compare_with_unreduced(text: &str) -> RunResult {
         (expected.verdict, get_length(&expected))
     );
     if expected.verdict == Verdict::Verified {
-        assert_eq!(result.concrete_states, expected.states);
+        assert_eq!(result.concrete_states, Some(expected.states));
     }
     result
 }

@@ -11,7 +11,7 @@ use crate::console::HumanCount;
 use crate::dashboard::monitor::{ListedRun, Monitor};
 use crate::output::facts::Fact;
 use crate::output::html::render_facts;
-use crate::progress::{ProgressHistory, Sample, format_duration};
+use crate::progress::{ProgressHistory, Sample, format_duration, format_forecast};
 
 const SHOWN_LEVEL_COUNT: usize = 12;
 
@@ -36,15 +36,32 @@ fn list_facts(run: &RunStatus, history: &ProgressHistory) -> Vec<Fact> {
     let progress = &run.progress;
     let rate = history.compute_rate();
     let rate = rate.map(|rate| format!("{} states per second", HumanCount(rate)));
+    let finding = match (progress.has_counterexample, progress.is_safety_complete) {
+        (true, _) => "a possible counterexample",
+        (false, true) => "safety holds",
+        (false, false) => "no violation",
+    };
     vec![
         ("phase", vec![progress.phase.clone()]),
         ("time", vec![format_duration(run.elapsed.as_secs_f64())]),
-        ("depth", vec![progress.depth.to_string()]),
+        (
+            if progress.has_levels {
+                "depth"
+            } else {
+                "round"
+            },
+            vec![progress.depth.to_string()],
+        ),
         (
             "distinct states",
             vec![HumanCount(progress.state_count).to_string()],
         ),
         ("rate", Vec::from_iter(rate)),
+        (
+            "forecast",
+            Vec::from_iter(format_forecast(progress, history)),
+        ),
+        ("so far", vec![finding.to_owned()]),
         ("workers", vec![run.member_count.to_string()]),
     ]
 }

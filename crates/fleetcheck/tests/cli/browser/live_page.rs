@@ -5,23 +5,7 @@ use serde_json::Value;
 
 use super::{Browser, VIEWPORTS};
 use crate::dashboard::{CLUSTER, start_cluster};
-use crate::support::{COUNTER, Sandbox, assert_contains, wait_until};
-
-/// Has 2^31 states without structure, and each one is slow to expand.
-const LONG_RUNNING: &str = r#"
-const MULTIPLIER: 48271;
-var value: 0 .. 2147483646;
-startstate begin value := 1; end;
-ruleset offset: 1 .. 2 do rule "mix"
-var round: 0 .. 1000;
-begin
-  round := 0;
-  while round < 500 + value % 7 do
-    value := (value * MULTIPLIER + offset) % 2147483647;
-    round := round + 1;
-  end;
-end; end;
-"#;
+use crate::support::{COUNTER, LONG_RUNNING, Sandbox, assert_contains, wait_until};
 
 /// Makes the list of events short enough to scroll, scrolls it and the page, and selects the
 /// headline of run 1.
@@ -63,6 +47,7 @@ fn live_page_keeps_runs_and_faults_through_lost_nodes_and_a_restart() {
     browser.set_viewport(VIEWPORTS[0]);
     browser.open_url(&format!("{url}{QUERY}"));
     browser.wait_for_text("#run-2 [data-fact=rate]", "states per second");
+    browser.wait_for_text("#run-2 [data-fact=forecast]", "still growing");
     run("cancel 2", 0);
     assert_ended_runs(&browser);
 

@@ -12,7 +12,7 @@ use fleetcheck_testkit::product::{ALL_REDUCTIONS, create_plain_options, run_prod
 #[test]
 fn five_symmetric_bits_have_six_orbits() {
     let result = check_model(&create_counters(5, 1, ""));
-    assert_eq!((result.states, result.concrete_states), (6, 32));
+    assert_eq!((result.states, result.concrete_states.unwrap()), (6, 32));
 }
 
 /// Smattr/rumur#12, tlaplus/tlaplus#570 and #206: representatives depended on more than the orbit.
@@ -29,7 +29,7 @@ fn orbit_counts_of_relations_equal_the_published_ones() {
     // OEIS A000273 and A001372.
     for (text, expected) in [(digraphs, (218, 4096)), (mappings, (19, 256))] {
         let result = check_model(text);
-        assert_eq!((result.states, result.concrete_states), expected);
+        assert_eq!((result.states, result.concrete_states.unwrap()), expected);
     }
 }
 
@@ -145,7 +145,7 @@ fn reductions_work_above_64_rules_on_several_threads() {
         )
         .unwrap();
         assert_eq!(result.reductions.por, por);
-        (result.states, result.transitions)
+        (result.states, result.transitions.unwrap())
     });
     assert_eq!([plain, closure, stubborn], [(64, 144), (64, 144), (10, 9)]);
 }

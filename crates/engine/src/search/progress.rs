@@ -1,0 +1,72 @@
+//! What a search that has not ended has established.
+
+use super::Search;
+use super::forecast::estimate_remaining_entries;
+use super::step::Step;
+use crate::space::CompiledProblem;
+use crate::{Coverage, Progress, Reduction, SearchOrder};
+
+/// Whether every state has been expanded and audited, and none violates a safety property.
+fn is_safety_complete(search: &Search) -> bool {
+    let has_audit = matches!(search.step, Step::Sweep(_) | Step::FindPredecessor { .. });
+    has_audit && search.ledger.violation.is_none()
+}
+
+/// The layered space may count firings and covers only in the audit.
+fn has_statistics(search: &Search) -> bool {
+    search.ledger.strategy.plan.is_none() || is_safety_complete(search)
+}
+
+fn has_counterexample(search: &Search, compiled: &CompiledProblem) -> bool {
+    let (problem, strategy) = (&compiled.problem, &search.ledger.strategy);
+    // Only a violation makes the layered space leave closure order.
+    let has_restarted = matches!(problem.reduction, Reduction::Closure)
+        && strategy.plan.is_some()
+        && strategy.order != problem.order;
+    let is_concluding = match &search.step {
+        Step::Finished(summary) => summary.counterexample.is_some(),
+        step => matches!(step, Step::FindPredecessor { .. }),
+    };
+    has_restarted || is_concluding || search.ledger.violation.is_some()
+}
+
+/// Returns the figures of the whole search. Those of one member are left at 0.
+pub fn describe_progress(search: &Search, compiled: &CompiledProblem) -> Progress {
+    let (ledger, is_safety_complete) = (&search.ledger, is_safety_complete(search));
+    let audit = (search.conclusion.get_audit_findings()).filter(|_| is_safety_complete);
+    let audit_firings = audit.map_or(0, |audit| audit.statistics.sum_rule_weights());
+    let firings = (ledger.statistics.sum_rule_weights()).saturating_add(audit_firings);
+    let get_entry_count = |level: usize| ledger.levels[level].entry_count;
+    Progress {
+        phase: search.step.get_phase().into(),
+        is_replaying: match search.step {
+            Step::Level(step) => step.is_replay,
+            Step::Inventory | Step::Seed => true,
+            _ => false,
+        },
+        is_safety_complete,
+        has_counterexample: has_counterexample(search, compiled),
+        has_symmetry: compiled.problem.symmetry.is_some(),
+        has_levels: ledger.strategy.order == SearchOrder::Levels,
+        depth: ledger.get_level_count().saturating_sub(1),
+        state_count: ledger
+            .convert_weight(audit.map_or(ledger.state_weight, |audit| audit.state_weight)),
+        queued_count: search.in_flight.count,
+        transition_count: has_statistics(search).then(|| ledger.convert_weight(firings)),
+        expanded_entry_count: ledger.entry_count,
+        remaining_entry_count: estimate_remaining_entries(ledger.levels.len(), get_entry_count),
+        ..Progress::default()
+    }
+}
+
+/// Returns the firings and covers of the closed levels, if they have been counted.
+pub fn describe_coverage(search: &Search, compiled: &CompiledProblem) -> Option<Coverage> {
+    let audit = (search.conclusion.get_audit_findings()).filter(|_| is_safety_complete(search));
+    let ledger = has_statistics(search).then_some(&search.ledger)?;
+    let (rule_counts, covers_hit) =
+        compiled.convert_statistics(&ledger.add_audit_findings(audit).ok()?);
+    Some(Coverage {
+        rule_counts,
+        covers_hit,
+    })
+}

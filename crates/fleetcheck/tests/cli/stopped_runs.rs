@@ -1,0 +1,53 @@
+//! Runs that end at a deadline or are cancelled.
+
+use serde_json::json;
+
+use crate::local_cluster::TestCluster;
+use crate::support::{LONG_RUNNING, Sandbox, assert_contains, wait_until};
+
+#[test]
+fn run_that_reaches_its_deadline_is_listed_with_its_report() {
+    let sandbox = Sandbox::new(LONG_RUNNING);
+    let result = sandbox.check_model("--threads 1 --deadline 1s", 3);
+    assert_eq!(result["incomplete_reason"], "the deadline passed");
+    assert_eq!(
+        (&result["saved"], &result["run_id"]),
+        (&json!(false), &json!(1))
+    );
+    // Each state has two successors.
+    let state_count = result["states"].as_u64().unwrap();
+    let firing_count = json!((state_count > 0).then_some(2 * state_count));
+    assert_eq!(result["transitions"], firing_count);
+    assert_eq!(result["rule_coverage"][0]["fired"], firing_count);
+    assert_eq!(result["properties_checked"], json!([]));
+
+    let runs = sandbox.run_command("runs --json", 0).parse_json();
+    assert_eq!(
+        (&runs[0]["phase"], &runs[0]["states"]),
+        (&json!("incomplete"), &result["states"])
+    );
+    let report = sandbox.run_command("report 1 --json", 0).parse_json();
+    for field in ["transitions", "elapsed_seconds", "properties_not_checked"] {
+        assert_eq!(report[field], result[field]);
+    }
+}
+
+#[test]
+fn cancelled_run_reports_its_time_constants_and_counts() {
+    let sandbox = Sandbox::new(LONG_RUNNING);
+    let cluster = TestCluster::start(&sandbox, 1);
+    let run = cluster.submit_run("");
+    wait_until(|| cluster.get_status().live.get_progress(run).is_some());
+    cluster.cancel_run(run);
+    let result = cluster.run_command(&format!("report {run}"), 0);
+    assert!(result["elapsed_seconds"].as_f64().unwrap() > 0.0);
+    assert_eq!(
+        result["transitions"],
+        2 * result["states"].as_u64().unwrap()
+    );
+    assert_eq!(cluster.run_command(&format!("report {run}"), 0), result);
+    let command = format!("report {run} --cluster cluster/cluster.toml");
+    let text = sandbox.run_command(&command, 0).stdout;
+    assert_contains(&text, "MULTIPLIER=48271");
+    assert_contains(&text, "deadlock: no violation in the states found so far");
+}

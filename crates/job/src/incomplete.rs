@@ -1,0 +1,97 @@
+//! The result of a run that was stopped: what holds so far, and what is still open.
+
+use fleetcheck_engine::{Coverage, LedgerEntry, Progress};
+use fleetcheck_frontend::StopFlag;
+use fleetcheck_model::Symmetry;
+use itertools::Itertools;
+
+use crate::job::{describe_model, parse_spec};
+use crate::language::LoadedModel;
+use crate::settings::Settings;
+use crate::{Job, PropertyKind, RunResult, RunSpec, UncheckedProperty};
+
+impl Job {
+    /// Creates the result of a search in this process that stopped at `progress`.
+    pub fn describe_stopped_search(
+        &self,
+        levels: &[LedgerEntry],
+        progress: &Progress,
+        coverage: Option<Coverage>,
+        reason: String,
+    ) -> RunResult {
+        let mut result = self.create_incomplete(levels, reason);
+        // The ledger of a resumed search is published only after its first round.
+        let is_current = result.level_counts.is_none() || result.states == progress.state_count;
+        if let Some(mut coverage) = coverage.filter(|_| is_current && progress.state_count > 0) {
+            if let Some(group) = &self.compiled.group {
+                group.get_layout().close_covers(&mut coverage.covers_hit);
+            }
+            let covers_hit = self.merge_cover_instances(&coverage.covers_hit);
+            self.add_coverage(&mut result, &coverage.rule_counts, &covers_hit);
+        }
+        add_progress(&mut result, &self.model, &self.settings, progress);
+        result
+    }
+}
+
+impl RunResult {
+    /// Creates the result of a search in other processes that has reached `progress`. It parses the
+    /// model, and has only the fields of [`Self::create_incomplete`] if that fails.
+    pub fn describe_remote_search(
+        spec: &RunSpec,
+        levels: &[LedgerEntry],
+        progress: Option<&Progress>,
+        reason: &str,
+    ) -> Self {
+        let mut result = Self::create_incomplete(spec, levels, reason);
+        if let Ok((model, settings)) = parse_spec(spec, &StopFlag::default()) {
+            let unknown = Progress::default();
+            let progress = progress.unwrap_or(&unknown);
+            describe_model(&mut result, &model, &settings);
+            result.reductions.symmetry = progress.has_symmetry;
+            add_progress(&mut result, &model, &settings, progress);
+        }
+        result
+    }
+}
+
+/// Adds the counts of `progress`, and divides the properties into those that it proves and the rest.
+fn add_progress(
+    result: &mut RunResult,
+    model: &LoadedModel,
+    settings: &Settings,
+    progress: &Progress,
+) {
+    let has_states = progress.state_count > 0;
+    if has_states && result.level_counts.is_none() {
+        result.states = progress.state_count;
+    }
+    result.transitions =
+        (progress.transition_count).filter(|_| has_states && result.states == progress.state_count);
+    result.has_unconfirmed_violation = progress.has_counterexample;
+    let open_reason =
+        match has_states && !progress.has_counterexample && result.states <= progress.state_count {
+            true => "no violation in the states found so far",
+            false => "the run did not finish",
+        };
+    let outline = model.get_outline();
+    let is_hit = |name: &String| result.covers_hit.contains(name);
+    let covers_hit = (outline.covers.iter().map(|cover| is_hit(&cover.name))).collect_vec();
+    let (selected, mut unchecked) = settings.classify_properties(outline, &covers_hit, false);
+    for property in selected {
+        let reason = match property.kind {
+            PropertyKind::Cover if is_hit(&property.name) => None,
+            PropertyKind::Cover | PropertyKind::Liveness => Some("the run did not finish"),
+            _ => (!progress.is_safety_complete).then_some(open_reason),
+        };
+        match reason {
+            None => result.properties_checked.push(property),
+            Some(reason) => unchecked.push(UncheckedProperty {
+                kind: property.kind,
+                name: property.name,
+                reason: reason.to_owned(),
+            }),
+        }
+    }
+    result.properties_not_checked = unchecked;
+}

@@ -1,0 +1,79 @@
+//! What a result claims when its search is stopped after any round.
+
+use fleetcheck_engine::{Advance, Engine, EngineError, Outbox, Participant, Resources};
+use fleetcheck_job::{PropertyKind, RunResult, RunSpec, prepare};
+
+const MODEL: &str = r#"
+const LIMIT: 9;
+var count: 0 .. 9;
+startstate begin count := 0; end;
+rule "increment" begin count := (count + 1) % 10; end;
+rule "unused" false ==> begin count := 0; end;
+cover "counts" count = 1;
+invariant "bounded" count <= LIMIT;
+liveness "wraps" count = 0;
+"#;
+
+struct NoPeers;
+
+impl Outbox for NoPeers {
+    fn send_batch(&self, member: usize, _batch: Vec<u8>) -> Result<(), EngineError> {
+        unreachable!("a single member sent a batch to member {member}")
+    }
+}
+
+/// Returns the result of a stop after each round but the last.
+fn list_stopped_results(model: &str) -> Vec<RunResult> {
+    let job = prepare(&RunSpec::new("counter.m", model)).unwrap();
+    let resources = Resources {
+        thread_count: 1,
+        memory_limit: u64::MAX,
+        disk_limit: None,
+        directory: None,
+        plan_directory: None,
+        identity: [0; 32],
+    };
+    let engine = Engine::new(job.get_problem(), resources).unwrap();
+    engine.begin_epoch(0, 1, &[]).unwrap();
+    let (mut ledger, mut results) = (Vec::new(), Vec::new());
+    loop {
+        engine.run_round(&NoPeers).unwrap();
+        match engine.advance_round(&engine.take_report()).unwrap() {
+            Advance::Finished(_) => return results,
+            Advance::Continue(update) => ledger.extend(update.levels),
+        }
+        let (progress, coverage) = (engine.get_progress(), engine.describe_coverage());
+        results.push(job.describe_stopped_search(&ledger, &progress, coverage, "stop".into()));
+    }
+}
+
+fn is_proved(result: &RunResult, kind: PropertyKind) -> bool {
+    (result.properties_checked.iter()).any(|property| property.kind == kind)
+}
+
+#[test]
+fn a_stop_during_liveness_keeps_the_safety_proof_and_the_coverage() {
+    let results = list_stopped_results(MODEL);
+    assert!(!is_proved(&results[0], PropertyKind::Invariant));
+    assert_eq!(results[0].transitions, None);
+    for result in &results {
+        assert!(!is_proved(result, PropertyKind::Liveness) && !result.has_unconfirmed_violation);
+        assert!(result.states == 10 || !is_proved(result, PropertyKind::Invariant));
+    }
+    let last = results.last().unwrap();
+    assert!(is_proved(last, PropertyKind::Invariant) && is_proved(last, PropertyKind::Cover));
+    assert_eq!((last.states, last.transitions), (10, Some(10)));
+    assert_eq!(last.rule_coverage[0].fired, 10);
+    assert_eq!(last.rules_never_fired, ["unused"]);
+}
+
+#[test]
+fn a_stop_before_the_schedule_is_built_claims_no_invariant() {
+    let results = list_stopped_results(&MODEL.replace("LIMIT: 9", "LIMIT: 5"));
+    assert!(results.last().unwrap().has_unconfirmed_violation);
+    for result in results.iter().filter(|result| result.states > 6) {
+        assert!(result.has_unconfirmed_violation && !is_proved(result, PropertyKind::Invariant));
+        let mut reasons = (result.properties_not_checked.iter()).map(|property| &property.reason);
+        assert!(!reasons.any(|reason| reason.contains("no violation")));
+    }
+}

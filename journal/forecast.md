@@ -1,0 +1,30 @@
+# Forecasting the rest of a search
+
+## The problem
+
+Progress showed "queued", which counted successors with their duplicates: 102 million where the largest level had
+11 million states. It said nothing about the time that remained. The figure is gone from the terminal and the page.
+
+## The estimate
+
+Level sizes follow a bell curve on most models. The estimate fits a parabola to the logarithm of three windows of
+recent levels and sums its continuation. The client multiplies that by the seconds per entry that it has observed,
+and shows half to twice the product. There is no estimate while the fitted peak is far ahead.
+
+The variants were compared on the level sizes of 13 models from `models` and `benches/models`, by the ratio of the actual to the
+estimated remaining states.
+
+| Levels in the fit | Peak at most this far ahead | Estimates in the first 20% of the states | Ratio at half of the states |
+|---|---|---|---|
+| Last 15% | 15% of the depth | 4, off by 2.4 to 7.4 times | 0.45 to 1.79 |
+| **Last 25%** | **15%** | The same 4, all on models of under 70,000 states | 0.45 to 1.79 |
+| Last 40% | 25% | 10, off by up to 13 times | 0.26 to 1.83 |
+
+A shorter fit follows the bumps of later levels. A longer one with a farther peak answers earlier, and wrongly.
+A model with levels of constant size, such as the deep pipeline, never gets an estimate; nothing in its levels shows the end.
+
+## Rates
+
+After a resume the count first jumps to the saved states. The terminal had divided no increase by the time spent
+rebuilding, and the page the whole count by a few seconds. Both now share one history, which starts again after a
+replay and shows no rate until the count has risen twice.

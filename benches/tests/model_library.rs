@@ -51,7 +51,8 @@ fn create_model_text(run: &Run) -> String {
 }
 
 fn confirm_run(run: &Run) {
-    let result = run_rumur(&create_model_text(run), DeadlockMode::Stuck);
+    let text = create_model_text(run);
+    let result = run_rumur(&text, DeadlockMode::Stuck);
     let context = format!("{}: {result:?}", run.name);
     let Some(property) = run.property.as_ref().or(run.witness.as_ref()) else {
         assert!(
@@ -61,6 +62,10 @@ fn confirm_run(run: &Run) {
         assert_eq!(Some(result.state_count), run.states, "{context}");
         return;
     };
+    // Rumur has no `leadsto`, and the properties that it has accept a livelock.
+    if !text.contains(property) {
+        return assert!(result.errors.is_empty(), "{context}");
+    }
     let error = result.errors.first().expect(&context);
     assert!(error.contains(property), "{context}");
     // Rumur's liveness traces are not shortest.

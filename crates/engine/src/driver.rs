@@ -222,7 +222,7 @@ impl Driver {
             self.has_unsaved_levels = true;
         }
         // The last levels are saved during liveness, which can take longer than the exploration.
-        let is_consistent = level_count.is_some() || matches!(self.search.step, Step::Sweep(_));
+        let is_consistent = level_count.is_some() || matches!(self.search.step, Step::Liveness(_));
         let is_due = (self.checkpointer.as_ref()).is_some_and(Checkpointer::is_due);
         if is_consistent && is_due && self.has_unsaved_levels {
             self.save_checkpoint(false);

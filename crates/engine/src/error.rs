@@ -50,6 +50,17 @@ impl From<std::io::Error> for RoundError {
     }
 }
 
+impl From<fleetcheck_liveness::Error> for EngineError {
+    fn from(error: fleetcheck_liveness::Error) -> Self {
+        use fleetcheck_liveness::Error;
+        match error {
+            Error::Stopped => Self::Aborted,
+            Error::OutOfMemory | Error::Exhausted(_) => Self::Exhausted(error.to_string()),
+            Error::Internal(message) => Self::Internal(message),
+        }
+    }
+}
+
 /// Returns [`EngineError::Internal`] with the formatted message unless the condition holds.
 macro_rules! ensure {
     ($condition:expr, $($message:tt)+) => {

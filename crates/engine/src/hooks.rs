@@ -14,6 +14,8 @@ pub enum Hook {
     CollectGarbage,
     /// Plants a fault: a garbage collection ignores the histories.
     ForgetRoots,
+    /// Plants a fault: strong fairness is treated as weak.
+    WeakenFairness,
     /// Compares a state of every batch with the oracle, whatever that costs.
     SampleEveryBatch,
 }

@@ -24,6 +24,12 @@ pub enum ViolationKind {
     Deadlock,
     /// No state that satisfies the liveness instance is reachable from the last state.
     Liveness(u32),
+    /// A fair behaviour matches the cycle query. The state after the last rule equals the one after
+    /// `loop_start` rules, and stutters forever if that is the same position.
+    FairCycle {
+        query: u32,
+        loop_start: u32,
+    },
 }
 
 /// A concrete path from a start state; it is valid without any reduction.
@@ -42,7 +48,7 @@ pub struct Counterexample {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Summary {
     pub counterexample: Option<Counterexample>,
-    /// States per non-empty level. `None` in closure order, unless there is a counterexample.
+    /// States per non-empty level. `None` in closure order, unless safety is violated.
     pub level_counts: Option<Vec<u128>>,
     /// All states; the checksum is the state digest.
     pub states: Tally,

@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 use std::sync::Arc;
 
-use fleetcheck_sets::{Observation, Plan, Planner, PlannerOptions, SymbolicModel};
+use fleetcheck_sets::{Observation, Plan, Planner, PlannerOptions};
 
 use crate::search::Search;
 use crate::search::placement::Capacity;
@@ -21,8 +21,6 @@ pub struct Strategies {
     capacity: Capacity,
     storage: Storage,
     plan_directory: Option<PathBuf>,
-    /// Built when it is first needed. The inner `None` is a model that does not suit sets.
-    model: Option<Option<Arc<SymbolicModel>>>,
     planner: Option<Planner>,
 }
 
@@ -36,22 +34,8 @@ impl Strategies {
             },
             storage: storage.clone(),
             plan_directory: resources.plan_directory.clone(),
-            model: None,
             planner: None,
         }
-    }
-
-    fn get_symbolic_model(&mut self) -> Result<Option<Arc<SymbolicModel>>, EngineError> {
-        if self.model.is_none() {
-            let problem = &self.compiled.problem;
-            let scalarsets = problem.symmetry.as_ref().map(|group| group.get_layout());
-            let create_model =
-                |program| SymbolicModel::new(program, scalarsets, &self.compiled.is_aborted);
-            let model = problem.model.get_program().and_then(create_model);
-            self.compiled.check_abort()?;
-            self.model = Some(model.map(Arc::new));
-        }
-        Ok(self.model.clone().flatten())
     }
 
     /// On success, the executor takes over `saved_shards`.
@@ -72,7 +56,7 @@ impl Strategies {
                 saved_shards,
             )));
         }
-        let (model, plan) = (self.get_symbolic_model()?)
+        let (model, plan) = (self.compiled.get_symbolic_model()?)
             .zip(decode_plan(strategy))
             .filter(|(model, plan)| plan.is_valid(model))
             .ok_or_else(|| {
@@ -99,7 +83,7 @@ impl Strategies {
         search: &Search,
         member: u32,
     ) -> Result<Option<Proposal>, EngineError> {
-        let Some(model) = self.get_symbolic_model()? else {
+        let Some(model) = self.compiled.get_symbolic_model()? else {
             return Ok(None);
         };
         let (ledger, problem) = (&search.ledger, &self.compiled.problem);

@@ -47,7 +47,7 @@ pub trait SourceModel: Send + Sync {
         self.get_outline().variables.len()
     }
 
-    /// Whether the model declares a symmetry that a search could use.
+    /// Whether the model declares a symmetry under which only orbits can be searched.
     fn has_symmetry(&self) -> bool {
         false
     }

@@ -117,6 +117,10 @@ impl<'a> Confirmation<'a> {
             ViolationKind::Liveness(index) => {
                 Target::Liveness(&description.liveness[index as usize].instance)
             }
+            ViolationKind::FairCycle { query, loop_start } => Target::Lasso {
+                property: &description.cycle_queries[query as usize].instance,
+                loop_start: loop_start as usize,
+            },
             ViolationKind::Deadlock => Target::Deadlock {
                 stuttering: self.job.settings.deadlock == DeadlockMode::Stuttering,
             },

@@ -60,11 +60,6 @@ pub(crate) fn parse_spec(
 ) -> Result<(LoadedModel, Settings), JobError> {
     let model = LoadedModel::load(spec, stop)?;
     let settings = Settings::resolve(&model, spec)?;
-    if settings.checks_cycles() {
-        return Err(JobError::Invalid(
-            "this build cannot check `leadsto`; give --skip-liveness".to_owned(),
-        ));
-    }
     Ok((model, settings))
 }
 

@@ -1,11 +1,11 @@
 //! The rounds after the exploration: liveness, the walk back from a violation, and the summary.
 
+use fleetcheck_liveness::{Check, Progress, Violation};
 use serde::{Deserialize, Serialize};
 
 use super::counterexample::build_counterexample;
 use super::findings::{Candidate, Findings};
 use super::ledger::Ledger;
-use super::liveness::{Liveness, SweepStep};
 use super::report::AuditReport;
 use super::step::Step;
 use crate::space::CompiledProblem;
@@ -14,7 +14,6 @@ use crate::{Counterexample, EngineError, SearchOrder, Summary, Tally, ViolationK
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Conclusion {
     audit: AuditReport,
-    pub liveness: Liveness,
     /// The counterexample so far, from the violation backwards.
     trace: Option<(ViolationKind, Vec<Vec<u64>>)>,
 }
@@ -35,35 +34,18 @@ impl Conclusion {
         compiled: &CompiledProblem,
     ) -> Result<Continuation, EngineError> {
         ledger.check_audit(audit.stored)?;
-        let property_count = compiled.get_description().liveness.len();
-        *self = Self {
-            audit,
-            liveness: Liveness::new(usize::from(compiled.problem.check_liveness) * property_count),
-            trace: None,
-        };
+        *self = Self { audit, trace: None };
         if let Some(violation) = ledger.violation.clone() {
             return self.start_trace(ledger.get_level_count() - 1, violation, ledger, compiled);
         }
-        let sweep = self.liveness.start_property(ledger);
-        self.continue_liveness(sweep, ledger, compiled)
-    }
-
-    pub fn continue_liveness(
-        &mut self,
-        sweep: Option<SweepStep>,
-        ledger: &Ledger,
-        compiled: &CompiledProblem,
-    ) -> Result<Continuation, EngineError> {
-        match (sweep, self.liveness.violation.clone()) {
-            (_, Some(_)) if ledger.strategy.order == SearchOrder::Closure => {
-                Ok(Continuation::NeedsLevels)
-            }
-            (Some(sweep), _) => Ok(Continuation::Step(Step::Sweep(sweep))),
-            (None, Some((level, violation))) => {
-                self.start_trace(level, violation, ledger, compiled)
-            }
-            (None, None) => Ok(Continuation::Finished(None)),
+        if !compiled.problem.check_liveness || ledger.levels.is_empty() {
+            return Ok(Continuation::Finished(None));
         }
+        let states = match compiled.liveness.needs_concrete_states() {
+            true => self.audit.concrete,
+            false => self.audit.stored,
+        };
+        continue_liveness(Check::new(states.count).into(), &ledger.liveness, compiled)
     }
 
     fn start_trace(
@@ -114,7 +96,7 @@ impl Conclusion {
     ) -> Result<Summary, EngineError> {
         let problem = &compiled.problem;
         let ledger = &ledger.add_audit_findings(self.audit.findings.as_ref())?;
-        let has_levels = problem.order == SearchOrder::Levels || counterexample.is_some();
+        let has_levels = problem.order == SearchOrder::Levels || ledger.violation.is_some();
         let weights = ledger.levels.iter().map(|level| level.state_weight);
         let level_counts = weights.map(|weight| ledger.convert_weight(weight));
         let last_level = ledger.get_level_count().checked_sub(1);
@@ -149,4 +131,33 @@ impl Conclusion {
         }
         counts
     }
+}
+
+/// Runs the operation of `check`, unless `progress` has decided every property.
+pub fn continue_liveness(
+    check: Box<Check>,
+    progress: &Progress,
+    compiled: &CompiledProblem,
+) -> Result<Continuation, EngineError> {
+    if !progress.is_finished(&compiled.liveness) {
+        return Ok(Continuation::Step(Step::Liveness(check)));
+    }
+    let counterexample = progress
+        .violation
+        .as_ref()
+        .map(|Violation { kind, states }| {
+            let kind = match *kind {
+                fleetcheck_liveness::ViolationKind::Unreachable(index) => {
+                    ViolationKind::Liveness(index as u32)
+                }
+                fleetcheck_liveness::ViolationKind::FairCycle { query, loop_start } => {
+                    ViolationKind::FairCycle {
+                        query: query as u32,
+                        loop_start: loop_start as u32,
+                    }
+                }
+            };
+            build_counterexample(compiled, states, kind)
+        });
+    Ok(Continuation::Finished(counterexample.transpose()?))
 }

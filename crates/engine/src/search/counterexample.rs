@@ -8,6 +8,7 @@ use crate::{Counterexample, EngineError, ViolationKind};
 /// Follows `path`, which leads from a start state to a violation of `kind`, with the first rule
 /// that fits at each step. Under symmetry `path` holds representatives, so the states that the
 /// rules really reach are permutations of it, and the violation is identified again at the end.
+/// A lasso is concrete already.
 pub fn build_counterexample(
     compiled: &CompiledProblem,
     path: &[Vec<u64>],
@@ -18,7 +19,9 @@ pub fn build_counterexample(
         || EngineError::Internal("the counterexample's path is not connected".into());
     let is_represented_by = |state: &[u64], representative: &[u64]| {
         let mut state = state.to_vec();
-        compiled.canonicalize_state(&mut state);
+        if !matches!(kind, ViolationKind::FairCycle { .. }) {
+            compiled.canonicalize_state(&mut state);
+        }
         state == representative
     };
     let covers = &mut vec![0; description.covers.len()];

@@ -41,6 +41,8 @@ pub struct Ledger {
     pub statistics: Statistics,
     /// The least violation of the last level. No level follows one that has a violation.
     pub violation: Option<Candidate>,
+    /// The liveness properties that have been decided, which no recovery repeats.
+    pub liveness: fleetcheck_liveness::Progress,
     /// The number of members that the search uses; 0 while it has a single shard.
     pub width: usize,
     /// The duration of the levels.

@@ -11,7 +11,6 @@ mod counterexample;
 pub mod findings;
 mod forecast;
 pub mod ledger;
-pub mod liveness;
 pub mod load;
 pub mod placement;
 pub mod planning;
@@ -126,10 +125,10 @@ impl Search {
                 let next = self.conclusion.start(audit, &self.ledger, compiled)?;
                 self.follow_conclusion(next, compiled)?
             }
-            (Step::Sweep(step), StepResult::Sweep(sweep)) => {
-                let (conclusion, ledger) = (&mut self.conclusion, &self.ledger);
-                let sweep = (conclusion.liveness).advance(step, sweep, self.in_flight, ledger)?;
-                let next = conclusion.continue_liveness(sweep, ledger, compiled)?;
+            (Step::Liveness(mut check), StepResult::Liveness(report)) => {
+                let (has_traffic, progress) = (self.in_flight.count > 0, &mut self.ledger.liveness);
+                check.advance(report, has_traffic, progress, &compiled.liveness)?;
+                let next = conclusion::continue_liveness(check, progress, compiled)?;
                 self.follow_conclusion(next, compiled)?
             }
             (Step::FindPredecessor { level, .. }, StepResult::Predecessor(state)) => {

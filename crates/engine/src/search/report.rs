@@ -7,7 +7,6 @@ use serde::{Deserialize, Serialize};
 
 use super::findings::{Findings, keep_least};
 use super::ledger::{Ledger, Level};
-use super::liveness::SweepReport;
 use super::load::{Effort, Load};
 use super::placement::{Capacity, Piece};
 use super::planning::{PlanningSchedule, Proposal};
@@ -94,7 +93,7 @@ pub enum StepResult {
     Plan(Option<Proposal>),
     Survey(SurveyReport),
     Audit(AuditReport),
-    Sweep(SweepReport),
+    Liveness(fleetcheck_liveness::Report),
     Predecessor(Option<Vec<u64>>),
     /// The encoded search after the rounds that one member ran alone.
     Solo(Vec<u8>),
@@ -114,7 +113,7 @@ impl Report {
             (Plan(result), Plan(other)) => *result = result.take().max(other),
             (Survey(result), Survey(other)) => result.merge(other),
             (Audit(result), Audit(other)) => result.merge(other),
-            (Sweep(result), Sweep(other)) => result.merge(other),
+            (Liveness(result), Liveness(other)) => result.merge(other),
             (Predecessor(result), Predecessor(other)) => result.merge(other),
             _ => {
                 let message = "the members reported different steps";
@@ -147,7 +146,12 @@ impl InventoryReport {
             self.shards.append(&mut other.shards);
         }
         let get_rank = |ledger: &Ledger| {
-            let progress = (ledger.levels.len(), ledger.width, ledger.elapsed_micros);
+            let progress = (
+                ledger.levels.len(),
+                ledger.liveness.decided_count,
+                ledger.width,
+                ledger.elapsed_micros,
+            );
             (ledger.strategy.clone(), progress)
         };
         self.ledger = max_by_key(std::mem::take(&mut self.ledger), other.ledger, get_rank);

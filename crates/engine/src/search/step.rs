@@ -1,8 +1,8 @@
 //! The kinds of rounds.
 
+use fleetcheck_liveness::Check;
 use serde::{Deserialize, Serialize};
 
-use super::liveness::SweepStep;
 use crate::Summary;
 
 /// What the members do in a round.
@@ -28,7 +28,8 @@ pub enum Step {
     Install,
     /// Scan the visited sets.
     Audit,
-    Sweep(SweepStep),
+    /// Run the operation of the check.
+    Liveness(Box<Check>),
     /// Find the least state of `level` that has `target` as a successor.
     FindPredecessor {
         level: u32,
@@ -49,7 +50,7 @@ impl Step {
     /// Whether the round consumes what earlier ones sent. A planning round keeps that for the next
     /// one, and the others discard it.
     pub fn consumes_traffic(&self) -> bool {
-        matches!(self, Self::Level(_) | Self::Install | Self::Sweep(_))
+        matches!(self, Self::Level(_) | Self::Install | Self::Liveness(_))
     }
 
     /// Returns the name of the phase in progress reports.
@@ -60,7 +61,8 @@ impl Step {
             Self::Plan { .. } => "planning",
             Self::Survey { .. } | Self::Transfer | Self::Install => "rebalancing",
             Self::Audit | Self::Finished(_) => "auditing",
-            Self::Sweep(_) => "liveness",
+            Self::Liveness(check) if check.is_constructing_counterexample() => "counterexample",
+            Self::Liveness(_) => "liveness",
             Self::FindPredecessor { .. } => "counterexample",
         }
     }

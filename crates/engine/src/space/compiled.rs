@@ -4,19 +4,25 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use fleetcheck_model::{Canonicalizer, Description, Expander, PropertyKind};
+use fleetcheck_sets::SymbolicModel;
+use parking_lot::Mutex;
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::search::findings::Priority;
 use crate::search::ledger::Ledger;
-use crate::{EngineError, Problem, Reduction, ViolationKind};
+use crate::{EngineError, Hook, Problem, Reduction, ViolationKind};
 
 pub struct CompiledProblem {
     pub problem: Problem,
-    pub canonicalizer: Option<Box<dyn Canonicalizer>>,
+    pub canonicalizer: Option<Arc<dyn Canonicalizer>>,
     /// A hash of the run's identity, which covers the build, and of the compiled program. Members,
     /// checkpoints and logged levels with another one are not used.
     pub fingerprint: u64,
     pub is_aborted: Arc<AtomicBool>,
+    /// The same problem, as the liveness check takes it.
+    pub liveness: fleetcheck_liveness::Problem,
+    /// Built when it is first needed. The inner `None` is a model that does not suit sets.
+    symbolic_model: Mutex<Option<Option<Arc<SymbolicModel>>>>,
 }
 
 impl CompiledProblem {
@@ -24,12 +30,42 @@ impl CompiledProblem {
         let word_count = problem.model.get_description().word_count;
         let symmetry = problem.symmetry.as_ref();
         let canonicalizer = symmetry.map(|group| group.create_canonicalizer(&vec![0; word_count]));
+        let canonicalizer: Option<Arc<dyn Canonicalizer>> =
+            canonicalizer.transpose()?.map(Arc::from);
+        let is_aborted = Arc::<AtomicBool>::default();
         Ok(Self {
-            canonicalizer: canonicalizer.transpose()?,
+            liveness: fleetcheck_liveness::Problem {
+                model: Arc::clone(&problem.model),
+                symmetry: problem.symmetry.clone().zip(canonicalizer.clone()),
+                stubborn_sets: match &problem.reduction {
+                    Reduction::Stubborn(sets) => Some(Arc::clone(sets)),
+                    Reduction::None | Reduction::Closure => None,
+                },
+                stop: Arc::clone(&is_aborted),
+                weakens_fairness: problem.hooks.contains(Hook::WeakenFairness),
+            },
+            symbolic_model: Mutex::default(),
+            canonicalizer,
             fingerprint: compute_fingerprint(&problem, identity),
             problem,
-            is_aborted: Arc::default(),
+            is_aborted,
         })
+    }
+
+    pub fn get_symbolic_model(&self) -> Result<Option<Arc<SymbolicModel>>, EngineError> {
+        let cached = &mut *self.symbolic_model.lock();
+        if cached.is_none() {
+            let scalarsets = self
+                .problem
+                .symmetry
+                .as_ref()
+                .map(|group| group.get_layout());
+            let create_model = |program| SymbolicModel::new(program, scalarsets, &self.is_aborted);
+            let model = self.problem.model.get_program().and_then(create_model);
+            self.check_abort()?;
+            *cached = Some(model.map(Arc::new));
+        }
+        Ok(cached.clone().flatten())
     }
 
     #[inline]

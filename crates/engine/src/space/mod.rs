@@ -11,7 +11,7 @@ pub mod layered;
 
 use std::ops::Range;
 
-use fleetcheck_model::PropertyKind;
+use fleetcheck_liveness::NodeSpace;
 
 pub use compiled::CompiledProblem;
 
@@ -37,6 +37,8 @@ pub trait StateSpace: Send + Sync + Sized + 'static {
     type Table: Send;
     /// A set of the states with one core. The default is the empty set.
     type Set: Copy + Default + Eq + Send + Sync;
+    /// The same representation, as the liveness check uses it.
+    type Nodes: NodeSpace<Set = Self::Set>;
 
     /// A task for one thread has at least this many entries, if its level does.
     const MIN_TASK_LENGTH: usize;
@@ -91,7 +93,9 @@ pub trait StateSpace: Send + Sync + Sized + 'static {
         _visit: Visit,
         _seed: u64,
     ) -> RoundResult<Vec<u64>> {
-        self.find_least_state(context, entry)
+        let mut state = Vec::new();
+        self.unpack_cores(context, entry, &mut state);
+        Ok(state)
     }
 
     /// Returns the least representative in `entries` from which a rule leads to the orbit of the
@@ -183,60 +187,10 @@ pub trait StateSpace: Send + Sync + Sized + 'static {
     ) -> RoundResult<Vec<u8>>;
     fn decode_table(&self, context: &mut Self::Context, bytes: &[u8]) -> RoundResult<Self::Table>;
 
-    /// Returns a bound on the indexes of `find_core`.
-    fn get_core_capacity(&self, table: &Self::Table) -> usize;
-    /// Returns the index and the visited set of the entry's core. Insertions may change the index.
-    fn find_core(
-        &self,
-        context: &mut Self::Context,
-        table: &Self::Table,
-        entry: &[u64],
-    ) -> Option<(usize, Self::Set)>;
     fn get_set(&self, entry: &[u64]) -> Self::Set;
-    /// Replaces the set of `entry` by `set`, which is not empty.
-    fn replace_set(&self, entry: &mut [u64], set: Self::Set);
-    fn combine_sets(
-        &self,
-        context: &mut Self::Context,
-        operation: SetOperation,
-        left: Self::Set,
-        right: Self::Set,
-    ) -> RoundResult<Self::Set>;
-    fn count_states(&self, context: &mut Self::Context, set: Self::Set) -> RoundResult<u128>;
-    /// Returns the least representative of the states of `entry`.
-    fn find_least_state(&self, context: &mut Self::Context, entry: &[u64])
-    -> RoundResult<Vec<u64>>;
-    /// Returns the states of `entry` in which a property is true.
-    fn select_states(
-        &self,
-        context: &mut Self::Context,
-        entry: &[u64],
-        property: (PropertyKind, usize),
-    ) -> RoundResult<Self::Set>;
-    /// Appends the stored successors of `entry` to `entries`, except those with the same core.
-    fn list_successors(
-        &self,
-        context: &mut Self::Context,
-        entry: &[u64],
-        entries: &mut Vec<u64>,
-    ) -> RoundResult;
-    /// Returns the states of `source` with a successor in `target`, which is a non-empty subset of
-    /// a successor that `list_successors` gave for `source`.
-    fn select_predecessors(
-        &self,
-        context: &mut Self::Context,
-        source: &[u64],
-        target: &[u64],
-    ) -> RoundResult<Self::Set>;
-    /// Returns the states of `within` that reach its subset `targets` by steps that keep the core
-    /// of `entry`.
-    fn close_backward(
-        &self,
-        context: &mut Self::Context,
-        entry: &[u64],
-        within: Self::Set,
-        targets: Self::Set,
-    ) -> RoundResult<Self::Set>;
+    /// Appends the core of each of `entries`, as the words of a state.
+    fn unpack_cores(&self, context: &mut Self::Context, entries: &[u64], cores: &mut Vec<u64>);
+    fn create_nodes(&self) -> RoundResult<Self::Nodes>;
 
     /// Returns the memory that belongs to no table and cannot be spilled.
     fn get_shared_bytes(&self) -> usize {
@@ -248,12 +202,6 @@ pub trait StateSpace: Send + Sync + Sized + 'static {
     /// Appends the sets that `table` refers to.
     fn list_sets(&self, _table: &Self::Table, _sets: &mut Vec<Self::Set>) {}
     /// Frees all sets but those that `list_roots` returns. No context may be in use meanwhile.
-    fn collect_garbage(&self, _list_roots: impl FnOnce() -> Vec<Self::Set>) {}
-}
-
-#[derive(Clone, Copy, Debug)]
-pub enum SetOperation {
-    Union,
-    Intersection,
-    Difference,
+    /// With `keeps_edges`, the edges of a liveness graph stay valid.
+    fn collect_garbage(&self, _keeps_edges: bool, _list_roots: impl FnOnce() -> Vec<Self::Set>) {}
 }

@@ -120,6 +120,10 @@ impl History {
         }
     }
 
+    pub fn get_chunk_level(&self, index: usize) -> u32 {
+        self.chunks[index].header.level
+    }
+
     pub fn get_chunk_count(&self) -> usize {
         self.chunks.len()
     }

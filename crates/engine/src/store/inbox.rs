@@ -11,27 +11,13 @@ use super::record_file::RecordFile;
 use crate::error::RoundResult;
 use crate::space::StateSpace;
 
-/// The meaning of a message. A message goes to the shard of its first entry.
+/// The meaning of a message, which is one entry.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Channel {
     /// A successor for this level. It waits only if its shard cannot insert it at once.
     Successors(u32),
     /// An entry of this level of a shard that moves.
     Transfers(u32),
-    /// A target and its source. The source asks which states of the target are marked.
-    Queries,
-    /// A source and the marked part of its target.
-    Replies,
-}
-
-impl Channel {
-    /// Returns the entries in one message.
-    pub fn get_entry_count(self) -> usize {
-        match self {
-            Self::Successors(_) | Self::Transfers(_) => 1,
-            Self::Queries | Self::Replies => 2,
-        }
-    }
 }
 
 /// Buffers of entries, and the offsets of those that are spilled.

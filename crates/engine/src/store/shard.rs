@@ -18,8 +18,6 @@ pub struct Shard<S: StateSpace> {
     /// spill file if that is current, and otherwise rebuilt from the history.
     table: Option<S::Table>,
     pub history: History,
-    /// For liveness: a subset of the states of each core, by the index of `find_core`.
-    pub marks: Vec<S::Set>,
     /// The entries that were inserted since the last level was closed.
     open_count: u64,
     spill_file: Option<RecordFile>,
@@ -38,7 +36,6 @@ impl<S: StateSpace> Shard<S> {
             space: Arc::clone(space),
             table: Some(space.create_table()),
             history: History::new(segment),
-            marks: Vec::new(),
             open_count: 0,
             spill_file,
             is_spill_current: false,
@@ -72,13 +69,17 @@ impl<S: StateSpace> Shard<S> {
         Ok(table)
     }
 
-    /// Returns the visited set, which is read back first if it was spilled, and the marks.
-    pub fn load_table(
-        &mut self,
-        context: &mut S::Context,
-    ) -> RoundResult<(&S::Table, &mut Vec<S::Set>)> {
+    /// Returns the visited set, which is read back first if it was spilled.
+    pub fn load_table(&mut self, context: &mut S::Context) -> RoundResult<&S::Table> {
         let table = self.take_table(context)?;
-        Ok((self.table.insert(table), &mut self.marks))
+        Ok(self.table.insert(table))
+    }
+
+    /// Frees the visited set, which has no open level. It is rebuilt when it is needed again.
+    pub fn discard_table(&mut self) {
+        if self.table.take().is_some() {
+            self.account_memory();
+        }
     }
 
     /// Adds `entries` to the open level.
@@ -133,7 +134,6 @@ impl<S: StateSpace> Shard<S> {
     /// Removes the open level, and the levels from `level_count` on.
     pub fn roll_back(&mut self, context: &mut S::Context, level_count: u32) -> RoundResult {
         self.discard_open_level(context);
-        self.marks = Vec::new();
         let kept_count = self.history.count_chunks_below(level_count);
         let indexes = kept_count..self.history.get_chunk_count();
         if indexes.is_empty() {
@@ -252,8 +252,7 @@ impl<S: StateSpace> Shard<S> {
     fn account_memory(&mut self) {
         let table_bytes =
             (self.table.as_ref()).map_or(0, |table| self.space.get_table_bytes(table));
-        let mark_bytes = size_of_val(&self.marks[..]);
-        (self.memory).set_bytes(table_bytes + mark_bytes + self.history.get_byte_count());
+        (self.memory).set_bytes(table_bytes + self.history.get_byte_count());
     }
 
     /// Appends the sets that the shard holds in memory.
@@ -265,7 +264,6 @@ impl<S: StateSpace> Shard<S> {
     ) {
         let (space, mut entries) = (&*self.space, Vec::new());
         (self.table.iter()).for_each(|table| space.list_sets(table, sets));
-        sets.extend(&self.marks);
         for index in (0..self.history.get_chunk_count()).filter(|_| includes_history) {
             let chunk = self.history.get_chunk(index);
             if let ChunkSource::Packed(packed) = &chunk.source {

@@ -37,7 +37,7 @@ fn audit_tables<S: StateSpace>(
     for shard in shards {
         space.get_compiled().check_abort()?;
         let mut states = shard.states.lock();
-        let (table, _) = states.load_table(context)?;
+        let table = states.load_table(context)?;
         audit.merge(space.audit_table(context, table)?);
         states.spill_if_over_budget(context)?;
     }

@@ -4,14 +4,16 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Instant;
 
+use fleetcheck_liveness::Operation;
 use xxhash_rust::xxh3::xxh3_64;
 
+use super::liveness::{self, LivenessGraph};
 use super::owned_shards::OwnedShards;
 use super::round::Round;
 use super::router::{Destinations, RoutingTable};
 use super::stealing::ChunkQueue;
 use super::threads::Threads;
-use super::{audit, level, persistence, sweep, transfer};
+use super::{audit, level, persistence, transfer};
 use crate::alone::NoPeers;
 use crate::error::{Interruption, RoundError, RoundResult, describe_error};
 use crate::search::Search;
@@ -63,6 +65,7 @@ pub struct ShardExecutor<S: StateSpace> {
     capacity: Capacity,
     threads: Threads<S>,
     log: SenderLog,
+    liveness_graph: Option<LivenessGraph<S>>,
     shared_memory: MemoryAccount,
     effort: Effort,
     data_loss_count: u32,
@@ -80,6 +83,7 @@ impl<S: StateSpace> ShardExecutor<S> {
         Self {
             log: storage.create_sender_log(!space.get_compiled().problem.tuning.no_sender_log),
             shards: OwnedShards::new(Arc::new(space), storage.clone(), identity),
+            liveness_graph: None,
             saved_shards,
             capacity,
             threads: Threads::new(capacity.thread_count as usize),
@@ -160,6 +164,10 @@ impl<S: StateSpace> ShardExecutor<S> {
 
     fn dispatch_step(&mut self, input: RoundInput) -> RoundResult<StepResult> {
         let (step, start) = (&input.search.step, Instant::now());
+        if let Step::Liveness(check) = step {
+            return self.run_liveness_operation(input, &check.operation);
+        }
+        self.discard_liveness_graph();
         if matches!(step, Step::Inventory) {
             return self.take_inventory(input).map(StepResult::Inventory);
         }
@@ -185,6 +193,26 @@ impl<S: StateSpace> ShardExecutor<S> {
         }
         self.shards.clear_retired_shards();
         Ok(result)
+    }
+
+    fn run_liveness_operation(
+        &mut self,
+        input: RoundInput,
+        operation: &Operation,
+    ) -> RoundResult<StepResult> {
+        let mut graph = self.liveness_graph.take();
+        let result = self.open_round(Some(input), None, |round| {
+            liveness::run_operation(round, input, operation, &mut graph)
+        });
+        self.liveness_graph = graph;
+        result
+            .map(StepResult::Liveness)
+            .inspect_err(|_| self.discard_liveness_graph())
+    }
+
+    fn discard_liveness_graph(&mut self) {
+        self.liveness_graph = None;
+        *self.shards.has_liveness_graph.get_mut() = false;
     }
 
     fn measure_load(
@@ -309,11 +337,12 @@ fn run_step<S: StateSpace>(
             StepResult::None
         }
         Step::Audit => StepResult::Audit(audit::audit_shards(round)?),
-        Step::Sweep(step) => StepResult::Sweep(sweep::run_sweep(round, *step)?),
         Step::FindPredecessor { level, target } => {
             StepResult::Predecessor(round.find_predecessor(*level, target)?)
         }
-        Step::Inventory | Step::Plan { .. } | Step::Finished(_) => StepResult::None,
+        Step::Inventory | Step::Plan { .. } | Step::Liveness(_) | Step::Finished(_) => {
+            StepResult::None
+        }
     })
 }
 

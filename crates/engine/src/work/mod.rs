@@ -3,6 +3,7 @@
 
 mod audit;
 mod level;
+mod liveness;
 pub mod member;
 mod owned_shards;
 mod pacer;
@@ -11,7 +12,6 @@ mod round;
 mod router;
 mod sampler;
 pub mod stealing;
-mod sweep;
 mod threads;
 mod transfer;
 mod wire;

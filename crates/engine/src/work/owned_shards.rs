@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use foldhash::HashMap;
 
@@ -19,6 +19,8 @@ pub struct OwnedShards<S: StateSpace> {
     pub map: Arc<ShardMap>,
     /// The index of this member in `map`.
     pub member: u32,
+    /// While a liveness graph refers to sets, only its owner may collect garbage.
+    pub has_liveness_graph: AtomicBool,
     /// In the order of `map`.
     pub owned: Vec<Arc<OwnedShard<S>>>,
     /// The shards that `map` no longer has, until they are transferred.
@@ -33,6 +35,7 @@ impl<S: StateSpace> OwnedShards<S> {
             identity,
             map: Arc::default(),
             member: 0,
+            has_liveness_graph: false.into(),
             owned: Vec::new(),
             retired: Vec::new(),
         }
@@ -96,10 +99,17 @@ impl<S: StateSpace> OwnedShards<S> {
 
     /// Frees the sets that no shard refers to. No task may be running.
     pub fn collect_garbage(&self, context: &mut S::Context) {
+        if !self.has_liveness_graph.load(Relaxed) {
+            self.collect_sets(context, None);
+        }
+    }
+
+    /// The same, but it also keeps `graph_roots` and the edges of their graph.
+    pub fn collect_sets(&self, context: &mut S::Context, graph_roots: Option<Vec<S::Set>>) {
         let space = &*self.space;
         let includes_history = !(space.get_compiled().problem.hooks).contains(Hook::ForgetRoots);
-        space.collect_garbage(|| {
-            let mut sets = Vec::new();
+        space.collect_garbage(graph_roots.is_some(), || {
+            let mut sets = graph_roots.unwrap_or_default();
             for shard in self.owned.iter().chain(&self.retired) {
                 (shard.states.lock()).list_sets(context, &mut sets, includes_history);
                 for buffer in shard.inbox.lock().iterate_buffers() {

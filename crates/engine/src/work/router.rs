@@ -133,7 +133,7 @@ impl Router {
         self.flush_all_buffers(context, destinations)?;
         self.channel = Some(channel);
         let table = &destinations.table;
-        let message_length = channel.get_entry_count() * destinations.space.get_entry_length();
+        let message_length = destinations.space.get_entry_length();
         let [local_length, remote_length] = [
             (LOCAL_WORDS / table.owned_count.max(1), LOCAL_FLUSH_WORDS),
             (REMOTE_WORDS / table.member_count.max(1), REMOTE_FLUSH_WORDS),
@@ -179,8 +179,8 @@ impl Router {
         self.select_channel(channel, context, destinations)?;
         let (space, table) = (destinations.space, &destinations.table);
         let (entry_length, previous_count) = (space.get_entry_length(), self.sent.count);
-        for message in messages.chunks_exact(channel.get_entry_count() * entry_length) {
-            let hash = space.hash_core(context, &message[..entry_length]);
+        for message in messages.chunks_exact(entry_length) {
+            let hash = space.hash_core(context, message);
             ensure!(
                 !have_arrived || table.is_local(hash),
                 "received a message for a shard that another member owns"

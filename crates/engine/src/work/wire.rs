@@ -5,7 +5,7 @@ use std::borrow::Cow;
 
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::error::{RoundResult, describe_error, ensure};
+use crate::error::{RoundResult, describe_error};
 use crate::search::report::Traffic;
 use crate::space::StateSpace;
 use crate::store::inbox::Channel;
@@ -29,10 +29,28 @@ pub fn encode_batch<S: StateSpace>(
 ) -> RoundResult<Vec<u8>> {
     let mut bytes = postcard::to_stdvec(&channel).expect("a channel is serializable");
     space.encode_entries(context, entries, &mut bytes)?;
+    Ok(compress_batch(space, bytes))
+}
+
+pub fn compress_batch(space: &impl StateSpace, bytes: Vec<u8>) -> Vec<u8> {
+    match space.get_compiled().problem.tuning.uncompressed_batches {
+        true => bytes,
+        false => lz4_flex::compress_prepend_size(&bytes),
+    }
+}
+
+pub fn decompress_batch<'a>(
+    space: &impl StateSpace,
+    batch: &'a [u8],
+) -> RoundResult<Cow<'a, [u8]>> {
+    let max_size = MAX_COMPRESSION_RATIO * batch.len();
     Ok(
         match space.get_compiled().problem.tuning.uncompressed_batches {
-            true => bytes,
-            false => lz4_flex::compress_prepend_size(&bytes),
+            true => Cow::Borrowed(batch),
+            false => lz4_flex::block::uncompressed_size(batch)
+                .and_then(|(size, rest)| lz4_flex::decompress(rest, size.min(max_size)))
+                .map_err(describe_error("malformed batch"))?
+                .into(),
         },
     )
 }
@@ -44,23 +62,10 @@ pub fn decode_batch<S: StateSpace>(
     batch: &[u8],
     entries: &mut Vec<u64>,
 ) -> RoundResult<Channel> {
-    let max_size = MAX_COMPRESSION_RATIO * batch.len();
-    let bytes = match space.get_compiled().problem.tuning.uncompressed_batches {
-        true => Cow::Borrowed(batch),
-        false => lz4_flex::block::uncompressed_size(batch)
-            .and_then(|(size, rest)| lz4_flex::decompress(rest, size.min(max_size)))
-            .map_err(describe_error("malformed batch"))?
-            .into(),
-    };
+    let bytes = decompress_batch(space, batch)?;
     let (channel, bytes): (Channel, _) =
         postcard::take_from_bytes(&bytes).map_err(describe_error("malformed batch"))?;
     entries.clear();
     space.decode_entries(context, bytes, entries)?;
-    let message_length = channel.get_entry_count() * space.get_entry_length();
-    ensure!(
-        entries.len().is_multiple_of(message_length),
-        "malformed batch: {} words of {channel:?}",
-        entries.len()
-    );
     Ok(channel)
 }

@@ -5,7 +5,9 @@ use std::path::Path;
 
 use fleetcheck_engine::{EngineError, Hook, LedgerEntry, Problem, Tuning};
 
-use fleetcheck_testkit::members::models::{FAILING_LIVENESS, HOLDING_LIVENESS, create_counters};
+use fleetcheck_testkit::members::models::{
+    FAILING_INVARIANT, FAILING_LIVENESS, HOLDING_LIVENESS, create_counters,
+};
 use fleetcheck_testkit::members::{Cluster, search_alone};
 
 const SAVED_LEVEL_COUNT: usize = 10;
@@ -215,8 +217,13 @@ fn damaged_spill_files_are_recomputed() {
 
 #[test]
 fn a_wiped_directory_in_any_phase_is_recomputed() {
-    let problem = create_spilling_problem();
-    for phase in ["auditing", "liveness", "counterexample"] {
+    // The liveness check reads files only in its first round, so the trace is that of an invariant.
+    for (phase, property) in [
+        ("auditing", FAILING_LIVENESS),
+        ("liveness", FAILING_LIVENESS),
+        ("counterexample", FAILING_INVARIANT),
+    ] {
+        let problem = create_counters(property, create_spilling_problem().tuning);
         let mut cluster = Cluster::new(&problem, 2);
         cluster.run_until(|cluster| cluster.get_phase() == phase);
         damage_files(&cluster, "", DAMAGES[0]);

@@ -2,7 +2,9 @@
 
 use std::collections::BTreeSet;
 
-use fleetcheck_engine::{Engine, Hook, Participant, Problem, Reduction, Tuning};
+use fleetcheck_engine::{
+    Engine, Hook, Participant, Problem, RandomPlans, Reduction, Tuning, ViolationKind,
+};
 
 use fleetcheck_testkit::members::models::{
     FAILING_INVARIANT, FAILING_LIVENESS, HOLDING_LIVENESS, create_counters, create_problem,
@@ -58,6 +60,46 @@ fn a_loss_in_any_round_keeps_the_liveness_verdict() {
         assert_eq!(search_alone(&problem).counterexample.is_none(), holds);
         assert!(lose_members_in_every_round(&problem).contains("liveness"));
     }
+}
+
+/// The first two properties hold, and the third has a lasso.
+const RING: &str = "
+    var position, spins: 0 .. 2; is_done: boolean;
+    startstate position := 0; spins := 0; is_done := false; end;
+    fair rule position := (position + 1) % 3; end;
+    rule spins := (spins + 1) % 3; end;
+    strong fair rule position = 1 & spins = 1 ==> is_done := true; end;
+    liveness is_done;
+    liveness position = 1 leadsto position = 0;
+    liveness spins = 2 leadsto is_done;";
+
+#[test]
+fn a_loss_in_any_round_keeps_the_lasso() {
+    for plan_count in [0, 1] {
+        let mut problem = create_problem(RING, create_tuning());
+        problem.hooks.random_plans = Some(RandomPlans {
+            seed: 1,
+            level_count: 1,
+            plan_count,
+        });
+        let kind = search_alone(&problem).counterexample.unwrap().kind;
+        assert!(matches!(kind, ViolationKind::FairCycle { query: 1, .. }));
+        let phases = lose_members_in_every_round(&problem);
+        assert!(phases.contains("liveness") && phases.contains("counterexample"));
+    }
+}
+
+#[test]
+fn decided_properties_are_not_repeated_after_a_loss() {
+    let problem = create_problem(RING, create_tuning());
+    let mut cluster = Cluster::new(&problem, 6);
+    cluster.run_until(|cluster| cluster.get_phase() == "counterexample");
+    let round_count = cluster.count_rounds("liveness");
+    cluster.remove_member(1);
+    cluster.remove_member(3);
+    cluster.phases.clear();
+    cluster.expect_result(&search_alone(&problem));
+    assert!(cluster.count_rounds("liveness") < round_count * 2 / 3);
 }
 
 #[test]

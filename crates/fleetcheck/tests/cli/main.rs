@@ -11,6 +11,7 @@ mod dashboard;
 mod deletion;
 mod distributed_results;
 mod documentation;
+mod fairness;
 mod input;
 mod language;
 mod local_cluster;

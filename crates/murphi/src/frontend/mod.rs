@@ -54,10 +54,6 @@ impl SourceModel for MurphiModel {
         self.schema.layout.get_fields().len()
     }
 
-    fn has_symmetry(&self) -> bool {
-        !analyze_symmetry(&self.model, false).symmetric.is_empty()
-    }
-
     fn normalize_declarations(&self) -> BTreeMap<String, String> {
         outline_model(&self.model)
     }

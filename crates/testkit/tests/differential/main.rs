@@ -11,6 +11,7 @@ mod known_reports;
 mod proviso;
 mod rumur;
 mod symmetry;
+mod temporal;
 mod traces;
 
 use fleetcheck_murphi::{TypedModel, parse_model};

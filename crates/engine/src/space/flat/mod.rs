@@ -5,12 +5,13 @@ mod table;
 
 use std::sync::Arc;
 
-use fleetcheck_model::{PropertyKind, StateChecksum, scale_checksum};
+use fleetcheck_liveness::FlatNodes;
+use fleetcheck_model::{StateChecksum, scale_checksum};
 
 pub use evaluator::Evaluator;
 use table::{StateTable, hash_state};
 
-use super::{CompiledProblem, SetOperation, StateSpace, Visit};
+use super::{CompiledProblem, StateSpace, Visit};
 use crate::Tally;
 use crate::error::{RoundResult, ensure};
 use crate::search::findings::Findings;
@@ -38,6 +39,7 @@ impl StateSpace for FlatSpace {
     type Context = Evaluator;
     type Table = StateTable;
     type Set = bool;
+    type Nodes = FlatNodes;
 
     const MIN_TASK_LENGTH: usize = 64;
     const MAX_TASK_LENGTH: usize = 4096;
@@ -229,85 +231,19 @@ impl StateSpace for FlatSpace {
         Ok(table)
     }
 
-    fn get_core_capacity(&self, table: &StateTable) -> usize {
-        table.get_states().len() / self.word_count
+    fn unpack_cores(&self, _: &mut Evaluator, entries: &[u64], cores: &mut Vec<u64>) {
+        cores.extend_from_slice(entries);
     }
 
-    fn find_core(
-        &self,
-        _: &mut Evaluator,
-        table: &StateTable,
-        entry: &[u64],
-    ) -> Option<(usize, bool)> {
-        Some((table.find_state(entry)?, true))
+    fn create_nodes(&self) -> RoundResult<FlatNodes> {
+        let problem = self.compiled.liveness.clone();
+        let symbolic = problem
+            .needs_concrete_states()
+            .then(|| self.compiled.get_symbolic_model());
+        Ok(FlatNodes::new(problem, symbolic.transpose()?.flatten()))
     }
 
     fn get_set(&self, _: &[u64]) -> bool {
         true
-    }
-
-    fn replace_set(&self, _: &mut [u64], _: bool) {}
-
-    #[inline]
-    fn combine_sets(
-        &self,
-        _: &mut Evaluator,
-        operation: SetOperation,
-        left: bool,
-        right: bool,
-    ) -> RoundResult<bool> {
-        Ok(match operation {
-            SetOperation::Union => left | right,
-            SetOperation::Intersection => left & right,
-            SetOperation::Difference => left & !right,
-        })
-    }
-
-    fn count_states(&self, _: &mut Evaluator, set: bool) -> RoundResult<u128> {
-        Ok(set.into())
-    }
-
-    fn find_least_state(&self, _: &mut Evaluator, entry: &[u64]) -> RoundResult<Vec<u64>> {
-        Ok(entry.to_vec())
-    }
-
-    fn select_states(
-        &self,
-        evaluator: &mut Evaluator,
-        entry: &[u64],
-        (kind, index): (PropertyKind, usize),
-    ) -> RoundResult<bool> {
-        Ok(evaluator.expander.evaluate_property(kind, index, entry) == Ok(true))
-    }
-
-    fn list_successors(
-        &self,
-        evaluator: &mut Evaluator,
-        entry: &[u64],
-        entries: &mut Vec<u64>,
-    ) -> RoundResult {
-        evaluator.fire_rules(entry, true, None);
-        let successors = evaluator.expansion.get_successors_mut();
-        for successor in successors.chunks_exact_mut(self.word_count) {
-            self.compiled.canonicalize_state(successor);
-            if successor != entry {
-                entries.extend_from_slice(successor);
-            }
-        }
-        Ok(())
-    }
-
-    fn select_predecessors(&self, _: &mut Evaluator, _: &[u64], _: &[u64]) -> RoundResult<bool> {
-        Ok(true)
-    }
-
-    fn close_backward(
-        &self,
-        _: &mut Evaluator,
-        _: &[u64],
-        _: bool,
-        targets: bool,
-    ) -> RoundResult<bool> {
-        Ok(targets)
     }
 }

@@ -48,12 +48,6 @@ impl StateTable {
         8 * self.states.capacity() + self.indexes.allocation_size()
     }
 
-    pub fn find_state(&self, state: &[u64]) -> Option<usize> {
-        let is_equal = |&index: &u32| get_state(&self.states, self.word_count, index) == state;
-        let index = self.indexes.find(compute_table_hash(state), is_equal)?;
-        Some(*index as usize)
-    }
-
     pub fn reserve_words(&mut self, count: usize) {
         if self.states.capacity() - self.states.len() < count {
             self.states.reserve_exact(count.max(self.states.len() / 4));

@@ -8,16 +8,17 @@ mod table;
 
 use std::sync::Arc;
 
-use fleetcheck_model::PropertyKind;
+use fleetcheck_liveness::LayeredNodes;
 use fleetcheck_sets::{
-    Plan, Predicate, RuleSelection, SetContext, SetDecoder, SetEncoder, SetError, SetId, SetSpace,
+    Plan, RuleSelection, SetContext, SetDecoder, SetEncoder, SetError, SetId, SetSpace,
     SymbolicModel,
 };
 
-use table::{CoreTable, hash_core, push_entry, split_entry};
+pub use table::hash_core;
+use table::{CoreTable, push_entry, split_entry};
 
 use super::flat::Evaluator;
-use super::{CompiledProblem, SetOperation, StateSpace, Visit};
+use super::{CompiledProblem, StateSpace, Visit};
 use crate::error::{Interruption, RoundError, RoundResult, ensure};
 use crate::search::findings::{Findings, Statistics};
 use crate::search::report::AuditReport;
@@ -144,6 +145,7 @@ impl StateSpace for LayeredSpace {
     type Context = Context;
     type Table = CoreTable;
     type Set = SetId;
+    type Nodes = LayeredNodes;
 
     const MIN_TASK_LENGTH: usize = 1;
     const MAX_TASK_LENGTH: usize = 256;
@@ -385,105 +387,17 @@ impl StateSpace for LayeredSpace {
         Ok(table)
     }
 
-    fn get_core_capacity(&self, table: &CoreTable) -> usize {
-        table.get_entries().len() / self.get_entry_length()
+    fn unpack_cores(&self, _: &mut Context, entries: &[u64], cores: &mut Vec<u64>) {
+        cores.extend(self.iterate_entries(entries).flat_map(|(core, _)| core));
     }
 
-    fn find_core(
-        &self,
-        _: &mut Context,
-        table: &CoreTable,
-        entry: &[u64],
-    ) -> Option<(usize, SetId)> {
-        let (index, visited) = table.find_core(split_entry(entry).0)?;
-        Some((index as usize, visited))
+    fn create_nodes(&self) -> RoundResult<LayeredNodes> {
+        let (problem, sets) = (self.compiled.liveness.clone(), Arc::clone(&self.sets));
+        Ok(LayeredNodes::new(problem, sets, self.core_mask.clone()))
     }
 
     fn get_set(&self, entry: &[u64]) -> SetId {
         split_entry(entry).1
-    }
-
-    fn replace_set(&self, entry: &mut [u64], set: SetId) {
-        entry[self.core_mask.len()] = set.to_bits().into();
-    }
-
-    fn combine_sets(
-        &self,
-        context: &mut Context,
-        operation: SetOperation,
-        left: SetId,
-        right: SetId,
-    ) -> RoundResult<SetId> {
-        Ok(match operation {
-            SetOperation::Union => context.sets.unite(left, right),
-            SetOperation::Intersection => context.sets.intersect(left, right),
-            SetOperation::Difference => context.sets.subtract(left, right),
-        }?)
-    }
-
-    fn count_states(&self, context: &mut Context, set: SetId) -> RoundResult<u128> {
-        Ok(context.sets.count_states(set)?)
-    }
-
-    fn find_least_state(&self, context: &mut Context, entry: &[u64]) -> RoundResult<Vec<u64>> {
-        let (core, set) = split_entry(entry);
-        match self.order {
-            SearchOrder::Levels => self.find_least_representative(&mut context.sets, core, set),
-            // The search will be repeated in level order, so any state will do.
-            SearchOrder::Closure => Ok(context.sets.find_least_state(core, set)?),
-        }
-    }
-
-    fn select_states(
-        &self,
-        context: &mut Context,
-        entry: &[u64],
-        (kind, index): (PropertyKind, usize),
-    ) -> RoundResult<SetId> {
-        let (core, set) = split_entry(entry);
-        Ok((context.sets).select_states(core, set, Predicate::Property(kind, index))?)
-    }
-
-    fn list_successors(
-        &self,
-        context: &mut Context,
-        entry: &[u64],
-        entries: &mut Vec<u64>,
-    ) -> RoundResult {
-        let (core, set) = split_entry(entry);
-        Ok((context.sets)
-            .expand_set(core, set, true, |core, set| push_entry(entries, core, set))?)
-    }
-
-    fn select_predecessors(
-        &self,
-        context: &mut Context,
-        source: &[u64],
-        target: &[u64],
-    ) -> RoundResult<SetId> {
-        let [(core, sources), (target_core, targets)] = [source, target].map(split_entry);
-        Ok((context.sets).select_predecessors(
-            RuleSelection::All,
-            core,
-            sources,
-            target_core,
-            targets,
-        )?)
-    }
-
-    fn close_backward(
-        &self,
-        context: &mut Context,
-        entry: &[u64],
-        within: SetId,
-        targets: SetId,
-    ) -> RoundResult<SetId> {
-        Ok((context.sets).close_backward(
-            RuleSelection::All,
-            split_entry(entry).0,
-            within,
-            targets,
-        )?)
     }
 
     fn should_collect_garbage(&self) -> bool {
@@ -494,9 +408,12 @@ impl StateSpace for LayeredSpace {
         sets.extend(table.iterate_sets());
     }
 
-    fn collect_garbage(&self, list_roots: impl FnOnce() -> Vec<SetId>) {
+    fn collect_garbage(&self, keeps_edges: bool, list_roots: impl FnOnce() -> Vec<SetId>) {
         let previous_bytes = self.sets.get_used_bytes();
-        self.sets.collect_garbage(list_roots().into_iter());
+        match keeps_edges {
+            true => self.sets.collect_sets(list_roots().into_iter()),
+            false => self.sets.collect_garbage(list_roots().into_iter()),
+        }
         tracing::debug!(
             previous_bytes,
             bytes = self.sets.get_used_bytes(),

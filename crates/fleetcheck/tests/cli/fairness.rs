@@ -1,0 +1,109 @@
+//! Properties that must eventually hold.
+
+use std::path::PathBuf;
+
+use serde_json::Value;
+
+use crate::support::{Sandbox, assert_contains};
+
+const LIVELOCK: &str = include_str!("../../../../models/livelock.m");
+
+/// The worker can commit only while the lease is held, which comes and goes.
+fn create_lease_model(fairness: &str) -> String {
+    format!(
+        "var is_held, is_committed: boolean;
+         startstate is_held := false; is_committed := false; end;
+         fair rule \"lease changes\" begin is_held := !is_held; end;
+         {fairness} rule \"worker commits\" is_held ==> begin is_committed := true; end;
+         liveness \"can commit\" is_committed;
+         liveness \"commits\" true leadsto is_committed;"
+    )
+}
+
+#[test]
+fn only_strong_fairness_forces_a_rule_that_is_not_always_enabled() {
+    Sandbox::new(create_lease_model("strong fair")).check_model("", 0);
+    for fairness in ["", "fair"] {
+        let sandbox = Sandbox::new(create_lease_model(fairness));
+        let result = sandbox.check_model("--schedule-out lasso.json", 1);
+        assert_eq!(result["violation"]["property"], "commits");
+        assert_eq!(result["violation"]["loop_start"], 0);
+        assert_eq!(result["violation"]["length"], 2);
+        sandbox.run_command("replay model.m lasso.json", 1);
+        sandbox.write_file("model.m", create_lease_model("strong fair"));
+        sandbox.run_command("replay model.m lasso.json", 0);
+    }
+}
+
+#[test]
+fn behaviour_stutters_where_no_fair_rule_changes_the_state() {
+    let sandbox = Sandbox::new(
+        "var count: 0 .. 2; startstate count := 0; end;
+         fair rule count = 0 ==> begin count := 1; end;
+         fair rule \"idles\" begin count := count; end;
+         rule begin count := (count + 1) % 3; end;
+         liveness count = 0 leadsto count = 2;",
+    );
+    let violation = &sandbox.check_model("", 1)["violation"];
+    assert_eq!([&violation["length"], &violation["loop_start"]], [1, 1]);
+}
+
+#[test]
+fn lasso_is_the_same_under_every_reduction_and_on_a_cluster() {
+    let sandbox = Sandbox::new(LIVELOCK);
+    let find_lasso = |options: &str| {
+        let options = format!("--const RESPECT_LEASE=false --schedule-out lasso.json {options}");
+        sandbox.check_model(&options, 1);
+        sandbox.read_file("lasso.json")
+    };
+    let expected = find_lasso("--threads 1");
+    for options in [
+        "--symmetry off",
+        "--por stubborn",
+        "--local-cluster 3 --full-width",
+    ] {
+        assert_eq!(find_lasso(options), expected, "{options}");
+    }
+}
+
+#[test]
+fn leadsto_outside_a_liveness_property_is_refused() {
+    let sandbox = Sandbox::new("var x: boolean; startstate x := true; end; invariant x leadsto x;");
+    assert_contains(
+        &sandbox.run_command("check model.m", 2).stderr,
+        "only in a `liveness` property",
+    );
+}
+
+#[test]
+#[ignore = "needs FLEETCHECK_SHARED"]
+fn every_fairness_case_has_the_verdict_of_tlc() {
+    let directory = PathBuf::from(std::env::var_os("FLEETCHECK_SHARED").unwrap()).join("fairness");
+    let table = std::fs::read_to_string(directory.join("expected.tsv")).unwrap();
+    let rows = Vec::from_iter(
+        table
+            .lines()
+            .skip(1)
+            .map(|line| Vec::from_iter(line.split('\t'))),
+    );
+    assert!(!rows.is_empty());
+    for row in rows {
+        let sandbox = Sandbox::new(std::fs::read(directory.join(format!("{}.m", row[0]))).unwrap());
+        let [alone, distributed] =
+            ["--threads 1", "--local-cluster 3 --full-width"].map(|options| {
+                sandbox.check_model(
+                    &format!("--deadlock off {options}"),
+                    (row[1] != "verified").into(),
+                )
+            });
+        assert_eq!(alone["violation"], distributed["violation"], "{}", row[0]);
+        if let Ok(state_count) = row[2].parse::<u64>() {
+            assert_eq!(
+                [&alone["states"], &distributed["states"]],
+                [&Value::from(state_count); 2],
+                "{}",
+                row[0]
+            );
+        }
+    }
+}

@@ -9,7 +9,9 @@ mod dictionary;
 mod hash;
 mod packed_rows;
 mod partition;
+mod portable;
 mod prefetch;
+mod rows;
 mod sample;
 mod table;
 mod terms;
@@ -18,37 +20,11 @@ pub use codec::Codec;
 pub use dictionary::DictionaryScratch;
 pub use packed_rows::{pack_rows, unpack_rows};
 pub use partition::propose_codec;
+pub use portable::{read_rows, write_rows};
+pub use rows::Rows;
 pub use sample::StateSample;
 pub use table::{KeyTable, TableScratch};
 pub use terms::TermTables;
-
-/// Rows of `stride` words. A key or a state is the start of its row, and the rest is the caller's.
-#[derive(Clone, Copy)]
-pub struct Rows<Words> {
-    pub words: Words,
-    pub stride: usize,
-}
-
-impl<Words: AsRef<[u64]>> Rows<Words> {
-    #[inline]
-    pub fn new(words: Words, stride: usize) -> Self {
-        Self { words, stride }
-    }
-
-    #[inline]
-    pub fn get_row_count(&self) -> usize {
-        self.words.as_ref().len() / self.stride
-    }
-
-    #[inline]
-    pub fn iterate_column(&self, column: usize) -> impl Iterator<Item = u64> + Clone {
-        assert!(column < self.stride, "column {column} is outside a row");
-        self.words
-            .as_ref()
-            .chunks_exact(self.stride)
-            .map(move |row| row[column])
-    }
-}
 
 /// Returns the mask of the lowest `width` bits, for a `width` in `0..=64`.
 #[inline(always)]
@@ -64,6 +40,7 @@ fn get_width(value: u64) -> u32 {
 
 /// Evaluates `$body` with the constant `$name` equal to `$value` if that is one of `$fixed`, and
 /// otherwise to 0.
+#[macro_export]
 macro_rules! specialize_constant {
     ($value:expr, $name:ident in $($fixed:literal)|+ => $body:expr) => {
         match $value {
@@ -78,4 +55,3 @@ macro_rules! specialize_constant {
         }
     };
 }
-use specialize_constant;

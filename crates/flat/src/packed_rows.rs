@@ -50,6 +50,18 @@ pub fn pack_rows(prefix: &[u64], rows: Rows<&[u64]>) -> Box<[u64]> {
     words.into()
 }
 
+/// Returns the row count of untrusted `packed`, if all its rows can be unpacked.
+pub fn validate_packed_rows(packed: &[u64], stride: usize, max_row_count: usize) -> Option<usize> {
+    let row_count = *packed
+        .first()
+        .filter(|&&count| count <= max_row_count as u64)? as usize;
+    let end = (0..stride).try_fold(1, |start, _| {
+        let width = *packed.get(start + 1).filter(|&&width| width <= 64)?;
+        Some(start + HEADER_LENGTH + get_column_length(row_count, width as u32))
+    })?;
+    (end + 1 == packed.len()).then_some(row_count)
+}
+
 /// Appends the rows with an index in `range` to `rows`. `packed` is a result of [`pack_rows`] for
 /// `stride`, without its prefix.
 pub fn unpack_rows(packed: &[u64], stride: usize, range: Range<usize>, rows: &mut Vec<u64>) {
@@ -73,7 +85,7 @@ pub fn unpack_rows(packed: &[u64], stride: usize, range: Range<usize>, rows: &mu
         for value in values {
             let pair = &packed[position / 64..position / 64 + 2];
             let bits = (u128::from(pair[1]) << 64 | u128::from(pair[0])) >> (position % 64);
-            *value = low + (bits as u64 & mask);
+            *value = low.wrapping_add(bits as u64 & mask);
             position += width as usize;
         }
     }

@@ -48,7 +48,7 @@ fn table_agrees_with_a_hash_set_while_it_grows_widens_and_shrinks() {
             assert_eq!(inserted, new, "seed {seed}");
             for key in batch.iter().step_by(7) {
                 assert_eq!(
-                    table.remove_key(key, scratch),
+                    table.remove_keys(Rows::new(key, key.len()), scratch),
                     expected.remove(key),
                     "seed {seed}"
                 );
@@ -107,6 +107,34 @@ fn any_range_of_packed_rows_unpacks() {
             (packed[0], &unpacked[..]),
             (7, &rows[start * widths.len()..end * widths.len()])
         );
+    }
+}
+
+#[test]
+fn portable_rows_are_compact_and_malformed_ones_never_panic() {
+    let (layout, states) = draw_states(18, 4, 1000);
+    let (stride, mut bytes) = (layout.get_word_count(), Vec::new());
+    write_rows(Rows::new(&states, stride), &mut bytes);
+    assert!(
+        bytes.len() < size_of_val(&states[..]) / 8,
+        "{} bytes",
+        bytes.len()
+    );
+    assert_eq!(read_rows(&bytes, stride), Some(states));
+    let random = &mut Rng::with_seed(2);
+    for _ in 0..500 {
+        let (stride, width) = (random.usize(1..4), random.u32(0..=64));
+        let values = Vec::from_iter((0..random.usize(1..60)).map(|_| draw_value(random, width)));
+        let rows = Vec::from_iter(
+            (0..stride * random.usize(..100)).map(|_| values[random.usize(..values.len())]),
+        );
+        bytes.clear();
+        write_rows(Rows::new(&rows, stride), &mut bytes);
+        assert_eq!(read_rows(&bytes, stride), Some(rows));
+        assert_eq!(read_rows(&bytes[..bytes.len() - 8], stride), None);
+        let index = random.usize(..bytes.len() / 8);
+        bytes[8 * index + 7 * random.usize(..2)] = random.u8(..);
+        assert!(read_rows(&bytes, stride).is_none_or(|rows| rows.len() % stride == 0));
     }
 }
 

@@ -231,7 +231,7 @@ impl Geometry {
 
 const _: () = assert!(
     cfg!(target_endian = "little"),
-    "a tail is the first bytes of its words"
+    "words are reinterpreted as little-endian bytes"
 );
 
 #[inline(always)]

@@ -80,11 +80,17 @@ impl KeyTable {
             .then(|| self.records.find_record(record))?
     }
 
-    /// Returns whether `key` was present.
-    pub fn remove_key(&mut self, key: &[u64], scratch: &mut TableScratch) -> bool {
-        let record = &mut scratch.batch.words;
-        self.layout.encode_keys(Rows::new(key, key.len()), record)
-            && self.records.remove_record(record)
+    /// Returns whether all `keys` were present. Otherwise it may remove only some.
+    pub fn remove_keys(&mut self, keys: Rows<&[u64]>, scratch: &mut TableScratch) -> bool {
+        let (records, length) = (
+            &mut scratch.batch.words,
+            self.layout.get_shape().get_length(),
+        );
+        keys.split_batches(length).all(|keys| {
+            self.layout.encode_keys(keys, records)
+                && (records.chunks_exact_mut(length))
+                    .all(|record| self.records.remove_record(record))
+        })
     }
 
     /// Appends a form of the table that keeps the results of [`Self::find_key`].

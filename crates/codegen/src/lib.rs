@@ -17,4 +17,4 @@ mod runtime;
 
 pub use filter::Predicates;
 pub use model::{CompiledModel, compile_program};
-pub use row_sort::{BitPosition, Column, Ranks, RowSorter, RowTable, Ties};
+pub use row_sort::{BitPosition, Column, RowSorter, RowTable};

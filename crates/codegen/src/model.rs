@@ -5,8 +5,8 @@ use std::sync::{Arc, OnceLock};
 use fleetcheck_model::analysis::{Analysis, Footprint};
 use fleetcheck_model::ir::{Command, Effects, Expr, Program};
 use fleetcheck_model::{
-    CompileError, Description, Expander, Expansion, FailureId, Filters, Model, Outcome,
-    PropertyKind, Transition,
+    CompileError, Description, Expander, Expansion, FailureId, Model, Outcome, PropertyKind,
+    Transition,
 };
 use indexmap::IndexMap;
 use rustc_hash::FxBuildHasher;
@@ -17,7 +17,7 @@ use crate::definedness;
 use crate::edge_lean::SkipMatrix;
 use crate::emit::Status;
 use crate::expander::NativeExpander;
-use crate::filter::{FusedFilters, Predicates, SplitFilters};
+use crate::filter::{FusedFilters, Predicates};
 use crate::native::{Compiler, NativeCommand, NativeCondition};
 
 /// Optimizes `program` and compiles it on up to `thread_count` threads.
@@ -30,7 +30,7 @@ pub fn compile_program(
     create_thread_pool(thread_count)?.install(|| CompiledModel::new(program, thread_count))
 }
 
-/// A program as native code, which is released when the model and its filters are dropped.
+/// A program as native code, which is released when the model and its expanders are dropped.
 pub struct CompiledModel {
     program: Program,
     description: Description,
@@ -341,12 +341,6 @@ impl Model for CompiledModel {
             PropertyKind::Predicate => &self.predicates,
         };
         conditions[index].evaluate_condition(state).into_truth()
-    }
-
-    fn create_filters(&self, leaf_mask: &[u64]) -> Result<Box<dyn Filters>, CompileError> {
-        Ok(Box::new(create_thread_pool(self.thread_count)?.install(
-            || SplitFilters::compile(&self.compiler, &self.program, leaf_mask),
-        )?))
     }
 }
 

@@ -117,7 +117,7 @@ impl Compiler {
         let routines = self.compile_routines(&[true, false], |emitter, &is_sorting| {
             emitter.emit_row_routine(tables, is_sorting)
         })?;
-        let columns = tables.iter().flat_map(RowTable::list_columns);
+        let columns = tables.iter().flat_map(|table| &table.columns);
         let positions = columns.flat_map(Column::get_positions);
         Ok(NativeRowSorter {
             sort: routines[0].clone(),

@@ -37,32 +37,11 @@ pub enum Column {
     Reference { position: BitPosition, width: u32 },
 }
 
-/// Rows are ordered by the major columns, then by the minor columns.
+/// Rows are ordered by the columns, the first being the most significant.
 #[derive(Clone, Debug)]
 pub struct RowTable {
     pub row_count: usize,
-    pub major_columns: Vec<Column>,
-    pub minor_columns: Vec<Column>,
-}
-
-/// The new index of each row. The rows of all tables are numbered consecutively.
-#[derive(Clone, Copy, Debug)]
-pub struct Ranks(u64);
-
-impl Ranks {
-    #[inline]
-    pub fn get_rank(self, row: usize) -> usize {
-        (self.0 >> (row as u32 * INDEX_BITS) & INDEX_MASK) as usize
-    }
-}
-
-/// Bit `i` tells whether row `i` equals row `i - 1` of the same table.
-#[derive(Clone, Copy, Debug)]
-pub struct Ties {
-    /// Equal in the major columns.
-    pub major_columns: u16,
-    /// Equal in all columns.
-    pub rows: u16,
+    pub columns: Vec<Column>,
 }
 
 /// Sorts the tables of a state in place.
@@ -71,7 +50,7 @@ pub struct RowSorter(NativeRowSorter);
 impl RowSorter {
     /// Whether `tables` are within the limits on rows and cells.
     pub fn is_supported(tables: &[RowTable]) -> bool {
-        let count_cells = |table: &RowTable| table.list_columns().count() * table.row_count;
+        let count_cells = |table: &RowTable| table.columns.len() * table.row_count;
         tables.iter().map(|table| table.row_count).sum::<usize>() <= MAX_ROW_COUNT
             && tables
                 .iter()
@@ -87,23 +66,15 @@ impl RowSorter {
     }
 
     #[inline]
-    pub fn sort_rows(&self, state: &mut [u64]) -> Ranks {
-        Ranks(self.0.sort_rows(state))
+    pub fn sort_rows(&self, state: &mut [u64]) {
+        self.0.sort_rows(state);
     }
 
+    /// Bit `i` tells whether row `i` equals row `i - 1` of the same table. The rows of all tables
+    /// are numbered consecutively.
     #[inline]
-    pub fn find_ties(&self, state: &[u64]) -> Ties {
-        let bits = self.0.find_ties(state);
-        Ties {
-            major_columns: bits as u16,
-            rows: (bits >> MAX_ROW_COUNT) as u16,
-        }
-    }
-}
-
-impl RowTable {
-    pub(crate) fn list_columns(&self) -> impl Iterator<Item = &Column> {
-        self.major_columns.iter().chain(&self.minor_columns)
+    pub fn find_ties(&self, state: &[u64]) -> u16 {
+        self.0.find_ties(state) as u16
     }
 }
 

@@ -1,7 +1,9 @@
 //! Read and write sets are tight, and filters keep every rule that may fail.
 
+use std::sync::Arc;
+
 use fleetcheck_codegen::{CompiledModel, compile_program};
-use fleetcheck_model::{Model, Outcome, Part};
+use fleetcheck_model::{Expansion, Model, Outcome};
 use fleetcheck_murphi::{LowerOptions, lower_model, parse_model};
 
 const DECLARATIONS: &str = "
@@ -43,17 +45,13 @@ fn get_start_state(model: &CompiledModel) -> [u64; 1] {
     state
 }
 
-/// Returns whether the filters let the first rule through in the start state, with `unset` as leaf.
-fn is_candidate(rules: &str) -> bool {
-    let model = compile_rules(rules);
-    let leaf_mask = model.get_description().fields.last().unwrap().get_mask();
-    let filters = model.create_filters(&[leaf_mask]).unwrap();
-    let [core, leaf] = [Part::Core, Part::Leaf].map(|part| {
-        let (mut possible, mut failing) = ([0], [0]);
-        filters.filter_rules(part, &get_start_state(&model), &mut possible, &mut failing);
-        (possible[0], failing[0])
-    });
-    (core.0 & leaf.0) | core.1 | leaf.1 != 0
+/// Returns whether the expander finds a failure in the start state, where no rule fires.
+fn has_failure(rules: &str) -> bool {
+    let (model, mut expansion) = (Arc::new(compile_rules(rules)), Expansion::default());
+    let state = get_start_state(&model);
+    (model.create_expander()).expand_states(&state, None, &mut expansion, &mut []);
+    assert!(expansion.get_transitions().is_empty());
+    !expansion.failures.is_empty()
 }
 
 #[test]
@@ -104,17 +102,15 @@ fn field_that_a_rule_undefines_keeps_its_check() {
 
 #[test]
 fn false_conjunct_excludes_rule_unless_earlier_one_may_fail() {
-    assert!(!is_candidate("rule count = 1 & unset = 2 ==> begin end;"));
-    assert!(!is_candidate(
+    assert!(!has_failure("rule count = 1 & unset = 2 ==> begin end;"));
+    assert!(!has_failure(
         "rule (isundefined(unset) | count = 2) & count = 1 ==> begin end;"
     ));
-    assert!(!is_candidate(
+    assert!(!has_failure(
         "rule !isundefined(unset) & unset = 1 ==> begin end;"
     ));
-    assert!(is_candidate("rule unset = 1 & count = 1 ==> begin end;"));
-    assert!(is_candidate(
-        "rule unset = count & index = 1 ==> begin end;"
-    ));
+    assert!(has_failure("rule unset = 1 & count = 1 ==> begin end;"));
+    assert!(has_failure("rule unset = count & index = 1 ==> begin end;"));
 }
 
 #[test]

@@ -3,7 +3,7 @@
 #![cfg(target_os = "linux")]
 
 use fleetcheck_codegen::compile_program;
-use fleetcheck_model::{Model, Part};
+use fleetcheck_model::Model;
 use fleetcheck_murphi::{LowerOptions, lower_model, parse_model};
 
 const MODEL: &str = "
@@ -26,11 +26,10 @@ fn code_is_released_with_its_last_user() {
     let source = parse_model("test.m", MODEL, &[]).unwrap();
     let model =
         compile_program(lower_model(&source, &LowerOptions::default()).unwrap(), 2).unwrap();
-    let filters = model.create_filters(&[0]).unwrap();
-    drop(model);
+    let mut expander = std::sync::Arc::new(model).create_expander();
     assert!(count_generated_mappings() > initial_count);
-    let results = [3, 4].map(|code| filters.check_state(Part::Core, &[code], &mut []));
+    let results = [3, 4].map(|code| expander.check_state(&[code], &mut []));
     assert_eq!(results, [Ok(true), Ok(false)]);
-    drop(filters);
+    drop(expander);
     assert_eq!(count_generated_mappings(), initial_count);
 }

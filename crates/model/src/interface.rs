@@ -1,9 +1,5 @@
 //! The traits through which the engine runs a model.
 //!
-//! The engine splits every state by a state mask, the *leaf mask*, into a *leaf* (the masked
-//! bits) and a *core* (the other bits). It processes the states that share a core together, so
-//! whatever reads only one part is evaluated once per distinct value of that part.
-//!
 //! A *rule set* is a bit set: bit `i % 64` of word `i / 64` stands for rule `i`. A `covers`
 //! argument has one byte per entry of [`Description::covers`]; a hit sets it to 1.
 //!
@@ -39,17 +35,6 @@ pub enum PropertyKind {
     Liveness,
     Terminal,
     Predicate,
-}
-
-/// The part of a state that a condition reads.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Part {
-    /// No leaf bit; this includes conditions that read nothing.
-    Core,
-    /// Some leaf bit and no core bit.
-    Leaf,
-    /// Both.
-    Mixed,
 }
 
 /// Native code could not be generated.
@@ -88,9 +73,6 @@ pub trait Model: Send + Sync {
 
     /// Creates the evaluator of one thread.
     fn create_expander(self: Arc<Self>) -> Box<dyn Expander>;
-
-    /// Compiles the filters for one split of the state.
-    fn create_filters(&self, leaf_mask: &[u64]) -> Result<Box<dyn Filters>, CompileError>;
 }
 
 /// Evaluates a model on one thread. It may keep buffers and caches, which never affect a result.
@@ -147,25 +129,6 @@ pub trait Expander: Send {
     }
 }
 
-/// Guards and properties, fused by the part of the state that they read.
-pub trait Filters: Send + Sync {
-    /// Evaluates the guard conjuncts that read only `part` (`Core` or `Leaf`), and overwrites two
-    /// rule sets. The bits of the other part in `state` are ignored.
-    ///
-    /// A rule outside `(core.possible & leaf.possible) | core.failing | leaf.failing` is
-    /// guaranteed to be [`Outcome::Disabled`] and to hit no cover. `failing` holds the rules
-    /// that may fail at run time before they reach a conjunct of the other part.
-    fn filter_rules(&self, part: Part, state: &[u64], possible: &mut [u64], failing: &mut [u64]);
-
-    /// Evaluates the invariant conjuncts and cover declarations that read `part`. Returns
-    /// `Ok(false)` if a conjunct is false or fails, and `Err` if all hold but a cover declaration
-    /// fails. The invariants hold if and only if no part gives `Ok(false)`.
-    fn check_state(&self, part: Part, state: &[u64], covers: &mut [u8]) -> Result<bool, FailureId>;
-
-    /// Returns the state mask of the fields that `check_state(Part::Mixed, ..)` reads.
-    fn get_mixed_read_mask(&self) -> &[u64];
-}
-
 /// A permutation group under which the model's transitions, start states, invariants and covers
 /// are closed, and which fixes every checked liveness instance.
 pub trait Symmetry: Send + Sync {
@@ -174,37 +137,19 @@ pub trait Symmetry: Send + Sync {
     /// Lists the distinct images of `state` under the group, itself included.
     fn list_orbit(&self, state: &[u64]) -> Vec<Vec<u64>>;
 
-    /// Returns the state mask of the fields that no permutation moves or changes.
-    fn get_fixed_mask(&self) -> &[u64];
-
-    /// Returns the least index of the fields that differ from `field` only in scalarset subscripts.
-    /// They form its *orbit*, which no permutation leaves.
-    fn get_field_orbit(&self, field: usize) -> usize;
-
     /// Returns the least rule index that a permutation maps `rule` to.
     fn get_rule_orbit(&self, rule: usize) -> usize;
 
-    /// Compiles a canonicalizer for `leaf_mask`, which is a union of field orbits.
-    fn create_canonicalizer(
-        &self,
-        leaf_mask: &[u64],
-    ) -> Result<Box<dyn Canonicalizer>, CompileError>;
+    fn create_canonicalizer(&self) -> Result<Box<dyn Canonicalizer>, CompileError>;
 }
 
-/// Exact canonical forms in which the core decides first: the core of a representative depends
-/// only on the orbit of the core, and a state whose core is canonical keeps that core.
+/// Exact canonical forms.
 pub trait Canonicalizer: Send + Sync {
-    /// Replaces `state` by the representative of its orbit. Returns the image of `rule` under the
-    /// permutation that was applied.
-    fn canonicalize_state(&self, state: &mut [u64], rule: Option<usize>) -> Option<usize>;
+    /// Replaces `state` by the representative of its orbit.
+    fn canonicalize_state(&self, state: &mut [u64]);
 
     /// Returns the number of distinct states in the orbit of the representative `state`.
     fn count_orbit(&self, state: &[u64]) -> u128;
-
-    /// Classifies a canonical core (leaf bits 0) by its stabilizer. For cores of one class, the
-    /// leaf and rule that `canonicalize_state` gives, and `count_orbit`, are the same functions of
-    /// the leaf and rule. `None` means that the core has no class.
-    fn classify_core(&self, core: &[u64]) -> Option<u64>;
 }
 
 /// A partial-order reduction that removes states.

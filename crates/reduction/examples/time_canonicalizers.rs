@@ -27,11 +27,10 @@ fn main() -> Result<(), Box<dyn Error>> {
     let model = fleetcheck_codegen::compile_program(program, 1)?;
     let layout = describe_scalarsets(&typed, &analyze_symmetry(&typed, false).symmetric);
     let group = ScalarsetGroup::new(layout, model.get_description());
-    let leaf_mask = vec![0; model.get_description().word_count];
     let states = sample_states(&model);
     for (name, canonicalizer) in [
-        ("preferred", group.create_canonicalizer(&leaf_mask)?),
-        ("general", group.create_general_canonicalizer(&leaf_mask)),
+        ("preferred", group.create_canonicalizer()?),
+        ("general", group.create_general_canonicalizer()),
     ] {
         let nanoseconds = time_canonicalizer(&*canonicalizer, &states);
         println!("{name}: {nanoseconds:.1} ns per state");
@@ -66,7 +65,7 @@ fn time_canonicalizer(canonicalizer: &dyn Canonicalizer, states: &[Vec<u64>]) ->
         let mut words = batch.concat();
         let start = Instant::now();
         for state in words.chunks_mut(batch[0].len()) {
-            black_box(canonicalizer.canonicalize_state(state, Some(0)));
+            canonicalizer.canonicalize_state(black_box(state));
         }
         start.elapsed().as_nanos()
     };

@@ -2,7 +2,7 @@
 
 mod support;
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::BTreeSet;
 
 use fleetcheck_model::{Canonicalizer, Layout, Model, Symmetry};
 use fleetcheck_murphi::symmetry::{analyze_symmetry, describe_scalarsets};
@@ -40,60 +40,28 @@ impl Fixture {
                 (random.f32() < density).then_some(value)
             }))
     }
-
-    fn generate_leaf_mask(&self, random: &mut fastrand::Rng) -> Vec<u64> {
-        let fields = self.layout.get_fields();
-        let is_leaf = fields.iter().map(|_| random.bool()).collect_vec();
-        let mut mask = vec![0; self.layout.get_word_count()];
-        for (index, field) in fields.iter().enumerate() {
-            if is_leaf[self.group.get_field_orbit(index)] {
-                mask[field.word] |= field.get_mask();
-            }
-        }
-        mask
-    }
-}
-
-fn split_state(state: &[u64], leaf_mask: &[u64]) -> (Vec<u64>, Vec<u64>) {
-    let words = state.iter().zip(leaf_mask);
-    words
-        .map(|(word, mask)| (word & !mask, word & mask))
-        .unzip()
-}
-
-fn join_state(core: &[u64], leaf: &[u64]) -> Vec<u64> {
-    core.iter()
-        .zip(leaf)
-        .map(|(core, leaf)| core | leaf)
-        .collect()
 }
 
 fn find_representative(canonicalizer: &dyn Canonicalizer, state: &[u64]) -> Vec<u64> {
     let mut representative = state.to_vec();
-    canonicalizer.canonicalize_state(&mut representative, None);
+    canonicalizer.canonicalize_state(&mut representative);
     representative
 }
 
 /// Checks the contract of [`Canonicalizer`] on random states.
-fn check_canonicalizer(fixture: &Fixture, canonicalizer: &dyn Canonicalizer, leaf_mask: &[u64]) {
+fn check_canonicalizer(fixture: &Fixture, canonicalizer: &dyn Canonicalizer) {
     let (group, permutations) = (
         &fixture.group,
         fixture.group.list_permutations().collect_vec(),
     );
-    let mut random = fastrand::Rng::with_seed(leaf_mask[0]);
-    let mut class_cores = HashMap::new();
-    for _ in 0..60 {
+    let mut random = fastrand::Rng::with_seed(1);
+    for _ in 0..400 {
         let state = fixture.generate_state(&mut random);
-        let rule = random.usize(..fixture.rule_count);
-        let mut representative = state.clone();
-        let image = canonicalizer.canonicalize_state(&mut representative, Some(rule));
-        assert!(permutations.iter().any(|permutation| {
-            group.permute_state(permutation, &state) == representative
-                && Some(group.permute_rule(permutation, rule)) == image
-        }));
+        let representative = find_representative(canonicalizer, &state);
         let orbit: BTreeSet<_> = (permutations.iter())
             .map(|permutation| group.permute_state(permutation, &state))
             .collect();
+        assert!(orbit.contains(&representative));
         for member in &orbit {
             assert_eq!(find_representative(canonicalizer, member), representative);
         }
@@ -101,35 +69,13 @@ fn check_canonicalizer(fixture: &Fixture, canonicalizer: &dyn Canonicalizer, lea
             canonicalizer.count_orbit(&representative),
             orbit.len() as u128
         );
-
-        let (core, _) = split_state(&representative, leaf_mask);
-        let (original_core, leaf) = split_state(&state, leaf_mask);
-        assert_eq!(find_representative(canonicalizer, &original_core), core);
-        if let Some(class) = canonicalizer.classify_core(&core) {
-            let other_core = class_cores.entry(class).or_insert_with(|| core.clone());
-            let [result, expected] = [&core, other_core].map(|core| {
-                let mut state = join_state(core, &leaf);
-                let image = canonicalizer.canonicalize_state(&mut state, Some(rule));
-                let (new_core, new_leaf) = split_state(&state, leaf_mask);
-                assert_eq!(&new_core, core);
-                (new_leaf, image, canonicalizer.count_orbit(&state))
-            });
-            assert_eq!(result, expected);
-        }
     }
 }
 
 fn check_layout(p_size: usize, q_size: usize, variables: &str) {
     let fixture = Fixture::new(p_size, q_size, variables);
-    let mut random = fastrand::Rng::with_seed(1);
-    for _ in 0..8 {
-        let leaf_mask = fixture.generate_leaf_mask(&mut random);
-        let preferred = fixture.group.create_canonicalizer(&leaf_mask).unwrap();
-        let general = fixture.group.create_general_canonicalizer(&leaf_mask);
-        for canonicalizer in [preferred, general] {
-            check_canonicalizer(&fixture, &*canonicalizer, &leaf_mask);
-        }
-    }
+    check_canonicalizer(&fixture, &*fixture.group.create_canonicalizer().unwrap());
+    check_canonicalizer(&fixture, &*fixture.group.create_general_canonicalizer());
 }
 
 #[test]
@@ -184,7 +130,7 @@ fn canonicalizes_nested_indexes() {
 #[test]
 fn counts_conjugacy_classes() {
     let fixture = Fixture::new(7, 1, "next: array [P] of P;");
-    let canonicalizer = fixture.group.create_canonicalizer(&[0]).unwrap();
+    let canonicalizer = fixture.group.create_canonicalizer().unwrap();
     let class_sizes = (0..7).permutations(7).counts_by(|images| {
         let state = fixture.layout.pack_state(images.into_iter().map(Some));
         find_representative(&*canonicalizer, &state)
@@ -199,7 +145,7 @@ fn counts_conjugacy_classes() {
 #[test]
 fn prunes_automorphisms_that_are_not_transpositions() {
     let fixture = Fixture::new(20, 20, "data: array [P] of Q;");
-    let canonicalizer = fixture.group.create_canonicalizer(&[0, 0]).unwrap();
+    let canonicalizer = fixture.group.create_canonicalizer().unwrap();
     let state = fixture.layout.pack_state((0..20).map(Some));
     let reversed = fixture.layout.pack_state((0..20).rev().map(Some));
     let representative = find_representative(&*canonicalizer, &state);
@@ -218,7 +164,7 @@ fn prunes_automorphisms_that_are_not_transpositions() {
 fn counts_orbits_of_bits() {
     for size in 2..=17 {
         let fixture = Fixture::new(size, 1, "bits: array [P] of boolean;");
-        let canonicalizer = fixture.group.create_canonicalizer(&[0]).unwrap();
+        let canonicalizer = fixture.group.create_canonicalizer().unwrap();
         let orbit_sizes = (0..1 << size).counts_by(|bits| {
             let values = (0..size).map(|index| Some(bits >> index & 1));
             find_representative(&*canonicalizer, &fixture.layout.pack_state(values))

@@ -28,13 +28,7 @@ impl Emitter<'_> {
         let [state, possible, failing] = self.begin_entry();
         self.state.pointer = Some(state);
         for (word, (enabled, failed)) in plan.words.clone().zip(self.emit_plan(plan)) {
-            let overriding = self.emit_constant(plan.overriding[word - plan.words.start] as i64);
-            let other_failed = self.ins().band_not(failed, overriding);
-            let sets = [
-                (possible, self.ins().bor(enabled, other_failed)),
-                (failing, self.ins().band(failed, overriding)),
-            ];
-            for (set, bits) in sets {
+            for (set, bits) in [(possible, enabled), (failing, failed)] {
                 self.ins()
                     .store(MemFlagsData::trusted(), bits, set, 8 * word as i32);
             }

@@ -1,7 +1,5 @@
 //! The keys that a row sort compares, and the order of its comparisons.
 
-use fleetcheck_model::create_low_mask;
-
 use crate::row_sort::{BitPosition, Column, INDEX_BITS, RowTable};
 
 /// Where the columns of a table lie in its keys.
@@ -9,8 +7,7 @@ pub struct KeyLayout<'a> {
     pub row_count: usize,
     /// Most significant first. The last key word ends with the row index.
     pub columns: Vec<(&'a Column, BitPosition)>,
-    /// Per key word, the bits of the major columns.
-    pub major_masks: Vec<u64>,
+    pub word_count: usize,
 }
 
 impl<'a> KeyLayout<'a> {
@@ -27,17 +24,14 @@ impl<'a> KeyLayout<'a> {
             position
         };
         let columns: Vec<_> = table
-            .list_columns()
+            .columns
+            .iter()
             .map(|column| (column, allocate_bits(column.get_key_width())))
             .collect();
-        let mut major_masks = vec![0; allocate_bits(INDEX_BITS).word + 1];
-        for (column, position) in &columns[..table.major_columns.len()] {
-            major_masks[position.word] |= create_low_mask(column.get_key_width()) << position.shift;
-        }
         Self {
             row_count: table.row_count,
             columns,
-            major_masks,
+            word_count: allocate_bits(INDEX_BITS).word + 1,
         }
     }
 }

@@ -11,7 +11,7 @@ use fleetcheck_model::create_low_mask;
 
 use super::Emitter;
 use super::row_keys::{KeyLayout, list_comparators};
-use crate::row_sort::{BitPosition, Column, INDEX_BITS, INDEX_MASK, MAX_ROW_COUNT, RowTable};
+use crate::row_sort::{BitPosition, Column, INDEX_BITS, INDEX_MASK, RowTable};
 
 impl Emitter<'_> {
     /// The routine takes the state, and sorts it only if `is_sorting`. Otherwise it finds the ties.
@@ -42,10 +42,8 @@ impl<'b> RowEmitter<'_, 'b> {
         self.builder.ins()
     }
 
-    /// Sorts the tables in memory, and returns the ranks.
+    /// Sorts the tables in memory, and returns 0.
     fn emit_sort(&mut self, tables: &[RowTable]) -> Value {
-        let mut all_ranks = self.emit_constant(0);
-        let mut first_row = 0;
         for layout in tables.iter().map(KeyLayout::new) {
             let mut keys = self.gather_keys(&layout);
             for (low, high) in list_comparators(keys.len()) {
@@ -53,40 +51,31 @@ impl<'b> RowEmitter<'_, 'b> {
             }
             let ranks = self.compute_ranks(&keys);
             self.scatter_keys(&layout, &keys, ranks);
-            let offsets = (0..keys.len() as u32).map(|row| first_row << (row * INDEX_BITS));
-            let ranks = self.ins().iadd_imm_s(ranks, offsets.sum::<u64>() as i64);
-            let ranks = self
-                .ins()
-                .ishl_imm_u(ranks, first_row as i64 * INDEX_BITS as i64);
-            all_ranks = self.ins().bor(all_ranks, ranks);
-            first_row += keys.len() as u64;
         }
         let address = self.address;
         for (word, value) in std::mem::take(&mut self.words) {
             self.ins()
                 .store(MemFlagsData::trusted(), value, address, word as i32 * 8);
         }
-        all_ranks
+        self.emit_constant(0)
     }
 
-    /// Returns the two fields of [`Ties`](crate::Ties) in bits 0 to 15 and 16 to 31.
+    /// Returns the result of [`RowSorter::find_ties`](crate::RowSorter::find_ties).
     fn emit_ties(&mut self, tables: &[RowTable]) -> Value {
         let mut ties = self.emit_constant(0);
         let mut first_row = 0;
         for layout in tables.iter().map(KeyLayout::new) {
             let keys = self.gather_keys(&layout);
-            let mut row_masks = vec![u64::MAX; layout.major_masks.len()];
-            row_masks[layout.major_masks.len() - 1] = !INDEX_MASK;
-            for (masks, first_bit) in [(&layout.major_masks, 0), (&row_masks, MAX_ROW_COUNT)] {
-                for row in 1..keys.len() {
-                    let mut difference = self.emit_constant(0);
-                    for (word, &mask) in masks.iter().enumerate() {
-                        let bits = self.ins().bxor(keys[row - 1][word], keys[row][word]);
-                        difference = self.merge_bits(difference, bits, mask, 0);
-                    }
-                    let flag = self.emit_equality(difference, 0);
-                    ties = self.merge_bits(ties, flag, 1, (first_bit + first_row + row) as i32);
+            let mut row_masks = vec![u64::MAX; layout.word_count];
+            row_masks[layout.word_count - 1] = !INDEX_MASK;
+            for row in 1..keys.len() {
+                let mut difference = self.emit_constant(0);
+                for (word, &mask) in row_masks.iter().enumerate() {
+                    let bits = self.ins().bxor(keys[row - 1][word], keys[row][word]);
+                    difference = self.merge_bits(difference, bits, mask, 0);
                 }
+                let flag = self.emit_equality(difference, 0);
+                ties = self.merge_bits(ties, flag, 1, (first_row + row) as i32);
             }
             first_row += keys.len();
         }
@@ -95,8 +84,8 @@ impl<'b> RowEmitter<'_, 'b> {
 
     fn gather_keys(&mut self, layout: &KeyLayout) -> Vec<Vec<Value>> {
         let gather_key = |row: usize| {
-            let mut key = vec![self.emit_constant(0); layout.major_masks.len()];
-            key[layout.major_masks.len() - 1] = self.emit_constant(row as u64);
+            let mut key = vec![self.emit_constant(0); layout.word_count];
+            key[layout.word_count - 1] = self.emit_constant(row as u64);
             for &(column, target) in &layout.columns {
                 let (source, shift) = match column {
                     Column::Bits { positions, .. } => {

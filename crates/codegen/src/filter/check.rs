@@ -1,4 +1,4 @@
-//! Fuses the invariants and cover declarations that read one part of the state.
+//! Fuses the invariants and cover declarations.
 //!
 //! A clause such as `a = 1 -> b = 2` is violated exactly when the guard `a = 1 & b != 2` holds or
 //! fails. So the clauses over narrow fields share the lookup tables of a filter plan.
@@ -78,8 +78,5 @@ fn negate_narrow_clause(fields: &[Field], clause: &Expr) -> Option<Guard> {
         .filter(|conjunct| plan::can_fail(conjunct))
         .count()
         <= 1;
-    (is_narrow && is_exact).then_some(Guard {
-        conjuncts,
-        is_overriding: false,
-    })
+    (is_narrow && is_exact).then_some(Guard { conjuncts })
 }

@@ -8,9 +8,12 @@ use rayon::prelude::*;
 use rustc_hash::FxBuildHasher;
 
 use super::plan::{self, Guard};
-use super::{MAX_CONJUNCT_SIZE, SetFilter, check};
+use super::{SetFilter, check};
 use crate::emit::Status;
 use crate::native::{Compiler, NativeCheck};
+
+/// A guard conjunct with more nodes than this is left to the rule, which evaluates it lazily.
+const MAX_CONJUNCT_SIZE: usize = 1_000;
 
 pub struct FusedFilters {
     guards: SetFilter,
@@ -95,11 +98,5 @@ fn select_conjuncts(analysis: &Analysis, rule: &Command) -> (Guard, bool) {
             .get_footprint(&rule.body)
             .effects
             .contains(Effects::ABANDON);
-    (
-        Guard {
-            conjuncts,
-            is_overriding: true,
-        },
-        is_exact,
-    )
+    (Guard { conjuncts }, is_exact)
 }

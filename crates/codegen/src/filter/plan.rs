@@ -55,8 +55,6 @@ pub struct Test {
 pub struct Guard {
     /// In evaluation order.
     pub conjuncts: Vec<Expr>,
-    /// Whether a failure goes into the `failing` set. If not, it only makes the rule possible.
-    pub is_overriding: bool,
 }
 
 pub fn can_fail(conjunct: &Expr) -> bool {
@@ -70,8 +68,6 @@ pub struct Plan {
     pub tables: Vec<Table>,
     /// The tests that are in no table, smallest first.
     pub tests: Vec<Test>,
-    /// Per word, the rules whose guard is overriding.
-    pub overriding: Vec<u64>,
     pub rule_count: usize,
 }
 
@@ -112,12 +108,6 @@ fn partition_words(guards: &[Guard]) -> Vec<Range<usize>> {
 fn create_plan(fields: &[Field], guards: &[Guard], words: Range<usize>) -> Plan {
     let rule_count = guards.len();
     let guards = &guards[64 * words.start..rule_count.min(64 * words.end)];
-    let pack_word = |guards: &[Guard]| {
-        guards
-            .iter()
-            .rfold(0, |word, guard| word << 1 | u64::from(guard.is_overriding))
-    };
-    let overriding = guards.chunks(64).map(pack_word).collect();
     let tests = collect_tests(guards);
     let (tables, mut tests) = table::build_tables(fields, tests);
     tests.sort_by_key(|test| test.conjunct.get_size());
@@ -125,14 +115,13 @@ fn create_plan(fields: &[Field], guards: &[Guard], words: Range<usize>) -> Plan 
         words,
         tables,
         tests,
-        overriding,
         rule_count,
     }
 }
 
 fn collect_tests(guards: &[Guard]) -> Vec<Test> {
     let mut tests = IndexMap::<&Expr, Vec<RuleWord>, FxBuildHasher>::default();
-    for (rule, Guard { conjuncts, .. }) in guards.iter().enumerate() {
+    for (rule, Guard { conjuncts }) in guards.iter().enumerate() {
         let first_fallible = conjuncts.iter().position(can_fail);
         for (index, conjunct) in conjuncts.iter().enumerate() {
             let rules = tests.entry(conjunct).or_default();

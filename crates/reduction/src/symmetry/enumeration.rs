@@ -4,15 +4,13 @@
 //! Such a permutation is linear on the bits of a state, because every permutation of the codes 1,
 //! 2 and 3 preserves their exclusive or. So it runs as a few masked rotations per word.
 
-use std::cmp::Ordering;
 use std::collections::BTreeMap;
-use std::sync::Arc;
 
 use fleetcheck_model::{Canonicalizer, CompileError};
 use itertools::Itertools;
 
 use super::rows::RowCanonicalizer;
-use super::{Action, Permutation, ScalarsetGroup, compare_states};
+use super::{Permutation, ScalarsetGroup};
 
 /// With more permutations than this, the general search is about as fast.
 const MAX_PERMUTATION_COUNT: usize = 12;
@@ -21,15 +19,12 @@ const MAX_PERMUTATION_COUNT: usize = 12;
 const MAX_WORD_COUNT: usize = 32;
 
 pub(super) struct EnumeratingCanonicalizer {
-    action: Arc<Action>,
     /// The identity comes first.
     maps: Vec<LinearMap>,
     rows: RowCanonicalizer,
-    core_mask: Vec<u64>,
 }
 
 struct LinearMap {
-    labeling: Vec<u8>,
     /// Per word of the image, the terms of an exclusive or.
     terms: Vec<Vec<Term>>,
 }
@@ -64,7 +59,6 @@ impl LinearMap {
             rotation,
         };
         Self {
-            labeling: permutation.labeling,
             terms: (masks.into_iter())
                 .map(|masks| masks.into_iter().map(create_term).collect())
                 .collect(),
@@ -82,22 +76,20 @@ impl LinearMap {
 
 impl EnumeratingCanonicalizer {
     /// Returns `None` if no choice of few permutations leaves a layout that can be sorted.
-    pub fn new(group: &ScalarsetGroup, leaf_mask: &[u64]) -> Result<Option<Self>, CompileError> {
+    pub fn new(group: &ScalarsetGroup) -> Result<Option<Self>, CompileError> {
         if group.action.word_count > MAX_WORD_COUNT {
             return Ok(None);
         }
         for enumerated in list_choices(&group.action.layout.sizes) {
             let is_sorted = |scalarset| !enumerated.contains(&scalarset);
             let sorted_group = group.create_subgroup(is_sorted);
-            if let Some(rows) = RowCanonicalizer::new(&sorted_group, leaf_mask)? {
+            if let Some(rows) = RowCanonicalizer::new(&sorted_group)? {
                 let subgroup = group.create_subgroup(|scalarset| !is_sorted(scalarset));
                 return Ok(Some(Self {
                     maps: (subgroup.list_permutations())
                         .map(|permutation| LinearMap::new(&subgroup, permutation))
                         .collect(),
-                    action: subgroup.action,
                     rows,
-                    core_mask: leaf_mask.iter().map(|word| !word).collect(),
                 }));
             }
         }
@@ -123,47 +115,27 @@ fn list_choices(sizes: &[usize]) -> impl Iterator<Item = Vec<usize>> {
 }
 
 impl Canonicalizer for EnumeratingCanonicalizer {
-    fn canonicalize_state(&self, state: &mut [u64], rule: Option<usize>) -> Option<usize> {
+    fn canonicalize_state(&self, state: &mut [u64]) {
         let mut buffers = [[0; MAX_WORD_COUNT]; 2];
         let [original, image] = buffers.each_mut().map(|buffer| &mut buffer[..state.len()]);
         original.copy_from_slice(state);
-        let mut best = (&self.maps[0], self.rows.sort_rows(state));
+        self.rows.canonicalize_state(state);
         for map in &self.maps[1..] {
             map.write_image(original, image);
-            let ranks = self.rows.sort_rows(image);
-            if compare_states(&self.core_mask, image, state) == Ordering::Less {
+            self.rows.canonicalize_state(image);
+            if *image < *state {
                 state.copy_from_slice(image);
-                best = (map, ranks);
             }
         }
-        let rule = (self.action).permute_rule(rule?, |element| best.0.labeling[element].into());
-        Some(self.rows.permute_rule(rule, best.1))
     }
 
     fn count_orbit(&self, state: &[u64]) -> u128 {
         let image = &mut [0; MAX_WORD_COUNT][..state.len()];
         let automorphisms = self.maps[1..].iter().filter(|map| {
             map.write_image(state, image);
-            self.rows.sort_rows(image);
+            self.rows.canonicalize_state(image);
             image == state
         });
         self.rows.count_orbit(state) * (self.maps.len() / (1 + automorphisms.count())) as u128
-    }
-
-    /// The class consists of the ties of the rows and of the maps that fix the core. A core that
-    /// some map restores only after sorting has none.
-    fn classify_core(&self, core: &[u64]) -> Option<u64> {
-        let image = &mut [0; MAX_WORD_COUNT][..core.len()];
-        let mut class = self.rows.classify_core(core)?;
-        for map in &self.maps[1..] {
-            map.write_image(core, image);
-            let is_fixed = image == core;
-            self.rows.sort_rows(image);
-            if !is_fixed && image == core {
-                return None;
-            }
-            class = class << 1 | u64::from(is_fixed);
-        }
-        Some(class)
     }
 }

@@ -23,11 +23,11 @@ pub(super) struct Family {
     first_value: Option<usize>,
 }
 
-/// The families of one part of the state.
+/// The families of a state.
 pub(super) struct FamilySet {
     pub families: Vec<Family>,
     /// State mask of all members.
-    pub mask: Vec<u64>,
+    mask: Vec<u64>,
 }
 
 impl Family {
@@ -134,15 +134,13 @@ impl Family {
 }
 
 impl FamilySet {
-    /// Collects the families whose members satisfy `is_included`.
-    pub fn new(action: &Action, is_included: impl Fn(&Field) -> bool) -> Self {
+    pub fn new(action: &Action) -> Self {
         let mut families: Vec<Family> = Vec::new();
-        for (index, field) in action.fields.iter().enumerate() {
-            let coordinates = &action.layout.field_coordinates[index];
+        for (index, coordinates) in action.layout.field_coordinates.iter().enumerate() {
             let is_fixed =
                 coordinates.is_empty() && action.layout.field_scalarsets[index].is_none();
             let is_first = coordinates.iter().all(|coordinate| coordinate.value == 0);
-            if is_fixed || !is_first || !is_included(field) {
+            if is_fixed || !is_first {
                 continue;
             }
             let family = Family::new(action, index);

@@ -9,7 +9,6 @@ mod partition;
 mod rows;
 mod search;
 
-use std::cmp::Ordering;
 use std::collections::HashSet;
 use std::ops::Range;
 use std::sync::Arc;
@@ -31,7 +30,6 @@ pub struct ScalarsetGroup {
     action: Arc<Action>,
     /// Every field that a permutation can move or change.
     families: Arc<FamilySet>,
-    fixed_mask: Vec<u64>,
 }
 
 /// A member of a [`ScalarsetGroup`].
@@ -91,9 +89,8 @@ impl ScalarsetGroup {
             word_count,
             element_ranges,
         };
-        let families = FamilySet::new(&action, |_| true);
+        let families = FamilySet::new(&action);
         Self {
-            fixed_mask: families.mask.iter().map(|word| !word).collect(),
             families: Arc::new(families),
             action: Arc::new(action),
         }
@@ -160,18 +157,11 @@ impl ScalarsetGroup {
 
     /// Creates the canonicalizer that handles every layout. [`Symmetry::create_canonicalizer`]
     /// prefers a faster one where that applies.
-    pub fn create_general_canonicalizer(&self, leaf_mask: &[u64]) -> Box<dyn Canonicalizer> {
-        let parts = self.split_families(leaf_mask);
-        Box::new(SearchCanonicalizer::new(self.action.clone(), parts))
-    }
-
-    /// Returns the families of the core and of the leaf.
-    fn split_families(&self, leaf_mask: &[u64]) -> [FamilySet; 2] {
-        [false, true].map(|is_leaf| {
-            FamilySet::new(&self.action, |field| {
-                (field.get_code(leaf_mask) != 0) == is_leaf
-            })
-        })
+    pub fn create_general_canonicalizer(&self) -> Box<dyn Canonicalizer> {
+        Box::new(SearchCanonicalizer::new(
+            self.action.clone(),
+            self.families.clone(),
+        ))
     }
 }
 
@@ -195,37 +185,19 @@ impl Symmetry for ScalarsetGroup {
         orbit.into_iter().collect()
     }
 
-    fn get_fixed_mask(&self) -> &[u64] {
-        &self.fixed_mask
-    }
-
-    fn get_field_orbit(&self, field: usize) -> usize {
-        self.action.layout.get_field_orbit(field)
-    }
-
     fn get_rule_orbit(&self, rule: usize) -> usize {
         find_least_image(rule, &self.action.layout.rule_coordinates[rule])
     }
 
-    fn create_canonicalizer(
-        &self,
-        leaf_mask: &[u64],
-    ) -> Result<Box<dyn Canonicalizer>, CompileError> {
-        if let Some(canonicalizer) = RowCanonicalizer::new(self, leaf_mask)? {
+    fn create_canonicalizer(&self) -> Result<Box<dyn Canonicalizer>, CompileError> {
+        if let Some(canonicalizer) = RowCanonicalizer::new(self)? {
             return Ok(Box::new(canonicalizer));
         }
-        if let Some(canonicalizer) = EnumeratingCanonicalizer::new(self, leaf_mask)? {
+        if let Some(canonicalizer) = EnumeratingCanonicalizer::new(self)? {
             return Ok(Box::new(canonicalizer));
         }
-        Ok(self.create_general_canonicalizer(leaf_mask))
+        Ok(self.create_general_canonicalizer())
     }
-}
-
-/// Orders states by the bits of `core_mask` first.
-fn compare_states(core_mask: &[u64], left: &[u64], right: &[u64]) -> Ordering {
-    let [left_core, right_core] =
-        [left, right].map(|state| state.iter().zip(core_mask).map(|(word, mask)| word & mask));
-    left_core.cmp(right_core).then_with(|| left.cmp(right))
 }
 
 /// Returns the least image of `index`: it numbers the values of each scalarset in order of first

@@ -5,9 +5,6 @@
 //! automorphisms. A node branches on its first other cell, one child per element. At a *terminal*
 //! every cell is homogeneous, so the order within the cells does not affect the image. The
 //! representative is the least image of a terminal; the set of those depends only on the orbit.
-//!
-//! The search looks only at the core until every cell is homogeneous for the core, which fixes the
-//! core of the image. From there it looks only at the leaf.
 
 use std::cell::RefCell;
 use std::cmp::Ordering;
@@ -18,15 +15,11 @@ use fleetcheck_model::Canonicalizer;
 
 use super::family::{Family, FamilySet};
 use super::partition::Partition;
-use super::{Action, compare_states, count_assignments};
-
-const CORE: usize = 0;
-const LEAF: usize = 1;
+use super::{Action, count_assignments};
 
 pub(super) struct SearchCanonicalizer {
     action: Arc<Action>,
-    /// Indexed by [`CORE`] and [`LEAF`].
-    parts: [FamilySet; 2],
+    families: Arc<FamilySet>,
     /// One cell per scalarset.
     root: Partition,
 }
@@ -34,8 +27,6 @@ pub(super) struct SearchCanonicalizer {
 #[derive(Default)]
 struct Node {
     partition: Partition,
-    /// The part of the state that the search looks at.
-    part: usize,
     /// The cell to branch on; `None` at a terminal.
     branch_cell: Option<Range<usize>>,
     /// The image of the first terminal below this node, once it has been probed.
@@ -59,43 +50,33 @@ thread_local! {
 }
 
 struct Search<'a> {
-    parts: &'a [FamilySet; 2],
+    families: &'a FamilySet,
     state: &'a [u64],
     workspace: &'a mut Workspace,
 }
 
 impl SearchCanonicalizer {
-    pub fn new(action: Arc<Action>, parts: [FamilySet; 2]) -> Self {
+    pub fn new(action: Arc<Action>, families: Arc<FamilySet>) -> Self {
         Self {
             root: Partition::new(&action.element_ranges),
             action,
-            parts,
+            families,
         }
-    }
-
-    /// Returns a search of `state` and its root, refined by the core.
-    fn begin_search<'a>(
-        &'a self,
-        state: &'a [u64],
-        workspace: &'a mut Workspace,
-    ) -> (Search<'a>, Node) {
-        workspace.signatures.resize(self.root.order.len(), 0);
-        workspace.labeling.resize(self.root.order.len(), 0);
-        workspace.best_count = 0;
-        let mut search = Search {
-            parts: &self.parts,
-            state,
-            workspace,
-        };
-        let mut root = search.create_node(&self.root, CORE);
-        search.refine_node(&mut root, |_| true);
-        (search, root)
     }
 
     /// Leaves the least terminal of `state` in `workspace.best`.
     fn find_least_terminal(&self, state: &[u64], workspace: &mut Workspace) {
-        let (mut search, mut root) = self.begin_search(state, workspace);
-        search.select_branch_cell(&mut root);
+        workspace.signatures.resize(self.root.order.len(), 0);
+        workspace.labeling.resize(self.root.order.len(), 0);
+        workspace.best_count = 0;
+        let mut search = Search {
+            families: &self.families,
+            state,
+            workspace,
+        };
+        let mut root = search.create_node(&self.root);
+        search.refine_node(&mut root, |_| true);
+        root.branch_cell = search.find_inhomogeneous_cell(&root);
         if root.branch_cell.is_none() {
             search.probe_node(&mut root);
         }
@@ -104,14 +85,10 @@ impl SearchCanonicalizer {
 }
 
 impl Canonicalizer for SearchCanonicalizer {
-    fn canonicalize_state(&self, state: &mut [u64], rule: Option<usize>) -> Option<usize> {
+    fn canonicalize_state(&self, state: &mut [u64]) {
         WORKSPACE.with_borrow_mut(|workspace| {
             self.find_least_terminal(state, workspace);
             state.copy_from_slice(&workspace.best.image);
-            let rule = rule?;
-            let labeling = &mut workspace.labeling;
-            workspace.best.partition.write_labeling(labeling);
-            Some((self.action).permute_rule(rule, |element| labeling[element].into()))
         })
     }
 
@@ -127,45 +104,30 @@ impl Canonicalizer for SearchCanonicalizer {
             }
         })
     }
-
-    /// If refinement leaves only homogeneous cells, the rest of the search depends on nothing but
-    /// their boundaries and the leaf.
-    fn classify_core(&self, core: &[u64]) -> Option<u64> {
-        let element_count = Some(self.root.order.len()).filter(|&count| count <= 64)?;
-        WORKSPACE.with_borrow_mut(|workspace| {
-            let (mut search, root) = self.begin_search(core, workspace);
-            let is_homogeneous = search.find_inhomogeneous_cell(&root).is_none();
-            let ties = (0..element_count).filter(|&index| root.partition.continues_cell(index));
-            let class = ties.map(|index| 1 << index).sum();
-            workspace.free_nodes.push(root);
-            is_homogeneous.then_some(class)
-        })
-    }
 }
 
 impl Search<'_> {
-    fn create_node(&mut self, partition: &Partition, part: usize) -> Node {
+    fn create_node(&mut self, partition: &Partition) -> Node {
         let mut node = self.workspace.free_nodes.pop().unwrap_or_default();
         node.partition.copy_from(partition);
-        node.part = part;
         node
     }
 
     fn create_child(&mut self, parent: &Node, cell: Range<usize>, position: usize) -> Node {
-        let mut child = self.create_node(&parent.partition, parent.part);
+        let mut child = self.create_node(&parent.partition);
         child.partition.individualize_element(cell, position);
         self.refine_node(&mut child, Family::is_relation);
-        self.select_branch_cell(&mut child);
+        child.branch_cell = self.find_inhomogeneous_cell(&child);
         child
     }
 
     /// Splits cells by the families that satisfy `is_included`, then by relations to a fixed point.
     fn refine_node(&mut self, node: &mut Node, mut is_included: fn(&Family) -> bool) {
-        let (part, partition) = (&self.parts[node.part], &mut node.partition);
+        let (families, partition) = (self.families, &mut node.partition);
         let signatures = &mut self.workspace.signatures;
-        while !partition.is_discrete() && !part.families.is_empty() {
+        while !partition.is_discrete() && !families.families.is_empty() {
             let has_relation =
-                part.compute_signatures(is_included, self.state, &partition.colors, signatures);
+                families.compute_signatures(is_included, self.state, &partition.colors, signatures);
             if !partition.split_cells(signatures) || !has_relation {
                 break;
             }
@@ -173,19 +135,9 @@ impl Search<'_> {
         }
     }
 
-    /// Sets `branch_cell`, and turns to the leaf if the core is decided.
-    fn select_branch_cell(&mut self, node: &mut Node) {
-        node.branch_cell = self.find_inhomogeneous_cell(node);
-        if node.branch_cell.is_none() && node.part == CORE {
-            node.part = LEAF;
-            self.refine_node(node, |_| true);
-            node.branch_cell = self.find_inhomogeneous_cell(node);
-        }
-    }
-
     fn find_inhomogeneous_cell(&mut self, node: &Node) -> Option<Range<usize>> {
-        let part = &self.parts[node.part];
-        if node.partition.is_discrete() || part.families.is_empty() {
+        let families = self.families;
+        if node.partition.is_discrete() || families.families.is_empty() {
             return None;
         }
         let labeling = &mut self.workspace.labeling;
@@ -194,7 +146,7 @@ impl Search<'_> {
             for pair in cycle.windows(2) {
                 labeling.swap(pair[0].into(), pair[1].into());
             }
-            part.is_automorphism(labeling, self.state)
+            families.is_automorphism(labeling, self.state)
         };
         // A transposition and a full cycle generate all permutations of a cell.
         node.partition.list_tied_cells().find(|cell| {
@@ -215,9 +167,7 @@ impl Search<'_> {
         let labeling = &mut self.workspace.labeling;
         node.partition.write_labeling(labeling);
         self.state.clone_into(&mut node.image);
-        for part in self.parts {
-            part.write_image(labeling, self.state, &mut node.image);
-        }
+        (self.families).write_image(labeling, self.state, &mut node.image);
     }
 
     /// Visits a subtree that stands for `weight` isomorphic ones. A terminal must have its image.
@@ -246,11 +196,7 @@ impl Search<'_> {
     fn record_terminal(&mut self, mut node: Node, weight: u128) {
         let ordering = match self.workspace.best_count {
             0 => Ordering::Less,
-            _ => compare_states(
-                &self.parts[CORE].mask,
-                &node.image,
-                &self.workspace.best.image,
-            ),
+            _ => node.image.cmp(&self.workspace.best.image),
         };
         let workspace = &mut *self.workspace;
         match ordering {

@@ -14,7 +14,7 @@ const GROUP_SIZE: usize = 64;
 
 pub struct NativeExpander {
     model: Arc<CompiledModel>,
-    /// One rule set per state of a group.
+    /// One set of live rules per state of a group.
     possible: Vec<u64>,
     failing: Vec<u64>,
 }
@@ -28,7 +28,7 @@ enum Selection<'a> {
 
 impl NativeExpander {
     pub fn new(model: Arc<CompiledModel>) -> Self {
-        let sets = vec![0; GROUP_SIZE * model.get_description().rules.len().div_ceil(64)];
+        let sets = vec![0; GROUP_SIZE * model.get_filters().live_rules.len().div_ceil(64)];
         Self {
             model,
             possible: sets.clone(),
@@ -45,7 +45,8 @@ impl NativeExpander {
     ) {
         let (model, set_length) = (&*self.model, self.possible.len() / GROUP_SIZE);
         let word_count = model.get_description().word_count;
-        expansion.reset(word_count);
+        let declared_set_length = model.get_description().rules.len().div_ceil(64);
+        expansion.reset_with_template(word_count, model.template.as_ref());
         if set_length == 0 {
             return;
         }
@@ -58,14 +59,19 @@ impl NativeExpander {
             for (state, (possible, failing)) in group.chunks_exact(word_count).zip(sets) {
                 model.get_filters().filter_rules(state, possible, failing);
             }
-            for word in 0..set_length {
+            for (word, rules) in model.get_filters().live_rules.chunks(64).enumerate() {
                 let [mut fired, mut skipped] = [BitMatrix::EMPTY; 2];
                 for row in 0..group.len() / word_count {
                     let [possible, failing] =
                         [&self.possible, &self.failing].map(|sets| sets[row * set_length + word]);
                     let selected = match selection {
                         Selection::All => u64::MAX,
-                        Selection::RuleSets(sets) => sets[(first + row) * set_length + word],
+                        Selection::RuleSets(sets) => {
+                            let set = &sets[(first + row) * declared_set_length..];
+                            let select =
+                                |bit: usize| (set[rules[bit] / 64] >> (rules[bit] % 64) & 1) << bit;
+                            iterate_bits(possible | failing).map(select).sum()
+                        }
                         Selection::Tags(tags) => {
                             let rules = model
                                 .get_skip_matrix()
@@ -78,11 +84,11 @@ impl NativeExpander {
                 }
                 for (bit, sources) in fired.list_columns() {
                     let sources = iterate_bits(sources).map(|row| first + row);
-                    model.fire_rule_in_batch(64 * word + bit, states, sources, expansion, covers);
+                    model.fire_rule_in_batch(rules[bit], states, sources, expansion, covers);
                 }
                 let counts = skipped
                     .list_columns()
-                    .map(|(bit, sources)| (64 * word + bit, sources.count_ones()));
+                    .map(|(bit, sources)| (rules[bit], sources.count_ones()));
                 expansion.skipped_counts.extend(counts);
             }
         }

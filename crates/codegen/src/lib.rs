@@ -4,7 +4,9 @@
 //! within its buffers, never traps and terminates. That allows speculative evaluation, and makes
 //! the safe wrappers sound.
 
+mod action;
 mod backend;
+mod dead_rules;
 mod definedness;
 mod edge_lean;
 mod emit;

@@ -2,8 +2,8 @@
 
 use std::sync::{Arc, OnceLock};
 
-use fleetcheck_model::analysis::{Analysis, Footprint};
-use fleetcheck_model::ir::{Command, Effects, Expr, Program};
+use fleetcheck_model::analysis::Analysis;
+use fleetcheck_model::ir::{Command, Expr, Program};
 use fleetcheck_model::{
     CompileError, Description, Expander, Expansion, FailureId, Model, Outcome, PropertyKind,
     Transition,
@@ -12,7 +12,9 @@ use indexmap::IndexMap;
 use rustc_hash::FxBuildHasher;
 use smallvec::SmallVec;
 
+use crate::action::Action;
 use crate::backend::create_thread_pool;
+use crate::dead_rules::{StartStates, remove_dead_rules};
 use crate::definedness;
 use crate::edge_lean::SkipMatrix;
 use crate::emit::Status;
@@ -36,6 +38,8 @@ pub struct CompiledModel {
     description: Description,
     compiler: Compiler,
     thread_count: usize,
+    /// A state with the constant words, if there are any. Rules then write only the other words.
+    pub(crate) template: Option<Arc<[u64]>>,
     filters: FusedFilters,
     /// Computed on first use.
     skip_matrix: OnceLock<SkipMatrix>,
@@ -49,62 +53,28 @@ pub struct CompiledModel {
     invariants: OnceLock<Vec<NativeCondition>>,
 }
 
-/// A rule or a start state.
-struct Action {
-    command: NativeCommand,
-    /// Indexes of the global assumptions that the command can falsify.
-    assumptions: Box<[usize]>,
-    /// Whether the command has neither assumptions nor covers, so that its status is the outcome.
-    is_plain: bool,
-}
-
-impl Action {
-    fn new(command: NativeCommand, footprint: &Footprint, assumptions: Vec<usize>) -> Self {
-        Self {
-            command,
-            is_plain: assumptions.is_empty() && !footprint.effects.contains(Effects::COVER),
-            assumptions: assumptions.into(),
-        }
-    }
-
-    /// Records the successors and returns true, unless a firing fails or `is_valid` rejects the covers.
-    #[inline(always)]
-    fn fire_optimistically<'a>(
-        &self,
-        firings: impl ExactSizeIterator<Item = (Transition, &'a [u64])>,
-        expansion: &mut Expansion,
-        covers: &mut [u8],
-        is_valid: impl FnOnce(&[u8]) -> bool,
-    ) -> bool {
-        let (transitions, successors) = expansion.reserve_successors(firings.len());
-        let mut count = 0;
-        for (transition, state) in firings {
-            transitions[count] = transition;
-            match self
-                .command
-                .run_command(state, &mut successors[count * state.len()..], covers)
-            {
-                Status::Failed(_) => return false,
-                status => count += usize::from(status == Status::True),
-            }
-        }
-        let is_valid = is_valid(covers);
-        expansion.commit_successors(if is_valid { count } else { 0 });
-        is_valid
-    }
-}
-
 impl CompiledModel {
     fn new(mut program: Program, thread_count: usize) -> Result<Self, CompileError> {
         definedness::optimize_start_states(&mut program);
         let compiler = Compiler::new(&program)?;
-        let start_states =
-            compile_distinct(&compiler, &Analysis::new(&program), &program.start_states)?;
-        let may_be_undefined = find_undefined_fields(&program, &start_states);
+        let start_states = compile_distinct(
+            &compiler,
+            &Analysis::new(&program),
+            &program.start_states,
+            &[],
+        )?;
+        let (may_be_undefined, start) = examine_start_states(&program, &start_states);
         definedness::optimize_rules(&mut program, &may_be_undefined);
+        let constant_words =
+            start.map_or(Vec::new(), |start| remove_dead_rules(&mut program, start));
+        let template = constant_words.iter().map(|word| word.unwrap_or(0));
+        let template = (!constant_words.is_empty()).then(|| template.collect());
 
         let analysis = Analysis::new(&program);
-        let description = analysis.describe_program();
+        let description = Description {
+            constant_words,
+            ..analysis.describe_program()
+        };
         let start_states =
             (start_states.into_iter().zip(&program.start_states)).map(|(command, source)| {
                 Action::new(
@@ -113,7 +83,12 @@ impl CompiledModel {
                     (0..program.assumptions.len()).collect(),
                 )
             });
-        let rules = compile_distinct(&compiler, &analysis, &program.rules)?;
+        let rules = compile_distinct(
+            &compiler,
+            &analysis,
+            &program.rules,
+            &description.constant_words,
+        )?;
         let rules = rules
             .into_iter()
             .zip(&program.rules)
@@ -136,6 +111,7 @@ impl CompiledModel {
             description,
             compiler,
             thread_count,
+            template,
             filters,
             skip_matrix: OnceLock::new(),
             start_states,
@@ -260,11 +236,7 @@ impl CompiledModel {
 
     #[inline]
     pub(crate) fn get_skip_matrix(&self) -> &SkipMatrix {
-        let Description {
-            rules, word_count, ..
-        } = &self.description;
-        (self.skip_matrix)
-            .get_or_init(|| SkipMatrix::new(rules, &self.filters.is_exact, *word_count))
+        (self.skip_matrix).get_or_init(|| SkipMatrix::new(&self.description, &self.filters))
     }
 
     fn get_invariants(&self) -> &[NativeCondition] {
@@ -321,6 +293,9 @@ impl Model for CompiledModel {
         successor: &mut [u64],
         covers: &mut [u8],
     ) -> Outcome {
+        if self.template.is_some() {
+            successor[..state.len()].copy_from_slice(state);
+        }
         self.run_action(&self.rules[rule], state, successor, covers)
     }
 
@@ -358,6 +333,7 @@ fn compile_distinct(
     compiler: &Compiler,
     analysis: &Analysis,
     commands: &[Command],
+    constant_words: &[Option<u64>],
 ) -> Result<Vec<NativeCommand>, CompileError> {
     let mut distinct = IndexMap::with_hasher(FxBuildHasher);
     let indexes: Vec<_> = (commands.iter())
@@ -367,15 +343,24 @@ fn compile_distinct(
                 .0
         })
         .collect();
-    let compiled = compiler.compile_commands(analysis, &Vec::from_iter(distinct.into_values()))?;
+    let compiled = compiler.compile_commands(
+        analysis,
+        &Vec::from_iter(distinct.into_values()),
+        constant_words,
+    )?;
     Ok(indexes
         .into_iter()
         .map(|index| compiled[index].clone())
         .collect())
 }
 
-/// Runs the start states, and tells for each field whether one of them leaves it undefined.
-fn find_undefined_fields(program: &Program, start_states: &[NativeCommand]) -> Vec<bool> {
+/// Runs the start states. Tells for each field whether one of them leaves it undefined, and returns
+/// what they have in common, unless one fails or none fires.
+fn examine_start_states(
+    program: &Program,
+    start_states: &[NativeCommand],
+) -> (Vec<bool>, Option<StartStates>) {
+    let mut start = None;
     let fields = program.layout.get_fields();
     let empty_state = vec![0; program.layout.get_word_count()];
     let (mut state, mut covers) = (empty_state.clone(), vec![0; program.covers.len()]);
@@ -383,13 +368,23 @@ fn find_undefined_fields(program: &Program, start_states: &[NativeCommand]) -> V
     for start_state in start_states {
         match convert_status(start_state.run_command(&empty_state, &mut state, &mut covers)) {
             // The others may each run into the step limit too, and the search ends anyway.
-            Outcome::Failed(_) => return vec![true; fields.len()],
+            Outcome::Failed(_) => return (vec![true; fields.len()], None),
             Outcome::Disabled => continue,
             Outcome::Fired | Outcome::Pruned => {}
         }
         for (field, may_be_undefined) in fields.iter().zip(&mut may_be_undefined) {
             *may_be_undefined |= field.get_code(&state) == 0;
         }
+        let StartStates {
+            first_state,
+            varying_bits,
+        } = start.get_or_insert_with(|| StartStates {
+            first_state: state.clone(),
+            varying_bits: empty_state.clone(),
+        });
+        for ((bits, first), word) in varying_bits.iter_mut().zip(first_state).zip(&state) {
+            *bits |= *first ^ word;
+        }
     }
-    may_be_undefined
+    (may_be_undefined, start)
 }

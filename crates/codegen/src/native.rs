@@ -68,9 +68,10 @@ impl Compiler {
         &self,
         analysis: &Analysis,
         commands: &[&Command],
+        constant_words: &[Option<u64>],
     ) -> Result<Vec<NativeCommand>, CompileError> {
         let routines = self.compile_routines(commands, |emitter, command| {
-            emitter.emit_command(analysis, command)
+            emitter.emit_command(analysis, command, constant_words)
         })?;
         Ok(routines.into_iter().map(NativeCommand).collect())
     }

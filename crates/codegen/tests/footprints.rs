@@ -9,7 +9,8 @@ use fleetcheck_murphi::{LowerOptions, lower_model, parse_model};
 const DECLARATIONS: &str = "
     type Cell: record key: 0..3; value: 0..3; end;
     var index: 0..1; cells: array [0..3] of Cell; count: 0..3; unset: 0..3;
-    startstate begin clear index; clear cells; clear count; end;";
+    startstate begin clear index; clear cells; clear count; end;
+    startstate begin index := 1; clear cells; count := 3; end;";
 
 fn compile_rules(rules: &str) -> CompiledModel {
     let model = parse_model("test.m", format!("{DECLARATIONS}{rules}"), &[]).unwrap();
@@ -122,4 +123,31 @@ fn predicates_are_evaluated_independently() {
     let (mut false_set, mut failing_set) = ([0], [0]);
     predicates.evaluate_predicates(&get_start_state(&model), &mut false_set, &mut failing_set);
     assert_eq!((false_set, failing_set), ([0b001], [0b010]));
+}
+
+#[test]
+fn rules_that_wait_for_a_constant_field_are_removed_with_their_writes() {
+    let source = "
+        var flags: array [0..399] of boolean; count: 0..3;
+        startstate begin for i: 0..399 do flags[i] := false; end; count := 0; end;
+        ruleset i: 0..398 do rule i != 2 & flags[i] ==> begin flags[i + 1] := true; end; end;
+        rule count = 3 ==> begin flags[0] := true; end;
+        rule count < 3 ==> begin count := count + 1; end;";
+    let model = parse_model("test.m", source, &[]).unwrap();
+    let model = compile_program(lower_model(&model, &LowerOptions::default()).unwrap(), 2).unwrap();
+    let (description, rules) = (model.get_description(), &model.get_program().rules);
+    let live_rules = (0..rules.len()).filter(|&rule| rules[rule].guard.get_constant() != Some(0));
+    assert_eq!(Vec::from_iter(live_rules), [0, 1, 399, 400]);
+    let varying_words = (0..13).filter(|&word| description.constant_words[word].is_none());
+    assert_eq!(Vec::from_iter(varying_words), [0, 12]);
+
+    let (mut state, mut successor, mut expansion) = ([0; 13], [0; 13], Expansion::default());
+    model.run_start_state(0, &mut state, &mut []);
+    assert_eq!(
+        model.fire_rule(400, &state, &mut successor, &mut []),
+        Outcome::Fired
+    );
+    assert!(successor[..12] == state[..12] && successor[12] != state[12]);
+    (Arc::new(model).create_expander()).expand_states(&state, None, &mut expansion, &mut []);
+    assert_eq!(expansion.get_successors(), successor);
 }

@@ -1,6 +1,6 @@
 //! Computes the checksum of a set of states from their keys.
 
-use fleetcheck_model::{StateChecksum, add_checksums, multiply_checksums};
+use fleetcheck_model::{add_checksums, multiply_checksums};
 
 use crate::{Codec, Rows, create_mask};
 
@@ -26,7 +26,7 @@ struct TermTable {
 
 impl TermTables {
     /// Tabulates the current entries of the dictionaries. Returns `None` if tables would not pay.
-    pub fn new(codec: &Codec, checksum: &StateChecksum) -> Option<Self> {
+    pub fn new(codec: &Codec, mut compute_term: impl FnMut(&[u64]) -> u128) -> Option<Self> {
         let widths: Vec<_> = codec.estimate_column_widths().collect();
         let counts = codec
             .parts
@@ -46,7 +46,7 @@ impl TermTables {
                 let max_id = dictionary.get_entry_count() as u64;
                 let terms = (0..=max_id).map(|id| {
                     dictionary.resolve_ids([id].into_iter(), &mut state, codec.get_word_count());
-                    checksum.compute_term(&state)
+                    compute_term(&state)
                 });
                 tables.push(TermTable {
                     column,
@@ -61,7 +61,7 @@ impl TermTables {
                 let mask = create_mask(PIECE_WIDTH.min(width - shift));
                 let terms = (0..=mask).map(|value| {
                     state[part.bits.start / 64] = value << shift << (part.bits.start % 64);
-                    checksum.compute_term(&state)
+                    compute_term(&state)
                 });
                 tables.push(TermTable {
                     column,

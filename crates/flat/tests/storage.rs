@@ -211,7 +211,7 @@ fn threads_agree_on_keys_whose_hashes_and_checksums_are_those_of_the_states() {
             decoded == states && hashes == results[0].1 && hashes == encode_states(&raw, &states).1
         );
         assert_eq!(
-            TermTables::new(&codec, &checksum)
+            TermTables::new(&codec, |state| checksum.compute_term(state))
                 .unwrap()
                 .compute_checksum(keys),
             Some(expected_checksum)

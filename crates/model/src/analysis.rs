@@ -1,5 +1,7 @@
 //! Read and write sets, from which independence is derived.
 
+use std::sync::Arc;
+
 use crate::ir::{Base, Command, Condition, Effects, Expr, Kind, Program};
 use crate::{Description, Property, Rule};
 
@@ -142,11 +144,13 @@ impl<'a> Analysis<'a> {
                 .map(|condition| self.describe_property(condition))
                 .collect()
         };
+        let empty_mask = vec![0; program.layout.get_word_count()].into();
         Description {
             step_predicate_count: 0,
             key_word_count: None,
             word_count: program.layout.get_word_count(),
             fields: program.layout.get_fields().to_vec(),
+            constant_words: Vec::new(),
             start_states: program
                 .start_states
                 .iter()
@@ -155,7 +159,7 @@ impl<'a> Analysis<'a> {
             rules: program
                 .rules
                 .iter()
-                .map(|rule| self.describe_rule(rule))
+                .map(|rule| self.describe_rule(rule, &empty_mask))
                 .collect(),
             invariants: describe_all(&program.invariants),
             liveness: describe_all(&program.liveness),
@@ -168,7 +172,16 @@ impl<'a> Analysis<'a> {
         }
     }
 
-    fn describe_rule(&self, rule: &Command) -> Rule {
+    fn describe_rule(&self, rule: &Command, empty_mask: &Arc<[u64]>) -> Rule {
+        let instance = rule.instance.clone();
+        if rule.guard.get_constant() == Some(0) {
+            let [read_mask, write_mask] = [empty_mask; 2].map(Arc::clone);
+            return Rule {
+                instance,
+                read_mask,
+                write_mask,
+            };
+        }
         let Footprint {
             mut read_mask,
             write_mask,
@@ -178,9 +191,9 @@ impl<'a> Analysis<'a> {
             merge_masks(&mut read_mask, &self.assumptions[index].read_mask);
         }
         Rule {
-            instance: rule.instance.clone(),
-            read_mask,
-            write_mask,
+            instance,
+            read_mask: read_mask.into(),
+            write_mask: write_mask.into(),
         }
     }
 

@@ -5,6 +5,8 @@
 //! and otherwise 1 plus the offset from its lowest value. Unused bits are 0. A *state mask* has
 //! the same length as a state and covers whole fields.
 
+use std::sync::Arc;
+
 use serde::{Deserialize, Serialize};
 
 use crate::{CycleQuery, Fairness};
@@ -15,6 +17,8 @@ pub struct Description {
     /// Length of a state in words; at least 1.
     pub word_count: usize,
     pub fields: Vec<Field>,
+    /// Empty, or per word its value if all reachable states share it. Some word has none.
+    pub constant_words: Vec<Option<u64>>,
     /// Start state instances, in source order.
     pub start_states: Vec<Instance>,
     /// Rule instances, in source order. The last ruleset parameter varies fastest.
@@ -110,9 +114,9 @@ pub struct Rule {
     pub instance: Instance,
     /// State mask of every field that can influence the outcome or a written value. It includes
     /// the inputs of each global assumption that has an input in `write_mask`.
-    pub read_mask: Vec<u64>,
+    pub read_mask: Arc<[u64]>,
     /// State mask of every field that the guard or the body may write.
-    pub write_mask: Vec<u64>,
+    pub write_mask: Arc<[u64]>,
 }
 
 /// An instance of a condition on one state.

@@ -1,5 +1,7 @@
 //! The successors of a batch of states.
 
+use std::sync::Arc;
+
 use crate::{FailureId, Outcome};
 
 /// One firing of a rule.
@@ -25,11 +27,23 @@ pub struct Expansion {
     /// Both buffers keep their length, so that reuse initializes nothing.
     transitions: Vec<Transition>,
     successors: Vec<u64>,
+    /// If given, every successor in the buffer began as a copy of this state.
+    template: Option<Arc<[u64]>>,
 }
 
 impl Expansion {
     /// Empties the expansion, for states of `word_count` words.
     pub fn reset(&mut self, word_count: usize) {
+        self.reset_with_template(word_count, None);
+    }
+
+    /// Like `reset`. Reserved successors then hold the constant words of `template`, provided that
+    /// only reachable states are written.
+    pub fn reset_with_template(&mut self, word_count: usize, template: Option<&Arc<[u64]>>) {
+        if self.template.as_ref().map(Arc::as_ptr) != template.map(Arc::as_ptr) {
+            self.template = template.cloned();
+            self.successors.clear();
+        }
         self.pruned.clear();
         self.failures.clear();
         self.skipped_counts.clear();
@@ -61,8 +75,11 @@ impl Expansion {
         if self.transitions.len() < end {
             self.transitions.resize(end, Transition::default());
         }
-        if self.successors.len() < end * self.word_count {
-            self.successors.resize(end * self.word_count, 0);
+        while self.successors.len() < end * self.word_count {
+            match &self.template {
+                Some(template) => self.successors.extend_from_slice(template),
+                None => self.successors.resize(end * self.word_count, 0),
+            }
         }
         (
             &mut self.transitions[start..end],

@@ -80,7 +80,7 @@ impl Emitter<'_> {
         self.begin_condition(condition);
         if effects.contains(Effects::WRITE_STATE) {
             let copy = self.allocate_words(self.runtime.word_count);
-            self.move_state_to(copy);
+            self.move_state_to(copy, &[]);
         }
         self.require_condition(condition, otherwise);
         (self.state, self.covers) = (state, covers);

@@ -19,8 +19,14 @@ const MAX_SCALAR_WORDS: usize = 4;
 const MAX_UNROLLED_WORDS: usize = 32;
 
 impl Emitter<'_> {
-    /// The routine takes the state, the successor and the covers.
-    pub fn emit_command(&mut self, analysis: &Analysis, command: &Command) {
+    /// The routine takes the state, the successor and the covers. The successor must already hold
+    /// the `constant_words`.
+    pub fn emit_command(
+        &mut self,
+        analysis: &Analysis,
+        command: &Command,
+        constant_words: &[Option<u64>],
+    ) {
         let [state, successor, covers] = self.begin_entry();
         self.state.pointer = Some(state);
         self.covers = Some(covers);
@@ -42,16 +48,16 @@ impl Emitter<'_> {
             .effects
             .contains(Effects::WRITE_STATE)
         {
-            self.move_state_to(successor);
+            self.move_state_to(successor, constant_words);
         }
         let false_block = self.builder.create_block();
         self.require_condition(&command.guard, false_block);
         if needs_memory && !self.state.is_writable {
-            self.move_state_to(successor);
+            self.move_state_to(successor, constant_words);
         }
         self.emit_value(&command.body);
         if !needs_memory {
-            self.copy_state_to(successor);
+            self.copy_state_to(successor, constant_words);
         }
         self.end_routine(false_block);
     }
@@ -110,19 +116,20 @@ impl Emitter<'_> {
     }
 
     /// Copies the state to `target`, where later code reads and writes it.
-    pub(super) fn move_state_to(&mut self, target: Value) {
-        self.copy_state_to(target);
+    pub(super) fn move_state_to(&mut self, target: Value, constant_words: &[Option<u64>]) {
+        self.copy_state_to(target, constant_words);
         self.state.pointer = Some(target);
         self.state.is_writable = true;
     }
 
-    fn copy_state_to(&mut self, target: Value) {
+    fn copy_state_to(&mut self, target: Value, constant_words: &[Option<u64>]) {
         let (source, word_count) = (self.get_state_pointer(), self.runtime.word_count);
-        let mut words: Vec<_> = (0..word_count).collect();
-        if word_count > MAX_UNROLLED_WORDS {
+        let is_varying = |&word: &usize| constant_words.get(word).is_none_or(Option::is_none);
+        let mut words: Vec<_> = (0..word_count).filter(is_varying).collect();
+        if words.len() > MAX_UNROLLED_WORDS {
             self.call_helper(runtime::copy_words, target, source, word_count);
             words = self.state.registers.keys().copied().collect();
-        } else if word_count > MAX_SCALAR_WORDS {
+        } else if word_count > MAX_SCALAR_WORDS && constant_words.is_empty() {
             let is_scalar = |word: &usize| {
                 [word & !1, word | 1]
                     .iter()

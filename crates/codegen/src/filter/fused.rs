@@ -18,7 +18,9 @@ const MAX_CONJUNCT_SIZE: usize = 1_000;
 pub struct FusedFilters {
     guards: SetFilter,
     checks: Vec<NativeCheck>,
-    /// Per rule, whether it is never disabled where the filter finds it possible.
+    /// The rules whose guard is not constantly false. Rule sets hold indexes into this list.
+    pub live_rules: Vec<usize>,
+    /// Per live rule, whether it is never disabled where the filter finds it possible.
     pub is_exact: Vec<bool>,
 }
 
@@ -28,10 +30,11 @@ impl FusedFilters {
         analysis: &Analysis,
         program: &Program,
     ) -> Result<Self, CompileError> {
-        let selections = program
-            .rules
+        let is_live = |&rule: &usize| program.rules[rule].guard.get_constant() != Some(0);
+        let live_rules = Vec::from_iter((0..program.rules.len()).filter(is_live));
+        let selections = live_rules
             .par_iter()
-            .map(|rule| select_conjuncts(analysis, rule));
+            .map(|&rule| select_conjuncts(analysis, &program.rules[rule]));
         let (guards, is_exact): (Vec<_>, _) = selections.unzip();
         let clauses = program
             .invariants
@@ -52,6 +55,7 @@ impl FusedFilters {
         Ok(Self {
             guards: guards?,
             checks: checks?,
+            live_rules,
             is_exact,
         })
     }

@@ -8,7 +8,7 @@ mod table;
 pub use check::Check;
 pub use fused::FusedFilters;
 pub use plan::{Column, Plan, RuleWord, Test, get_word_mask};
-pub use table::Table;
+pub use table::{Table, evaluate_expr, find_input_bits};
 
 use fleetcheck_model::CompileError;
 use fleetcheck_model::analysis::Analysis;

@@ -126,7 +126,7 @@ fn is_in_column(result: Option<i64>, column: Column) -> bool {
 }
 
 /// Evaluates an expression whose fields all lie in `word`. Returns `None` if it fails.
-fn evaluate_expr(fields: &[Field], expr: &Expr, word: u64) -> Option<i64> {
+pub fn evaluate_expr(fields: &[Field], expr: &Expr, word: u64) -> Option<i64> {
     let evaluate = |operand| evaluate_expr(fields, operand, word);
     Some(match expr.get_kind() {
         Kind::Constant(value) => *value,

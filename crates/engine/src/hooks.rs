@@ -12,6 +12,8 @@ pub enum Hook {
     DeferChunks,
     /// Collects garbage after every task.
     CollectGarbage,
+    /// Gives the flat space new, random dictionaries before each level.
+    RandomCodecs,
     /// Plants a fault: a garbage collection ignores the histories.
     ForgetRoots,
     /// Plants a fault: strong fairness is treated as weak.

@@ -35,6 +35,7 @@ pub fn draw_hooks(random: &mut fastrand::Rng) -> TestHooks {
     let hooks = [
         Hook::SkewedHash,
         Hook::CollectGarbage,
+        Hook::RandomCodecs,
         Hook::SampleEveryBatch,
     ];
     TestHooks {

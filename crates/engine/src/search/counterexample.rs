@@ -20,7 +20,7 @@ pub fn build_counterexample(
     let is_represented_by = |state: &[u64], representative: &[u64]| {
         let mut state = state.to_vec();
         if !matches!(kind, ViolationKind::FairCycle { .. }) {
-            compiled.canonicalize_state(&mut state);
+            compiled.canonicalize_states(&mut state);
         }
         state == representative
     };

@@ -27,9 +27,8 @@ pub struct CompiledProblem {
 
 impl CompiledProblem {
     pub fn new(problem: Problem, identity: [u8; 32]) -> Result<Self, EngineError> {
-        let word_count = problem.model.get_description().word_count;
         let symmetry = problem.symmetry.as_ref();
-        let canonicalizer = symmetry.map(|group| group.create_canonicalizer(&vec![0; word_count]));
+        let canonicalizer = symmetry.map(|group| group.create_canonicalizer());
         let canonicalizer: Option<Arc<dyn Canonicalizer>> =
             canonicalizer.transpose()?.map(Arc::from);
         let is_aborted = Arc::<AtomicBool>::default();
@@ -85,11 +84,12 @@ impl CompiledProblem {
         }
     }
 
-    /// Replaces `state` by the representative of its orbit.
+    /// Replaces each of the concatenated `states` by the representative of its orbit.
     #[inline]
-    pub fn canonicalize_state(&self, state: &mut [u64]) {
+    pub fn canonicalize_states(&self, states: &mut [u64]) {
         if let Some(canonicalizer) = &self.canonicalizer {
-            canonicalizer.canonicalize_state(state, None);
+            let states = states.chunks_exact_mut(self.get_description().word_count);
+            states.for_each(|state| canonicalizer.canonicalize_state(state));
         }
     }
 

@@ -1,6 +1,6 @@
 //! The two representations of states, behind one trait.
 //!
-//! An *entry* is a fixed number of words that stands for a *core* and a set of states with that
+//! An *entry* is a short run of words that stands for a *core* and a set of states with that
 //! core. In the flat space a core is a whole state. Entries mean something only on the member that
 //! made them, so they are encoded for the network and the disk. Every argument named `entries` is a
 //! concatenation of them.
@@ -49,11 +49,14 @@ pub trait StateSpace: Send + Sync + Sized + 'static {
     fn create_context(&self) -> Self::Context;
     /// Returns the length of an entry in words.
     fn get_entry_length(&self) -> usize;
+    /// May change the form and length of entries before `level` is expanded. No entry and no open
+    /// level may exist meanwhile; packed and encoded forms stay valid.
+    fn update_encoding(&self, _available_bytes: u64, _level: u32) {}
     /// Returns the weight of one orbit in [`Findings`].
     fn get_weight_divisor(&self) -> u128;
 
-    /// Returns a uniform hash of the entry's core that is the same on every member.
-    fn hash_core(&self, context: &mut Self::Context, entry: &[u64]) -> u64;
+    /// Overwrites `hashes` with a uniform hash of each entry's core, the same on every member.
+    fn hash_cores(&self, context: &mut Self::Context, entries: &[u64], hashes: &mut Vec<u64>);
     /// Returns the entry that stands for the concrete `state`.
     fn create_entry(&self, context: &mut Self::Context, state: &[u64]) -> RoundResult<Vec<u64>>;
     /// Returns a tally that is the same on every member, however the states are cut into entries.

@@ -1,5 +1,6 @@
 //! A member's part of a level: it closes the level in every shard, and then expands it.
 
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use super::round::Round;
@@ -40,6 +41,16 @@ fn close_level<S: StateSpace>(
     let closed = states.close_level(context, level, false)?;
     states.spill_if_over_budget(context)?;
     Ok(closed)
+}
+
+/// Lets the space change the form of entries, unless a shard still holds some.
+fn update_encoding<S: StateSpace>(destinations: &Destinations<S>, level: u32) {
+    let has_entries = |shard: &Arc<OwnedShard<S>>| {
+        shard.states.lock().get_open_count() > 0 || shard.inbox.lock().get_first_channel().is_some()
+    };
+    if !destinations.shards.owned.iter().any(has_entries) {
+        (destinations.space).update_encoding(destinations.budget.get_available_bytes(), level);
+    }
 }
 
 /// Checks and expands `entries`, which belong to `step`. Returns their tally.
@@ -167,6 +178,7 @@ pub fn explore_level<S: StateSpace>(
         },
     )?;
 
+    update_encoding(destinations, level);
     let replay = replay_level(round, level)?;
     let (mut inserted, mut expanded, mut chunks) = (Level::default(), Tally::default(), Vec::new());
     for shard in &shards.owned {
@@ -240,7 +252,13 @@ pub fn explore_narrow_levels<S: StateSpace>(
     let start = std::time::Instant::now();
     loop {
         let previous_count = state.router.received.count;
-        let (mut inserted, entries) = close_level(state, space, shard, step.level)?;
+        let (mut inserted, mut entries) = close_level(state, space, shard, step.level)?;
+        if report.levels.is_empty() && !entries.is_empty() {
+            let (context, entry_count) = (&mut state.context, inserted.entry_count as usize);
+            let packed = space.pack_entries(context, &std::mem::take(&mut entries));
+            update_encoding(destinations, step.level);
+            space.unpack_entries(context, &packed, 0..entry_count, &mut entries);
+        }
         if !report.levels.is_empty() {
             let sent_count = std::mem::take(&mut state.router.sent.count);
             let received_count =

@@ -25,16 +25,17 @@ pub fn survey_shard<S: StateSpace>(
     let mut remaining_count = history.get_entry_count();
     let stride = remaining_count.div_ceil(MAX_SAMPLE_COUNT);
     let (mut placements, mut entries, mut position) = (Vec::new(), Vec::new(), 0..);
+    let mut hashes = Vec::new();
     for index in (0..history.get_chunk_count()).filter(|_| remaining_count > 2 * piece_size) {
         space.get_compiled().check_abort()?;
         history
             .get_chunk(index)
             .read_entries(space, context, &mut entries)?;
-        let entries = entries
-            .chunks_exact(space.get_entry_length())
-            .zip(&mut position);
-        for (entry, _) in entries.filter(|(_, position)| position % stride == 0) {
-            placements.push((destinations.table).get_placement(space.hash_core(context, entry)));
+        space.hash_cores(context, &entries, &mut hashes);
+        for (&hash, _) in
+            (hashes.iter().zip(&mut position)).filter(|(_, position)| position % stride == 0)
+        {
+            placements.push(destinations.table.get_placement(hash));
         }
     }
     placements.sort_unstable();

@@ -191,7 +191,10 @@ fn create_spilling_problem() -> Problem {
 #[test]
 fn a_search_that_spills_everything_has_the_same_result() {
     let mut problem = create_spilling_problem();
-    problem.hooks.enabled.push(Hook::SkewedHash);
+    problem
+        .hooks
+        .enabled
+        .extend([Hook::SkewedHash, Hook::RandomCodecs]);
     problem.tuning.rebalance_threshold = Some(50);
     let mut cluster = Cluster::new(&problem, 2);
     cluster.add_member(|resources| resources.thread_count = 3);

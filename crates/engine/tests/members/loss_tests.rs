@@ -47,7 +47,10 @@ fn lose_members_in_every_round(problem: &Problem) -> BTreeSet<String> {
 #[test]
 fn a_loss_in_any_round_of_a_skewed_search_keeps_the_counterexample() {
     let mut problem = create_counters(FAILING_INVARIANT, create_tuning());
-    problem.hooks.enabled.push(Hook::SkewedHash);
+    problem
+        .hooks
+        .enabled
+        .extend([Hook::SkewedHash, Hook::RandomCodecs]);
     let phases = lose_members_in_every_round(&problem);
     let expected = ["rebalancing", "auditing", "counterexample"];
     assert!(expected.iter().all(|&phase| phases.contains(phase)));

@@ -18,6 +18,8 @@ pub struct Evaluator {
     selected_rules: Vec<u64>,
     /// For each state of the batch, whether a rule prevents its deadlock.
     can_move: Vec<bool>,
+    stuck_states: [Vec<u64>; 2],
+    deadlock_expansion: Expansion,
     /// Receives the covers of evaluations that are repeated.
     ignored_covers: Vec<u8>,
 }
@@ -33,6 +35,8 @@ impl Evaluator {
             liveness_conditions: compiled.list_liveness_conditions(),
             selected_rules: Vec::new(),
             can_move: Vec::new(),
+            stuck_states: Default::default(),
+            deadlock_expansion: Expansion::default(),
             ignored_covers: vec![0; description.covers.len()],
         }
     }
@@ -45,6 +49,18 @@ impl Evaluator {
         visit: Visit,
         findings: &mut Findings,
     ) -> RoundResult<&mut [u64]> {
+        self.visit_tagged_states(states, None, visit, findings)?;
+        Ok(self.expansion.get_successors_mut())
+    }
+
+    /// Like `visit_states`, with edge-lean reduction if there are `tags`. Overwrites `expansion`.
+    pub fn visit_tagged_states(
+        &mut self,
+        states: &[u64],
+        tags: Option<&[u32]>,
+        visit: Visit,
+        findings: &mut Findings,
+    ) -> RoundResult {
         if visit.is_checked {
             for state in states.chunks_exact(self.word_count) {
                 let (conditions, covers) =
@@ -59,14 +75,19 @@ impl Evaluator {
                 }
             }
         }
-        if !visit.is_expanded {
-            return Ok(&mut []);
+        let covers = &mut findings.statistics.covers;
+        match tags {
+            _ if !visit.is_expanded => self.expansion.reset(self.word_count),
+            Some(tags) => {
+                (self.expander).expand_tagged_states(states, tags, &mut self.expansion, covers)
+            }
+            None => self.fire_rules(states, true, Some(covers)),
         }
-        self.fire_rules(states, true, Some(&mut findings.statistics.covers));
-        if visit.is_checked {
+        if visit.is_checked && visit.is_expanded {
             self.record_firings(states, findings);
+            self.find_deadlocks(states, findings);
         }
-        Ok(self.expansion.get_successors_mut())
+        Ok(())
     }
 
     /// Overwrites `expansion`. If `is_reduced`, only the rules of stubborn sets fire.
@@ -85,33 +106,99 @@ impl Evaluator {
         (self.expander).expand_states(states, selected, &mut self.expansion, covers);
     }
 
-    fn record_firings(&mut self, states: &[u64], findings: &mut Findings) {
-        let (word_count, expansion) = (self.word_count, &self.expansion);
-        let get_state = |source: u32| &states[source as usize * word_count..][..word_count];
-        let deadlock = self.compiled.problem.deadlock;
-        self.can_move.clear();
-        (self.can_move).resize(states.len() / word_count, deadlock == DeadlockMode::Off);
-        let successors = expansion.get_successors().chunks_exact(word_count);
-        for (transition, successor) in expansion.get_transitions().iter().zip(successors) {
-            findings.statistics.rule_weights[transition.rule as usize] += 1;
-            let can_move = &mut self.can_move[transition.source as usize];
-            *can_move = *can_move
-                || deadlock == DeadlockMode::Stuck
-                || successor.iter().ne(get_state(transition.source));
+    fn record_firings(&self, states: &[u64], findings: &mut Findings) {
+        let (expansion, weights) = (&self.expansion, &mut findings.statistics.rule_weights);
+        for transitions in expansion
+            .get_transitions()
+            .chunk_by(|left, right| left.rule == right.rule)
+        {
+            weights[transitions[0].rule as usize] += transitions.len() as u128;
         }
-        for transition in &expansion.pruned {
-            findings.statistics.rule_weights[transition.rule as usize] += 1;
-            self.can_move[transition.source as usize] = true;
-        }
+        (expansion.pruned.iter()).for_each(|transition| weights[transition.rule as usize] += 1);
+        (expansion.skipped_counts.iter())
+            .for_each(|&(rule, count)| weights[rule] += u128::from(count));
         for &(transition, failure) in &expansion.failures {
-            let kind = ViolationKind::StepFailed(failure);
-            findings.record_violation(Priority::StepFailed, kind, get_state(transition.source));
-            self.can_move[transition.source as usize] = true;
+            let state = &states[transition.source as usize * self.word_count..][..self.word_count];
+            findings.record_violation(
+                Priority::StepFailed,
+                ViolationKind::StepFailed(failure),
+                state,
+            );
         }
-        for (state, &can_move) in states.chunks_exact(word_count).zip(&self.can_move) {
-            if !can_move && !self.compiled.is_terminal(&mut *self.expander, state) {
+    }
+
+    fn find_deadlocks(&mut self, states: &[u64], findings: &mut Findings) {
+        let (mode, word_count) = (self.compiled.problem.deadlock, self.word_count);
+        if mode == DeadlockMode::Off {
+            return;
+        }
+        let [stuck, candidates] = &mut self.stuck_states;
+        select_stuck_states(
+            states,
+            word_count,
+            &self.expansion,
+            mode,
+            &mut self.can_move,
+            stuck,
+        );
+        if !self.expansion.skipped_counts.is_empty() && !stuck.is_empty() {
+            // A skipped rule may move them.
+            std::mem::swap(stuck, candidates);
+            let expansion = &mut self.deadlock_expansion;
+            (self.expander).expand_states(candidates, None, expansion, &mut self.ignored_covers);
+            select_stuck_states(
+                candidates,
+                word_count,
+                expansion,
+                mode,
+                &mut self.can_move,
+                stuck,
+            );
+        }
+        for state in stuck.chunks_exact(word_count) {
+            if !self.compiled.is_terminal(&mut *self.expander, state) {
                 findings.record_violation(Priority::Deadlock, ViolationKind::Deadlock, state);
             }
         }
+    }
+}
+
+/// Overwrites `stuck` with the states in which no firing of `expansion` prevents a deadlock.
+fn select_stuck_states(
+    states: &[u64],
+    word_count: usize,
+    expansion: &Expansion,
+    mode: DeadlockMode,
+    can_move: &mut Vec<bool>,
+    stuck: &mut Vec<u64>,
+) {
+    can_move.clear();
+    can_move.resize(states.len() / word_count, false);
+    let successors = expansion.get_successors().chunks_exact(word_count);
+    for (transition, successor) in expansion.get_transitions().iter().zip(successors) {
+        let source = transition.source as usize;
+        let state = &states[source * word_count..][..word_count];
+        can_move[source] = match word_count {
+            _ if mode == DeadlockMode::Stuck => true,
+            // For a few words a mispredicted branch costs more than the comparison.
+            ..=4 => {
+                can_move[source]
+                    | (state
+                        .iter()
+                        .zip(successor)
+                        .fold(0, |bits, (old, new)| bits | old ^ new)
+                        != 0)
+            }
+            _ => can_move[source] || state != successor,
+        };
+    }
+    let failures = expansion.failures.iter().map(|(transition, _)| transition);
+    (expansion.pruned.iter().chain(failures))
+        .for_each(|transition| can_move[transition.source as usize] = true);
+    stuck.clear();
+    for (state, _) in
+        (states.chunks_exact(word_count).zip(can_move)).filter(|(_, can_move)| !**can_move)
+    {
+        stuck.extend(state);
     }
 }

@@ -1,42 +1,117 @@
-//! The flat space: an entry is one whole state, which is a representative under symmetry.
+//! The flat space: an entry is the key of one whole state, which is a representative under symmetry.
 
+mod codecs;
+mod converter;
+mod digest;
 mod evaluator;
+mod projection;
 mod table;
 
-use std::sync::Arc;
+use std::ops::Range;
+use std::sync::{Arc, OnceLock};
 
+use fleetcheck_flat::{
+    KeyTable, Rows, TableScratch, pack_rows, read_rows, specialize_constant, unpack_rows,
+    write_rows,
+};
 use fleetcheck_liveness::FlatNodes;
-use fleetcheck_model::{StateChecksum, scale_checksum};
+use fleetcheck_model::scale_checksum;
 
+use codecs::Codecs;
+use converter::Converter;
+use digest::Digester;
 pub use evaluator::Evaluator;
-use table::{StateTable, hash_state};
+use projection::Projection;
+use table::StateTable;
 
 use super::{CompiledProblem, StateSpace, Visit};
-use crate::Tally;
-use crate::error::{RoundResult, ensure};
+use crate::error::{RoundResult, describe_error, ensure};
 use crate::search::findings::Findings;
 use crate::search::report::AuditReport;
+use crate::{Hook, Reduction, Tally};
+
+/// The digest of a smaller table is computed from its states.
+const MIN_TABULATED_KEY_COUNT: usize = 1 << 12;
 
 pub struct FlatSpace {
     compiled: Arc<CompiledProblem>,
+    codecs: Codecs,
     word_count: usize,
-    checksum: StateChecksum,
+    projection: Option<Arc<Projection>>,
+    /// The words of a state outside its view.
+    hidden_word_count: usize,
+    /// Per rule, if edge-lean reduction applies.
+    rule_tags: Option<Vec<u32>>,
+    /// Created by the first audit.
+    digester: OnceLock<Digester>,
+}
+
+pub struct FlatContext {
+    evaluator: Evaluator,
+    converter: Converter,
+    table_scratch: TableScratch,
+    tags: Vec<u32>,
+    sample_skip_count: u64,
 }
 
 impl FlatSpace {
     pub fn new(compiled: &Arc<CompiledProblem>) -> Self {
-        let description = compiled.get_description();
-        let scalarsets = (compiled.problem.symmetry.as_ref()).map(|group| group.get_layout());
+        let (problem, description) = (&compiled.problem, compiled.get_description());
+        let projection = Projection::new(description).map(Arc::new);
+        let (mut fields, stored_word_count) = match &projection {
+            Some(projection) => (
+                Vec::from_iter(
+                    description
+                        .fields
+                        .iter()
+                        .filter_map(|field| projection.project_field(field)),
+                ),
+                projection.get_stored_word_count(),
+            ),
+            None => (description.fields.clone(), description.word_count),
+        };
+        let key_word_count = description.key_word_count.unwrap_or(stored_word_count);
+        fields.retain(|field| field.word < key_word_count);
+        let hidden_word_count = stored_word_count - key_word_count;
+        let is_lean = matches!(problem.reduction, Reduction::Closure)
+            && problem.symmetry.is_none()
+            && hidden_word_count == 0;
+        let get_tags = || {
+            compiled
+                .create_expander()
+                .get_rule_tags()
+                .map(<[u32]>::to_vec)
+        };
         Self {
             compiled: Arc::clone(compiled),
+            codecs: Codecs::new(&fields, key_word_count),
             word_count: description.word_count,
-            checksum: StateChecksum::new(&description.fields, scalarsets),
+            hidden_word_count,
+            rule_tags: is_lean.then(get_tags).flatten(),
+            projection,
+            digester: OnceLock::new(),
         }
+    }
+
+    fn get_payload_length(&self) -> usize {
+        self.hidden_word_count + usize::from(self.rule_tags.is_some())
+    }
+
+    fn view_entries<'a>(&self, entries: &'a [u64]) -> Rows<&'a [u64]> {
+        Rows::new(entries, self.get_entry_length())
+    }
+}
+
+fn tally_hashes(hashes: &[u64]) -> Tally {
+    let sum = hashes.iter().map(|&hash| u128::from(hash)).sum();
+    Tally {
+        count: hashes.len() as u128,
+        checksum: scale_checksum(1, sum),
     }
 }
 
 impl StateSpace for FlatSpace {
-    type Context = Evaluator;
+    type Context = FlatContext;
     type Table = StateTable;
     type Set = bool;
     type Nodes = FlatNodes;
@@ -48,76 +123,147 @@ impl StateSpace for FlatSpace {
         &self.compiled
     }
 
-    fn create_context(&self) -> Evaluator {
-        Evaluator::new(&self.compiled)
+    fn create_context(&self) -> FlatContext {
+        FlatContext {
+            evaluator: Evaluator::new(&self.compiled),
+            converter: Converter::new(
+                self.projection.clone(),
+                self.codecs.get_codec(0).get_word_count() + self.hidden_word_count,
+                self.get_payload_length(),
+            ),
+            table_scratch: TableScratch::default(),
+            tags: Vec::new(),
+            sample_skip_count: 0,
+        }
     }
 
     #[inline]
     fn get_entry_length(&self) -> usize {
-        self.word_count
+        self.codecs.get_current().get_column_count() + self.get_payload_length()
+    }
+
+    fn update_encoding(&self, available_bytes: u64, level: u32) {
+        match self.compiled.problem.hooks.contains(Hook::RandomCodecs) {
+            true => (self.codecs).randomize_codec(&mut fastrand::Rng::with_seed(
+                self.compiled.fingerprint ^ u64::from(level),
+            )),
+            false => self.codecs.update_codec(available_bytes),
+        }
     }
 
     fn get_weight_divisor(&self) -> u128 {
         1
     }
 
-    #[inline]
-    fn hash_core(&self, _: &mut Evaluator, entry: &[u64]) -> u64 {
-        hash_state(entry)
+    fn hash_cores(&self, _: &mut FlatContext, entries: &[u64], hashes: &mut Vec<u64>) {
+        self.codecs
+            .get_current()
+            .hash_keys(self.view_entries(entries), hashes);
     }
 
-    fn create_entry(&self, _: &mut Evaluator, state: &[u64]) -> RoundResult<Vec<u64>> {
-        let mut entry = state.to_vec();
-        self.compiled.canonicalize_state(&mut entry);
-        Ok(entry)
+    fn create_entry(&self, context: &mut FlatContext, state: &[u64]) -> RoundResult<Vec<u64>> {
+        let mut state = state.to_vec();
+        self.compiled.canonicalize_states(&mut state);
+        context.converter.entries.clear();
+        context
+            .converter
+            .encode_states(self.codecs.get_current(), &state);
+        Ok(context.converter.entries.clone())
     }
 
-    fn tally_entries(&self, _: &mut Evaluator, entries: &[u64]) -> RoundResult<Tally> {
-        let states = entries.chunks_exact(self.word_count);
-        let count = states.len() as u128;
-        let sum: u128 = states.map(|state| u128::from(hash_state(state))).sum();
-        let checksum = scale_checksum(1, sum);
-        Ok(Tally { count, checksum })
+    fn tally_entries(&self, context: &mut FlatContext, entries: &[u64]) -> RoundResult<Tally> {
+        let hashes = &mut context.converter.hashes;
+        let tallies = self.view_entries(entries).split_batches(1).map(|keys| {
+            self.codecs.get_current().hash_keys(keys, hashes);
+            tally_hashes(hashes)
+        });
+        Ok(tallies.sum())
     }
 
     fn expand_entries(
         &self,
-        evaluator: &mut Evaluator,
+        context: &mut FlatContext,
         entries: &[u64],
         visit: Visit,
         findings: &mut Findings,
         mut emit: impl FnMut(u64, &[u64]),
     ) -> RoundResult {
-        let successors = evaluator.visit_states(entries, visit, findings)?;
-        for successor in successors.chunks_exact_mut(self.word_count) {
-            self.compiled.canonicalize_state(successor);
-            emit(hash_state(successor), successor);
+        let FlatContext {
+            evaluator,
+            converter,
+            tags,
+            sample_skip_count,
+            ..
+        } = context;
+        let codec = self.codecs.get_current();
+        for entries in self.view_entries(entries).split_batches(self.word_count) {
+            let ((stored, states), length) = (
+                converter.decode_entries(codec, entries.words),
+                entries.stride,
+            );
+            (self.codecs).sample_states(stored, sample_skip_count);
+            let tags = self.rule_tags.as_ref().map(|_| {
+                tags.clear();
+                tags.extend(entries.iterate_column(length - 1).map(|tag| tag as u32));
+                &tags[..]
+            });
+            evaluator.visit_tagged_states(states, tags, visit, findings)?;
+            let expansion = &mut evaluator.expansion;
+            self.compiled
+                .canonicalize_states(expansion.get_successors_mut());
+            converter.encode_states(codec, expansion.get_successors());
+            if let Some(rule_tags) = &self.rule_tags {
+                for (entry, transition) in converter
+                    .entries
+                    .chunks_exact_mut(length)
+                    .zip(expansion.get_transitions())
+                {
+                    entry[length - 1] = rule_tags[transition.rule as usize].into();
+                }
+            }
+            let (successors, hashes) = (&converter.entries, converter.hashes.iter());
+            // A constant length makes the copy into the router's buffer a few moves.
+            specialize_constant!(length, LENGTH in 1 | 2 | 3 | 4 | 5 | 6 => {
+                let successors = successors.chunks_exact(if LENGTH == 0 { length } else { LENGTH });
+                hashes.zip(successors).for_each(|(&hash, entry)| emit(hash, entry));
+            });
         }
         Ok(())
     }
 
     fn find_predecessor(
         &self,
-        evaluator: &mut Evaluator,
+        context: &mut FlatContext,
         entries: &[u64],
         target: &[u64],
     ) -> RoundResult<Option<Vec<u64>>> {
-        evaluator.fire_rules(entries, false, None);
-        let (expansion, word_count) = (&mut evaluator.expansion, self.word_count);
-        let successors = expansion.get_successors_mut().chunks_exact_mut(word_count);
-        successors.for_each(|successor| self.compiled.canonicalize_state(successor));
+        let FlatContext {
+            evaluator,
+            converter,
+            ..
+        } = context;
+        let (states, word_count) = (
+            converter
+                .decode_entries(self.codecs.get_current(), entries)
+                .1,
+            self.word_count,
+        );
+        evaluator.fire_rules(states, false, None);
+        let expansion = &mut evaluator.expansion;
+        self.compiled
+            .canonicalize_states(expansion.get_successors_mut());
         let successors = expansion.get_successors().chunks_exact(word_count);
         let steps = expansion.get_transitions().iter().zip(successors);
         let sources = steps
             .filter(|(_, successor)| successor.iter().eq(target))
             .map(|(transition, _)| {
-                &entries[transition.source as usize * word_count..][..word_count]
+                &states[transition.source as usize * word_count..][..word_count]
             });
         Ok(sources.min().map(<[u64]>::to_vec))
     }
 
     fn create_table(&self) -> StateTable {
-        StateTable::new(self.word_count)
+        StateTable::new(&self.codecs, 0)
     }
 
     fn get_table_bytes(&self, table: &StateTable) -> usize {
@@ -126,113 +272,194 @@ impl StateSpace for FlatSpace {
 
     fn insert_entries(
         &self,
-        _: &mut Evaluator,
+        context: &mut FlatContext,
         table: &mut StateTable,
         entries: &[u64],
     ) -> RoundResult {
-        table.insert_states(entries);
+        let (codec, scratch) = (self.codecs.get_current(), &mut context.table_scratch);
+        table.adopt_codec(&self.codecs, &mut context.converter, scratch);
+        for entries in self.view_entries(entries).split_batches(1) {
+            let new_rows = table
+                .keys
+                .insert_keys(entries, codec.estimate_column_widths(), scratch);
+            match self.hidden_word_count {
+                0 => table.append_entries(entries, new_rows),
+                _ => table.append_least_entries(entries, new_rows, codec.get_column_count()),
+            }
+        }
         Ok(())
     }
 
     fn close_level(
         &self,
-        _: &mut Evaluator,
+        _: &mut FlatContext,
         table: &mut StateTable,
         _: bool,
     ) -> RoundResult<Vec<u64>> {
-        Ok(table.close_level().to_vec())
+        Ok(table.close_level(self.get_entry_length()))
     }
 
-    fn discard_open_level(&self, _: &mut Evaluator, table: &mut StateTable) {
-        table.remove_last_states(0);
+    fn discard_open_level(&self, context: &mut FlatContext, table: &mut StateTable) {
+        let entries = table.close_level(self.get_entry_length());
+        (self.remove_entries(context, table, &entries)).expect("the open level is in the table");
     }
 
     fn remove_entries(
         &self,
-        _: &mut Evaluator,
+        context: &mut FlatContext,
         table: &mut StateTable,
         entries: &[u64],
     ) -> RoundResult {
-        table.remove_last_states(entries.len());
+        table.adopt_codec(
+            &self.codecs,
+            &mut context.converter,
+            &mut context.table_scratch,
+        );
+        let is_removed = table
+            .keys
+            .remove_keys(self.view_entries(entries), &mut context.table_scratch);
+        ensure!(
+            is_removed,
+            "a state of the history is not in the visited set"
+        );
         Ok(())
     }
 
     fn audit_table(
         &self,
-        evaluator: &mut Evaluator,
+        context: &mut FlatContext,
         table: &StateTable,
     ) -> RoundResult<AuditReport> {
-        let terms = table
-            .get_states()
-            .chunks_exact(self.word_count)
-            .map(|state| {
-                let (count, checksum) = (1, self.checksum.compute_term(state));
-                let Some(canonicalizer) = &self.compiled.canonicalizer else {
-                    return Tally { count, checksum };
+        let (codec, Converter { stored, hashes, .. }) = (
+            self.codecs.get_codec(table.codec_index),
+            &mut context.converter,
+        );
+        let digester =
+            (self.digester).get_or_init(|| Digester::new(&self.compiled, self.projection.clone()));
+        let is_tabulated = self.compiled.canonicalizer.is_none()
+            && table.keys.get_key_count() >= MIN_TABULATED_KEY_COUNT;
+        let terms = is_tabulated
+            .then(|| self.codecs.get_term_tables(table.codec_index, digester))
+            .flatten();
+        let mut report = AuditReport::default();
+        table.keys.visit_keys(|keys| {
+            codec.hash_keys(keys, hashes);
+            report.stored += tally_hashes(hashes);
+            if let Some(checksum) = terms.and_then(|terms| terms.compute_checksum(keys)) {
+                report.concrete += Tally {
+                    count: hashes.len() as u128,
+                    checksum,
                 };
-                let count = canonicalizer.count_orbit(state);
-                let checksum = scale_checksum(checksum, count);
-                Tally { count, checksum }
-            });
-        Ok(AuditReport {
-            stored: self.tally_entries(evaluator, table.get_states())?,
-            concrete: terms.sum(),
-            ..AuditReport::default()
-        })
+                return;
+            }
+            let word_count = codec.get_word_count();
+            for keys in keys.split_batches(word_count) {
+                stored.resize(keys.get_row_count() * word_count, 0);
+                codec.decode_keys(keys, Rows::new(stored, word_count));
+                report.concrete += digester.tally_orbits(Rows::new(stored, word_count));
+            }
+        });
+        report.concrete.checksum = digester.add_constant_words(report.concrete.checksum);
+        Ok(report)
     }
 
+    fn pack_entries(&self, _: &mut FlatContext, entries: &[u64]) -> Box<[u64]> {
+        pack_rows(
+            &[self.codecs.get_current_index() as u64],
+            self.view_entries(entries),
+        )
+    }
+
+    fn unpack_entries(
+        &self,
+        context: &mut FlatContext,
+        packed: &[u64],
+        range: Range<usize>,
+        entries: &mut Vec<u64>,
+    ) {
+        let (codec_index, packed) = (packed[0] as usize, &packed[1..]);
+        let source = self.codecs.get_codec(codec_index);
+        let stride = context.converter.get_entry_length(source);
+        if codec_index == self.codecs.get_current_index() {
+            return unpack_rows(packed, stride, range, entries);
+        }
+        let mut rows = Vec::new();
+        unpack_rows(packed, stride, range, &mut rows);
+        (context.converter).transcode_rows(
+            [source, self.codecs.get_current()],
+            Rows::new(&rows, stride),
+            entries,
+        );
+    }
+
+    /// Writes rows of a state and its tag.
     fn encode_entries(
         &self,
-        _: &mut Evaluator,
+        context: &mut FlatContext,
         entries: &[u64],
         bytes: &mut Vec<u8>,
     ) -> RoundResult {
-        bytes.reserve(8 * entries.len());
-        bytes.extend(entries.iter().flat_map(|word| word.to_le_bytes()));
+        let (codecs, mut rows) = (
+            [self.codecs.get_current(), self.codecs.get_codec(0)],
+            Vec::new(),
+        );
+        (context.converter).transcode_rows(codecs, self.view_entries(entries), &mut rows);
+        write_rows(
+            Rows::new(&rows, context.converter.get_entry_length(codecs[1])),
+            bytes,
+        );
         Ok(())
     }
 
     fn decode_entries(
         &self,
-        _: &mut Evaluator,
+        context: &mut FlatContext,
         bytes: &[u8],
         entries: &mut Vec<u64>,
     ) -> RoundResult {
-        ensure!(
-            bytes.len().is_multiple_of(8 * self.word_count),
-            "malformed states: {} bytes",
-            bytes.len()
-        );
-        entries.extend(
-            bytes
-                .as_chunks()
-                .0
-                .iter()
-                .map(|&word| u64::from_le_bytes(word)),
-        );
+        let codecs = [self.codecs.get_codec(0), self.codecs.get_current()];
+        let stride = context.converter.get_entry_length(codecs[0]);
+        let rows = read_rows(bytes, stride)
+            .ok_or("invalid rows")
+            .map_err(describe_error("malformed states"))?;
+        let rows = Rows::new(&rows[..], stride);
+        if let Some(tags) = &self.rule_tags {
+            let max_tag = tags.iter().max().map_or(0, |&tag| tag.into());
+            ensure!(
+                rows.iterate_column(stride - 1).all(|tag| tag <= max_tag),
+                "malformed states: a tag exceeds {max_tag}"
+            );
+        }
+        context.converter.transcode_rows(codecs, rows, entries);
         Ok(())
     }
 
-    fn encode_table(&self, evaluator: &mut Evaluator, table: &StateTable) -> RoundResult<Vec<u8>> {
-        let mut bytes = Vec::new();
-        self.encode_entries(evaluator, table.get_states(), &mut bytes)?;
+    fn encode_table(&self, _: &mut FlatContext, table: &StateTable) -> RoundResult<Vec<u8>> {
+        let mut bytes = vec![table.codec_index as u8];
+        table.keys.write_bytes(&mut bytes);
         Ok(bytes)
     }
 
-    fn decode_table(&self, evaluator: &mut Evaluator, bytes: &[u8]) -> RoundResult<StateTable> {
-        let (mut table, mut states) = (self.create_table(), Vec::new());
-        table.reserve_words(bytes.len() / 4);
-        for bytes in bytes.chunks(1024 * 8 * self.word_count) {
-            states.clear();
-            self.decode_entries(evaluator, bytes, &mut states)?;
-            table.insert_states(&states);
-        }
-        table.close_level();
-        Ok(table)
+    fn decode_table(&self, _: &mut FlatContext, bytes: &[u8]) -> RoundResult<StateTable> {
+        let table = bytes.split_first().and_then(|(&index, bytes)| {
+            let keys = KeyTable::read_bytes(
+                self.codecs.get_codec(index.into()).get_column_count(),
+                bytes,
+            )?;
+            Some(StateTable::from_keys(index.into(), keys))
+        });
+        Ok(table
+            .ok_or("truncated")
+            .map_err(describe_error("malformed table"))?)
     }
 
-    fn unpack_cores(&self, _: &mut Evaluator, entries: &[u64], cores: &mut Vec<u64>) {
-        cores.extend_from_slice(entries);
+    fn get_shared_bytes(&self) -> usize {
+        self.codecs.get_used_bytes()
+    }
+
+    fn unpack_cores(&self, context: &mut FlatContext, entries: &[u64], cores: &mut Vec<u64>) {
+        let (_, states) = (context.converter).decode_entries(self.codecs.get_current(), entries);
+cores.extend_from_slice(states);
     }
 
     fn create_nodes(&self) -> RoundResult<FlatNodes> {

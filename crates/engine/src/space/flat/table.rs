@@ -1,94 +1,139 @@
-//! The visited set of one shard of the flat space.
+//! The visited set of one shard, and its open level.
 
-use hashbrown::HashTable;
-use hashbrown::hash_table::Entry;
+use fleetcheck_flat::{KeyTable, Rows, TableScratch, pack_rows, unpack_rows};
+use foldhash::HashMap;
 
-/// Hashes a state. The high bits place it, and the others index the table.
-#[inline]
-pub fn hash_state(state: &[u64]) -> u64 {
-    let mix = |value: u64| {
-        let product = u128::from(value) * 0x9e37_79b9_7f4a_7c15;
-        product as u64 ^ (product >> 64) as u64
-    };
-    mix(state
-        .iter()
-        .fold(0x243f_6a88_85a3_08d3, |hash, word| mix(hash ^ word)))
-}
+use super::codecs::Codecs;
+use super::converter::Converter;
 
-/// A shard's states share their leading hash bits, which `HashTable` uses as a tag.
-#[inline]
-fn compute_table_hash(state: &[u64]) -> u64 {
-    hash_state(state).wrapping_mul(0xd6e8_feb8_6659_fd93)
-}
+/// An open level of entries with several words is packed in blocks of this many.
+const BLOCK_LENGTH: usize = 256;
 
 pub struct StateTable {
-    word_count: usize,
-    /// In the order of insertion.
-    states: Vec<u64>,
-    indexes: HashTable<u32>,
-    /// The prefix of `states` that belongs to closed levels.
-    closed_length: usize,
+    /// The codec of `keys`. The table adopts the current one before it changes.
+    pub codec_index: usize,
+    pub keys: KeyTable,
+    open_level: OpenLevel,
+}
+
+#[derive(Default)]
+struct OpenLevel {
+    blocks: Vec<Box<[u64]>>,
+    block_bytes: usize,
+    entries: Vec<u64>,
+    /// Under a view, the position in `entries` of each key.
+    positions: HashMap<Box<[u64]>, usize>,
 }
 
 impl StateTable {
-    pub fn new(word_count: usize) -> Self {
-        Self {
-            word_count,
-            states: Vec::new(),
-            indexes: HashTable::new(),
-            closed_length: 0,
-        }
+    pub fn new(codecs: &Codecs, capacity: usize) -> Self {
+        let widths = codecs.get_current().estimate_column_widths().collect();
+        Self::from_keys(codecs.get_current_index(), KeyTable::new(widths, capacity))
     }
 
-    pub fn get_states(&self) -> &[u64] {
-        &self.states
+    pub fn from_keys(codec_index: usize, keys: KeyTable) -> Self {
+        Self {
+            codec_index,
+            keys,
+            open_level: OpenLevel::default(),
+        }
     }
 
     pub fn get_byte_count(&self) -> usize {
-        8 * self.states.capacity() + self.indexes.allocation_size()
+        let OpenLevel {
+            block_bytes,
+            entries,
+            positions,
+            ..
+        } = &self.open_level;
+        let position_bytes = positions.capacity() * size_of::<(Box<[u64]>, usize)>();
+        let key_bytes = if positions.is_empty() {
+            0
+        } else {
+            size_of_val(&entries[..])
+        };
+        self.keys.get_used_bytes()
+            + block_bytes
+            + 8 * entries.capacity()
+            + position_bytes
+            + key_bytes
     }
 
-    pub fn reserve_words(&mut self, count: usize) {
-        if self.states.capacity() - self.states.len() < count {
-            self.states.reserve_exact(count.max(self.states.len() / 4));
+    /// Re-encodes the table if the codec has changed. No shard then has an open level.
+    pub fn adopt_codec(
+        &mut self,
+        codecs: &Codecs,
+        converter: &mut Converter,
+        scratch: &mut TableScratch,
+    ) {
+        if self.codec_index == codecs.get_current_index() {
+            return;
+        }
+        assert!(
+            self.open_level.entries.is_empty() && self.open_level.blocks.is_empty(),
+            "the codec changed during a level"
+        );
+        let (source, target) = (codecs.get_codec(self.codec_index), codecs.get_current());
+        let (mut table, mut rows) = (Self::new(codecs, self.keys.get_key_count()), Vec::new());
+        self.keys.visit_keys(|keys| {
+            rows.clear();
+            converter.transcode_rows([source, target], keys, &mut rows);
+            let keys = Rows::new(&rows[..], target.get_column_count());
+            table
+                .keys
+                .insert_keys(keys, target.estimate_column_widths(), scratch);
+        });
+        *self = table;
+    }
+
+    /// Adds the entries at `new_rows` to the open level.
+    pub fn append_entries(&mut self, entries: Rows<&[u64]>, new_rows: &[u32]) {
+        let level = &mut self.open_level;
+        entries.gather_rows(new_rows, &mut level.entries);
+        if entries.stride > 2 && level.entries.len() >= BLOCK_LENGTH * entries.stride {
+            let block = pack_rows(&[], Rows::new(&level.entries, entries.stride));
+            level.block_bytes += size_of_val(&*block);
+            level.blocks.push(block);
+            level.entries.clear();
         }
     }
 
-    pub fn insert_states(&mut self, new_states: &[u64]) {
-        let word_count = self.word_count;
-        self.reserve_words(new_states.len());
-        for state in new_states.chunks_exact(word_count) {
-            let index = u32::try_from(self.indexes.len()).expect("a shard has under 2^32 states");
-            let get_stored = |&index: &u32| get_state(&self.states, word_count, index);
-            if let Entry::Vacant(entry) = self.indexes.entry(
-                compute_table_hash(state),
-                |index| get_stored(index).iter().eq(state),
-                |index| compute_table_hash(get_stored(index)),
-            ) {
-                entry.insert(index);
-                self.states.extend(state);
+    /// Like `append_entries`, but keeps the least of all `entries` with a key of the open level.
+    pub fn append_least_entries(
+        &mut self,
+        entries: Rows<&[u64]>,
+        new_rows: &[u32],
+        key_length: usize,
+    ) {
+        let level = &mut self.open_level;
+        for &row in new_rows {
+            let entry = &entries.words[row as usize * entries.stride..][..entries.stride];
+            level
+                .positions
+                .insert(entry[..key_length].into(), level.entries.len());
+            level.entries.extend(entry);
+        }
+        for entry in entries.words.chunks_exact(entries.stride) {
+            if let Some(&position) = level.positions.get(&entry[..key_length]) {
+                let least = &mut level.entries[position..][..entry.len()];
+                if *entry < *least {
+                    least.copy_from_slice(entry);
+                }
             }
         }
     }
 
-    pub fn close_level(&mut self) -> &[u64] {
-        &self.states[std::mem::replace(&mut self.closed_length, self.states.len())..]
-    }
-
-    /// Removes the open level, and the last `length` words of the closed ones.
-    pub fn remove_last_states(&mut self, length: usize) {
-        self.closed_length -= length;
-        let removed = self.states[self.closed_length..].chunks_exact(self.word_count);
-        for (index, state) in ((self.closed_length / self.word_count) as u32..).zip(removed) {
-            let entry =
-                (self.indexes).find_entry(compute_table_hash(state), |&other| other == index);
-            entry.expect("every state is indexed").remove();
+    /// Returns the entries of the open level, which have `stride` words, and empties it.
+    pub fn close_level(&mut self, stride: usize) -> Vec<u64> {
+        let OpenLevel {
+            blocks,
+            mut entries,
+            ..
+        } = std::mem::take(&mut self.open_level);
+        entries.reserve_exact(blocks.iter().map(|block| block[0] as usize * stride).sum());
+        for block in blocks {
+            unpack_rows(&block, stride, 0..block[0] as usize, &mut entries);
         }
-        self.states.truncate(self.closed_length);
+        entries
     }
-}
-
-#[inline]
-fn get_state(states: &[u64], word_count: usize, index: u32) -> &[u64] {
-    &states[index as usize * word_count..][..word_count]
 }

@@ -27,7 +27,7 @@ impl LayeredSpace {
         let (mut least, mut representative) = (Vec::new(), core.to_vec());
         sets.visit_states(core, set, |state| {
             representative.copy_from_slice(state);
-            self.compiled.canonicalize_state(&mut representative);
+            self.compiled.canonicalize_states(&mut representative);
             if least.is_empty() || representative < least {
                 least.clone_from(&representative);
             }

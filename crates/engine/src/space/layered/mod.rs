@@ -173,8 +173,10 @@ impl StateSpace for LayeredSpace {
     }
 
     #[inline]
-    fn hash_core(&self, _: &mut Context, entry: &[u64]) -> u64 {
-        hash_core(split_entry(entry).0)
+    fn hash_cores(&self, _: &mut Context, entries: &[u64], hashes: &mut Vec<u64>) {
+        let entries = entries.chunks_exact(self.get_entry_length());
+        hashes.clear();
+        hashes.extend(entries.map(|entry| hash_core(split_entry(entry).0)));
     }
 
     fn create_entry(&self, context: &mut Context, state: &[u64]) -> RoundResult<Vec<u64>> {

@@ -1,0 +1,161 @@
+//! The codecs of a member. It starts without compression, and chooses again as the search grows.
+
+use std::sync::OnceLock;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::{Acquire, Release};
+
+use fleetcheck_flat::{Codec, Rows, StateSample, TermTables, propose_codec};
+use fleetcheck_model::Field;
+use parking_lot::Mutex;
+
+use super::digest::Digester;
+
+const MAX_VERSION_COUNT: usize = 24;
+/// The first choice is made when the expanded states have this many words.
+const FIRST_CHOICE_WORDS: f64 = (1 << 19) as f64;
+/// The next is made when they have grown by this factor.
+const CHOICE_GROWTH_FACTOR: f64 = 4.0;
+/// Dictionaries cannot be spilled, so they may take only this share of the available memory.
+const MEMORY_DIVISOR: u64 = 8;
+/// One thread tabulates the checksum terms of at most this many dictionary entries.
+const MAX_TABULATED_COUNT: usize = 1 << 18;
+
+/// Every version stays, because histories and spilled tables refer to it by its index.
+pub struct Codecs {
+    versions: [OnceLock<Version>; MAX_VERSION_COUNT],
+    current_index: AtomicUsize,
+    /// `None` if no other codec will be chosen.
+    chooser: Mutex<Option<Chooser>>,
+}
+
+struct Version {
+    codec: Codec,
+    term_tables: OnceLock<Option<TermTables>>,
+}
+
+struct Chooser {
+    sample: StateSample,
+    next_state_count: f64,
+}
+
+impl Codecs {
+    pub fn new(fields: &[Field], word_count: usize) -> Self {
+        let chooser = Chooser {
+            sample: StateSample::new(word_count),
+            next_state_count: FIRST_CHOICE_WORDS / word_count as f64,
+        };
+        let codecs = Self {
+            versions: Default::default(),
+            current_index: AtomicUsize::new(0),
+            chooser: Mutex::new((word_count > 1).then_some(chooser)),
+        };
+        codecs.set_version(0, Codec::new(fields, word_count));
+        codecs
+    }
+
+    fn set_version(&self, index: usize, codec: Codec) {
+        let term_tables = OnceLock::new();
+        self.versions[index].get_or_init(|| Version { codec, term_tables });
+        self.current_index.store(index, Release);
+    }
+
+    #[inline]
+    fn get_version(&self, index: usize) -> &Version {
+        self.versions[index]
+            .get()
+            .expect("a version exists before its index")
+    }
+
+    #[inline]
+    pub fn get_current_index(&self) -> usize {
+        self.current_index.load(Acquire)
+    }
+
+    #[inline]
+    pub fn get_codec(&self, index: usize) -> &Codec {
+        &self.get_version(index).codec
+    }
+
+    #[inline]
+    pub fn get_current(&self) -> &Codec {
+        self.get_codec(self.get_current_index())
+    }
+
+    pub fn get_term_tables(&self, index: usize, digester: &Digester) -> Option<&TermTables> {
+        let Version { codec, term_tables } = self.get_version(index);
+        let entry_count: usize = codec.list_dictionaries().map(|(_, count)| count).sum();
+        let create = || {
+            (entry_count <= MAX_TABULATED_COUNT)
+                .then(|| TermTables::new(codec, digester.create_term_function()))?
+        };
+        term_tables.get_or_init(create).as_ref()
+    }
+
+    /// Counts a dictionary once for each version that has it.
+    pub fn get_used_bytes(&self) -> usize {
+        let versions = self.versions.iter().map_while(OnceLock::get);
+        versions.map(|version| version.codec.get_used_bytes()).sum()
+    }
+
+    /// Samples `states`. `skip_count` is the calling thread's distance to its next sample.
+    #[inline]
+    pub fn sample_states(&self, states: Rows<&[u64]>, skip_count: &mut u64) {
+        let state_count = states.get_row_count() as u64;
+        while *skip_count < state_count {
+            let state = &states.words[*skip_count as usize * states.stride..];
+            *skip_count = match &mut *self.chooser.lock() {
+                Some(Chooser { sample, .. }) => {
+                    *skip_count + sample.add_state(&state[..self.get_codec(0).get_word_count()])
+                }
+                None => u64::MAX,
+            };
+        }
+        *skip_count -= state_count;
+    }
+
+    /// Changes the current codec if a choice is due and finds a better one, and stops compressing if
+    /// the dictionaries are too large.
+    pub fn update_codec(&self, available_bytes: u64) {
+        let mut chooser = self.chooser.lock();
+        let Some(Chooser {
+            sample,
+            next_state_count,
+        }) = &mut *chooser
+        else {
+            return;
+        };
+        let (current, next_index) = (self.get_current(), self.get_current_index() + 1);
+        let Some(free_bytes) =
+            (available_bytes / MEMORY_DIVISOR).checked_sub(self.get_used_bytes() as u64)
+        else {
+            *chooser = None;
+            return self.set_version(next_index, current.derive_codec(&[]));
+        };
+        let state_count = sample.estimate_state_count();
+        if state_count >= *next_state_count && next_index + 1 < MAX_VERSION_COUNT {
+            *next_state_count = CHOICE_GROWTH_FACTOR * state_count;
+            if let Some(codec) = propose_codec(current, sample, free_bytes / 2) {
+                tracing::debug!(state_count, dictionaries = ?Vec::from_iter(codec.list_dictionaries()), "chose a codec");
+                self.set_version(next_index, codec);
+            }
+        }
+    }
+
+    /// Changes to a codec with random dictionaries, for tests.
+    pub fn randomize_codec(&self, random: &mut fastrand::Rng) {
+        let (current, next_index) = (self.get_current(), self.get_current_index() + 1);
+        let bit_count = 64 * current.get_word_count();
+        let mut boundaries = Vec::from_iter(
+            (0..random.usize(..6)).map(|_| random.usize(..=bit_count) >> random.u8(..3)),
+        );
+        boundaries.sort_unstable();
+        boundaries.dedup();
+        let ranges = boundaries.windows(2).map(|pair| pair[0]..pair[1]);
+        if next_index + 1 < MAX_VERSION_COUNT {
+            self.set_version(
+                next_index,
+                current.derive_codec(&Vec::from_iter(ranges.filter(|_| random.u8(..4) != 0))),
+            );
+        }
+    }
+}

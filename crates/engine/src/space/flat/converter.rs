@@ -1,0 +1,130 @@
+//! Converts between states and entries.
+//!
+//! An entry is a key followed by a *payload*, which takes no part in duplicate detection: the words
+//! of a state outside its view, or else its edge-lean tag.
+
+use std::sync::Arc;
+
+use fleetcheck_flat::{Codec, DictionaryScratch, Rows};
+
+use super::projection::Projection;
+
+#[derive(Default)]
+pub struct Converter {
+    projection: Option<Arc<Projection>>,
+    stored_word_count: usize,
+    payload_length: usize,
+    /// Under a projection, whole states whose constant words are already in place.
+    states: Vec<u64>,
+    /// Stored states.
+    pub stored: Vec<u64>,
+    /// The results of `encode_states`.
+    pub entries: Vec<u64>,
+    pub hashes: Vec<u64>,
+    scratch: DictionaryScratch,
+}
+
+impl Converter {
+    pub fn new(
+        projection: Option<Arc<Projection>>,
+        stored_word_count: usize,
+        payload_length: usize,
+    ) -> Self {
+        Self {
+            projection,
+            stored_word_count,
+            payload_length,
+            ..Self::default()
+        }
+    }
+
+    #[inline]
+    pub fn get_entry_length(&self, codec: &Codec) -> usize {
+        codec.get_column_count() + self.payload_length
+    }
+
+    /// Overwrites `self.entries` and `self.hashes`. The tags are left to the caller.
+    pub fn encode_states(&mut self, codec: &Codec, states: &[u64]) {
+        let mut states = states;
+        let length = self.get_entry_length(codec);
+        if let Some(projection) = &self.projection {
+            projection.project_states(states, &mut self.stored);
+            states = &self.stored;
+        }
+        let stored = Rows::new(states, self.stored_word_count);
+        self.entries.resize(stored.get_row_count() * length, 0);
+        codec.encode_states(
+            stored,
+            Rows::new(&mut self.entries, length),
+            &mut self.hashes,
+            &mut self.scratch,
+        );
+        copy_suffixes(
+            stored,
+            Rows::new(&mut self.entries, length),
+            stored.stride - codec.get_word_count(),
+        );
+    }
+
+    /// Returns the stored states and the whole states of `entries`.
+    pub fn decode_entries(&mut self, codec: &Codec, entries: &[u64]) -> (Rows<&[u64]>, &[u64]) {
+        let (entries, stride) = (
+            Rows::new(entries, self.get_entry_length(codec)),
+            self.stored_word_count,
+        );
+        self.stored.resize(entries.get_row_count() * stride, 0);
+        codec.decode_keys(entries, Rows::new(&mut self.stored, stride));
+        copy_suffixes(
+            entries,
+            Rows::new(&mut self.stored, stride),
+            stride - codec.get_word_count(),
+        );
+        let stored = Rows::new(&self.stored[..], stride);
+        let Some(projection) = &self.projection else {
+            return (stored, stored.words);
+        };
+        let length = stored.get_row_count() * projection.template.len();
+        while self.states.len() < length {
+            self.states.extend(&projection.template);
+        }
+        projection.embed_states(stored.words, &mut self.states);
+        (stored, &self.states[..length])
+    }
+
+    /// Appends to `output` the rows of `source` in the form of `target`. They are keys followed by
+    /// any number of other words.
+    pub fn transcode_rows(
+        &mut self,
+        [source, target]: [&Codec; 2],
+        rows: Rows<&[u64]>,
+        output: &mut Vec<u64>,
+    ) {
+        let suffix_length = rows.stride - source.get_column_count();
+        let (word_count, stride) = (
+            source.get_word_count(),
+            target.get_column_count() + suffix_length,
+        );
+        for rows in rows.split_batches(word_count) {
+            let start = output.len();
+            output.resize(start + rows.get_row_count() * stride, 0);
+            self.stored.resize(rows.get_row_count() * word_count, 0);
+            source.decode_keys(rows, Rows::new(&mut self.stored, word_count));
+            let (states, keys) = (
+                Rows::new(&self.stored[..], word_count),
+                Rows::new(&mut output[start..], stride),
+            );
+            target.encode_states(states, keys, &mut self.hashes, &mut self.scratch);
+            copy_suffixes(rows, Rows::new(&mut output[start..], stride), suffix_length);
+        }
+    }
+}
+
+/// Copies the last `length` words of each row.
+fn copy_suffixes(source: Rows<&[u64]>, target: Rows<&mut [u64]>, length: usize) {
+    for offset in 1..=length {
+        let values = source.iterate_column(source.stride - offset);
+        for (row, value) in target.words.chunks_exact_mut(target.stride).zip(values) {
+            row[target.stride - offset] = value;
+        }
+    }
+}

@@ -44,7 +44,7 @@ impl Problem {
     #[inline]
     pub(crate) fn canonicalize_state(&self, state: &mut [u64]) {
         if let Some((_, canonicalizer)) = &self.symmetry {
-            canonicalizer.canonicalize_state(state, None);
+            canonicalizer.canonicalize_state(state);
         }
     }
 

@@ -205,8 +205,8 @@ fn describe_system(
     };
     let create_rule = |rule: &crate::system::Rule| Rule {
         instance: name_rule(&rule.definitions),
-        read_mask: full_mask.clone(),
-        write_mask: full_mask.clone(),
+        read_mask: full_mask.clone().into(),
+        write_mask: full_mask.clone().into(),
     };
     let create_property = |(declaration, name): (u32, &str)| Property {
         instance: Instance {

@@ -100,15 +100,6 @@ impl Model for TlaModel {
     fn create_expander(self: Arc<Self>) -> Box<dyn Expander> {
         Box::new(TlaExpander::new(&self.template))
     }
-
-    fn create_filters(
-        &self,
-        _leaf_mask: &[u64],
-    ) -> Result<Box<dyn fleetcheck_model::Filters>, fleetcheck_model::CompileError> {
-        Err(fleetcheck_model::CompileError(
-            "a TLA+ model has no filters".to_owned(),
-        ))
-    }
 }
 
 pub struct TlaExpander {

@@ -15,6 +15,9 @@ const MIN_WIDE_LEVEL: u64 = 4096;
 const MIN_WIDENING_MICROS: u64 = 20_000;
 /// It also takes more once each member stores this many entries.
 const MAX_NARROW_ENTRIES: u64 = 1 << 22;
+/// A single shard cannot spill in parts. But narrow levels are much faster on one, so they stay there
+/// while a member has this much memory per entry.
+const NARROW_ENTRY_BYTES: u64 = 512;
 /// Each widening moves all entries, so there are few of them.
 const WIDENING_FACTOR: usize = 16;
 const DEFAULT_REBALANCE_THRESHOLD: u64 = 500_000;
@@ -88,9 +91,11 @@ impl Balancer {
         let is_large = ledger.entry_count > MAX_NARROW_ENTRIES * self.used_count;
         let is_slow = load.max_busy_micros >= MIN_WIDENING_MICROS
             && entry_count >= WIDENING_FACTOR as u64 * self.used_count;
+        let needs_shards = (self.capacities.iter())
+            .any(|capacity| ledger.entry_count > capacity.memory_limit / NARROW_ENTRY_BYTES);
         let width = match ledger.width {
             _ if tuning.widening_threshold.is_some() => is_wide.then_some(usize::MAX),
-            0 => (is_wide || is_large || is_slow).then_some(1),
+            0 => (is_wide || is_slow || is_large && needs_shards).then_some(1),
             width => (is_large || is_slow).then_some(width.saturating_mul(WIDENING_FACTOR)),
         };
         let has_spare_member = self.used_count < self.capacities.len() as u64;

@@ -37,7 +37,7 @@ impl ShardMap {
             Some(HASH_LIMIT),
             "the shards do not tile the hash space"
         );
-        let slice_count = 2 * shards.len().next_power_of_two() as u64;
+        let slice_count = (32 * shards.len().next_power_of_two()).min(2 * MAX_SHARD_COUNT) as u64;
         let slice_shift = (HASH_LIMIT / slice_count).ilog2();
         let first_shards = (0..=slice_count).map(|slice| {
             shards.partition_point(|shard| shard.range.end <= slice << slice_shift) as u32
@@ -54,7 +54,12 @@ impl ShardMap {
     #[inline(always)]
     pub fn find_shard(&self, placement: u64) -> usize {
         let slice = (placement >> self.slice_shift) as usize;
-        let [first, last] = [slice, slice + 1].map(|slice| self.first_shards[slice] as usize);
+        let first = self.first_shards[slice] as usize;
+        // Most slices lie in one shard, so this branch is predicted.
+        if placement < self.shards[first].range.end {
+            return first;
+        }
+        let last = self.first_shards[slice + 1] as usize;
         first + self.shards[first..last].partition_point(|shard| shard.range.end <= placement)
     }
 

@@ -43,7 +43,7 @@ impl Converter {
         codec.get_column_count() + self.payload_length
     }
 
-    /// Overwrites `self.entries` and `self.hashes`. The tags are left to the caller.
+    /// Overwrites `self.entries` and `self.hashes`. The tags are 0.
     pub fn encode_states(&mut self, codec: &Codec, states: &[u64]) {
         let mut states = states;
         let length = self.get_entry_length(codec);
@@ -52,6 +52,7 @@ impl Converter {
             states = &self.stored;
         }
         let stored = Rows::new(states, self.stored_word_count);
+        self.entries.clear();
         self.entries.resize(stored.get_row_count() * length, 0);
         codec.encode_states(
             stored,

@@ -164,7 +164,6 @@ impl StateSpace for FlatSpace {
     fn create_entry(&self, context: &mut FlatContext, state: &[u64]) -> RoundResult<Vec<u64>> {
         let mut state = state.to_vec();
         self.compiled.canonicalize_states(&mut state);
-        context.converter.entries.clear();
         context
             .converter
             .encode_states(self.codecs.get_current(), &state);

@@ -1,6 +1,6 @@
 //! Compares each structure with a naive one on seeded random data.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::HashSet;
 
 use fastrand::Rng;
 use fleetcheck_flat::*;
@@ -55,21 +55,19 @@ fn table_agrees_with_a_hash_set_while_it_grows_widens_and_shrinks() {
             }
             assert_eq!(table.get_key_count(), expected.len());
         }
-        let (mut visited, mut bytes, mut indexes) = (Vec::new(), Vec::new(), HashMap::new());
+        let (mut visited, mut bytes) = (Vec::new(), Vec::new());
         table
             .visit_keys(|keys| visited.extend(keys.words.chunks(keys.stride).map(<[u64]>::to_vec)));
         assert_eq!(visited.len(), expected.len());
         assert_eq!(HashSet::from_iter(visited), expected, "seed {seed}");
         table.write_bytes(&mut bytes);
-        let copy = KeyTable::read_bytes(widths.len(), &bytes).unwrap();
+        let mut copy = KeyTable::read_bytes(widths.len(), &bytes).unwrap();
         assert!(KeyTable::read_bytes(widths.len(), &bytes[..bytes.len() - 1]).is_none());
         for key in &drawn {
-            let index = table.find_key(key, scratch);
-            assert_eq!(index.is_some(), expected.contains(key), "seed {seed}");
-            assert_eq!(copy.find_key(key, scratch), index);
-            assert!(index.is_none_or(|index| index < table.get_slot_count()
-                && *indexes.entry(index).or_insert(key) == key));
+            let is_removed = copy.remove_keys(Rows::new(key, key.len()), scratch);
+            assert_eq!(is_removed, expected.remove(key), "seed {seed}");
         }
+        assert_eq!(copy.get_key_count(), 0);
     }
 }
 

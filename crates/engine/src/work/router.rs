@@ -179,9 +179,9 @@ impl Router {
         self.select_channel(channel, context, destinations)?;
         let (space, table) = (destinations.space, &destinations.table);
         let (entry_length, previous_count) = (space.get_entry_length(), self.sent.count);
-let mut hashes = Vec::new();
-space.hash_cores(context, messages, &mut hashes);
-for (message, hash) in messages.chunks_exact(entry_length).zip(hashes) {
+        let mut hashes = Vec::new();
+        space.hash_cores(context, messages, &mut hashes);
+        for (message, hash) in messages.chunks_exact(entry_length).zip(hashes) {
             ensure!(
                 !have_arrived || table.is_local(hash),
                 "received a message for a shard that another member owns"

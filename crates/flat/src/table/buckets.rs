@@ -154,10 +154,6 @@ impl Geometry {
         None
     }
 
-    pub fn has_overflow(self, bytes: &[u8], bucket: usize) -> bool {
-        bytes[bucket * self.bucket_bytes] & OVERFLOW_FLAG != 0
-    }
-
     /// Returns false, and marks the bucket, if it is full or marked.
     #[inline(always)]
     pub fn push_record<const REMAINDER: usize>(

@@ -40,11 +40,6 @@ impl KeyTable {
         self.records.get_used_bytes()
     }
 
-    /// Returns a bound on the results of [`Self::find_key`].
-    pub fn get_slot_count(&self) -> usize {
-        self.records.get_slot_count()
-    }
-
     /// Inserts `keys`. Returns, in any order, one
     /// row index for each key that was new. If a key is too wide, each column grows to at least its
     /// `width_hints`.
@@ -72,14 +67,6 @@ impl KeyTable {
         &scratch.new_rows
     }
 
-    /// Returns an index that is unique to `key` until the table changes.
-    pub fn find_key(&self, key: &[u64], scratch: &mut TableScratch) -> Option<usize> {
-        let record = &mut scratch.batch.words;
-        self.layout
-            .encode_keys(Rows::new(key, key.len()), record)
-            .then(|| self.records.find_record(record))?
-    }
-
     /// Returns whether all `keys` were present. Otherwise it may remove only some.
     pub fn remove_keys(&mut self, keys: Rows<&[u64]>, scratch: &mut TableScratch) -> bool {
         let (records, length) = (
@@ -93,7 +80,7 @@ impl KeyTable {
         })
     }
 
-    /// Appends a form of the table that keeps the results of [`Self::find_key`].
+    /// Appends a copy of the table's memory.
     pub fn write_bytes(&self, bytes: &mut Vec<u8>) {
         bytes.extend(self.layout.get_widths().iter().map(|&width| width as u8));
         self.records.write_bytes(bytes);

@@ -86,11 +86,6 @@ impl RecordSet {
         self.bytes.len() + self.overflow.as_ref().map_or(0, |set| set.get_used_bytes())
     }
 
-    pub fn get_slot_count(&self) -> usize {
-        self.geometry.get_slot_count()
-            + self.overflow.as_ref().map_or(0, |set| set.get_slot_count())
-    }
-
     /// Appends to `new_rows` the row of each record that was new, and destroys `batch`.
     pub fn insert_records(&mut self, batch: &mut RecordBatch, new_rows: &mut Vec<u32>) {
         // Most records of a batch are duplicates, and the overflow takes any excess.
@@ -220,22 +215,6 @@ impl RecordSet {
             self.visit_records(&mut |records| larger.append_records(records));
             *self = larger;
         }
-    }
-
-    /// Destroys `record`.
-    pub fn find_record(&self, record: &mut [u64]) -> Option<usize> {
-        let (geometry, bytes) = (self.geometry, &self.bytes[self.offset..]);
-        let bucket = geometry.find_bucket(record[0]);
-        if let Some(slot) = specialize_remainder!(self, REMAINDER => geometry.find_slot::<REMAINDER>(bytes, bucket, record))
-        {
-            return Some(bucket * geometry.slots_per_bucket + slot);
-        }
-        let overflow = self
-            .overflow
-            .as_ref()
-            .filter(|_| geometry.has_overflow(bytes, bucket))?;
-        record[0] = geometry.shape.mixer.mix_value(!record[0]);
-        Some(geometry.get_slot_count() + overflow.find_record(record)?)
     }
 
     /// Returns whether `record` was present, and destroys it.

@@ -458,7 +458,7 @@ impl StateSpace for FlatSpace {
 
     fn unpack_cores(&self, context: &mut FlatContext, entries: &[u64], cores: &mut Vec<u64>) {
         let (_, states) = (context.converter).decode_entries(self.codecs.get_current(), entries);
-cores.extend_from_slice(states);
+        cores.extend_from_slice(states);
     }
 
     fn create_nodes(&self) -> RoundResult<FlatNodes> {

@@ -8,7 +8,10 @@ use crate::{Coverage, Progress, Reduction, SearchOrder};
 
 /// Whether every state has been expanded and audited, and none violates a safety property.
 fn is_safety_complete(search: &Search) -> bool {
-    let has_audit = matches!(search.step, Step::Sweep(_) | Step::FindPredecessor { .. });
+    let has_audit = matches!(
+        search.step,
+        Step::Liveness(_) | Step::FindPredecessor { .. }
+    );
     has_audit && search.ledger.violation.is_none()
 }
 

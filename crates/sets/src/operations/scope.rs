@@ -59,7 +59,7 @@ impl Memos {
             terms: Terms::new(positions, shard_count),
             events: EventStore::new(shard_count),
             results: Cache::new(memory_limit / 5),
-            wide_results: Cache::new(memory_limit / 10),
+            wide_results: Cache::new(memory_limit / 8),
             insertion_counts: Default::default(),
         }
     }

@@ -30,7 +30,10 @@ pub enum Operation {
     CloseBackward,
 }
 
-const MIN_INDEX_BITS: usize = 10;
+const MIN_INDEX_BITS: u32 = 12;
+const MIN_LENGTH: usize = 1 << MIN_INDEX_BITS;
+/// A table below this length grows sooner, because its memory costs little.
+const SMALL_LENGTH: usize = 1 << 18;
 
 // The fields of an entry's header, above the 32 bits of its result.
 const OPERATION_SHIFT: u32 = 32;
@@ -47,6 +50,15 @@ struct Entry<const N: usize> {
 }
 
 impl<const N: usize> Entry<N> {
+    fn new(content: Option<(u64, u64, [u64; N])>) -> Self {
+        let (header, key, words) = content.unwrap_or((0, 0, [0; N]));
+        Self {
+            header: header.into(),
+            key: key.into(),
+            words: words.map(AtomicU64::new),
+        }
+    }
+
     /// Returns the header, the key and the words, unless they are being written.
     #[inline(always)]
     fn read_entry(&self) -> Option<(u64, u64, [u64; N])> {
@@ -79,90 +91,84 @@ impl<const N: usize> Entry<N> {
     }
 }
 
-/// A direct-mapped table from an operation and a 64-bit key to 32 bits and `N` words.
+/// A direct-mapped table from an operation and a 64-bit key to 32 bits and `N` words. It doubles
+/// while other threads use it.
 pub struct Cache<const N: usize> {
-    /// Indexed by the logarithm of the length. Smaller tables stay, since other threads may read them.
-    tables: [OnceLock<Box<[Entry<N>]>>; 32],
-    index_bits: AtomicUsize,
-    max_index_bits: usize,
+    /// Segment `i` holds the entries whose index has `MIN_INDEX_BITS + i` bits, and the first one
+    /// all with fewer too.
+    segments: [OnceLock<Box<[Entry<N>]>>; 32],
+    index_mask: AtomicUsize,
+    max_length: usize,
     is_growing: AtomicBool,
 }
 
 impl<const N: usize> Cache<N> {
-    /// The tables never take more than `max_bytes` in all, or the minimum.
+    /// The table never takes more than `max_bytes`, or the minimum.
     pub fn new(max_bytes: u64) -> Self {
-        let max_length = (max_bytes / 2 / size_of::<Entry<N>>() as u64).max(1);
-        let cache = Self {
-            tables: Default::default(),
-            index_bits: MIN_INDEX_BITS.into(),
-            max_index_bits: (max_length.ilog2() as usize).clamp(MIN_INDEX_BITS, 30),
+        let segments: [OnceLock<_>; 32] = Default::default();
+        segments[0].get_or_init(|| (0..MIN_LENGTH).map(|_| Entry::new(None)).collect());
+        Self {
+            segments,
+            index_mask: (MIN_LENGTH - 1).into(),
+            max_length: (max_bytes / size_of::<Entry<N>>() as u64).min(1 << 32) as usize,
             is_growing: false.into(),
-        };
-        cache.create_table(MIN_INDEX_BITS);
-        cache
+        }
     }
 
-    fn create_table(&self, index_bits: usize) -> &[Entry<N>] {
-        self.tables[index_bits].get_or_init(|| {
-            let create_entry = |_| Entry {
-                header: 0.into(),
-                key: 0.into(),
-                words: std::array::from_fn(|_| 0.into()),
-            };
-            (0..1_usize << index_bits).map(create_entry).collect()
-        })
+    /// Returns the segment of an entry's index.
+    #[inline(always)]
+    fn get_segment(&self, index: usize) -> &OnceLock<Box<[Entry<N>]>> {
+        &self.segments[((index | (MIN_LENGTH - 1)).ilog2() + 1 - MIN_INDEX_BITS) as usize % 32]
     }
 
     #[inline(always)]
-    fn get_table(&self) -> &[Entry<N>] {
-        let table = self.tables[self.index_bits.load(Acquire) % 32].get();
-        table.expect("a table is created before its size is published")
-    }
-
-    #[inline(always)]
-    fn find_entry(table: &[Entry<N>], header: u64, key: u64) -> &Entry<N> {
-        let hash = mix_bits(key).wrapping_add((header & OPERATION_MASK) >> 29);
-        &table[hash as usize & (table.len() - 1)]
+    fn find_entry(&self, tag: u64, key: u64) -> &Entry<N> {
+        let index = mix_bits(key).wrapping_add(tag >> 29) as usize & self.index_mask.load(Acquire);
+        let segment = self.get_segment(index).get();
+        let segment = segment.expect("a segment is created before the mask includes it");
+        &segment[index & (segment.len() - 1)]
     }
 
     #[inline(always)]
     pub fn get_result(&self, operation: Operation, key: u64) -> Option<(u32, [u64; N])> {
         let tag = (operation as u64) << OPERATION_SHIFT;
-        let (header, stored, words) = Self::find_entry(self.get_table(), tag, key).read_entry()?;
+        let (header, stored, words) = self.find_entry(tag, key).read_entry()?;
         (stored == key && header & OPERATION_MASK == tag).then_some((header as u32, words))
     }
 
     #[inline(always)]
     pub fn insert_result(&self, operation: Operation, key: u64, result: u32, words: [u64; N]) {
-        let header = (operation as u64) << OPERATION_SHIFT | u64::from(result);
-        Self::find_entry(self.get_table(), header, key).write_entry(header, key, words);
+        let tag = (operation as u64) << OPERATION_SHIFT;
+        self.find_entry(tag, key).write_entry(tag | u64::from(result), key, words);
     }
 
-    /// Doubles the table if it is too small for `insertion_count` results.
+    /// Doubles the table if it is too small for `insertion_count` results. The new half is a copy of
+    /// the old one, so every entry is still found.
     pub fn grow_table(&self, insertion_count: u64) {
-        let index_bits = self.index_bits.load(Acquire);
-        if insertion_count < 1 << (index_bits - 1)
-            || index_bits == self.max_index_bits
+        let length = self.get_length();
+        let capacity = if length < SMALL_LENGTH { length / 3 } else { length + length / 2 };
+        if insertion_count < capacity as u64
+            || 2 * length > self.max_length
             || self.is_growing.swap(true, Acquire)
         {
             return;
         }
-        if self.index_bits.load(Acquire) == index_bits {
-            let larger = self.create_table(index_bits + 1);
-            let entries = self.get_table().iter().filter_map(Entry::read_entry);
-            for (header, key, words) in entries.filter(|entry| entry.0 != 0) {
-                Self::find_entry(larger, header, key).write_entry(
-                    header & !VERSION_MASK,
-                    key,
-                    words,
-                );
+        self.get_segment(length).get_or_init(|| {
+            let mut copy = Vec::with_capacity(length);
+            for segment in self.segments.iter().map_while(OnceLock::get) {
+                copy.extend(segment.iter().map(|entry| Entry::new(entry.read_entry())));
             }
-            self.index_bits.store(index_bits + 1, Release);
-        }
+            copy.into()
+        });
+        self.index_mask.fetch_max(2 * length - 1, Release);
         self.is_growing.store(false, Release);
     }
 
+    fn get_length(&self) -> usize {
+        self.index_mask.load(Acquire) + 1
+    }
+
     pub fn get_used_bytes(&self) -> u64 {
-        2 * size_of_val(self.get_table()) as u64
+        (self.get_length() * size_of::<Entry<N>>()) as u64
     }
 }

@@ -3,7 +3,7 @@
 use super::{Shape, TermId, Terms};
 use crate::store::mix_bits;
 
-const MEMO_LENGTH: usize = 1 << 13;
+const MEMO_LENGTH: usize = 1 << 15;
 
 /// One thread's memo of substitutions. It is valid for one [`Terms`].
 pub struct Substitution {

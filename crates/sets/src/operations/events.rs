@@ -15,6 +15,7 @@ use super::action::{Step, get_step, resolve_step};
 use super::scope::create_key;
 use super::{Scope, Tables};
 use crate::store::{Interner, Operation};
+use crate::symbolic::RuleTerms;
 use crate::term::{NO_LAYER, Shape, TermId, Terms};
 use crate::{Predicate, RuleSelection, SymbolicModel};
 
@@ -90,9 +91,14 @@ impl EventStore {
         import_term(&model.terms, terms, &mut self.imported.lock(), term)
     }
 
-    /// Returns the event set of the top layer.
-    pub fn get_top_events(&self, model: &SymbolicModel, terms: &Terms, source: Source) -> u32 {
-        let create_table = || self.create_table(model, terms, source);
+    /// Returns the event set of the top layer. `list_actions` is called once per source.
+    fn get_top_events(
+        &self,
+        terms: &Terms,
+        source: Source,
+        list_actions: impl FnOnce() -> Vec<TermId>,
+    ) -> u32 {
+        let create_table = || Self::create_table(terms, source, list_actions());
         let table =
             (self.tables).intern_value(source, |table| table.source == source, create_table);
         let is_always_true = self.tables.get_value(table).is_always_true;
@@ -104,27 +110,7 @@ impl EventStore {
         )
     }
 
-    fn create_table(&self, model: &SymbolicModel, terms: &Terms, source: Source) -> SourceTable {
-        let import = |term| self.import_term(model, terms, term);
-        let mut actions = Vec::new();
-        match source {
-            Source::Disjuncts(predicate) => {
-                for disjunct in model.list_disjuncts(predicate) {
-                    split_disjunction(terms, import(disjunct), &mut actions);
-                }
-            }
-            Source::Rules(selection) => {
-                for rule in model.select_rules(selection) {
-                    let mut writes = rule.writes.clone();
-                    writes.sort_by_key(|write| terms.get_position(write.0).layer);
-                    let writes = writes.iter().rfold(TermId::TRUE, |rest, &(field, value)| {
-                        terms.create_term(Shape::Write(field, import(value), rest))
-                    });
-                    actions.push(terms.create_term(Shape::Guarded(import(rule.fires), writes)));
-                }
-                actions.retain(|&action| has_writes(terms, action));
-            }
-        }
+    fn create_table(terms: &Terms, source: Source, mut actions: Vec<TermId>) -> SourceTable {
         actions.sort_unstable();
         actions.dedup();
         let mut layers: Vec<Vec<TermId>> = Vec::new();
@@ -219,14 +205,58 @@ fn has_writes(terms: &Terms, action: TermId) -> bool {
     matches!(terms.get_shape(action), Shape::Guarded(..))
 }
 
+/// Returns the actions of those `rules` that write a field.
+fn list_rule_actions<'a>(
+    tables: &Tables,
+    rules: impl IntoIterator<Item = &'a RuleTerms>,
+) -> Vec<TermId> {
+    let terms = &tables.memos.terms;
+    let actions = rules.into_iter().map(|rule| {
+        let mut writes = rule.writes.clone();
+        writes.sort_by_key(|write| terms.get_position(write.0).layer);
+        let writes = writes.iter().rfold(TermId::TRUE, |rest, &(field, value)| {
+            terms.create_term(Shape::Write(field, tables.import_term(value), rest))
+        });
+        terms.create_term(Shape::Guarded(tables.import_term(rule.fires), writes))
+    });
+    actions
+        .filter(|&action| has_writes(terms, action))
+        .collect()
+}
+
 pub fn get_top_events(scope: &mut Scope, source: Source) -> u32 {
-    let Tables { model, memos, .. } = scope.tables;
-    let find_events = || memos.events.get_top_events(model, &memos.terms, source);
+    let tables @ Tables { model, memos, .. } = scope.tables;
+    let list_actions = || match source {
+        Source::Rules(selection) => list_rule_actions(tables, model.select_rules(selection)),
+        Source::Disjuncts(predicate) => {
+            let mut actions = Vec::new();
+            for disjunct in model.list_disjuncts(predicate) {
+                split_disjunction(&memos.terms, tables.import_term(disjunct), &mut actions);
+            }
+            actions
+        }
+    };
+    let find_events = || {
+        memos
+            .events
+            .get_top_events(&memos.terms, source, list_actions)
+    };
     *scope
         .local
         .top_events
         .entry(source)
         .or_insert_with(find_events)
+}
+
+/// Makes `rules` all the rules of a space that has no event set yet, and returns their event set.
+pub fn get_subset_events(scope: &Scope, rules: &[usize]) -> u32 {
+    let tables @ Tables { model, memos, .. } = scope.tables;
+    let list_actions = || list_rule_actions(tables, rules.iter().map(|&rule| &model.rules[rule]));
+    (memos.events).get_top_events(
+        &memos.terms,
+        Source::Rules(RuleSelection::All),
+        list_actions,
+    )
 }
 
 #[inline(always)]

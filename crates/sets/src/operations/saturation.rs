@@ -72,8 +72,7 @@ struct OpenEdge {
     expanded: SetId,
 }
 
-/// Returns the least superset of `set` that is closed under `events`. Over the work limit, it
-/// returns some set between the two.
+/// Returns the least superset of `set` that is closed under `events`.
 #[inline]
 pub fn saturate_set(scope: &mut Scope, events: u32, set: SetId) -> SetResult {
     if get_events(scope, events).is_empty {
@@ -98,7 +97,7 @@ fn saturate_node(scope: &mut Scope, events: u32, node: SetId) -> SetResult {
             .map(|(label, child)| open_edge(label, child)),
     );
     let mut queue = VecDeque::from_iter(edges.iter().map(|edge| edge.label));
-    while let Some(label) = queue.pop_front().filter(|_| !scope.local.is_over_budget()) {
+    while let Some(label) = queue.pop_front() {
         let index = edges.partition_point(|edge| edge.label < label);
         let child = edges[index].child;
         let dispatch = get_dispatch(scope, events, label);
@@ -128,11 +127,9 @@ fn saturate_node(scope: &mut Scope, events: u32, node: SetId) -> SetResult {
         .iter()
         .for_each(|edge| scope.push_edge(edge.label, edge.child));
     let result = scope.finish_node(start)?;
-    if !scope.local.is_over_budget() {
-        scope.insert_result(Operation::Saturate, create_key(events, node.0), result.0);
-        if result != node {
-            scope.insert_result(Operation::Saturate, create_key(events, result.0), result.0);
-        }
+    scope.insert_result(Operation::Saturate, create_key(events, node.0), result.0);
+    if result != node {
+        scope.insert_result(Operation::Saturate, create_key(events, result.0), result.0);
     }
     scope.poll_limits()?;
     Ok(result)

@@ -10,11 +10,11 @@ use super::algebra::unite_sets;
 use super::events::{EventStore, Source};
 use crate::plan::Layer;
 use crate::store::{Cache, Edge, Edges, NodeStore, Operation, Span, mix_bits};
-use crate::term::{Position, Substitution, Terms};
+use crate::term::{Position, Substitution, TermId, Terms};
 use crate::{Plan, SetError, SetId, SetResult, SymbolicModel};
 
 /// The work between two checks of the stop flag, the memory and the size of the caches.
-const POLL_INTERVAL: u64 = 4096;
+const POLL_INTERVAL: u64 = 2048;
 /// The work of rebuilding one term, or of one memoized result, relative to that of one edge.
 const TERM_WORK: u64 = 4;
 const RESULT_WORK: u64 = 4;
@@ -33,6 +33,11 @@ pub struct Tables {
 }
 
 impl Tables {
+    /// Returns the term of this space that equals `term` of the model.
+    pub fn import_term(&self, term: TermId) -> TermId {
+        (self.memos.events).import_term(&self.model, &self.memos.terms, term)
+    }
+
     pub fn get_used_bytes(&self) -> u64 {
         let memos = &self.memos;
         self.nodes.get_used_bytes()
@@ -102,8 +107,7 @@ pub struct Local {
     work: u64,
     next_poll: u64,
     insertion_counts: [u64; 2],
-    /// Once the work exceeds this, saturation returns what it has found so far. At twice this, any
-    /// operation stops.
+    /// Operations stop soon after the work exceeds this.
     pub work_limit: Option<u64>,
 }
 
@@ -111,10 +115,6 @@ impl Local {
     /// Returns a deterministic measure of the time spent.
     pub fn get_work(&self) -> u64 {
         self.work + TERM_WORK * self.substitution.work
-    }
-
-    pub fn is_over_budget(&self) -> bool {
-        self.work_limit.is_some_and(|limit| self.get_work() > limit)
     }
 }
 
@@ -232,8 +232,7 @@ impl<'a> Scope<'a> {
         });
         memos.results.grow_table(narrow_count);
         memos.wide_results.grow_table(wide_count);
-        let is_overdue =
-            (self.local.work_limit).is_some_and(|limit| self.local.get_work() / 2 > limit);
+        let is_overdue = (self.local.work_limit).is_some_and(|limit| self.local.get_work() > limit);
         if is_overdue || tables.stop.load(Relaxed) {
             return Err(SetError::Stopped);
         }

@@ -32,12 +32,7 @@ pub fn compute_statistics(
 ) -> SetResult<SetStatistics> {
     let tables = scope.tables;
     let (model, set_layer) = (&*tables.model, tables.plan.core_layer_count);
-    let import = |term| {
-        tables
-            .memos
-            .events
-            .import_term(model, &tables.memos.terms, term)
-    };
+    let import = |term| tables.import_term(term);
     let rules = if is_expanded { &model.rules[..] } else { &[] };
 
     let mut has_failure = false;

@@ -1,5 +1,6 @@
 //! Estimates of what it costs to have one field above another, and far from it.
 
+use itertools::Itertools;
 use rustc_hash::FxHashSet;
 
 use super::sample::Sample;
@@ -28,11 +29,11 @@ impl Weights {
     fn draw_weights(random: &mut fastrand::Rng) -> Self {
         let mut draw_value = |values: &[f32]| values[random.usize(..values.len())];
         Self {
-            information: draw_value(&[0.0, 0.5, 1.5]),
+            information: draw_value(&[0.0, 0.3, 1.0]),
             neighbor_count: draw_value(&[3.0, 6.0]) as usize,
             footprint: draw_value(&[0.05, 0.5]),
-            guard: draw_value(&[0.5, 1.0, 2.0]),
-            source: draw_value(&[0.3, 1.0]),
+            guard: draw_value(&[1.0, 2.0]),
+            source: draw_value(&[0.5, 1.5]),
             guard_direction: draw_value(&[0.5, 0.9]),
             source_direction: draw_value(&[0.5, 0.9]),
         }
@@ -85,6 +86,14 @@ impl Affinities {
             guard,
             source,
         }
+    }
+
+    /// Returns a field that shares rules with `field`, more probably one that shares many.
+    pub fn draw_related_field(&self, field: usize, random: &mut fastrand::Rng) -> usize {
+        let weights = self.footprint[field]
+            .iter()
+            .map(|weight| weight * random.f32());
+        weights.position_max_by(f32::total_cmp).unwrap_or(field)
     }
 
     /// Combines the evidence with random weights.

@@ -15,6 +15,14 @@ pub struct Generator<'a> {
 }
 
 impl Generator<'_> {
+    /// Returns a generator whose random sequence depends on this one's and on `index`.
+    pub fn fork_generator(&self, index: u64) -> Self {
+        Self {
+            random: fastrand::Rng::with_seed(self.random.clone().u64(..) ^ index),
+            ..*self
+        }
+    }
+
     /// Returns a plan from the static costs alone.
     pub fn create_plan(&mut self) -> Plan {
         let costs = self.affinities.draw_costs(&mut self.random);
@@ -62,13 +70,30 @@ impl Generator<'_> {
     pub fn mutate_plan(&mut self, plan: &Plan) -> Plan {
         let mut layers = plan.layers.clone();
         let random = &mut self.random;
-        match random.u8(..4) {
-            0 => {
+        match random.u8(..7) {
+            0 | 1 => {
                 let moved = Vec::from_iter(layers.drain(draw_block(layers.len(), 2, random)));
                 let target = random.usize(..=layers.len());
                 layers.splice(target..target, moved);
             }
-            1 => {
+            2 => {
+                let count = random.usize(..layers.len());
+                layers.rotate_left(count);
+            }
+            3 => {
+                // Fields join a layer of a field that they are related to.
+                let source = random.usize(..layers.len());
+                let block = draw_block(layers[source].len(), 2, random);
+                let moved = Vec::from_iter(layers[source].drain(block));
+                let related =
+                    self.affinities
+                        .draw_related_field(moved[0] as usize, random) as u32;
+                let target = layers.iter().position(|layer| layer.contains(&related));
+                let target = target.filter(|&target| target != source);
+                let target = target.unwrap_or_else(|| random.usize(..layers.len()));
+                layers[target].extend(moved);
+            }
+            4 => {
                 let [start, end] = [0; 2].map(|_| random.usize(..layers.len()));
                 let block = &mut layers[start.min(end)..=start.max(end)];
                 block.reverse();

@@ -1,15 +1,15 @@
 //! Chooses a plan by trials.
 //!
 //! Candidates are orders in which related fields lie close together, and guards and inputs lie above
-//! what depends on them. They race on the real search: the states that a plan finds with a given
-//! amount of work predict its total cost. The longer a search runs, the more work the races get.
+//! what depends on them. Each challenges the best plan so far on small submodels. The longer a
+//! search runs, the larger the submodels become.
 
 mod affinity;
 mod archive;
 mod arrangement;
 mod candidates;
+mod contest;
 mod core_split;
-mod race;
 mod sample;
 mod trial;
 
@@ -19,36 +19,39 @@ use std::sync::atomic::AtomicBool;
 use std::time::{Duration, Instant};
 
 use fleetcheck_model::{Model, Outcome};
+use rayon::prelude::*;
 
 use self::affinity::Affinities;
 use self::candidates::Generator;
-use self::race::{REDUCTION_FACTOR, advance_trials, retain_best, start_trials};
+use self::contest::hold_contest;
 use self::sample::Sample;
-use self::trial::{Trial, TrialSetup};
+use self::trial::{Submodel, TrialSetup};
 use crate::{Plan, SymbolicModel};
 
 const STACK_SIZE: usize = 16 << 20;
-const SAMPLE_SIZE: usize = 512;
-const SAMPLE_TIMEOUT: Duration = Duration::from_millis(8);
+const SAMPLE_SIZE: usize = 384;
+const SAMPLE_TIMEOUT: Duration = Duration::from_millis(15);
 /// The work of one thread in a second, roughly.
 const WORK_PER_SECOND: f64 = 30e6;
-/// The share of a search's time that later planning rounds take.
-const PLANNING_SHARE: f64 = 0.15;
-/// A search that has run for longer gets no larger races.
-const MAX_OBSERVED_SECONDS: f64 = 200.0;
-/// The work of each trial in the first heat of the smallest race.
-const MIN_TRIAL_WORK: u64 = 60_000;
-/// The trials of the smallest race on one thread, and the fewest of any race.
-const MIN_TRIAL_COUNT: usize = 12;
-/// The bytes that a trial needs, per unit of work and at least.
+const MIN_CONTEST_SECONDS: f64 = 0.15;
+/// A contest is held only if its initial plan comes within this factor of the required rate.
+const MAX_CONTEST_GAIN: f64 = 3.0;
+/// A model that takes at most this much work needs no contest.
+const SMALL_MODEL_WORK: u64 = 400_000;
+/// The share of a search's time that later contests take, and their longest duration.
+const PLANNING_SHARE: f64 = 0.2;
+const MAX_CONTEST_SECONDS: f64 = 40.0;
+/// In the time of a contest, one thread can search a submodel this many times.
+const TRIALS_PER_CONTEST: f64 = 100.0;
+const MIN_SUBMODEL_COUNT: f64 = 3.0;
+/// The bytes that a trial needs per unit of work.
 const BYTES_PER_WORK: u64 = 12;
-const MIN_TRIAL_BYTES: u64 = 3 << 20;
-/// A plan replaces the flat search if it finds states this many times faster.
-const MIN_SPEEDUP: f64 = 2.0;
+/// The flat search returns if it found states this many times faster than a plan does.
+const MAX_SLOWDOWN: f64 = 2.0;
 /// A search in level order costs this many times more than a trial, which is in closure order.
 const LEVEL_ORDER_COST: f64 = 6.0;
-/// A plan replaces another one if its score is greater by this.
-const MIN_SCORE_GAIN: f64 = 1.2;
+/// A plan replaces another one if it needs this many times less work.
+const MIN_WORK_RATIO: f64 = 1.8;
 
 #[derive(Clone, Debug, Default)]
 pub struct PlannerOptions {
@@ -85,8 +88,10 @@ pub struct Planner {
     model: Arc<SymbolicModel>,
     options: PlannerOptions,
     random: fastrand::Rng,
-    /// The best plan of the last race.
+    /// The best plan of the last contest.
     champion: Option<Plan>,
+    /// How long the last call took to find a plan.
+    planning_seconds: f64,
     /// The states per second of the flat search.
     flat_rate: f64,
     /// A plan that was given up for the flat search had this rate in its trial.
@@ -101,6 +106,7 @@ impl Planner {
         Self {
             random: fastrand::Rng::with_seed(options.seed),
             champion: None,
+            planning_seconds: 0.0,
             flat_rate: 0.0,
             abandoned_rate: 0.0,
             proposed_rate: 0.0,
@@ -120,19 +126,27 @@ impl Planner {
         let rate = current.state_count as f64 / current.seconds.max(1e-6);
         if current.plan.is_none() {
             self.flat_rate = rate;
-        } else if rate * MIN_SPEEDUP < self.flat_rate {
+        } else if rate * MAX_SLOWDOWN * (1.0 / current.seconds).max(1.0).sqrt() < self.flat_rate {
+            // Sets start slowly, so a young search may lag further.
             self.abandoned_rate = self.proposed_rate;
             return Some(Proposal {
                 plan: None,
                 score: 0,
             });
         }
+        if PLANNING_SHARE * current.seconds < self.planning_seconds {
+            return None;
+        }
+        let start = Instant::now();
         let pool = rayon::ThreadPoolBuilder::new()
             .num_threads(thread_count)
             .stack_size(STACK_SIZE);
-        pool.build()
+        let proposal = pool
+            .build()
             .ok()?
-            .install(|| self.run_race(&current, thread_count, stop))
+            .install(|| self.find_plan(&current, thread_count, stop));
+        self.planning_seconds = start.elapsed().as_secs_f64();
+        proposal
     }
 
     /// Stores `plan`, under which a search has finished, as a candidate for later runs.
@@ -163,21 +177,20 @@ impl Planner {
             1.0
         };
         let parallel_speedup = (self.options.cluster_thread_count.max(1) as f64).sqrt();
-        (MIN_SPEEDUP * order_cost * self.flat_rate / parallel_speedup)
-            .max(4.0 * self.abandoned_rate)
+        (order_cost * self.flat_rate / parallel_speedup).max(4.0 * self.abandoned_rate)
     }
 
-    fn run_race(
+    fn find_plan(
         &mut self,
         current: &Observation,
         thread_count: usize,
         stop: &Arc<AtomicBool>,
     ) -> Option<Proposal> {
-        let start = Instant::now();
-        let start_states = self.list_start_states();
-        start_states.first()?;
-        let seconds = current.seconds.min(MAX_OBSERVED_SECONDS);
-        let deadline = start + SAMPLE_TIMEOUT.max(Duration::from_secs_f64(seconds / 50.0));
+        let seconds =
+            (PLANNING_SHARE * current.seconds).clamp(MIN_CONTEST_SECONDS, MAX_CONTEST_SECONDS);
+        let (start, model) = (Instant::now(), &Arc::clone(&self.model));
+        let start_states = Some(self.list_start_states()).filter(|states| !states.is_empty())?;
+        let deadline = start + SAMPLE_TIMEOUT.max(Duration::from_secs_f64(seconds / 10.0));
         let sample = Sample::collect_states(
             &*self.native,
             &start_states,
@@ -185,116 +198,84 @@ impl Planner {
             &mut self.random,
             (deadline, stop),
         );
-        let affinities = Affinities::new(&self.model, &sample);
-
-        // Half of the growth of the budget goes to more trials, and half to longer ones.
-        let minimum_work = (REDUCTION_FACTOR * MIN_TRIAL_COUNT) as f64 * MIN_TRIAL_WORK as f64;
-        let growth = (PLANNING_SHARE * seconds * WORK_PER_SECOND / minimum_work).max(1.0);
-        let mut work_limit =
-            (MIN_TRIAL_WORK as f64 * growth.powf(0.75) * (thread_count as f64).powf(0.25)) as u64;
-        let trial_count =
-            (MIN_TRIAL_COUNT as f64 * growth.powf(0.25) * (thread_count as f64).sqrt()) as usize;
-        let affordable_count =
-            self.options.memory_limit / (MIN_TRIAL_BYTES + BYTES_PER_WORK * work_limit);
-        let trial_count = trial_count.min(affordable_count as usize);
+        let mut generator = Generator {
+            model,
+            affinities: &Affinities::new(model, &sample),
+            random: self.random.fork(),
+        };
         let setup = TrialSetup {
-            model: &self.model,
-            start_states: &start_states,
-            memory_limit: self.options.memory_limit / REDUCTION_FACTOR as u64,
+            model,
+            memory_limit: self.options.memory_limit / thread_count as u64,
             stop,
         };
+        let initial = (current.plan.clone().or(self.champion.take()))
+            .unwrap_or_else(|| self.recall_plan(&mut generator));
+        let required_rate = if current.plan.is_none() {
+            self.get_required_rate()
+        } else {
+            0.0
+        };
 
+        // More threads afford more submodels, and larger ones.
+        let thread_factor = (thread_count as f64).powf(0.25);
+        let target_work = (seconds * WORK_PER_SECOND * thread_factor / TRIALS_PER_CONTEST) as u64;
+        let target_work = target_work.min(setup.memory_limit / BYTES_PER_WORK / 4);
         let seed = self.random.u64(..);
-        let recalled = (self
-            .options
-            .plan_directory
-            .as_ref()
-            .filter(|_| self.champion.is_none()))
-        .and_then(|directory| archive::recall_layers(directory, &self.model));
-        let parent = current.plan.as_ref().or(self.champion.as_ref());
-        let create_plan = |index: usize| {
-            let mut generator = Generator {
-                model: &self.model,
-                affinities: &affinities,
-                random: fastrand::Rng::with_seed(seed.wrapping_add(index as u64)),
-            };
-            match (index, parent, &recalled) {
-                (0, Some(parent), _) => parent.clone(),
-                (0, _, Some(layers)) => generator.complete_plan(layers.clone()),
-                (_, Some(parent), _) if index.is_multiple_of(2) => generator.mutate_plan(parent),
-                _ => generator.create_plan(),
-            }
+        let create_trial = |index: usize| {
+            let steps = sample.iterate_steps(
+                index % 3 == 2,
+                &mut fastrand::Rng::with_seed(seed ^ index as u64),
+            );
+            setup.create_submodel(&initial, steps, target_work)
         };
+        let submodel_count = (MIN_SUBMODEL_COUNT * thread_factor) as usize;
+        let trials =
+            Vec::from_par_iter((0..submodel_count).into_par_iter().filter_map(create_trial));
+        trials
+            .iter()
+            .find(|trial| MAX_CONTEST_GAIN * trial.1.project_rate() > required_rate)?;
 
-        // A few trials show whether the model suits sets at all, or is already finished.
-        let probe_count = trial_count.min(thread_count.max(2));
-        let mut trials = start_trials(&setup, probe_count, work_limit, create_plan);
-        let get_rate = |trial: &Trial| trial.state_count as f64 / trial.seconds;
-        retain_best(&mut trials, usize::MAX);
-        let is_promising = growth > 1.0
-            || trials
-                .iter()
-                .any(|trial| 2.0 * get_rate(trial) > self.get_required_rate());
-        if is_promising && !trials.first().is_some_and(|best| best.is_complete) {
-            trials.extend(start_trials(
-                &setup,
-                trial_count - probe_count,
-                work_limit,
-                |index| create_plan(probe_count + index),
-            ));
-        }
-        let mut survivor_count = trials.len();
-        let mut incumbent = None;
-        loop {
-            survivor_count = survivor_count.div_ceil(REDUCTION_FACTOR);
-            let is_current = |trial: &Trial| Some(trial.get_plan()) == current.plan.as_ref();
-            incumbent = incumbent.or(trials
-                .iter()
-                .position(is_current)
-                .map(|index| trials.remove(index)));
-            retain_best(&mut trials, survivor_count);
-            if survivor_count <= 1 || !is_promising || trials.first()?.is_complete {
-                break;
-            }
-            work_limit *= REDUCTION_FACTOR as u64;
-            trials.extend(incumbent.take());
-            advance_trials(&mut trials, work_limit);
-        }
-
-        let best = trials.first()?;
-        tracing::debug!(
-            milliseconds = start.elapsed().as_millis(),
-            trial_count,
-            work = best.get_work(),
-            best.state_count,
-            best.is_complete,
-            score = best.compute_score(),
-            current_score = incumbent.as_ref().map(Trial::compute_score),
-            rate = get_rate(best),
-            required_rate = self.get_required_rate(),
-            "finished a race of plans"
-        );
-        self.champion = Some(best.get_plan().clone());
-        let is_better = match (&current.plan, incumbent) {
-            (None, _) => get_rate(best) > self.get_required_rate(),
-            (Some(_), None) => true,
-            (Some(_), Some(incumbent)) => {
-                best.is_complete && best.seconds < current.seconds / 2.0
-                    || best.compute_score() > incumbent.compute_score() + MIN_SCORE_GAIN
-            }
+        let whole_model = Submodel {
+            rules: (0..model.rules.len()).collect(),
+            start_states,
         };
-        is_better.then(|| {
-            self.proposed_rate = get_rate(best);
-            let thread_count = self.options.cluster_thread_count;
-            Proposal {
-                plan: Some(core_split::split_core(
-                    &self.model,
-                    best.get_plan(),
-                    &sample.states,
-                    thread_count,
-                )),
-                score: ((best.compute_score() + 64.0) * 1024.0) as u64,
+        let is_small = current.plan.is_none()
+            && setup
+                .run_trial(&initial, &whole_model, SMALL_MODEL_WORK)
+                .is_some();
+        let (plan, work_ratio) = if is_small {
+            (initial, 1.0)
+        } else {
+            let deadline = start + Duration::from_secs_f64(seconds);
+            let (champion, work_ratio) =
+                hold_contest(&setup, &generator, (initial, trials), deadline);
+            self.champion = Some(champion.plan.clone());
+            if champion.project_rate() < required_rate
+                || current.plan.is_some() && work_ratio < MIN_WORK_RATIO
+            {
+                return None;
             }
+            self.proposed_rate = champion.project_rate();
+            (champion.plan, work_ratio)
+        };
+        let thread_count = self.options.cluster_thread_count;
+        Some(Proposal {
+            plan: Some(core_split::split_core(
+                model,
+                &plan,
+                &sample.states,
+                thread_count,
+            )),
+            score: (work_ratio * 1024.0) as u64,
         })
+    }
+
+    /// Returns a remembered plan if one fits, and otherwise a new one.
+    fn recall_plan(&self, generator: &mut Generator) -> Plan {
+        let directory = self.options.plan_directory.as_ref();
+        match directory.and_then(|directory| archive::recall_layers(directory, &self.model)) {
+            Some(layers) => generator.complete_plan(layers),
+            None => generator.create_plan(),
+        }
     }
 }

@@ -17,7 +17,14 @@ const MAX_WALK_LENGTH: usize = 400;
 /// Codes beyond this many share classes.
 const MAX_CLASS_COUNT: usize = 8;
 
+/// Walks beyond this many are not kept.
+const MAX_WALK_COUNT: usize = 32;
+
+/// A state, and the rule that a walk fired in it.
+pub type Step = (Vec<u64>, usize);
+
 pub struct Sample {
+    walks: Vec<Vec<Step>>,
     pub states: Vec<Vec<u64>>,
     /// Per rule, the steps that fired it.
     pub firing_counts: Vec<u32>,
@@ -34,6 +41,7 @@ impl Sample {
     ) -> Self {
         let description = model.get_description();
         let mut sample = Self {
+            walks: Vec::new(),
             states: Vec::new(),
             firing_counts: vec![0; description.rules.len()],
         };
@@ -42,7 +50,10 @@ impl Sample {
             (vec![0; description.covers.len()], start_states[0].clone());
         let mut seen = FxHashSet::default();
         let is_due = || Instant::now() > deadline || stop.load(Relaxed);
-        for _ in 0..state_count {
+        for walk in 0..state_count {
+            sample
+                .walks
+                .resize_with(MAX_WALK_COUNT.min(walk + 1), Vec::new);
             let mut state = start_states[random.usize(..start_states.len())].clone();
             // A rule that is always enabled, such as a crash, would otherwise always come early.
             let rates = Vec::from_iter(description.rules.iter().map(|_| 255 >> random.u32(..5)));
@@ -70,6 +81,9 @@ impl Sample {
                     break;
                 };
                 model.fire_rule(rule, &state, &mut successor, &mut covers);
+                if let Some(walk) = sample.walks.get_mut(walk) {
+                    walk.push((state.clone(), rule));
+                }
                 state.copy_from_slice(&successor);
                 sample.firing_counts[rule] += 1;
                 repeat_count += 1;
@@ -82,6 +96,18 @@ impl Sample {
             }
         }
         sample
+    }
+
+    /// Iterates over the steps of all walks from a random one on. With `is_late`, it may skip up to
+    /// half of that walk.
+    pub fn iterate_steps(
+        &self,
+        is_late: bool,
+        random: &mut fastrand::Rng,
+    ) -> impl Iterator<Item = &Step> + use<'_> {
+        let (earlier, later) = self.walks.split_at(random.usize(..self.walks.len()));
+        let skipped_count = random.usize(..=usize::from(is_late) * later[0].len() / 2);
+        later.iter().chain(earlier).flatten().skip(skipped_count)
     }
 
     /// Returns the matrix of the mutual information of `fields`, in bits. Its diagonal holds their

@@ -139,14 +139,19 @@ impl<const N: usize> Cache<N> {
     #[inline(always)]
     pub fn insert_result(&self, operation: Operation, key: u64, result: u32, words: [u64; N]) {
         let tag = (operation as u64) << OPERATION_SHIFT;
-        self.find_entry(tag, key).write_entry(tag | u64::from(result), key, words);
+        self.find_entry(tag, key)
+            .write_entry(tag | u64::from(result), key, words);
     }
 
     /// Doubles the table if it is too small for `insertion_count` results. The new half is a copy of
     /// the old one, so every entry is still found.
     pub fn grow_table(&self, insertion_count: u64) {
         let length = self.get_length();
-        let capacity = if length < SMALL_LENGTH { length / 3 } else { length + length / 2 };
+        let capacity = if length < SMALL_LENGTH {
+            length / 3
+        } else {
+            length + length / 2
+        };
         if insertion_count < capacity as u64
             || 2 * length > self.max_length
             || self.is_growing.swap(true, Acquire)

@@ -12,7 +12,8 @@ use std::sync::atomic::AtomicBool;
 use fleetcheck_model::ir::Program;
 use fleetcheck_model::{Field, PropertyKind, ScalarsetLayout, StateChecksum};
 
-use self::commands::{ConditionTerms, RuleTerms, Translator};
+pub use self::commands::RuleTerms;
+use self::commands::{ConditionTerms, Translator};
 pub use self::cycles::CycleClasses;
 pub use self::symmetry::ConjugacyClass;
 use crate::term::{MAX_LAYER_WIDTH, Position, TermId, Terms};

@@ -25,6 +25,7 @@ mod saved_runs;
 mod stopped_runs;
 mod suite;
 mod support;
+mod tla_traces;
 mod tutorial;
 mod validate;
 mod verdicts;

@@ -173,7 +173,7 @@ fn suggest_name<'a>(name: &str, candidates: impl Iterator<Item = &'a &'a str>) -
     let distances = candidates.map(|candidate| (strsim::levenshtein(name, candidate), candidate));
     let closest = distances
         .min()
-        .filter(|(distance, _)| distance * 3 <= name.len());
+        .filter(|(distance, _)| distance * 3 <= name.chars().count());
     closest.map_or_else(String::new, |(_, candidate)| {
         format!("; did you mean {candidate:?}?")
     })

@@ -65,18 +65,16 @@ pub(super) fn parse_line(bytes: &[u8]) -> ParsedLine<'_> {
             ParsedLine::Malformed(format!("it has {} MiB or more", MAX_LINE_BYTES >> 20))
         }
         None => ParsedLine::Blank,
-        Some(b'{') => match serde_json::from_slice(bytes) {
+        Some(b'{') => match serde_json::from_slice(bytes.trim_ascii_end()) {
             Ok(line) => ParsedLine::Object(line),
             Err(error) if error.is_eof() && !bytes.ends_with(b"\n") => ParsedLine::Truncated,
             Err(error) => {
                 let message = error.to_string();
-                ParsedLine::Malformed(
-                    message
-                        .split(" at line ")
-                        .next()
-                        .unwrap_or_default()
-                        .to_owned(),
-                )
+                let cause = message.split(" at line ").next().unwrap_or_default();
+                ParsedLine::Malformed(format!(
+                    "invalid JSON at column {}: {cause}",
+                    error.column()
+                ))
             }
         },
         Some(_) => ParsedLine::Malformed("expected a JSON object".to_owned()),

@@ -1,0 +1,91 @@
+//! Schedules, traces and logs of a TLA+ specification.
+
+use serde_json::{Value, json};
+
+use crate::support::{Sandbox, assert_contains};
+
+const QUEUE: &str = r#"---- MODULE Queue ----
+EXTENDS Naturals, Sequences
+CONSTANT Workers
+VARIABLES queue, seen, owner
+Init == queue = <<>> /\ seen = {} /\ owner \in Workers
+Send == Len(queue) < 2 /\ \E value \in 1..3 : queue' = Append(queue, [id |-> value]) /\ UNCHANGED <<seen, owner>>
+Receive(w) ==
+  /\ queue # <<>>
+  /\ owner = w
+  /\ seen' = seen \cup {Head(queue).id}
+  /\ queue' = Tail(queue)
+  /\ UNCHANGED owner
+Next == Send \/ \E w \in Workers : Receive(w)
+NeverTwo == 2 \notin seen
+====
+"#;
+
+fn create_sandbox() -> Sandbox {
+    let sandbox = Sandbox::new("");
+    sandbox.write_file("Queue.tla", QUEUE);
+    sandbox.write_file(
+        "Queue.cfg",
+        "CONSTANT Workers = {a, b}\nINIT Init\nNEXT Next\nINVARIANT NeverTwo\n",
+    );
+    sandbox
+}
+
+#[test]
+fn a_schedule_records_its_choices_and_replays_on_edits() {
+    let sandbox = create_sandbox();
+    sandbox.run_command(
+        "check Queue.tla --schedule-out schedule.json --itf-out trace.json",
+        1,
+    );
+    let read_json = |name| serde_json::from_str::<Value>(&sandbox.read_file(name)).unwrap();
+    assert_eq!(
+        read_json("schedule.json")["steps"][0]["choice"],
+        json!({"queue": "<<[id |-> 2]>>"})
+    );
+    let states = &read_json("trace.json")["states"];
+    assert_eq!(states[1]["queue"], json!([{"id": {"#bigint": "2"}}]));
+    assert_eq!(states[2]["seen"], json!({"#set": [{"#bigint": "2"}]}));
+    for (old, new, outcome, exit_code) in [
+        ("1..3", "0..4", "reproduced", 1),
+        (
+            "owner = w",
+            "owner = w /\\ Head(queue).id # 2",
+            "not-applicable",
+            0,
+        ),
+        ("{Head(queue).id}", "{0}", "gone", 0),
+        (
+            "{Head(queue).id}",
+            "{Head(queue).name}",
+            "other-violation",
+            1,
+        ),
+        ("Receive", "Take", "undecided", 3),
+        ("queue", "buffer", "undecided", 3),
+        ("id", "key", "undecided", 3),
+    ] {
+        sandbox.write_file("Queue.tla", QUEUE.replace(old, new));
+        let report = sandbox.run_command("replay Queue.tla schedule.json --json", exit_code);
+        assert_eq!(report.parse_json()["outcome"], outcome, "{new}");
+    }
+}
+
+#[test]
+fn a_log_is_validated_against_a_specification() {
+    let sandbox = create_sandbox();
+    let lines = [
+        r#"{"rule": "Send"}"#,
+        r#"{"rule": "Send", "state": {"queue[2].id": 3}}"#,
+        r#"{"rule": "Receive", "parameters": {"w": "b"}, "state": {"seen": [1], "queue": [{"id": 3}]}}"#,
+        r#"{"rule": "Receive", "parameters": {"w": "a"}}"#,
+    ];
+    sandbox.write_file("log.ndjson", lines[..3].join("\n"));
+    sandbox.run_command("validate Queue.tla log.ndjson", 0);
+    sandbox.write_file("log.ndjson", lines.join("\n"));
+    let stdout = sandbox
+        .run_command("validate Queue.tla log.ndjson", 1)
+        .stdout;
+    assert_contains(&stdout, "line 4 of log.ndjson");
+    assert_contains(&stdout, "Queue.tla:9\n       `owner = w` is false");
+}

@@ -1,12 +1,11 @@
 //! One line of a log, resolved in a model.
 
-use std::borrow::Cow;
-
 use itertools::Itertools;
 use rustc_hash::FxHashMap;
 use serde::Deserialize;
 
-use super::pattern::{Expectation, Pattern, split_name};
+use super::pattern::{Expectation, split_name};
+use super::tape::{Kind, Pattern, Tape};
 use crate::catalog::Catalogs;
 use crate::{Firing, Interpreter, Outline, Selector, Value, format_path};
 
@@ -14,11 +13,11 @@ use crate::{Firing, Interpreter, Outline, Selector, Value, format_path};
 #[serde(expecting = "an object")]
 pub(super) struct Line<'a> {
     #[serde(borrow)]
-    rule: Option<Pattern<'a>>,
+    rule: Option<Tape<'a>>,
     #[serde(borrow)]
-    parameters: Option<Pattern<'a>>,
+    parameters: Option<Tape<'a>>,
     #[serde(borrow)]
-    state: Option<Pattern<'a>>,
+    state: Option<Tape<'a>>,
 }
 
 pub(super) struct Event<'a> {
@@ -28,7 +27,7 @@ pub(super) struct Event<'a> {
     /// The line names no step, so the state may have stayed as it was.
     pub may_stutter: bool,
     /// A variable, a path within it, and the value there after the step.
-    fields: Vec<(usize, &'a str, &'a Pattern<'a>)>,
+    fields: Vec<(usize, &'a str, Pattern<'a>)>,
 }
 
 /// A declaration whose instances may explain an event.
@@ -37,7 +36,7 @@ struct Action<'a> {
     /// As [`Interpreter::fire_declaration`] takes it.
     selection: Vec<Option<usize>>,
     /// The logged parameters, by position.
-    parameters: Vec<(usize, &'a Pattern<'a>)>,
+    parameters: Vec<(usize, Pattern<'a>)>,
 }
 
 /// The names that a log may use.
@@ -96,24 +95,28 @@ impl<'m> Names<'m> {
             get_entries("parameters", &line.parameters)?,
             get_entries("state", &line.state)?,
         );
-        let (is_start, declarations) = match &line.rule {
-            Some(Pattern::Text(name)) => self.find_declarations(name)?,
-            Some(pattern) => return Err(format!("\"rule\" is {pattern}, expected a string")),
-            None if parameters.is_empty() && state.is_empty() => return Ok(None),
+        let rule = line.rule.as_ref().map(Tape::get_root);
+        let has_parameters = parameters.clone().next().is_some();
+        let (is_start, declarations) = match rule.map(|rule| (rule, rule.get_kind())) {
+            Some((_, Kind::Text(name))) => self.find_declarations(name)?,
+            Some((rule, _)) => return Err(format!("\"rule\" is {rule}, expected a string")),
+            None if !has_parameters && state.clone().next().is_none() => return Ok(None),
             None => (false, &self.all_rules[..]),
         };
         let actions = (declarations.iter())
-            .filter_map(|&declaration| self.resolve_action(is_start, declaration, parameters))
+            .filter_map(|&declaration| {
+                self.resolve_action(is_start, declaration, parameters.clone())
+            })
             .collect_vec();
-        if actions.is_empty() && !parameters.is_empty() {
-            let keys = parameters.iter().map(|(key, _)| key).format(", ");
-            let subject = line.rule.as_ref().map_or("no rule has".to_owned(), |name| {
+        if actions.is_empty() && has_parameters {
+            let keys = parameters.map(Pattern::get_key).format(", ");
+            let subject = rule.map_or("no rule has".to_owned(), |name| {
                 format!("rule {name} does not have")
             });
             return Err(format!("{subject} the parameters {keys:?}"));
         }
-        let fields = state.iter().map(|(path, pattern)| {
-            let (name, rest) = split_name(path);
+        let fields = state.map(|pattern| {
+            let (name, rest) = split_name(pattern.get_key());
             let variable = self.variables.get(name).ok_or_else(|| {
                 format!(
                     "the model has no variable {name:?}{}",
@@ -125,7 +128,7 @@ impl<'m> Names<'m> {
         Ok(Some(Event {
             is_start,
             actions,
-            may_stutter: line.rule.is_none() && parameters.is_empty(),
+            may_stutter: rule.is_none() && !has_parameters,
             fields: fields.try_collect()?,
         }))
     }
@@ -135,17 +138,17 @@ impl<'m> Names<'m> {
         &self,
         is_start: bool,
         declaration: usize,
-        parameters: &'a [Entry<'a>],
+        parameters: impl Iterator<Item = Pattern<'a>>,
     ) -> Option<Action<'a>> {
         let catalog = self.catalogs.get_step_catalog(usize::from(!is_start));
         let keys = catalog.get_parameter_keys(declaration);
         let mut action = Action {
             declaration,
             selection: vec![None; keys.len()],
-            parameters: Vec::with_capacity(parameters.len()),
+            parameters: Vec::new(),
         };
-        for (name, pattern) in parameters {
-            let position = keys.iter().position(|key| key == name)?;
+        for pattern in parameters {
+            let position = keys.iter().position(|key| key == pattern.get_key())?;
             let domain = catalog.declarations[declaration].parameters[position]
                 .domain
                 .iter()
@@ -159,13 +162,16 @@ impl<'m> Names<'m> {
     }
 }
 
-type Entry<'a> = (Cow<'a, str>, Pattern<'a>);
-
-fn get_entries<'a>(key: &str, pattern: &'a Option<Pattern<'a>>) -> Result<&'a [Entry<'a>], String> {
-    match pattern {
-        None => Ok(&[]),
-        Some(Pattern::Object(entries)) => Ok(entries),
-        Some(pattern) => Err(format!("{key:?} is {pattern}, expected an object")),
+/// Lists the members of the object that a line has under `key`.
+fn get_entries<'a>(
+    key: &str,
+    tape: &'a Option<Tape<'a>>,
+) -> Result<impl Iterator<Item = Pattern<'a>> + Clone + use<'a>, String> {
+    match tape.as_ref().map(Tape::get_root) {
+        Some(pattern) if !matches!(pattern.get_kind(), Kind::Object) => {
+            Err(format!("{key:?} is {pattern}, expected an object"))
+        }
+        object => Ok(object.into_iter().flat_map(Pattern::list_children)),
     }
 }
 

@@ -5,7 +5,7 @@ use std::io::{self, BufRead, BufReader, Read};
 use super::event::Line;
 
 const MAX_LINE_BYTES: usize = 16 << 20;
-const BUFFER_BYTES: usize = 2 << 20;
+const BUFFER_BYTES: usize = 1 << 20;
 const MAX_BATCH_LINES: usize = 2_048;
 
 pub(super) struct LineReader<R> {
@@ -65,7 +65,7 @@ pub(super) fn parse_line(bytes: &[u8]) -> ParsedLine<'_> {
             ParsedLine::Malformed(format!("it has {} MiB or more", MAX_LINE_BYTES >> 20))
         }
         None => ParsedLine::Blank,
-        Some(b'{') => match serde_json::from_slice(bytes.trim_ascii_end()) {
+        Some(b'{') => match parse_object(bytes.trim_ascii_end()) {
             Ok(line) => ParsedLine::Object(line),
             Err(error) if error.is_eof() && !bytes.ends_with(b"\n") => ParsedLine::Truncated,
             Err(error) => {
@@ -79,4 +79,9 @@ pub(super) fn parse_line(bytes: &[u8]) -> ParsedLine<'_> {
         },
         Some(_) => ParsedLine::Malformed("expected a JSON object".to_owned()),
     }
+}
+
+/// One test for UTF-8 is faster than one per string. An ignored key may hold any bytes.
+fn parse_object(bytes: &[u8]) -> serde_json::Result<Line<'_>> {
+    str::from_utf8(bytes).map_or_else(|_| serde_json::from_slice(bytes), serde_json::from_str)
 }

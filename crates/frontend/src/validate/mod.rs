@@ -5,6 +5,7 @@ mod event;
 mod lines;
 mod monitor;
 mod pattern;
+mod tape;
 
 use std::io::Read;
 
@@ -15,6 +16,9 @@ use crate::{Binding, Interpreter};
 use event::Names;
 use lines::{LineReader, ParsedLine, parse_line};
 use monitor::Monitor;
+
+/// The fewest lines that are worth a task of their own.
+const CHUNK_LINES: usize = 32;
 
 #[derive(Clone, Debug)]
 pub struct ValidationOptions {
@@ -103,8 +107,12 @@ pub(crate) fn validate_log(
     };
     let mut reader = LineReader::new(log);
     while let Some((first_number, texts)) = reader.read_batch()? {
-        let lines: Vec<_> = texts.into_par_iter().map(parse_line).collect();
-        let resolved: Vec<_> = (lines.par_iter())
+        let lines: Vec<_> = texts
+            .into_par_iter()
+            .with_min_len(CHUNK_LINES)
+            .map(parse_line)
+            .collect();
+        let resolved: Vec<_> = (lines.par_iter().with_min_len(CHUNK_LINES))
             .map(|line| match line {
                 ParsedLine::Object(line) => names.resolve_line(line),
                 ParsedLine::Malformed(message) => Err(message.clone()),
@@ -135,9 +143,6 @@ pub(crate) fn validate_log(
             (report.line, report.candidates) = (Some(first_number + index as u64), candidates);
             return Ok(report);
         }
-        // Freeing a line costs as much as firing its rule.
-        resolved.into_par_iter().for_each(drop);
-        lines.into_par_iter().for_each(drop);
     }
     match report.explained_line_count {
         0 => Err(ValidationError::NoEvent),

@@ -10,7 +10,7 @@ use rustc_hash::FxBuildHasher;
 
 use super::diagnosis::list_candidates;
 use super::event::Event;
-use super::{Candidate, ValidationOptions};
+use super::{CHUNK_LINES, Candidate, ValidationOptions};
 use crate::{Effect, Firing, Interpreter};
 
 /// Maps each state to its *cost*: the unlogged steps that it needs since the start state.
@@ -79,7 +79,8 @@ impl<'a, I: Interpreter> Monitor<'a, I> {
                 !self.states.is_empty()
             });
             if has_advanced
-                && (assumed.into_par_iter()).all(|(event, state)| fits_event(event, &state))
+                && (assumed.into_par_iter().with_min_len(CHUNK_LINES))
+                    .all(|(event, state)| fits_event(event, &state))
             {
                 return Ok(());
             }

@@ -1,23 +1,7 @@
-//! The JSON value of a log line, as a partial description of a model's value.
+//! Compares a JSON value of a log line, as a partial description, with a model's value.
 
-use std::borrow::Cow;
-use std::fmt::{self, Display, Formatter};
-
-use itertools::Itertools;
-use serde::de::{Deserialize, Deserializer, Error, MapAccess, SeqAccess, Unexpected, Visitor};
-
+use super::tape::{Kind, Pattern};
 use crate::{Notation, Value};
-
-/// It borrows its text from the line, which `serde_json::Value` cannot.
-#[derive(Debug)]
-pub(super) enum Pattern<'a> {
-    Null,
-    Boolean(bool),
-    Integer(i64),
-    Text(Cow<'a, str>),
-    Array(Vec<Pattern<'a>>),
-    Object(Vec<(Cow<'a, str>, Pattern<'a>)>),
-}
 
 /// Where a value differs from a pattern.
 pub(super) struct Mismatch<'a> {
@@ -28,76 +12,84 @@ pub(super) struct Mismatch<'a> {
 }
 
 pub(super) enum Expectation<'a> {
-    Pattern(&'a Pattern<'a>),
+    Pattern(Pattern<'a>),
     /// A field name or an index.
     Component(&'a str),
 }
 
-impl Pattern<'_> {
-    pub fn matches_value(&self, value: &Value, notation: Notation) -> bool {
-        self.compare_at("", value, notation).is_ok()
+type Comparison<'a> = Result<(), Box<Mismatch<'a>>>;
+
+impl<'a> Pattern<'a> {
+    pub fn matches_value(self, value: &Value, notation: Notation) -> bool {
+        match (self.get_kind(), value) {
+            (Kind::Null, Value::Undefined) => true,
+            (Kind::Boolean(expected), Value::Boolean(actual)) => expected == actual,
+            (Kind::Integer(expected), Value::Integer(actual)) => expected == actual,
+            (Kind::Integer(expected), Value::Symbol(name)) => {
+                get_scalarset_index(name).and_then(|text| text.parse().ok()) == Some(*expected)
+            }
+            (Kind::Text(text), _) => has_text(value, text, notation),
+            (Kind::Array, Value::Set(elements)) => {
+                let patterns = self.list_children();
+                let is_match = |pattern: Self, element| pattern.matches_value(element, notation);
+                patterns.clone().count() == elements.len()
+                    && (patterns.clone())
+                        .all(|pattern| elements.iter().any(|element| is_match(pattern, element)))
+                    && (elements.iter())
+                        .all(|element| patterns.clone().any(|pattern| is_match(pattern, element)))
+            }
+            _ => (self.compare_children(value, notation)).is_some_and(|result| result.is_ok()),
+        }
     }
 
     /// Compares the pattern with the part of `value` at `path`, such as `[1].phase`.
-    pub fn compare_at<'a>(
-        &'a self,
-        path: &'a str,
-        value: &'a Value,
-        notation: Notation,
-    ) -> Result<(), Mismatch<'a>> {
+    pub fn compare_at(self, path: &'a str, value: &'a Value, notation: Notation) -> Comparison<'a> {
         if !path.is_empty() {
             let (component, rest) = match path.strip_prefix('[') {
-                Some(path) => path.split_once(']').unwrap_or((path, "")),
-                None => split_name(path.trim_start_matches('.')),
+                Some(path) => split_at_byte(path, |byte| byte == b']'),
+                None => split_name(path.strip_prefix('.').unwrap_or(path)),
             };
+            let rest = rest.strip_prefix(']').unwrap_or(rest);
             return self.compare_component(component, rest, value, 0, notation);
         }
-        let is_match = match (self, value) {
-            (Self::Object(entries), Value::Record(_) | Value::Map(_) | Value::Sequence(_)) => {
-                return (entries.iter().enumerate()).try_for_each(|(hint, (key, pattern))| {
-                    pattern.compare_component(key, "", value, hint, notation)
-                });
+        match self.compare_children(value, notation) {
+            Some(result) => result,
+            None if self.matches_value(value, notation) => Ok(()),
+            None => Err(create_mismatch(value, Expectation::Pattern(self))),
+        }
+    }
+
+    /// Returns `None` unless the pattern describes the children of `value` one by one.
+    fn compare_children(self, value: &'a Value, notation: Notation) -> Option<Comparison<'a>> {
+        let mut children = self.list_children().enumerate();
+        match (self.get_kind(), value) {
+            (Kind::Object, Value::Record(_) | Value::Map(_) | Value::Sequence(_)) => {
+                Some(children.try_for_each(|(hint, child)| {
+                    child.compare_component(child.get_key(), "", value, hint, notation)
+                }))
             }
-            (Self::Array(patterns), Value::Map(_) | Value::Sequence(_))
-                if patterns.len() == value.count_children() =>
+            (Kind::Array, Value::Map(_) | Value::Sequence(_))
+                if children.clone().count() == value.count_children() =>
             {
-                return (patterns.iter().enumerate()).try_for_each(|(index, pattern)| {
-                    pattern.compare_child("", value, index, notation)
-                });
+                Some(
+                    children.try_for_each(|(index, child)| {
+                        child.compare_child("", value, index, notation)
+                    }),
+                )
             }
-            (Self::Array(patterns), Value::Set(elements)) => {
-                let is_match = |pattern: &Self, element| pattern.matches_value(element, notation);
-                patterns.len() == elements.len()
-                    && (patterns.iter())
-                        .all(|pattern| elements.iter().any(|element| is_match(pattern, element)))
-                    && (elements.iter())
-                        .all(|element| patterns.iter().any(|pattern| is_match(pattern, element)))
-            }
-            (Self::Null, Value::Undefined) => true,
-            (Self::Boolean(expected), Value::Boolean(actual)) => expected == actual,
-            (Self::Integer(expected), Value::Integer(actual)) => expected == actual,
-            (Self::Integer(expected), Value::Symbol(name)) => {
-                get_scalarset_index(name).and_then(|text| text.parse().ok()) == Some(*expected)
-            }
-            (Self::Text(text), _) => has_text(value, text, notation),
-            _ => false,
-        };
-        is_match.then_some(()).ok_or(Mismatch {
-            parents: Vec::new(),
-            actual: value,
-            expected: Expectation::Pattern(self),
-        })
+            _ => None,
+        }
     }
 
     /// The search for `component` starts at child `hint`, because logs mostly keep the order.
-    fn compare_component<'a>(
-        &'a self,
+    fn compare_component(
+        self,
         component: &'a str,
         rest: &'a str,
         value: &'a Value,
         hint: usize,
         notation: Notation,
-    ) -> Result<(), Mismatch<'a>> {
+    ) -> Comparison<'a> {
         let count = value.count_children();
         let index = (hint..count)
             .chain(0..hint.min(count))
@@ -106,21 +98,18 @@ impl Pattern<'_> {
                 Value::Map(entries) => has_text(&entries[index].0, component, notation),
                 _ => component.parse() == Ok(index + 1),
             });
-        let index = index.ok_or(Mismatch {
-            parents: Vec::new(),
-            actual: value,
-            expected: Expectation::Component(component),
-        })?;
+        let index =
+            index.ok_or_else(|| create_mismatch(value, Expectation::Component(component)))?;
         self.compare_child(rest, value, index, notation)
     }
 
-    fn compare_child<'a>(
-        &'a self,
+    fn compare_child(
+        self,
         path: &'a str,
         value: &'a Value,
         index: usize,
         notation: Notation,
-    ) -> Result<(), Mismatch<'a>> {
+    ) -> Comparison<'a> {
         (self.compare_at(path, value.get_child(index), notation)).map_err(|mut mismatch| {
             mismatch.parents.push((value, index));
             mismatch
@@ -128,17 +117,27 @@ impl Pattern<'_> {
     }
 }
 
+fn create_mismatch<'a>(actual: &'a Value, expected: Expectation<'a>) -> Box<Mismatch<'a>> {
+    let parents = Vec::new();
+    Box::new(Mismatch {
+        parents,
+        actual,
+        expected,
+    })
+}
+
 /// Splits `path` into its leading name and the rest.
 pub(super) fn split_name(path: &str) -> (&str, &str) {
-    path.split_at(path.find(['.', '[']).unwrap_or(path.len()))
+    split_at_byte(path, |byte| matches!(byte, b'.' | b'['))
+}
+
+fn split_at_byte(text: &str, is_delimiter: impl FnMut(u8) -> bool) -> (&str, &str) {
+    text.split_at(text.bytes().position(is_delimiter).unwrap_or(text.len()))
 }
 
 fn get_scalarset_index(name: &str) -> Option<&str> {
-    let (_, index) = name.rsplit_once('_')?;
-    index
-        .bytes()
-        .all(|byte| byte.is_ascii_digit())
-        .then_some(index)
+    let separator = name.bytes().rposition(|byte| !byte.is_ascii_digit())?;
+    (name.as_bytes()[separator] == b'_').then(|| &name[separator + 1..])
 }
 
 fn has_text(value: &Value, text: &str, notation: Notation) -> bool {
@@ -154,85 +153,5 @@ fn has_text(value: &Value, text: &str, notation: Notation) -> bool {
         Value::Integer(value) => text.parse() == Ok(*value),
         Value::Boolean(value) => text.eq_ignore_ascii_case(if *value { "true" } else { "false" }),
         _ => value.format_text(notation) == text,
-    }
-}
-
-impl Display for Pattern<'_> {
-    fn fmt(&self, formatter: &mut Formatter) -> fmt::Result {
-        match self {
-            Self::Null => formatter.write_str("null"),
-            Self::Boolean(value) => value.fmt(formatter),
-            Self::Integer(value) => value.fmt(formatter),
-            Self::Text(text) => write!(formatter, "{text:?}"),
-            Self::Array(patterns) => write!(formatter, "[{}]", patterns.iter().format(", ")),
-            Self::Object(entries) => {
-                let entries = entries
-                    .iter()
-                    .map(|(key, pattern)| format!("{key:?}: {pattern}"));
-                write!(formatter, "{{{}}}", entries.format(", "))
-            }
-        }
-    }
-}
-
-impl<'de: 'a, 'a> Deserialize<'de> for Pattern<'a> {
-    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        deserializer.deserialize_any(PatternVisitor)
-    }
-}
-
-struct PatternVisitor;
-
-impl<'de> Visitor<'de> for PatternVisitor {
-    type Value = Pattern<'de>;
-
-    fn expecting(&self, formatter: &mut Formatter) -> fmt::Result {
-        formatter.write_str("a value whose numbers are 64-bit integers")
-    }
-
-    fn visit_unit<E>(self) -> Result<Self::Value, E> {
-        Ok(Pattern::Null)
-    }
-
-    fn visit_bool<E>(self, value: bool) -> Result<Self::Value, E> {
-        Ok(Pattern::Boolean(value))
-    }
-
-    fn visit_i64<E>(self, value: i64) -> Result<Self::Value, E> {
-        Ok(Pattern::Integer(value))
-    }
-
-    fn visit_u64<E: Error>(self, value: u64) -> Result<Self::Value, E> {
-        (value.try_into().map(Pattern::Integer))
-            .map_err(|_| E::invalid_value(Unexpected::Unsigned(value), &self))
-    }
-
-    fn visit_f64<E: Error>(self, value: f64) -> Result<Self::Value, E> {
-        match value.fract() == 0.0 && value.abs() < (1u64 << f64::MANTISSA_DIGITS) as f64 {
-            true => Ok(Pattern::Integer(value as i64)),
-            false => Err(E::invalid_value(Unexpected::Float(value), &self)),
-        }
-    }
-
-    fn visit_borrowed_str<E>(self, text: &'de str) -> Result<Self::Value, E> {
-        Ok(Pattern::Text(text.into()))
-    }
-
-    fn visit_str<E>(self, text: &str) -> Result<Self::Value, E> {
-        Ok(Pattern::Text(text.to_owned().into()))
-    }
-
-    fn visit_seq<A: SeqAccess<'de>>(self, mut elements: A) -> Result<Self::Value, A::Error> {
-        std::iter::from_fn(|| elements.next_element().transpose())
-            .try_collect()
-            .map(Pattern::Array)
-    }
-
-    fn visit_map<A: MapAccess<'de>>(self, mut map: A) -> Result<Self::Value, A::Error> {
-        let mut entries = Vec::new();
-        while let Some((Pattern::Text(key), pattern)) = map.next_entry()? {
-            entries.push((key, pattern));
-        }
-        Ok(Pattern::Object(entries))
     }
 }

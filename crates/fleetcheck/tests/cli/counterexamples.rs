@@ -179,4 +179,9 @@ fn loop_of_a_lasso_is_marked_between_its_steps() {
         &stdout,
         "true -> false\n     ---- Back to the state after step 1",
     );
+
+    sandbox.check_model("--itf-out lasso.itf.json", 1);
+    let trace: Value = serde_json::from_str(&sandbox.read_file("lasso.itf.json")).unwrap();
+    assert_eq!(trace["loop"], 1);
+    assert_eq!(trace["states"].as_array().unwrap().len(), 3);
 }

@@ -1,8 +1,9 @@
-//! Follows `docs/tutorial.md`. The info string of each code block says what to do with it:
+//! Follows the tutorials. The info string of each code block says what to do with it:
 //!
 //! - `console [exit=N]`: run each `$ ` line. The lines after it, except `...`, must start lines of
 //!   its output, in that order.
 //! - `LANGUAGE quote=FILE`: the file must contain the block.
+//! - `LANGUAGE create=FILE`: write the block to the file.
 //! - `LANGUAGE append=FILE`: append the block to the file.
 //! - `diff file=FILE`: apply the block as one hunk.
 
@@ -11,6 +12,7 @@ use pulldown_cmark::{CodeBlockKind, Event, Parser, Tag};
 use crate::support::{Sandbox, assert_contains};
 
 const TUTORIAL: &str = include_str!("../../../../docs/tutorial.md");
+const TLA_TUTORIAL: &str = include_str!("../../../../docs/tutorial-tla.md");
 
 /// Returns the info string and the text of each fenced code block.
 fn extract_code_blocks(markdown: &str) -> Vec<(String, String)> {
@@ -60,14 +62,14 @@ fn apply_hunk(text: &str, hunk: &str) -> String {
     text.replace(&old, &new)
 }
 
-#[test]
-fn commands_and_edits_give_the_documented_output() {
+fn follow_tutorial(markdown: &str) -> Sandbox {
     let sandbox = Sandbox::new("");
-    for (info, block) in extract_code_blocks(TUTORIAL) {
+    for (info, block) in extract_code_blocks(markdown) {
         match info.split([' ', '=']).collect::<Vec<_>>()[..] {
             ["console"] => run_transcript(&sandbox, &block, 0),
             ["console", "exit", code] => run_transcript(&sandbox, &block, code.parse().unwrap()),
             [_, "quote", file] => assert_contains(&sandbox.read_file(file), &block),
+            [_, "create", file] => sandbox.write_file(file, block),
             [_, "append", file] => sandbox.write_file(file, sandbox.read_file(file) + &block),
             ["diff", "file", file] => {
                 sandbox.write_file(file, apply_hunk(&sandbox.read_file(file), &block));
@@ -75,6 +77,18 @@ fn commands_and_edits_give_the_documented_output() {
             _ => panic!("code block with unknown info string {info:?}"),
         }
     }
+    sandbox
+}
+
+#[test]
+fn tla_commands_and_edits_give_the_documented_output() {
+    let sandbox = follow_tutorial(TLA_TUTORIAL);
+    assert_contains(&sandbox.read_file("late-copy.html"), "Expire(u) ==");
+}
+
+#[test]
+fn commands_and_edits_give_the_documented_output() {
+    let sandbox = follow_tutorial(TUTORIAL);
     assert_contains(
         &sandbox.read_file("late-copy.html"),
         "receiver expires record",

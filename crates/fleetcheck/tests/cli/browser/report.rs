@@ -1,7 +1,7 @@
 //! The HTML report, opened from a file.
 
 use super::{Browser, VIEWPORTS};
-use crate::support::{COUNTER, OUTBOX, Sandbox, TINY, assert_contains};
+use crate::support::{COUNTER, LASSO, OUTBOX, Sandbox, TINY, assert_contains};
 
 const ARROW_UP: &str = "\u{e013}";
 const HOME: &str = "\u{e011}";
@@ -158,5 +158,28 @@ fn markup_in_a_model_stays_text() {
         "#coverage",
     ] {
         assert_contains(&browser.get_text(selector), MARKUP);
+    }
+}
+
+#[test]
+#[ignore = "needs Chromium"]
+fn loop_and_explanation_of_a_lasso_are_visible() {
+    let sandbox = Sandbox::new(LASSO);
+    let result = sandbox.check_model("--report report.html", 1);
+    let loop_start = &result["violation"]["loop_start"];
+    let browser = Browser::start();
+    for viewport @ (width, _) in VIEWPORTS {
+        browser.set_viewport(viewport);
+        open_report(&browser, &sandbox, "");
+        browser.save_screenshot(&format!("report-lasso-{width}.png"));
+        browser.assert_visible(".loop-note, .repeated");
+        let notes = format!("The loop begins\nBack to the state after step {loop_start}");
+        assert_eq!(browser.get_text(".loop-note"), notes);
+        assert_eq!(
+            browser.get_text(".repeated .card"),
+            "clock ticks \nclock ticks "
+        );
+        browser.assert_visible_after_scrolling("#explanation");
+        assert_contains(&browser.get_text("#explanation"), "\"server responds\"");
     }
 }

@@ -2,17 +2,19 @@
 //! strategy selects.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 
-use crate::error::describe_error;
+use crate::error::{Interruption, describe_error};
 use crate::search::Search;
 use crate::search::ledger::{Ledger, LoggedLedger};
 use crate::search::progress::{describe_coverage, describe_progress};
 use crate::search::report::{Report, StepResult};
 use crate::search::step::Step;
 use crate::space::CompiledProblem;
+use crate::stop::Watchdog;
 use crate::store::Storage;
 use crate::store::batch_store::RoundBatches;
 use crate::store::checkpoint::{Checkpointer, Manifest, SavedShard};
@@ -44,6 +46,8 @@ pub struct Driver {
     pub report: Report,
     /// This member has advanced `search` by itself in the current round.
     has_run_alone: bool,
+    watchdog: Option<Watchdog>,
+    pub is_leaving: Arc<AtomicBool>,
     chunks: Arc<ChunkQueue>,
     pub progress: Arc<Mutex<Progress>>,
 }
@@ -83,6 +87,8 @@ impl Driver {
             round: 0,
             report: Report::default(),
             has_run_alone: false,
+            watchdog: None,
+            is_leaving: Arc::default(),
             chunks: Arc::clone(chunks),
             progress: Arc::default(),
         }
@@ -150,13 +156,32 @@ impl Driver {
                 empty.insert(executor)
             }
         };
-        executor.run_step(RoundInput {
-            search: &self.search,
+        let (search, problem) = (&self.search, &self.compiled.problem);
+        let input = RoundInput {
+            search,
             member: self.member,
             outbox,
             chunks: &self.chunks,
             batches,
-        })
+        };
+        let is_new_level = matches!(search.step, Step::Level(step) if !step.is_replay);
+        let timeout = search.planning.get_level_timeout(&search.ledger, problem);
+        let (result, has_timed_out) = match timeout.filter(|_| is_new_level) {
+            None => (executor.run_step(input), false),
+            Some(timeout) => (self
+                .watchdog
+                .get_or_insert_with(|| Watchdog::new(&self.compiled.stop)))
+            .run_with_timeout(timeout, || executor.run_step(input)),
+        };
+        let mut report = match result {
+            Err(EngineError::Aborted) if has_timed_out => Report {
+                interruption: Some(Interruption::Overrun),
+                ..Report::default()
+            },
+            result => result?,
+        };
+        (report.leaving_members).extend(self.is_leaving.load(Relaxed).then_some(self.member));
+        Ok(report)
     }
 
     pub fn run_chunk(&mut self, chunk: &[u8], outbox: &dyn Outbox) -> Result<(), EngineError> {
@@ -261,6 +286,7 @@ impl Driver {
         let stored_count = executor.map_or(0, |executor| executor.count_stored_states());
         *self.progress.lock() = Progress {
             owned_state_count: ledger.scale_stored_count(stored_count),
+            is_handed_over: self.search.is_dispensable(self.member),
             ..describe_progress(&self.search, &self.compiled)
         };
     }

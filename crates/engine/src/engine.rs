@@ -30,6 +30,7 @@ pub struct Engine {
     chunks: Arc<ChunkQueue>,
     progress: Arc<Mutex<Progress>>,
     is_stealing: AtomicBool,
+    is_leaving: Arc<AtomicBool>,
 }
 
 impl Engine {
@@ -54,6 +55,7 @@ impl Engine {
         let driver = Driver::new(&compiled, &resources, &storage, &chunks);
         Ok(Self {
             progress: Arc::clone(&driver.progress),
+            is_leaving: Arc::clone(&driver.is_leaving),
             driver: Mutex::new(driver),
             compiled,
             batches: BatchStore::new(storage),
@@ -108,12 +110,17 @@ impl Participant for Engine {
         self.batches.take_batches_before(u64::MAX);
         self.chunks.open_round(0);
         self.is_stealing.store(false, Relaxed);
-        self.compiled.is_aborted.store(false, Relaxed);
+        self.is_leaving.store(false, Relaxed);
+        self.compiled.stop.set_aborted(false);
         Ok(())
     }
 
     fn abort_epoch(&self) {
-        self.compiled.is_aborted.store(true, Relaxed);
+        self.compiled.stop.set_aborted(true);
+    }
+
+    fn request_handover(&self) {
+        self.is_leaving.store(true, Relaxed);
     }
 
     fn run_round(&self, outbox: &dyn Outbox) -> Result<(), EngineError> {
@@ -167,10 +174,12 @@ impl Participant for Engine {
     }
 
     fn get_progress(&self) -> Progress {
+        let progress = self.progress.lock().clone();
         Progress {
+            is_handed_over: progress.is_handed_over && self.is_leaving.load(Relaxed),
             memory_bytes: get_resident_bytes(),
             disk_bytes: (self.directory.as_ref()).map_or(0, |directory| directory.get_used_bytes()),
-            ..self.progress.lock().clone()
+            ..progress
         }
     }
 }

@@ -14,6 +14,8 @@ pub enum Interruption {
     /// The sets outgrew their memory within one task. The level is repeated after a garbage
     /// collection, and the plan is abandoned if that does not help.
     OutOfMemory,
+    /// A level on sets has taken far longer than all before it. It is repeated after a planning round.
+    Overrun,
 }
 
 #[derive(Debug)]

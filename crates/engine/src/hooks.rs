@@ -10,11 +10,13 @@ pub enum Hook {
     /// Makes `run_round` leave its chunks in the queue, so that a single-threaded simulator can
     /// interleave thieves with `Engine::take_deferred_chunk`.
     DeferChunks,
-    /// Collects garbage after every task.
+    /// Collects garbage every few tasks.
     CollectGarbage,
     /// Gives the flat space new, random dictionaries before each level.
     RandomCodecs,
-    /// Plants a fault: a garbage collection ignores the histories.
+    /// Makes most levels of a random plan overrun.
+    InterruptLevels,
+    /// Plants a fault: a garbage collection ignores the visited sets and the histories.
     ForgetRoots,
     /// Plants a fault: strong fairness is treated as weak.
     WeakenFairness,

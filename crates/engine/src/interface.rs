@@ -99,6 +99,9 @@ pub struct Progress {
     pub memory_bytes: u64,
     /// The size of this member's files.
     pub disk_bytes: u64,
+    /// After [`Participant::request_handover`]: the others can go on without this member, and
+    /// rebuild nothing.
+    pub is_handed_over: bool,
 }
 
 /// The firings per rule instance and the cover instances hit, as in [`Summary`].
@@ -156,6 +159,10 @@ pub trait Participant: Send + Sync {
 
     /// Makes a running `run_round` or `run_chunk` return [`EngineError::Aborted`] soon.
     fn abort_epoch(&self);
+
+    /// Asks the search to move all shards of this member to the others, between two levels. It
+    /// holds until the next `begin_epoch`, and has no effect once the exploration has ended.
+    fn request_handover(&self) {}
 
     /// Does this member's work for the current round. All batches are sent on return.
     fn run_round(&self, outbox: &dyn Outbox) -> Result<(), EngineError>;

@@ -20,6 +20,7 @@ mod ledger_entry;
 mod problem;
 mod search;
 mod space;
+mod stop;
 mod store;
 mod strategies;
 mod work;

@@ -117,7 +117,7 @@ impl Strategies {
             seconds: ledger.elapsed_micros as f64 / 1e6,
         };
         let thread_count = self.capacity.thread_count as usize;
-        let proposal = planner.propose_plan(observation, thread_count, &self.compiled.is_aborted);
+        let proposal = planner.propose_plan(observation, thread_count, &self.compiled.stop.flag);
         self.compiled.check_abort()?;
         Ok(proposal.map(|proposal| encode_proposal(proposal.score, proposal.plan)))
     }

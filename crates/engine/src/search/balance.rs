@@ -38,6 +38,8 @@ pub struct Balancer {
     pub capacities: Vec<Capacity>,
     /// 0 for the members that are not in use.
     pub weights: Vec<u64>,
+    /// The members that must get no shards. At least one member stays.
+    leaving_members: BTreeSet<usize>,
     total_weight: u64,
     used_count: u64,
     /// The search must grow by a quarter between two attempts to rebalance.
@@ -62,11 +64,25 @@ impl Balancer {
         }
     }
 
+    pub fn add_leaving_members(&mut self, mut members: Vec<u32>) {
+        members.sort_unstable();
+        for member in members {
+            if self.leaving_members.len() + 1 < self.capacities.len() {
+                self.leaving_members.insert(member as usize);
+            }
+        }
+    }
+
+    pub fn is_leaving(&self, member: usize) -> bool {
+        self.leaving_members.contains(&member)
+    }
+
     /// Uses `width` members, or more if the `owners` of shards are more. Returns the capacities in
     /// use.
     pub fn select_members(&mut self, width: usize, owners: BTreeSet<usize>) -> Vec<Capacity> {
-        let others = (0..self.capacities.len()).filter(|member| !owners.contains(member));
-        let others = others.take(width.saturating_sub(owners.len()));
+        let others = (0..self.capacities.len())
+            .filter(|member| !owners.contains(member) && !self.is_leaving(*member));
+        let others = Vec::from_iter(others.take(width.max(1).saturating_sub(owners.len())));
         let mut capacities = vec![Capacity::default(); self.capacities.len()];
         self.used_count = 0;
         for member in owners.iter().copied().chain(others) {
@@ -98,7 +114,8 @@ impl Balancer {
             0 => (is_wide || is_slow || is_large && needs_shards).then_some(1),
             width => (is_large || is_slow).then_some(width.saturating_mul(WIDENING_FACTOR)),
         };
-        let has_spare_member = self.used_count < self.capacities.len() as u64;
+        let has_spare_member =
+            (self.used_count as usize) < self.capacities.len() - self.leaving_members.len();
         width.filter(|_| ledger.width == 0 || has_spare_member)
     }
 

@@ -69,7 +69,10 @@ impl Search {
     ) -> Result<(), EngineError> {
         let (step, problem) = (std::mem::take(&mut self.step), &compiled.problem);
         if let Some(interruption) = report.interruption {
-            return self.handle_interruption(interruption);
+            return self.handle_interruption(interruption, problem);
+        }
+        if !matches!(step, Step::Inventory) {
+            self.balancer.add_leaving_members(report.leaving_members);
         }
         ensure!(
             !step.consumes_traffic() || report.received == self.in_flight,
@@ -144,8 +147,16 @@ impl Search {
     }
 
     /// Makes the next round an inventory.
-    fn handle_interruption(&mut self, interruption: Interruption) -> Result<(), EngineError> {
+    fn handle_interruption(
+        &mut self,
+        interruption: Interruption,
+        problem: &Problem,
+    ) -> Result<(), EngineError> {
         tracing::info!(?interruption, "rebuilding shards");
+        if interruption == Interruption::Overrun {
+            let timeout = self.planning.get_level_timeout(&self.ledger, problem);
+            self.ledger.elapsed_micros += timeout.unwrap_or_default().as_micros() as u64;
+        }
         let limits = self.balancer.capacities.iter();
         let memory_limit = limits.map(|member| u128::from(member.memory_limit)).sum();
         if interruption == Interruption::OutOfMemory
@@ -261,18 +272,32 @@ impl Search {
         self.ledger.width = width;
         survivors.retain(|shard| (shard.range == (0..HASH_LIMIT)) == (width == 0));
         if width == 0 {
-            let best = survivors
-                .into_iter()
-                .max_by_key(|shard| (shard.level_count, shard.owner));
+            let best = (survivors.into_iter()).max_by_key(|shard| (shard.level_count, shard.owner));
+            let first_member = (0..).find(|&member| !self.balancer.is_leaving(member as usize));
             survivors = vec![best.unwrap_or(Assignment {
                 range: 0..HASH_LIMIT,
-                owner: 0,
+                owner: first_member.expect("a member stays"),
                 level_count: 0,
             })];
         }
         let owners = BTreeSet::from_iter(survivors.iter().map(|shard| shard.owner as usize));
         let capacities = self.balancer.select_members(width, owners);
         self.map = Arc::new(placement::assign_shards(survivors, &capacities));
+    }
+
+    /// Starts the transfer to a map that has the `kept` shards unchanged.
+    fn move_shards(&mut self, kept: Vec<Assignment>, problem: &Problem) -> Step {
+        self.assign_shards(kept, problem);
+        for shard in &mut Arc::make_mut(&mut self.map).shards {
+            shard.level_count = self.ledger.get_level_count();
+        }
+        Step::Transfer
+    }
+
+    /// Whether the loss of `member` would make the others rebuild nothing.
+    pub fn is_dispensable(&self, member: u32) -> bool {
+        !matches!(self.step, Step::Inventory | Step::Transfer | Step::Install)
+            && self.map.shards.iter().all(|shard| shard.owner != member)
     }
 
     fn schedule_level(&mut self, level: u32, may_steal: bool, problem: &Problem) -> Step {
@@ -311,12 +336,12 @@ impl Search {
             if let Some(width) = self.balancer.request_width(load, &self.ledger, tuning) {
                 tracing::info!(width, level_count, "widening the search");
                 self.ledger.width = width;
-                self.assign_shards(Vec::new(), problem);
-                let shards = &mut Arc::make_mut(&mut self.map).shards;
-                shards
-                    .iter_mut()
-                    .for_each(|shard| shard.level_count = level_count);
-                return Ok(Step::Transfer);
+                return Ok(self.move_shards(Vec::new(), problem));
+            }
+            let stays = |shard: &Assignment| !self.balancer.is_leaving(shard.owner as usize);
+            if !self.map.shards.iter().all(stays) {
+                let kept = self.map.shards.iter().filter(|shard| stays(shard)).cloned();
+                return Ok(self.move_shards(kept.collect(), problem));
             }
             if self.ledger.width > 0
                 && let Some(piece_size) = self.balancer.request_pieces(load, &self.ledger, tuning)

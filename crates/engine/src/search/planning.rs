@@ -1,9 +1,11 @@
 //! Decides when the members plan, and when a plan is abandoned for lack of memory.
 
+use std::time::Duration;
+
 use serde::{Deserialize, Serialize};
 
 use super::ledger::Ledger;
-use crate::{EngineError, Problem, Reduction};
+use crate::{EngineError, Hook, Problem, Reduction};
 
 /// A search that ends sooner never plans.
 const FIRST_PLANNING_MICROS: u64 = 15_000;
@@ -11,6 +13,10 @@ const FIRST_PLANNING_MICROS: u64 = 15_000;
 const FIRST_REPLANNING_MICROS: u64 = 500_000;
 /// The elapsed time grows by this factor between two planning rounds.
 const PLANNING_INTERVAL_FACTOR: u64 = 4;
+/// A level on sets is interrupted for a planning round once it has taken this many times as long
+/// as the levels before it, and at least the minimum. Its memos make the repetition cheap.
+const OVERRUN_FACTOR: u64 = 6;
+const MIN_OVERRUN_MICROS: u64 = 3_000_000;
 /// After this many abandoned plans, the search stays flat.
 const MAX_ABANDONED_COUNT: u32 = 3;
 /// The flat space takes over only if it could hold the states found so far, at one byte each, in
@@ -61,6 +67,19 @@ impl PlanningSchedule {
             self.last_round = Some((strategy.sequence, ledger.elapsed_micros));
         }
         is_due
+    }
+
+    /// Returns the time after which a new level is interrupted, if a better plan could follow.
+    pub fn get_level_timeout(&self, ledger: &Ledger, problem: &Problem) -> Option<Duration> {
+        let micros = (OVERRUN_FACTOR.saturating_mul(ledger.elapsed_micros)).max(MIN_OVERRUN_MICROS);
+        let micros = match problem.hooks.get_random_plans() {
+            None => Some(micros),
+            Some(_) => (problem.hooks.contains(Hook::InterruptLevels))
+                .then_some(ledger.elapsed_micros / 16 + 1),
+        };
+        micros
+            .filter(|_| ledger.strategy.plan.is_some())
+            .map(Duration::from_micros)
     }
 
     pub fn record_abandoned_plan(&mut self) {

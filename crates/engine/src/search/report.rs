@@ -78,6 +78,8 @@ pub struct Report {
     pub sent: Traffic,
     /// What was consumed of the previous round.
     pub received: Traffic,
+    /// The members that have asked to hand over their shards.
+    pub leaving_members: Vec<u32>,
     pub result: StepResult,
 }
 
@@ -103,6 +105,7 @@ impl Report {
     pub fn merge(&mut self, other: Self) -> Result<(), EngineError> {
         use StepResult::*;
         self.interruption = self.interruption.max(other.interruption);
+        self.leaving_members.extend(other.leaving_members);
         self.sent += other.sent;
         self.received += other.received;
         match (&mut self.result, other.result) {

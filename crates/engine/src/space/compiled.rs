@@ -1,7 +1,7 @@
 //! What both state spaces need of a problem: its native code for single states.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::Ordering::Relaxed;
 
 use fleetcheck_model::{Canonicalizer, Description, Expander, PropertyKind};
 use fleetcheck_sets::SymbolicModel;
@@ -10,6 +10,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use crate::search::findings::Priority;
 use crate::search::ledger::Ledger;
+use crate::stop::StopSignal;
 use crate::{EngineError, Hook, Problem, Reduction, ViolationKind};
 
 pub struct CompiledProblem {
@@ -18,7 +19,7 @@ pub struct CompiledProblem {
     /// A hash of the run's identity, which covers the build, and of the compiled program. Members,
     /// checkpoints and logged levels with another one are not used.
     pub fingerprint: u64,
-    pub is_aborted: Arc<AtomicBool>,
+    pub stop: Arc<StopSignal>,
     /// The same problem, as the liveness check takes it.
     pub liveness: fleetcheck_liveness::Problem,
     /// Built when it is first needed. The inner `None` is a model that does not suit sets.
@@ -31,7 +32,7 @@ impl CompiledProblem {
         let canonicalizer = symmetry.map(|group| group.create_canonicalizer());
         let canonicalizer: Option<Arc<dyn Canonicalizer>> =
             canonicalizer.transpose()?.map(Arc::from);
-        let is_aborted = Arc::<AtomicBool>::default();
+        let stop = Arc::<StopSignal>::default();
         Ok(Self {
             liveness: fleetcheck_liveness::Problem {
                 model: Arc::clone(&problem.model),
@@ -40,14 +41,14 @@ impl CompiledProblem {
                     Reduction::Stubborn(sets) => Some(Arc::clone(sets)),
                     Reduction::None | Reduction::Closure => None,
                 },
-                stop: Arc::clone(&is_aborted),
+                stop: Arc::clone(&stop.flag),
                 weakens_fairness: problem.hooks.contains(Hook::WeakenFairness),
             },
             symbolic_model: Mutex::default(),
             canonicalizer,
             fingerprint: compute_fingerprint(&problem, identity),
             problem,
-            is_aborted,
+            stop,
         })
     }
 
@@ -59,7 +60,7 @@ impl CompiledProblem {
                 .symmetry
                 .as_ref()
                 .map(|group| group.get_layout());
-            let create_model = |program| SymbolicModel::new(program, scalarsets, &self.is_aborted);
+            let create_model = |program| SymbolicModel::new(program, scalarsets, &self.stop.flag);
             let model = self.problem.model.get_program().and_then(create_model);
             self.check_abort()?;
             *cached = Some(model.map(Arc::new));
@@ -78,7 +79,7 @@ impl CompiledProblem {
 
     #[inline]
     pub fn check_abort(&self) -> Result<(), EngineError> {
-        match self.is_aborted.load(Relaxed) {
+        match self.stop.flag.load(Relaxed) {
             true => Err(EngineError::Aborted),
             false => Ok(()),
         }

@@ -18,6 +18,12 @@ const MAX_GRANULE_BYTES: u64 = 16 << 10;
 const MIN_HUGE_PAGE_USAGE: u64 = 1 << 20;
 const MIN_HUGE_PAGE_LIMIT: u64 = 2 << 30;
 
+/// A search that stores less is not to blame if it shares a large, full process with others.
+const MIN_ACCOUNTABLE_BYTES: u64 = 64 << 20;
+
+/// The searches of this process.
+static BUDGET_COUNT: AtomicU64 = AtomicU64::new(0);
+
 /// What must move to disk. Each level includes those before it.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Pressure {
@@ -57,6 +63,7 @@ impl MemoryBudget {
             }
             bytes => bytes,
         };
+        BUDGET_COUNT.fetch_add(1, Relaxed);
         tracing::debug!(limit, resident_bytes, "created the memory budget");
         let free_bytes = limit.saturating_sub(resident_bytes).max(limit / 8);
         Self {
@@ -124,6 +131,13 @@ impl MemoryBudget {
     }
 
     fn measure_process(&self) -> Result<(), EngineError> {
+        if BUDGET_COUNT.load(Relaxed) > 1
+            && self.used.load(Relaxed) < MIN_ACCOUNTABLE_BYTES
+            && self.limit > 4 * MIN_ACCOUNTABLE_BYTES
+        {
+            self.is_nearly_full.store(false, Relaxed);
+            return Ok(());
+        }
         self.release_freed_memory();
         let mut resident = get_resident_bytes();
         self.is_nearly_full
@@ -150,6 +164,7 @@ impl MemoryBudget {
 
 impl Drop for MemoryBudget {
     fn drop(&mut self) {
+        BUDGET_COUNT.fetch_sub(1, Relaxed);
         release_free_memory();
     }
 }

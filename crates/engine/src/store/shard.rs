@@ -256,15 +256,10 @@ impl<S: StateSpace> Shard<S> {
     }
 
     /// Appends the sets that the shard holds in memory.
-    pub fn list_sets(
-        &self,
-        context: &mut S::Context,
-        sets: &mut Vec<S::Set>,
-        includes_history: bool,
-    ) {
+    pub fn list_sets(&self, context: &mut S::Context, sets: &mut Vec<S::Set>) {
         let (space, mut entries) = (&*self.space, Vec::new());
         (self.table.iter()).for_each(|table| space.list_sets(table, sets));
-        for index in (0..self.history.get_chunk_count()).filter(|_| includes_history) {
+        for index in 0..self.history.get_chunk_count() {
             let chunk = self.history.get_chunk(index);
             if let ChunkSource::Packed(packed) = &chunk.source {
                 entries.clear();

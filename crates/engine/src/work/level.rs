@@ -67,6 +67,7 @@ fn expand_entries<S: StateSpace>(
         pacer,
         sampler,
         findings,
+        ..
     } = state;
     let visit = Visit {
         is_checked: !step.is_replay,

@@ -144,7 +144,7 @@ impl<S: StateSpace> ShardExecutor<S> {
     }
 
     fn handle_interruption(&mut self, interruption: Interruption) -> Result<(), EngineError> {
-        if interruption == Interruption::OutOfMemory {
+        if interruption != Interruption::DataLoss {
             let context = &mut self.threads.get_first_state(&self.shards.space).context;
             self.shards.collect_garbage(context);
             return Ok(());

@@ -107,11 +107,13 @@ impl<S: StateSpace> OwnedShards<S> {
     /// The same, but it also keeps `graph_roots` and the edges of their graph.
     pub fn collect_sets(&self, context: &mut S::Context, graph_roots: Option<Vec<S::Set>>) {
         let space = &*self.space;
-        let includes_history = !(space.get_compiled().problem.hooks).contains(Hook::ForgetRoots);
+        let forgets_roots = (space.get_compiled().problem.hooks).contains(Hook::ForgetRoots);
         space.collect_garbage(graph_roots.is_some(), || {
             let mut sets = graph_roots.unwrap_or_default();
             for shard in self.owned.iter().chain(&self.retired) {
-                (shard.states.lock()).list_sets(context, &mut sets, includes_history);
+                if !forgets_roots {
+                    shard.states.lock().list_sets(context, &mut sets);
+                }
                 for buffer in shard.inbox.lock().iterate_buffers() {
                     let entries = buffer.chunks_exact(space.get_entry_length());
                     sets.extend(entries.map(|entry| space.get_set(entry)));

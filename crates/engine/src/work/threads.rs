@@ -28,6 +28,7 @@ pub struct ThreadState<S: StateSpace> {
     pub pacer: Pacer,
     pub sampler: Sampler,
     pub findings: Findings,
+    task_count: u64,
 }
 
 impl<S: StateSpace> ThreadState<S> {
@@ -37,6 +38,7 @@ impl<S: StateSpace> ThreadState<S> {
             router: Router::default(),
             pacer: Pacer::new(),
             sampler: Sampler::new(is_first),
+            task_count: 0,
             findings: Findings::new(space.get_compiled().get_description()),
         }
     }
@@ -152,7 +154,7 @@ where
         scope: Option<&Scope<'scope>>,
     ) {
         let (start, space) = (Instant::now(), self.destinations.space);
-        let always_collects = (space.get_compiled().problem.hooks).contains(Hook::CollectGarbage);
+        let collects_often = (space.get_compiled().problem.hooks).contains(Hook::CollectGarbage);
         let (is_first, mut slot) = (std::ptr::eq(slot, &self.states[0]), slot.lock());
         let result = catch_panic(|| {
             let state = slot.get_or_insert_with(|| ThreadState::new(space, is_first));
@@ -166,7 +168,8 @@ where
                     break;
                 };
                 merged.merge(result?);
-                if always_collects || space.should_collect_garbage() {
+                state.task_count += 1;
+                if collects_often && state.task_count % 61 == 0 || space.should_collect_garbage() {
                     self.is_stopping.store(true, Relaxed);
                 }
             }

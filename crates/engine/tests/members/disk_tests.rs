@@ -3,16 +3,16 @@
 use std::fs;
 use std::path::Path;
 
-use fleetcheck_engine::{EngineError, Hook, LedgerEntry, Problem, Tuning};
+use fleetcheck_engine::{EngineError, Hook, LedgerEntry, Problem, Summary, Tuning};
 
 use fleetcheck_testkit::members::models::{
     FAILING_INVARIANT, FAILING_LIVENESS, HOLDING_LIVENESS, create_counters,
 };
-use fleetcheck_testkit::members::{Cluster, search_alone};
+use fleetcheck_testkit::members::{Cluster, assert_same_result, search_alone};
 
 const SAVED_LEVEL_COUNT: usize = 10;
 
-const DAMAGES: [fn(&Path); 4] = [
+pub const DAMAGES: [fn(&Path); 4] = [
     |path| fs::remove_file(path).unwrap(),
     |path| edit_file(path, |bytes| bytes.truncate(bytes.len() / 2)),
     |path| edit_file(path, |bytes| bytes.fill(0)),
@@ -30,7 +30,7 @@ fn edit_file(path: &Path, edit: impl FnOnce(&mut Vec<u8>)) {
     fs::write(path, bytes).unwrap();
 }
 
-fn damage_files(cluster: &Cluster, pattern: &str, damage: fn(&Path)) {
+pub fn damage_files(cluster: &Cluster, pattern: &str, damage: fn(&Path)) {
     let members = 0..cluster.members.len();
     let paths = Vec::from_iter(members.flat_map(|member| cluster.list_files(member, pattern)));
     assert!(!paths.is_empty(), "no file name contains {pattern}");
@@ -55,7 +55,7 @@ fn create_plain_problem() -> Problem {
     create_counters(HOLDING_LIVENESS, tuning)
 }
 
-fn save_levels(problem: &Problem, level_count: usize) -> Cluster {
+pub fn save_levels(problem: &Problem, level_count: usize) -> Cluster {
     let mut cluster = Cluster::new(problem, 3);
     cluster.run_levels(level_count);
     (cluster.members.iter()).for_each(|member| member.engine.save_checkpoint());
@@ -63,7 +63,7 @@ fn save_levels(problem: &Problem, level_count: usize) -> Cluster {
 }
 
 /// Restarts every member and finishes the search. Returns the number of repeated levels.
-fn resume_search(cluster: &mut Cluster, problem: &Problem) -> usize {
+pub fn resume_search(cluster: &mut Cluster, problem: &Problem) -> usize {
     cluster.restart_members();
     cluster.expect_result(&search_alone(problem));
     cluster.count_rounds("rebuilding")
@@ -275,6 +275,47 @@ fn a_failed_spill_names_the_disk() {
     cluster.run_levels(4);
     break_disk(&cluster);
     assert_exhausted(cluster.finish_search().err(), "disk");
+}
+
+/// Returns two members that have `disk_limit` each.
+fn create_limited_cluster(problem: &Problem, disk_limit: u64) -> Cluster {
+    let mut cluster = Cluster::new(problem, 0);
+    (0..2).for_each(|_| cluster.add_member(|resources| resources.disk_limit = Some(disk_limit)));
+    cluster
+}
+
+/// Finishes the search, and asserts after each round that member 0 keeps `disk_limit`.
+fn finish_within_limit(cluster: &mut Cluster, disk_limit: u64) -> Result<Summary, EngineError> {
+    loop {
+        let result = cluster.run_round();
+        let paths = cluster.list_files(0, "");
+        let sizes = paths
+            .iter()
+            .filter_map(|path| Some(path.metadata().ok()?.len()));
+        assert!(sizes.sum::<u64>() <= disk_limit);
+        if let Some(summary) = result? {
+            return Ok(summary);
+        }
+    }
+}
+
+#[test]
+fn the_disk_limit_first_drops_accelerators_and_then_ends_the_search() {
+    const DISK_LIMIT: u64 = 12_000;
+    let mut problem = create_plain_problem();
+    problem.tuning.checkpoint_interval_ms = Some(0);
+    let mut cluster = create_limited_cluster(&problem, DISK_LIMIT);
+    cluster.run_levels(3);
+    assert!(!cluster.list_files(0, "sent").is_empty());
+    let summary = finish_within_limit(&mut cluster, DISK_LIMIT).unwrap();
+    assert_same_result(&summary, &search_alone(&problem));
+    assert!(cluster.list_files(0, "sent").is_empty());
+
+    let mut cluster = create_limited_cluster(&create_spilling_problem(), DISK_LIMIT);
+    assert_exhausted(
+        finish_within_limit(&mut cluster, DISK_LIMIT).err(),
+        "--disk-limit",
+    );
 }
 
 #[test]

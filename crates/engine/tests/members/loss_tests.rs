@@ -7,7 +7,8 @@ use fleetcheck_engine::{
 };
 
 use fleetcheck_testkit::members::models::{
-    FAILING_INVARIANT, FAILING_LIVENESS, HOLDING_LIVENESS, create_counters, create_problem,
+    FAILING_INVARIANT, FAILING_LIVENESS, HOLDING_LIVENESS, add_plans, create_counters,
+    create_problem,
 };
 use fleetcheck_testkit::members::{Cluster, search_alone};
 
@@ -21,7 +22,7 @@ fn create_tuning() -> Tuning {
 
 /// Loses a member at the end of each round in turn, and another during the recovery. Returns the
 /// phases of those rounds.
-fn lose_members_in_every_round(problem: &Problem) -> BTreeSet<String> {
+pub fn lose_members_in_every_round(problem: &Problem) -> BTreeSet<String> {
     let expected = search_alone(problem);
     let mut fault_free = Cluster::new(problem, 4);
     fault_free.expect_result(&expected);
@@ -135,6 +136,32 @@ fn added_and_returning_members_take_load() {
     let mean = summary.states.count / 4;
     let is_loaded = |&state_count: &u128| state_count > mean / 2;
     assert!(summary.member_states.iter().all(is_loaded), "{summary:?}");
+}
+
+#[test]
+fn a_member_that_has_handed_over_leaves_without_a_rebuild() {
+    for (full_width, widening_threshold) in [(true, None), (false, Some(u64::MAX))] {
+        let tuning = Tuning {
+            widening_threshold,
+            ..create_tuning()
+        };
+        let problem = Problem {
+            full_width,
+            ..add_plans(create_counters(HOLDING_LIVENESS, tuning), 0, 2, 0)
+        };
+        let mut cluster = Cluster::new(&problem, 3);
+        cluster.run_until(|cluster| cluster.phases.len() == usize::from(full_width) * 8 + 1);
+        assert!(!cluster.members[0].engine.get_progress().is_handed_over);
+        cluster.members[0].engine.request_handover();
+        cluster.run_until(|cluster| cluster.members[0].engine.get_progress().is_handed_over);
+        assert!(cluster.count_levels() > 0);
+        cluster.remove_member(0);
+        cluster.run_round().unwrap();
+        // A recovery would start with the start states.
+        assert_eq!(cluster.get_phase(), "rebuilding");
+        cluster.expect_result(&search_alone(&problem));
+        assert!(cluster.count_rounds("rebuilding") <= 1);
+    }
 }
 
 /// The member that runs the start states need not own any state.

@@ -6,3 +6,5 @@
 mod disk_tests;
 mod loss_tests;
 mod placement_tests;
+mod plan_tests;
+mod sampling_tests;

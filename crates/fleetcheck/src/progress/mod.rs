@@ -187,6 +187,9 @@ fn format_progress(
         text += &format!(", {forecast}");
     }
     text += &format!(", {}", HumanBytes(progress.memory_bytes));
+    if progress.disk_bytes > 0 {
+        text += &format!(", {} on disk", HumanBytes(progress.disk_bytes));
+    }
     if let Some(cluster) = cluster {
         if let Some((node, memory_bytes)) = &cluster.fullest_node {
             text += &format!(", fullest node {node} ({})", HumanBytes(*memory_bytes));

@@ -5,6 +5,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
 use fleetcheck_job::{RunResult, RunSpec};
+use indicatif::HumanBytes;
 
 use crate::console::print_stderr;
 use crate::exit::CommandError;
@@ -38,6 +39,9 @@ impl RunDirectory {
         for path in existing.chain(numbered) {
             let create_error = || CommandError::Invalid(format!("cannot use {}", path.display()));
             if let Some(_lock) = lock_directory(&path).with_context(create_error)? {
+                if let Ok(disk) = rustix::fs::statvfs(&parent) {
+                    remove_abandoned_runs(&parent, disk.f_bavail.saturating_mul(disk.f_frsize));
+                }
                 return Ok(Self {
                     path,
                     identity,
@@ -54,6 +58,44 @@ impl RunDirectory {
             print_stderr(&format!(
                 "warning: cannot remove {}: {error}",
                 self.path.display()
+            ));
+        }
+    }
+}
+
+/// Returns the size of the files under `path`.
+pub fn measure_directory(path: &Path) -> u64 {
+    let entries = path.read_dir().into_iter().flatten().flatten();
+    let sizes = entries.filter_map(|entry| match entry.metadata().ok()? {
+        metadata if metadata.is_dir() => Some(measure_directory(&entry.path())),
+        metadata => Some(metadata.len()),
+    });
+    sizes.sum()
+}
+
+/// Removes the oldest directories under `parent` that no process holds, until the others take at
+/// most a quarter of the space that would be free without them.
+fn remove_abandoned_runs(parent: &Path, free_bytes: u64) {
+    let entries = parent.read_dir().into_iter().flatten().flatten();
+    let mut abandoned = Vec::from_iter(entries.filter_map(|entry| {
+        let (path, modified_at) = (entry.path(), entry.metadata().ok()?.modified().ok()?);
+        Some((modified_at, measure_directory(&path), path))
+    }));
+    abandoned.sort();
+    let mut total_bytes: u64 = abandoned.iter().map(|(_, bytes, _)| bytes).sum();
+    let limit = (free_bytes + total_bytes) / 4;
+    for (_, bytes, path) in abandoned {
+        if total_bytes <= limit {
+            break;
+        }
+        // A live run has its own limit.
+        total_bytes -= bytes;
+        if let Ok(Some(_lock)) = lock_directory(&path)
+            && fs::remove_dir_all(&path).is_ok()
+        {
+            let (path, size) = (path.display(), HumanBytes(bytes));
+            print_stderr(&format!(
+                "Removed the unfinished run in {path} ({size}) to free disk space."
             ));
         }
     }
@@ -79,6 +121,24 @@ fn lock_directory(path: &Path) -> std::io::Result<Option<File>> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn the_oldest_abandoned_runs_are_removed_and_live_ones_stay() {
+        let parent = tempfile::tempdir().unwrap();
+        let paths = [0, 1, 2, 3].map(|index| {
+            let path = parent.path().join(index.to_string());
+            fs::create_dir_all(path.join("engine")).unwrap();
+            fs::write(path.join("engine/segment"), [0; 100]).unwrap();
+            let time = std::time::UNIX_EPOCH + std::time::Duration::from_secs(index);
+            File::open(&path).unwrap().set_modified(time).unwrap();
+            path
+        });
+        let _lock = lock_directory(&paths[0]).unwrap();
+        remove_abandoned_runs(parent.path(), 1200);
+        assert!(paths.iter().all(|path| path.exists()));
+        remove_abandoned_runs(parent.path(), 400);
+        assert_eq!(paths.map(|path| path.exists()), [true, false, true, true]);
+    }
 
     #[test]
     fn interrupted_run_is_found_after_a_concurrent_one_has_finished() {

@@ -8,8 +8,9 @@ use anyhow::{Context, Result};
 use fleetcheck_cluster::local::LocalLog;
 use fleetcheck_cluster::log::{Outcome, Submission, remove_long_trace};
 use fleetcheck_job::{RunResult, Verdict};
+use indicatif::HumanBytes;
 
-use super::directory::{Attempt, RunDirectory};
+use super::directory::{Attempt, RunDirectory, measure_directory};
 use super::local::search_locally;
 use super::local_cluster::search_on_local_cluster;
 use super::stop::StopCondition;
@@ -81,9 +82,12 @@ fn print_resumption(directory: &RunDirectory, is_exhausted: bool) {
     } else {
         "run the same command again"
     };
-    let path = directory.path.display();
+    let (path, size) = (
+        directory.path.display(),
+        HumanBytes(measure_directory(&directory.path)),
+    );
     print_stderr(&format!(
-        "To resume, {action}. To discard the run, delete {path}"
+        "To resume, {action}. To discard the run, delete {path} ({size})"
     ));
 }
 

@@ -5,13 +5,13 @@ use fleetcheck_job::RunSpec;
 use rustix::process::Signal;
 
 use crate::local_cluster::{CLUSTER, TestCluster, assert_same_result, list_worker_states};
-use crate::support::{COUNTER, OUTBOX, SMALL, Sandbox, assert_contains};
+use crate::support::{COUNTER, OUTBOX, SMALL_FLAT, Sandbox, assert_contains};
 
 /// tlaplus/tlaplus commit ed3aed8f3 and #971: lost shards and several workers hid violations.
 #[test]
 fn killing_workers_during_the_liveness_phase_keeps_the_schedule() {
     let sandbox = Sandbox::new(OUTBOX);
-    let options = format!("{SMALL} --const SCAN_OUTBOX=false");
+    let options = format!("{SMALL_FLAT} --const SCAN_OUTBOX=false");
     let expected = sandbox.check_model(&format!("{options} --schedule-out expected.json"), 1);
     let cluster = TestCluster::start(&sandbox, 16);
     let run = cluster.submit_run(&options);
@@ -37,12 +37,13 @@ fn killing_workers_during_the_liveness_phase_keeps_the_schedule() {
 #[test]
 fn a_run_that_is_killed_while_it_writes_checkpoints_resumes_on_fewer_workers() {
     let sandbox = Sandbox::new(OUTBOX);
-    let expected = sandbox.check_model(&format!("{SMALL} --const SCAN_OUTBOX=false"), 1);
+    let expected = sandbox.check_model(&format!("{SMALL_FLAT} --const SCAN_OUTBOX=false"), 1);
     let mut spec = RunSpec::new("model.m", OUTBOX);
     let constants = [("UPDATE_COUNT", "1"), ("SCAN_OUTBOX", "false")];
     (spec.constants).extend(constants.map(|(name, value)| (name.into(), value.into())));
     spec.options.symmetry = Some(false);
     spec.options.full_width = true;
+    spec.options.tuning.whole_state_placement = true;
     spec.options.tuning.checkpoint_interval_ms = Some(0);
     let mut cluster = TestCluster::start(&sandbox, 4);
     let submission = Submission::new(spec);

@@ -10,7 +10,7 @@ use fleetcheck_protocol::status::{EvictionCause, WorkerState};
 use rustix::process::Signal;
 
 use crate::local_cluster::{CLUSTER, TestCluster, assert_same_result};
-use crate::support::{OUTBOX, SMALL, Sandbox};
+use crate::support::{OUTBOX, SMALL_FLAT, Sandbox};
 
 /// Forwards the connections of `listener` to `target`. While `is_partitioned` is set, it discards
 /// what other workers send to `target`. The log, and the reverse direction, are not affected.
@@ -49,7 +49,7 @@ fn forward_connection(
 #[test]
 fn a_one_way_partition_between_workers_evicts_the_isolated_one() {
     let sandbox = Sandbox::new(OUTBOX);
-    let expected = sandbox.check_model(SMALL, 0);
+    let expected = sandbox.check_model(SMALL_FLAT, 0);
     let mut cluster = TestCluster::start(&sandbox, 4);
     // The worker with the highest id accepts all of its links, so all pass through the proxy.
     let faulty_worker = cluster.workers[3];
@@ -64,7 +64,7 @@ fn a_one_way_partition_between_workers_evicts_the_isolated_one() {
     spawn_proxy(listener, target, is_partitioned.clone());
     cluster.wait_for_worker_state(faulty_worker, |state| state == WorkerState::Idle);
 
-    let run = cluster.submit_run(SMALL);
+    let run = cluster.submit_run(SMALL_FLAT);
     cluster.step_run_until(faulty_worker, |run| run.progress.depth >= 15);
     is_partitioned.store(true, Relaxed);
     cluster.signal_node(faulty_worker, Signal::CONT);

@@ -4,7 +4,9 @@ use fleetcheck_protocol::status::{EvictionCause, WorkerState};
 use rustix::process::Signal;
 
 use crate::local_cluster::{TestCluster, assert_same_result, list_worker_states};
-use crate::support::{COUNTER, OUTBOX, SMALL, Sandbox, TINY, assert_contains, wait_until};
+use crate::support::{
+    COUNTER, OUTBOX, SMALL, SMALL_FLAT, Sandbox, TINY, assert_contains, wait_until,
+};
 
 /// From level 3 on, each level has 170^3 = 4,913,000 states.
 const WIDE: &str = r#"
@@ -52,9 +54,9 @@ fn every_worker_count_and_grid_gives_the_result_of_one_thread() {
 #[test]
 fn killing_the_leader_and_two_workers_changes_nothing() {
     let sandbox = Sandbox::new(OUTBOX);
-    let expected = sandbox.check_model(SMALL, 0);
+    let expected = sandbox.check_model(SMALL_FLAT, 0);
     let cluster = TestCluster::start(&sandbox, 6);
-    let run = cluster.submit_run(SMALL);
+    let run = cluster.submit_run(SMALL_FLAT);
     let status = cluster.step_run_until(cluster.workers[5], |run| run.progress.depth >= 15);
     for node in [
         cluster.workers[5],
@@ -69,11 +71,26 @@ fn killing_the_leader_and_two_workers_changes_nothing() {
 }
 
 #[test]
+fn killing_a_worker_of_a_search_on_sets_changes_nothing() {
+    let sandbox = Sandbox::new(OUTBOX);
+    let options = "--const PROCESS_COUNT=2 --const DOCUMENT_COUNT=2 --symmetry off --skip-liveness \
+                   --search levels";
+    let expected = sandbox.check_model(options, 0);
+    let cluster = TestCluster::start(&sandbox, 3);
+    let (run, faulty_worker) = (cluster.submit_run(options), cluster.workers[2]);
+    cluster.step_run_until(faulty_worker, |run| run.progress.state_count >= 5_000_000);
+    cluster.signal_node(faulty_worker, Signal::KILL);
+    let result = cluster.wait_for_result(run, 0);
+    assert_same_result(&result, &expected);
+    assert_eq!(list_worker_states(&result).len(), 2);
+}
+
+#[test]
 fn a_stopped_worker_is_evicted_and_serves_the_next_run() {
     let sandbox = Sandbox::new(OUTBOX);
-    let expected = sandbox.check_model(SMALL, 0);
+    let expected = sandbox.check_model(SMALL_FLAT, 0);
     let cluster = TestCluster::start(&sandbox, 4);
-    let (run, faulty_worker) = (cluster.submit_run(SMALL), cluster.workers[2]);
+    let (run, faulty_worker) = (cluster.submit_run(SMALL_FLAT), cluster.workers[2]);
     cluster.step_run_until(faulty_worker, |run| run.progress.depth >= 15);
     assert_same_result(&cluster.wait_for_result(run, 0), &expected);
     assert!(
@@ -91,10 +108,10 @@ fn a_stopped_worker_is_evicted_and_serves_the_next_run() {
 #[test]
 fn a_restarted_worker_rejoins_and_a_second_loss_changes_nothing() {
     let sandbox = Sandbox::new(OUTBOX);
-    let expected = sandbox.check_model(SMALL, 0);
+    let expected = sandbox.check_model(SMALL_FLAT, 0);
     let mut cluster = TestCluster::start(&sandbox, 6);
     let (run, first, second) = (
-        cluster.submit_run(SMALL),
+        cluster.submit_run(SMALL_FLAT),
         cluster.workers[1],
         cluster.workers[4],
     );

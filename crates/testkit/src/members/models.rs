@@ -40,3 +40,13 @@ pub fn create_problem(text: &str, tuning: Tuning) -> Problem {
 pub fn create_counters(property: &str, tuning: Tuning) -> Problem {
     create_problem(&format!("{COUNTERS}{property}"), tuning)
 }
+
+/// Makes `problem` adopt `plan_count` random plans, each after `level_count` levels of the last.
+pub fn add_plans(mut problem: Problem, seed: u64, level_count: u32, plan_count: u32) -> Problem {
+    problem.hooks.random_plans = Some(RandomPlans {
+        seed,
+        level_count,
+        plan_count,
+    });
+    problem
+}

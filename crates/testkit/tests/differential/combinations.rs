@@ -2,11 +2,15 @@
 
 use std::collections::HashMap;
 
-use fleetcheck_engine::{DeadlockMode, SearchOrder, Tuning};
+use fleetcheck_engine::{
+    DeadlockMode, Engine, Resources, SearchOrder, Tuning, find_current_levels, run_alone,
+};
 use fleetcheck_job::{JobError, PartialOrderReduction, RunOptions, RunResult, Verdict};
 use fleetcheck_murphi::TypedModel;
 use fleetcheck_murphi::symmetry::analyze_symmetry;
 use fleetcheck_testkit::generator::{Profile, generate_model};
+use fleetcheck_testkit::members::models::add_plans;
+use fleetcheck_testkit::members::{assert_same_result, search_alone};
 use fleetcheck_testkit::reference::{Options, StateGraph};
 use fleetcheck_testkit::seeds::{Statistics, check_seeds};
 use itertools::iproduct;
@@ -14,7 +18,8 @@ use itertools::iproduct;
 use crate::job_cache::JobCache;
 use crate::{STATE_LIMIT, parse_text};
 use fleetcheck_testkit::product::{
-    ALL_REDUCTIONS, create_plain_options, draw_hooks, expect_reference_result, run_product,
+    ALL_REDUCTIONS, create_plain_options, draw_hooks, expect_reference_result, prepare_job,
+    run_product,
 };
 
 /// Lists every permitted combination that can make a difference to `model`.
@@ -169,6 +174,46 @@ fn every_combination_gives_the_reference_result() {
     ];
     statistics.assert_cases_occur(&kinds);
     statistics.assert_cases_occur(&["reduced by symmetry", "reduced by stubborn sets"]);
+}
+
+/// One set of options per model, so that a campaign can cover many models.
+#[test]
+fn random_plans_give_the_reference_result_in_both_orders() {
+    let statistics = check_seeds(100, |seed, statistics| {
+        let seed = seed + (1 << 32);
+        let model = parse_text(&generate_model(seed, Profile::Full).text);
+        let graph = StateGraph::explore_model(&model, STATE_LIMIT);
+        let Some(graph) = graph.filter(|graph| !graph.is_vacuous()) else {
+            return statistics.count_case("skipped");
+        };
+        let mut random = fastrand::Rng::with_seed(seed);
+        let mut combinations = list_combinations(&model, random.u32(..7));
+        combinations.retain(|options| options.por == PartialOrderReduction::Closure);
+        let mut options = random.choice(combinations).unwrap();
+        options.tuning = draw_tuning(&mut random);
+        let job = prepare_job(&model.source, &options).unwrap();
+        let flat = search_alone(&job.get_problem());
+        expect_reference_result(&graph, &options, job.finish(flat.clone()));
+        for order in [SearchOrder::Closure, SearchOrder::Levels] {
+            let mut problem = job.get_problem();
+            problem.hooks = draw_hooks(&mut random);
+            let mut problem = add_plans(problem, random.u64(..), 0, 1);
+            problem.order = options.max_depth.map_or(order, |_| SearchOrder::Levels);
+            let engine = Engine::new(problem, Resources::new(1, 1 << 40)).unwrap();
+            let mut ledger = Vec::new();
+            let mut summary =
+                run_alone(&engine, &[], |update| ledger.extend(update.levels)).unwrap();
+            if order == SearchOrder::Closure && summary.level_counts.is_none() {
+                summary.level_counts.clone_from(&flat.level_counts);
+            }
+            assert_same_result(&summary, &flat);
+            let is_layered = find_current_levels(&ledger)
+                .0
+                .is_some_and(|last| last.plan.is_some());
+            statistics.count_case(if is_layered { "layered" } else { "flat" });
+        }
+    });
+    statistics.assert_cases_occur(&["layered"]);
 }
 
 #[test]

@@ -67,7 +67,7 @@ impl LayeredSpace {
         order: SearchOrder,
         memory_limit: u64,
     ) -> Self {
-        let stop = Arc::clone(&compiled.is_aborted);
+        let stop = Arc::clone(&compiled.stop.flag);
         Self {
             compiled: Arc::clone(compiled),
             sets: Arc::new(SetSpace::new(Arc::clone(model), plan, memory_limit, stop)),

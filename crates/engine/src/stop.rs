@@ -1,0 +1,89 @@
+//! Stops the computation of a member: when its epoch is aborted, or when a round overruns.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::sync::mpsc::{self, RecvTimeoutError, Sender};
+use std::time::Duration;
+
+use parking_lot::Mutex;
+
+#[derive(Default)]
+struct Causes {
+    is_aborted: bool,
+    /// The number of the timeout that is running.
+    timer: Option<u64>,
+    has_timed_out: bool,
+}
+
+#[derive(Default)]
+pub struct StopSignal {
+    /// Set while there is any cause. Computations poll it.
+    pub flag: Arc<AtomicBool>,
+    causes: Mutex<Causes>,
+}
+
+impl StopSignal {
+    fn update_causes<T>(&self, update: impl FnOnce(&mut Causes) -> T) -> T {
+        let causes = &mut *self.causes.lock();
+        let result = update(causes);
+        self.flag
+            .store(causes.is_aborted || causes.has_timed_out, SeqCst);
+        result
+    }
+
+    pub fn set_aborted(&self, is_aborted: bool) {
+        self.update_causes(|causes| causes.is_aborted = is_aborted);
+    }
+}
+
+/// A thread that sets a [`StopSignal`] after a timeout. It ends when this is dropped.
+pub struct Watchdog {
+    signal: Arc<StopSignal>,
+    timeouts: Sender<(u64, Duration)>,
+    timer_count: u64,
+}
+
+impl Watchdog {
+    pub fn new(signal: &Arc<StopSignal>) -> Self {
+        let (timeouts, receiver) = mpsc::channel();
+        let thread_signal = Arc::clone(signal);
+        std::thread::spawn(move || {
+            let (mut timer, mut timeout) = (0, Duration::MAX);
+            loop {
+                (timer, timeout) = match receiver.recv_timeout(timeout) {
+                    Ok(next) => next,
+                    Err(RecvTimeoutError::Disconnected) => return,
+                    Err(RecvTimeoutError::Timeout) => thread_signal.update_causes(|causes| {
+                        causes.has_timed_out = causes.timer == Some(timer);
+                        (timer, Duration::MAX)
+                    }),
+                };
+            }
+        });
+        Self {
+            signal: Arc::clone(signal),
+            timeouts,
+            timer_count: 0,
+        }
+    }
+
+    /// Runs `operation`, and also returns whether only `timeout` has set the signal meanwhile.
+    pub fn run_with_timeout<T>(
+        &mut self,
+        timeout: Duration,
+        operation: impl FnOnce() -> T,
+    ) -> (T, bool) {
+        self.timer_count += 1;
+        (self.signal).update_causes(|causes| causes.timer = Some(self.timer_count));
+        let sent = self.timeouts.send((self.timer_count, timeout));
+        sent.expect("the thread outlives the sender");
+        let result = operation();
+        self.signal.update_causes(|causes| {
+            causes.timer = None;
+            (
+                result,
+                std::mem::take(&mut causes.has_timed_out) && !causes.is_aborted,
+            )
+        })
+    }
+}

@@ -1,6 +1,6 @@
 //! Names for declarations that stay valid when a model is edited.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, HashMap, HashSet};
 use std::sync::OnceLock;
 
 use crate::{Declaration, Notation, Outline, Reference, Value};
@@ -11,6 +11,8 @@ pub(crate) struct Catalog<'m> {
     pub declarations: &'m [Declaration],
     notation: Notation,
     entries: Vec<Entry>,
+    indexes_by_name: HashMap<&'m str, Vec<usize>>,
+    first_index_by_checksum: HashMap<String, usize>,
 }
 
 struct Entry {
@@ -72,29 +74,33 @@ impl<'m> Catalogs<'m> {
 
 impl<'m> Catalog<'m> {
     fn new(kind: &'static str, declarations: &'m [Declaration], notation: Notation) -> Self {
-        let mut name_counts = BTreeMap::<&str, usize>::new();
+        let mut indexes_by_name = HashMap::<&str, Vec<usize>>::new();
         let mut entries = Vec::new();
         for declaration in declarations {
             let Declaration { name, text, .. } = declaration;
-            let name_count = name_counts.entry(name).or_default();
+            let namesakes = indexes_by_name.entry(name).or_default();
             let compact_text: String = text.split_whitespace().collect();
             entries.push(Entry {
-                occurrence: *name_count,
+                occurrence: namesakes.len(),
                 checksum: format!("{:08x}", crc32fast::hash(compact_text.as_bytes())),
                 is_anonymous: name.ends_with(&format!(" {}", entries.len() + 1))
                     && !text.contains(name),
                 parameter_keys: create_parameter_keys(declaration),
                 domains: OnceLock::new(),
             });
-            *name_count += 1;
+            namesakes.push(entries.len() - 1);
         }
         for (entry, declaration) in entries.iter_mut().zip(declarations) {
-            entry.is_anonymous |= name_counts[declaration.name.as_str()] > 1;
+            entry.is_anonymous |= indexes_by_name[declaration.name.as_str()].len() > 1;
         }
         Self {
             kind,
             declarations,
             notation,
+            indexes_by_name,
+            first_index_by_checksum: (entries.iter().enumerate().rev())
+                .map(|(index, entry)| (entry.checksum.clone(), index))
+                .collect(),
             entries,
         }
     }
@@ -121,26 +127,20 @@ impl<'m> Catalog<'m> {
 
     /// Returns the index of the declaration. Equal text takes precedence over an equal position.
     pub fn find_declaration(&self, reference: &Reference) -> Result<usize, String> {
-        let rank_entry = |(entry, declaration): (&Entry, &Declaration)| {
-            let has_same_text = reference.checksum.as_ref() == Some(&entry.checksum);
-            let has_same_name =
-                declaration.name == reference.name && entry.occurrence == reference.occurrence;
-            (has_same_text, has_same_name)
-        };
-        let ranks = self.entries.iter().zip(self.declarations).map(rank_entry);
-        match ranks.enumerate().rev().max_by_key(|(_, rank)| *rank) {
-            Some((index, rank)) if rank != (false, false) => Ok(index),
-            _ => Err(format!(
-                "the model has no {} {:?}",
-                self.kind, reference.name
-            )),
-        }
+        let namesakes = self.indexes_by_name.get(reference.name.as_str());
+        let by_name = namesakes.and_then(|indexes| indexes.get(reference.occurrence));
+        let checksum = reference.checksum.as_ref();
+        let index = (by_name.filter(|&&index| checksum == Some(&self.entries[index].checksum)))
+            .or_else(|| self.first_index_by_checksum.get(checksum?))
+            .or(by_name);
+        (index.copied())
+            .ok_or_else(|| format!("the model has no {} {:?}", self.kind, reference.name))
     }
 
     /// Returns why one of `references` may have selected the wrong declaration: it was found by
     /// its position alone, and another declaration that no reference accounts for could be meant.
     pub fn find_ambiguity(&self, references: &[Reference]) -> Option<String> {
-        let checksums: std::collections::HashSet<_> =
+        let checksums: HashSet<_> =
             (references.iter().flat_map(|reference| &reference.checksum)).collect();
         let unmatched: Vec<usize> = (0..self.entries.len())
             .filter(|&index| !checksums.contains(&self.entries[index].checksum))
@@ -155,7 +155,9 @@ impl<'m> Catalog<'m> {
                     && (reference.checksum.is_some()
                         || self.declarations[other].name == reference.name)
             };
-            if reference.checksum.as_ref() == Some(&entry.checksum) {
+            if (reference.checksum.as_ref())
+                .map_or(!entry.is_anonymous, |checksum| *checksum == entry.checksum)
+            {
                 return None;
             }
             let other = *unmatched.iter().find(is_alternative)?;

@@ -1,5 +1,6 @@
 //! Murphi behind the interface that all languages share.
 
+mod instances;
 mod oracle;
 mod schema;
 

@@ -1,7 +1,6 @@
 //! The reference interpreter behind the interface that all languages share.
 
 use std::collections::BTreeSet;
-use std::sync::Arc;
 
 use fleetcheck_frontend::{
     self as frontend, ConditionId, Conjunct, Declaration, EvaluationError, Fairness, Firing, Form,
@@ -9,6 +8,7 @@ use fleetcheck_frontend::{
 };
 use fleetcheck_model::{Failure, FairnessKind};
 
+use super::instances::{Instances, get_domain, list_instances, select_offsets};
 use super::{MurphiModel, locate_line};
 use crate::interpreter::{Effect, Instantiation, Interpreter, State};
 use crate::typed::{CoverId, Property, Rule};
@@ -21,12 +21,6 @@ enum Condition<'m> {
     Enabled(usize),
     /// The rule instance changes the state to the next one.
     Taken(usize),
-}
-
-/// The instances of one declaration, in source order.
-struct Instances {
-    first_index: usize,
-    arguments: Vec<Arc<[Value]>>,
 }
 
 pub(super) struct MurphiInterpreter<'m> {
@@ -279,53 +273,6 @@ impl frontend::Interpreter for MurphiInterpreter<'_> {
 fn push_item<T>(items: &mut Vec<T>, item: T) -> usize {
     items.push(item);
     items.len() - 1
-}
-
-fn get_domain(parameter: &frontend::Parameter) -> &[Value] {
-    parameter.domain.as_deref().unwrap_or_default()
-}
-
-fn list_instances(declarations: &[Declaration]) -> Vec<Instances> {
-    let mut next_index = 0;
-    let describe_declaration = |declaration: &Declaration| {
-        let domains = declaration.parameters.iter().map(get_domain);
-        let count = domains
-            .clone()
-            .fold(1, |count: usize, domain| count.saturating_mul(domain.len()));
-        let describe_offset = |offset: usize| {
-            let values = domains.clone().scan(count, |stride, domain| {
-                *stride /= domain.len();
-                Some(domain[offset / *stride % domain.len()].clone())
-            });
-            values.collect()
-        };
-        next_index += count;
-        Instances {
-            first_index: next_index - count,
-            arguments: (0..count).map(describe_offset).collect(),
-        }
-    };
-    declarations.iter().map(describe_declaration).collect()
-}
-
-/// Lists the offsets, among the instances of `declaration`, that agree with `selection`.
-fn select_offsets(declaration: &Declaration, selection: &[Option<usize>]) -> Vec<usize> {
-    let mut offsets = vec![0];
-    for (position, parameter) in declaration.parameters.iter().enumerate() {
-        let size = get_domain(parameter).len();
-        match selection.get(position).copied().flatten() {
-            Some(index) => offsets
-                .iter_mut()
-                .for_each(|offset| *offset = *offset * size + index),
-            None => {
-                offsets = (offsets
-                    .iter()
-                    .flat_map(|offset| offset * size..(offset + 1) * size))
-                .collect()
-            }
-        }
-    }
-    offsets
 }
 
 fn convert_failure(failure: Failure) -> EvaluationError {

@@ -11,6 +11,7 @@ mod evaluator;
 mod fault;
 mod layout;
 mod lazy;
+mod lineage;
 mod lowering;
 mod machine;
 mod memo;

@@ -12,6 +12,7 @@ use rustc_hash::FxHashSet;
 
 use crate::evaluator::Evaluator;
 use crate::fault::{Fallible, Fault};
+use crate::lineage::extend_path;
 use crate::machine::Machine;
 use crate::model::TlaModel;
 use crate::planning::{HintFormat, choose_layout};
@@ -80,9 +81,6 @@ pub fn lower_specification(
     };
     let (system, mut evaluator) =
         compile_system(specification, behavior, system_options, &options.stop)?;
-    if system.view.is_some() {
-        return Err(Diagnostic::unsupported(None, "a VIEW that omits variables"));
-    }
     let hint_format = HintFormat::new(evaluator.get_store(), &specification.symbols);
     let witnesses = (hint_format.parse_states(evaluator.get_store(), &options.layout_hint))
         .ok_or_else(|| Diagnostic::invalid(None, "the layout hint is malformed"))?;
@@ -128,6 +126,13 @@ pub fn lower_specification(
             .unwrap_or_else(|fault| Outcome::Failed(fault as FailureId))
     })
     .collect();
+    if let Some(words) = machine.get_codec().layout.lineage_words.clone() {
+        for (index, state) in start_states.chunks_mut(word_count).enumerate() {
+            if start_outcomes[index] == Outcome::Fired {
+                extend_path(&mut state[words.clone()], index, initial_states.len());
+            }
+        }
+    }
     let mut description =
         describe_system(specification, &system, &machine.runner.evaluator, name_rule);
     description.start_states = vec![Instance::default(); initial_states.len()];
@@ -235,10 +240,7 @@ fn describe_system(
         invariants: (0..).zip(invariant_names).map(create_property).collect(),
         predicates: vec![create_property((0, "")); system.temporal.state_predicates.len()],
         step_predicate_count: system.temporal.step_predicates.len(),
-        key_word_count: system
-            .view
-            .as_ref()
-            .map(|_| layout.segments[0].overflow_words.end),
+        key_word_count: layout.lineage_words.as_ref().map(|words| words.start),
         fairness: system.temporal.fairness.clone(),
         cycle_queries: system.temporal.queries.clone(),
         failures: Fault::OUTCOMES.iter().map(create_failure).collect(),
@@ -261,7 +263,8 @@ impl LoweredSpecification {
             .collect()
     }
 
-    /// Returns the encoding of the representative of `state`, if that fits the layout.
+    /// Returns the encoding of `state`, if that fits the layout. It is canonical under a symmetry, but
+    /// for the words after `Description::key_word_count`, which omit how the search reached it.
     pub fn encode_state(&self, state: &[fleetcheck_tla::Value]) -> Option<Vec<u64>> {
         let mut expander = self.model.lock_expander();
         let machine = expander.get_machine();

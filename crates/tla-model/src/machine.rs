@@ -4,6 +4,7 @@ use fleetcheck_model::{Expansion, Outcome, Transition};
 
 use crate::fault::{Fallible, Fault};
 use crate::layout::{Codec, Frame};
+use crate::lineage;
 use crate::memo::Inputs;
 use crate::symmetry::Canonicalizer;
 use crate::tasks::TaskRunner;
@@ -13,6 +14,9 @@ use crate::value::Value;
 pub struct Machine {
     pub runner: TaskRunner,
     canonicalizer: Option<Canonicalizer>,
+    /// The loaded state as it is encoded, if that is a permutation of `source`.
+    stored: Frame,
+    is_permuted: bool,
     /// The loaded state.
     source: Frame,
     successor: Frame,
@@ -31,6 +35,8 @@ impl Machine {
             reads_successors,
             runner,
             canonicalizer,
+            stored: Frame::default(),
+            is_permuted: false,
             source: Frame::default(),
             successor: Frame::default(),
             steps: Vec::new(),
@@ -67,6 +73,13 @@ impl Machine {
         frame.words.clear();
         frame.words.extend_from_slice(state);
         inputs.codec.decode_escapes(state, &mut frame.escapes);
+        let lineage_words = inputs.codec.layout.lineage_words.clone();
+        let permutation = lineage_words.map_or(0, |words| lineage::get_permutation(&state[words]));
+        self.is_permuted = permutation != 0;
+        if let Some(canonicalizer) = self.canonicalizer.as_mut().filter(|_| self.is_permuted) {
+            self.stored.copy_frame(frame);
+            canonicalizer.permute_frame(&mut inputs.codec, frame, permutation);
+        }
         inputs.load_frame(frame, is_successor);
     }
 
@@ -89,9 +102,10 @@ impl Machine {
     pub fn encode_state(&mut self, values: &[Value]) -> Fallible<Vec<u64>> {
         let codec = &mut self.runner.evaluator.reader.inputs.codec;
         let mut frame = codec.create_frame(values)?;
-        if let Some(canonicalizer) = &mut self.canonicalizer {
-            canonicalizer.canonicalize_frame(codec, &mut frame);
+        if let Some(words) = codec.layout.lineage_words.clone() {
+            lineage::start_path(&mut frame.words[words]);
         }
+        canonicalize_frame(&mut self.canonicalizer, codec, &mut frame);
         codec.encode_escapes(&frame.escapes, &mut frame.words)?;
         Ok(frame.words)
     }
@@ -122,21 +136,24 @@ impl Machine {
             step.patch_words(output);
             return Ok(Outcome::Fired);
         }
-        self.successor.words.clone_from(&self.source.words);
-        self.successor.escapes.clone_from(&self.source.escapes);
+        self.successor.copy_frame(&self.source);
         step.apply_to_frame(&mut reader.inputs.codec, &mut self.successor)?;
         if self.reads_successors && !self.check_successor()? {
             return Ok(Outcome::Pruned);
         }
         let codec = &mut self.runner.evaluator.reader.inputs.codec;
-        if let Some(canonicalizer) = &mut self.canonicalizer
-            && (self.successor.words != self.source.words
-                || self.successor.escapes != self.source.escapes)
-        {
-            canonicalizer.canonicalize_frame(codec, &mut self.successor);
+        let stored = if self.is_permuted {
+            &self.stored
+        } else {
+            &self.source
+        };
+        if self.successor == self.source {
+            output.copy_from_slice(&stored.words);
+            return Ok(Outcome::Fired);
         }
+        canonicalize_frame(&mut self.canonicalizer, codec, &mut self.successor);
         output.copy_from_slice(&self.successor.words);
-        if self.successor.escapes != self.source.escapes {
+        if self.successor.escapes != stored.escapes {
             codec.encode_escapes(&self.successor.escapes, output)?;
         }
         Ok(Outcome::Fired)
@@ -163,5 +180,19 @@ impl Machine {
                 .apply_to_frame(&mut reader.inputs.codec, &mut self.successor)?;
         }
         Ok(is_kept)
+    }
+}
+
+#[inline]
+fn canonicalize_frame(
+    canonicalizer: &mut Option<Canonicalizer>,
+    codec: &mut Codec,
+    frame: &mut Frame,
+) {
+    if let Some(canonicalizer) = canonicalizer {
+        let permutation = canonicalizer.canonicalize_frame(codec, frame);
+        if let Some(words) = codec.layout.lineage_words.clone() {
+            lineage::set_permutation(&mut frame.words[words], permutation);
+        }
     }
 }

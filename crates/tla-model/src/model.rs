@@ -6,6 +6,7 @@ use fleetcheck_model::{
     Description, Expander, Expansion, FailureId, Model, Outcome, PropertyKind, Transition,
 };
 
+use crate::lineage::extend_paths;
 use crate::machine::Machine;
 
 /// A thread discards its caches when they grow by this many bytes.
@@ -140,18 +141,14 @@ impl Expander for TlaExpander {
         expansion: &mut Expansion,
         _covers: &mut [u8],
     ) {
-        let word_count = self
-            .template
-            .runner
-            .evaluator
-            .reader
-            .get_layout()
-            .word_count;
+        let layout = self.template.runner.evaluator.reader.get_layout();
+        let (word_count, lineage_words) = (layout.word_count, layout.lineage_words.clone());
         let rule_count = self.template.runner.tasks.rules.end;
         expansion.reset(word_count);
         for (source, state) in states.chunks_exact(word_count).enumerate() {
             let machine = self.get_machine();
             machine.load_state(state, false);
+            let first_word = expansion.get_successors().len();
             let rule_set = selected.map(|sets| &sets[source * rule_count.div_ceil(64)..]);
             for rule in 0..rule_count {
                 if rule_set.is_none_or(|set| set[rule / 64] >> (rule % 64) & 1 != 0) {
@@ -163,6 +160,13 @@ impl Expander for TlaExpander {
                         expansion,
                     );
                 }
+            }
+            if let Some(words) = &lineage_words {
+                extend_paths(
+                    &mut expansion.get_successors_mut()[first_word..],
+                    state,
+                    words,
+                );
             }
         }
     }

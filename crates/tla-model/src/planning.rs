@@ -7,7 +7,9 @@ use itertools::Itertools;
 
 use crate::evaluator::Evaluator;
 use crate::fault::Fallible;
-use crate::layout::{Codec, Formats, UNIVERSAL_FORMAT, build_layout, infer_templates};
+use crate::layout::{
+    Codec, Formats, LayoutRequest, UNIVERSAL_FORMAT, build_layout, infer_templates,
+};
 use crate::memo::Inputs;
 use crate::sampling::Sampler;
 use crate::system::System;
@@ -97,8 +99,17 @@ pub fn choose_layout(
     let states = sampler.list_values();
     let mut evaluator = sampler.evaluator;
     let mut store = std::mem::take(evaluator.get_store());
-    let (layout, dictionaries) =
-        build_layout(&mut store, inference, &names, &segments, &states, headroom);
+    let choices = evaluator.arbitrary_choices.take().unwrap_or_default();
+    let is_symmetry_broken = choices
+        .iter()
+        .any(|&choice| !system.group.fixes_value(&mut store, choice));
+    let request = LayoutRequest {
+        names,
+        segments,
+        headroom,
+        has_lineage: is_symmetry_broken || system.view.is_some(),
+    };
+    let (layout, dictionaries) = build_layout(&mut store, inference, &request, &states);
     let layout = Arc::new(layout);
     evaluator.reader.replace_inputs(Inputs::new(Codec {
         layout,

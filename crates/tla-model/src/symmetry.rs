@@ -15,6 +15,8 @@ const UNKNOWN_IMAGE: u32 = u32::MAX;
 struct SlotMaps {
     /// The first is the identity.
     permutations: Vec<Value>,
+    /// By permutation, the index of its inverse.
+    inverses: Vec<usize>,
     /// Per permutation and slot, the slot whose image it gets.
     sources: Vec<u32>,
 }
@@ -85,6 +87,7 @@ impl Canonicalizer {
         Some(Self {
             images: vec![Vec::new(); permutations.len() * codec.dictionaries.len()],
             maps: Arc::new(SlotMaps {
+                inverses: group.list_inverses(store),
                 permutations,
                 sources,
             }),
@@ -153,7 +156,8 @@ impl Canonicalizer {
         Ordering::Equal
     }
 
-    pub fn canonicalize_frame(&mut self, codec: &mut Codec, frame: &mut Frame) {
+    /// Returns the permutation that restores `frame`.
+    pub fn canonicalize_frame(&mut self, codec: &mut Codec, frame: &mut Frame) -> usize {
         let mut least = 0;
         for permutation in 1..self.maps.permutations.len() {
             if self
@@ -163,13 +167,18 @@ impl Canonicalizer {
                 least = permutation;
             }
         }
-        if least == 0 {
+        self.permute_frame(codec, frame, least);
+        self.maps.inverses[least]
+    }
+
+    pub fn permute_frame(&mut self, codec: &mut Codec, frame: &mut Frame, permutation: usize) {
+        if permutation == 0 {
             return;
         }
         self.image.words.clone_from(&frame.words);
         self.image.escapes.clear();
         for slot in 0..codec.layout.count_slots() {
-            let code = self.compute_code(codec, frame, least, slot);
+            let code = self.compute_code(codec, frame, permutation, slot);
             self.image.set_code(&codec.layout, slot, code);
         }
         std::mem::swap(frame, &mut self.image);

@@ -96,6 +96,7 @@ pub fn compile_system(
         unsupported: compiler.unsupported,
     };
     let mut evaluator = Evaluator::new(compiler.routines, compiler.store, stop.clone());
+    evaluator.arbitrary_choices = (!system.group.is_trivial()).then(Default::default);
     let next = Rule {
         action: next.into(),
         definitions: Vec::new(),

@@ -138,6 +138,10 @@ impl<'a> Compiler<'a> {
             ExprKind::Binder(binder, bounds, body) => {
                 let (mut bounds, inner) = self.compile_bounds(bounds, environment, context)?;
                 let mut body = self.compile_expression(body, &inner, context)?;
+                // In TLC's order of successors, the first bound varies fastest.
+                if *binder == Binder::Exists {
+                    bounds.reverse();
+                }
                 while matches!(binder, Binder::Forall | Binder::Exists) && bounds.len() > 1 {
                     body = create_node(NodeKind::Binder(
                         *binder,

@@ -115,7 +115,21 @@ pub(super) fn evaluate_binder(
         Binder::Filter => filter_elements(evaluator, set, &test),
         Binder::Choose => {
             let set = read_candidates(evaluator, set, &test)?;
-            find_element(evaluator, set, &test)?.ok_or(Fault::Evaluation)
+            let chosen = find_element(evaluator, set, &test)?.ok_or(Fault::Evaluation)?;
+            if evaluator.arbitrary_choices.is_some() {
+                let is_other = |evaluator: &mut Evaluator, element| {
+                    Ok(element != chosen && test(evaluator, element)?)
+                };
+                if let Ok(Some(other)) = evaluator
+                    .attempt_evaluation(|evaluator| find_element(evaluator, set, &is_other))
+                {
+                    evaluator
+                        .arbitrary_choices
+                        .get_or_insert_default()
+                        .extend([chosen, other]);
+                }
+            }
+            Ok(chosen)
         }
         _ => Ok(Value::from_boolean(
             test_any_element(evaluator, set, test)? != is_negated,

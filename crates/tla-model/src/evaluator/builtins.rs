@@ -132,6 +132,9 @@ fn apply_strict_builtin(
     });
     store.stack.truncate(start);
     if let Some(result) = apply_common_builtin(store, builtin, operands)? {
+        if let (Builtin::SetToSeq, Some(choices)) = (builtin, &mut evaluator.arbitrary_choices) {
+            choices.insert(result);
+        }
         return Ok(result);
     }
     let operands = operands[..operand_count]

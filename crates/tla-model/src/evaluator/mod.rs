@@ -12,6 +12,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use fleetcheck_tla::{Binder, Builtin};
+use rustc_hash::FxHashSet;
 
 use crate::code::{Code, Node, NodeKind, Register, Routines, Update};
 use crate::fault::{Fallible, Fault, grow_stack, require};
@@ -32,6 +33,8 @@ pub struct Evaluator {
     /// The number of evaluated nodes, a deterministic measure of time.
     pub step_count: u64,
     pub step_limit: u64,
+    /// If given, collects the results that depend on the order of the elements of a set.
+    pub arbitrary_choices: Option<FxHashSet<Value>>,
     next_poll: u64,
     routines: Arc<Routines>,
     /// The stamp tells whether the value of a deferred expression is valid.
@@ -62,6 +65,7 @@ impl Evaluator {
             primed: vec![Value::NONE; routines.variable_count],
             step_count: 0,
             step_limit: u64::MAX,
+            arbitrary_choices: None,
             next_poll: 0,
             registers: vec![(Value::NONE, Stamp::default()); routines.register_count],
             trail: Vec::new(),

@@ -5,6 +5,7 @@ use rustc_hash::FxHashMap;
 use super::bit_stream::count_index_bits;
 use super::inference::{Inference, Template};
 use super::{Bits, Dictionary, FLAG_DICTIONARY, FlagRun, Layout, Segment, Shape, ShapeKind, Slot};
+use crate::lineage::LINEAGE_WORD_COUNT;
 use crate::value::{Store, Value, export_value};
 
 /// The overflow area of an open layout has at least this many bytes.
@@ -17,18 +18,30 @@ struct LayoutBuilder<'a> {
     bit_index: usize,
 }
 
-/// Builds the layout in which each list of variable indexes in `segments` is one segment.
-///
-/// `states` are the concatenated sampled states. The layout is closed if `headroom` is `None`.
-/// Otherwise each overflow area has `headroom` percent of the greatest estimate for `states`.
+pub struct LayoutRequest {
+    /// The name of each variable.
+    pub names: Vec<String>,
+    /// The variables of each segment.
+    pub segments: Vec<Vec<usize>>,
+    /// The size of each overflow area, in percent of the greatest estimate for a sampled state.
+    /// `None` makes the layout closed.
+    pub headroom: Option<usize>,
+    pub has_lineage: bool,
+}
+
+/// `states` are the concatenated sampled states.
 pub fn build_layout(
     store: &mut Store,
     inference: Inference,
-    names: &[String],
-    segments: &[Vec<usize>],
+    request: &LayoutRequest,
     states: &[Value],
-    headroom: Option<usize>,
 ) -> (Layout, Vec<Dictionary>) {
+    let LayoutRequest {
+        names,
+        segments,
+        headroom,
+        has_lineage,
+    } = request;
     let mut builder = LayoutBuilder {
         layout: Layout {
             roots: vec![0; names.len()],
@@ -57,6 +70,12 @@ pub fn build_layout(
             estimate.unwrap_or(0).max(MIN_OVERFLOW_BYTES) * headroom / 100
         });
         builder.finish_segment(first_slot, overflow_bytes);
+        let layout = &mut builder.layout;
+        if *has_lineage && layout.lineage_words.is_none() {
+            layout.lineage_words = Some(layout.word_count..layout.word_count + LINEAGE_WORD_COUNT);
+            layout.word_count += LINEAGE_WORD_COUNT;
+        }
+        builder.bit_index = layout.word_count * 64;
     }
     let mut layout = builder.layout;
     add_successor_half(&mut layout);
@@ -167,7 +186,6 @@ impl LayoutBuilder<'_> {
         let layout = &mut self.layout;
         let start = self.bit_index.div_ceil(64).max(1);
         layout.word_count = start + overflow_bytes.div_ceil(8);
-        self.bit_index = layout.word_count * 64;
         let slots = first_slot..layout.slots.len();
         let escapable_slots =
             (slots.clone()).filter(|&slot| layout.slots[slot].escape_code != u32::MAX);

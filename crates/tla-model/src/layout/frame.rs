@@ -7,7 +7,7 @@ use crate::fault::{Fallible, Fault};
 use crate::value::{Kind, Store, Value, sets};
 
 /// A state whose overflow areas are decoded. Their words are not meaningful.
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug, Default, PartialEq)]
 pub struct Frame {
     pub words: Vec<u64>,
     /// Each escaped slot with its local code, in the order of the slots.
@@ -23,6 +23,12 @@ pub struct Codec {
 }
 
 impl Frame {
+    #[inline]
+    pub fn copy_frame(&mut self, other: &Self) {
+        self.words.clone_from(&other.words);
+        self.escapes.clone_from(&other.escapes);
+    }
+
     /// Sets `slot`, which is not in `escapes`, to a dictionary code or a local code.
     #[inline]
     pub fn set_code(&mut self, layout: &Layout, slot: usize, code: u32) {

@@ -14,7 +14,7 @@ mod inference;
 
 use std::ops::Range;
 
-pub use builder::build_layout;
+pub use builder::{LayoutRequest, build_layout};
 pub use dictionary::Dictionary;
 pub use format::{Formats, UNIVERSAL_FORMAT};
 pub use frame::{Codec, Frame};
@@ -106,6 +106,8 @@ pub struct Layout {
     pub segments: Vec<Segment>,
     /// The length of one state.
     pub word_count: usize,
+    /// The words after the first segment that hold the lineage, if states have one.
+    pub lineage_words: Option<Range<usize>>,
     pub is_open: bool,
     formats: format::Formats,
 }

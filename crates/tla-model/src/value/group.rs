@@ -1,6 +1,6 @@
 //! Permutation groups on model values.
 
-use rustc_hash::FxHashSet;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::functions::{merge_functions, permute_value};
 use super::{Store, Value};
@@ -62,6 +62,21 @@ impl Group {
             }
         }
         Some(group)
+    }
+
+    /// Lists the index of the inverse of each permutation.
+    pub fn list_inverses(&self, store: &mut Store) -> Vec<usize> {
+        let indexes: FxHashMap<Value, usize> = self.permutations.iter().copied().zip(0..).collect();
+        let find_inverse = |&permutation: &Value| {
+            let mut power = self.permutations[0];
+            loop {
+                match compose_permutations(store, permutation, power) {
+                    product if product == self.permutations[0] => return indexes[&power],
+                    product => power = product,
+                }
+            }
+        };
+        self.permutations.iter().map(find_inverse).collect()
     }
 
     pub fn is_trivial(&self) -> bool {

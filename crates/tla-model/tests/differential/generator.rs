@@ -372,6 +372,10 @@ pub fn generate_specification(seed: u64) -> (String, String) {
             "Init /\\ [][Next]_vars /\\ WF_vars(Action0) /\\ SF_<<messages, votes>>(Action1)",
         ),
         ("Live", "[]<>$B"),
+        (
+            "View",
+            "<<flag, owner, <<phases, messages>>, record.members, Len(queue), DOMAIN votes>>",
+        ),
     ] {
         module += &format!("{name} == {}\n", generator.expand_template(template, 3));
     }
@@ -382,6 +386,7 @@ pub fn generate_specification(seed: u64) -> (String, String) {
         "PROPERTY Step",
         "SYMMETRY Symmetry",
         "PROPERTY Live",
+        "VIEW View",
     ] {
         if generator.random.u8(..4) == 0 {
             config += &format!("{option}\n");

@@ -194,7 +194,8 @@ impl Reference<'_> {
             let encoded =
                 pending.swap_remove(random.usize(pending.len().saturating_sub(20)..pending.len()));
             let state = lowered.decode_state(&encoded);
-            self.compare_encoding(lowered, &encoded, &state);
+            let key_length = description.key_word_count.unwrap_or(encoded.len());
+            self.compare_encoding(lowered, &encoded[..key_length], &state);
             self.compare_properties(&*model, &mut *expander, &encoded, &state);
             expander.expand_states(&encoded, None, &mut expansion, &mut []);
             if expansion
@@ -218,8 +219,11 @@ impl Reference<'_> {
                 .collect();
             if let Some((successors, has_pruned)) = expected {
                 let encode = |successor: &State| lowered.encode_state(successor).unwrap();
+                let normalized = actual
+                    .iter()
+                    .map(|successor| encode(&lowered.decode_state(successor)));
                 assert_eq!(
-                    actual,
+                    BTreeSet::from_iter(normalized),
                     successors.iter().map(encode).collect(),
                     "the successors of {state:?}"
                 );
@@ -244,9 +248,9 @@ impl Reference<'_> {
         Ok(())
     }
 
-    /// A state and its images under the symmetry have one encoding.
-    fn compare_encoding(&self, lowered: &LoweredSpecification, encoded: &[u64], state: &State) {
-        assert_eq!(lowered.encode_state(state).as_deref(), Some(encoded));
+    /// A state and its images under the symmetry have one key.
+    fn compare_encoding(&self, lowered: &LoweredSpecification, key: &[u64], state: &State) {
+        assert!(lowered.encode_state(state).unwrap().starts_with(key));
         for permutation in &self.specification.symmetry {
             let rename = |name| match permutation.apply_function(&Value::Model(name)) {
                 Some(&Value::Model(image)) => image,
@@ -256,7 +260,7 @@ impl Reference<'_> {
                 .iter()
                 .map(|value| value.rename_model_values(&rename))
                 .collect();
-            assert_eq!(lowered.encode_state(&image).as_deref(), Some(encoded));
+            assert!(lowered.encode_state(&image).unwrap().starts_with(key));
         }
     }
 }

@@ -112,6 +112,11 @@ pub trait Encoding: Send + Sync {
     /// Returns the state that the search stores for `values`, or `None` if the layout has none.
     fn encode_state(&self, values: &[Value]) -> Option<Vec<u64>>;
 
+    /// Removes from `state` whatever records how the search reached it, as `encode_state` does.
+    fn normalize_state(&self, state: &[u64]) -> Option<Vec<u64>> {
+        self.encode_state(&self.decode_state(state))
+    }
+
     /// Whether the lowered model itself replaces each state by a representative of its orbit.
     fn is_symmetric(&self) -> bool {
         false

@@ -97,7 +97,7 @@ impl Comparison {
                 .declaration;
             (
                 has_instances.then_some(declaration as usize),
-                Some(successor.to_vec()),
+                self.compiled.encoding.normalize_state(successor),
             )
         });
         let mut evaluate = |kind, index| expander.evaluate_property(kind, index, state).ok();

@@ -199,9 +199,8 @@ impl<'a> Confirmation<'a> {
         let mut steps = instances.enumerate().map(|(index, instance)| SearchStep {
             instance: encoding.has_source_instances().then_some(instance),
             is_result: states.get(index).map(|state| {
-                Box::new(move |values: &[Value]| {
-                    encoding.encode_state(values).as_ref() == Some(state)
-                }) as _
+                let state = encoding.normalize_state(state);
+                Box::new(move |values: &[Value]| encoding.encode_state(values) == state) as _
             }),
         });
         Ok(Schedule {

@@ -6,12 +6,18 @@ use std::sync::Arc;
 
 use fleetcheck_tla::{Binder, Builtin, DefinitionId};
 
+use crate::evaluator::Evaluator;
+use crate::fault::Fallible;
 use crate::value::Value;
 
 pub type Register = usize;
 pub type Code = Arc<Node>;
 
+pub type Handler = fn(&mut Evaluator, &Node) -> Fallible<Value>;
+
 pub struct Node {
+    /// Evaluates the node lazily.
+    pub handler: Handler,
     pub kind: NodeKind,
     pub facts: Facts,
     /// A set that membership tests do not enumerate, or a function that is applied pointwise.

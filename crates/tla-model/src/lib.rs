@@ -5,6 +5,7 @@
 //! search, each thread reads states lazily (`lazy`) and memoizes its evaluations as decision trees
 //! (`memo`). If the trees of a closed layout are small, they are completed and become IR (`program`).
 
+mod assembly;
 mod code;
 mod compiler;
 mod evaluator;
@@ -25,4 +26,5 @@ mod tasks;
 mod temporal;
 mod value;
 
+pub use assembly::RuleNamer;
 pub use lowering::*;

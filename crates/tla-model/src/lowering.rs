@@ -4,26 +4,20 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 
 use fleetcheck_model::ir::Program;
-use fleetcheck_model::{
-    Description, Failure, FailureId, Field, Instance, Model, Outcome, Property, Rule,
-};
-use fleetcheck_tla::{DefinitionId, Diagnostic, Result, Specification, State};
+use fleetcheck_model::{FailureId, Model};
+use fleetcheck_tla::{Diagnostic, Result, Specification, State};
 use rustc_hash::FxHashSet;
 
-use crate::evaluator::Evaluator;
-use crate::fault::{Fallible, Fault};
-use crate::lineage::extend_path;
-use crate::machine::Machine;
+use crate::assembly::{Assembly, RuleNamer, describe_fault, encode_tuple};
+use crate::fault::Fault;
+use crate::memo::DEFAULT_MISS_WINDOW;
 use crate::model::TlaModel;
-use crate::planning::{HintFormat, choose_layout};
-use crate::program::create_program;
-use crate::sampling::{add_derived_values, list_successors, test_predicates};
-use crate::symmetry::Canonicalizer;
+use crate::planning::{HintFormat, Survey};
+use crate::program::has_ir_form;
+use crate::sampling::list_successors;
 use crate::system::{System, SystemOptions, compile_system};
-use crate::tasks::{TaskRunner, Tasks};
-use crate::value::{Value, export_value, import_value};
+use crate::value::{export_value, import_value};
 
-const MAX_WORD_COUNT: usize = 4096;
 const MAX_WIDENING_COUNT: usize = 64;
 
 #[derive(Clone, Debug, Default)]
@@ -35,6 +29,9 @@ pub struct LoweringOptions {
     /// Replaces the adaptive budget for sampling, in evaluated expressions. Tests use it to make
     /// layouts overflow.
     pub sampling_steps: Option<u64>,
+    /// Replaces the number of misses after which a decision tree changes how it is recorded. Tests
+    /// use it to reach every mode.
+    pub miss_window: Option<u64>,
     pub stop: Arc<AtomicBool>,
 }
 
@@ -47,24 +44,6 @@ pub struct LoweredSpecification {
     system: System,
     hint_format: HintFormat,
     layout_hint: String,
-}
-
-/// Maps the definitions that enclose a disjunct of the next-state action, outermost first, to the
-/// instance that names it in results.
-pub type RuleNamer<'a> = &'a dyn Fn(&[DefinitionId]) -> Instance;
-
-fn describe_fault(fault: Fault, system: &System) -> Box<Diagnostic> {
-    match (fault, system.unsupported.first()) {
-        (Fault::Unsupported, Some(first)) => Box::new(first.clone()),
-        (Fault::Evaluation, _) => {
-            Diagnostic::invalid(None, "the initial predicate cannot be evaluated")
-        }
-        _ => Diagnostic::create(
-            fleetcheck_tla::ErrorKind::Unsupported,
-            None,
-            fault.format_message(),
-        ),
-    }
 }
 
 /// The result is a function of `specification` and `options` alone.
@@ -85,11 +64,16 @@ pub fn lower_specification(
     let witnesses = (hint_format.parse_states(evaluator.get_store(), &options.layout_hint))
         .ok_or_else(|| Diagnostic::invalid(None, "the layout hint is malformed"))?;
     let describe_fault = |fault| describe_fault(fault, &system);
-    let mut initial_states = list_successors(&mut evaluator, &system.init.clone().into(), None)
-        .map_err(describe_fault)?;
+    let (mut initial_states, result) =
+        list_successors(&mut evaluator, &system.init.clone().into(), None);
+    result.map_err(describe_fault)?;
     let mut known_states = FxHashSet::default();
     initial_states.retain(|&state| known_states.insert(state));
-    let (mut evaluator, is_exhaustive) = choose_layout(
+    if witnesses.len() > MAX_WIDENING_COUNT {
+        let feature = format!("a specification whose states outgrow {MAX_WIDENING_COUNT} layouts");
+        return Err(Diagnostic::unsupported(None, feature));
+    }
+    let survey = Survey::new(
         specification,
         &system,
         evaluator,
@@ -98,58 +82,31 @@ pub fn lower_specification(
         options.sampling_steps,
     )
     .map_err(describe_fault)?;
-    let codec = &mut evaluator.reader.inputs.codec;
-    let word_count = codec.layout.word_count;
-    if word_count > MAX_WORD_COUNT || witnesses.len() > MAX_WIDENING_COUNT {
-        let feature = format!(
-            "a state space whose states keep growing, or exceed {} bytes,",
-            MAX_WORD_COUNT * 8
-        );
-        return Err(Diagnostic::unsupported(None, feature));
-    }
-    let canonicalizer = (!system.group.is_trivial()).then(|| {
-        Canonicalizer::new(codec, &system.group).ok_or_else(|| {
-            Diagnostic::unsupported(
-                None,
-                "a SYMMETRY group of this order on states of this size",
-            )
-        })
-    });
-    let runner = TaskRunner::new(evaluator, Arc::new(Tasks::new(&system)));
-    let mut machine = Machine::new(runner, canonicalizer.transpose()?);
-    let mut start_states = vec![0; initial_states.len() * word_count];
-    let start_outcomes: Vec<_> = (initial_states
-        .iter()
-        .zip(start_states.chunks_mut(word_count)))
-    .map(|(&state, output)| {
-        encode_start_state(&mut machine, &system, state, output)
-            .unwrap_or_else(|fault| Outcome::Failed(fault as FailureId))
-    })
-    .collect();
-    if let Some(words) = machine.get_codec().layout.lineage_words.clone() {
-        for (index, state) in start_states.chunks_mut(word_count).enumerate() {
-            if start_outcomes[index] == Outcome::Fired {
-                extend_path(&mut state[words.clone()], index, initial_states.len());
-            }
-        }
-    }
-    let mut description =
-        describe_system(specification, &system, &machine.runner.evaluator, name_rule);
-    description.start_states = vec![Instance::default(); initial_states.len()];
-    let program = ((!is_exhaustive || options.sampling_steps.is_some())
-        && start_outcomes
-            .iter()
-            .all(|&outcome| outcome == Outcome::Fired))
-    .then(|| create_program(&machine.runner, &system, &description, &start_states))
-    .flatten();
+    let miss_window = options.miss_window.unwrap_or(DEFAULT_MISS_WINDOW);
+    let assemble = |is_open| {
+        Assembly::new(
+            specification,
+            &system,
+            survey.create_evaluator(is_open),
+            &initial_states,
+            name_rule,
+            miss_window,
+        )
+    };
+    // A small specification is not worth native code. Without native code, an open layout costs
+    // little, and it saves restarts.
+    let is_small = survey.is_exhaustive && options.sampling_steps.is_none();
+    let closed = (!is_small && survey.is_nearly_saturated && has_ir_form(&system))
+        .then(|| assemble(false))
+        .transpose()?;
+    let program = closed.as_ref().and_then(Assembly::create_program);
+    let assembly = match closed.filter(|_| program.is_some()) {
+        Some(closed) => closed,
+        None => assemble(!survey.is_exhaustive)?,
+    };
     Ok(LoweredSpecification {
         program,
-        model: Arc::new(TlaModel::new(
-            description,
-            start_outcomes,
-            start_states,
-            machine,
-        )),
+        model: Arc::new(assembly.into_model()),
         system,
         hint_format,
         layout_hint: options.layout_hint.clone(),
@@ -165,86 +122,6 @@ fn create_empty_behavior() -> fleetcheck_tla::Behavior {
         next,
         fairness: Vec::new(),
         temporal_assumptions: Vec::new(),
-    }
-}
-
-fn encode_start_state(
-    machine: &mut Machine,
-    system: &System,
-    state: Value,
-    output: &mut [u64],
-) -> Fallible<Outcome> {
-    let evaluator = &mut machine.runner.evaluator;
-    let is_kept = test_predicates(evaluator, &system.constraints, state)?;
-    if !is_kept && !test_predicates(evaluator, &system.invariants, state)?
-        || !test_predicates(evaluator, &system.initial_properties, state)?
-    {
-        return Err(Fault::Refuted);
-    }
-    if !is_kept {
-        return Ok(Outcome::Pruned);
-    }
-    output.copy_from_slice(&encode_tuple(machine, system, state)?);
-    Ok(Outcome::Fired)
-}
-
-fn encode_tuple(machine: &mut Machine, system: &System, state: Value) -> Fallible<Vec<u64>> {
-    let values = add_derived_values(&mut machine.runner.evaluator, system, state)?;
-    let values = machine.get_codec().store.get_items(values).to_vec();
-    machine.encode_state(&values)
-}
-
-fn describe_system(
-    specification: &Specification,
-    system: &System,
-    evaluator: &Evaluator,
-    name_rule: RuleNamer,
-) -> Description {
-    let layout = evaluator.reader.get_layout();
-    let full_mask = vec![u64::MAX; layout.word_count];
-    let create_field = |word| Field {
-        name: format!("word {word}"),
-        word,
-        shift: 0,
-        width: 64,
-    };
-    let create_rule = |rule: &crate::system::Rule| Rule {
-        instance: name_rule(&rule.definitions),
-        read_mask: full_mask.clone().into(),
-        write_mask: full_mask.clone().into(),
-    };
-    let create_property = |(declaration, name): (u32, &str)| Property {
-        instance: Instance {
-            name: name.to_owned(),
-            declaration,
-            ..Instance::default()
-        },
-        read_mask: full_mask.clone(),
-    };
-    let create_failure = |&fault: &Fault| Failure {
-        message: match fault {
-            Fault::Unsupported => describe_fault(fault, system).message,
-            _ => fault.format_message(),
-        },
-        line: 1,
-        is_limit: fault.is_limit(),
-    };
-    let invariant_names = specification
-        .invariants
-        .iter()
-        .map(|invariant| invariant.name.as_str());
-    Description {
-        word_count: layout.word_count,
-        fields: (0..layout.word_count).map(create_field).collect(),
-        rules: system.rules.iter().map(create_rule).collect(),
-        invariants: (0..).zip(invariant_names).map(create_property).collect(),
-        predicates: vec![create_property((0, "")); system.temporal.state_predicates.len()],
-        step_predicate_count: system.temporal.step_predicates.len(),
-        key_word_count: layout.lineage_words.as_ref().map(|words| words.start),
-        fairness: system.temporal.fairness.clone(),
-        cycle_queries: system.temporal.queries.clone(),
-        failures: Fault::OUTCOMES.iter().map(create_failure).collect(),
-        ..Description::default()
     }
 }
 

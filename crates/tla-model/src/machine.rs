@@ -130,7 +130,7 @@ impl Machine {
     #[inline]
     fn apply_step(&mut self, step: u32, output: &mut [u64]) -> Fallible<Outcome> {
         let reader = &mut self.runner.evaluator.reader;
-        let step = reader.recorder.forest.get_step(step);
+        let step = reader.recorder.get_step(step);
         if self.is_plain && step.is_patch() && self.source.escapes.is_empty() {
             output.copy_from_slice(&self.source.words);
             step.patch_words(output);

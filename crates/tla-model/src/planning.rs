@@ -8,7 +8,7 @@ use itertools::Itertools;
 use crate::evaluator::Evaluator;
 use crate::fault::Fallible;
 use crate::layout::{
-    Codec, Formats, LayoutRequest, UNIVERSAL_FORMAT, build_layout, infer_templates,
+    Codec, Formats, Inference, LayoutRequest, UNIVERSAL_FORMAT, build_layout, infer_templates,
 };
 use crate::memo::Inputs;
 use crate::sampling::Sampler;
@@ -17,10 +17,11 @@ use crate::value::{Store, Value};
 
 /// Sampling doubles its budget, in evaluated nodes, between these bounds until it is saturated.
 const MIN_SAMPLING_STEPS: u64 = 1 << 19;
-const MAX_SAMPLING_STEPS: u64 = 1 << 23;
+const MAX_SAMPLING_STEPS: u64 = 1 << 22;
 /// Fewer expansions never count as saturated.
-const MIN_EXPANSION_COUNT: usize = 256;
-/// After this many overflows, the layout is open even if the samples are saturated.
+const MIN_EXPANSION_COUNT: usize = 1500;
+/// A closed layout is tried only if few values are late, and only until the given overflow.
+const MIN_VALUES_PER_LATE_VALUE: usize = 16;
 const MAX_CLOSED_ATTEMPTS: usize = 3;
 
 /// Converts between states and the lines of a layout hint.
@@ -47,74 +48,107 @@ impl HintFormat {
     }
 }
 
-/// Returns an evaluator with a layout that holds `initial_states` and the successors of `witnesses`,
-/// and whether sampling has visited every reachable state.
-pub fn choose_layout(
-    specification: &Specification,
-    system: &System,
+/// What sampling has found out about the states of a specification.
+pub struct Survey {
+    /// Sampling has visited every reachable state, and each value has a code.
+    pub is_exhaustive: bool,
+    /// A closed layout is likely to hold every reachable state.
+    pub is_nearly_saturated: bool,
     evaluator: Evaluator,
-    initial_states: &[Value],
-    witnesses: &[Value],
-    sampling_steps: Option<u64>,
-) -> Fallible<(Evaluator, bool)> {
-    let mut names = specification.variables.clone();
-    let mut segments = vec![(0..names.len()).collect_vec()];
-    if let Some(view) = &system.view {
-        segments[0].retain(|variable| !view.variables.contains(variable));
-        let derived = names.len()..names.len() + view.expressions.len();
-        segments.insert(
-            0,
-            view.variables
-                .iter()
-                .copied()
-                .chain(derived.clone())
-                .collect(),
-        );
-        names.resize(derived.end, "VIEW".to_owned());
+    inference: Inference,
+    request: LayoutRequest,
+    /// The concatenated sampled states.
+    states: Vec<Value>,
+}
+
+/// Lists the variables of each segment, and appends the derived variables to `names`.
+fn list_segments(system: &System, names: &mut Vec<String>) -> Vec<Vec<usize>> {
+    let mut variables = (0..names.len()).collect_vec();
+    let Some(view) = &system.view else {
+        return vec![variables];
+    };
+    variables.retain(|variable| !view.variables.contains(variable));
+    let derived = names.len()..names.len() + view.expressions.len();
+    names.resize(derived.end, "VIEW".to_owned());
+    vec![
+        view.variables.iter().copied().chain(derived).collect(),
+        variables,
+    ]
+}
+
+impl Survey {
+    /// Every layout of the result holds `initial_states` and the successors of `witnesses`.
+    pub fn new(
+        specification: &Specification,
+        system: &System,
+        evaluator: Evaluator,
+        initial_states: &[Value],
+        witnesses: &[Value],
+        sampling_steps: Option<u64>,
+    ) -> Fallible<Self> {
+        let mut names = specification.variables.clone();
+        let segments = list_segments(system, &mut names);
+        let mut sampler = Sampler::new(system, evaluator, initial_states, witnesses);
+        let first_step = sampler.evaluator.step_count;
+        let mut budget = sampling_steps.unwrap_or(MIN_SAMPLING_STEPS);
+        let max_budget = sampling_steps.unwrap_or(MAX_SAMPLING_STEPS) << witnesses.len().min(2);
+        let (inference, is_exhaustive) = loop {
+            let is_exhaustive =
+                sampler.sample_states(first_step + budget, first_step + 2 * max_budget)?;
+            let is_last = is_exhaustive || budget >= max_budget;
+            if is_last || sampler.expansion_count >= MIN_EXPANSION_COUNT {
+                let samples = sampler.collect_samples(names.len(), is_exhaustive);
+                let inference = infer_templates(
+                    sampler.evaluator.get_store(),
+                    &specification.symbols,
+                    &system.group,
+                    &samples,
+                );
+                if is_last || inference.late_count == 0 {
+                    break (inference, is_exhaustive);
+                }
+            }
+            budget *= 2;
+        };
+        let states = sampler.list_values();
+        let mut evaluator = sampler.evaluator;
+        let choices = evaluator.arbitrary_choices.take().unwrap_or_default();
+        let is_symmetry_broken = (choices.iter())
+            .any(|&choice| !system.group.fixes_value(evaluator.get_store(), choice));
+        Ok(Self {
+            is_exhaustive: is_exhaustive && inference.is_complete,
+            is_nearly_saturated: inference.is_complete
+                && inference.late_count * MIN_VALUES_PER_LATE_VALUE <= inference.value_count
+                && witnesses.len() < MAX_CLOSED_ATTEMPTS,
+            evaluator,
+            inference,
+            request: LayoutRequest {
+                names,
+                segments,
+                headroom: (witnesses.iter())
+                    .fold(100, |percent: usize, _| (percent * 3 / 2).min(1 << 24)),
+                has_lineage: is_symmetry_broken || system.view.is_some(),
+            },
+            states,
+        })
     }
-    let first_step = evaluator.step_count;
-    let mut sampler = Sampler::new(system, evaluator, initial_states, witnesses);
-    let budget_shift = witnesses.len().min(2);
-    let [mut budget, max_budget] = [MIN_SAMPLING_STEPS, MAX_SAMPLING_STEPS]
-        .map(|steps| sampling_steps.unwrap_or(steps) << budget_shift);
-    let (inference, is_exhaustive) = loop {
-        let is_exhaustive = sampler.sample_states(first_step + budget)?;
-        let samples = sampler.collect_samples(names.len(), is_exhaustive);
-        let mut inference = infer_templates(
-            sampler.evaluator.get_store(),
-            &specification.symbols,
-            &system.group,
-            &samples,
+
+    /// Returns an evaluator for an open or a closed layout.
+    pub fn create_evaluator(&self, is_open: bool) -> Evaluator {
+        let mut evaluator = self.evaluator.clone();
+        let mut store = std::mem::take(evaluator.get_store());
+        let layout = build_layout(
+            &mut store,
+            &self.inference,
+            &self.request,
+            &self.states,
+            is_open,
         );
-        inference.is_saturated &= is_exhaustive || sampler.expansion_count >= MIN_EXPANSION_COUNT;
-        if inference.is_saturated || is_exhaustive || budget >= max_budget {
-            break (inference, is_exhaustive);
-        }
-        budget *= 2;
-    };
-    let is_closed =
-        inference.is_saturated && inference.is_complete && witnesses.len() < MAX_CLOSED_ATTEMPTS;
-    let headroom = (!is_closed)
-        .then(|| (witnesses.iter()).fold(100, |percent: usize, _| (percent * 3 / 2).min(1 << 24)));
-    let states = sampler.list_values();
-    let mut evaluator = sampler.evaluator;
-    let mut store = std::mem::take(evaluator.get_store());
-    let choices = evaluator.arbitrary_choices.take().unwrap_or_default();
-    let is_symmetry_broken = choices
-        .iter()
-        .any(|&choice| !system.group.fixes_value(&mut store, choice));
-    let request = LayoutRequest {
-        names,
-        segments,
-        headroom,
-        has_lineage: is_symmetry_broken || system.view.is_some(),
-    };
-    let (layout, dictionaries) = build_layout(&mut store, inference, &request, &states);
-    let layout = Arc::new(layout);
-    evaluator.reader.replace_inputs(Inputs::new(Codec {
-        layout,
-        store,
-        dictionaries,
-    }));
-    Ok((evaluator, is_exhaustive))
+        evaluator.reader.replace_inputs(Inputs::new(Codec {
+            layout: Arc::new(layout),
+            store,
+            dictionaries: self.inference.dictionaries.clone(),
+        }));
+        evaluator
+    }
 }

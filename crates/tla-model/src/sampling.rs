@@ -40,23 +40,24 @@ pub struct Sampler<'a> {
     random: fastrand::Rng,
 }
 
-/// Returns the successors of `state`, as tuples. An initial predicate needs no state.
+/// Returns the successors of `state` as tuples, up to a fault if there is one. An initial predicate
+/// needs no state.
 pub fn list_successors(
     evaluator: &mut Evaluator,
     action: &Closure,
     state: Option<Value>,
-) -> Fallible<Vec<Value>> {
+) -> (Vec<Value>, Fallible<()>) {
     load_state(evaluator, state, action.bindings.as_slice());
     let successors = RefCell::new(Vec::new());
-    visit_successors(evaluator, &action.code, &|evaluator| {
+    let result = visit_successors(evaluator, &action.code, &|evaluator| {
         evaluator.step_count += SUCCESSOR_STEP_COUNT;
         let store = evaluator.reader.get_store();
         let start = store.stack.len();
         store.stack.extend(&evaluator.primed);
         successors.borrow_mut().push(store.finish_sequence(start));
         Ok(())
-    })?;
-    Ok(successors.into_inner())
+    });
+    (successors.into_inner(), result)
 }
 
 fn load_state(evaluator: &mut Evaluator, state: Option<Value>, bindings: &[(usize, Value)]) {
@@ -137,14 +138,23 @@ impl<'a> Sampler<'a> {
         sampler
     }
 
-    /// Returns `None` if the view fails in `state`.
+    /// Where the view fails, `state` gets the derived values of the first state, if there is one.
     fn add_state(&mut self, state: Value) -> Option<usize> {
         if let Some(&index) = self.indexes.get(&state) {
             return Some(index);
         }
         let index = self.states.len();
+        let values = add_derived_values(&mut self.evaluator, self.system, state)
+            .ok()
+            .or_else(|| {
+                let (first, store) = (self.states.first()?.values, self.evaluator.get_store());
+                let (start, length) = (store.stack.len(), store.get_items(state).len());
+                store.push_items(state, 0..length);
+                store.push_items(first, length..store.get_items(first).len());
+                Some(store.finish_sequence(start))
+            })?;
         self.states.push(SampledState {
-            values: add_derived_values(&mut self.evaluator, self.system, state).ok()?,
+            values,
             discovery_time: self.expansion_count,
             successors: None,
         });
@@ -166,11 +176,8 @@ impl<'a> Sampler<'a> {
         if is_forced || is_true(&system.constraints) && is_true(&system.invariants) {
             self.expansion_count += 1;
             for (rule, rule_index) in system.rules.iter().zip(0..) {
-                let targets = list_successors(&mut self.evaluator, &rule.action, Some(state));
-                let targets = targets
-                    .unwrap_or_default()
-                    .into_iter()
-                    .filter(|&target| target != state);
+                let (targets, _) = list_successors(&mut self.evaluator, &rule.action, Some(state));
+                let targets = targets.into_iter().filter(|&target| target != state);
                 successors.extend(
                     targets.filter_map(|target| Some((rule_index, self.add_state(target)? as u32))),
                 );
@@ -192,13 +199,19 @@ impl<'a> Sampler<'a> {
         None
     }
 
-    /// Walks until the evaluator has made `step_count` steps. Returns whether all reachable states
-    /// are sampled.
-    pub fn sample_states(&mut self, step_count: u64) -> Fallible<bool> {
-        while self.evaluator.step_count < step_count {
-            self.evaluator.check_stop()?;
+    /// Walks until the evaluator has made `step_count` steps. An expansion is abandoned at
+    /// `step_limit`. Returns whether all reachable states are sampled.
+    pub fn sample_states(&mut self, step_count: u64, step_limit: u64) -> Fallible<bool> {
+        self.evaluator.step_limit = step_limit;
+        let is_exhaustive = self.run_walks(step_count);
+        self.evaluator.step_limit = u64::MAX;
+        self.evaluator.check_stop().map(|()| is_exhaustive)
+    }
+
+    fn run_walks(&mut self, step_count: u64) -> bool {
+        while self.evaluator.step_count < step_count && self.evaluator.check_stop().is_ok() {
             let Some(unexpanded) = self.pop_frontier() else {
-                return Ok(true);
+                return true;
             };
             self.expand_state(unexpanded, false);
             let start = match self.random.bool() {
@@ -207,13 +220,13 @@ impl<'a> Sampler<'a> {
             };
             self.run_walk(start, step_count);
         }
-        self.evaluator.check_stop().map(|()| false)
+        false
     }
 
     /// Each walk weights the actions differently, so that some avoid those that end a protocol early.
     fn run_walk(&mut self, mut index: usize, step_count: u64) {
         let mut weights = FxHashMap::default();
-        for _ in 0..MAX_WALK_LENGTH {
+        for _ in 0..MAX_WALK_LENGTH >> self.random.u32(0..4) {
             if self.evaluator.step_count >= step_count {
                 return;
             }

@@ -10,7 +10,7 @@ use crate::evaluator::actions::{record_step, visit_successors};
 use crate::evaluator::branches::run_branches;
 use crate::evaluator::predicates::check_predicate;
 use crate::fault::{Fallible, Fault};
-use crate::memo::{Forest, Stop};
+use crate::memo::{Forest, MissAction, Stop, TreePolicy};
 use crate::system::System;
 use crate::value::Value;
 
@@ -88,10 +88,11 @@ pub struct TaskRunner {
     pub tasks: Arc<Tasks>,
     /// The cell of the first task's tree. The others follow.
     first_root: usize,
+    policies: Vec<TreePolicy>,
 }
 
 impl TaskRunner {
-    pub fn new(mut evaluator: Evaluator, tasks: Arc<Tasks>) -> Self {
+    pub fn new(mut evaluator: Evaluator, tasks: Arc<Tasks>, miss_window: u64) -> Self {
         let forest = &mut evaluator.reader.recorder.forest;
         let first_root = forest.add_cell();
         for _ in 0..tasks.list.len() {
@@ -99,6 +100,7 @@ impl TaskRunner {
         }
         Self {
             evaluator,
+            policies: vec![TreePolicy::new(miss_window); tasks.list.len()],
             tasks,
             first_root,
         }
@@ -113,10 +115,11 @@ impl TaskRunner {
         &self.evaluator.reader.recorder.forest
     }
 
-    /// Overwrites `steps` with the steps that `task` reaches, which index the forest.
+    /// Overwrites `steps` with the steps that `task` reaches, for `Recorder::get_step`.
     #[inline(always)]
     pub fn run_task(&mut self, task: usize, steps: &mut Vec<u32>) -> Fallible<()> {
         steps.clear();
+        self.policies[task].run_count += 1;
         let reader = &mut self.evaluator.reader;
         match (reader.recorder.forest).traverse(self.first_root + task, &reader.inputs, steps) {
             Ok(()) => Ok(()),
@@ -128,13 +131,29 @@ impl TaskRunner {
     /// Evaluates `task` on the loaded states, and extends its tree.
     pub fn extend_tree(&mut self, task: usize) -> Fallible<()> {
         let root = self.get_root(task);
-        let result = evaluate_task(&mut self.evaluator, &self.tasks, task, root);
+        self.evaluator.reader.is_projecting = self.policies[task].is_projecting;
+        let result = evaluate_task(&mut self.evaluator, &self.tasks, task, Some(root));
         let reader = &mut self.evaluator.reader;
         reader.recorder.record_result(root, result, &reader.inputs)
     }
 
     #[inline(never)]
     fn learn_task(&mut self, task: usize, steps: &mut Vec<u32>) -> Fallible<()> {
+        let goal = self.tasks.list[task].goal;
+        match self.policies[task].count_miss(goal == Goal::Successors) {
+            MissAction::Restart => {
+                let root = self.get_root(task);
+                self.evaluator.reader.recorder.forest.clear_cell(root);
+            }
+            // A derivation runs while the steps of a rule are in use, so it must not replace them.
+            MissAction::Evaluate if goal != Goal::DerivedValues => {
+                self.evaluator.reader.is_projecting = false;
+                evaluate_task(&mut self.evaluator, &self.tasks, task, None)?;
+                steps.clone_from(&self.evaluator.reader.recorder.steps);
+                return Ok(());
+            }
+            _ => {}
+        }
         self.extend_tree(task)?;
         let root = self.get_root(task);
         let reader = &mut self.evaluator.reader;
@@ -166,10 +185,10 @@ fn evaluate_task(
     evaluator: &mut Evaluator,
     tasks: &Tasks,
     task: usize,
-    root: usize,
+    root: Option<usize>,
 ) -> Fallible<()> {
     let task = &tasks.list[task];
-    evaluator.begin_evaluation(Some(root), &task.closure.bindings);
+    evaluator.begin_evaluation(root, &task.closure.bindings);
     let layout = &*evaluator.reader.inputs.codec.layout;
     let reads_successor = matches!(task.goal, Goal::DerivedValues | Goal::SuccessorPredicate);
     for ((variable, primed), &shape) in evaluator

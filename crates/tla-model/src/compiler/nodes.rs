@@ -5,6 +5,7 @@ use std::sync::Arc;
 use fleetcheck_tla::{Binder, Builtin};
 
 use crate::code::{Code, Facts, Node, NodeKind, Register, Routines};
+use crate::evaluator::select_handler;
 use crate::value::Value;
 
 fn list_operands(kind: &NodeKind) -> Vec<&Code> {
@@ -113,6 +114,7 @@ fn derive_facts(kind: &NodeKind) -> Facts {
 /// Creates a node that binds no register.
 pub fn create_node(kind: NodeKind) -> Code {
     Arc::new(Node {
+        handler: select_handler(&kind),
         facts: derive_facts(&kind),
         is_symbolic: is_symbolic(&kind),
         kind,
@@ -141,6 +143,7 @@ pub fn finish_node(
     }
     let is_symbolic = is_symbolic(&kind);
     let node = Arc::new(Node {
+        handler: select_handler(&kind),
         kind,
         facts,
         is_symbolic,

@@ -3,8 +3,8 @@
 
 use super::Evaluator;
 use crate::fault::{Fallible, Fault};
-use crate::layout::list_bits;
-use crate::lazy::sets::{find_unread_set, get_runs};
+use crate::lazy::projection::find_keys_shape;
+use crate::lazy::sets::find_unread_set;
 use crate::memo::StepBuilder;
 use crate::value::Value;
 
@@ -137,7 +137,10 @@ pub(super) fn run_element_branches(
     let reader = &mut evaluator.reader;
     let part = find_unread_set(reader, set)
         .filter(|part| !(reader.reads_single_slots && part.universe == Value::EMPTY_SET));
-    let Some(part) = part else {
+    let Some(shape) = part
+        .map(|part| part.shape)
+        .or_else(|| find_keys_shape(reader, set))
+    else {
         let set = reader.force_value(set)?;
         let length = reader.get_store().get_elements(set)?.len();
         return run_branches(evaluator, length, |evaluator, index| {
@@ -148,26 +151,14 @@ pub(super) fn run_element_branches(
     if reader.recorder.is_speculating {
         return Err(Fault::UnknownInput);
     }
-    let run_count = get_runs(reader, part.shape).len();
-    let slots = reader.get_layout().shapes[part.shape].slots.clone();
-    let node = reader
-        .recorder
-        .record_each(part.shape, run_count + slots.len() - 1);
+    let node = reader.recorder.record_each(shape, &reader.inputs);
     let node = node.expect("only a recorded evaluation has unread sets");
-    for run_index in 0..run_count {
-        let run = get_runs(&evaluator.reader, part.shape)[run_index];
-        for bit in list_bits(run.bits.read_code(&evaluator.reader.inputs.words)) {
-            let index = run.first_index + bit;
-            let element = evaluator.get_store().get_items(part.universe)[index];
-            run_branch(evaluator, Some(node + 1 + run_count + index), |evaluator| {
-                body(evaluator, element)
-            })?;
-        }
-    }
-    let remainder = evaluator.reader.inputs.get_value(slots.end - 1);
-    for index in 0..evaluator.get_store().get_items(remainder).len() {
-        let element = evaluator.get_store().get_items(remainder)[index];
-        let cell = evaluator.reader.recorder.find_element_cell(node, element);
+    for (element, flag) in reader.inputs.list_elements(shape)? {
+        let reader = &mut evaluator.reader;
+        let cell = reader
+            .recorder
+            .forest
+            .ensure_element_cell(node, element, flag, &reader.inputs);
         run_branch(evaluator, Some(cell), |evaluator| body(evaluator, element))?;
     }
     Ok(())

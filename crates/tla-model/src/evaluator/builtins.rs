@@ -5,9 +5,10 @@ use fleetcheck_tla::{Builtin, apply_builtin};
 use super::{Evaluator, actions, membership};
 use crate::code::Code;
 use crate::fault::{Fallible, Fault, require};
-use crate::lazy::{self, test_value};
+use crate::lazy::{self, projection, test_value};
 use crate::value::{Kind, Store, Value, export_value, functions, import_value, sets};
 
+#[inline(always)]
 pub(super) fn evaluate_builtin(
     evaluator: &mut Evaluator,
     builtin: Builtin,
@@ -39,7 +40,11 @@ pub(super) fn evaluate_builtin(
         Builtin::Equal | Builtin::NotEqual => {
             let left = evaluator.evaluate_lazily(&operands[0])?;
             let right = evaluator.evaluate_lazily(&operands[1])?;
-            lazy::test_equality(&mut evaluator.reader, left, right)? == (builtin == Builtin::Equal)
+            let is_equal = match left.is_lazy() || right.is_lazy() {
+                true => lazy::test_equality(&mut evaluator.reader, left, right)?,
+                false => evaluator.get_store().test_equality(left, right)?,
+            };
+            is_equal == (builtin == Builtin::Equal)
         }
         Builtin::Less | Builtin::LessEqual | Builtin::Greater | Builtin::GreaterEqual => {
             compare_integers(evaluator, builtin, operands)?
@@ -57,10 +62,34 @@ pub(super) fn evaluate_builtin(
         Builtin::Assert => require(evaluator.evaluate_condition(&operands[0])?).map(|()| true)?,
         Builtin::Enabled => actions::test_enabled(evaluator, &operands[0])?,
         Builtin::Compose => actions::test_composition(evaluator, operands)?,
-        Builtin::Apply => return evaluator.apply_function(&operands[0], &operands[1]),
         Builtin::Domain => {
             let function = evaluator.evaluate_lazily(&operands[0])?;
-            return Ok(evaluator.reader.open_function(function)?.1);
+            return projection::get_keys(&mut evaluator.reader, function);
+        }
+        Builtin::Len => {
+            let sequence = evaluator.evaluate_lazily(&operands[0])?;
+            match projection::read_domain(&mut evaluator.reader, sequence) {
+                Ok(domain) => {
+                    let store = evaluator.get_store();
+                    require(store.is_indexed(domain))?;
+                    return Ok(store.create_integer(store.get_items(domain).len() as i32));
+                }
+                Err(Fault::Evaluation) => {}
+                Err(fault) => return Err(fault),
+            }
+            let text = evaluator.reader.force_value(sequence)?;
+            return apply_rare_builtin(evaluator, builtin, &[text]);
+        }
+        Builtin::Append | Builtin::MergeFunctions if evaluator.reader.is_projecting => {
+            return extend_function(evaluator, builtin, operands);
+        }
+        Builtin::SetLiteral => {
+            let start = evaluator.get_store().stack.len();
+            for operand in operands {
+                let element = evaluator.evaluate(operand)?;
+                evaluator.get_store().stack.push(element);
+            }
+            return Ok(evaluator.get_store().finish_set(start));
         }
         Builtin::Union | Builtin::Intersection | Builtin::Difference => {
             return membership::combine_sets(evaluator, builtin, operands);
@@ -70,17 +99,24 @@ pub(super) fn evaluate_builtin(
         }
         Builtin::Unsupported => return Err(Fault::Unsupported),
         _ => {
-            let start = evaluator.get_store().stack.len();
-            for operand in operands {
-                let value = evaluator.evaluate(operand)?;
-                evaluator.get_store().stack.push(value);
+            let mut values = [Value::NONE; 3];
+            for (value, operand) in values.iter_mut().zip(operands) {
+                *value = evaluator.evaluate(operand)?;
             }
-            return apply_strict_builtin(evaluator, builtin, start);
+            let Some(result) = apply_common_builtin(evaluator.get_store(), builtin, values)? else {
+                return apply_rare_builtin(evaluator, builtin, &values[..operands.len()]);
+            };
+            if let (Builtin::SetToSeq, Some(choices)) = (builtin, &mut evaluator.arbitrary_choices)
+            {
+                choices.insert(result);
+            }
+            return Ok(result);
         }
     };
     Ok(Value::from_boolean(result))
 }
 
+#[inline(always)]
 fn compare_integers(
     evaluator: &mut Evaluator,
     builtin: Builtin,
@@ -112,34 +148,45 @@ fn compare_integers(
     })
 }
 
-/// Applies an operator to the values on the stack from `start`, and pops them.
-fn apply_strict_builtin(
+/// Evaluates `Append` or `@@` as edits if an operand is projected.
+fn extend_function(
     evaluator: &mut Evaluator,
     builtin: Builtin,
-    start: usize,
+    operands: &[Code],
+) -> Fallible<Value> {
+    let left = evaluator.evaluate_lazily(&operands[0])?;
+    let right = evaluator.evaluate_lazily(&operands[1])?;
+    let reader = &mut evaluator.reader;
+    match builtin {
+        Builtin::Append if projection::is_projected(reader, left) => {
+            projection::append_item(reader, left, right)
+        }
+        Builtin::MergeFunctions if projection::is_projected(reader, right) => {
+            projection::merge_items(reader, right, left, true)
+        }
+        Builtin::MergeFunctions if projection::is_projected(reader, left) => {
+            projection::merge_items(reader, left, right, false)
+        }
+        _ => {
+            let values = [
+                reader.force_value(left)?,
+                reader.force_value(right)?,
+                Value::NONE,
+            ];
+            apply_common_builtin(reader.get_store(), builtin, values)?.ok_or(Fault::Evaluation)
+        }
+    }
+}
+
+/// Applies the front end's implementation of an operator.
+#[cold]
+fn apply_rare_builtin(
+    evaluator: &mut Evaluator,
+    builtin: Builtin,
+    operands: &[Value],
 ) -> Fallible<Value> {
     let store = evaluator.reader.get_store();
-    if builtin == Builtin::SetLiteral {
-        return Ok(store.finish_set(start));
-    }
-    let operand_count = store.stack.len() - start;
-    let operands: [Value; 3] = std::array::from_fn(|index| {
-        store
-            .stack
-            .get(start + index)
-            .copied()
-            .unwrap_or(Value::NONE)
-    });
-    store.stack.truncate(start);
-    if let Some(result) = apply_common_builtin(store, builtin, operands)? {
-        if let (Builtin::SetToSeq, Some(choices)) = (builtin, &mut evaluator.arbitrary_choices) {
-            choices.insert(result);
-        }
-        return Ok(result);
-    }
-    let operands = operands[..operand_count]
-        .iter()
-        .map(|&operand| export_value(store, operand));
+    let operands = operands.iter().map(|&operand| export_value(store, operand));
     match apply_builtin(
         builtin,
         &operands.collect::<Vec<_>>(),
@@ -154,6 +201,7 @@ fn apply_strict_builtin(
 }
 
 /// Returns `None` for the rare operators, and for operators on strings, which the front end applies.
+#[inline(always)]
 fn apply_common_builtin(
     store: &mut Store,
     builtin: Builtin,
@@ -198,7 +246,6 @@ fn apply_common_builtin(
             store.finish_function(domain, start)
         }
         Builtin::MergeFunctions => functions::merge_functions(store, first, second)?,
-        Builtin::Len => store.create_integer(store.get_sequence(first)?.len() as i32),
         Builtin::Head => *store
             .get_sequence(first)?
             .first()

@@ -5,21 +5,24 @@ mod binders;
 pub mod branches;
 mod builtins;
 mod calls;
+mod handlers;
 mod membership;
 pub mod predicates;
+
+pub use handlers::select_handler;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
-use fleetcheck_tla::{Binder, Builtin};
+use fleetcheck_tla::Builtin;
 use rustc_hash::FxHashSet;
 
-use crate::code::{Code, Node, NodeKind, Register, Routines, Update};
-use crate::fault::{Fallible, Fault, grow_stack, require};
+use crate::code::{Code, Node, NodeKind, Register, Routines};
+use crate::fault::{Fallible, Fault, require};
 use crate::layout::Dictionary;
 use crate::lazy::StateReader;
 use crate::memo::{Stamp, StepBuilder};
-use crate::value::{Store, Value, sets};
+use crate::value::{Store, Value};
 
 /// The number of evaluated nodes between two checks of the stop flag.
 const POLL_INTERVAL: u64 = 1 << 16;
@@ -135,7 +138,7 @@ impl Evaluator {
     }
 
     /// Returns a value that is not lazy.
-    #[inline]
+    #[inline(always)]
     pub fn evaluate(&mut self, node: &Node) -> Fallible<Value> {
         let value = self.evaluate_lazily(node)?;
         self.reader.force_value(value)
@@ -143,10 +146,15 @@ impl Evaluator {
 
     #[inline]
     pub fn evaluate_condition(&mut self, node: &Node) -> Fallible<bool> {
-        self.evaluate(node)?.to_boolean()
+        match self.evaluate_lazily(node)? {
+            Value::TRUE => Ok(true),
+            Value::FALSE => Ok(false),
+            value => self.reader.force_value(value)?.to_boolean(),
+        }
     }
 
     /// Runs an evaluation whose failure the caller handles.
+    #[inline(always)]
     fn attempt_evaluation<T>(
         &mut self,
         body: impl FnOnce(&mut Self) -> Fallible<T>,
@@ -155,88 +163,18 @@ impl Evaluator {
         body(self).inspect_err(|_| self.get_store().stack.truncate(stack_length))
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn evaluate_lazily(&mut self, node: &Node) -> Fallible<Value> {
         let value = match node.kind {
             NodeKind::Constant(value) => return Ok(value),
             NodeKind::Local(register) => self.registers[register].0,
             NodeKind::Variable(variable) => self.variables[variable],
-            _ => return self.evaluate_compound(node),
+            _ => {
+                self.step_count += 1;
+                return (node.handler)(self, node);
+            }
         };
         require(value != Value::NONE).map(|()| value)
-    }
-
-    fn evaluate_compound(&mut self, node: &Node) -> Fallible<Value> {
-        self.count_step()?;
-        match &node.kind {
-            NodeKind::Constant(_) | NodeKind::Local(_) | NodeKind::Variable(_) => {
-                self.evaluate_lazily(node)
-            }
-            NodeKind::Primed(variable) => {
-                require(self.primed[*variable] != Value::NONE).map(|()| self.primed[*variable])
-            }
-            NodeKind::Cached(cell, body) => self.cells[*cell].unwrap_or_else(|| {
-                let result = grow_stack(|| self.evaluate(body));
-                self.cells[*cell] = (!matches!(result, Err(Fault::Stopped))).then_some(result);
-                result
-            }),
-            NodeKind::Deferred(register, body) => {
-                let (value, stamp) = self.registers[*register];
-                if self.reader.recorder.is_active(stamp) {
-                    return Ok(value);
-                }
-                let value = self.evaluate_lazily(body)?;
-                self.registers[*register] = (value, self.reader.recorder.get_branch_stamp());
-                Ok(value)
-            }
-            NodeKind::Scope(..) | NodeKind::Action(..) | NodeKind::Case(..) => {
-                let body = self
-                    .find_inner_node(node)?
-                    .expect("the node has an inner node");
-                self.evaluate_lazily(body)
-            }
-            NodeKind::Builtin(builtin, operands) => {
-                builtins::evaluate_builtin(self, *builtin, operands)
-            }
-            NodeKind::HigherOrder(builtin, registers, body, operands) => {
-                binders::evaluate_higher_order(self, *builtin, registers, body, operands)
-            }
-            NodeKind::Binder(binder, bounds, body) => {
-                binders::evaluate_binder(self, *binder, bounds, body)
-            }
-            NodeKind::Record(domain, items) => {
-                let start = self.get_store().stack.len();
-                for item in items {
-                    let item = self.evaluate_lazily(item)?;
-                    self.get_store().stack.push(item);
-                }
-                Ok(self.reader.finish_function(*domain, start))
-            }
-            NodeKind::Product(domain, factors) => {
-                let factors = self.evaluate_all(factors)?;
-                sets::create_product(self.get_store(), *domain, &factors)
-            }
-            NodeKind::Except(function, updates) => {
-                let function = self.evaluate_lazily(function)?;
-                (updates.iter()).try_fold(function, |function, update| {
-                    self.apply_update(function, update, 0)
-                })
-            }
-            NodeKind::Call(function, arguments) => calls::call_function(self, *function, arguments),
-            NodeKind::Unchanged(variables) | NodeKind::Changed(variables) => {
-                let is_negated = matches!(node.kind, NodeKind::Changed(_));
-                for &variable in variables {
-                    let (old, new) = (self.variables[variable], self.primed[variable]);
-                    require(old != Value::NONE && (is_negated || new != Value::NONE))?;
-                    if new == Value::NONE
-                        || !crate::lazy::test_equality(&mut self.reader, new, old)?
-                    {
-                        return Ok(Value::from_boolean(is_negated));
-                    }
-                }
-                Ok(Value::from_boolean(!is_negated))
-            }
-        }
     }
 
     fn evaluate_all(&mut self, nodes: &[Code]) -> Fallible<smallvec::SmallVec<[Value; 4]>> {
@@ -291,46 +229,5 @@ impl Evaluator {
             node = inner;
         }
         Ok(node)
-    }
-
-    fn apply_update(&mut self, function: Value, update: &Update, depth: usize) -> Fallible<Value> {
-        let Some(key) = update.path.get(depth) else {
-            return self.bind_register(update.old_value, function, |this| {
-                this.evaluate_lazily(&update.value)
-            });
-        };
-        let (function, domain) = self.reader.open_function(function)?;
-        let key = self.evaluate(key)?;
-        let Some(index) = self.get_store().find_element(domain, key) else {
-            return Ok(function);
-        };
-        let item = self.apply_update(self.reader.get_item(function, index), update, depth + 1)?;
-        Ok(self.reader.replace_item(function, domain, index, item))
-    }
-
-    /// Evaluates `function[key]`. Like TLC, it needs only that point of a function definition.
-    fn apply_function(&mut self, function: &Node, key: &Node) -> Fallible<Value> {
-        if !function.is_symbolic {
-            match self.attempt_evaluation(|this| this.evaluate_lazily(function)) {
-                Ok(function) => {
-                    let key = self.evaluate(key)?;
-                    return self.reader.apply_function(function, key);
-                }
-                Err(Fault::Evaluation) => {}
-                Err(fault) => return Err(fault),
-            }
-        }
-        let key = self.evaluate(key)?;
-        match self.resolve_node(function, |_| true)? {
-            Node {
-                kind: NodeKind::Binder(Binder::Function, bounds, body),
-                ..
-            } => binders::apply_pointwise(self, bounds, body, key),
-            inner if function.is_symbolic => {
-                let function = self.evaluate_lazily(inner)?;
-                self.reader.apply_function(function, key)
-            }
-            _ => Err(Fault::Evaluation),
-        }
     }
 }

@@ -24,18 +24,18 @@ pub struct LayoutRequest {
     /// The variables of each segment.
     pub segments: Vec<Vec<usize>>,
     /// The size of each overflow area, in percent of the greatest estimate for a sampled state.
-    /// `None` makes the layout closed.
-    pub headroom: Option<usize>,
+    pub headroom: usize,
     pub has_lineage: bool,
 }
 
 /// `states` are the concatenated sampled states.
 pub fn build_layout(
     store: &mut Store,
-    inference: Inference,
+    inference: &Inference,
     request: &LayoutRequest,
     states: &[Value],
-) -> (Layout, Vec<Dictionary>) {
+    is_open: bool,
+) -> Layout {
     let LayoutRequest {
         names,
         segments,
@@ -45,7 +45,7 @@ pub fn build_layout(
     let mut builder = LayoutBuilder {
         layout: Layout {
             roots: vec![0; names.len()],
-            is_open: headroom.is_some(),
+            is_open,
             ..Layout::default()
         },
         dictionaries: &inference.dictionaries,
@@ -58,7 +58,7 @@ pub fn build_layout(
             let template = &inference.templates[variable];
             builder.layout.roots[variable] = builder.add_shape(store, template, &names[variable]);
         }
-        let overflow_bytes = headroom.map_or(0, |headroom| {
+        let overflow_bytes = is_open.then_some(headroom).map_or(0, |headroom| {
             let estimate_state = |state: &[Value]| -> usize {
                 let estimate_variable = |&variable: &usize| {
                     let template = &inference.templates[variable];
@@ -79,8 +79,8 @@ pub fn build_layout(
     }
     let mut layout = builder.layout;
     add_successor_half(&mut layout);
-    layout.formats = inference.formats;
-    (layout, inference.dictionaries)
+    layout.formats = inference.formats.clone();
+    layout
 }
 
 fn add_successor_half(layout: &mut Layout) {
@@ -93,6 +93,10 @@ fn add_successor_half(layout: &mut Layout) {
     layout.shapes.extend_from_within(..);
     for shape in &mut layout.shapes[shape_count..] {
         shape.slots = shape.slots.start + slot_count..shape.slots.end + slot_count;
+        shape
+            .span
+            .iter_mut()
+            .for_each(|span| span.word += word_count);
         match &mut shape.kind {
             ShapeKind::Scalar => {}
             ShapeKind::Function { children, .. } => {
@@ -103,6 +107,16 @@ fn add_successor_half(layout: &mut Layout) {
             }
         }
     }
+}
+
+fn find_span(slots: &[Slot]) -> Option<Bits> {
+    let mut parts = slots
+        .iter()
+        .map(|slot| slot.bits)
+        .filter(|bits| bits.width > 0);
+    let (first, last) = (parts.next()?, parts.next_back()?);
+    let width = (last.shift + last.width).wrapping_sub(first.shift);
+    (first.word == last.word && width <= 32).then_some(Bits { width, ..first })
 }
 
 impl LayoutBuilder<'_> {
@@ -138,7 +152,8 @@ impl LayoutBuilder<'_> {
             }
         };
         let slots = first_slot..self.layout.slots.len();
-        self.layout.shapes.push(Shape { kind, slots });
+        let span = find_span(&self.layout.slots[slots.clone()]);
+        self.layout.shapes.push(Shape { kind, slots, span });
         self.layout.shapes.len() - 1
     }
 

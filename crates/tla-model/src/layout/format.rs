@@ -17,6 +17,7 @@ pub const UNIVERSAL_FORMAT: usize = 0;
 const MAX_DOMAIN_COUNT: usize = 16;
 
 /// Nested values have the format with the given index.
+#[derive(Clone)]
 enum Case {
     Listed(Vec<Value>, FxHashMap<Value, usize>),
     Integer,
@@ -31,7 +32,7 @@ enum Case {
 }
 
 /// A value is the unary index of the first case that matches it, followed by its content.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Formats {
     formats: Vec<Vec<Case>>,
     symbols: SymbolTable,

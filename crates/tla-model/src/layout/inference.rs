@@ -80,10 +80,11 @@ pub(super) enum Template {
 pub struct Inference {
     /// One per variable.
     pub(super) templates: Vec<Rc<Template>>,
-    pub(super) dictionaries: Vec<Dictionary>,
+    pub dictionaries: Vec<Dictionary>,
     pub(super) formats: Formats,
-    /// No dictionary or universe has a late value.
-    pub is_saturated: bool,
+    /// The entries of all dictionaries and universes, and the late ones among them.
+    pub value_count: usize,
+    pub late_count: usize,
     /// Every sampled value is in its dictionary.
     pub is_complete: bool,
 }
@@ -105,7 +106,8 @@ pub fn infer_templates(
         templates: Vec::new(),
         dictionaries: vec![Dictionary::new(vec![Value::FALSE, Value::TRUE], 0)],
         formats: Formats::new(store, symbols.clone()),
-        is_saturated: true,
+        value_count: 0,
+        late_count: 0,
         is_complete: true,
     };
     let mut builder = TemplateBuilder {
@@ -180,6 +182,7 @@ impl TemplateBuilder<'_> {
                 remainder: self.infer_scalar(samples),
             });
         };
+        self.count_values(&elements);
         let late_elements = elements.list_entries().filter(|&(_, is_early)| !is_early);
         let late_elements = self.create_set(late_elements.map(|(value, _)| value));
         let format = self.result.formats.infer_set_format(self.store, &elements);
@@ -196,6 +199,7 @@ impl TemplateBuilder<'_> {
         let is_saturated = (closed.as_ref()).is_some_and(|values| values.count_late_values() == 0);
         self.result.is_complete &= closed.is_some();
         let format_samples = closed.as_ref().unwrap_or(samples);
+        self.count_values(format_samples);
         let format = (self.result.formats).infer_format(self.store, format_samples, false);
         let values = self.create_set(closed.unwrap_or_default().list_values());
         let values = self.store.get_items(values).to_vec();
@@ -203,12 +207,16 @@ impl TemplateBuilder<'_> {
     }
 
     fn add_dictionary(&mut self, dictionary: Dictionary, is_saturated: bool) -> Rc<Template> {
-        self.result.is_saturated &= is_saturated;
         self.result.dictionaries.push(dictionary);
         Rc::new(Template::Scalar {
             dictionary: self.result.dictionaries.len() - 1,
             is_saturated,
         })
+    }
+
+    fn count_values(&mut self, samples: &Samples) {
+        self.result.value_count += samples.0.len();
+        self.result.late_count += samples.count_late_values();
     }
 
     fn create_set(&mut self, elements: impl Iterator<Item = Value>) -> Value {

@@ -18,7 +18,7 @@ pub use builder::{LayoutRequest, build_layout};
 pub use dictionary::Dictionary;
 pub use format::{Formats, UNIVERSAL_FORMAT};
 pub use frame::{Codec, Frame};
-pub use inference::{Samples, infer_templates};
+pub use inference::{Inference, Samples, infer_templates};
 
 use crate::value::Value;
 
@@ -63,6 +63,8 @@ pub struct Slot {
 pub struct Shape {
     pub kind: ShapeKind,
     pub slots: Range<usize>,
+    /// The bits of all slots, if there are several and they fit.
+    pub span: Option<Bits>,
 }
 
 #[derive(Clone, Debug)]

@@ -47,7 +47,7 @@ pub fn test_equality(reader: &mut StateReader, left: Value, right: Value) -> Fal
         return test_update(reader, update);
     }
     let right = reader.force_value(right)?;
-    match sets::find_unread_set(reader, left) {
+    match sets::find_set_part(reader, left).filter(|set| !set.is_updated()) {
         Some(set) if reader.get_store().get_kind(right) == Kind::Set => {
             match_set(reader, set, right)
         }

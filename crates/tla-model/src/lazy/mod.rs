@@ -1,10 +1,11 @@
 //! Lazy values, which make evaluation read as little of a state as it can.
 //!
-//! A *part* denotes the value of one shape of the loaded states. A *draft* is a function with lazy
-//! items, or a set part with some elements added and removed. A slot is read, and the query
+//! A *part* denotes the value of one shape of the loaded states. A *draft* is a value that is
+//! built from parts, such as a record with lazy items, or a set part with an added element. A slot is read, and the query
 //! recorded, only when a lazy value is *forced* or tested.
 
 mod equality;
+pub mod projection;
 pub mod sets;
 mod writes;
 
@@ -15,7 +16,7 @@ use std::sync::Arc;
 
 use crate::fault::{Fallible, Fault};
 use crate::layout::{Layout, ShapeKind};
-use crate::memo::{Inputs, Query, Recorder, Stamp};
+use crate::memo::{Inputs, MAX_DENSE_WIDTH, Query, Recorder, Stamp};
 use crate::value::{Store, Value};
 
 #[derive(Clone, Copy)]
@@ -26,6 +27,9 @@ enum Draft {
         start: usize,
     },
     Set(sets::SetPart),
+    Edit(projection::Edit),
+    /// The domain of a projected function.
+    Keys(Value),
 }
 
 #[derive(Clone, Default)]
@@ -34,6 +38,12 @@ pub struct StateReader {
     pub recorder: Recorder,
     /// Makes every query read one slot, so that trees can be lowered.
     pub reads_single_slots: bool,
+    /// Makes the domain and the items of a scalar part separate queries.
+    pub is_projecting: bool,
+    /// The slots and keys of the projections that have been read.
+    projections: Vec<(usize, Value, Stamp)>,
+    /// One query has read the codes of all slots of the part that is being forced.
+    is_span_recorded: bool,
     /// By shape.
     forced_parts: Vec<(Value, Stamp)>,
     drafts: Vec<Draft>,
@@ -61,6 +71,7 @@ impl StateReader {
 
     pub fn begin_evaluation(&mut self, root: Option<usize>) {
         self.recorder.begin_evaluation(root);
+        self.projections.clear();
         self.drafts.clear();
         self.draft_items.clear();
         self.get_store().stack.clear();
@@ -68,16 +79,20 @@ impl StateReader {
 
     #[inline]
     fn record_query(&mut self, query: Query) -> Fallible<()> {
+        if self.is_span_recorded && matches!(query, Query::Code(..)) {
+            return Ok(());
+        }
         self.recorder.record_query(query, &self.inputs)
     }
 
     fn read_slot(&mut self, slot_index: usize) -> Fallible<Value> {
         let slot = self.get_layout().slots[slot_index];
-        if slot.bits.width > 0 {
+        let is_wide = slot.bits.width > MAX_DENSE_WIDTH && !self.is_span_recorded;
+        if !is_wide && slot.bits.width > 0 {
             self.record_query(Query::Code(slot.bits, u32::MAX))?;
         }
-        if slot.bits.read_code(&self.inputs.words) == slot.escape_code {
-            self.record_query(Query::Escape(slot_index))?;
+        if is_wide || slot.bits.read_code(&self.inputs.words) == slot.escape_code {
+            self.record_query(Query::Slot(slot_index))?;
         }
         Ok(self.inputs.get_value(slot_index))
     }
@@ -104,16 +119,27 @@ impl StateReader {
             return match self.drafts[value.to_draft().expect("the value is lazy")] {
                 Draft::Function { domain, .. } => self.force_function(value, domain),
                 Draft::Set(set) => sets::force_update(self, set),
+                Draft::Edit(edit) => projection::force_edit(self, edit),
+                Draft::Keys(function) => projection::read_domain(self, function),
             };
         };
         if let Some(forced) = self.find_forced_part(shape) {
             return Ok(forced);
         }
+        let span = self.get_layout().shapes[shape]
+            .span
+            .filter(|_| !self.is_span_recorded && !self.reads_single_slots);
+        if let Some(span) = span {
+            self.record_query(Query::Code(span, u32::MAX))?;
+            self.is_span_recorded = true;
+        }
         let forced = match self.get_layout().shapes[shape].kind {
-            ShapeKind::Scalar => self.read_slot(self.get_layout().shapes[shape].slots.start)?,
-            ShapeKind::Function { domain, .. } => self.force_function(value, domain)?,
-            ShapeKind::Set { .. } => sets::read_elements(self, shape, |_| u32::MAX)?,
+            ShapeKind::Scalar => self.read_slot(self.get_layout().shapes[shape].slots.start),
+            ShapeKind::Function { domain, .. } => self.force_function(value, domain),
+            ShapeKind::Set { .. } => sets::read_elements(self, shape, |_| u32::MAX),
         };
+        self.is_span_recorded &= span.is_none();
+        let forced = forced?;
         self.forced_parts[shape] = (forced, self.recorder.get_path_stamp());
         Ok(forced)
     }
@@ -138,7 +164,7 @@ impl StateReader {
         } else if let Some(index) = value.to_draft() {
             match self.drafts[index] {
                 Draft::Function { domain, .. } => Some(domain),
-                Draft::Set(_) => None,
+                _ => None,
             }
         } else {
             self.inputs.codec.store.get_domain(value).ok()
@@ -169,13 +195,6 @@ impl StateReader {
         } else {
             self.inputs.codec.store.get_items(function)[index]
         }
-    }
-
-    #[inline]
-    pub fn apply_function(&mut self, function: Value, key: Value) -> Fallible<Value> {
-        let (function, domain) = self.open_function(function)?;
-        let index = self.get_store().find_element(domain, key);
-        Ok(self.get_item(function, index.ok_or(Fault::Evaluation)?))
     }
 
     /// Like [`Store::finish_function`], for items that may be lazy.

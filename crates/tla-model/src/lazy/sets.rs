@@ -1,6 +1,6 @@
 //! Operations on sets that are stored as flags and a remainder.
 
-use super::{Draft, StateReader};
+use super::{Draft, StateReader, projection};
 use crate::fault::Fallible;
 use crate::layout::{Bits, FlagRun, ShapeKind, list_bits};
 use crate::memo::Query;
@@ -35,7 +35,7 @@ pub fn find_set_part(reader: &StateReader, value: Value) -> Option<SetPart> {
     }
     match reader.drafts[value.to_draft()?] {
         Draft::Set(set) => Some(set),
-        Draft::Function { .. } => None,
+        _ => None,
     }
 }
 
@@ -160,6 +160,9 @@ pub fn update_part(
 
 /// Evaluates `element \in set`, where only `set` may be lazy.
 pub fn test_membership(reader: &mut StateReader, element: Value, set: Value) -> Fallible<bool> {
+    if let Some(shape) = projection::find_keys_shape(reader, set) {
+        return projection::test_key(reader, shape, element);
+    }
     let Some(set) = find_set_part(reader, set) else {
         let set = reader.force_value(set)?;
         return sets::test_membership(reader.get_store(), element, set);

@@ -1,10 +1,11 @@
 //! From the lazy value of a primed variable to the slots that a step writes.
 
 use super::StateReader;
+use super::projection::find_edit;
 use super::sets::{SetPart, find_set_part};
 use crate::fault::{Fallible, Fault};
 use crate::layout::{Layout, ShapeKind};
-use crate::memo::StepBuilder;
+use crate::memo::{StepBuilder, Update};
 use crate::value::{Value, sets};
 
 /// Adds the writes that give `shape` the value `value` to `step`.
@@ -31,10 +32,34 @@ pub fn record_writes(
     {
         return record_update(reader, layout, set, step);
     }
+    if record_edits(reader, layout, shape, value, step) {
+        return Ok(());
+    }
     let value = reader.force_value(value)?;
     (reader.inputs.codec).split_value(layout, shape, value, &mut |slot, code| {
         step.set_code(layout, slot, code);
     })
+}
+
+/// Returns false, and records nothing, unless `value` is the part `shape` with some edits.
+fn record_edits(
+    reader: &StateReader,
+    layout: &Layout,
+    shape: usize,
+    value: Value,
+    step: &mut StepBuilder,
+) -> bool {
+    let Some(edit) = find_edit(reader, value).filter(|_| layout.is_open) else {
+        return value == Value::from_part(shape);
+    };
+    let is_same_shape = record_edits(reader, layout, shape, edit.base, step);
+    if is_same_shape {
+        step.add_update(
+            layout.shapes[shape].slots.start,
+            Update::Item(edit.key, edit.item),
+        );
+    }
+    is_same_shape
 }
 
 fn record_update(
@@ -57,7 +82,7 @@ fn record_update(
         return Err(Fault::Overflow);
     }
     if layout.is_open && (added, removed) != (Value::EMPTY_SET, Value::EMPTY_SET) {
-        step.update_set(slots.end - 1, added, removed);
+        step.add_update(slots.end - 1, Update::Elements(added, removed));
     }
     Ok(())
 }

@@ -2,8 +2,17 @@
 
 use std::ops::Range;
 
-use crate::layout::{Codec, Frame};
-use crate::value::Value;
+use itertools::Itertools;
+use smallvec::SmallVec;
+
+use crate::fault::Fallible;
+use crate::layout::{Codec, Frame, ShapeKind, list_bits};
+use crate::value::{Value, sets};
+
+/// The projection on a key for which `key \in DOMAIN function` is an error.
+pub const INCOMPARABLE_KEY: Value = Value(Value::NONE.0 - 2);
+
+type FlaggedElements = SmallVec<[(Value, Option<usize>); 16]>;
 
 #[derive(Clone, Default)]
 pub struct Inputs {
@@ -53,6 +62,50 @@ impl Inputs {
     #[inline]
     pub fn has_element(&self, slot: usize, element: Value) -> bool {
         (self.codec.store.find_element(self.get_value(slot), element)).is_some()
+    }
+
+    /// Returns the domain of the function in `slot` if `key` is `Value::NONE`. Otherwise returns its
+    /// item at `key`, or else `Value::NONE` or [`INCOMPARABLE_KEY`].
+    #[inline]
+    pub fn project_slot(&self, slot: usize, key: Value) -> Fallible<Value> {
+        let (store, function) = (&self.codec.store, self.get_value(slot));
+        match store.get_domain(function)? {
+            domain if key == Value::NONE => Ok(domain),
+            domain => Ok(store.apply_function(function, key).unwrap_or_else(|_| {
+                sets::test_membership(store, key, domain).map_or(INCOMPARABLE_KEY, |_| Value::NONE)
+            })),
+        }
+    }
+
+    /// Returns the remainder of a set, or the domain of a scalar shape.
+    #[inline]
+    pub fn get_unflagged_elements(&self, shape: usize) -> Fallible<&[Value]> {
+        let (store, shape) = (&self.codec.store, &self.codec.layout.shapes[shape]);
+        let value = self.get_value(shape.slots.end - 1);
+        Ok(store.get_items(match shape.kind {
+            ShapeKind::Set { .. } => value,
+            _ => store.get_domain(value)?,
+        }))
+    }
+
+    /// Lists the elements of a set, or of the domain of a scalar shape, in ascending order. Each
+    /// comes with the index of its flag.
+    pub fn list_elements(&self, shape: usize) -> Fallible<FlaggedElements> {
+        let store = &self.codec.store;
+        let others = self
+            .get_unflagged_elements(shape)?
+            .iter()
+            .map(|&element| (element, None));
+        let ShapeKind::Set { universe, runs } = &self.codec.layout.shapes[shape].kind else {
+            return Ok(others.collect());
+        };
+        let flags = runs.iter().flat_map(|run| {
+            list_bits(run.bits.read_code(&self.words)).map(|bit| run.first_index + bit)
+        });
+        let flagged = flags.map(|flag| (store.get_items(*universe)[flag], Some(flag)));
+        let is_first =
+            |left: &(Value, _), right: &(Value, _)| store.compare_values(left.0, right.0).is_lt();
+        Ok(flagged.merge_by(others, is_first).collect())
     }
 
     /// Whether the successor equals the state in `slots`.

@@ -5,12 +5,17 @@
 //! same answers needs no evaluation. Where an action branches, the tree *forks* into subtrees that
 //! are all followed, so that the branches do not multiply each other's paths.
 
+mod edges;
 mod forest;
 mod inputs;
+mod nodes;
+mod policy;
 mod recorder;
 mod step;
 
-pub use forest::{Forest, Query, Stop, TreeNode};
-pub use inputs::Inputs;
+pub use forest::{Forest, Stop, TreeNode};
+pub use inputs::{INCOMPARABLE_KEY, Inputs};
+pub use nodes::{MAX_DENSE_WIDTH, Query};
+pub use policy::{DEFAULT_MISS_WINDOW, MissAction, TreePolicy};
 pub use recorder::{Recorder, Stamp};
-pub use step::{Step, StepBuilder};
+pub use step::{Step, StepBuilder, Update};

@@ -1,8 +1,11 @@
 //! Extends a decision tree while the evaluator runs.
 
-use super::forest::{EMPTY, FIRST_FAULT, UNKNOWN};
-use super::{Forest, Inputs, Query, StepBuilder, Stop};
+use super::nodes::{EMPTY, FIRST_FAULT, UNKNOWN};
+use super::{Forest, Inputs, Query, Step, StepBuilder, Stop};
 use crate::fault::{Fallible, Fault};
+
+/// Marks the index of a step that is in no tree.
+const SCRATCH_FLAG: u32 = 1 << 31;
 
 /// Names a branch of an evaluation. What was computed in a branch is reused only while that branch
 /// is active, because its queries are not on the paths of the others.
@@ -24,8 +27,10 @@ pub struct Recorder {
     /// Per active branch, its serial number and the depth of the innermost branch that has a cell.
     branches: Vec<(u64, usize)>,
     last_serial: u64,
-    /// The steps that traversals reach, which are ignored.
-    steps: Vec<u32>,
+    /// The steps of an evaluation that is not recorded. Otherwise only a buffer for traversals.
+    pub steps: Vec<u32>,
+    /// Holds the steps of the last evaluation of an action that was not recorded.
+    scratch_forest: Forest,
 }
 
 impl Recorder {
@@ -55,12 +60,28 @@ impl Recorder {
     }
 
     pub fn record_step(&mut self, step: &StepBuilder) {
-        if let Some(cell) = self
-            .cursor
-            .filter(|&cell| self.forest.nodes[cell] == UNKNOWN)
-        {
-            self.forest.nodes[cell] = self.forest.add_step(step);
+        match self.cursor {
+            Some(cell) if self.forest.nodes[cell] != UNKNOWN => {}
+            Some(cell) => self.forest.nodes[cell] = self.forest.add_step(step),
+            None => {
+                if self.steps.is_empty() {
+                    self.scratch_forest.nodes.clear();
+                }
+                self.steps
+                    .push(self.scratch_forest.add_step(step) | SCRATCH_FLAG);
+            }
         }
+    }
+
+    /// Returns a step that a traversal or an evaluation has reached.
+    #[inline]
+    pub fn get_step(&self, index: u32) -> Step<'_> {
+        let forest = if index & SCRATCH_FLAG == 0 {
+            &self.forest
+        } else {
+            &self.scratch_forest
+        };
+        forest.get_step(index & !SCRATCH_FLAG)
     }
 
     /// Starts a condition, and returns the cell of its nested tree.
@@ -136,14 +157,9 @@ impl Recorder {
         }
     }
 
-    /// Returns the node of a fork over the elements of the set `shape`.
-    pub fn record_each(&mut self, shape: usize, length: usize) -> Option<usize> {
-        Some(self.forest.follow_each(self.cursor?, shape, length))
-    }
-
-    /// Returns the cell that the node of [`Self::record_each`] has for an element without a flag.
-    pub fn find_element_cell(&mut self, node: usize, element: crate::value::Value) -> usize {
-        self.forest.ensure_edge(node, element.0)
+    /// Returns the node of a fork over [`Inputs::list_elements`].
+    pub fn record_each(&mut self, shape: usize, inputs: &Inputs) -> Option<usize> {
+        Some(self.forest.follow_each(self.cursor?, shape, inputs))
     }
 
     /// Returns the result of the branch in `cell`, if its tree already covers `inputs`.

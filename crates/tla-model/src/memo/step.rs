@@ -2,12 +2,23 @@
 
 use crate::fault::Fallible;
 use crate::layout::{Codec, Frame, Layout};
-use crate::value::{Value, sets};
+use crate::value::{Value, functions, sets};
 
 /// The word, and the halves of its mask and of its new bits.
 const PATCH_LENGTH: usize = 5;
-/// The slot, and either `Value::NONE` and a local code, or the added and the removed elements.
-const UPDATE_LENGTH: usize = 3;
+/// The slot, the kind of the update, and its two operands.
+const UPDATE_LENGTH: usize = 4;
+
+/// A write that patches cannot express.
+#[derive(Clone, Copy)]
+pub enum Update {
+    /// Stores a local code.
+    Escape(u32),
+    /// Adds and removes the elements of two sets.
+    Elements(Value, Value),
+    /// Gives a key of a function an item.
+    Item(Value, Value),
+}
 
 #[derive(Clone, Default)]
 pub struct StepBuilder {
@@ -24,7 +35,7 @@ impl StepBuilder {
     pub fn set_code(&mut self, layout: &Layout, slot_index: usize, code: u32) {
         let slot = &layout.slots[slot_index];
         if code >= slot.escape_code {
-            return self.updates.push([slot_index as u32, Value::NONE.0, code]);
+            return self.add_update(slot_index, Update::Escape(code));
         }
         let (mask, bits) = (slot.bits.get_mask(), u64::from(code) << slot.bits.shift);
         match self
@@ -37,9 +48,12 @@ impl StepBuilder {
         }
     }
 
-    /// Changes the set in `slot` without reading it.
-    pub fn update_set(&mut self, slot: usize, added: Value, removed: Value) {
-        self.updates.push([slot as u32, added.0, removed.0]);
+    pub fn add_update(&mut self, slot: usize, update: Update) {
+        self.updates.push(match update {
+            Update::Escape(code) => [slot as u32, 0, code, 0],
+            Update::Elements(added, removed) => [slot as u32, 1, added.0, removed.0],
+            Update::Item(key, item) => [slot as u32, 2, key.0, item.0],
+        });
     }
 
     /// Appends the form that [`Step::new`] reads.
@@ -111,15 +125,20 @@ impl<'a> Step<'a> {
             let slot = &codec.layout.slots[slot as usize];
             slot.bits.read_code(&frame.words) == slot.escape_code
         });
-        for &[slot, added, operand] in self.updates {
-            let code = if Value(added) == Value::NONE {
-                operand
+        for &[slot, kind, first, second] in self.updates {
+            let code = if kind == 0 {
+                first
             } else {
                 let dictionary = codec.layout.slots[slot as usize].dictionary;
-                let old_code = frame.get_code(&codec.layout, slot as usize);
-                let old_set = codec.dictionaries[dictionary].get_value(old_code);
-                let set = sets::update_set(&mut codec.store, old_set, Value(added), Value(operand));
-                codec.intern_value(dictionary, set)?
+                let old = codec.dictionaries[dictionary]
+                    .get_value(frame.get_code(&codec.layout, slot as usize));
+                let apply = if kind == 1 {
+                    sets::update_set
+                } else {
+                    functions::set_item
+                };
+                let new = apply(&mut codec.store, old, Value(first), Value(second));
+                codec.intern_value(dictionary, new)?
             };
             frame.escapes.retain(|&(other, _)| other != slot);
             frame.set_code(&codec.layout, slot as usize, code);

@@ -10,25 +10,27 @@ use crate::system::System;
 use crate::tasks::TaskRunner;
 use explorer::Explorer;
 
+/// Larger programs take longer to compile than most searches.
+const MAX_PROGRAM_SIZE: usize = 1 << 16;
 /// Bound on the number of start states times the number of fields.
 const MAX_START_STORE_COUNT: usize = 1 << 14;
-const MAX_RULE_COUNT: usize = 1 << 14;
 
-/// Returns `None` if the specification uses a feature that the IR lacks, or a tree is too large.
+/// Whether the IR has every feature that `system` uses.
+pub fn has_ir_form(system: &System) -> bool {
+    system.group.is_trivial()
+        && system.view.is_none()
+        && system.action_constraints.is_empty()
+        && system.temporal.queries.is_empty()
+}
+
+/// The layout must be closed. Returns `None` if the program would be too large.
 pub fn create_program(
     runner: &TaskRunner,
-    system: &System,
     description: &Description,
     start_states: &[u64],
 ) -> Option<Program> {
     let layout = runner.evaluator.reader.inputs.codec.layout.clone();
-    let has_ir_form = !layout.is_open
-        && system.group.is_trivial()
-        && system.view.is_none()
-        && system.action_constraints.is_empty()
-        && system.temporal.queries.is_empty()
-        && description.start_states.len() * layout.count_slots() <= MAX_START_STORE_COUNT;
-    if !has_ir_form {
+    if description.start_states.len() * layout.count_slots() > MAX_START_STORE_COUNT {
         return None;
     }
     let mut program = Program {
@@ -98,7 +100,17 @@ pub fn create_program(
                 body,
             }));
     }
-    (program.rules.len() <= MAX_RULE_COUNT && !field_slots.is_empty()).then_some(program)
+    let rules = program
+        .rules
+        .iter()
+        .flat_map(|rule| [&rule.guard, &rule.body]);
+    let conditions = program
+        .invariants
+        .iter()
+        .chain(&program.assumptions)
+        .map(|condition| &condition.value);
+    let size: usize = rules.chain(conditions).map(Expr::get_size).sum();
+    (size <= MAX_PROGRAM_SIZE && !field_slots.is_empty()).then_some(program)
 }
 
 fn create_store(field: usize, code: u32) -> Expr {

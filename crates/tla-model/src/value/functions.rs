@@ -1,13 +1,7 @@
 //! Operators on functions and sequences.
 
 use super::{Kind, Store, Value, sets};
-use crate::fault::{Fallible, Fault};
-
-#[inline]
-pub fn apply_function(store: &Store, function: Value, key: Value) -> Fallible<Value> {
-    let index = store.find_element(store.get_domain(function)?, key);
-    Ok(store.get_items(function)[index.ok_or(Fault::Evaluation)?])
-}
+use crate::fault::Fallible;
 
 /// `left @@ right`.
 pub fn merge_functions(store: &mut Store, left: Value, right: Value) -> Fallible<Value> {
@@ -15,8 +9,9 @@ pub fn merge_functions(store: &mut Store, left: Value, right: Value) -> Fallible
     let start = store.stack.len();
     for index in 0..store.get_items(domain).len() {
         let key = store.get_items(domain)[index];
-        let item =
-            apply_function(store, left, key).or_else(|_| apply_function(store, right, key))?;
+        let item = store
+            .apply_function(left, key)
+            .or_else(|_| store.apply_function(right, key))?;
         store.stack.push(item);
     }
     Ok(store.finish_function(domain, start))
@@ -26,7 +21,7 @@ pub fn merge_functions(store: &mut Store, left: Value, right: Value) -> Fallible
 pub fn permute_value(store: &mut Store, permutation: Value, value: Value) -> Value {
     let start = store.stack.len();
     match store.get_kind(value) {
-        Kind::Model => apply_function(store, permutation, value).unwrap_or(value),
+        Kind::Model => store.apply_function(permutation, value).unwrap_or(value),
         Kind::Set => {
             for index in 0..store.get_items(value).len() {
                 let image = permute_value(store, permutation, store.get_items(value)[index]);
@@ -49,4 +44,25 @@ pub fn permute_value(store: &mut Store, permutation: Value, value: Value) -> Val
         }
         Kind::Boolean | Kind::Integer | Kind::String => value,
     }
+}
+
+/// `key :> item @@ function`.
+pub fn set_item(store: &mut Store, function: Value, key: Value, item: Value) -> Value {
+    let mut domain = store.get_domain(function).expect("the value is a function");
+    let (start, length) = (store.stack.len(), store.get_items(function).len());
+    store.push_items(function, 0..length);
+    if let Some(index) = store.find_element(domain, key) {
+        store.stack[start + index] = item;
+    } else if store.is_indexed(domain) && store.get_integer(key) == Ok(length as i32 + 1) {
+        store.stack.push(item);
+        return store.finish_sequence(start);
+    } else {
+        let index = (store.get_items(domain))
+            .partition_point(|&other| store.compare_values(other, key).is_lt());
+        store.stack.insert(start + index, item);
+        store.push_items(domain, 0..length);
+        store.stack.insert(start + length + 1 + index, key);
+        domain = store.finish_sorted_set(start + length + 1);
+    }
+    store.finish_function(domain, start)
 }

@@ -264,6 +264,23 @@ impl Store {
         }
     }
 
+    #[inline]
+    pub fn apply_function(&self, function: Value, key: Value) -> Fallible<Value> {
+        let entry =
+            (self.entries.get(function.0 as usize)).filter(|entry| entry.kind == Kind::Function);
+        let entry = entry.ok_or(Fault::Evaluation)?;
+        let index = match entry.is_indexed {
+            true => key
+                .to_small_integer()
+                .map(|position| (position - 1) as usize),
+            false => self.find_element(Value(entry.payload), key),
+        };
+        let index = index
+            .filter(|&index| index < entry.length as usize)
+            .ok_or(Fault::Evaluation)?;
+        Ok(self.items[entry.start as usize + index])
+    }
+
     /// Descends to the first pair of subvalues that decides the order of two distinct values.
     fn find_difference(&self, mut left: Value, mut right: Value) -> (Value, Value) {
         loop {

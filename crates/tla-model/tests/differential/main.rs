@@ -272,11 +272,7 @@ struct Coverage {
     program_count: usize,
 }
 
-fn compare_specification(
-    specification: &Specification,
-    sampling_steps: u64,
-    coverage: &mut Coverage,
-) {
+fn compare_specification(specification: &Specification, seed: u64, coverage: &mut Coverage) {
     let reference = Reference {
         specification,
         interpreter: Interpreter::new(specification),
@@ -284,7 +280,9 @@ fn compare_specification(
     let mut options = LoweringOptions {
         checks_liveness: true,
         uses_symmetry: true,
-        sampling_steps: Some(sampling_steps),
+        // A small sample leaves most values to the overflow area.
+        sampling_steps: Some([200, 5_000, 300_000][seed as usize % 3]),
+        miss_window: [None, Some(4)][seed as usize % 2],
         ..LoweringOptions::default()
     };
     loop {
@@ -311,10 +309,8 @@ fn compare_random_specifications(seeds: std::ops::Range<u64>) {
     for seed in seeds {
         let (module, config) = generator::generate_specification(seed);
         let specification = load_specification(&module, &config);
-        // A small sample leaves most values to the overflow area.
-        let sampling_steps = [200, 5_000, 300_000][seed as usize % 3];
         let compare = std::panic::AssertUnwindSafe(|| {
-            compare_specification(&specification, sampling_steps, &mut coverage)
+            compare_specification(&specification, seed, &mut coverage)
         });
         assert!(
             std::panic::catch_unwind(compare).is_ok(),

@@ -1,0 +1,193 @@
+//! Assembles the model for one layout: its machine, start states and description.
+
+use std::sync::Arc;
+
+use fleetcheck_model::ir::Program;
+use fleetcheck_model::{Description, Failure, FailureId, Field, Instance, Outcome, Property, Rule};
+use fleetcheck_tla::{DefinitionId, Diagnostic, Result, Specification};
+
+use crate::evaluator::Evaluator;
+use crate::fault::{Fallible, Fault};
+use crate::lineage::extend_path;
+use crate::machine::Machine;
+use crate::model::TlaModel;
+use crate::program::create_program;
+use crate::sampling::{add_derived_values, test_predicates};
+use crate::symmetry::Canonicalizer;
+use crate::system::System;
+use crate::tasks::{TaskRunner, Tasks};
+use crate::value::Value;
+
+const MAX_WORD_COUNT: usize = 4096;
+
+/// Maps the definitions that enclose a disjunct of the next-state action, outermost first, to the
+/// instance that names it in results.
+pub type RuleNamer<'a> = &'a dyn Fn(&[DefinitionId]) -> Instance;
+
+pub struct Assembly {
+    machine: Machine,
+    description: Description,
+    start_outcomes: Vec<Outcome>,
+    start_states: Vec<u64>,
+}
+
+impl Assembly {
+    pub fn new(
+        specification: &Specification,
+        system: &System,
+        mut evaluator: Evaluator,
+        initial_states: &[Value],
+        name_rule: RuleNamer,
+        miss_window: u64,
+    ) -> Result<Self> {
+        let codec = &mut evaluator.reader.inputs.codec;
+        let (word_count, lineage_words) =
+            (codec.layout.word_count, codec.layout.lineage_words.clone());
+        if word_count > MAX_WORD_COUNT {
+            return Err(Diagnostic::unsupported(
+                None,
+                format!("a state of more than {} bytes", MAX_WORD_COUNT * 8),
+            ));
+        }
+        let canonicalizer = (!system.group.is_trivial()).then(|| {
+            let feature = "a SYMMETRY group of this order on states of this size";
+            Canonicalizer::new(codec, &system.group)
+                .ok_or_else(|| Diagnostic::unsupported(None, feature))
+        });
+        let mut description = describe_system(specification, system, &evaluator, name_rule);
+        description.start_states = vec![Instance::default(); initial_states.len()];
+        let runner = TaskRunner::new(evaluator, Arc::new(Tasks::new(system)), miss_window);
+        let mut machine = Machine::new(runner, canonicalizer.transpose()?);
+        let mut start_states = vec![0; initial_states.len() * word_count];
+        let encode_state = |(index, output): (usize, &mut [u64])| {
+            let outcome = encode_start_state(&mut machine, system, initial_states[index], output);
+            if let (Ok(Outcome::Fired), Some(words)) = (outcome, &lineage_words) {
+                extend_path(&mut output[words.clone()], index, initial_states.len());
+            }
+            outcome.unwrap_or_else(|fault| Outcome::Failed(fault as FailureId))
+        };
+        let start_outcomes = start_states
+            .chunks_mut(word_count)
+            .enumerate()
+            .map(encode_state)
+            .collect();
+        Ok(Self {
+            machine,
+            description,
+            start_outcomes,
+            start_states,
+        })
+    }
+
+    pub fn create_program(&self) -> Option<Program> {
+        let are_all_kept = self
+            .start_outcomes
+            .iter()
+            .all(|&outcome| outcome == Outcome::Fired);
+        are_all_kept
+            .then(|| create_program(&self.machine.runner, &self.description, &self.start_states))?
+    }
+
+    pub fn into_model(self) -> TlaModel {
+        TlaModel::new(
+            self.description,
+            self.start_outcomes,
+            self.start_states,
+            self.machine,
+        )
+    }
+}
+
+pub fn describe_fault(fault: Fault, system: &System) -> Box<Diagnostic> {
+    match (fault, system.unsupported.first()) {
+        (Fault::Unsupported, Some(first)) => Box::new(first.clone()),
+        (Fault::Evaluation, _) => {
+            Diagnostic::invalid(None, "the initial predicate cannot be evaluated")
+        }
+        _ => Diagnostic::create(
+            fleetcheck_tla::ErrorKind::Unsupported,
+            None,
+            fault.format_message(),
+        ),
+    }
+}
+
+fn encode_start_state(
+    machine: &mut Machine,
+    system: &System,
+    state: Value,
+    output: &mut [u64],
+) -> Fallible<Outcome> {
+    let evaluator = &mut machine.runner.evaluator;
+    let is_kept = test_predicates(evaluator, &system.constraints, state)?;
+    if !is_kept && !test_predicates(evaluator, &system.invariants, state)?
+        || !test_predicates(evaluator, &system.initial_properties, state)?
+    {
+        return Err(Fault::Refuted);
+    }
+    if !is_kept {
+        return Ok(Outcome::Pruned);
+    }
+    output.copy_from_slice(&encode_tuple(machine, system, state)?);
+    Ok(Outcome::Fired)
+}
+
+pub fn encode_tuple(machine: &mut Machine, system: &System, state: Value) -> Fallible<Vec<u64>> {
+    let values = add_derived_values(&mut machine.runner.evaluator, system, state)?;
+    let values = machine.get_codec().store.get_items(values).to_vec();
+    machine.encode_state(&values)
+}
+
+fn describe_system(
+    specification: &Specification,
+    system: &System,
+    evaluator: &Evaluator,
+    name_rule: RuleNamer,
+) -> Description {
+    let layout = evaluator.reader.get_layout();
+    let full_mask = vec![u64::MAX; layout.word_count];
+    let create_field = |word| Field {
+        name: format!("word {word}"),
+        word,
+        shift: 0,
+        width: 64,
+    };
+    let create_rule = |rule: &crate::system::Rule| Rule {
+        instance: name_rule(&rule.definitions),
+        read_mask: full_mask.clone().into(),
+        write_mask: full_mask.clone().into(),
+    };
+    let create_property = |(declaration, name): (u32, &str)| Property {
+        instance: Instance {
+            name: name.to_owned(),
+            declaration,
+            ..Instance::default()
+        },
+        read_mask: full_mask.clone(),
+    };
+    let create_failure = |&fault: &Fault| Failure {
+        message: match fault {
+            Fault::Unsupported => describe_fault(fault, system).message,
+            _ => fault.format_message(),
+        },
+        line: 1,
+        is_limit: fault.is_limit(),
+    };
+    let invariant_names = specification
+        .invariants
+        .iter()
+        .map(|invariant| invariant.name.as_str());
+    Description {
+        word_count: layout.word_count,
+        fields: (0..layout.word_count).map(create_field).collect(),
+        rules: system.rules.iter().map(create_rule).collect(),
+        invariants: (0..).zip(invariant_names).map(create_property).collect(),
+        predicates: vec![create_property((0, "")); system.temporal.state_predicates.len()],
+        step_predicate_count: system.temporal.step_predicates.len(),
+        key_word_count: layout.lineage_words.as_ref().map(|words| words.start),
+        fairness: system.temporal.fairness.clone(),
+        cycle_queries: system.temporal.queries.clone(),
+        failures: Fault::OUTCOMES.iter().map(create_failure).collect(),
+        ..Description::default()
+    }
+}

@@ -1,0 +1,192 @@
+//! One small function per kind of node, which the node points to.
+
+use fleetcheck_tla::{Binder, Builtin};
+
+use super::{Evaluator, binders, builtins, calls};
+use crate::code::{Handler, Node, NodeKind, Update};
+use crate::fault::{Fallible, Fault, grow_stack, require};
+use crate::lazy::{projection, test_equality};
+use crate::value::{Value, sets};
+
+/// Creates a handler for the nodes whose kind matches a pattern.
+macro_rules! create_handler {
+    ($evaluator:ident, $pattern:pat => $body:expr) => {
+        |$evaluator: &mut Evaluator, node: &Node| match &node.kind {
+            $pattern => $body,
+            _ => unreachable!("the handler belongs to another kind of node"),
+        }
+    };
+}
+
+/// Selects a copy of `evaluate_builtin` for each listed builtin, and a general one for the others.
+macro_rules! select_builtin_handler {
+    ($builtin:expr, $($name:ident)*) => {
+        match $builtin {
+            $(Builtin::$name => create_handler!(evaluator, NodeKind::Builtin(_, operands) => {
+                builtins::evaluate_builtin(evaluator, Builtin::$name, operands)
+            }),)*
+            _ => create_handler!(evaluator, NodeKind::Builtin(builtin, operands) => {
+                builtins::evaluate_builtin(evaluator, *builtin, operands)
+            }),
+        }
+    };
+}
+
+pub fn select_handler(kind: &NodeKind) -> Handler {
+    use NodeKind::*;
+    match kind {
+        Constant(_) | Local(_) | Variable(_) => Evaluator::evaluate_lazily,
+        Primed(_) => create_handler!(evaluator, &Primed(variable) => {
+            require(evaluator.primed[variable] != Value::NONE).map(|()| evaluator.primed[variable])
+        }),
+        Cached(..) => create_handler!(evaluator, Cached(cell, body) => {
+            evaluator.cells[*cell].unwrap_or_else(|| fill_cell(evaluator, *cell, body))
+        }),
+        Deferred(..) => create_handler!(evaluator, Deferred(register, body) => {
+            let (value, stamp) = evaluator.registers[*register];
+            if evaluator.reader.recorder.is_active(stamp) {
+                return Ok(value);
+            }
+            let value = evaluator.evaluate_lazily(body)?;
+            evaluator.registers[*register] = (value, evaluator.reader.recorder.get_branch_stamp());
+            Ok(value)
+        }),
+        Scope(..) | Action(..) | Case(..) => |evaluator, node| {
+            let body = evaluator
+                .find_inner_node(node)?
+                .expect("the node has an inner node");
+            evaluator.evaluate_lazily(body)
+        },
+        Builtin(fleetcheck_tla::Builtin::Apply, _) => {
+            create_handler!(evaluator, Builtin(_, operands) => apply_function(evaluator, &operands[0], &operands[1]))
+        }
+        Builtin(builtin, _) => select_common_handler(*builtin),
+        HigherOrder(..) => {
+            create_handler!(evaluator, HigherOrder(builtin, registers, body, operands) => {
+                binders::evaluate_higher_order(evaluator, *builtin, registers, body, operands)
+            })
+        }
+        Binder(..) => create_handler!(evaluator, Binder(binder, bounds, body) => {
+            evaluator.count_step()?;
+            binders::evaluate_binder(evaluator, *binder, bounds, body)
+        }),
+        Record(..) => create_handler!(evaluator, Record(domain, items) => {
+            let start = evaluator.get_store().stack.len();
+            for item in items {
+                let item = evaluator.evaluate_lazily(item)?;
+                evaluator.get_store().stack.push(item);
+            }
+            Ok(evaluator.reader.finish_function(*domain, start))
+        }),
+        Product(..) => create_handler!(evaluator, Product(domain, factors) => {
+            let factors = evaluator.evaluate_all(factors)?;
+            sets::create_product(evaluator.get_store(), *domain, &factors)
+        }),
+        Except(..) => create_handler!(evaluator, Except(function, updates) => {
+            let function = evaluator.evaluate_lazily(function)?;
+            updates.iter().try_fold(function, |function, update| apply_update(evaluator, function, update, 0))
+        }),
+        Call(..) => create_handler!(evaluator, Call(function, arguments) => {
+            evaluator.count_step()?;
+            calls::call_function(evaluator, *function, arguments)
+        }),
+        Unchanged(_) => create_handler!(evaluator, Unchanged(variables) => {
+            require(variables.iter().all(|&variable| evaluator.primed[variable] != Value::NONE))?;
+            test_change(evaluator, variables).map(|is_changed| Value::from_boolean(!is_changed))
+        }),
+        Changed(_) => {
+            create_handler!(evaluator, Changed(variables) => test_change(evaluator, variables).map(Value::from_boolean))
+        }
+    }
+}
+
+fn select_common_handler(builtin: Builtin) -> Handler {
+    select_builtin_handler!(
+        builtin,
+        And Or Not Implies If Equal NotEqual Less LessEqual Greater GreaterEqual In NotIn Domain
+        Add Subtract Len Append Range Cardinality SetLiteral
+    )
+}
+
+#[cold]
+fn fill_cell(evaluator: &mut Evaluator, cell: usize, body: &Node) -> Fallible<Value> {
+    let result = grow_stack(|| evaluator.evaluate(body));
+    evaluator.cells[cell] = (result != Err(Fault::Stopped)).then_some(result);
+    result
+}
+
+fn test_change(evaluator: &mut Evaluator, variables: &[usize]) -> Fallible<bool> {
+    for &variable in variables {
+        let (old, new) = (evaluator.variables[variable], evaluator.primed[variable]);
+        require(old != Value::NONE)?;
+        if new == Value::NONE || !test_equality(&mut evaluator.reader, new, old)? {
+            return Ok(true);
+        }
+    }
+    Ok(false)
+}
+
+fn apply_update(
+    evaluator: &mut Evaluator,
+    function: Value,
+    update: &Update,
+    depth: usize,
+) -> Fallible<Value> {
+    let Some(key) = update.path.get(depth) else {
+        return evaluator.bind_register(update.old_value, function, |evaluator| {
+            evaluator.evaluate_lazily(&update.value)
+        });
+    };
+    if projection::is_projected(&evaluator.reader, function) {
+        let key = evaluator.evaluate(key)?;
+        let old_item = projection::find_item(&mut evaluator.reader, function, key)?;
+        if old_item == Value::NONE {
+            return Ok(function);
+        }
+        let item = apply_update(evaluator, old_item, update, depth + 1)?;
+        return projection::add_edit(&mut evaluator.reader, function, key, item);
+    }
+    let (function, domain) = evaluator.reader.open_function(function)?;
+    let key = evaluator.evaluate(key)?;
+    let Some(index) = evaluator.get_store().find_element(domain, key) else {
+        return Ok(function);
+    };
+    let item = apply_update(
+        evaluator,
+        evaluator.reader.get_item(function, index),
+        update,
+        depth + 1,
+    )?;
+    Ok(evaluator.reader.replace_item(function, domain, index, item))
+}
+
+#[inline(always)]
+fn apply_function(evaluator: &mut Evaluator, function: &Node, key: &Node) -> Fallible<Value> {
+    if !function.is_symbolic {
+        match evaluator.attempt_evaluation(|evaluator| evaluator.evaluate_lazily(function)) {
+            Ok(function) => {
+                let key = evaluator.evaluate(key)?;
+                return match function.is_lazy() {
+                    true => projection::read_item(&mut evaluator.reader, function, key),
+                    false => evaluator.get_store().apply_function(function, key),
+                };
+            }
+            Err(Fault::Evaluation) => {}
+            Err(fault) => return Err(fault),
+        }
+    }
+    apply_definition(evaluator, function, key)
+}
+
+/// Evaluates `function[key]`. Like TLC, it needs only that point of a function definition.
+#[inline(never)]
+fn apply_definition(evaluator: &mut Evaluator, function: &Node, key: &Node) -> Fallible<Value> {
+    let key = evaluator.evaluate(key)?;
+    let inner = evaluator.resolve_node(function, |_| true)?;
+    if let NodeKind::Binder(Binder::Function, bounds, body) = &inner.kind {
+        return binders::apply_pointwise(evaluator, bounds, body, key);
+    }
+    require(function.is_symbolic)?;
+    let function = evaluator.evaluate_lazily(inner)?;
+    projection::read_item(&mut evaluator.reader, function, key)
+}

@@ -1,0 +1,180 @@
+//! Reads and writes single items of a function that one slot holds.
+//!
+//! A slot such as a log or a message bag can have almost as many values as there are states, while
+//! an action needs only its length or one entry. A *projection* makes just that the answer to the
+//! query, and an *edit* changes one entry without reading the others.
+
+use super::{Draft, StateReader};
+use crate::fault::{Fallible, Fault, require};
+use crate::layout::ShapeKind;
+use crate::memo::{INCOMPARABLE_KEY, Query};
+use crate::value::{Value, functions, sets};
+
+/// `key :> item @@ base`, where `base` is a scalar part or another edit.
+#[derive(Clone, Copy)]
+pub struct Edit {
+    pub base: Value,
+    pub key: Value,
+    pub item: Value,
+}
+
+/// Returns the shape of `value` if it is a scalar part that is read by projections.
+#[inline]
+fn find_projected_shape(reader: &StateReader, value: Value) -> Option<usize> {
+    let shape = value.to_part().filter(|_| reader.is_projecting)?;
+    let is_scalar = matches!(reader.get_layout().shapes[shape].kind, ShapeKind::Scalar);
+    (is_scalar && reader.find_forced_part(shape).is_none()).then_some(shape)
+}
+
+#[inline]
+pub fn find_edit(reader: &StateReader, value: Value) -> Option<Edit> {
+    match reader.drafts[value.to_draft()?] {
+        Draft::Edit(edit) => Some(edit),
+        _ => None,
+    }
+}
+
+/// Returns the function whose domain the lazy `value` is.
+#[inline]
+fn find_keys(reader: &StateReader, value: Value) -> Option<Value> {
+    match reader.drafts[value.to_draft()?] {
+        Draft::Keys(function) => Some(function),
+        _ => None,
+    }
+}
+
+/// Returns the shape whose domain the lazy `value` is, if that is read by projections.
+pub fn find_keys_shape(reader: &StateReader, value: Value) -> Option<usize> {
+    find_projected_shape(reader, find_keys(reader, value)?)
+}
+
+/// Whether `function` is read by projections and written by edits.
+#[inline]
+pub fn is_projected(reader: &StateReader, function: Value) -> bool {
+    find_projected_shape(reader, function).is_some() || find_edit(reader, function).is_some()
+}
+
+fn read_projection(reader: &mut StateReader, shape: usize, key: Value) -> Fallible<Value> {
+    let slot = reader.get_layout().shapes[shape].slots.start;
+    reader
+        .projections
+        .retain(|entry| reader.recorder.is_active(entry.2));
+    if !reader
+        .projections
+        .iter()
+        .any(|entry| (entry.0, entry.1) == (slot, key))
+    {
+        reader.record_query(Query::Projection(slot, key))?;
+        reader
+            .projections
+            .push((slot, key, reader.recorder.get_path_stamp()));
+    }
+    reader.inputs.project_slot(slot, key)
+}
+
+/// Returns `DOMAIN function`, which may be lazy.
+#[inline]
+pub fn get_keys(reader: &mut StateReader, function: Value) -> Fallible<Value> {
+    match is_projected(reader, function) {
+        true => Ok(reader.add_draft(Draft::Keys(function))),
+        false => Ok(reader.open_function(function)?.1),
+    }
+}
+
+#[inline]
+pub fn read_domain(reader: &mut StateReader, function: Value) -> Fallible<Value> {
+    if let Some(shape) = find_projected_shape(reader, function) {
+        return read_projection(reader, shape, Value::NONE);
+    }
+    let Some(edit) = find_edit(reader, function) else {
+        return Ok(reader.open_function(function)?.1);
+    };
+    let domain = read_domain(reader, edit.base)?;
+    let added = sets::create_singleton(reader.get_store(), edit.key);
+    sets::unite_sets(reader.get_store(), domain, added)
+}
+
+/// Returns the lazy item at `key`, or `Value::NONE` if that is not in the domain.
+pub fn find_item(reader: &mut StateReader, function: Value, key: Value) -> Fallible<Value> {
+    if let Some(shape) = find_projected_shape(reader, function) {
+        return read_projection(reader, shape, key).map(|item| {
+            if item == INCOMPARABLE_KEY {
+                Value::NONE
+            } else {
+                item
+            }
+        });
+    }
+    if let Some(edit) = find_edit(reader, function) {
+        return if edit.key == key {
+            Ok(edit.item)
+        } else {
+            find_item(reader, edit.base, key)
+        };
+    }
+    let (function, domain) = reader.open_function(function)?;
+    let index = reader.get_store().find_element(domain, key);
+    Ok(index.map_or(Value::NONE, |index| reader.get_item(function, index)))
+}
+
+/// Evaluates `key \in DOMAIN` of the function in `shape`.
+pub fn test_key(reader: &mut StateReader, shape: usize, key: Value) -> Fallible<bool> {
+    let item = read_projection(reader, shape, key)?;
+    require(item != INCOMPARABLE_KEY).map(|()| item != Value::NONE)
+}
+
+pub fn read_item(reader: &mut StateReader, function: Value, key: Value) -> Fallible<Value> {
+    Some(find_item(reader, function, key)?)
+        .filter(|&item| item != Value::NONE)
+        .ok_or(Fault::Evaluation)
+}
+
+/// `base` must be projected, and known to be a function.
+pub fn add_edit(reader: &mut StateReader, base: Value, key: Value, item: Value) -> Fallible<Value> {
+    let item = reader.force_value(item)?;
+    Ok(reader.add_draft(Draft::Edit(Edit { base, key, item })))
+}
+
+pub(super) fn force_edit(reader: &mut StateReader, edit: Edit) -> Fallible<Value> {
+    let base = reader.force_value(edit.base)?;
+    Ok(functions::set_item(
+        reader.get_store(),
+        base,
+        edit.key,
+        edit.item,
+    ))
+}
+
+/// `Append(sequence, item)`, for a projected `sequence`.
+pub fn append_item(reader: &mut StateReader, sequence: Value, item: Value) -> Fallible<Value> {
+    let domain = read_domain(reader, sequence)?;
+    let store = reader.get_store();
+    require(store.is_indexed(domain))?;
+    let key = store.create_integer(store.get_items(domain).len() as i32 + 1);
+    add_edit(reader, sequence, key, item)
+}
+
+/// `other @@ function` if `is_overriding`, and otherwise `function @@ other`, for a projected
+/// `function`.
+pub fn merge_items(
+    reader: &mut StateReader,
+    mut function: Value,
+    other: Value,
+    is_overriding: bool,
+) -> Fallible<Value> {
+    let other = reader.force_value(other)?;
+    let domain = reader.get_store().get_domain(other)?;
+    if domain == Value::EMPTY_SET {
+        read_domain(reader, function)?;
+    }
+    for index in 0..reader.get_store().get_items(domain).len() {
+        let (key, item) = (
+            reader.get_store().get_items(domain)[index],
+            reader.get_store().get_items(other)[index],
+        );
+        if find_item(reader, function, key)? == Value::NONE || is_overriding {
+            function = add_edit(reader, function, key, item)?;
+        }
+    }
+    Ok(function)
+}

@@ -1,0 +1,151 @@
+//! The format of the nodes of decision trees.
+//!
+//! A node is a header, the operands of its query, and one *cell* per answer or a table of cells. A
+//! cell holds the index of a node, or one of the first constants below.
+
+use super::Inputs;
+use super::edges::DESCRIPTOR_LENGTH;
+use super::step::join_halves;
+use crate::fault::Fault;
+use crate::layout::Bits;
+use crate::value::Value;
+
+/// The cell has not been evaluated yet.
+pub const UNKNOWN: u32 = 0;
+/// The action has no successor here, or the predicate holds.
+pub const EMPTY: u32 = 1;
+/// Plus the index into [`Fault::OUTCOMES`].
+pub const FIRST_FAULT: u32 = 2;
+pub const FIRST_NODE: u32 = FIRST_FAULT + Fault::OUTCOMES.len() as u32;
+
+// The kinds of nodes, in the lowest bits of the header. The first eight are queries.
+pub const DENSE: u32 = 0;
+pub const CLASSES: u32 = 1;
+const MASKED: u32 = 2;
+const SPARSE: u32 = 3;
+pub const SLOT: u32 = 4;
+const CONTAINS: u32 = 5;
+const UNCHANGED: u32 = 6;
+const PROJECTION: u32 = 7;
+/// One cell per branch.
+pub const FORK: u32 = 8;
+/// A fork over a set or a domain: a table for the elements without a flag, then per run a mask of
+/// the flags whose cell is empty, then one cell per flag.
+pub const EACH: u32 = 9;
+/// The cell of a nested tree, then the cells for when it misses, hits, and has an evaluation error.
+/// It *hits* if it reaches a step or [`Fault::Refuted`].
+pub const CONDITION: u32 = 10;
+pub const STEP: u32 = 11;
+
+/// Wider codes select their cell through a table.
+pub const MAX_DENSE_WIDTH: u32 = 5;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Query {
+    /// The code in the bits, restricted to a mask.
+    Code(Bits, u32),
+    /// The class (0, 1 or 2) of the code in the bits. The operand has two bits per code.
+    Class(Bits, u64),
+    /// Whether the code in the bits, restricted to a mask, has the given value.
+    Match(Bits, u32, u32),
+    /// The dictionary code or local code of a slot.
+    Slot(usize),
+    /// Whether the set in a slot has an element.
+    Contains(usize, Value),
+    /// The result of [`Inputs::project_slot`].
+    Projection(usize, Value),
+    /// Whether the successor equals the state from one slot up to another.
+    Unchanged(usize, usize),
+}
+
+#[inline]
+pub fn create_header(kind: u32, operand: usize) -> u32 {
+    kind | (operand as u32) << 4
+}
+
+#[inline]
+pub fn get_kind(header: u32) -> u32 {
+    header & 15
+}
+
+#[inline]
+pub fn get_operand(header: u32) -> usize {
+    (header >> 4) as usize
+}
+
+fn pack_bits(kind: u32, bits: Bits) -> u32 {
+    kind | bits.shift << 4 | bits.width << 10 | bits.word << 16
+}
+
+#[inline]
+pub fn unpack_bits(header: u32) -> Bits {
+    Bits {
+        word: header >> 16,
+        shift: header >> 4 & 63,
+        width: header >> 10 & 63,
+    }
+}
+
+impl Query {
+    /// Calls `create` with the header and operands of the node, and the length of its other words.
+    #[inline]
+    pub fn encode_node<T>(self, create: impl FnOnce(&[u32], usize) -> T) -> T {
+        match self {
+            Self::Code(bits, mask)
+                if bits.width <= MAX_DENSE_WIDTH && mask.trailing_ones() >= bits.width =>
+            {
+                create(&[pack_bits(DENSE, bits)], 1 << bits.width)
+            }
+            Self::Code(bits, mask) => create(&[pack_bits(SPARSE, bits), mask], DESCRIPTOR_LENGTH),
+            Self::Class(bits, classes) => create(
+                &[
+                    pack_bits(CLASSES, bits),
+                    classes as u32,
+                    (classes >> 32) as u32,
+                ],
+                3,
+            ),
+            Self::Match(bits, mask, code) => create(&[pack_bits(MASKED, bits), mask, code], 2),
+            Self::Slot(slot) => create(&[create_header(SLOT, slot)], DESCRIPTOR_LENGTH),
+            Self::Contains(slot, element) => create(&[create_header(CONTAINS, slot), element.0], 2),
+            Self::Projection(slot, key) => {
+                create(&[create_header(PROJECTION, slot), key.0], DESCRIPTOR_LENGTH)
+            }
+            Self::Unchanged(start, end) => {
+                create(&[create_header(UNCHANGED, start), end as u32], 2)
+            }
+        }
+    }
+}
+
+pub enum Answer {
+    Cell(usize),
+    /// The descriptor of a table, and the key to look up.
+    Edge(usize, u32),
+}
+
+#[inline]
+pub fn find_class_cell(nodes: &[u32], node: usize, code: u32) -> usize {
+    node + 3 + (join_halves(nodes[node + 1], nodes[node + 2]) >> (code * 2) & 3) as usize
+}
+
+/// Answers the query at `node`.
+#[inline(always)]
+pub fn answer_query(nodes: &[u32], node: usize, inputs: &Inputs) -> Answer {
+    let header = nodes[node];
+    let read_code = || unpack_bits(header).read_code(&inputs.words);
+    let slot = get_operand(header);
+    Answer::Cell(match get_kind(header) {
+        DENSE => node + 1 + read_code() as usize,
+        CLASSES => find_class_cell(nodes, node, read_code()),
+        MASKED => node + 3 + usize::from(read_code() & nodes[node + 1] == nodes[node + 2]),
+        SPARSE => return Answer::Edge(node + 2, read_code() & nodes[node + 1]),
+        SLOT => return Answer::Edge(node + 1, inputs.get_code(slot)),
+        PROJECTION => {
+            let answer = inputs.project_slot(slot, Value(nodes[node + 1]));
+            return Answer::Edge(node + 2, answer.map_or(Value::NONE.0 - 1, |item| item.0));
+        }
+        CONTAINS => node + 2 + usize::from(inputs.has_element(slot, Value(nodes[node + 1]))),
+        _ => node + 2 + usize::from(inputs.is_unchanged(slot..nodes[node + 1] as usize)),
+    })
+}

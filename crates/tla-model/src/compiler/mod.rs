@@ -1,5 +1,6 @@
 //! From resolved expressions to [`Code`].
 
+mod builtins;
 mod environment;
 pub mod nodes;
 mod operators;
@@ -12,8 +13,8 @@ use itertools::Itertools;
 use crate::code::{Code, Facts, NodeKind, Register, Routines, Update};
 use crate::fault::grow_stack;
 use crate::value::{Kind, Store, Value, import_value};
-use environment::{Binding, Context, Entries, Environment, Operator};
-use nodes::{create_builtin, create_constant, create_node, create_unchanged, finish_node};
+use environment::{Binding, Context, Entries, Environment};
+use nodes::{create_builtin, create_constant, create_node, finish_node};
 use operators::OperatorTable;
 
 /// Expressions after inlining.
@@ -120,9 +121,11 @@ impl<'a> Compiler<'a> {
                 return self.compile_scope(body, &environment, context);
             }
             ExprKind::Builtin(builtin, operands) => {
-                match self.compile_temporal_builtin(expression, environment, context)? {
+                match builtins::compile_action_builtin(self, expression, environment, context)? {
                     Some(code) => return Ok(code),
-                    None => self.compile_builtin(*builtin, operands, environment, context)?,
+                    None => {
+                        builtins::compile_builtin(self, *builtin, operands, environment, context)?
+                    }
                 }
             }
             ExprKind::Case(arms, other) => {
@@ -268,145 +271,5 @@ impl<'a> Compiler<'a> {
             }
         }
         environment.add_scope(Entries::Bindings(bindings))
-    }
-
-    fn compile_builtin(
-        &mut self,
-        builtin: Builtin,
-        operands: &'a [Expr],
-        environment: &Environment<'a>,
-        context: Context,
-    ) -> Result<NodeKind> {
-        if let Builtin::SelectSeq | Builtin::SortSeq | Builtin::FoldLeft = builtin {
-            let (operator, others) = match builtin {
-                Builtin::FoldLeft => (&operands[0], &operands[1..]),
-                _ => (&operands[1], &operands[..1]),
-            };
-            let operator = Operator::from_argument(operator, environment);
-            let registers = operator
-                .parameters
-                .iter()
-                .map(|_| self.add_register())
-                .collect_vec();
-            let bindings =
-                (operator.parameters.iter().zip(&registers)).map(|(&local, &register)| {
-                    (
-                        local,
-                        Binding::Value(create_node(NodeKind::Local(register))),
-                    )
-                });
-            let inner = environment.add_scope(Entries::Bindings(bindings.collect()));
-            let body = self.compile_expression(operator.body, &inner, context)?;
-            return Ok(NodeKind::HigherOrder(
-                builtin,
-                registers,
-                body,
-                self.compile_list(others, environment, context)?,
-            ));
-        }
-        let operands = self.compile_list(operands, environment, context)?;
-        Ok(match builtin {
-            Builtin::Tuple => NodeKind::Record(self.store.get_index_set(operands.len()), operands),
-            Builtin::Product => {
-                NodeKind::Product(self.store.get_index_set(operands.len()), operands)
-            }
-            _ => NodeKind::Builtin(builtin, operands),
-        })
-    }
-
-    /// Compiles the builtins that are not functions of the values of their operands.
-    fn compile_temporal_builtin(
-        &mut self,
-        expression: &'a Expr,
-        environment: &Environment<'a>,
-        context: Context,
-    ) -> Result<Option<Code>> {
-        use Builtin::*;
-        let ExprKind::Builtin(builtin, operands) = &expression.kind else {
-            return Ok(None);
-        };
-        let primed = Context {
-            is_primed: true,
-            ..context
-        };
-        let last_step_id = self.last_step_id;
-        self.last_step_id += 2 * usize::from(*builtin == Compose);
-        let mut compile =
-            |index: usize, context| self.compile_expression(&operands[index], environment, context);
-        Ok(Some(match builtin {
-            Prime | Unchanged | Enabled | Compose | ActionOrStutter | ActionAndChange
-                if context.is_primed =>
-            {
-                self.create_unsupported(
-                    expression,
-                    "an action or ENABLED under a prime or in an initial predicate",
-                )
-            }
-            Prime => compile(0, primed)?,
-            Unchanged => create_unchanged(&compile(0, context)?, &compile(0, primed)?, false),
-            Enabled => create_builtin(
-                Enabled,
-                [compile(0, get_enabled_context(context, operands))?],
-            ),
-            MappedVariable
-                if context.is_primed && context.instance == Some(operands[1].get_index()) =>
-            {
-                create_node(NodeKind::Primed(
-                    self.routines.variable_count + operands[2].get_index(),
-                ))
-            }
-            MappedVariable => compile(0, context)?,
-            Compose => {
-                let create_context = |index| Context {
-                    step_id: (last_step_id + index) << 16,
-                    ..context
-                };
-                create_builtin(
-                    Compose,
-                    [
-                        compile(0, create_context(1))?,
-                        compile(1, create_context(2))?,
-                    ],
-                )
-            }
-            ActionOrStutter | ActionAndChange => {
-                let action = compile(0, context)?;
-                let subscript = create_unchanged(
-                    &compile(1, context)?,
-                    &compile(1, primed)?,
-                    *builtin == ActionAndChange,
-                );
-                match builtin {
-                    ActionOrStutter => create_builtin(Or, [subscript, action]),
-                    // The negation keeps `subscript` one test, and not branches of the action.
-                    _ => create_builtin(
-                        And,
-                        [
-                            action,
-                            create_builtin(Not, [create_builtin(Not, [subscript])]),
-                        ],
-                    ),
-                }
-            }
-            Always | Eventually | LeadsTo | WeakFairness | StrongFairness => {
-                self.create_unsupported(expression, "a temporal formula inside an expression")
-            }
-            Unsupported => match &operands[0].kind {
-                ExprKind::Constant(fleetcheck_tla::Value::String(feature)) => {
-                    self.create_unsupported(expression, feature.as_str())
-                }
-                _ => unreachable!("the operand names the feature"),
-            },
-            _ => return Ok(None),
-        }))
-    }
-}
-
-/// Operands of `ENABLED` at one depth share their code, since their evaluations never overlap.
-fn get_enabled_context(context: Context, operands: &[Expr]) -> Context {
-    Context {
-        step_id: context.step_id + 1,
-        instance: operands.get(1).map(Expr::get_index),
-        ..context
     }
 }

@@ -6,9 +6,8 @@ use std::sync::Arc;
 use fleetcheck_tla::{Binder, Builtin};
 
 use super::Evaluator;
-use super::branches::{
-    record_hit, run_branch, run_branches, run_element_branches, test_any_element, test_nested,
-};
+use super::branches::{run_branch, run_branches, run_element_branches, test_nested};
+use super::guards::test_all_branches;
 use crate::code::{Code, Node, NodeKind, Register};
 use crate::fault::{Fallible, Fault, grow_stack, require};
 use crate::lazy::record_writes;
@@ -280,54 +279,4 @@ fn test_guard(evaluator: &mut Evaluator, node: &Node, rest: &Continuation) -> Fa
         true => test_all_branches(evaluator, node),
         false => evaluator.evaluate_condition(node),
     }
-}
-
-/// Evaluates a condition without primes as a part of an action. TLC then evaluates every disjunct,
-/// so an error in one is not hidden by an earlier one that is true.
-fn test_all_branches(evaluator: &mut Evaluator, node: &Node) -> Fallible<bool> {
-    let node = evaluator.resolve_node(node, |node| !matches!(node.kind, NodeKind::Cached(..)))?;
-    match &node.kind {
-        NodeKind::Builtin(Builtin::And, operands) => {
-            for operand in operands {
-                if !test_all_branches(evaluator, operand)? {
-                    return Ok(false);
-                }
-            }
-            Ok(true)
-        }
-        NodeKind::Builtin(Builtin::Or, operands) => test_nested(evaluator, |evaluator| {
-            run_branches(evaluator, operands.len(), |evaluator, index| {
-                record_guard(evaluator, &operands[index])
-            })
-        }),
-        NodeKind::Builtin(Builtin::Implies, operands) => Ok(!evaluator
-            .evaluate_condition(&operands[0])?
-            || test_all_branches(evaluator, &operands[1])?),
-        NodeKind::Binder(binder @ (Binder::Exists | Binder::Forall), bounds, body) => {
-            let (register, set) = &bounds[0];
-            let set = evaluator.evaluate_lazily(set)?;
-            if *binder == Binder::Forall {
-                return Ok(!test_any_element(evaluator, set, |evaluator, element| {
-                    Ok(!evaluator.bind_register(*register, element, |evaluator| {
-                        test_all_branches(evaluator, body)
-                    })?)
-                })?);
-            }
-            test_nested(evaluator, |evaluator| {
-                run_element_branches(evaluator, set, &mut |evaluator, element| {
-                    evaluator.bind_register(*register, element, |evaluator| {
-                        record_guard(evaluator, body)
-                    })
-                })
-            })
-        }
-        _ => evaluator.evaluate_condition(node),
-    }
-}
-
-fn record_guard(evaluator: &mut Evaluator, node: &Node) -> Fallible<()> {
-    if test_all_branches(evaluator, node)? {
-        record_hit(evaluator);
-    }
-    Ok(())
 }

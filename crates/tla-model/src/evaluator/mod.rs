@@ -5,6 +5,7 @@ mod binders;
 pub mod branches;
 mod builtins;
 mod calls;
+mod guards;
 mod handlers;
 mod membership;
 pub mod predicates;

@@ -1,6 +1,7 @@
 //! Lowers a specification with a closed layout to IR, by completing its decision trees.
 
 mod explorer;
+mod tree;
 
 use fleetcheck_model::ir::{Base, Command, Condition, Domain, Expr, Location, Program};
 use fleetcheck_model::{Description, FailureId, Instance};

@@ -1,0 +1,148 @@
+//! Compiles the operators of the language.
+
+use fleetcheck_tla::{Builtin, Expr, ExprKind, Result};
+use itertools::Itertools;
+
+use super::Compiler;
+use super::environment::{Binding, Context, Entries, Environment, Operator};
+use super::nodes::{create_builtin, create_node, create_unchanged};
+use crate::code::{Code, NodeKind};
+
+pub(super) fn compile_builtin<'a>(
+    compiler: &mut Compiler<'a>,
+    builtin: Builtin,
+    operands: &'a [Expr],
+    environment: &Environment<'a>,
+    context: Context,
+) -> Result<NodeKind> {
+    if let Builtin::SelectSeq | Builtin::SortSeq | Builtin::FoldLeft = builtin {
+        let (operator, others) = match builtin {
+            Builtin::FoldLeft => (&operands[0], &operands[1..]),
+            _ => (&operands[1], &operands[..1]),
+        };
+        let operator = Operator::from_argument(operator, environment);
+        let registers = operator
+            .parameters
+            .iter()
+            .map(|_| compiler.add_register())
+            .collect_vec();
+        let bindings = (operator.parameters.iter().zip(&registers)).map(|(&local, &register)| {
+            (
+                local,
+                Binding::Value(create_node(NodeKind::Local(register))),
+            )
+        });
+        let inner = environment.add_scope(Entries::Bindings(bindings.collect()));
+        let body = compiler.compile_expression(operator.body, &inner, context)?;
+        return Ok(NodeKind::HigherOrder(
+            builtin,
+            registers,
+            body,
+            compiler.compile_list(others, environment, context)?,
+        ));
+    }
+    let operands = compiler.compile_list(operands, environment, context)?;
+    Ok(match builtin {
+        Builtin::Tuple => NodeKind::Record(compiler.store.get_index_set(operands.len()), operands),
+        Builtin::Product => {
+            NodeKind::Product(compiler.store.get_index_set(operands.len()), operands)
+        }
+        _ => NodeKind::Builtin(builtin, operands),
+    })
+}
+
+/// Compiles the builtins that are not functions of the values of their operands.
+pub(super) fn compile_action_builtin<'a>(
+    compiler: &mut Compiler<'a>,
+    expression: &'a Expr,
+    environment: &Environment<'a>,
+    context: Context,
+) -> Result<Option<Code>> {
+    use Builtin::*;
+    let ExprKind::Builtin(builtin, operands) = &expression.kind else {
+        return Ok(None);
+    };
+    let primed = Context {
+        is_primed: true,
+        ..context
+    };
+    let last_step_id = compiler.last_step_id;
+    compiler.last_step_id += 2 * usize::from(*builtin == Compose);
+    let mut compile =
+        |index: usize, context| compiler.compile_expression(&operands[index], environment, context);
+    Ok(Some(match builtin {
+        Prime | Unchanged | Enabled | Compose | ActionOrStutter | ActionAndChange
+            if context.is_primed =>
+        {
+            compiler.create_unsupported(
+                expression,
+                "an action or ENABLED under a prime or in an initial predicate",
+            )
+        }
+        Prime => compile(0, primed)?,
+        Unchanged => create_unchanged(&compile(0, context)?, &compile(0, primed)?, false),
+        Enabled => create_builtin(
+            Enabled,
+            [compile(0, get_enabled_context(context, operands))?],
+        ),
+        MappedVariable
+            if context.is_primed && context.instance == Some(operands[1].get_index()) =>
+        {
+            create_node(NodeKind::Primed(
+                compiler.routines.variable_count + operands[2].get_index(),
+            ))
+        }
+        MappedVariable => compile(0, context)?,
+        Compose => {
+            let create_context = |index| Context {
+                step_id: (last_step_id + index) << 16,
+                ..context
+            };
+            create_builtin(
+                Compose,
+                [
+                    compile(0, create_context(1))?,
+                    compile(1, create_context(2))?,
+                ],
+            )
+        }
+        ActionOrStutter | ActionAndChange => {
+            let action = compile(0, context)?;
+            let subscript = create_unchanged(
+                &compile(1, context)?,
+                &compile(1, primed)?,
+                *builtin == ActionAndChange,
+            );
+            match builtin {
+                ActionOrStutter => create_builtin(Or, [subscript, action]),
+                // The negation keeps `subscript` one test, and not branches of the action.
+                _ => create_builtin(
+                    And,
+                    [
+                        action,
+                        create_builtin(Not, [create_builtin(Not, [subscript])]),
+                    ],
+                ),
+            }
+        }
+        Always | Eventually | LeadsTo | WeakFairness | StrongFairness => {
+            compiler.create_unsupported(expression, "a temporal formula inside an expression")
+        }
+        Unsupported => match &operands[0].kind {
+            ExprKind::Constant(fleetcheck_tla::Value::String(feature)) => {
+                compiler.create_unsupported(expression, feature.as_str())
+            }
+            _ => unreachable!("the operand names the feature"),
+        },
+        _ => return Ok(None),
+    }))
+}
+
+/// Operands of `ENABLED` at one depth share their code, since their evaluations never overlap.
+fn get_enabled_context(context: Context, operands: &[Expr]) -> Context {
+    Context {
+        step_id: context.step_id + 1,
+        instance: operands.get(1).map(Expr::get_index),
+        ..context
+    }
+}

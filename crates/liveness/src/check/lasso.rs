@@ -51,18 +51,23 @@ pub struct Lasso {
 }
 
 impl Lasso {
-    /// The closed states of the region must be those that have a matching path.
-    pub fn start(problem: &Problem, index: usize) -> (Self, Operation) {
+    /// The closed states of the region must be those that have a matching path. `prefix` is empty,
+    /// or ends in a state that satisfies the precondition and leads to a premise state among them.
+    pub fn start(problem: &Problem, index: usize, mut prefix: Path) -> (Self, Operation) {
         let query = &problem.get_description().cycle_queries[index];
         let search = create_search(Scope::All, Steps::default(), Target::Closed(query.premise));
-        let max_level = if query.is_initial { 0 } else { usize::MAX };
-        let (search, operation) = PathSearch::start(Sources::StartStates, search, max_level);
+        let (sources, max_level) = match prefix.pop() {
+            Some(state) => (Sources::States(vec![state]), usize::MAX),
+            None if query.is_initial => (Sources::StartStates, 0),
+            None => (Sources::StartStates, usize::MAX),
+        };
+        let (search, operation) = PathSearch::start(sources, search, max_level);
         let obligations = Obligation::list_obligations(problem, query).into_iter();
         let lasso = Self {
             query: index,
             segment: Segment::Premise,
             search,
-            prefix: Vec::new(),
+            prefix,
             candidate: Vec::new(),
             obligations: obligations
                 .map(|obligation| (obligation, Status::default()))
@@ -85,9 +90,11 @@ impl Lasso {
             Next::Finished(path) => path,
         };
         match (self.segment, path) {
-            (Segment::Premise, None) if query.is_initial => return Ok(Next::Finished(None)),
+            (Segment::Premise, None) if query.is_initial && query.precondition.is_none() => {
+                return Ok(Next::Finished(None));
+            }
             (Segment::Premise, Some(path)) => {
-                self.prefix = path;
+                self.prefix.extend(path);
                 return Ok(Next::Run(
                     self.extend_prefix(Segment::Cycles, Target::Cycles),
                 ));

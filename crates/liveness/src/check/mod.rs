@@ -4,12 +4,14 @@
 mod fixpoint;
 mod lasso;
 mod path;
+mod precondition;
 
 use serde::{Deserialize, Serialize};
 
 use self::fixpoint::Fixpoint;
 use self::lasso::Lasso;
-use self::path::PathSearch;
+use self::path::{Path, PathSearch};
+use self::precondition::Precondition;
 use crate::operation::{Operation, Report, Scope, Search, Sources, Steps, Target};
 use crate::{Error, Problem, Result};
 
@@ -65,6 +67,7 @@ enum Phase {
     Fixpoint(Fixpoint),
     /// Finds the states that lead to a fair cycle, and tests the premise in them.
     Suffix,
+    Precondition(Precondition),
     Lasso(Box<Lasso>),
 }
 
@@ -73,6 +76,8 @@ pub struct Check {
     /// What the members do next.
     pub operation: Operation,
     phase: Phase,
+    /// The result of [`Phase::Precondition`], after which the query starts again.
+    precondition_path: Path,
     state_count: u128,
 }
 
@@ -121,7 +126,7 @@ impl Check {
                 Next::Run(self.start_property(progress, problem))
             }
             None => self.advance_goal(report, progress)?,
-            Some(query) => self.advance_query(report, query, problem)?,
+            Some(query) => self.advance_query(report, query, progress, problem)?,
         };
         self.operation = match next {
             Next::Run(operation) => operation,
@@ -210,6 +215,7 @@ impl Check {
         &mut self,
         report: Report,
         index: usize,
+        progress: &Progress,
         problem: &Problem,
     ) -> Result<Next<Option<Violation>>> {
         let (query, steps) = (
@@ -227,6 +233,14 @@ impl Check {
                         predicates,
                         saves_cycles: true,
                     }
+                }
+            },
+            (Phase::Precondition(precondition), _) => match precondition.advance(report, query)? {
+                Next::Run(operation) => operation,
+                Next::Finished(None) => return Ok(Next::Finished(None)),
+                Next::Finished(Some(path)) => {
+                    self.precondition_path = path;
+                    self.start_property(progress, problem)
                 }
             },
             (Phase::Lasso(lasso), _) => match lasso.advance(report, problem)? {
@@ -255,8 +269,13 @@ impl Check {
                 target: Target::Closed(query.premise),
             },
             _ if !report.has_states => return Ok(Next::Finished(None)),
+            _ if query.precondition.is_some() && self.precondition_path.is_empty() => {
+                self.phase = Phase::Precondition(Precondition::default());
+                return self.advance_query(report, index, progress, problem);
+            }
             _ => {
-                let (lasso, operation) = Lasso::start(problem, index);
+                let prefix = std::mem::take(&mut self.precondition_path);
+                let (lasso, operation) = Lasso::start(problem, index, prefix);
                 self.phase = Phase::Lasso(lasso.into());
                 operation
             }

@@ -10,7 +10,7 @@ use crate::evaluator::actions::{record_step, visit_successors};
 use crate::evaluator::branches::run_branches;
 use crate::evaluator::predicates::check_predicate;
 use crate::fault::{Fallible, Fault};
-use crate::memo::{Forest, MissAction, Stop, TreePolicy};
+use crate::memo::{Forest, Stop, TreePolicy};
 use crate::system::System;
 use crate::value::Value;
 
@@ -100,7 +100,11 @@ impl TaskRunner {
         }
         Self {
             evaluator,
-            policies: vec![TreePolicy::new(miss_window); tasks.list.len()],
+            policies: tasks
+                .list
+                .iter()
+                .map(|task| TreePolicy::new(miss_window, task.goal == Goal::Successors))
+                .collect(),
             tasks,
             first_root,
         }
@@ -139,21 +143,26 @@ impl TaskRunner {
 
     #[inline(never)]
     fn learn_task(&mut self, task: usize, steps: &mut Vec<u32>) -> Fallible<()> {
-        let goal = self.tasks.list[task].goal;
-        match self.policies[task].count_miss(goal == Goal::Successors) {
-            MissAction::Restart => {
-                let root = self.get_root(task);
-                self.evaluator.reader.recorder.forest.clear_cell(root);
-            }
-            // A derivation runs while the steps of a rule are in use, so it must not replace them.
-            MissAction::Evaluate if goal != Goal::DerivedValues => {
-                self.evaluator.reader.is_projecting = false;
-                evaluate_task(&mut self.evaluator, &self.tasks, task, None)?;
-                steps.clone_from(&self.evaluator.reader.recorder.steps);
-                return Ok(());
-            }
-            _ => {}
+        // A derivation runs while the steps of a rule are in use, so it must not replace them.
+        let is_recorded =
+            self.policies[task].should_record() || self.tasks.derivations.contains(&task);
+        let first_step = self.evaluator.count_work();
+        let result = if is_recorded {
+            self.record_task(task, steps)
+        } else {
+            self.evaluator.reader.is_projecting = false;
+            let result = evaluate_task(&mut self.evaluator, &self.tasks, task, None);
+            steps.clone_from(&self.evaluator.reader.recorder.steps);
+            result
+        };
+        if self.policies[task].count_miss(is_recorded, self.evaluator.count_work() - first_step) {
+            let root = self.get_root(task);
+            self.evaluator.reader.recorder.forest.clear_cell(root);
         }
+        result
+    }
+
+    fn record_task(&mut self, task: usize, steps: &mut Vec<u32>) -> Fallible<()> {
         self.extend_tree(task)?;
         let root = self.get_root(task);
         let reader = &mut self.evaluator.reader;

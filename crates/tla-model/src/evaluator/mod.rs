@@ -97,6 +97,11 @@ impl Evaluator {
             + self.calls.count_bytes()
     }
 
+    /// Returns a running total of the steps and of the growth of trees, in steps of equal cost.
+    pub fn count_work(&self) -> u64 {
+        self.step_count + self.reader.recorder.forest.count_bytes() as u64 / 4
+    }
+
     /// Starts an evaluation, which is recorded in the tree at `root` if that is given.
     pub fn begin_evaluation(&mut self, root: Option<usize>, bindings: &[(Register, Value)]) {
         self.reader.begin_evaluation(root);

@@ -16,6 +16,6 @@ mod step;
 pub use forest::{Forest, Stop, TreeNode};
 pub use inputs::{INCOMPARABLE_KEY, Inputs};
 pub use nodes::{MAX_DENSE_WIDTH, Query};
-pub use policy::{DEFAULT_MISS_WINDOW, MissAction, TreePolicy};
+pub use policy::{DEFAULT_MISS_WINDOW, TreePolicy};
 pub use recorder::{Recorder, Stamp};
 pub use step::{Step, StepBuilder, Update};

@@ -18,5 +18,5 @@ mod row_sort;
 mod runtime;
 
 pub use filter::Predicates;
-pub use model::{CompiledModel, compile_program};
+pub use model::{CompiledModel, compile_program, compile_program_until};
 pub use row_sort::{BitPosition, Column, RowSorter, RowTable};

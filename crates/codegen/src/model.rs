@@ -1,5 +1,6 @@
 //! The compiled model.
 
+use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, OnceLock};
 
 use fleetcheck_model::analysis::Analysis;
@@ -29,7 +30,16 @@ pub fn compile_program(
     program: Program,
     thread_count: usize,
 ) -> Result<CompiledModel, CompileError> {
-    create_thread_pool(thread_count)?.install(|| CompiledModel::new(program, thread_count))
+    compile_program_until(program, thread_count, Arc::default())
+}
+
+/// As [`compile_program`], but fails soon after `stop` is set.
+pub fn compile_program_until(
+    program: Program,
+    thread_count: usize,
+    stop: Arc<AtomicBool>,
+) -> Result<CompiledModel, CompileError> {
+    create_thread_pool(thread_count)?.install(|| CompiledModel::new(program, thread_count, stop))
 }
 
 /// A program as native code, which is released when the model and its expanders are dropped.
@@ -54,9 +64,14 @@ pub struct CompiledModel {
 }
 
 impl CompiledModel {
-    fn new(mut program: Program, thread_count: usize) -> Result<Self, CompileError> {
+    fn new(
+        mut program: Program,
+        thread_count: usize,
+        stop: Arc<AtomicBool>,
+    ) -> Result<Self, CompileError> {
         definedness::optimize_start_states(&mut program);
-        let compiler = Compiler::new(&program)?;
+        let mut compiler = Compiler::new(&program)?;
+        compiler.stop = stop;
         let start_states = compile_distinct(
             &compiler,
             &Analysis::new(&program),
@@ -106,6 +121,8 @@ impl CompiledModel {
         let terminals = compiler.compile_conditions(&analysis, &program.terminals)?;
         let predicates = compiler.compile_conditions(&analysis, &program.predicates)?;
         let filters = FusedFilters::compile(&compiler, &analysis, &program)?;
+        // What is compiled on first use must not fail.
+        compiler.stop = Arc::default();
         Ok(Self {
             program,
             description,

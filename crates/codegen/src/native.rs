@@ -5,7 +5,7 @@
 //! buffer content can make a call unsound.
 #![allow(unsafe_code)]
 
-use std::sync::atomic::Ordering;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex};
 
 use cranelift_codegen::isa::OwnedTargetIsa;
@@ -41,6 +41,8 @@ pub struct Compiler {
     isa: OwnedTargetIsa,
     runtime: Arc<Runtime>,
     functions: Option<Arc<CodeMemory>>,
+    /// Once it is set, compilation fails at the next routine.
+    pub stop: Arc<AtomicBool>,
 }
 
 impl Compiler {
@@ -51,6 +53,7 @@ impl Compiler {
             isa: create_host_isa()?,
             runtime,
             functions: None,
+            stop: Arc::default(),
         };
         let (memory, addresses) = compiler
             .compile_all(&program.functions, |emitter, function| {
@@ -152,9 +155,12 @@ impl Compiler {
         let codes = sources
             .par_iter()
             .map(|source| {
-                compile_routine(&*self.isa, &self.runtime, |emitter| emit(emitter, source))
+                (!self.stop.load(Ordering::Relaxed)).then(|| {
+                    compile_routine(&*self.isa, &self.runtime, |emitter| emit(emitter, source))
+                })
             })
-            .collect::<Vec<_>>();
+            .collect::<Option<Vec<_>>>()
+            .ok_or_else(|| CompileError("interrupted".to_owned()))?;
         let mut module = JITModule::new(JITBuilder::with_isa(
             self.isa.clone(),
             cranelift_module::default_libcall_names(),

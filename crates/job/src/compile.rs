@@ -2,9 +2,8 @@
 
 use std::collections::HashMap;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
 
-use fleetcheck_codegen::{CompiledModel, compile_program};
+use fleetcheck_codegen::{CompiledModel, compile_program_until};
 use fleetcheck_engine::{Counterexample, DeadlockMode, Problem, Reduction, ViolationKind};
 use fleetcheck_frontend::{
     Encoding, Executable, LowerRequest, Lowered, LoweredSymmetry, SourceModel, StopFlag,
@@ -45,11 +44,7 @@ pub fn compile_model(
         ..LowerRequest::default()
     };
     let mut compiled = loop {
-        let lowered = model.lower_model(&request, stop)?;
-        if stop.load(Relaxed) {
-            return Err(JobError::Stopped);
-        }
-        let compiled = Compiled::new(lowered, thread_count)?;
+        let compiled = Compiled::new(model.lower_model(&request, stop)?, thread_count, stop)?;
         match compiled.list_unsound_scalarsets() {
             rejected if rejected.is_empty() => break compiled,
             rejected => request.rejected_scalarsets.extend(rejected),
@@ -69,11 +64,11 @@ pub fn compile_model(
 }
 
 impl Compiled {
-    pub fn new(lowered: Lowered, thread_count: usize) -> Result<Self, JobError> {
+    pub fn new(lowered: Lowered, thread_count: usize, stop: &StopFlag) -> Result<Self, JobError> {
         let (model, native): (Arc<dyn Model>, _) = match lowered.executable {
             Executable::Model(model) => (model, None),
             Executable::Program(program) => {
-                let native = compile_program(*program, thread_count);
+                let native = compile_program_until(*program, thread_count, stop.clone());
                 let native =
                     Arc::new(native.map_err(|error| JobError::Internal(error.to_string()))?);
                 (native.clone(), Some(native))

@@ -45,7 +45,8 @@ impl RegionSearch<'_> {
         }
         let thread_count =
             (self.spec.options.thread_count).unwrap_or_else(get_default_thread_count);
-        let compiled = run_until_stopped(stop, move || Compiled::new(lowered, thread_count));
+        let flag = stop.clone();
+        let compiled = run_until_stopped(stop, move || Compiled::new(lowered, thread_count, &flag));
         let compiled = compiled.map_err(|error| error.to_string())?;
         let problem = compiled.create_problem(DeadlockMode::Off, false, &self.spec.options);
         let summary = self.run_search(problem, thread_count)?;

@@ -1,4 +1,4 @@
-//! Ends work that cannot test a stop flag itself.
+//! Stops waiting for work that tests its stop flag only between long steps.
 
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::mpsc::{self, RecvTimeoutError};

@@ -1,7 +1,7 @@
 //! `Job::finish` on summaries that an engine could return, wrong ones included.
 
 use fleetcheck_engine::{Counterexample, Summary, Tally, ViolationKind};
-use fleetcheck_job::{JobError, RunResult, RunSpec, Verdict, prepare};
+use fleetcheck_job::{JobError, RunResult, RunSpec, StopFlag, Verdict, prepare, prepare_until};
 
 const MODEL: &str = r#"
 var count: 0 .. 3;
@@ -98,4 +98,11 @@ fn a_removed_trace_is_derived_again() {
         .restore_trace(&RunSpec::new("counter.m", MODEL))
         .unwrap();
     assert_eq!(result, expected);
+}
+
+#[test]
+fn a_stopped_compilation_is_no_error_of_the_model() {
+    let stop = StopFlag::new(true.into());
+    let outcome = prepare_until(&RunSpec::new("counter.m", MODEL), &stop);
+    assert_eq!(outcome.err(), Some(JobError::Stopped));
 }

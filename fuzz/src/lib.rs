@@ -2,11 +2,13 @@
 
 mod engine;
 mod language;
+mod tla;
 
 use fleetcheck_cluster::fuzzing::{generate_frames, read_frames};
 
 pub use engine::{BATCH, CHECKPOINT, REPORT, TUNING};
 pub use language::{FRONT_END, SCHEDULE, SEARCH};
+pub use tla::TLA;
 
 pub struct Target {
     pub name: &'static str,
@@ -16,8 +18,8 @@ pub struct Target {
     pub check_input: fn(&[u8]) -> String,
 }
 
-pub const TARGETS: [Target; 8] = [
-    BATCH, CHECKPOINT, FRAMES, FRONT_END, REPORT, SCHEDULE, SEARCH, TUNING,
+pub const TARGETS: [Target; 9] = [
+    BATCH, CHECKPOINT, FRAMES, FRONT_END, REPORT, SCHEDULE, SEARCH, TLA, TUNING,
 ];
 
 pub const FRAMES: Target = Target {

@@ -1,7 +1,7 @@
 //! Runs each target on seeded mutations of its valid inputs, without coverage feedback.
 
 use fleetcheck_fuzz::{
-    BATCH, CHECKPOINT, FRAMES, FRONT_END, REPORT, SCHEDULE, SEARCH, TUNING, Target,
+    BATCH, CHECKPOINT, FRAMES, FRONT_END, REPORT, SCHEDULE, SEARCH, TLA, TUNING, Target,
 };
 use fleetcheck_testkit::mutation::{mutate_bytes, mutate_model, mutate_text};
 use fleetcheck_testkit::seeds::{Statistics, check_seeds};
@@ -55,6 +55,11 @@ fn a_mutated_schedule_is_refused_or_has_an_outcome() {
     };
     let statistics = check_mutants(&SCHEDULE, mutate_schedule, 20, 200);
     statistics.assert_cases_occur(&["Malformed", "NotApplicable", "Reproduced"]);
+}
+
+#[test]
+fn a_mutated_tla_specification_is_loaded_or_has_a_located_error() {
+    check_mutants(&TLA, mutate_text, 20, 100).assert_cases_occur(&["Accepted", "Refused"]);
 }
 
 #[test]

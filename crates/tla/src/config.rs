@@ -124,6 +124,10 @@ pub(crate) fn parse_config(text: &str, file: u32, symbols: &mut SymbolTable) -> 
 pub(crate) fn parse_constant(text: &str, file: u32, symbols: &mut SymbolTable) -> Result<Value> {
     let tokens = tokenize_text(text, file)?;
     let cursor = &mut Cursor::new(&tokens);
+    // A suite file spells its Booleans in lower case.
+    if let Ok(value) = text.parse() {
+        return Ok(Value::Bool(value));
+    }
     let value = parse_value(cursor, symbols)?;
     match cursor.peek_kind(0) {
         TokenKind::End => Ok(value),

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 
-use fleetcheck_frontend::{SourceExcerpt, render_diagnostic};
+use fleetcheck_frontend::{SourceExcerpt, StopFlag, render_diagnostic};
 
 use crate::config::{Config, Override, Replacement, parse_config, parse_constant};
 use crate::modules::{ModuleFinder, ModuleSet};
@@ -46,12 +46,13 @@ pub fn load_specification(
     config: SourceFile,
     constants: &BTreeMap<String, String>,
     find_module: &mut ModuleFinder,
+    stop: &StopFlag,
 ) -> std::result::Result<Specification, TlaError> {
     let mut specification = Specification {
         sources: vec![root, config],
         ..Specification::default()
     };
-    match fill_specification(&mut specification, constants, find_module) {
+    match fill_specification(&mut specification, constants, find_module, stop) {
         Ok(()) => Ok(specification),
         Err(diagnostic) => Err(specification.render_diagnostic(&diagnostic)),
     }
@@ -82,6 +83,7 @@ pub fn load_files(
         read_input(config)?,
         &BTreeMap::new(),
         find_module,
+        &StopFlag::default(),
     )
 }
 
@@ -116,13 +118,14 @@ fn fill_specification(
     specification: &mut Specification,
     constants: &BTreeMap<String, String>,
     find_module: &mut ModuleFinder,
+    stop: &StopFlag,
 ) -> Result<()> {
     let config = read_config(specification, constants)?;
     let module_set = ModuleSet::load(specification, find_module)?;
     specification.name = module_set.root_name.clone();
     let mut formulas = resolve_modules(specification, &module_set, &config)?;
     simplify_definitions(specification, &mut formulas);
-    apply_config(specification, &config, &formulas)
+    apply_config(specification, &config, &formulas, stop)
 }
 
 fn read_config(
@@ -193,6 +196,7 @@ fn apply_config(
     specification: &mut Specification,
     config: &Config,
     formulas: &Formulas,
+    stop: &StopFlag,
 ) -> Result<()> {
     let get_formula = |name: &Name, greatest_level| -> Result<Expr> {
         let mut formula = formulas[&name.text].clone();
@@ -223,7 +227,8 @@ fn apply_config(
             .map(|name| get_formula(name, greatest_level))
             .transpose()
     };
-    let mut decomposer = Decomposer::new(specification);
+    let interpreter = &Interpreter::with_stop_flag(specification, stop.clone());
+    let mut decomposer = Decomposer::new(specification, interpreter);
     let behavior = match (&config.specification, &config.init, &config.next) {
         (None, None, None) if config.list_formula_names().next().is_none() => None,
         (Some(name), None, None) => {
@@ -247,7 +252,7 @@ fn apply_config(
     let mut invariants = get_list(&config.invariants, Level::State)?;
     for name in &config.invariants {
         if let Ok(formula) = get_formula(name, Level::Constant)
-            && !Interpreter::new(specification).evaluate_predicate(&formula, None, None)?
+            && !interpreter.evaluate_predicate(&formula, None, None)?
         {
             let message = format!(
                 "the invariant `{}` has no variable, and is false",
@@ -273,7 +278,7 @@ fn apply_config(
         }
     }
     let symmetry = match get_optional(&config.symmetry, Level::Constant)? {
-        Some(formula) => evaluate_symmetry(specification, &formula)?,
+        Some(formula) => evaluate_symmetry(interpreter, &formula)?,
         None => Vec::new(),
     };
     *specification = Specification {
@@ -293,7 +298,7 @@ fn apply_config(
     Ok(())
 }
 
-fn evaluate_symmetry(specification: &Specification, formula: &Expr) -> Result<Vec<Value>> {
+fn evaluate_symmetry(interpreter: &Interpreter, formula: &Expr) -> Result<Vec<Value>> {
     let is_permutation = |value: &Value| match value {
         Value::Function(function) => {
             function
@@ -305,7 +310,7 @@ fn evaluate_symmetry(specification: &Specification, formula: &Expr) -> Result<Ve
         }
         _ => matches!(value, Value::Tuple(values) if values.is_empty()),
     };
-    match Interpreter::new(specification).evaluate(formula, &[], None, None)? {
+    match interpreter.evaluate(formula, &[], None, None)? {
         Value::Set(elements) if elements.iter().all(is_permutation) => Ok((elements.iter())
             .filter(|it| matches!(it, Value::Function(_)))
             .cloned()

@@ -29,7 +29,7 @@ pub(crate) fn conjoin_formulas(mut conjuncts: Vec<Expr>) -> Option<Expr> {
 
 pub(crate) struct Decomposer<'a> {
     specification: &'a Specification,
-    interpreter: Interpreter<'a>,
+    interpreter: &'a Interpreter<'a>,
     step_count: usize,
     depth: usize,
 }
@@ -47,10 +47,10 @@ fn split_fairness(operands: &[Expr], span: Span) -> (Expr, Expr) {
 }
 
 impl<'a> Decomposer<'a> {
-    pub fn new(specification: &'a Specification) -> Self {
+    pub fn new(specification: &'a Specification, interpreter: &'a Interpreter<'a>) -> Self {
         Self {
             specification,
-            interpreter: Interpreter::new(specification),
+            interpreter,
             step_count: 0,
             depth: 0,
         }

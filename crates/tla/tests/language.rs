@@ -42,6 +42,7 @@ fn load_body(body: &str, config: &str) -> Result<Specification, TlaError> {
         config,
         &BTreeMap::new(),
         find_module,
+        &Default::default(),
     )
 }
 
@@ -252,6 +253,20 @@ fn an_override_reaches_the_definitions_that_it_reaches_in_tlc() {
         let body = format!("{import}\nSeven == 7 Small == 0..2\nASSUME {assumption}");
         run_body(&body, &format!("CONSTANT {entry}")).unwrap_or_else(|error| panic!("{error}"));
     }
+}
+
+#[test]
+fn enabled_in_an_instance_ranges_over_the_variables_of_the_instance() {
+    let body = r"VARIABLE x
+        ---- MODULE Abstract ----
+        VARIABLES a, b
+        CanGrow == ENABLED <<a < 3 /\ a' = a + 1 /\ UNCHANGED b>>_<<a, b>>
+        ====
+        Twin == INSTANCE Abstract WITH a <- x, b <- x
+        Sum == INSTANCE Abstract WITH a <- x + 1, b <- 0
+        Init == x = 0
+        Next == Twin!CanGrow /\ Sum!CanGrow /\ x' = x + 1";
+    assert_eq!(run_body(body, "INIT Init NEXT Next").unwrap().len(), 3);
 }
 
 #[test]

@@ -26,6 +26,8 @@ mod stopped_runs;
 mod suite;
 mod support;
 mod tla_traces;
+mod tla;
+mod tla_corpus;
 mod tutorial;
 mod validate;
 mod verdicts;

@@ -39,7 +39,7 @@ impl CheckedSpecification {
                 .find(|module| has_name(&module.name))
                 .cloned())
         };
-        let specification = load_specification(root, config, sources.constants, find_module)
+        let specification = load_specification(root, config, sources.constants, find_module, stop)
             .map_err(|error| SourceError(error.report))?;
         let interpreter = Interpreter::with_stop_flag(&specification, stop.clone());
         (interpreter.check_assumptions()).map_err(|error| specification.report_error(&error))?;

@@ -71,7 +71,7 @@ fn a_specification_has_the_same_states_however_it_is_saved_or_run() {
 #[test]
 fn a_schedule_replays_until_the_specification_is_fixed() {
     let sandbox = create_sandbox("SYMMETRY Symmetry");
-    let result = check_queue(&sandbox, "--const Capacity=3 --schedule bug.json", 1);
+    let result = check_queue(&sandbox, "--const Capacity=3 --schedule-out bug.json", 1);
     let violation = &result["violation"];
     assert_eq!(
         [&violation["property"], &violation["length"]],
@@ -133,9 +133,9 @@ fn a_missing_input_is_named_and_no_input_is_overwritten() {
             format!("{MODEL} --const Clients={{a,"),
             "expected a 32-bit integer",
         ),
-        (format!("{MODEL} --schedule Queue.cfg"), "Queue.cfg"),
+        (format!("{MODEL} --schedule-out Queue.cfg"), "Queue.cfg"),
         (
-            format!("{MODEL} --schedule library/Bounds.tla"),
+            format!("{MODEL} --schedule-out library/Bounds.tla"),
             "Bounds.tla",
         ),
     ];

@@ -46,7 +46,7 @@ fn check_specification(input: &[u8]) -> String {
         });
         CheckedSpecification::load(&sources, stop).map(|checked| {
             checked.normalize_definitions();
-            checked.find_error(None, stop)
+            (checked.check_assumptions(stop).err()).or_else(|| checked.find_initial_error(stop))
         })
     });
     if let Err(error) | Ok(Some(error)) = &result {

@@ -48,6 +48,12 @@ impl<'a> Confirmation<'a> {
             }
             // Strict iteration can also reach an evaluation limit that the model does not.
             (Err(JobError::Invalid(_)), Some(_)) => Ok(None),
+            // The interpreter may lack a feature that the lowering treats as an error.
+            (Err(error @ JobError::Internal(_)), None) => {
+                let limit =
+                    (compiled.encoding).locate_limit(&counterexample.states, &self.job.stop);
+                Err(limit.map_or(error, JobError::from))
+            }
             (result, _) => result.map(Some),
         };
         if self.job.stop.load(Relaxed) {

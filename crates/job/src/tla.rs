@@ -33,6 +33,7 @@ impl SourceModel for TlaSource {
 
     fn lower_model(&self, request: &LowerRequest, stop: &StopFlag) -> Result<Lowered, SourceError> {
         let checked = &self.0;
+        checked.check_assumptions(stop)?;
         let options = LoweringOptions {
             checks_liveness: request.checks_liveness,
             uses_symmetry: request.uses_symmetry,
@@ -53,7 +54,7 @@ impl SourceModel for TlaSource {
             .map_err(|error| {
                 // The lowering has no location for an error in the initial predicate.
                 let located = (error.span.is_none() && error.kind == ErrorKind::Invalid)
-                    .then(|| checked.find_error(None, stop));
+                    .then(|| checked.find_initial_error(stop));
                 located
                     .flatten()
                     .unwrap_or_else(|| checked.specification.report_error(&error))
@@ -129,6 +130,6 @@ impl Encoding for TlaEncoding {
 
     fn locate_limit(&self, path: &[Vec<u64>], stop: &StopFlag) -> Option<SourceError> {
         let state = path.last().map(|state| self.lowered.decode_state(state));
-        self.checked.find_error(state.as_deref(), stop)
+        self.checked.find_limit(state.as_deref(), stop)
     }
 }

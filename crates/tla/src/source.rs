@@ -50,6 +50,11 @@ impl Diagnostic {
         })
     }
 
+    /// Whether the error says nothing about the correctness of the specification.
+    pub fn is_limit(&self) -> bool {
+        matches!(self.kind, ErrorKind::Unsupported | ErrorKind::Exhausted)
+    }
+
     pub fn invalid(span: impl Into<Option<Span>>, message: impl Into<String>) -> Box<Self> {
         Self::create(ErrorKind::Invalid, span, message)
     }

@@ -165,6 +165,12 @@ impl Expr {
         Self::new(ExprKind::Constant(Value::Int(index as i32)), span)
     }
 
+    pub(crate) fn count_nodes(&self) -> usize {
+        let mut count = 1;
+        self.visit_children(|child| count += child.count_nodes());
+        count
+    }
+
     /// Whether `predicate` holds for this node or one below it. Does not follow calls.
     pub fn contains_node(&self, predicate: &impl Fn(&Expr) -> bool) -> bool {
         let mut is_found = predicate(self);

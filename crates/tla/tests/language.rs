@@ -225,6 +225,13 @@ fn an_unsupported_feature_or_a_limit_is_refused_by_name() {
         ErrorKind::Unsupported,
         &["POSTCONDITION"],
     );
+    let cycle = "A == TRUE B == A ASSUME A";
+    expect_error(
+        cycle,
+        "CONSTANT A <- B",
+        ErrorKind::Exhausted,
+        &["nested levels"],
+    );
     let endless = "RECURSIVE A(_) A(n) == A(n) ASSUME A(1)";
     expect_error(endless, "", ErrorKind::Exhausted, &["nested levels"]);
 }

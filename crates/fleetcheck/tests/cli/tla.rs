@@ -21,6 +21,7 @@ Symmetry == Permutations(Clients)
 Summary == [length |-> Len(queue)]
 NeverShrinks == [][\A client \in Clients : served'[client] >= served[client]]_served
 IsShallow == queue = <<>> \/ TLCGet("level") < 5
+IsNatural == Len(queue) \in [length |-> Nat].length
 IsSecondSmall == queue = <<>> \/ queue[2].size = 1
 ====
 "#;
@@ -115,6 +116,8 @@ fn an_evaluation_error_has_a_schedule_and_an_unsupported_feature_has_none() {
     for expected in ["TLCGet", "is not supported", "Queue.tla:17:30"] {
         assert_contains(&output.stderr, expected);
     }
+    let output = create_sandbox("INVARIANT IsNatural").run_command(&format!("check {MODEL}"), 2);
+    assert_contains(&output.stderr, "enumerating an infinite set");
 }
 
 #[test]

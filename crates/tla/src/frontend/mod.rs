@@ -15,7 +15,7 @@ use crate::source::is_builtin_source;
 use crate::syntax::lexer::tokenize_text;
 use crate::{ActionId, Diagnostic, Interpreter, Specification, State, Value, load_specification};
 
-/// A specification whose assumptions hold.
+/// A specification with its outline.
 pub struct CheckedSpecification {
     pub specification: Specification,
     pub outline: Outline,
@@ -42,7 +42,6 @@ impl CheckedSpecification {
         let specification = load_specification(root, config, sources.constants, find_module, stop)
             .map_err(|error| SourceError(error.report))?;
         let interpreter = Interpreter::with_stop_flag(&specification, stop.clone());
-        (interpreter.check_assumptions()).map_err(|error| specification.report_error(&error))?;
         let behavior = specification.behavior.as_ref();
         let actions = behavior.map(|it| Interpreter::list_actions(&specification, &it.next));
         let actions = actions.unwrap_or_default();
@@ -96,11 +95,25 @@ impl CheckedSpecification {
         normalized
     }
 
-    /// Returns the first error in the initial predicate or, if there is a `state`, in its
-    /// properties, its successors and theirs.
-    pub fn find_error(&self, state: Option<&[Value]>, stop: &StopFlag) -> Option<SourceError> {
-        let error = oracle::TlaOracle::new(self, stop).find_error(state)?;
-        Some(self.specification.report_error(&error))
+    pub fn check_assumptions(&self, stop: &StopFlag) -> Result<(), SourceError> {
+        let interpreter = Interpreter::with_stop_flag(&self.specification, stop.clone());
+        (interpreter.check_assumptions()).map_err(|error| self.specification.report_error(&error))
+    }
+
+    /// Returns the first error in the initial predicate, or in a property of an initial state.
+    pub fn find_initial_error(&self, stop: &StopFlag) -> Option<SourceError> {
+        let errors = oracle::TlaOracle::new(self, stop).list_errors(None);
+        Some(self.specification.report_error(errors.first()?))
+    }
+
+    /// Returns a limit or an unsupported feature that is met in `state` or its successors or, if
+    /// there is no `state`, in the initial states.
+    pub fn find_limit(&self, state: Option<&[Value]>, stop: &StopFlag) -> Option<SourceError> {
+        let errors = oracle::TlaOracle::new(self, stop).list_errors(state);
+        Some(
+            self.specification
+                .report_error(errors.iter().find(|it| it.is_limit())?),
+        )
     }
 }
 

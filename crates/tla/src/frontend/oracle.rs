@@ -10,8 +10,8 @@ use itertools::Itertools;
 use super::outline::get_location;
 use super::{CheckedSpecification, export_value, import_value};
 use crate::{
-    ActionLabel, Diagnostic, ErrorKind, Expr, Interpreter, Named, Result, Specification, State,
-    Temporal, Value,
+    ActionLabel, Diagnostic, Expr, Interpreter, Named, Result, Specification, State, Temporal,
+    Value,
 };
 
 pub struct TlaOracle<'a> {
@@ -123,7 +123,7 @@ impl<'a> TlaOracle<'a> {
         EvaluationError {
             message: error.message.clone(),
             location: get_location(self.specification, error.span.unwrap_or_default()),
-            is_limit: matches!(error.kind, ErrorKind::Unsupported | ErrorKind::Exhausted),
+            is_limit: error.is_limit(),
         }
     }
 
@@ -165,8 +165,8 @@ impl<'a> TlaOracle<'a> {
         vec![(Vec::new(), result.map(|()| states))]
     }
 
-    /// See `CheckedSpecification::find_error`. A limit takes precedence over other errors.
-    pub fn find_error(&self, state: Option<&[Value]>) -> Option<Box<Diagnostic>> {
+    /// Evaluates all formulas on the steps from `state` or, without one, on the initial states.
+    pub fn list_errors(&self, state: Option<&[Value]>) -> Vec<Diagnostic> {
         let mut errors = Vec::new();
         let mut check_step = |previous: Option<&[Value]>, state: &[Value]| {
             errors.extend(self.is_admitted(previous, state).err());
@@ -191,7 +191,11 @@ impl<'a> TlaOracle<'a> {
         for successor in successors.iter().flatten().map(Vec::as_slice).chain(state) {
             check_step(state, successor);
         }
-        (failures.into_iter().chain(errors)).min_by_key(|error| !self.convert_error(error).is_limit)
+        failures
+            .into_iter()
+            .chain(errors)
+            .map(|error| *error)
+            .collect()
     }
 }
 

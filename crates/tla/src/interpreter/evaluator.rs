@@ -15,6 +15,9 @@ use crate::{
     VariableId,
 };
 
+/// The levels of evaluation between two checks of the remaining stack.
+const STACK_CHECK_INTERVAL: usize = 16;
+
 pub struct Evaluator<'a> {
     pub specification: &'a Specification,
     interpreter: &'a Interpreter<'a>,
@@ -71,7 +74,10 @@ impl<'a> Evaluator<'a> {
             return Err(Diagnostic::create(ErrorKind::Exhausted, span, "stopped"));
         }
         self.depth.set(depth + 1);
-        let result = grow_stack(body);
+        let result = match depth % STACK_CHECK_INTERVAL {
+            0 => grow_stack(body),
+            _ => body(),
+        };
         self.depth.set(depth);
         result.map_err(|mut error| {
             let sources = &self.specification.sources;

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use itertools::Itertools;
 
 use super::actions::{is_enabled, is_step_possible};
-use super::environment::{Frame, Operator};
+use super::environment::{Frame, Operator, Referent, find_local};
 use super::evaluator::Environment;
 use super::sets::{apply_lazily, contains_value, is_finite_set};
 use crate::{
@@ -15,6 +15,11 @@ use crate::{
 };
 
 pub fn evaluate(expression: &Expr, environment: Environment) -> Result<Value> {
+    if let ExprKind::Local(local, _) = expression.kind
+        && let Referent::Value(value) = find_local(environment.scope, local)
+    {
+        return Ok(value.clone());
+    }
     let evaluate_node = || match &expression.kind {
         ExprKind::Constant(value) => Ok(value.clone()),
         ExprKind::Variable(variable) => environment.read_variable(*variable),
@@ -367,6 +372,10 @@ fn evaluate_builtin(
                 unreachable!("the operand is a string constant");
             };
             return Err(Diagnostic::unsupported(None, feature.as_str()));
+        }
+        (_, [left, right]) => {
+            let symbols = &environment.evaluator.specification.symbols;
+            return apply_builtin(builtin, &[get_value(left)?, get_value(right)?], symbols);
         }
         _ => {
             let values: Vec<_> = operands.iter().map(get_value).try_collect()?;

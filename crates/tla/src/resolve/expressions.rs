@@ -5,7 +5,7 @@ use std::collections::HashSet;
 use super::references::resolve_reference;
 use super::scope::Scope;
 use super::{Resolver, instances};
-use crate::limits::grow_stack;
+use crate::limits::{EXPANSION_LIMIT, grow_stack};
 use crate::syntax::ast::{self, Name, Syntax, SyntaxKind, Unit};
 use crate::{
     Binder, Bound, Builtin, Definition, Diagnostic, Expr, ExprKind, Level, LocalId, Pattern,
@@ -125,6 +125,11 @@ fn resolve_bounds<'a>(
             true => vec![Pattern::Tuple(locals.collect())],
             false => locals.map(Pattern::Name).collect(),
         };
+        resolver.copied_node_count += (patterns.len() - 1) * set.count_nodes();
+        if resolver.copied_node_count > EXPANSION_LIMIT {
+            let feature = format!("repeating more than {EXPANSION_LIMIT} expressions in bounds");
+            return Err(Diagnostic::unsupported(set.span, feature));
+        }
         for pattern in patterns {
             let set = set.clone();
             resolved.push(Bound { pattern, set });

@@ -42,6 +42,8 @@ pub(crate) struct Resolver<'a> {
     /// Parallel to `specification.definitions`.
     origins: Vec<Origin>,
     instance_count: usize,
+    /// The nodes that were copied to expand `x, y \in S`.
+    copied_node_count: usize,
     /// The label of each labelled expression.
     labels: HashMap<Span, String>,
     /// The modules without constants and variables, which all instances share.
@@ -65,6 +67,7 @@ pub(crate) fn resolve_modules(
         config,
         origins: Vec::new(),
         instance_count: 0,
+        copied_node_count: 0,
         labels: HashMap::new(),
         shared_modules: HashMap::new(),
         module_scopes: HashMap::new(),

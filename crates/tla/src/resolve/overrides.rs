@@ -1,20 +1,22 @@
 //! Applies the `CONSTANT` entries of the configuration.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 
 use super::references::{apply_binding, forward_parameters, get_qualified_binding};
 use super::scope::{Binding, Scope, Target};
 use super::{Origin, Resolver};
 use crate::config::{Override, Replacement};
-use crate::{DefinitionId, Diagnostic, Expr, ExprKind, Result, Span};
+use crate::{Definition, DefinitionId, Diagnostic, Expr, ExprKind, Result, Span};
 
 pub fn apply_overrides<'a>(resolver: &mut Resolver<'a>, root: &Scope<'a>) -> Result<()> {
+    let mut overridden = Vec::new();
     for entry in &resolver.config.overrides {
         let targets = match find_targets(resolver, root, entry) {
             Err(_) if !entry.is_required => continue,
             targets => targets?,
         };
         for id in targets {
+            overridden.push(id);
             resolver.origins[id].is_unassigned_constant = false;
             match &entry.replacement {
                 Replacement::Value(value) => {
@@ -32,12 +34,30 @@ pub fn apply_overrides<'a>(resolver: &mut Resolver<'a>, root: &Scope<'a>) -> Res
             }
         }
     }
+    let definitions = &mut resolver.specification.definitions;
+    for id in overridden {
+        definitions[id].is_recursive = is_recursive(definitions, id);
+    }
     let unassigned = (resolver.origins.iter()).position(|origin| origin.is_unassigned_constant);
     unassigned.map_or(Ok(()), |id| {
         let name = &resolver.specification.definitions[id].name;
         let message = format!("the configuration gives the constant `{name}` no value");
         Err(Diagnostic::invalid(resolver.origins[id].span, message))
     })
+}
+
+/// Whether definition `id` calls itself, which an override can cause without `RECURSIVE`.
+fn is_recursive(definitions: &[Definition], id: DefinitionId) -> bool {
+    let (mut pending, mut callees) = (vec![&definitions[id].body], HashSet::new());
+    while let Some(node) = pending.pop() {
+        if let ExprKind::Call(callee, _) = node.kind
+            && callees.insert(callee)
+        {
+            pending.push(&definitions[callee].body);
+        }
+        node.visit_children(|child| pending.push(child));
+    }
+    callees.contains(&id)
 }
 
 /// Returns the overridden definition in every instance of its module.

@@ -37,7 +37,8 @@ Plain substitution was wrong in two ways.
 of TLC's versions. Three orders of `EXTENDS` with 90 strings each then printed identically.
 
 About 2,200 random constant expressions were compared with TLC. The differences that were examined came from the comparison itself: writing an expected record into the
-module added identifiers, which changed the order. In 5 expressions TLC reported a `CHOOSE` without a solution and the interpreter gave a value; these were not examined.
+module added identifiers, which changed the order. In 5 expressions TLC reported a `CHOOSE` without a solution and the interpreter gave a value; the two that were examined
+have the form `{} \subseteq S`, where the interpreter does not evaluate `S`.
 
 ## Values and evaluation
 

@@ -80,5 +80,6 @@ fn confirm_run(run: &Run) {
 #[ignore = "needs rumur and a C compiler"]
 fn rumur_confirms_every_expected_result() {
     let suite: Suite = toml::from_str(&read_library_file("suite.toml")).unwrap();
-    suite.run.par_iter().for_each(confirm_run);
+    let murphi_runs = suite.run.par_iter().filter(|run| run.model.ends_with(".m"));
+    murphi_runs.for_each(confirm_run);
 }

@@ -21,12 +21,17 @@ impl Job {
             group.get_layout().close_covers(&mut summary.covers_hit);
         }
         self.refuse_empty_search(&summary)?;
+        let mut adjustments = self.spec.adjustments.clone();
         let Some(counterexample) = &summary.counterexample else {
+            if self.settings.defers_liveness {
+                adjustments.orbit_count = Some(summary.states.count);
+                return self
+                    .request_restart(adjustments, "liveness needs a search without symmetry");
+            }
             let violation = (self.find_missed_cover(&summary.covers_hit))
                 .map(|cover| self.describe_missed_cover(cover));
             return Ok(self.create_result(summary, violation));
         };
-        let mut adjustments = self.spec.adjustments.clone();
         if let Some(hint) = self.widen_layout(counterexample)? {
             adjustments.layout_hint = Some(hint);
             return self.request_restart(adjustments, "a value lies outside the state layout");
@@ -119,11 +124,18 @@ impl Job {
         RunResult {
             verdict,
             incomplete_reason: None,
-            states: summary.states.count,
+            states: self
+                .spec
+                .adjustments
+                .orbit_count
+                .unwrap_or(summary.states.count),
             concrete_states: Some(summary.concrete_state_count),
             transitions: Some(summary.rule_counts.iter().sum()),
             depth: summary.level_counts.as_deref().map(compute_depth),
-            level_counts: summary.level_counts,
+            // The levels of the second search hold concrete states.
+            level_counts: summary
+                .level_counts
+                .filter(|_| self.spec.adjustments.orbit_count.is_none()),
             state_digest: format_digest(summary.states.checksum),
             worker_states: summary.member_states,
             stolen_chunks: summary.stolen_chunk_count,

@@ -29,6 +29,8 @@ pub struct Settings {
     /// Why `por` is not the reduction that was asked for.
     pub por_off_reason: Option<&'static str>,
     pub symmetry_off_reason: Option<&'static str>,
+    /// This search checks safety with symmetry, and the next one liveness without it.
+    pub defers_liveness: bool,
 }
 
 impl Settings {
@@ -67,6 +69,7 @@ impl Settings {
             por: options.select_reduction(),
             por_off_reason: None,
             symmetry_off_reason: None,
+            defers_liveness: false,
         };
         if settings.checks_cycles() && options.por == PartialOrderReduction::Stubborn {
             (settings.por, settings.por_off_reason) =
@@ -81,6 +84,13 @@ impl Settings {
             _ => (settings.checks_cycles() && model.get_source().has_symmetry())
                 .then_some(CYCLE_REASON),
         };
+        if settings.symmetry_off_reason == Some(CYCLE_REASON)
+            && spec.adjustments.orbit_count.is_none()
+        {
+            settings.symmetry_off_reason = None;
+            settings.liveness_off_reason = Some("it is checked once safety is verified".to_owned());
+            settings.defers_liveness = true;
+        }
         Ok(settings)
     }
 

@@ -37,6 +37,9 @@ pub struct Adjustments {
     pub is_symmetry_undecided: bool,
     /// The front end's description of a layout that holds the values which overflowed.
     pub layout_hint: Option<String>,
+    /// The states of a search with symmetry that verified safety. Liveness remains to be checked,
+    /// without symmetry.
+    pub orbit_count: Option<u128>,
 }
 
 /// The options of a run. `None` selects a default that depends on the model or the node.

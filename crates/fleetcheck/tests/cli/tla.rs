@@ -23,6 +23,9 @@ NeverShrinks == [][\A client \in Clients : served'[client] >= served[client]]_se
 IsShallow == queue = <<>> \/ TLCGet("level") < 5
 IsNatural == Len(queue) \in [length |-> Nat].length
 IsSecondSmall == queue = <<>> \/ queue[2].size = 1
+Spec == Init /\ [][Next]_<<queue, served>> /\ WF_queue(Serve)
+HasRoom == []<>(Len(queue) < Capacity)
+IsFair == \A client \in Clients : <>(served[client] > 0)
 ====
 "#;
 const BOUNDS: &str = "---- MODULE Bounds ----\nCONSTANT Capacity\n====\n";
@@ -102,6 +105,31 @@ fn an_action_property_is_checked_on_every_step_and_shown_through_the_alias() {
         [&json!("NeverShrinks"), &json!(4)]
     );
     assert_eq!(violation["trace"][4]["changes"][0]["field"], "length");
+}
+
+#[test]
+fn liveness_is_checked_without_the_symmetry_and_refused_under_a_view() {
+    let sandbox = create_sandbox("");
+    let write_config = |entries: &str| {
+        let config = CONFIG.replace("INIT Init NEXT Next", "SPECIFICATION Spec");
+        sandbox.write_file("Queue.cfg", config + entries);
+    };
+    write_config("SYMMETRY Symmetry PROPERTY HasRoom");
+    for options in ["", "--local-cluster 2"] {
+        let result = check_queue(&sandbox, options, 0);
+        assert_eq!([&result["states"], &result["concrete_states"]], [96, 189]);
+        assert_eq!(result["properties_not_checked"], json!([]));
+    }
+    write_config("SYMMETRY Symmetry PROPERTY IsFair");
+    assert_eq!(
+        check_queue(&sandbox, "", 1)["violation"]["kind"],
+        "liveness"
+    );
+    write_config("VIEW Summary PROPERTY HasRoom");
+    assert_contains(
+        &sandbox.run_command(&format!("check {MODEL}"), 2).stderr,
+        "VIEW",
+    );
 }
 
 #[test]

@@ -7,7 +7,7 @@ use fleetcheck_model::Field;
 
 use crate::dictionary::{Dictionary, DictionaryScratch};
 use crate::hash::{add_linear_hashes, compute_linear_hash, create_word_keys, scramble_linear_hash};
-use crate::{Rows, create_mask, get_width};
+use crate::{Rows, create_mask, get_width, specialize_constant};
 
 /// An injective map from states to keys. Keys are meaningful only to the codec that made them.
 pub struct Codec {
@@ -95,6 +95,11 @@ impl Codec {
         self.parts.len()
     }
 
+    #[inline]
+    fn is_identity(&self) -> bool {
+        self.parts.iter().all(|part| part.dictionary.is_none())
+    }
+
     pub(crate) fn get_fields(&self) -> &[Field] {
         &self.fields
     }
@@ -138,10 +143,14 @@ impl Codec {
     pub fn encode_states(
         &self,
         states: Rows<&[u64]>,
-        rows: Rows<&mut [u64]>,
+        mut rows: Rows<&mut [u64]>,
         hashes: &mut Vec<u64>,
         scratch: &mut DictionaryScratch,
     ) {
+        if self.is_identity() {
+            rows.copy_columns(states, self.parts.len());
+            return self.hash_keys(states, hashes);
+        }
         hashes.clear();
         hashes.resize(states.get_row_count(), 0);
         for (column, Part { bits, dictionary }) in self.parts.iter().enumerate() {
@@ -177,8 +186,17 @@ impl Codec {
     /// Overwrites `hashes` with a hash of the state of each key. It is the same for every codec of
     /// a model, in every process.
     pub fn hash_keys(&self, keys: Rows<&[u64]>, hashes: &mut Vec<u64>) {
-        hashes.clear();
         hashes.resize(keys.get_row_count(), 0);
+        if self.is_identity() {
+            return specialize_constant!(self.parts.len(), LENGTH in 1 | 2 | 3 | 4 | 5 | 6 => {
+                let word_keys = if LENGTH == 0 { &self.word_keys[..] } else { &self.word_keys[..LENGTH] };
+                for (hash, key) in hashes.iter_mut().zip(keys.words.chunks_exact(keys.stride)) {
+                    let terms = key[..word_keys.len()].iter().copied().zip(word_keys.iter().copied());
+                    *hash = scramble_linear_hash(compute_linear_hash(terms));
+                }
+            });
+        }
+        hashes.fill(0);
         for (column, Part { bits, dictionary }) in self.parts.iter().enumerate() {
             if let Some(dictionary) = dictionary {
                 dictionary.add_hashes(keys.iterate_column(column), hashes);
@@ -198,7 +216,10 @@ impl Codec {
     }
 
     /// Writes the state of each key to the start of its row of `states`.
-    pub fn decode_keys(&self, keys: Rows<&[u64]>, states: Rows<&mut [u64]>) {
+    pub fn decode_keys(&self, keys: Rows<&[u64]>, mut states: Rows<&mut [u64]>) {
+        if self.is_identity() {
+            return states.copy_columns(keys, self.parts.len());
+        }
         for (column, Part { bits, dictionary }) in self.parts.iter().enumerate() {
             let values = keys.iterate_column(column);
             if let Some(dictionary) = dictionary {

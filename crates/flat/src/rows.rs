@@ -57,3 +57,19 @@ impl Rows<&[u64]> {
         });
     }
 }
+
+impl Rows<&mut [u64]> {
+    /// Overwrites the first `length` words of each row with those of `source`.
+    #[inline]
+    pub(crate) fn copy_columns(&mut self, source: Rows<&[u64]>, length: usize) {
+        if self.stride == length && source.stride == length {
+            return self.words.copy_from_slice(source.words);
+        }
+        specialize_constant!(length, LENGTH in 1 | 2 | 3 | 4 => {
+            let length = if LENGTH == 0 { length } else { LENGTH };
+            for (row, source) in self.words.chunks_exact_mut(self.stride).zip(source.words.chunks_exact(source.stride)) {
+                row[..length].copy_from_slice(&source[..length]);
+            }
+        });
+    }
+}

@@ -24,6 +24,14 @@ struct TermTable {
     terms: Vec<u128>,
 }
 
+impl TermTable {
+    fn iterate_factors(&self, keys: Rows<&[u64]>) -> impl Iterator<Item = u128> {
+        let (terms, column, shift, mask) = (&self.terms[..], self.column, self.shift, self.mask);
+        (keys.words.chunks_exact(keys.stride))
+            .map(move |key| terms[(key[column] >> shift & mask) as usize])
+    }
+}
+
 impl TermTables {
     /// Tabulates the current entries of the dictionaries. Returns `None` if tables would not pay.
     pub fn new(codec: &Codec, mut compute_term: impl FnMut(&[u64]) -> u128) -> Option<Self> {
@@ -79,11 +87,16 @@ impl TermTables {
     pub fn compute_checksum(&self, keys: Rows<&[u64]>) -> Option<u128> {
         let is_covered =
             |(column, max): (usize, &u64)| keys.iterate_column(column).all(|value| value <= *max);
-        let terms = keys.words.chunks_exact(keys.stride).filter_map(|key| {
-            let factors = (self.tables.iter())
-                .map(|table| table.terms[(key[table.column] >> table.shift & table.mask) as usize]);
-            factors.reduce(multiply_checksums)
-        });
-        (self.max_values.iter().enumerate().all(is_covered)).then(|| terms.fold(0, add_checksums))
+        if !self.max_values.iter().enumerate().all(is_covered) {
+            return None;
+        }
+        // Table by table, consecutive multiplications are independent.
+        let mut terms = Vec::from_iter(self.tables[0].iterate_factors(keys));
+        for table in &self.tables[1..] {
+            for (term, factor) in terms.iter_mut().zip(table.iterate_factors(keys)) {
+                *term = multiply_checksums(*term, factor);
+            }
+        }
+        Some(terms.into_iter().fold(0, add_checksums))
     }
 }

@@ -62,15 +62,15 @@ pub trait StateSpace: Send + Sync + Sized + 'static {
     /// Returns a tally that is the same on every member, however the states are cut into entries.
     fn tally_entries(&self, context: &mut Self::Context, entries: &[u64]) -> RoundResult<Tally>;
 
-    /// Checks and expands `entries`, and calls `emit` with the core hash and entry of each
-    /// successor. Its duration should be proportional to the length of `entries`.
+    /// Checks and expands `entries`, and calls `emit` with the core hashes and entries of the
+    /// successors. Its duration should be proportional to the length of `entries`.
     fn expand_entries(
         &self,
         context: &mut Self::Context,
         entries: &[u64],
         visit: Visit,
         findings: &mut Findings,
-        emit: impl FnMut(u64, &[u64]),
+        emit: impl FnMut(&[u64], &[u64]),
     ) -> RoundResult;
 
     /// Adds the weight of the expanded `entries`, whose tally is `tally`, to `findings`, and any

@@ -75,8 +75,8 @@ fn expand_entries<S: StateSpace>(
     };
     router.select_channel(Channel::Successors(step.level + 1), context, destinations)?;
     pacer.run_batches(space, entries, |batch| {
-        space.expand_entries(context, batch, visit, findings, |hash, entry| {
-            router.push_message(table, hash, entry);
+        space.expand_entries(context, batch, visit, findings, |hashes, entries| {
+            router.push_messages(table, hashes, entries);
         })?;
         router.flush_full_buffers(context, destinations)
     })?;

@@ -3,6 +3,8 @@
 //! Successors for a local shard are inserted as soon as a buffer of them is full, so only new
 //! states wait for the next round.
 
+use fleetcheck_flat::specialize_constant;
+
 use super::owned_shards::OwnedShards;
 use super::wire;
 use crate::error::{RoundResult, ensure};
@@ -73,10 +75,7 @@ impl<'a> RoutingTable<'a> {
 
     #[inline(always)]
     fn find_buffer(&self, hash: u64) -> usize {
-        match self.buffer_indexes[..] {
-            [index] => index as usize,
-            _ => self.buffer_indexes[self.map.find_shard(self.get_placement(hash))] as usize,
-        }
+        self.buffer_indexes[self.map.find_shard(self.get_placement(hash))] as usize
     }
 
     pub fn is_local(&self, hash: u64) -> bool {
@@ -107,6 +106,8 @@ pub struct Router {
     channel: Option<Channel>,
     buffers: Vec<Buffer>,
     full_indexes: Vec<usize>,
+    /// The buffer of each message of a batch.
+    indexes: Vec<u32>,
     pub sent: Traffic,
     pub received: Traffic,
 }
@@ -150,18 +151,33 @@ impl Router {
         Ok(())
     }
 
-    /// Queues `message` for the shard of the core with `hash`.
-    #[inline(always)]
-    pub fn push_message(&mut self, table: &RoutingTable, hash: u64, message: &[u64]) {
-        let index = table.find_buffer(hash);
-        let buffer = &mut self.buffers[index];
-        match *message {
-            [word] => buffer.entries.push(word),
-            [first, second] => buffer.entries.extend([first, second]),
-            _ => buffer.entries.extend_from_slice(message),
+    /// Queues each of `messages` for the shard of the core with its hash.
+    #[inline]
+    pub fn push_messages(&mut self, table: &RoutingTable, hashes: &[u64], messages: &[u64]) {
+        self.sent.count = self.sent.count.wrapping_add(hashes.len() as u64);
+        if let [index] = table.buffer_indexes[..] {
+            return self.append_words(index as usize, messages);
         }
-        self.sent.count = self.sent.count.wrapping_add(1);
-        if buffer.entries.len() == buffer.flush_length {
+        // With all indexes known first, the processor sees early which messages share a buffer.
+        let mut indexes = std::mem::take(&mut self.indexes);
+        indexes.clear();
+        indexes.extend(hashes.iter().map(|&hash| table.find_buffer(hash) as u32));
+        let length = (messages.len() / hashes.len().max(1)).max(1);
+        specialize_constant!(length, LENGTH in 1 | 2 | 3 | 4 | 5 | 6 => {
+            let messages = messages.chunks_exact(if LENGTH == 0 { length } else { LENGTH });
+            for (&index, message) in indexes.iter().zip(messages) {
+                self.append_words(index as usize, message);
+            }
+        });
+        self.indexes = indexes;
+    }
+
+    #[inline(always)]
+    fn append_words(&mut self, index: usize, words: &[u64]) {
+        let buffer = &mut self.buffers[index];
+        let missing_length = buffer.flush_length.wrapping_sub(buffer.entries.len() + 1);
+        buffer.entries.extend_from_slice(words);
+        if missing_length < words.len() {
             self.full_indexes.push(index);
         }
     }
@@ -178,16 +194,14 @@ impl Router {
     ) -> RoundResult {
         self.select_channel(channel, context, destinations)?;
         let (space, table) = (destinations.space, &destinations.table);
-        let (entry_length, previous_count) = (space.get_entry_length(), self.sent.count);
+        let previous_count = self.sent.count;
         let mut hashes = Vec::new();
         space.hash_cores(context, messages, &mut hashes);
-        for (message, hash) in messages.chunks_exact(entry_length).zip(hashes) {
-            ensure!(
-                !have_arrived || table.is_local(hash),
-                "received a message for a shard that another member owns"
-            );
-            self.push_message(table, hash, message);
-        }
+        ensure!(
+            !have_arrived || hashes.iter().all(|&hash| table.is_local(hash)),
+            "received a message for a shard that another member owns"
+        );
+        self.push_messages(table, &hashes, messages);
         if have_arrived {
             self.sent.count = previous_count;
         }

@@ -4,7 +4,7 @@
 //! a hash. The slot holds as many further bytes as tell the hashes of the range apart, which is the
 //! *remainder*, and the tail. `REMAINDER` parameters must equal `Geometry::remainder_bytes`.
 
-use bytemuck::{cast_slice, cast_slice_mut, pod_read_unaligned};
+use bytemuck::{cast_slice, pod_read_unaligned};
 use wide::u8x16;
 
 use crate::create_mask;
@@ -203,24 +203,34 @@ impl Geometry {
         let tags = &bytes[header + 1..][..usize::from(bytes[header] & !OVERFLOW_FLAG)];
         let least_hash =
             ((bucket as u128) << self.shape.mixer.width).div_ceil(self.bucket_count as u128) as u64;
-        let read_hash = |(slot, tag): (usize, &u8)| {
-            let low_bits = load_word(bytes, self.locate_slot::<REMAINDER>(bucket, slot)) << 8
-                | u64::from(*tag);
-            least_hash + (low_bits.wrapping_sub(least_hash) & create_mask(8 + 8 * REMAINDER as u32))
+        let (first, length) = (records.len(), self.shape.get_length());
+        let slots = &bytes[self.locate_slot::<REMAINDER>(bucket, 0)..];
+        let read_hash = |slot: &[u8], tag: u8| {
+            let low_bits = load_word(slot, 0) << 8 | u64::from(tag);
+            least_hash.wrapping_add(
+                low_bits.wrapping_sub(least_hash) & create_mask(8 + 8 * REMAINDER as u32),
+            )
         };
-        let (hashes, length) = (
-            tags.iter().enumerate().map(read_hash),
-            self.shape.tail_bytes,
-        );
-        if length == 0 {
-            return records.extend(hashes);
+        if length == 1 && self.slots_per_bucket == MAX_SLOT_COUNT {
+            // Reading unused slots too avoids a mispredicted end of the loop.
+            let slots = &slots[..REMAINDER * MAX_SLOT_COUNT + 8];
+            let all_tags = &bytes[header + 1..][..MAX_SLOT_COUNT];
+            let mut hashes = [0; MAX_SLOT_COUNT];
+            for slot in 0..MAX_SLOT_COUNT {
+                hashes[slot] = read_hash(&slots[slot * REMAINDER..], all_tags[slot]);
+            }
+            records.extend_from_slice(&hashes);
+            return records.truncate(first + tags.len());
         }
-        for (slot, hash) in hashes.enumerate() {
-            records.push(hash);
-            let first = records.len();
-            records.resize(first + length.div_ceil(8), 0);
-            let tail = &bytes[self.locate_slot::<REMAINDER>(bucket, slot) + REMAINDER..][..length];
-            cast_slice_mut(&mut records[first..])[..length].copy_from_slice(tail);
+        records.resize(first + tags.len() * length, 0);
+        let (tail_bytes, mut slot) = (self.shape.tail_bytes, slots);
+        for (record, &tag) in records[first..].chunks_exact_mut(length).zip(tags) {
+            record[0] = read_hash(slot, tag);
+            for (word, offset) in record[1..].iter_mut().zip((0..).step_by(8)) {
+                *word = load_word(slot, REMAINDER + offset)
+                    & create_mask(8 * (tail_bytes - offset) as u32);
+            }
+            slot = &slot[REMAINDER + tail_bytes..];
         }
     }
 }

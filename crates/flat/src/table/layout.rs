@@ -2,7 +2,7 @@
 
 use super::buckets::RecordShape;
 use crate::hash::{Mixer, hash_words};
-use crate::{Rows, create_mask, get_width};
+use crate::{Rows, create_mask, get_width, specialize_constant};
 
 /// A hash has at least this many bits, so that it can choose both a bucket and a tag.
 const MIN_HASH_WIDTH: u32 = 16;
@@ -60,18 +60,18 @@ impl KeyLayout {
     pub fn encode_keys(&self, keys: Rows<&[u64]>, records: &mut Vec<u64>) -> bool {
         let (length, mixer) = (self.shape.get_length(), self.shape.mixer);
         records.clear();
+        if length == 1 && self.widths.len() <= 5 {
+            return specialize_constant!(self.widths.len(), COLUMNS in 1 | 2 | 3 | 4 | 5 => {
+                self.encode_short_keys::<COLUMNS>(keys, records)
+            });
+        }
         records.resize(keys.get_row_count() * length, 0);
         let mut excess = 0;
         for (column, position, width) in self.list_columns() {
             let (word, shift, mut bits) = (position as usize / 64, position % 64, 0);
             let values = keys.iterate_column(column);
             let values = values.inspect(|value| bits |= value);
-            if length == 1 {
-                records
-                    .iter_mut()
-                    .zip(values)
-                    .for_each(|(head, value)| *head |= value << shift);
-            } else if shift + width <= 64 {
+            if shift + width <= 64 {
                 for (record, value) in records.chunks_exact_mut(length).zip(values) {
                     record[word] |= value << shift;
                 }
@@ -93,6 +93,27 @@ impl KeyLayout {
             }
         }
         excess == 0
+    }
+
+    /// `encode_keys` in one pass, for keys without a tail.
+    fn encode_short_keys<const COLUMNS: usize>(
+        &self,
+        keys: Rows<&[u64]>,
+        records: &mut Vec<u64>,
+    ) -> bool {
+        let (mut shifts, mut used_bits, mixer) = ([0; COLUMNS], [0; COLUMNS], self.shape.mixer);
+        self.list_columns()
+            .for_each(|(column, position, _)| shifts[column] = position);
+        records.resize(keys.get_row_count(), 0);
+        for (record, key) in records.iter_mut().zip(keys.words.chunks_exact(keys.stride)) {
+            let mut head = 0;
+            for (column, value) in key[..COLUMNS].iter().enumerate() {
+                used_bits[column] |= value;
+                head |= value << shifts[column];
+            }
+            *record = mixer.mix_value(head);
+        }
+        (used_bits.iter().zip(&self.widths)).all(|(&bits, &width)| get_width(bits) <= width)
     }
 
     /// Overwrites `keys`, and destroys `records`.

@@ -186,8 +186,8 @@ impl SymbolicModel {
             Predicate::RuleFailed => self.rules.iter().map(|rule| rule.fails).collect(),
             Predicate::Deadlock { is_stuttering } => {
                 let steps = self.rules.iter().flat_map(|rule| match is_stuttering {
-                    true => [rule.changes_state, rule.is_pruned],
-                    false => [rule.is_transition, TermId::FALSE],
+                    true => [rule.changes_state, rule.is_pruned, rule.fails],
+                    false => [rule.is_transition, TermId::FALSE, rule.fails],
                 });
                 (steps.chain(self.terminals.iter().map(|terminal| terminal.holds))).collect()
             }

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use fleetcheck_flat::specialize_constant;
 use fleetcheck_model::{Expander, Expansion, PropertyKind};
 
 use crate::error::RoundResult;
@@ -174,24 +175,18 @@ fn select_stuck_states(
 ) {
     can_move.clear();
     can_move.resize(states.len() / word_count, false);
-    let successors = expansion.get_successors().chunks_exact(word_count);
-    for (transition, successor) in expansion.get_transitions().iter().zip(successors) {
-        let source = transition.source as usize;
-        let state = &states[source * word_count..][..word_count];
-        can_move[source] = match word_count {
-            _ if mode == DeadlockMode::Stuck => true,
+    specialize_constant!(word_count, LENGTH in 1 | 2 | 3 | 4 => {
+        let (length, can_move) = (if LENGTH == 0 { word_count } else { LENGTH }, &mut can_move[..]);
+        let successors = expansion.get_successors().chunks_exact(length);
+        for (transition, successor) in expansion.get_transitions().iter().zip(successors) {
+            let source = transition.source as usize;
             // For a few words a mispredicted branch costs more than the comparison.
-            ..=4 => {
-                can_move[source]
-                    | (state
-                        .iter()
-                        .zip(successor)
-                        .fold(0, |bits, (old, new)| bits | old ^ new)
-                        != 0)
+            if LENGTH != 0 || !can_move[source] {
+                let state = &states[source * length..][..length];
+                can_move[source] |= (mode == DeadlockMode::Stuck) | (state != successor);
             }
-            _ => can_move[source] || state != successor,
-        };
-    }
+        }
+    });
     let failures = expansion.failures.iter().map(|(transition, _)| transition);
     (expansion.pruned.iter().chain(failures))
         .for_each(|transition| can_move[transition.source as usize] = true);

@@ -11,8 +11,7 @@ use std::ops::Range;
 use std::sync::{Arc, OnceLock};
 
 use fleetcheck_flat::{
-    KeyTable, Rows, TableScratch, pack_rows, read_rows, specialize_constant, unpack_rows,
-    write_rows,
+    KeyTable, Rows, TableScratch, pack_rows, read_rows, unpack_rows, write_rows,
 };
 use fleetcheck_liveness::FlatNodes;
 use fleetcheck_model::scale_checksum;
@@ -185,7 +184,7 @@ impl StateSpace for FlatSpace {
         entries: &[u64],
         visit: Visit,
         findings: &mut Findings,
-        mut emit: impl FnMut(u64, &[u64]),
+        mut emit: impl FnMut(&[u64], &[u64]),
     ) -> RoundResult {
         let FlatContext {
             evaluator,
@@ -220,12 +219,7 @@ impl StateSpace for FlatSpace {
                     entry[length - 1] = rule_tags[transition.rule as usize].into();
                 }
             }
-            let (successors, hashes) = (&converter.entries, converter.hashes.iter());
-            // A constant length makes the copy into the router's buffer a few moves.
-            specialize_constant!(length, LENGTH in 1 | 2 | 3 | 4 | 5 | 6 => {
-                let successors = successors.chunks_exact(if LENGTH == 0 { length } else { LENGTH });
-                hashes.zip(successors).for_each(|(&hash, entry)| emit(hash, entry));
-            });
+            emit(&converter.hashes, &converter.entries);
         }
         Ok(())
     }

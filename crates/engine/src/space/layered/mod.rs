@@ -205,7 +205,7 @@ impl StateSpace for LayeredSpace {
         entries: &[u64],
         visit: Visit,
         findings: &mut Findings,
-        mut emit: impl FnMut(u64, &[u64]),
+        mut emit: impl FnMut(&[u64], &[u64]),
     ) -> RoundResult {
         for (core, set) in self.iterate_entries(entries) {
             if visit.is_checked {
@@ -220,7 +220,7 @@ impl StateSpace for LayeredSpace {
                 context.sets.expand_set(core, set, is_closed, |core, set| {
                     entry.clear();
                     push_entry(entry, core, set);
-                    emit(hash_core(core), entry);
+                    emit(&[hash_core(core)], entry);
                 })?;
             }
         }

@@ -13,6 +13,8 @@ use crate::Tuning;
 const MIN_WIDE_LEVEL: u64 = 4096;
 /// A search takes more members once a level takes this long, which is several barriers.
 const MIN_WIDENING_MICROS: u64 = 20_000;
+/// Levels that are shorter than this on average are faster on one shard than on several threads.
+const MIN_SHARED_LEVEL_MICROS: u64 = 500;
 /// It also takes more once each member stores this many entries.
 const MAX_NARROW_ENTRIES: u64 = 1 << 22;
 /// A single shard cannot spill in parts. But narrow levels are much faster on one, so they stay there
@@ -107,11 +109,14 @@ impl Balancer {
         let is_large = ledger.entry_count > MAX_NARROW_ENTRIES * self.used_count;
         let is_slow = load.max_busy_micros >= MIN_WIDENING_MICROS
             && entry_count >= WIDENING_FACTOR as u64 * self.used_count;
+        // A round on a single shard runs many levels.
+        let has_slow_levels =
+            load.max_effort_micros >= MIN_SHARED_LEVEL_MICROS * ledger.levels.len() as u64;
         let needs_shards = (self.capacities.iter())
             .any(|capacity| ledger.entry_count > capacity.memory_limit / NARROW_ENTRY_BYTES);
         let width = match ledger.width {
             _ if tuning.widening_threshold.is_some() => is_wide.then_some(usize::MAX),
-            0 => (is_wide || is_slow || is_large && needs_shards).then_some(1),
+            0 => (is_wide || is_slow && has_slow_levels || is_large && needs_shards).then_some(1),
             width => (is_large || is_slow).then_some(width.saturating_mul(WIDENING_FACTOR)),
         };
         let has_spare_member =

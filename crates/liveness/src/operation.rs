@@ -121,12 +121,19 @@ pub struct Report {
     pub is_enabled: bool,
     /// After [`Operation::Open`]: whether a state takes the action.
     pub is_taken: bool,
+    /// After [`Operation::Link`] in the layered space: the lowest layer that each fairness
+    /// constraint reads.
+    pub fairness_depths: Vec<usize>,
+    /// A deterministic measure of the time spent on sets.
+    pub work: u64,
     pub least_state: Option<Vec<u64>>,
 }
 
 impl Report {
     pub fn merge(&mut self, other: Self) {
         self.state_count = self.state_count.saturating_add(other.state_count);
+        self.fairness_depths = std::mem::take(&mut self.fairness_depths).max(other.fairness_depths);
+        self.work = self.work.saturating_add(other.work);
         self.has_states |= other.has_states;
         self.has_removed |= other.has_removed;
         self.is_enabled |= other.is_enabled;

@@ -2,9 +2,26 @@
 
 use crate::operations::cores::{list_core_steps, read_labels};
 use crate::operations::events::Source;
-use crate::operations::{action, backward};
-use crate::term::TermId;
-use crate::{RuleSelection, SetContext, SetId, SetResult};
+use crate::operations::{action, algebra, backward};
+use crate::term::{Shape, TermId};
+use crate::{RuleSelection, SetContext, SetId, SetResult, SetSpace};
+
+impl SetSpace {
+    /// Returns the lowest layer that decides whether one of `rules` fires.
+    pub fn find_lowest_layer(&self, rules: RuleSelection) -> usize {
+        let tables = self.lock_tables();
+        let mut pending = Vec::from_iter(tables.model.select_rules(rules).iter().map(|rule| rule.fires));
+        let (mut seen, mut layer) = (rustc_hash::FxHashSet::default(), 0);
+        while let Some(term) = pending.pop() {
+            match tables.model.terms.get_shape(term) {
+                _ if !seen.insert(term) => {}
+                Shape::Field(field) => layer = layer.max(tables.memos.terms.get_position(field).layer),
+                shape => shape.visit_operands(|operand| pending.push(operand)),
+            }
+        }
+        layer.into()
+    }
+}
 
 impl SetContext {
     /// Calls `emit` with the target core and the *action* of each step of `rules` that changes
@@ -38,6 +55,11 @@ impl SetContext {
             }
             Ok(())
         })
+    }
+
+    /// Returns `whole` without its `subset`, and remembers that the difference is its complement.
+    pub fn remove_subset(&mut self, whole: SetId, subset: SetId) -> SetResult {
+        self.run_operation(|scope, _| algebra::remove_subset(scope, whole, subset))
     }
 
     /// Returns the states of the non-empty `sources` that the edge with `action` takes into `targets`.

@@ -5,6 +5,7 @@ mod fixpoint;
 mod lasso;
 mod path;
 mod precondition;
+mod schedule;
 
 use serde::{Deserialize, Serialize};
 
@@ -79,6 +80,9 @@ pub struct Check {
     /// The result of [`Phase::Precondition`], after which the query starts again.
     precondition_path: Path,
     state_count: u128,
+    fairness_depths: Vec<usize>,
+    /// The work of the earlier rounds of a repeated operation.
+    repeated_work: u64,
 }
 
 impl Check {
@@ -98,7 +102,7 @@ impl Check {
     /// members, and `has_traffic` tells whether any of them has sent a batch.
     pub fn advance(
         &mut self,
-        report: Report,
+        mut report: Report,
         has_traffic: bool,
         progress: &mut Progress,
         problem: &Problem,
@@ -108,8 +112,10 @@ impl Check {
             && has_traffic
         {
             *is_first = false;
+            self.repeated_work += report.work;
             return Ok(());
         }
+        report.work += std::mem::take(&mut self.repeated_work);
         let description = problem.get_description();
         let next = match progress
             .decided_count
@@ -123,6 +129,7 @@ impl Check {
                         self.state_count, report.state_count
                     )));
                 }
+                self.fairness_depths = report.fairness_depths;
                 Next::Run(self.start_property(progress, problem))
             }
             None => self.advance_goal(report, progress)?,
@@ -155,7 +162,7 @@ impl Check {
             Some(index) => {
                 let query = &description.cycle_queries[index];
                 predicates.extend(query.suffix.into_iter().chain(query.loop_invariant));
-                Phase::Fixpoint(Fixpoint::new(problem, query))
+                Phase::Fixpoint(Fixpoint::new(problem, query, &self.fairness_depths))
             }
         };
         Operation::Restrict {

@@ -151,7 +151,7 @@ impl<S: NodeSpace> Member<S> {
             graph,
         } = self;
         let environment = Environment {
-            space,
+            space: &*space,
             host,
             member: host.get_member(),
             is_alone: host.is_alone(),
@@ -176,8 +176,14 @@ impl<S: NodeSpace> Member<S> {
             exchange::update_replicas(worker, round, tasks[task])
         })?;
         let mut report = Report::default();
-        (threads.iterate_workers())
-            .for_each(|worker| report.merge(std::mem::take(&mut worker.report)));
+        for worker in threads.iterate_workers() {
+            let work = space.get_work(&worker.context);
+            worker.report.work = work.saturating_sub(std::mem::replace(&mut worker.reported_work, work));
+            report.merge(std::mem::take(&mut worker.report));
+        }
+        if matches!(operation, Operation::Link) {
+            report.fairness_depths = space.list_fairness_depths();
+        }
         Ok(report)
     }
 }

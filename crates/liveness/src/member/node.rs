@@ -41,8 +41,8 @@ impl<'a, S: NodeSpace> Visitor<'a, S> {
     }
 
     #[inline]
-    fn subtract_sets(&mut self, left: S::Set, right: S::Set) -> Result<S::Set> {
-        (self.round.space).subtract_sets(&mut self.worker.context, left, right)
+    fn remove_subset(&mut self, whole: S::Set, subset: S::Set) -> Result<S::Set> {
+        (self.round.space).remove_subset(&mut self.worker.context, whole, subset)
     }
 
     #[inline]
@@ -126,7 +126,7 @@ impl<'a, S: NodeSpace> Visitor<'a, S> {
                     (self.core, set),
                     (target_core, targets),
                 )?;
-                set = self.subtract_sets(set, sources)?;
+                set = self.remove_subset(set, sources)?;
             }
         }
         Ok(set)
@@ -159,7 +159,7 @@ impl<'a, S: NodeSpace> Visitor<'a, S> {
                 let singleton =
                     (self.round.space).split_state(&mut self.worker.context, &mut core)?;
                 if core == self.core {
-                    singleton
+                    self.intersect_sets(set, singleton)?
                 } else {
                     S::Set::default()
                 }
@@ -173,15 +173,15 @@ impl<'a, S: NodeSpace> Visitor<'a, S> {
             Target::Predicate(index) => {
                 self.select_property(set, PropertyKind::Predicate, index)?
             }
-            Target::Open => self.node.open.load(),
-            Target::Cycles => self.node.cycles.load(),
+            Target::Open => self.intersect_sets(set, self.node.open.load())?,
+            Target::Cycles => self.intersect_sets(set, self.node.cycles.load())?,
             Target::Closed(premise) => {
-                let closed = self.subtract_sets(self.node.region.load(), self.node.open.load())?;
+                let closed = self.remove_subset(self.node.region.load(), self.node.open.load())?;
                 let closed = self.intersect_sets(set, closed)?;
                 self.select_predicates(closed, premise.as_slice())?
             }
         };
-        self.subtract_sets(set, selected)
+        self.remove_subset(set, selected)
     }
 
     /// Returns the states of `set` that meet `target`.
@@ -193,7 +193,7 @@ impl<'a, S: NodeSpace> Visitor<'a, S> {
         scope: Scope,
     ) -> Result<S::Set> {
         let others = self.exclude_target(set, target, steps, scope)?;
-        self.subtract_sets(set, others)
+        self.remove_subset(set, others)
     }
 
     #[inline]
@@ -240,7 +240,7 @@ impl<'a, S: NodeSpace> Visitor<'a, S> {
             } else if target.version.load(Relaxed) < min_version {
                 continue;
             }
-            let targets = self.subtract_sets(target.region.load(), target.open.load())?;
+            let targets = self.remove_subset(target.region.load(), target.open.load())?;
             if !is_empty(targets) {
                 let sources = space.select_sources(
                     &mut self.worker.context,
@@ -249,7 +249,7 @@ impl<'a, S: NodeSpace> Visitor<'a, S> {
                     open,
                     targets,
                 )?;
-                open = self.subtract_sets(open, sources)?;
+                open = self.remove_subset(open, sources)?;
             }
         }
         if open != locally_closed {
@@ -264,7 +264,7 @@ impl<'a, S: NodeSpace> Visitor<'a, S> {
     pub fn remove_states(&mut self, fairness: Option<usize>) -> Result {
         let open = self.node.open.load();
         let removed = fairness.map_or(Ok(open), |fairness| self.select_enabled(open, fairness))?;
-        let region = self.subtract_sets(self.node.region.load(), removed)?;
+        let region = self.remove_subset(self.node.region.load(), removed)?;
         self.worker.report.has_removed |= self.update_node(region, S::Set::default());
         Ok(())
     }
@@ -301,10 +301,10 @@ impl<'a, S: NodeSpace> Visitor<'a, S> {
                 break;
             }
             let enabled = self.select_enabled(stuttering, fairness)?;
-            stuttering = self.subtract_sets(stuttering, enabled)?;
+            stuttering = self.remove_subset(stuttering, enabled)?;
         }
-        let removed = self.subtract_sets(dead_ends, stuttering)?;
-        let region = self.subtract_sets(region, removed)?;
+        let removed = self.remove_subset(dead_ends, stuttering)?;
+        let region = self.remove_subset(region, removed)?;
         self.update_node(region, S::Set::default());
         Ok(())
     }

@@ -23,6 +23,7 @@ pub struct Worker<S: NodeSpace> {
     pub context: S::Context,
     pub outbox: Outbox<S::Set>,
     pub report: Report,
+    pub reported_work: u64,
     /// Whether a node has changed in the running sweep.
     pub has_changed: bool,
     /// The nodes whose replicas are out of date.
@@ -217,6 +218,7 @@ fn use_worker<S: NodeSpace>(
         context: round.space.create_context(),
         outbox: Outbox::default(),
         report: Report::default(),
+        reported_work: 0,
         has_changed: false,
         changed_nodes: Vec::new(),
         received_nodes: Vec::new(),

@@ -233,10 +233,10 @@ impl NodeSpace for LayeredNodes {
             true => RuleSelection::Cyclic(None),
             false => RuleSelection::All,
         };
-        let targets = context.subtract(region, open)?;
+        let targets = context.remove_subset(region, open)?;
         match context.close_backward(rules, core, region, targets)? {
             reached if reached == targets => Ok(open),
-            reached => self.subtract_sets(context, region, reached),
+            reached => self.remove_subset(context, region, reached),
         }
     }
 
@@ -254,6 +254,23 @@ impl NodeSpace for LayeredNodes {
             sets.push(decoder.decode_set(context, &mut bytes)?);
         }
         Ok(sets)
+    }
+
+    #[inline]
+    fn remove_subset(&self, context: &mut SetContext, whole: SetId, subset: SetId) -> Result<SetId> {
+        match subset.is_empty() || subset == whole {
+            true => self.subtract_sets(context, whole, subset),
+            false => Ok(context.remove_subset(whole, subset)?),
+        }
+    }
+
+    fn list_fairness_depths(&self) -> Vec<usize> {
+        let indexes = 0..self.problem.get_description().fairness.len();
+        indexes.map(|index| self.sets.find_lowest_layer(RuleSelection::Fairness(index))).collect()
+    }
+
+    fn get_work(&self, context: &SetContext) -> u64 {
+        context.get_work()
     }
 
     fn should_collect_garbage(&self) -> bool {

@@ -150,6 +150,22 @@ pub trait NodeSpace: Send + Sync {
     /// Malformed bytes are an error.
     fn decode_sets(&self, context: &mut Self::Context, bytes: &[u8]) -> Result<Vec<Self::Set>>;
 
+    /// Returns `whole` without its `subset`. The space may remember the inverse.
+    #[inline]
+    fn remove_subset(&self, context: &mut Self::Context, whole: Self::Set, subset: Self::Set) -> Result<Self::Set> {
+        self.subtract_sets(context, whole, subset)
+    }
+
+    /// See [`Report::fairness_depths`](crate::Report::fairness_depths).
+    fn list_fairness_depths(&self) -> Vec<usize> {
+        Vec::new()
+    }
+
+    /// Returns the work of `context` since it was created, or since the last garbage collection.
+    fn get_work(&self, _context: &Self::Context) -> u64 {
+        0
+    }
+
     fn should_collect_garbage(&self) -> bool {
         false
     }

@@ -59,6 +59,13 @@ pub fn subtract_sets(scope: &mut Scope, left: SetId, right: SetId) -> SetResult 
     }
 }
 
+/// Like `subtract_sets` for a `subset` of `whole`, but it also memoizes the inverse difference.
+pub fn remove_subset(scope: &mut Scope, whole: SetId, subset: SetId) -> SetResult {
+    let rest = subtract_sets(scope, whole, subset)?;
+    scope.insert_result(Operation::Subtract, create_key(whole.0, rest.0), subset.0);
+    Ok(rest)
+}
+
 #[inline]
 pub fn intersect_sets(scope: &mut Scope, left: SetId, right: SetId) -> SetResult {
     let (left, right) = (left.min(right), left.max(right));

@@ -6,6 +6,10 @@
 -- loses, duplicates and reorders messages, and deletes a row after its acknowledgement.
 -- Each rule is one atomic step, and a process can crash between any two steps.
 --
+-- Only the steps that eventual delivery needs are fair: a process that can act does not stop.
+-- Two need strong fairness: a relay's scans do not skip a row forever, and the network does not drop
+-- every copy of a delivery. Clients, crashes, timeouts, drops and acknowledgements are not fair.
+--
 -- A cover that is never hit fails the run, so a bound too small to reach a fault cannot pass. The
 -- covers need PROCESS_COUNT >= 2, HOLDER_LIMIT >= 2, EDIT_LIMIT >= 1 and TIMEOUT_LIMIT >= 1.
 
@@ -220,7 +224,7 @@ end;
 
 -- Lease.
 
-rule "abandoned lease expires"
+fair rule "abandoned lease expires"
   lease.held & !exists p: Process do has_token(p) & workers[p].wave.token = lease.epoch end
 ==> begin
   lease.held := false;
@@ -234,7 +238,7 @@ ruleset p: Process do
     lease.held := false;
   end;
 
-  rule "worker acquires lease"
+  fair rule "worker acquires lease"
     workers[p].phase = Standby & !lease.held & count_holders() < HOLDER_LIMIT
   ==> begin
     cover "lease takeover" count_holders() > 0;
@@ -255,7 +259,7 @@ end;
 -- Waves.
 
 ruleset p: Process do
-  rule "worker begins wave"
+  fair rule "worker begins wave"
     workers[p].phase = Idle & exists u: UpdateId do updates[u].status = Queued end
   ==> begin
     for u: UpdateId do workers[p].wave.batch[u] := updates[u].status = Queued; end;
@@ -263,7 +267,7 @@ ruleset p: Process do
   end;
 
   ruleset d: DocumentId do
-    rule "worker reads document"
+    fair rule "worker reads document"
       workers[p].phase = Reading & is_unread(p, d)
         & forall earlier: DocumentId do earlier < d -> !is_unread(p, earlier) end
     ==> begin
@@ -271,7 +275,7 @@ ruleset p: Process do
     end;
   end;
 
-  rule "worker computes writes and sends commit"
+  fair rule "worker computes writes and sends commit"
     workers[p].phase = Reading & forall d: DocumentId do !is_unread(p, d) end
   ==> begin
     for u: UpdateId do
@@ -284,7 +288,7 @@ ruleset p: Process do
     workers[p].phase := Committing;
   end;
 
-  rule "store handles commit"
+  fair rule "store handles commit"
     workers[p].phase = Committing
   ==> begin
     if is_lease_current(workers[p].wave.token) | !FENCE_COMMITS then
@@ -302,7 +306,7 @@ ruleset p: Process do
     clear_wave(p);
   end;
 
-  rule "worker receives acceptance"
+  fair rule "worker receives acceptance"
     workers[p].phase = Accepted
   ==> begin
     if !INSERT_ROW_IN_COMMIT then
@@ -316,7 +320,7 @@ ruleset p: Process do
     workers[p].phase := Idle;
   end;
 
-  rule "worker receives rejection"
+  fair rule "worker receives rejection"
     workers[p].phase = Fenced
   ==> begin
     resign(p);
@@ -364,7 +368,7 @@ ruleset p: Process do
     end;
   end;
 
-  rule "process restarts"
+  fair rule "process restarts"
     workers[p].phase = Down
   ==> begin
     workers[p].phase := Standby;
@@ -375,7 +379,7 @@ end;
 
 ruleset p: Process; u: UpdateId do
   alias relay: relays[p] do
-    rule "relay loads row"
+    strong fair rule "relay loads row"
       !isundefined(relay.phase) & relay.phase = Scanning & outbox[u]
         & (SCAN_OUTBOX | (!isundefined(row_author[u]) & row_author[u] = p))
     ==> begin
@@ -383,7 +387,7 @@ ruleset p: Process; u: UpdateId do
       relay.update := u;
     end;
 
-    rule "relay sends delivery"
+    fair rule "relay sends delivery"
       !isundefined(relay.update) & relay.update = u & relay.phase = Loaded
     ==> begin
       delivery_in_flight[u] := true;
@@ -398,13 +402,13 @@ ruleset p: Process; u: UpdateId do
       relay.phase := Acknowledged;
     end;
 
-    rule "relay stops waiting"
+    fair rule "relay stops waiting"
       !isundefined(relay.update) & relay.update = u & relay.phase = Waiting
     ==> begin
       reset_relay(p);
     end;
 
-    rule "relay deletes row"
+    fair rule "relay deletes row"
       !isundefined(relay.update) & relay.update = u & relay.phase = Acknowledged
     ==> begin
       outbox[u] := false;
@@ -417,7 +421,7 @@ end;
 -- Receiver and network. A delivery stays in flight until it is dropped, so it can arrive twice.
 
 ruleset u: UpdateId do
-  rule "receiver handles delivery"
+  strong fair rule "receiver handles delivery"
     delivery_in_flight[u]
   ==> begin
     cover "suppressed duplicate" dedup_record[u] & DEDUPLICATE;
@@ -484,4 +488,7 @@ cover "full delivery" forall u: UpdateId do delivery_count[u] = 1 & !outbox[u] e
 ruleset u: UpdateId do
   liveness "update can still be delivered"
     delivery_count[u] = 1 & !outbox[u];
+
+  liveness "update is eventually delivered"
+    updates[u].status = Queued leadsto delivery_count[u] = 1;
 end;

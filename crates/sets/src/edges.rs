@@ -10,12 +10,20 @@ impl SetSpace {
     /// Returns the lowest layer that decides whether one of `rules` fires.
     pub fn find_lowest_layer(&self, rules: RuleSelection) -> usize {
         let tables = self.lock_tables();
-        let mut pending = Vec::from_iter(tables.model.select_rules(rules).iter().map(|rule| rule.fires));
+        let mut pending = Vec::from_iter(
+            tables
+                .model
+                .select_rules(rules)
+                .iter()
+                .map(|rule| rule.fires),
+        );
         let (mut seen, mut layer) = (rustc_hash::FxHashSet::default(), 0);
         while let Some(term) = pending.pop() {
             match tables.model.terms.get_shape(term) {
                 _ if !seen.insert(term) => {}
-                Shape::Field(field) => layer = layer.max(tables.memos.terms.get_position(field).layer),
+                Shape::Field(field) => {
+                    layer = layer.max(tables.memos.terms.get_position(field).layer)
+                }
                 shape => shape.visit_operands(|operand| pending.push(operand)),
             }
         }

@@ -90,7 +90,10 @@ impl Fixpoint {
         };
         self.work += report.work;
         match operation {
-            Operation::Open { target: Target::Satisfies(_), .. } if !report.is_enabled => {
+            Operation::Open {
+                target: Target::Satisfies(_),
+                ..
+            } if !report.is_enabled => {
                 self.schedule.remove_current();
             }
             Operation::Open { .. } | Operation::Close { .. } if !report.has_states => {
@@ -98,13 +101,24 @@ impl Fixpoint {
             }
             // Some states enable a strong constraint without taking it. Their paths to one that
             // does may leave the enabling states.
-            Operation::Open { target: Target::Satisfies(_), .. } if let Some(index) = strong => {
+            Operation::Open {
+                target: Target::Satisfies(_),
+                ..
+            } if let Some(index) = strong => {
                 return Next::Run(match report.is_taken {
-                    true => Operation::Open { target: Obligation::Strong(index).get_target(), steps },
+                    true => Operation::Open {
+                        target: Obligation::Strong(index).get_target(),
+                        steps,
+                    },
                     false => Operation::Remove { fairness: None },
                 });
             }
-            Operation::Open { .. } => return Next::Run(Operation::Close { steps, is_first: true }),
+            Operation::Open { .. } => {
+                return Next::Run(Operation::Close {
+                    steps,
+                    is_first: true,
+                });
+            }
             Operation::Close { .. } => return Next::Run(Operation::Remove { fairness: strong }),
             _ if !report.has_states => return Next::Finished(false),
             Operation::Remove { .. } => {
@@ -123,9 +137,17 @@ impl Fixpoint {
         self.work = 0;
         let target = match self.schedule.start_turn() {
             None => return Next::Finished(true),
-            Some(_) if self.schedule.has_completed_turns((self.trim_count + 1) * TRIM_INTERVAL) => {
+            Some(_)
+                if self
+                    .schedule
+                    .has_completed_turns((self.trim_count + 1) * TRIM_INTERVAL) =>
+            {
                 self.trim_count += 1;
-                return Next::Run(Operation::Trim { steps, may_stutter, is_first: true });
+                return Next::Run(Operation::Trim {
+                    steps,
+                    may_stutter,
+                    is_first: true,
+                });
             }
             Some(Obligation::Strong(index)) => Target::Satisfies(index),
             Some(obligation) => obligation.get_target(),

@@ -40,7 +40,13 @@ impl Schedule {
             Obligation::Weak(index) | Obligation::Strong(index) => depths.get(index),
             Obligation::Recurring(_) | Obligation::RecurringStep(_) => None,
         });
-        let create_account = |obligation| Account { obligation, is_stable: false, turn_count: 0, total_work: 0, last_work: 0 };
+        let create_account = |obligation| Account {
+            obligation,
+            is_stable: false,
+            turn_count: 0,
+            total_work: 0,
+            last_work: 0,
+        };
         Self {
             accounts: obligations.into_iter().map(create_account).collect(),
             current: 0,
@@ -54,12 +60,18 @@ impl Schedule {
 
     /// Whether every obligation has had `turn_count` turns.
     pub fn has_completed_turns(&self, turn_count: usize) -> bool {
-        self.accounts.iter().all(|account| account.turn_count >= turn_count)
+        self.accounts
+            .iter()
+            .all(|account| account.turn_count >= turn_count)
     }
 
     /// Returns `None` if the region satisfies every obligation.
     pub fn start_turn(&mut self) -> Option<Obligation> {
-        let accounts = self.accounts.iter().enumerate().filter(|(_, account)| !account.is_stable);
+        let accounts = self
+            .accounts
+            .iter()
+            .enumerate()
+            .filter(|(_, account)| !account.is_stable);
         (self.current, _) = accounts.min_by_key(|(_, account)| match account.last_work {
             0 => self.first_turn_work,
             last_work => account.total_work + last_work,

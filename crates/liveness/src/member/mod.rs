@@ -178,7 +178,8 @@ impl<S: NodeSpace> Member<S> {
         let mut report = Report::default();
         for worker in threads.iterate_workers() {
             let work = space.get_work(&worker.context);
-            worker.report.work = work.saturating_sub(std::mem::replace(&mut worker.reported_work, work));
+            worker.report.work =
+                work.saturating_sub(std::mem::replace(&mut worker.reported_work, work));
             report.merge(std::mem::take(&mut worker.report));
         }
         if matches!(operation, Operation::Link) {

@@ -257,7 +257,12 @@ impl NodeSpace for LayeredNodes {
     }
 
     #[inline]
-    fn remove_subset(&self, context: &mut SetContext, whole: SetId, subset: SetId) -> Result<SetId> {
+    fn remove_subset(
+        &self,
+        context: &mut SetContext,
+        whole: SetId,
+        subset: SetId,
+    ) -> Result<SetId> {
         match subset.is_empty() || subset == whole {
             true => self.subtract_sets(context, whole, subset),
             false => Ok(context.remove_subset(whole, subset)?),
@@ -266,7 +271,9 @@ impl NodeSpace for LayeredNodes {
 
     fn list_fairness_depths(&self) -> Vec<usize> {
         let indexes = 0..self.problem.get_description().fairness.len();
-        indexes.map(|index| self.sets.find_lowest_layer(RuleSelection::Fairness(index))).collect()
+        indexes
+            .map(|index| self.sets.find_lowest_layer(RuleSelection::Fairness(index)))
+            .collect()
     }
 
     fn get_work(&self, context: &SetContext) -> u64 {

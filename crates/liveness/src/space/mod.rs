@@ -152,7 +152,12 @@ pub trait NodeSpace: Send + Sync {
 
     /// Returns `whole` without its `subset`. The space may remember the inverse.
     #[inline]
-    fn remove_subset(&self, context: &mut Self::Context, whole: Self::Set, subset: Self::Set) -> Result<Self::Set> {
+    fn remove_subset(
+        &self,
+        context: &mut Self::Context,
+        whole: Self::Set,
+        subset: Self::Set,
+    ) -> Result<Self::Set> {
         self.subtract_sets(context, whole, subset)
     }
 

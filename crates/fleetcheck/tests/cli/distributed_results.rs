@@ -5,12 +5,12 @@ use fleetcheck_job::RunSpec;
 use rustix::process::Signal;
 
 use crate::local_cluster::{CLUSTER, TestCluster, assert_same_result, list_worker_states};
-use crate::support::{COUNTER, OUTBOX, SMALL_FLAT, Sandbox, assert_contains};
+use crate::support::{COUNTER, OUTBOX, SMALL_FLAT, Sandbox, assert_contains, remove_leadsto};
 
 /// tlaplus/tlaplus commit ed3aed8f3 and #971: lost shards and several workers hid violations.
 #[test]
 fn killing_workers_during_the_liveness_phase_keeps_the_schedule() {
-    let sandbox = Sandbox::new(OUTBOX);
+    let sandbox = Sandbox::new(remove_leadsto(OUTBOX));
     let options = format!("{SMALL_FLAT} --const SCAN_OUTBOX=false");
     let expected = sandbox.check_model(&format!("{options} --schedule-out expected.json"), 1);
     let cluster = TestCluster::start(&sandbox, 16);
@@ -36,9 +36,9 @@ fn killing_workers_during_the_liveness_phase_keeps_the_schedule() {
 /// load its checkpoint, depended on the worker count, or resumed from an inconsistent cut.
 #[test]
 fn a_run_that_is_killed_while_it_writes_checkpoints_resumes_on_fewer_workers() {
-    let sandbox = Sandbox::new(OUTBOX);
+    let sandbox = Sandbox::new(remove_leadsto(OUTBOX));
     let expected = sandbox.check_model(&format!("{SMALL_FLAT} --const SCAN_OUTBOX=false"), 1);
-    let mut spec = RunSpec::new("model.m", OUTBOX);
+    let mut spec = RunSpec::new("model.m", remove_leadsto(OUTBOX));
     let constants = [("UPDATE_COUNT", "1"), ("SCAN_OUTBOX", "false")];
     (spec.constants).extend(constants.map(|(name, value)| (name.into(), value.into())));
     spec.options.symmetry = Some(false);

@@ -51,6 +51,15 @@ begin
 end; end;
 "#;
 
+/// Returns the outbox model without its last property. The fairness check would triple the time of
+/// a flat search.
+pub fn remove_leadsto(outbox: &str) -> String {
+    let (text, _) = outbox
+        .split_once("  liveness \"update is eventually delivered\"")
+        .unwrap();
+    format!("{text}end;\n")
+}
+
 pub struct Sandbox {
     directory: TempDir,
 }

@@ -10,7 +10,7 @@ use fleetcheck_protocol::status::{EvictionCause, WorkerState};
 use rustix::process::Signal;
 
 use crate::local_cluster::{CLUSTER, TestCluster, assert_same_result};
-use crate::support::{OUTBOX, SMALL_FLAT, Sandbox};
+use crate::support::{OUTBOX, SMALL_FLAT, Sandbox, remove_leadsto};
 
 /// Forwards the connections of `listener` to `target`. While `is_partitioned` is set, it discards
 /// what other workers send to `target`. The log, and the reverse direction, are not affected.
@@ -48,7 +48,7 @@ fn forward_connection(
 
 #[test]
 fn a_one_way_partition_between_workers_evicts_the_isolated_one() {
-    let sandbox = Sandbox::new(OUTBOX);
+    let sandbox = Sandbox::new(remove_leadsto(OUTBOX));
     let expected = sandbox.check_model(SMALL_FLAT, 0);
     let mut cluster = TestCluster::start(&sandbox, 4);
     // The worker with the highest id accepts all of its links, so all pass through the proxy.

@@ -5,7 +5,7 @@ use rustix::process::Signal;
 
 use crate::local_cluster::{TestCluster, assert_same_result, list_worker_states};
 use crate::support::{
-    COUNTER, OUTBOX, SMALL, SMALL_FLAT, Sandbox, TINY, assert_contains, wait_until,
+    COUNTER, OUTBOX, SMALL, SMALL_FLAT, Sandbox, TINY, assert_contains, remove_leadsto, wait_until,
 };
 
 /// From level 3 on, each level has 170^3 = 4,913,000 states.
@@ -53,7 +53,7 @@ fn every_worker_count_and_grid_gives_the_result_of_one_thread() {
 
 #[test]
 fn killing_the_leader_and_two_workers_changes_nothing() {
-    let sandbox = Sandbox::new(OUTBOX);
+    let sandbox = Sandbox::new(remove_leadsto(OUTBOX));
     let expected = sandbox.check_model(SMALL_FLAT, 0);
     let cluster = TestCluster::start(&sandbox, 6);
     let run = cluster.submit_run(SMALL_FLAT);
@@ -87,7 +87,7 @@ fn killing_a_worker_of_a_search_on_sets_changes_nothing() {
 
 #[test]
 fn a_stopped_worker_is_evicted_and_serves_the_next_run() {
-    let sandbox = Sandbox::new(OUTBOX);
+    let sandbox = Sandbox::new(remove_leadsto(OUTBOX));
     let expected = sandbox.check_model(SMALL_FLAT, 0);
     let cluster = TestCluster::start(&sandbox, 4);
     let (run, faulty_worker) = (cluster.submit_run(SMALL_FLAT), cluster.workers[2]);
@@ -107,7 +107,7 @@ fn a_stopped_worker_is_evicted_and_serves_the_next_run() {
 
 #[test]
 fn a_restarted_worker_rejoins_and_a_second_loss_changes_nothing() {
-    let sandbox = Sandbox::new(OUTBOX);
+    let sandbox = Sandbox::new(remove_leadsto(OUTBOX));
     let expected = sandbox.check_model(SMALL_FLAT, 0);
     let mut cluster = TestCluster::start(&sandbox, 6);
     let (run, first, second) = (

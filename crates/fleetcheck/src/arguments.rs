@@ -85,6 +85,9 @@ pub struct ResourceArguments {
     /// Who shares the cluster with other submitters [default: the user's name]
     #[arg(long, value_name = "NAME", env = "FLEETCHECK_SUBMITTER", value_parser = parse_submitter)]
     pub submitter: Option<String>,
+    /// Never evict a worker that delays the run
+    #[arg(long)]
+    pub keep_slow_workers: bool,
     /// Dimensions of the exchange grid; 1 is a direct all-to-all [default: by worker count]
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u8).range(1..=4))]
     pub grid_dimensions: Option<u8>,
@@ -153,6 +156,7 @@ impl ResourceArguments {
         let mut submission = Submission::new(spec);
         submission.options.grid_dimensions = self.grid_dimensions;
         submission.options.priority = self.priority;
+        submission.options.keeps_slow_workers = self.keep_slow_workers;
         submission.submitter = self
             .submitter
             .clone()

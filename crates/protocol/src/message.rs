@@ -125,6 +125,8 @@ pub struct Heartbeat {
 pub struct RunMetrics {
     pub run_epoch: RunEpoch,
     pub metrics: WorkerMetrics,
+    /// How long the member has waited for each of some neighbors since its last heartbeat.
+    pub waits: Vec<(NodeId, Duration)>,
 }
 
 /// What member 0 has learned since its last update.

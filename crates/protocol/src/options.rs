@@ -14,6 +14,9 @@ pub struct ClusterOptions {
     pub packet_bytes: Option<usize>,
     /// Each step doubles the run's share of the workers. At most [`Self::MAX_PRIORITY`] from 0.
     pub priority: i8,
+    /// Never evict a member for its speed. That keeps the memory of a slow member in the run, but
+    /// every round waits for it, so it is off by default. See `journal/failure-detection.md`.
+    pub keeps_slow_workers: bool,
 }
 
 impl ClusterOptions {

@@ -65,10 +65,11 @@ impl<'a> TestCluster<'a> {
             .parse_json()
     }
 
-    /// Submits `model.m` with `--full-width`, and returns the id of the run.
+    /// Submits `model.m` with `--full-width`, and returns the id of the run. The run keeps the worker
+    /// that [`Self::step_run_until`] slows down.
     pub fn submit_run(&self, options: &str) -> u64 {
         let output = self.sandbox.run_command(
-            &format!("submit model.m --full-width {options} {CLUSTER}"),
+            &format!("submit model.m --full-width --keep-slow-workers {options} {CLUSTER}"),
             0,
         );
         output.stdout.trim().parse::<RunHandle>().unwrap().id

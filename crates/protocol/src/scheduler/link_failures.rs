@@ -1,6 +1,7 @@
 //! Selects the workers to evict when links fail between workers that the leader can reach.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use crate::message::{LinkFailure, WorkerId};
 
@@ -32,8 +33,13 @@ impl LinkFailures {
 
     /// Ends the epoch, and returns a greedy vertex cover of the failed links among `survivors`. A
     /// link that closed for the first time is retried instead. Among workers with equally many
-    /// failed links, the one with more failures in earlier epochs is selected.
-    pub fn select_evictions(&mut self, survivors: &BTreeSet<WorkerId>) -> Vec<WorkerId> {
+    /// failed links, the one with more failures in earlier epochs is selected, and then the one
+    /// with the slower connection to the leader.
+    pub fn select_evictions(
+        &mut self,
+        survivors: &BTreeSet<WorkerId>,
+        get_round_trip_time: impl Fn(WorkerId) -> Duration,
+    ) -> Vec<WorkerId> {
         let earlier_degrees = count_degrees(self.earlier_epochs.iter());
         let mut edges: Vec<Edge> = std::mem::take(&mut self.current_epoch)
             .into_iter()
@@ -44,9 +50,16 @@ impl LinkFailures {
             .map(|(edge, _)| edge)
             .collect();
         let mut evictions = Vec::new();
-        while let Some((worker, _)) = count_degrees(edges.iter())
-            .into_iter()
-            .max_by_key(|(worker, degree)| (*degree, earlier_degrees.get(worker)))
+        while let Some((worker, _)) =
+            count_degrees(edges.iter())
+                .into_iter()
+                .max_by_key(|(worker, degree)| {
+                    (
+                        *degree,
+                        earlier_degrees.get(worker),
+                        get_round_trip_time(*worker),
+                    )
+                })
         {
             edges.retain(|&(low, high)| low != worker && high != worker);
             evictions.push(worker);

@@ -122,8 +122,15 @@ impl Scheduler {
         {
             self.close_session(worker, EvictionCause::HeartbeatTimeout);
         }
+        let heartbeat_interval = self.context.get_timeouts().heartbeat_interval;
         for run in self.runs.values_mut() {
-            for worker in run.epochs.stragglers.select_evictions(now) {
+            let stragglers = run
+                .epochs
+                .stragglers
+                .select_evictions(now, heartbeat_interval);
+            let may_evict =
+                run.epochs.phase == Phase::Running && !run.record.options.keeps_slow_workers;
+            for worker in stragglers.into_iter().filter(|_| may_evict) {
                 run.quarantine_worker(worker, EvictionCause::Straggler, &mut self.context);
             }
         }
@@ -287,7 +294,7 @@ impl Scheduler {
                 run.epochs.inherit_elapsed_time(&entry.metrics, now);
             }
             if run.epochs.survivors.contains(&worker) {
-                (run.epochs.stragglers).record_heartbeat(worker, &entry.metrics);
+                (run.epochs.stragglers).record_heartbeat(worker, &entry.metrics, &sample.waits);
                 run.member_metrics
                     .insert(worker.node, entry.metrics.clone());
             }

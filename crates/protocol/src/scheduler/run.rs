@@ -234,7 +234,14 @@ impl ActiveRun {
         if !(is_ready || now >= deadline || self.epochs.has_waited_for_members) {
             return;
         }
-        for worker in (self.epochs.link_failures).select_evictions(&self.epochs.survivors) {
+        let get_round_trip_time = |worker: WorkerId| {
+            context.registry.entries[&worker.node]
+                .metrics
+                .round_trip_time
+        };
+        for worker in (self.epochs.link_failures)
+            .select_evictions(&self.epochs.survivors, get_round_trip_time)
+        {
             self.quarantine_worker(worker, EvictionCause::LinkFailure, context);
         }
         let workers = &self.epochs.survivors | &self.claim.workers;

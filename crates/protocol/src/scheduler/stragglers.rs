@@ -1,51 +1,63 @@
-//! Detects members that answer heartbeats but delay every round.
+//! Detects members that answer heartbeats, but without which the run would be faster.
 //!
-//! Being busy while others wait is no fault: the member may own a hot shard, or search narrow
-//! levels alone. A straggler also gets almost no CPU time, or has a far slower network than the rest.
+//! Members report how long they waited for each neighbor. The share of the time that a member's
+//! neighbors waited for it is its effect on the run. The part that its higher CPU time explains is
+//! no fault: it may own a hot shard, search narrow levels alone, or host a small run.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use crate::NodeId;
 use crate::message::WorkerId;
 use crate::status::WorkerMetrics;
 
-/// A member must be slow throughout one window of this length.
-const WINDOW: Duration = Duration::from_secs(15);
-/// Busy members that get less than this share of one core are starved.
-const MIN_CPU_SHARE: f64 = 0.08;
+/// A window lasts this many heartbeat intervals.
+const WINDOW_HEARTBEAT_COUNT: u32 = 3;
+/// A member must be slow in this many consecutive windows, so that one pause evicts nobody.
+const MIN_SLOW_WINDOW_COUNT: u32 = 3;
+/// The run must be predicted to take at most this share of its time without the member.
+const MAX_TIME_SHARE: f64 = 0.8;
 /// Round-trip times below this are never slow.
-const MIN_SLOW_ROUND_TRIP_TIME: Duration = Duration::from_millis(300);
+const MIN_SLOW_ROUND_TRIP_SECONDS: f64 = 0.3;
 const SLOW_ROUND_TRIP_FACTOR: f64 = 20.0;
 
+/// One member's heartbeats in a window.
 struct Samples {
     first: WorkerMetrics,
     last: WorkerMetrics,
     min_round_trip_time: Duration,
+    /// The time for which this member waited for each neighbor, since `first`.
+    waits: BTreeMap<NodeId, Duration>,
 }
 
 impl Samples {
-    fn compute_busy_share(&self) -> f64 {
-        let wait_time = self.last.wait_time.saturating_sub(self.first.wait_time);
-        let compute_time = self.get_compute_time();
-        compute_time.div_duration_f64(compute_time.saturating_add(wait_time).max(WINDOW / 2))
+    fn new(first: WorkerMetrics) -> Self {
+        Self {
+            last: first.clone(),
+            first,
+            min_round_trip_time: Duration::MAX,
+            waits: BTreeMap::new(),
+        }
     }
 
-    fn is_starved(&self) -> bool {
-        let cpu_time = self.last.cpu_time.saturating_sub(self.first.cpu_time);
-        self.compute_busy_share() > 0.6 && cpu_time < self.get_compute_time().mul_f64(MIN_CPU_SHARE)
+    /// Returns `time` as a share of the time that the samples span, if they span any.
+    fn compute_share(&self, time: Duration) -> Option<f64> {
+        let get_total =
+            |metrics: &WorkerMetrics| metrics.compute_time.saturating_add(metrics.wait_time);
+        let span = get_total(&self.last).saturating_sub(get_total(&self.first));
+        (!span.is_zero()).then(|| time.div_duration_f64(span))
     }
 
-    fn get_compute_time(&self) -> Duration {
-        self.last
-            .compute_time
-            .saturating_sub(self.first.compute_time)
+    fn compute_growth(&self, select: fn(&WorkerMetrics) -> Duration) -> Option<f64> {
+        self.compute_share(select(&self.last).saturating_sub(select(&self.first)))
     }
 }
 
-/// The heartbeats of one epoch's members in the current window.
+/// The heartbeats of one epoch's members.
 pub struct StragglerDetector {
     window_started_at: Duration,
     samples: BTreeMap<WorkerId, Samples>,
+    slow_window_counts: BTreeMap<WorkerId, u32>,
 }
 
 impl StragglerDetector {
@@ -53,53 +65,92 @@ impl StragglerDetector {
         Self {
             window_started_at: now,
             samples: BTreeMap::new(),
+            slow_window_counts: BTreeMap::new(),
         }
     }
 
-    pub fn record_heartbeat(&mut self, worker: WorkerId, metrics: &WorkerMetrics) {
-        let samples = self.samples.entry(worker).or_insert_with(|| Samples {
-            first: metrics.clone(),
-            last: metrics.clone(),
-            min_round_trip_time: Duration::MAX,
-        });
+    /// `waits` are those since the previous heartbeat.
+    pub fn record_heartbeat(
+        &mut self,
+        worker: WorkerId,
+        metrics: &WorkerMetrics,
+        waits: &[(NodeId, Duration)],
+    ) {
+        let Some(samples) = self.samples.get_mut(&worker) else {
+            self.samples.insert(worker, Samples::new(metrics.clone()));
+            return;
+        };
         samples.last = metrics.clone();
         samples.min_round_trip_time = samples.min_round_trip_time.min(metrics.round_trip_time);
+        for &(node, time) in waits {
+            let total = samples.waits.entry(node).or_default();
+            *total = total.saturating_add(time);
+        }
     }
 
-    /// Returns the stragglers of the window, if it has ended. There are none unless at least half
-    /// of the members mostly wait, so a machine that is overloaded as a whole evicts nobody.
-    pub fn select_evictions(&mut self, now: Duration) -> Vec<WorkerId> {
-        if now < self.window_started_at + WINDOW {
+    /// Returns the stragglers, at most a third of the members.
+    pub fn select_evictions(
+        &mut self,
+        now: Duration,
+        heartbeat_interval: Duration,
+    ) -> Vec<WorkerId> {
+        if now < self.window_started_at + WINDOW_HEARTBEAT_COUNT * heartbeat_interval {
             return Vec::new();
         }
-        let samples = std::mem::replace(self, Self::new(now)).samples;
-        if samples.len() < 2 {
-            return Vec::new();
-        }
-        let busy_share = find_median(samples.values().map(Samples::compute_busy_share));
-        let round_trip_time = find_median(
-            samples
-                .values()
-                .map(|samples| samples.min_round_trip_time.as_secs_f64()),
+        let get_count = |worker| self.slow_window_counts.get(&worker).unwrap_or(&0) + 1;
+        let slow_members = self.list_slow_members().into_iter();
+        self.slow_window_counts = slow_members
+            .map(|worker| (worker, get_count(worker)))
+            .collect();
+        self.window_started_at = now;
+        (self.samples.values_mut())
+            .for_each(|samples| *samples = Samples::new(samples.last.clone()));
+        let counts = self.slow_window_counts.iter();
+        let stragglers = counts.filter(|(_, count)| **count >= MIN_SLOW_WINDOW_COUNT);
+        let limit = self.samples.len().div_ceil(3);
+        stragglers.map(|(&worker, _)| worker).take(limit).collect()
+    }
+
+    fn list_slow_members(&self) -> Vec<WorkerId> {
+        let member_count = self.samples.len() as f64;
+        let get_cores = |samples: &Samples| samples.compute_growth(|metrics| metrics.cpu_time);
+        let get_round_trip = |samples: &Samples| samples.min_round_trip_time.as_secs_f64();
+        let all = || self.samples.values();
+        let median_cores = find_median(all().filter_map(get_cores));
+        let wait_share = find_median(
+            all().filter_map(|samples| samples.compute_growth(|metrics| metrics.wait_time)),
         );
-        let slow_round_trip_time =
-            Duration::try_from_secs_f64(round_trip_time * SLOW_ROUND_TRIP_FACTOR)
-                .unwrap_or(Duration::MAX)
-                .max(MIN_SLOW_ROUND_TRIP_TIME);
-        let stragglers = samples.iter().filter(|(_, samples)| {
-            (busy_share < 0.15 && samples.is_starved())
-                || (busy_share < 0.5 && samples.min_round_trip_time > slow_round_trip_time)
-        });
-        stragglers
-            .map(|(&worker, _)| worker)
-            .take(samples.len().div_ceil(3))
-            .collect()
+        let slow_round_trip = (find_median(all().map(get_round_trip)) * SLOW_ROUND_TRIP_FACTOR)
+            .max(MIN_SLOW_ROUND_TRIP_SECONDS);
+        let mut wait_shares = BTreeMap::<NodeId, Vec<f64>>::new();
+        for samples in all() {
+            for (&node, &time) in &samples.waits {
+                (wait_shares.entry(node).or_default()).extend(samples.compute_share(time));
+            }
+        }
+        let is_slow = |worker: &WorkerId, samples: &Samples| {
+            // A silent member is left to the heartbeat timeout.
+            let cores = get_cores(samples)?;
+            let mut effect =
+                find_median(wait_shares.get(&worker.node).into_iter().flatten().copied());
+            // In a grid, backpressure hides which member has the slow link.
+            if get_round_trip(samples) > slow_round_trip {
+                effect = effect.max(wait_share);
+            }
+            let unexplained_effect = effect - (cores - median_cores).max(0.0);
+            let time_share = (1.0 - unexplained_effect) * member_count / (member_count - 1.0);
+            Some(member_count > 1.0 && time_share <= MAX_TIME_SHARE)
+        };
+        let slow = (self.samples.iter())
+            .filter(|(worker, samples)| is_slow(worker, samples) == Some(true));
+        slow.map(|(&worker, _)| worker).collect()
     }
 }
 
-/// Returns the lower median of `values`, which must not be empty.
+/// Returns the lower median of `values`, or 0 if there are none.
 fn find_median(values: impl Iterator<Item = f64>) -> f64 {
     let mut values: Vec<_> = values.collect();
     values.sort_by(f64::total_cmp);
-    values[(values.len() - 1) / 2]
+    let index = values.len().saturating_sub(1) / 2;
+    values.get(index).copied().unwrap_or(0.0)
 }

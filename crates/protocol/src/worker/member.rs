@@ -13,9 +13,10 @@ use super::reporter::Reporter;
 use super::router::Router;
 use super::task::{Step, StepResult};
 use super::thief::Thief;
-use crate::Timeouts;
+use super::waits::{Cause, Waits};
 use crate::grid::Neighbor;
 use crate::message::{Assignment, Batch, Envelope, Item, Marker, Outcome, RoundCost, RunEpoch};
+use crate::{NodeId, Timeouts};
 
 pub struct Member {
     pub run_epoch: RunEpoch,
@@ -30,6 +31,7 @@ pub struct Member {
     neighbors: Vec<Neighbor>,
     router: Router,
     barrier: Barrier,
+    waits: Waits,
     next_step: Option<Step>,
     /// Received items, by link, that wait for `has_begun`. They hold their senders' credit.
     inbox: Vec<(usize, Item)>,
@@ -70,6 +72,7 @@ impl Member {
                 member_count,
                 ledger: ledger.clone(),
             }),
+            waits: Waits::new(&neighbors),
             inbox: Vec::new(),
             thief: None,
             drained_round_counts: vec![0; neighbors.len()],
@@ -159,6 +162,31 @@ impl Member {
         self.router.has_capacity(0)
     }
 
+    /// Records that this member could not compute for `time`.
+    pub fn record_wait(&mut self, time: Duration) {
+        // With several stages, a neighbor also withholds credit for a slow member behind it.
+        let is_direct = self.assignment.grid.get_stage_count() == 1;
+        let is_blocked = |link| is_direct && self.router.is_window_full(link);
+        let cause = match &self.thief {
+            _ if self.outcome.is_some() || self.next_step.is_some() => return,
+            _ if !self.has_capacity() => Cause::Credit(&is_blocked),
+            Some(_) => Cause::StealReplies,
+            None => Cause::Markers {
+                round: self.barrier.get_round(),
+            },
+        };
+        self.waits.record_wait(cause, time);
+    }
+
+    /// Returns how long this member has waited for each neighbor since the last call.
+    pub fn take_waits(&mut self) -> Vec<(NodeId, Duration)> {
+        let peers = &self.assignment.peers;
+        let times = self.waits.take_times();
+        times
+            .map(|(link, time)| (peers[link].id.node, time))
+            .collect()
+    }
+
     pub fn has_steal_requests(&self) -> bool {
         !self.steal_requests.is_empty()
     }
@@ -236,6 +264,7 @@ impl Member {
             Item::Marker(marker) => {
                 self.check_round(marker.round)?;
                 self.mark_drained(link, marker.round);
+                self.waits.record_marker(link);
                 self.barrier
                     .receive_marker(self.neighbors[link].stage, marker);
             }
@@ -245,7 +274,10 @@ impl Member {
                 self.steal_requests.push((link, round));
             }
             Item::StealReply { chunk } => match &mut self.thief {
-                Some(thief) => thief.receive_reply(link, chunk.map(|chunk| chunk.into_vec())),
+                Some(thief) => {
+                    self.waits.set_steal_reply_due(link, false);
+                    thief.receive_reply(link, chunk.map(|chunk| chunk.into_vec()));
+                }
                 None => {
                     return Err(EngineError::Internal(
                         "a steal reply arrived without a request".into(),

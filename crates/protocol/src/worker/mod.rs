@@ -10,6 +10,7 @@ mod session;
 mod slot;
 mod task;
 mod thief;
+mod waits;
 
 use std::collections::BTreeMap;
 use std::time::Duration;

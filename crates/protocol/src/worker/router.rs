@@ -88,6 +88,10 @@ impl Router {
             .all(|stage| stage.bytes <= stage.limit)
     }
 
+    pub fn is_window_full(&self, link: usize) -> bool {
+        self.channels[link].unacknowledged_bytes >= WINDOW_PACKETS * self.packet_bytes
+    }
+
     /// Queues `batch` for its next hop, or returns it if this member is its destination.
     pub fn route_batch(&mut self, batch: Batch) -> Option<Batch> {
         let Some(hop) = self.grid.find_next_hop(self.member, batch.destination) else {
@@ -127,9 +131,10 @@ impl Router {
 
     /// Removes the next packet of `link`, if it is full or a marker waits, and credit allows.
     pub fn take_packet(&mut self, link: usize) -> Option<Vec<Item>> {
+        let is_window_full = self.is_window_full(link);
         let channel = &mut self.channels[link];
         let is_due = channel.queued_marker_count > 0 || channel.queued_bytes >= self.packet_bytes;
-        if !is_due || channel.unacknowledged_bytes >= WINDOW_PACKETS * self.packet_bytes {
+        if !is_due || is_window_full {
             return None;
         }
         let (mut items, mut bytes) = (Vec::new(), 0);

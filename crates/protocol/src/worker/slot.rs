@@ -183,13 +183,14 @@ impl RunSlot {
     pub fn advance_time(&mut self, now: Duration) {
         let elapsed = now.saturating_sub(self.effects.now);
         self.effects.now += elapsed;
-        if self.member.is_none() {
-            return;
-        }
-        if self.is_task_running && !self.is_send_blocked() {
-            self.effects.metrics.compute_time += elapsed;
-        } else {
-            self.effects.metrics.wait_time += elapsed;
+        let is_computing = self.is_task_running && !self.is_send_blocked();
+        match &mut self.member {
+            None => {}
+            Some(_) if is_computing => self.effects.metrics.compute_time += elapsed,
+            Some(member) => {
+                self.effects.metrics.wait_time += elapsed;
+                member.record_wait(elapsed);
+            }
         }
     }
 
@@ -269,8 +270,10 @@ impl RunSlot {
     /// Returns the counters of a member.
     pub fn sample_metrics(&mut self) -> Option<RunMetrics> {
         self.sample_progress();
+        let member = self.member.as_mut()?;
         Some(RunMetrics {
-            run_epoch: self.member.as_ref()?.run_epoch,
+            run_epoch: member.run_epoch,
+            waits: member.take_waits(),
             metrics: self.effects.metrics.clone(),
         })
     }

@@ -201,6 +201,50 @@ fn a_very_slow_worker_is_evicted() {
 }
 
 #[test]
+fn one_slow_worker_costs_little_and_no_other_is_evicted() {
+    let latency = Duration::from_millis(100);
+    for (worker_count, is_stealing_enabled) in [(6, false), (6, true), (40, false)] {
+        let workload = SyntheticWorkload {
+            is_stealing_enabled,
+            ..SyntheticWorkload::new(600, 5 * worker_count as u64)
+        };
+        let run_scenario = |extra_compute_factor, extra_latency| {
+            let fault = Fault::Slow {
+                host: 4,
+                extra_compute_factor,
+                extra_latency,
+            };
+            World::run_scenario(Scenario {
+                unit_time: SECOND / 100,
+                faults: vec![(SECOND, fault)],
+                ..Scenario::new(worker_count, workload)
+            })
+        };
+        let healthy = run_scenario(0, Duration::ZERO);
+        assert_eq!(healthy.list_evictions(), []);
+        for (factor, latency) in [
+            (19, Duration::ZERO),
+            (9, Duration::ZERO),
+            (3, Duration::ZERO),
+            (1, Duration::ZERO),
+            (0, latency),
+        ] {
+            let world = run_scenario(factor, latency);
+            world.check_outcome(&workload.compute_summary()).unwrap();
+            let case = format!(
+                "{worker_count} {is_stealing_enabled} {factor}: {:?} instead of {:?}",
+                world.now, healthy.now
+            );
+            assert!(
+                world.list_evictions().iter().all(|&(node, _)| node == 4),
+                "{case}"
+            );
+            assert!(world.now <= healthy.now.mul_f64(1.5) + 5 * SECOND, "{case}");
+        }
+    }
+}
+
+#[test]
 fn a_worker_that_computes_alone_for_minutes_is_not_evicted() {
     let workload = SyntheticWorkload {
         skewed_chunk_count: 300,

@@ -67,6 +67,7 @@ pub struct Process {
     tasks: BTreeMap<RunId, RunningTask>,
     next_tick_at: Duration,
     cpu_time: Duration,
+    busy_until: Duration,
     epoch: Epoch,
     /// For [`PlantedFault::AcceptStaleEpoch`].
     stale_items: BTreeMap<WorkerId, Vec<Item>>,
@@ -147,6 +148,7 @@ impl World {
             tasks: BTreeMap::new(),
             next_tick_at: self.now,
             cpu_time: Duration::ZERO,
+            busy_until: Duration::ZERO,
             epoch: 0,
             stale_items: BTreeMap::new(),
         });
@@ -216,12 +218,11 @@ impl World {
                 return;
             }
             process.next_tick_at = Duration::MAX;
-            let host = worker.node as usize;
-            if process.tasks.values().any(|task| !task.is_blocked) {
-                process.cpu_time += process.machine.get_tick_interval()
-                    / (1 + world.hosts[host].extra_compute_factor);
-            }
-            process.machine.handle_tick(now, process.cpu_time);
+            // Tasks are charged when they start, so the part that lies ahead does not count yet.
+            let slowdown = 1 + world.hosts[worker.node as usize].extra_compute_factor;
+            let cpu_time = (process.cpu_time)
+                .saturating_sub(process.busy_until.saturating_sub(world.now) / slowdown);
+            process.machine.handle_tick(now, cpu_time);
             process
                 .machine
                 .take_outputs()
@@ -298,7 +299,7 @@ impl World {
         }
     }
 
-    fn spend_compute_time(&mut self, process: &Process, run: RunId) {
+    fn spend_compute_time(&mut self, process: &mut Process, run: RunId) {
         let unit_count = process
             .searches
             .borrow()
@@ -314,6 +315,8 @@ impl World {
             task_count as u32 * (1 + self.hosts[process.id.node as usize].extra_compute_factor);
         let duration = (self.scenario.unit_time * unit_count * factor)
             .mul_f64(self.random.random_range(0.8..1.2));
+        process.cpu_time += duration / factor.max(1);
+        process.busy_until = process.busy_until.max(self.now + duration);
         self.schedule_event(duration, Event::ContinueTask(process.id, run));
     }
 

@@ -21,6 +21,7 @@ impl Member {
     pub(super) fn send_steal_requests(&mut self, effects: &mut Effects) {
         let round = self.barrier.get_round();
         while let Some(link) = self.thief.as_mut().and_then(Thief::take_victim) {
+            self.waits.set_steal_reply_due(link, true);
             self.send_items(link, vec![Item::StealRequest { round }], effects);
         }
     }

@@ -18,7 +18,7 @@ use crate::NodeId;
 use crate::config::{ClusterConfig, Role};
 use crate::log::get_unix_time_ms;
 use crate::net::{Acceptor, BuildCheck, Network, Principal, Service};
-use crate::raft::{Member, OutdatedLog};
+use crate::raft::{Disk, Member, OutdatedLog};
 use crate::scheduler::Scheduler;
 use crate::server::Server;
 use crate::store::Store;
@@ -104,7 +104,8 @@ async fn start_services(options: NodeOptions, log_path: &Path) -> Result<Arc<Mem
     network.builds = Arc::new(BuildCheck::new(options.build_id));
     let acceptor = Acceptor::load(config.get_directory(), network.builds.clone())?;
     let cluster_id = config.cluster_id.clone();
-    let member = Member::load(node_id, config, store, network.clone()).await?;
+    let (disk, builds) = (Disk::start(store)?, network.builds.clone());
+    let member = Member::load(node_id, config, disk, Arc::new(network.clone()), builds).await?;
     tracing::info!(node_id, role = %node.role, address = node.address, build = options.build_id, "started");
 
     let context = WorkerContext {

@@ -125,8 +125,15 @@ pub struct Heartbeat {
 pub struct RunMetrics {
     pub run_epoch: RunEpoch,
     pub metrics: WorkerMetrics,
-    /// How long the member has waited for each of some neighbors since its last heartbeat.
-    pub waits: Vec<(NodeId, Duration)>,
+    pub waits: Vec<NeighborWait>,
+}
+
+/// The time since the last heartbeat for which a member waited for one neighbor.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct NeighborWait {
+    pub node: NodeId,
+    pub stage: usize,
+    pub time: Duration,
 }
 
 /// What member 0 has learned since its last update.

@@ -12,7 +12,7 @@
 //!
 //! `journal/restarted-members.md` has the argument.
 
-use std::collections::HashMap;
+use std::collections::BTreeMap;
 use std::sync::OnceLock;
 
 use parking_lot::Mutex;
@@ -61,8 +61,8 @@ impl Gate {
 /// The admissions that this node has issued since its last candidacy began.
 #[derive(Default)]
 pub struct Issuer {
-    issued: Mutex<HashMap<NodeId, Admission>>,
-    waiting: Mutex<HashMap<NodeId, Incarnation>>,
+    issued: Mutex<BTreeMap<NodeId, Admission>>,
+    waiting: Mutex<BTreeMap<NodeId, Incarnation>>,
     has_waiting: Notify,
 }
 
@@ -95,7 +95,7 @@ impl Issuer {
     }
 
     /// Returns the waiting incarnations that have no admission yet, once there are any.
-    async fn take_waiting(&self) -> HashMap<NodeId, Incarnation> {
+    async fn take_waiting(&self) -> BTreeMap<NodeId, Incarnation> {
         loop {
             self.has_waiting.notified().await;
             let mut waiting = std::mem::take(&mut *self.waiting.lock());

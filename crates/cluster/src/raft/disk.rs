@@ -1,9 +1,9 @@
 //! The thread that performs a node's writes in order, so that no fsync delays a heartbeat.
 
 use std::io;
-use std::sync::{Arc, mpsc};
+use std::sync::Arc;
 
-use tokio::sync::{oneshot, watch};
+use tokio::sync::{mpsc, oneshot, watch};
 
 use crate::store::Store;
 
@@ -13,23 +13,29 @@ type Task = Box<dyn FnOnce(&Store) + Send>;
 pub struct Disk {
     /// For reads, which do not wait for writes.
     pub store: Arc<Store>,
-    tasks: mpsc::Sender<Task>,
+    tasks: mpsc::UnboundedSender<Task>,
     failure: watch::Sender<Option<String>>,
 }
 
 impl Disk {
-    pub fn start(store: Store) -> io::Result<Self> {
-        let store = Arc::new(store);
-        let (tasks, receiver) = mpsc::channel::<Task>();
-        let thread_store = store.clone();
-        std::thread::Builder::new()
-            .name("log".to_owned())
-            .spawn(move || receiver.iter().for_each(|task| task(&thread_store)))?;
-        Ok(Self {
-            store,
+    /// The caller must execute the tasks that the receiver yields, in order.
+    pub(super) fn new(store: Store) -> (Self, mpsc::UnboundedReceiver<Task>) {
+        let (tasks, receiver) = mpsc::unbounded_channel();
+        let disk = Self {
+            store: Arc::new(store),
             tasks,
             failure: watch::Sender::new(None),
-        })
+        };
+        (disk, receiver)
+    }
+
+    pub fn start(store: Store) -> io::Result<Self> {
+        let (disk, mut receiver) = Self::new(store);
+        let store = disk.store.clone();
+        let execute_tasks =
+            move || std::iter::from_fn(|| receiver.blocking_recv()).for_each(|task| task(&store));
+        (std::thread::Builder::new().name("log".to_owned())).spawn(execute_tasks)?;
+        Ok(disk)
     }
 
     /// Makes the node stop. After one failed write, redb refuses all others until it is reopened.

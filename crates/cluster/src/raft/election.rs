@@ -6,7 +6,6 @@ use anyhow::{Result, bail};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use openraft::async_runtime::WatchReceiver;
-use rand::seq::IteratorRandom;
 use tokio::time::{Instant, timeout};
 
 use super::Member;
@@ -26,6 +25,7 @@ impl Member {
         let mut attempted_at = None;
         loop {
             tokio::select! {
+                biased;
                 () = self.wait_for_turn(attempted_at) => {}
                 () = self.campaign_requested.notified() => {}
             }
@@ -179,8 +179,8 @@ impl Member {
     async fn sample_leader(&self) -> Option<Leader> {
         let others = || (self.config.iter_nodes()).filter(|&(id, _)| id != self.node_id);
         let coordinators = others().filter(|(_, node)| node.role == Role::Coordinator);
-        let mut sample = others().choose_multiple(&mut rand::rng(), SAMPLE_SIZE - 1);
-        sample.extend(coordinators.choose(&mut rand::rng()));
+        let mut sample = fastrand::choose_multiple(others(), SAMPLE_SIZE - 1);
+        sample.extend(fastrand::choose_multiple(coordinators, 1));
         let ask_node = async |(node_id, node): (NodeId, &NodeConfig)| {
             let request = Request::Survey {
                 is_candidate: false,

@@ -16,7 +16,7 @@ const MAX_COORDINATOR_RANK: u32 = 4;
 
 impl Member {
     pub(super) async fn wait_for_turn(&self, attempted_at: Option<Instant>) {
-        let draw = rand::random();
+        let draw = fastrand::f64();
         loop {
             let contact = self.leadership.get_contact();
             let failure_timeout = self.timing.get_failure_timeout();

@@ -93,6 +93,7 @@ impl Member {
                 self.spawn_file_update(settled);
             }
             tokio::select! {
+                biased;
                 Ok(()) = server_metrics.changed() => {}
                 Ok(()) = generations.changed() => {}
                 () = self.log_outdated.notified() => break,

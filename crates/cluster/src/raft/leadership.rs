@@ -121,6 +121,7 @@ impl Member {
                 self.leadership.expire_leader(self.node_id);
             }
             tokio::select! {
+                biased;
                 Ok(()) = server_metrics.changed() => {}
                 Ok(()) = apply_progress.changed() => {}
                 () = sleep(self.timing.heartbeat) => {}

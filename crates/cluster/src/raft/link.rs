@@ -1,16 +1,17 @@
 //! Multiplexed calls over one connection per peer.
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, timeout};
 
 use super::messages::{CallFrame, CallId, MAX_FRAME_BYTES, Message, Reply, ReplyFrame, Target};
-use crate::net::{FrameReader, FrameWriter, Network, Service, split_into_frames};
+use crate::net::{FrameReader, FrameWriter, Network, Service, Stream, split_into_frames};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
 /// A connection is closed once it has been silent for this long beyond the timeout of its calls.
@@ -28,7 +29,7 @@ pub struct Batch {
 
 #[derive(Default)]
 struct LinkState {
-    pending: HashMap<CallId, ReplySender>,
+    pending: BTreeMap<CallId, ReplySender>,
     received_at: Option<Instant>,
     /// The time by which the peer must send a frame.
     deadline: Option<Instant>,
@@ -41,13 +42,23 @@ struct Link {
     state: Arc<Mutex<LinkState>>,
 }
 
+pub trait Connector: Send + Sync {
+    fn connect_to_log<'a>(&'a self, address: &'a str) -> BoxFuture<'a, io::Result<Stream>>;
+}
+
+impl Connector for Network {
+    fn connect_to_log<'a>(&'a self, address: &'a str) -> BoxFuture<'a, io::Result<Stream>> {
+        Box::pin(self.connect(address, Service::Log))
+    }
+}
+
 pub struct Links {
-    network: Network,
+    network: Arc<dyn Connector>,
     by_address: Mutex<HashMap<String, Link>>,
 }
 
 impl Links {
-    pub fn new(network: Network) -> Self {
+    pub fn new(network: Arc<dyn Connector>) -> Self {
         Self {
             network,
             by_address: Mutex::default(),
@@ -95,7 +106,7 @@ impl Links {
         let state = Arc::<Mutex<LinkState>>::default();
         let (network, task_state) = (self.network.clone(), state.clone());
         tokio::spawn(async move {
-            let result = run_link(&network, &address, receiver, &task_state).await;
+            let result = run_link(&*network, &address, receiver, &task_state).await;
             tracing::debug!(address, ?result, "log connection closed");
             task_state.lock().pending.clear();
         });
@@ -104,16 +115,17 @@ impl Links {
 }
 
 async fn run_link(
-    network: &Network,
+    network: &dyn Connector,
     address: &str,
     batches: mpsc::UnboundedReceiver<Batch>,
     state: &Mutex<LinkState>,
 ) -> io::Result<()> {
-    let stream = timeout(CONNECT_TIMEOUT, network.connect(address, Service::Log)).await??;
+    let stream = timeout(CONNECT_TIMEOUT, network.connect_to_log(address)).await??;
     let (reader, writer) = split_into_frames(stream, MAX_FRAME_BYTES);
     tokio::select! {
-        result = send_calls(writer, batches, state) => result,
+        biased;
         result = receive_replies(reader, state) => result,
+        result = send_calls(writer, batches, state) => result,
     }
 }
 

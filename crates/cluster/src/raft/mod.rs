@@ -18,6 +18,8 @@ mod messages;
 mod node_changes;
 mod router;
 mod service;
+#[cfg(test)]
+mod simulation;
 mod state_machine;
 mod survey;
 mod timing;
@@ -36,10 +38,10 @@ use tokio::sync::{Notify, watch};
 use tokio::time::Instant;
 
 use self::admission::{Gate, Issuer};
-use self::disk::Disk;
+pub use self::disk::Disk;
 pub use self::generation::{Generations, OutdatedLog};
 use self::leadership::Leadership;
-use self::link::Links;
+use self::link::{Connector, Links};
 use self::log_store::LogStore;
 use self::messages::{Position, Reply, Request};
 use self::router::Router;
@@ -49,7 +51,7 @@ use self::transport::Transport;
 use self::types::{LogId, Payload, Raft, StoredMembership};
 use crate::config::{ClusterConfig, NodeConfig};
 use crate::log::{Command, Leader, LogState, ProposeError};
-use crate::net::{BuildCheck, Network};
+use crate::net::BuildCheck;
 use crate::store::Store;
 use crate::{Generation, NodeId, RunId};
 
@@ -97,19 +99,18 @@ pub struct Member {
 }
 
 impl Member {
-    /// Loads the log from `store`. `config` must list `node_id`.
+    /// Loads the log from `disk`. `config` must list `node_id`.
     pub async fn load(
         node_id: NodeId,
         config: ClusterConfig,
-        store: Store,
-        network: Network,
+        disk: Disk,
+        network: Arc<dyn Connector>,
+        builds: Arc<BuildCheck>,
     ) -> Result<Arc<Self>> {
         let host = config.nodes[node_id as usize].get_host();
         let local_nodes = config.nodes.iter().filter(|node| node.get_host() == host);
         let nodes_per_core = local_nodes.count() / fleetcheck_job::get_default_thread_count();
         let timing = Arc::new(Timing::new(config.nodes.len(), nodes_per_core));
-        let disk = Disk::start(store)?;
-        let builds = network.builds.clone();
         let transport = Arc::new(Transport {
             own_address: config.nodes[node_id as usize].address.clone(),
             router: Router::start(Links::new(network)),

@@ -11,7 +11,6 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use rand::seq::SliceRandom;
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, sleep, timeout};
 
@@ -162,7 +161,7 @@ impl Routes {
         }
         // Nodes with adjacent ids often fail together, so the order is random.
         let mut targets: Vec<&Target> = calls.iter().map(|call| &call.target).collect();
-        targets.shuffle(&mut rand::rng());
+        fastrand::shuffle(&mut targets);
         let get_last_failure = |node: &&Target| {
             let failures = [&self.failed_as_relay_at, &self.missed_by_relay_at];
             failures

@@ -43,8 +43,9 @@ impl Member {
             Ok(())
         };
         tokio::select! {
-            result = receive_calls => result,
+            biased;
             result = send_replies => result,
+            result = receive_calls => result,
         }
     }
 

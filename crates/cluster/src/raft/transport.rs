@@ -209,6 +209,7 @@ impl RaftNetworkV2<Types> for Peer {
         _: RPCOption,
     ) -> Result<SnapshotResponse<Types>, StreamingError<Types>> {
         tokio::select! {
+            biased;
             result = self.send_snapshot(vote, snapshot) => Ok(result?),
             closed = cancel => Err(closed.into()),
         }

@@ -1,14 +1,15 @@
 //! Detects members that answer heartbeats, but without which the run would be faster.
 //!
 //! Members report how long they waited for each neighbor. The share of the time that a member's
-//! neighbors waited for it is its effect on the run. The part that its higher CPU time explains is
-//! no fault: it may own a hot shard, search narrow levels alone, or host a small run.
+//! neighbors waited for it is its effect on the run. Two parts of that are no fault: what it waited
+//! for other late members itself, and what its higher CPU time explains. It may own a hot shard, search narrow
+//! levels alone, or host a small run.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use crate::NodeId;
-use crate::message::WorkerId;
+use crate::message::{NeighborWait, WorkerId};
 use crate::status::WorkerMetrics;
 
 /// A window lasts this many heartbeat intervals.
@@ -26,8 +27,8 @@ struct Samples {
     first: WorkerMetrics,
     last: WorkerMetrics,
     min_round_trip_time: Duration,
-    /// The time for which this member waited for each neighbor, since `first`.
-    waits: BTreeMap<NodeId, Duration>,
+    /// The time for which this member waited for each neighbor and stage, since `first`.
+    waits: BTreeMap<(NodeId, usize), Duration>,
 }
 
 impl Samples {
@@ -69,12 +70,11 @@ impl StragglerDetector {
         }
     }
 
-    /// `waits` are those since the previous heartbeat.
     pub fn record_heartbeat(
         &mut self,
         worker: WorkerId,
         metrics: &WorkerMetrics,
-        waits: &[(NodeId, Duration)],
+        waits: &[NeighborWait],
     ) {
         let Some(samples) = self.samples.get_mut(&worker) else {
             self.samples.insert(worker, Samples::new(metrics.clone()));
@@ -82,9 +82,9 @@ impl StragglerDetector {
         };
         samples.last = metrics.clone();
         samples.min_round_trip_time = samples.min_round_trip_time.min(metrics.round_trip_time);
-        for &(node, time) in waits {
-            let total = samples.waits.entry(node).or_default();
-            *total = total.saturating_add(time);
+        for wait in waits {
+            let total = samples.waits.entry((wait.node, wait.stage)).or_default();
+            *total = total.saturating_add(wait.time);
         }
     }
 
@@ -111,6 +111,22 @@ impl StragglerDetector {
         stragglers.map(|(&worker, _)| worker).take(limit).collect()
     }
 
+    /// Returns the share of the time for which most of a node's neighbors in one stage waited for it.
+    fn measure_effects(&self) -> BTreeMap<NodeId, f64> {
+        let mut shares = BTreeMap::<_, Vec<f64>>::new();
+        for samples in self.samples.values() {
+            for (&key, &time) in &samples.waits {
+                (shares.entry(key).or_default()).extend(samples.compute_share(time));
+            }
+        }
+        let mut effects = BTreeMap::<_, f64>::new();
+        for ((node, _), shares) in shares {
+            let effect = effects.entry(node).or_default();
+            *effect = effect.max(find_median(shares.into_iter()));
+        }
+        effects
+    }
+
     fn list_slow_members(&self) -> Vec<WorkerId> {
         let member_count = self.samples.len() as f64;
         let get_cores = |samples: &Samples| samples.compute_growth(|metrics| metrics.cpu_time);
@@ -122,18 +138,16 @@ impl StragglerDetector {
         );
         let slow_round_trip = (find_median(all().map(get_round_trip)) * SLOW_ROUND_TRIP_FACTOR)
             .max(MIN_SLOW_ROUND_TRIP_SECONDS);
-        let mut wait_shares = BTreeMap::<NodeId, Vec<f64>>::new();
-        for samples in all() {
-            for (&node, &time) in &samples.waits {
-                (wait_shares.entry(node).or_default()).extend(samples.compute_share(time));
-            }
-        }
+        let effects = self.measure_effects();
         let is_slow = |worker: &WorkerId, samples: &Samples| {
             // A silent member is left to the heartbeat timeout.
             let cores = get_cores(samples)?;
-            let mut effect =
-                find_median(wait_shares.get(&worker.node).into_iter().flatten().copied());
-            // In a grid, backpressure hides which member has the slow link.
+            let get_effect = |node: NodeId| effects.get(&node).copied().unwrap_or(0.0);
+            let inherited = samples.waits.iter().filter_map(|(&(node, _), &time)| {
+                Some(samples.compute_share(time)?.min(get_effect(node)))
+            });
+            let mut effect = get_effect(worker.node) - inherited.sum::<f64>();
+            // A congested link also delays what its member receives, so that looks like a victim.
             if get_round_trip(samples) > slow_round_trip {
                 effect = effect.max(wait_share);
             }

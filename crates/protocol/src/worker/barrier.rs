@@ -39,6 +39,11 @@ impl Barrier {
         self.round
     }
 
+    /// Returns the stage whose markers this member waits for.
+    pub fn get_pending_stage(&self) -> Option<usize> {
+        self.pending.as_ref().map(|(stage, _)| *stage)
+    }
+
     pub fn receive_marker(&mut self, stage: usize, marker: Marker) {
         self.received
             .entry((marker.round, stage))

@@ -14,9 +14,11 @@ use super::router::Router;
 use super::task::{Step, StepResult};
 use super::thief::Thief;
 use super::waits::{Cause, Waits};
+use crate::Timeouts;
 use crate::grid::Neighbor;
-use crate::message::{Assignment, Batch, Envelope, Item, Marker, Outcome, RoundCost, RunEpoch};
-use crate::{NodeId, Timeouts};
+use crate::message::{
+    Assignment, Batch, Envelope, Item, Marker, NeighborWait, Outcome, RoundCost, RunEpoch,
+};
 
 pub struct Member {
     pub run_epoch: RunEpoch,
@@ -72,7 +74,7 @@ impl Member {
                 member_count,
                 ledger: ledger.clone(),
             }),
-            waits: Waits::new(&neighbors),
+            waits: Waits::new(neighbors.len()),
             inbox: Vec::new(),
             thief: None,
             drained_round_counts: vec![0; neighbors.len()],
@@ -164,27 +166,22 @@ impl Member {
 
     /// Records that this member could not compute for `time`.
     pub fn record_wait(&mut self, time: Duration) {
-        // With several stages, a neighbor also withholds credit for a slow member behind it.
-        let is_direct = self.assignment.grid.get_stage_count() == 1;
-        let is_blocked = |link| is_direct && self.router.is_window_full(link);
-        let cause = match &self.thief {
-            _ if self.outcome.is_some() || self.next_step.is_some() => return,
-            _ if !self.has_capacity() => Cause::Credit(&is_blocked),
-            Some(_) => Cause::StealReplies,
-            None => Cause::Markers {
+        let is_blocked = |link| self.router.is_window_full(link);
+        let cause = match (&self.thief, self.barrier.get_pending_stage()) {
+            _ if self.outcome.is_some() => return,
+            (_, Some(stage)) => Cause::Markers {
                 round: self.barrier.get_round(),
+                stage,
             },
+            _ if !self.has_capacity() => Cause::Credit(&is_blocked),
+            (Some(_), None) => Cause::StealReplies,
+            (None, None) => return,
         };
-        self.waits.record_wait(cause, time);
+        self.waits.record_wait(cause, time, &self.neighbors);
     }
 
-    /// Returns how long this member has waited for each neighbor since the last call.
-    pub fn take_waits(&mut self) -> Vec<(NodeId, Duration)> {
-        let peers = &self.assignment.peers;
-        let times = self.waits.take_times();
-        times
-            .map(|(link, time)| (peers[link].id.node, time))
-            .collect()
+    pub fn take_waits(&mut self) -> Vec<NeighborWait> {
+        (self.waits).take_report(&self.neighbors, &self.assignment.peers)
     }
 
     pub fn has_steal_requests(&self) -> bool {

@@ -203,7 +203,7 @@ fn a_very_slow_worker_is_evicted() {
 #[test]
 fn one_slow_worker_costs_little_and_no_other_is_evicted() {
     let latency = Duration::from_millis(100);
-    for (worker_count, is_stealing_enabled) in [(6, false), (6, true), (40, false)] {
+    for (worker_count, is_stealing_enabled) in [(6, false), (6, true), (40, false), (40, true)] {
         let workload = SyntheticWorkload {
             is_stealing_enabled,
             ..SyntheticWorkload::new(600, 5 * worker_count as u64)

@@ -21,7 +21,14 @@ async fn load_follower() -> (TempDir, Arc<Member>) {
     let config = ClusterConfig::create(directory.path(), vec![node], VoterPolicy::All).unwrap();
     let store = Store::open(&directory.path().join("log.redb"), "test").unwrap();
     let network = Network::load(directory.path(), Principal::Node).unwrap();
-    let member = Member::load(0, config, store, network).await;
+    let member = Member::load(
+        0,
+        config,
+        crate::raft::Disk::start(store).unwrap(),
+        Arc::new(network),
+        Arc::default(),
+    )
+    .await;
     (directory, member.unwrap())
 }
 

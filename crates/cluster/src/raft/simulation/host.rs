@@ -1,0 +1,128 @@
+//! One member on a simulated network, clock and disk queue, and the client that runs beside it.
+
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+use std::io;
+use std::path::PathBuf;
+use std::rc::Rc;
+use std::sync::Arc;
+use std::time::Duration;
+
+use fleetcheck_job::RunSpec;
+use futures::future::BoxFuture;
+use tokio::time::{sleep, timeout};
+use turmoil::net::{TcpListener, TcpStream};
+
+use crate::config::{ClusterConfig, NodeConfig};
+use crate::log::{Command, Submission};
+use crate::net::Stream;
+use crate::raft::link::Connector;
+use crate::raft::{Disk, Member, OutdatedLog};
+use crate::store::Store;
+use crate::{NodeId, RunId};
+
+pub const PORT: u16 = 7400;
+
+struct SimulatedNetwork;
+
+impl Connector for SimulatedNetwork {
+    fn connect_to_log<'a>(&'a self, address: &'a str) -> BoxFuture<'a, io::Result<Stream>> {
+        Box::pin(async move { Ok(Box::new(TcpStream::connect(address).await?) as Stream) })
+    }
+}
+
+/// What the hosts share with the test.
+#[derive(Default)]
+pub struct Observations {
+    pub members: BTreeMap<NodeId, Arc<Member>>,
+    /// The key of each run that a leader acknowledged.
+    pub acknowledged: BTreeMap<RunId, String>,
+    pub submission_count: usize,
+    /// The nodes that the next leader is to add.
+    pub pending_nodes: BTreeMap<NodeId, NodeConfig>,
+    /// The cluster file of the operator.
+    pub config: Option<ClusterConfig>,
+    /// The nodes that have stopped in order to replace their log.
+    pub outdated_nodes: Vec<NodeId>,
+}
+
+pub async fn run_host(
+    node: NodeId,
+    directory: PathBuf,
+    observations: Rc<RefCell<Observations>>,
+) -> turmoil::Result {
+    let (disk, mut tasks) = Disk::new(Store::open(&directory.join("log.redb"), "test")?);
+    let store = disk.store.clone();
+    tokio::spawn(async move {
+        while let Some(task) = tasks.recv().await {
+            if fastrand::u8(..8) == 0 {
+                sleep(Duration::from_millis(fastrand::u64(..30))).await;
+            }
+            task(&store);
+        }
+    });
+    let (config, network) = (ClusterConfig::load(&directory)?, Arc::new(SimulatedNetwork));
+    let member = Member::load(node, config, disk, network, Arc::default()).await?;
+    (observations.borrow_mut().members).insert(node, member.clone());
+    let (listener, server) = (TcpListener::bind(("0.0.0.0", PORT)).await?, member.clone());
+    tokio::spawn(async move {
+        while let Ok((stream, _)) = listener.accept().await {
+            tokio::spawn(server.clone().serve_connection(Box::new(stream)));
+        }
+    });
+    let error = tokio::select! {
+        biased;
+        error = member.run() => error,
+        error = run_client(&member, &observations) => error,
+    };
+    if !error.is::<OutdatedLog>() {
+        return Err(format!("node {node}: {error:#}").into());
+    }
+    observations.borrow_mut().outdated_nodes.push(node);
+    Ok(())
+}
+
+/// Uses the member whenever it leads. Returns if an answer contradicts an earlier one.
+async fn run_client(member: &Member, observations: &RefCell<Observations>) -> anyhow::Error {
+    loop {
+        sleep(Duration::from_millis(fastrand::u64(..400))).await;
+        if member.is_leader()
+            && let Ok(Err(error)) =
+                timeout(Duration::from_secs(2), use_leader(member, observations)).await
+        {
+            return error;
+        }
+    }
+}
+
+async fn use_leader(member: &Member, observations: &RefCell<Observations>) -> anyhow::Result<()> {
+    let nodes = observations.borrow().pending_nodes.clone();
+    if !nodes.is_empty()
+        && let Ok(generation) = member.add_nodes(nodes.clone()).await
+    {
+        let observations = &mut *observations.borrow_mut();
+        let config = observations.config.as_mut().expect("the test sets it");
+        config.generation.advance_to(&generation);
+        config
+            .nodes
+            .extend(std::mem::take(&mut observations.pending_nodes).into_values());
+    }
+    let acknowledged = observations.borrow().acknowledged.clone();
+    let mut submission = Submission::new(RunSpec::new("model.m", ""));
+    observations.borrow_mut().submission_count += 1;
+    let key = observations.borrow().submission_count.to_string();
+    submission.key.clone_from(&key);
+    if let Ok(run) = member
+        .propose_command(Command::create_submit(submission))
+        .await
+    {
+        let previous = observations.borrow_mut().acknowledged.insert(run, key);
+        let last_run = acknowledged.keys().next_back();
+        anyhow::ensure!(
+            previous.is_none() && last_run < Some(&run),
+            "run {run} was acknowledged after run {last_run:?}"
+        );
+        _ = member.propose_command(Command::Cancel { run }).await;
+    }
+    Ok(())
+}

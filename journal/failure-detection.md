@@ -80,3 +80,29 @@ process were added. Each of the four planted bugs fails a seed.
 
 `models/protocol.m` has 62,955 states with 2 workers and 2 epochs, and 227,824 with 3 workers and 1 epoch; Rumur
 agrees on both. With 3 workers and 2 epochs, a search was stopped at 113 million states without a verdict.
+
+## Slow workers, by measured effect
+
+A fixed threshold of 8% of a core never evicted a worker at 9%, which made a run over 7 times slower. Now members
+report how long they waited for each neighbor, while at most a third of the awaited ones were late. A member is
+evicted if the run would take at most 80% of its time without it, in three consecutive windows of 1.5 s.
+
+Tried in the simulator, with one slow worker among 6 or 40:
+
+| Rule | Outcome |
+|---|---|
+| A limit of 70% | With stealing, a worker at 10% stayed: 59.8 s instead of 32.9 s |
+| Only waits in the first stage of the grid count | With 100 ms of delay among 40, a healthy worker was evicted: the slow one's neighbors start the next round late |
+| All stages count, less all of the member's own waits | A delayed thief waits for its victim's reply too, so it stayed: 120 s instead of 32.9 s |
+| All stages count, less its waits for members that are late for others too | Only the slow worker is ever evicted |
+
+With the last rule, in simulated seconds:
+
+| Workers | Stealing | Healthy | 5% | 10% | 25% | 50% | 100 ms |
+|---|---|---|---|---|---|---|---|
+| 6 | no | 34.9 | 44.4 | 44.3 | 44.7 | 43.0 | 43.2 |
+| 6 | yes | 32.9 | 42.1 | 40.5 | 47.5, kept | 39.8, kept | 42.1 |
+| 40 | no | 38.1 | 44.9 | 44.7 | 45.1 | 43.2 | 44.1 |
+| 40 | yes | 37.3 | 43.4 | 42.9 | 41.6 | 40.0, kept | 44.5 |
+
+The simulated search rebuilds nothing after an eviction, and the simulator has no limit on bandwidth.

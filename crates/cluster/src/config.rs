@@ -95,7 +95,12 @@ pub struct ClusterConfig {
 
 impl ClusterConfig {
     /// Writes the file and the credentials of a new cluster into `directory`.
-    pub fn create(directory: &Path, nodes: Vec<NodeConfig>, voters: VoterPolicy) -> Result<Self> {
+    pub fn create(
+        directory: &Path,
+        nodes: Vec<NodeConfig>,
+        voters: VoterPolicy,
+        shares_credential: bool,
+    ) -> Result<Self> {
         let config = Self {
             version: FORMAT_VERSION,
             cluster_id: format!("{:016x}", rand::random::<u64>()),
@@ -109,7 +114,8 @@ impl ClusterConfig {
         ensure!(!path.exists(), "{} already exists", path.display());
         std::fs::create_dir_all(directory)
             .with_context(|| format!("cannot create {}", directory.display()))?;
-        crate::net::generate_credentials(directory)?;
+        crate::net::generate_credentials(directory, shares_credential)?;
+        crate::net::issue_node_credentials(directory, 0..config.nodes.len() as NodeId)?;
         config.save()?;
         Ok(config)
     }

@@ -100,9 +100,10 @@ async fn start_services(options: NodeOptions, log_path: &Path) -> Result<Arc<Mem
         .with_context(|| format!("the cluster file has no node {node_id}"))?;
     let owner = format!("node {node_id} of cluster {}", config.cluster_id);
     let store = Store::open(log_path, &owner)?;
-    let mut network = Network::load(config.get_directory(), Principal::Node)?;
+    let principal = Principal::select_for_node(config.get_directory(), node_id);
+    let mut network = Network::load(config.get_directory(), principal)?;
     network.builds = Arc::new(BuildCheck::new(options.build_id));
-    let acceptor = Acceptor::load(config.get_directory(), network.builds.clone())?;
+    let acceptor = Acceptor::load(config.get_directory(), principal, network.builds.clone())?;
     let cluster_id = config.cluster_id.clone();
     let (disk, builds) = (Disk::start(store)?, network.builds.clone());
     let member = Member::load(node_id, config, disk, Arc::new(network.clone()), builds).await?;
@@ -152,7 +153,8 @@ async fn accept_connections(listener: TcpListener, services: Arc<Services>) {
 
 impl Services {
     async fn serve_connection(&self, socket: TcpStream) -> io::Result<()> {
-        let handshake = self.acceptor.accept_connection(socket);
+        let removed_nodes = self.server.member.list_retired_nodes();
+        let handshake = self.acceptor.accept_connection(socket, &removed_nodes);
         let (service, stream) = timeout(HANDSHAKE_TIMEOUT, handshake).await??;
         match (service, &self.worker) {
             (Service::Client, _) => self.server.serve_connection(stream).await?,

@@ -7,9 +7,7 @@ use bytesize::ByteSize;
 use clap::builder::{PossibleValuesParser, RangedU64ValueParser, TypedValueParser};
 use clap::{Args, ValueEnum};
 use fleetcheck_cluster::config::ClusterConfig;
-use fleetcheck_cluster::local::LocalLog;
 use fleetcheck_cluster::log::Submission;
-use fleetcheck_cluster::net::list_credential_paths;
 use fleetcheck_engine::{DeadlockMode, SearchOrder, Tuning};
 use fleetcheck_job::{PartialOrderReduction, RunOptions, RunSpec};
 use serde::Deserialize;
@@ -169,24 +167,6 @@ impl ResourceArguments {
 impl LogArguments {
     pub fn get_data_directory(&self) -> Result<PathBuf> {
         (self.data_dir.clone()).map_or_else(get_default_data_directory, Ok)
-    }
-
-    /// Returns `paths`, the local log, and the cluster's file and credentials.
-    pub fn list_inputs<'a>(
-        &self,
-        paths: impl IntoIterator<Item = &'a Path>,
-    ) -> Result<Vec<PathBuf>> {
-        let mut inputs = Vec::from_iter(paths.into_iter().map(PathBuf::from));
-        // A client of a cluster needs no data directory.
-        if let Ok(directory) = self.get_data_directory() {
-            inputs.push(LocalLog::new(&directory).path);
-        }
-        if let Some(path) = &self.cluster {
-            let config = load_config(path)?;
-            inputs.extend(list_credential_paths(config.get_directory()));
-            inputs.push(config.path);
-        }
-        Ok(inputs)
     }
 }
 

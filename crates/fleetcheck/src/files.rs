@@ -61,7 +61,7 @@ pub fn remove_output(path: &Path) -> Result<()> {
 /// `inputs`. Commands call it before they start a run. It changes no file.
 pub fn validate_outputs<'a>(
     outputs: impl Iterator<Item = &'a Path>,
-    inputs: &[PathBuf],
+    inputs: &[&Path],
 ) -> Result<()> {
     let mut earlier_outputs = Vec::new();
     // A device or a pipe has no content to lose, and opening it may block.
@@ -83,7 +83,7 @@ pub fn validate_outputs<'a>(
 
 /// Opens `path` for writing without truncating it, and returns its canonical form. Fails if it is
 /// one of `inputs`.
-fn probe_output(path: &Path, inputs: &[PathBuf]) -> Result<PathBuf> {
+fn probe_output(path: &Path, inputs: &[&Path]) -> Result<PathBuf> {
     refuse_kept_file(path)?;
     let is_new = !path.exists();
     create_parent_directory(path)?;

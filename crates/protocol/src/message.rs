@@ -91,6 +91,8 @@ pub enum WorkerMessage {
     RunUpdate(Box<RunUpdate>),
     /// A standby has compiled the run.
     Prepared(RunId),
+    /// The other members can go on without this one, and rebuild nothing.
+    HandedOver(RunEpoch),
     LinkFailed {
         run_epoch: RunEpoch,
         peer: WorkerId,
@@ -186,6 +188,8 @@ pub enum LeaderMessage {
         worker_count: u32,
     },
     Directive(Box<Directive>),
+    /// Asks a member to move its shards to the others.
+    HandOver(RunEpoch),
 }
 
 /// Replaces everything that earlier directives said about `run`.

@@ -66,7 +66,8 @@ impl LocalCluster {
             nodes.push(NodeConfig { role, address });
             listeners.push(listener);
         }
-        let config = ClusterConfig::create(&options.nodes_directory, nodes, VoterPolicy::All)?;
+        let config =
+            ClusterConfig::create(&options.nodes_directory, nodes, VoterPolicy::All, true)?;
         Self::start_nodes(config, listeners, options)
     }
 

@@ -1,6 +1,7 @@
 //! Mutually authenticated, encrypted connections between nodes and clients.
 
 mod builds;
+mod credentials;
 mod duplex;
 mod frames;
 mod tls;
@@ -8,9 +9,10 @@ mod tls;
 use tokio::io::{AsyncRead, AsyncWrite};
 
 pub use builds::BuildCheck;
+pub use credentials::{Principal, generate_credentials, issue_node_credentials};
 pub use duplex::{MessageQueue, MessageSender, create_message_queue};
 pub use frames::{FrameReader, FrameWriter, split_into_frames};
-pub use tls::{Acceptor, Network, Principal, generate_credentials, list_credential_paths};
+pub use tls::{Acceptor, Network};
 
 /// What a connection is for. The TLS handshake selects it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -1,29 +1,23 @@
-//! Credentials and TLS handshakes.
-//!
-//! A cluster has its own certificate authority, which signs one certificate for all nodes and one
-//! for all clients. Its key is then discarded. Certificates name no host, so a node can be added
-//! at any address without a new credential.
+//! TLS handshakes.
 
+use std::collections::BTreeSet;
 use std::io;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::sync::Arc;
 
-use anyhow::{Context, Result};
-use rcgen::{
-    BasicConstraints, CertificateParams, DnType, ExtendedKeyUsagePurpose, IsCa, Issuer, KeyPair,
-};
+use anyhow::Result;
+use rustls::client::verify_server_name;
 use rustls::crypto::CryptoProvider;
-use rustls::pki_types::pem::PemObject;
-use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName};
-use rustls::server::WebPkiClientVerifier;
-use rustls::{ClientConfig, RootCertStore, ServerConfig};
+use rustls::pki_types::ServerName;
+use rustls::server::{ParsedCertificate, WebPkiClientVerifier};
+use rustls::{ClientConfig, ServerConfig};
 use tokio::net::TcpStream;
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 
+use super::credentials::{Credential, Principal};
 use super::{BuildCheck, Service, Stream};
-use crate::config::write_file_atomically;
+use crate::NodeId;
 
-const AUTHORITY_FILE_NAME: &str = "ca.pem";
 const SERVICES: [Service; 4] = [
     Service::Client,
     Service::Log,
@@ -31,90 +25,10 @@ const SERVICES: [Service; 4] = [
     Service::Scheduler,
 ];
 
-/// The holder of a credential.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Principal {
-    Node,
-    Client,
-}
-
-impl Principal {
-    fn get_file_name(self) -> &'static str {
-        match self {
-            Self::Node => "node.pem",
-            Self::Client => "client.pem",
-        }
-    }
-
-    fn get_dns_name(self) -> &'static str {
-        match self {
-            Self::Node => "node.fleetcheck.invalid",
-            Self::Client => "client.fleetcheck.invalid",
-        }
-    }
-}
-
 /// Returns the ALPN name of `service`. Its number changes with the messages of clients, which may
 /// be of any build.
 fn get_protocol_name(service: Service) -> Vec<u8> {
     format!("fleetcheck/2/{service:?}").into_bytes()
-}
-
-/// rcgen's default is P-384, for which ring has no assembly code. A handshake then costs milliseconds.
-fn generate_key() -> Result<KeyPair, rcgen::Error> {
-    KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256)
-}
-
-/// Writes the authority's certificate, the node credential and the client credential.
-pub fn generate_credentials(directory: &Path) -> Result<()> {
-    let mut parameters = CertificateParams::default();
-    parameters.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
-    parameters
-        .distinguished_name
-        .push(DnType::CommonName, "fleetcheck cluster authority");
-    let key = generate_key()?;
-    let certificate = parameters.self_signed(&key)?.pem();
-    write_file_atomically(&directory.join(AUTHORITY_FILE_NAME), certificate.as_bytes())?;
-
-    let issuer = Issuer::new(parameters, key);
-    for principal in [Principal::Node, Principal::Client] {
-        let mut parameters = CertificateParams::new([principal.get_dns_name().to_owned()])?;
-        parameters.extended_key_usages = vec![ExtendedKeyUsagePurpose::ClientAuth];
-        if principal == Principal::Node {
-            let usages = &mut parameters.extended_key_usages;
-            usages.push(ExtendedKeyUsagePurpose::ServerAuth);
-        }
-        let key = generate_key()?;
-        let content = parameters.signed_by(&key, &issuer)?.pem() + &key.serialize_pem();
-        let path = directory.join(principal.get_file_name());
-        write_file_atomically(&path, content.as_bytes())?;
-    }
-    Ok(())
-}
-
-/// Returns the files that [`generate_credentials`] writes into `directory`.
-pub fn list_credential_paths(directory: &Path) -> [PathBuf; 3] {
-    let [node, client] = [Principal::Node, Principal::Client].map(Principal::get_file_name);
-    [AUTHORITY_FILE_NAME, node, client].map(|name| directory.join(name))
-}
-
-struct Credential {
-    roots: Arc<RootCertStore>,
-    certificate: CertificateDer<'static>,
-    key: PrivateKeyDer<'static>,
-}
-
-impl Credential {
-    fn load(directory: &Path, principal: Principal) -> Result<Self> {
-        let mut roots = RootCertStore::empty();
-        roots.add(read_pem(&directory.join(AUTHORITY_FILE_NAME))?)?;
-        let path = directory.join(principal.get_file_name());
-        Ok(Self {
-            roots: Arc::new(roots),
-            certificate: read_pem(&path)?,
-            key: read_pem(&path)?,
-        })
-    }
 }
 
 #[expect(
@@ -123,10 +37,6 @@ impl Credential {
 )]
 fn create_provider() -> Arc<CryptoProvider> {
     Arc::new(rustls::crypto::ring::default_provider())
-}
-
-fn read_pem<T: PemObject>(path: &Path) -> Result<T> {
-    T::from_pem_file(path).with_context(|| format!("cannot read the credential {}", path.display()))
 }
 
 /// Opens TLS connections over TCP.
@@ -158,7 +68,7 @@ impl Network {
         let socket = TcpStream::connect(address).await?;
         socket.set_nodelay(true)?;
         let name =
-            ServerName::try_from(Principal::Node.get_dns_name()).map_err(io::Error::other)?;
+            ServerName::try_from(Principal::Node.format_dns_name()).map_err(io::Error::other)?;
         let connector = self.connector.with_alpn(vec![get_protocol_name(service)]);
         let stream = connector.connect(name, socket).await;
         let mut stream: Stream = Box::new(stream.map_err(|error| {
@@ -182,42 +92,51 @@ fn is_protocol_mismatch(error: &io::Error) -> bool {
 /// Authenticates incoming connections.
 pub struct Acceptor {
     acceptor: TlsAcceptor,
-    node_certificate: CertificateDer<'static>,
     builds: Arc<BuildCheck>,
 }
 
 impl Acceptor {
-    /// Uses the node credential in `directory`.
-    pub fn load(directory: &Path, builds: Arc<BuildCheck>) -> Result<Self> {
-        let credential = Credential::load(directory, Principal::Node)?;
+    /// Uses the credential of `principal` in `directory`.
+    pub fn load(directory: &Path, principal: Principal, builds: Arc<BuildCheck>) -> Result<Self> {
+        let credential = Credential::load(directory, principal)?;
         let verifier =
             WebPkiClientVerifier::builder_with_provider(credential.roots, create_provider())
                 .build()?;
         let mut config = ServerConfig::builder_with_provider(create_provider())
             .with_safe_default_protocol_versions()?
             .with_client_cert_verifier(verifier)
-            .with_single_cert(vec![credential.certificate.clone()], credential.key)?;
+            .with_single_cert(vec![credential.certificate], credential.key)?;
         config.alpn_protocols = SERVICES.map(get_protocol_name).into();
         config.send_tls13_tickets = 0;
         Ok(Self {
             acceptor: TlsAcceptor::from(Arc::new(config)),
-            node_certificate: credential.certificate,
             builds,
         })
     }
 
     /// Completes the handshake on `socket`. The caller sets the timeout.
-    pub async fn accept_connection(&self, socket: TcpStream) -> io::Result<(Service, Stream)> {
+    pub async fn accept_connection(
+        &self,
+        socket: TcpStream,
+        removed_nodes: &BTreeSet<NodeId>,
+    ) -> io::Result<(Service, Stream)> {
         socket.set_nodelay(true)?;
         let peer = socket.peer_addr()?.ip().to_string();
         let stream = self.acceptor.accept(socket).await?;
         let session = stream.get_ref().1;
-        let is_node =
-            session.peer_certificates().and_then(<[_]>::first) == Some(&self.node_certificate);
+        let certificate = session.peer_certificates().and_then(<[_]>::first);
+        let certificate = certificate.ok_or(io::ErrorKind::PermissionDenied)?;
+        let certificate = ParsedCertificate::try_from(certificate).map_err(io::Error::other)?;
+        let has_name = |principal: Principal| {
+            ServerName::try_from(principal.format_dns_name())
+                .is_ok_and(|name| verify_server_name(&certificate, &name).is_ok())
+        };
+        let is_node = has_name(Principal::Node);
         let service = SERVICES
             .into_iter()
             .find(|&service| session.alpn_protocol() == Some(&get_protocol_name(service)))
             .filter(|&service| is_node || service == Service::Client)
+            .filter(|_| !(removed_nodes.iter()).any(|&node| has_name(Principal::SingleNode(node))))
             .ok_or(io::ErrorKind::PermissionDenied)?;
         let mut stream: Stream = Box::new(stream);
         if service != Service::Client {

@@ -177,6 +177,10 @@ impl Member {
         read(&self.disk.store).map_err(|error| self.disk.report_failure(error))
     }
 
+    pub fn list_retired_nodes(&self) -> BTreeSet<NodeId> {
+        self.retired_nodes.borrow().clone()
+    }
+
     pub fn get_build_id(&self) -> &str {
         self.builds.get_build_id()
     }

@@ -43,7 +43,7 @@ pub fn run_check(arguments: &CheckArguments) -> Result<ExitStatus> {
     let spec = run.create_spec()?;
     // Invalid input is reported before any node starts.
     fleetcheck_job::validate_spec(&spec)?;
-    output.validate_paths(&target.log.list_inputs(list_model_paths(&spec))?)?;
+    output.validate_paths(&Vec::from_iter(list_model_paths(&spec)))?;
     let stop = StopCondition::new(*deadline)?;
     let result = Runner::new(target, &run.resources)?.execute_run(&spec, &stop)?;
     output.emit_result(&result, ScheduleSource::Log(&target.log))

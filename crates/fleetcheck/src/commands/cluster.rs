@@ -7,6 +7,7 @@ use clap::{Args, Subcommand};
 use fleetcheck_cluster::NodeId;
 use fleetcheck_cluster::config::{NodeConfig, Role};
 use fleetcheck_cluster::launcher::{LaunchOptions, LocalCluster};
+use fleetcheck_cluster::net::{Principal, issue_node_credentials};
 use signal_hook::consts::{SIGINT, SIGTERM};
 use signal_hook::iterator::Signals;
 
@@ -142,7 +143,11 @@ fn run_all_nodes(arguments: &UpArguments) -> Result<()> {
         memory_limit: arguments.resources.memory_limit,
     };
     let cluster = LocalCluster::start(config, &options).map_err(mark_invalid)?;
-    start_dashboard(&arguments.dashboard, &cluster.config)?;
+    start_dashboard(
+        &arguments.dashboard,
+        &cluster.config,
+        Principal::select_for_node(cluster.config.get_directory(), 0),
+    )?;
     let mut signals = Signals::new([SIGINT, SIGTERM]).context("cannot handle signals")?;
     print_stdout(&format!(
         "{} nodes are up; use them with --cluster {}, and stop them with Ctrl-C",
@@ -170,6 +175,8 @@ fn add_nodes(arguments: &AddArguments) -> Result<()> {
     let mut client = arguments.client.create_client()?;
     let generation = client.add_nodes(first_index as NodeId, added_nodes)?;
     config.record_change(&generation, added_nodes)?;
+    let ids = first_index as NodeId..config.nodes.len() as NodeId;
+    issue_node_credentials(config.get_directory(), ids)?;
     for (id, node) in config.iter_nodes().skip(first_index) {
         print_stdout(&format!("node {id} is the {role} at {}", node.address))?;
     }

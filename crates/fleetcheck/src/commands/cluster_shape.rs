@@ -31,6 +31,9 @@ pub struct ShapeArguments {
     /// The nodes that vote in the log; only `all` survives the loss of any third [default: all]
     #[arg(long, value_parser = create_enum_parser::<VoterPolicy>(&["all", "coordinators"]))]
     voters: Option<VoterPolicy>,
+    /// Give each node its own credential, which `cluster remove` revokes
+    #[arg(long)]
+    per_node_credentials: bool,
 }
 
 pub fn load_or_create_cluster(directory: &Path, shape: &ShapeArguments) -> Result<ClusterConfig> {
@@ -72,7 +75,13 @@ pub fn create_cluster(
         .zip(addresses)
         .map(|(role, address)| NodeConfig { role, address });
     let voters = shape.voters.unwrap_or(VoterPolicy::All);
-    ClusterConfig::create(directory, nodes.collect(), voters).map_err(mark_invalid)
+    ClusterConfig::create(
+        directory,
+        nodes.collect(),
+        voters,
+        !shape.per_node_credentials,
+    )
+    .map_err(mark_invalid)
 }
 
 fn read_hosts(path: &Path, coordinator_count: usize) -> Result<Vec<String>> {

@@ -9,6 +9,7 @@ use clap::Args;
 use fleetcheck_cluster::NodeId;
 use fleetcheck_cluster::config::{ClusterConfig, Role};
 use fleetcheck_cluster::launcher::bind_to_parent;
+use fleetcheck_cluster::net::Principal;
 use fleetcheck_cluster::node::{self, Node, NodeOptions};
 use tracing_subscriber::EnvFilter;
 
@@ -54,10 +55,11 @@ pub fn run_node(role: Role, arguments: &NodeArguments) -> Result<ExitStatus> {
         .with_ansi(std::io::stderr().is_terminal())
         .init();
     let config = arguments.file.load_config()?;
-    start_dashboard(&arguments.dashboard, &config)?;
-    let node = create_options(role, config, arguments)
-        .and_then(Node::start)
-        .with_context(|| CommandError::Invalid(format!("cannot start the {role}")))?;
+    let create_error = || CommandError::Invalid(format!("cannot start the {role}"));
+    let options = create_options(role, config, arguments).with_context(create_error)?;
+    let principal = Principal::select_for_node(options.config.get_directory(), options.node_id);
+    start_dashboard(&arguments.dashboard, &options.config, principal)?;
+    let node = Node::start(options).with_context(create_error)?;
     Err(node.run())
 }
 

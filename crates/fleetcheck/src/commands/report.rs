@@ -37,7 +37,7 @@ pub fn run_report(arguments: &ReportArguments) -> Result<ExitStatus> {
             ScheduleSource::ResultFile(path)
         }
     };
-    output.validate_paths(&log.list_inputs(inputs)?)?;
+    output.validate_paths(&inputs)?;
     output.emit_result(&result, source)?;
     Ok(ExitStatus::Success)
 }

@@ -64,7 +64,7 @@ pub fn run_suite(arguments: &SuiteArguments) -> Result<ExitStatus> {
     let outputs = arguments.junit.iter().chain(artifacts.iter().flatten());
     let models = cases.iter().flat_map(|case| list_model_paths(&case.spec));
     let log = &arguments.target.log;
-    let inputs = log.list_inputs(models.chain([&*arguments.suite]))?;
+    let inputs = models.chain([&*arguments.suite]).collect_vec();
     validate_outputs(outputs.map(PathBuf::as_path), &inputs)?;
 
     let mut runner = Runner::new(&arguments.target, &arguments.resources)?;

@@ -39,13 +39,13 @@ pub fn run_wait(arguments: &WaitArguments) -> Result<ExitStatus> {
         log,
         output,
     } = arguments;
-    output.validate_paths(&log.list_inputs([])?)?;
+    output.validate_paths(&[])?;
     let result = match &log.cluster {
         Some(file) => RunFollower::Remote(&mut connect_client(file, DEFAULT_TIMEOUT)?, file)
             .wait_for_result(*run, &StopCondition::new(*timeout)?)?,
         None => RunReference::Handle(*run).load_result(log)?,
     };
     // Only the result names the model.
-    output.validate_paths(&log.list_inputs([Path::new(&result.model_file)])?)?;
+    output.validate_paths(&[Path::new(&result.model_file)])?;
     output.emit_result(&result, ScheduleSource::Log(log))
 }

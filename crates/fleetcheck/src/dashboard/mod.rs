@@ -47,11 +47,15 @@ pub struct DashboardArguments {
 type SharedMonitor = Arc<Mutex<Monitor>>;
 
 /// Serves the status of the cluster on a background thread, if `--http` was given.
-pub fn start_dashboard(arguments: &DashboardArguments, config: &ClusterConfig) -> Result<()> {
+pub fn start_dashboard(
+    arguments: &DashboardArguments,
+    config: &ClusterConfig,
+    principal: Principal,
+) -> Result<()> {
     let Some(address) = arguments.http else {
         return Ok(());
     };
-    start_server(address, arguments, config)
+    start_server(address, arguments, config, principal)
         .with_context(|| CommandError::Invalid(format!("cannot serve --http {address}")))
 }
 
@@ -59,13 +63,14 @@ fn start_server(
     address: SocketAddr,
     arguments: &DashboardArguments,
     config: &ClusterConfig,
+    principal: Principal,
 ) -> Result<()> {
     let token = match &arguments.http_token_file {
         Some(path) => Some(read_text_file(path)?.trim().to_owned()),
         None => None,
     };
     access::validate_access(address, token.as_deref())?;
-    let mut client = Client::with_principal(config, Principal::Node)?;
+    let mut client = Client::with_principal(config, principal)?;
     client.set_timeout(STATUS_TIMEOUT);
     let monitor = Arc::new(Mutex::new(Monitor::new(client)));
     let router = Router::new()

@@ -41,7 +41,7 @@ pub struct OutputArguments {
 
 impl OutputArguments {
     /// See [`validate_outputs`].
-    pub fn validate_paths(&self, inputs: &[PathBuf]) -> Result<()> {
+    pub fn validate_paths(&self, inputs: &[&std::path::Path]) -> Result<()> {
         let outputs = [&self.schedule_out, &self.itf_out, &self.report];
         validate_outputs(outputs.into_iter().flatten().map(PathBuf::as_path), inputs)
     }

@@ -1,11 +1,15 @@
 //! Authentication, and input that must close only its own connection.
 
 use std::sync::Arc;
+use std::time::Duration;
 
+use fleetcheck_cluster::client::Client;
+use fleetcheck_cluster::config::{ClusterConfig, Role};
 use fleetcheck_cluster::net::{BuildCheck, Network, Principal, Service, Stream};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
 use crate::local_cluster::TestCluster;
+use crate::replicated_log::wait_for_voters;
 use crate::support::{COUNTER, Sandbox, assert_contains, wait_until};
 
 /// A valid frame of the log service: a survey of node 0 with a timeout of one second.
@@ -82,4 +86,24 @@ async fn invalid_frames_close_only_their_connection() {
             .iter()
             .all(|member| member.is_up)
     });
+}
+
+#[test]
+fn removing_a_node_revokes_its_own_credential() {
+    let sandbox = Sandbox::new(COUNTER);
+    sandbox.run_command("cluster init cluster --workers 1 --per-node-credentials", 0);
+    let mut cluster = TestCluster::start(&sandbox, 1);
+    let added_node = cluster.add_node(Role::Worker, "cluster");
+    cluster.restart_node(added_node);
+    wait_for_voters(&mut cluster.create_client(), 5);
+    let config = ClusterConfig::load(&sandbox.get_path("cluster")).unwrap();
+    let is_accepted = |node| {
+        let mut client = Client::with_principal(&config, Principal::SingleNode(node)).unwrap();
+        client.set_timeout(Duration::from_secs(if node == 3 { 2 } else { 300 }));
+        client.get_status().is_ok()
+    };
+    wait_until(|| is_accepted(3));
+    sandbox.run_command("cluster remove 3 --cluster cluster", 0);
+    assert!(!is_accepted(3) && is_accepted(4));
+    assert_eq!(cluster.run_command("check model.m", 0)["states"], 4);
 }

@@ -58,6 +58,19 @@ fn a_small_check_passes_large_runs_and_failing_ones() {
 }
 
 #[test]
+fn a_wide_run_hands_half_of_its_workers_to_another_submitter() {
+    let sandbox = Sandbox::new(ENDLESS);
+    let cluster = TestCluster::start(&sandbox, 4);
+    let first = cluster.submit_run("--submitter first");
+    wait_until(|| count_members(&cluster, first) == 4);
+    let second = cluster.submit_run("--submitter second");
+    wait_until(|| [first, second].map(|run| count_members(&cluster, run)) == [2, 2]);
+    cluster.cancel_run(first);
+    wait_until(|| count_members(&cluster, second) == 4);
+    assert_eq!(cluster.list_evictions(), []);
+}
+
+#[test]
 fn a_run_that_exhausts_its_memory_beside_another_is_repeated_alone() {
     let sandbox = Sandbox::new(ENDLESS);
     let cluster = TestCluster::start(&sandbox, 1);

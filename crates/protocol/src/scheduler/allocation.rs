@@ -1,7 +1,4 @@
-//! Decides which workers each run should have. See `journal/concurrent-runs.md`.
-//!
-//! Large runs get disjoint shares. A small run is a guest of one worker, whether or not that worker
-//! is in a share, so it never waits for a large run.
+//! Gives large runs disjoint shares of the workers. See `journal/concurrent-runs.md`.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -9,8 +6,10 @@ use std::time::Duration;
 use super::claim::Class;
 use super::context::Context;
 use super::epochs::Phase;
-use super::run::ActiveRun;
-use super::shares::{Request, compute_weight, divide_workers};
+use super::guests::{Load, measure_loads};
+use super::queue::compute_queue_time;
+use super::run::{ActiveRun, Runs};
+use super::shares::{Request, divide_workers};
 use crate::message::WorkerId;
 use crate::{NodeId, RunId};
 
@@ -18,229 +17,107 @@ use crate::{NodeId, RunId};
 const MIN_REBALANCE_AGE: Duration = Duration::from_secs(2);
 /// A guest that has no share at this age returns to the queue, and loses that much work.
 const MAX_GUEST_AGE: Duration = Duration::from_secs(3);
-/// For this long after a guest had to join a member of a wide run, one worker in
-/// `RESERVE_DIVISOR` is in no share, because such a guest delays every round of that run.
-const RESERVE_TIME: Duration = Duration::from_secs(60);
+/// Until `Context::reserve_until`, one worker in this many is in no share.
 const RESERVE_DIVISOR: usize = 16;
-/// In the queue, one step of the priority is worth this much waiting.
-const PRIORITY_STEP: Duration = Duration::from_secs(60);
 
-pub type Runs = BTreeMap<RunId, ActiveRun>;
-
-/// The runs that compute on one worker.
-#[derive(Clone, Copy, Default)]
-struct Load {
-    guest_count: usize,
-    run_count: usize,
-    has_wide_run: bool,
-}
-
-#[derive(Default)]
-pub struct Allocator {
-    reserve_until: Duration,
-}
-
-impl Allocator {
-    /// Returns the runs that were given a host.
-    pub fn place_guests(&mut self, runs: &mut Runs, context: &Context) -> Vec<RunId> {
-        let mut loads = measure_loads(runs);
-        let count_vacancies = |worker: &WorkerId, load: Load| {
-            let guest_limit = context
-                .registry
-                .get_hello(*worker)
-                .thread_count
-                .div_ceil(2)
-                .max(1);
-            let has_owner = load.run_count > load.guest_count;
-            (guest_limit + usize::from(!has_owner)).saturating_sub(load.guest_count)
-        };
-        let mut hosts = context.registry.list_candidates(context.now);
-        let get_load = |loads: &BTreeMap<_, Load>, worker: &WorkerId| {
-            loads.get(&worker.node).copied().unwrap_or_default()
-        };
-        hosts.retain(|worker| count_vacancies(worker, get_load(&loads, worker)) > 0);
-        if hosts.is_empty() {
-            return Vec::new();
-        }
-        let mut placed = Vec::new();
-        for id in list_queue(runs, context, |class| class == Class::Small) {
-            let run = runs.get_mut(&id).expect("the queue lists runs");
-            let Some(&host) = hosts.iter().min_by_key(|&worker| {
-                let load = get_load(&loads, worker);
-                let is_full = context.registry.compute_memory_use(*worker) > 0.75;
-                let cost = 2 * load.run_count + 2 * usize::from(load.has_wide_run);
-                (
-                    is_full && load.run_count > 0,
-                    cost,
-                    !run.holders.contains(worker),
-                )
-            }) else {
-                break;
-            };
-            let load = loads.entry(host.node).or_default();
-            if load.has_wide_run {
-                self.reserve_until = context.now + RESERVE_TIME;
-            }
-            load.guest_count += 1;
-            load.run_count += 1;
-            if count_vacancies(&host, *load) == 0 {
-                hosts.retain(|&worker| worker != host);
-            }
-            run.claim.workers.insert(host);
-            placed.push(id);
-        }
-        placed
+/// Moves the shares towards a fair division.
+pub fn adjust_shares(runs: &mut Runs, context: &mut Context) {
+    // The members of such a run look free until it is adopted.
+    let is_resuming =
+        |run: &ActiveRun| run.epochs.phase == Phase::Resuming && run.record.members.len() > 1;
+    if runs.values().any(is_resuming) {
+        return;
     }
-
-    /// Moves the shares towards a fair division.
-    pub fn adjust_shares(&mut self, runs: &mut Runs, context: &mut Context) {
-        // The members of such a run look free until it is adopted.
-        let is_resuming =
-            |run: &ActiveRun| run.epochs.phase == Phase::Resuming && run.record.members.len() > 1;
-        if runs.values().any(is_resuming) {
-            return;
-        }
-        let loads = measure_loads(runs);
-        let mut free = BTreeSet::from_iter(context.registry.list_candidates(context.now));
-        let mut owned = BTreeSet::new();
-        for run in runs.values_mut() {
-            let is_shared = |worker: &WorkerId| {
-                loads
-                    .get(&worker.node)
-                    .is_some_and(|load| load.run_count > 1)
-            };
-            run.claim.has_shared_worker |= run.epochs.survivors.iter().any(is_shared);
-            if run.claim.has_share {
-                // Epochs that a new leader adopts during a hand-over overlap.
-                for worker in run.claim.workers.clone() {
-                    free.remove(&worker);
-                    if !owned.insert(worker) {
-                        run.claim.remove_worker(worker);
-                    }
+    let loads = measure_loads(runs);
+    let mut free = BTreeSet::from_iter(context.registry.list_candidates(context.now));
+    let mut owned = BTreeSet::new();
+    for run in runs.values_mut() {
+        let is_shared = |worker: &WorkerId| {
+            loads
+                .get(&worker.node)
+                .is_some_and(|load| load.run_count > 1)
+        };
+        run.claim.has_shared_worker |= run.epochs.survivors.iter().any(is_shared);
+        if run.claim.has_share {
+            // Epochs that a new leader adopts during a hand-over overlap.
+            for worker in run.claim.workers.clone() {
+                free.remove(&worker);
+                if !owned.insert(worker) {
+                    run.claim.remove_worker(worker);
                 }
             }
         }
-        let mut worker_count = owned.len() + free.len();
-        let is_exclusive = |run: &ActiveRun| run.claim.class == Class::Exclusive;
-        if context.now < self.reserve_until && !runs.values().any(is_exclusive) {
-            worker_count -= worker_count / RESERVE_DIVISOR;
+    }
+    let mut worker_count = owned.len() + free.len();
+    let is_exclusive = |run: &ActiveRun| run.claim.class == Class::Exclusive;
+    if context.now < context.reserve_until && !runs.values().any(is_exclusive) {
+        worker_count -= worker_count / RESERVE_DIVISOR;
+    }
+    let targets = compute_targets(runs, context, worker_count);
+    let has_deficit = targets
+        .iter()
+        .any(|&(id, target)| count_share(&runs[&id]) < target);
+    let mut owned_count = owned.len();
+    for &(id, target) in &targets {
+        let run = runs.get_mut(&id).expect("the targets name runs");
+        let is_settled = context.now >= run.epochs.started_at + MIN_REBALANCE_AGE;
+        while is_settled && (has_deficit || owned_count > worker_count) && count_share(run) > target
+        {
+            // A worker that is not a member yet has nothing to hand over.
+            let get_key = |worker: &&WorkerId| {
+                let is_shared = loads
+                    .get(&worker.node)
+                    .is_some_and(|load| load.run_count > 1);
+                (!run.epochs.survivors.contains(worker), is_shared)
+            };
+            let worker = *run
+                .claim
+                .workers
+                .iter()
+                .max_by_key(get_key)
+                .expect("the share is not empty");
+            run.claim.remove_worker(worker);
+            free.insert(worker);
+            owned_count -= 1;
         }
-        let targets = compute_targets(runs, context, worker_count);
-        let has_deficit = targets
-            .iter()
-            .any(|&(id, target)| count_share(&runs[&id]) < target);
-        let mut owned_count = owned.len();
-        for &(id, target) in &targets {
-            let run = runs.get_mut(&id).expect("the targets name runs");
-            let is_settled = context.now >= run.epochs.started_at + MIN_REBALANCE_AGE;
-            while is_settled
-                && (has_deficit || owned_count > worker_count)
-                && count_share(run) > target
-            {
-                // A worker that is not a member yet has nothing to hand over.
-                let get_key = |worker: &&WorkerId| {
-                    let is_shared = loads
-                        .get(&worker.node)
-                        .is_some_and(|load| load.run_count > 1);
-                    (!run.epochs.survivors.contains(worker), is_shared)
-                };
-                let worker = *run
-                    .claim
-                    .workers
-                    .iter()
-                    .max_by_key(get_key)
-                    .expect("the share is not empty");
-                run.claim.remove_worker(worker);
-                free.insert(worker);
-                owned_count -= 1;
-            }
+    }
+    let mut available_count = worker_count.saturating_sub(owned_count);
+    let mut grant_workers = |runs: &mut Runs, id, target: usize| {
+        let run: &mut ActiveRun = runs.get_mut(&id).expect("the targets name runs");
+        let count = target.saturating_sub(count_share(run)).min(available_count);
+        available_count -= count;
+        extend_share(run, count, &mut free, &loads)
+    };
+    let mut grants = Vec::new();
+    for &(id, target) in &targets {
+        grants.push((id, grant_workers(runs, id, target)));
+    }
+    // Young runs take only workers that no other run asks for.
+    if !runs.values().any(is_exclusive) {
+        for &(id, _) in &targets {
+            let demand = runs[&id].claim.demand;
+            grants.push((id, grant_workers(runs, id, demand)));
         }
-        let mut available_count = worker_count.saturating_sub(owned_count);
-        let mut grant_workers = |runs: &mut Runs, id, target: usize| {
-            let run: &mut ActiveRun = runs.get_mut(&id).expect("the targets name runs");
-            let count = target.saturating_sub(count_share(run)).min(available_count);
-            available_count -= count;
-            extend_share(run, count, &mut free, &loads)
-        };
-        let mut grants = Vec::new();
-        for &(id, target) in &targets {
-            grants.push((id, grant_workers(runs, id, target)));
+    }
+    grants.retain(|(_, workers)| !workers.is_empty());
+    for (&id, run) in runs.iter_mut() {
+        for (_, workers) in grants.iter().filter(|(owner, _)| *owner != id) {
+            workers
+                .iter()
+                .for_each(|&worker| run.release_standby(worker, context));
         }
-        // Young runs take only workers that no other run asks for.
-        if !runs.values().any(is_exclusive) {
-            for &(id, _) in &targets {
-                let demand = runs[&id].claim.demand;
-                grants.push((id, grant_workers(runs, id, demand)));
-            }
-        }
-        grants.retain(|(_, workers)| !workers.is_empty());
-        for (&id, run) in runs.iter_mut() {
-            for (_, workers) in grants.iter().filter(|(owner, _)| *owner != id) {
-                workers
-                    .iter()
-                    .for_each(|&worker| run.release_standby(worker, context));
-            }
-        }
-        for (id, target) in targets {
-            let run = runs.get_mut(&id).expect("the targets name runs");
-            let is_guest = !run.claim.has_share && !run.epochs.members.is_empty();
-            if is_guest && target == 0 && context.now >= run.claim.started_at + MAX_GUEST_AGE {
-                run.suspend_run(context);
-            }
+    }
+    for (id, target) in targets {
+        let run = runs.get_mut(&id).expect("the targets name runs");
+        let is_guest = !run.claim.has_share && !run.epochs.members.is_empty();
+        if is_guest && target == 0 && context.now >= run.claim.started_at + MAX_GUEST_AGE {
+            run.suspend_run(context);
         }
     }
 }
 
 fn count_share(run: &ActiveRun) -> usize {
     usize::from(run.claim.has_share) * run.claim.workers.len()
-}
-
-fn measure_loads(runs: &Runs) -> BTreeMap<NodeId, Load> {
-    let mut loads = BTreeMap::<NodeId, Load>::new();
-    for run in runs.values().filter(|run| run.is_computing()) {
-        let workers = match run.epochs.survivors.is_empty() {
-            true => &run.claim.workers,
-            false => &run.epochs.survivors,
-        };
-        for worker in workers {
-            let load = loads.entry(worker.node).or_default();
-            load.run_count += 1;
-            load.guest_count += usize::from(!run.claim.has_share && workers.len() == 1);
-            load.has_wide_run |= workers.len() > 1;
-        }
-    }
-    loads
-}
-
-/// Returns the runs of the selected classes that wait for a worker, in the order in which they get
-/// one. Submitters take turns, in proportion to the weights of their runs.
-pub fn list_queue(runs: &Runs, context: &Context, is_selected: fn(Class) -> bool) -> Vec<RunId> {
-    let mut turn_counts = BTreeMap::<&str, usize>::new();
-    let mut waiting = Vec::new();
-    for run in runs.values().filter(|run| is_selected(run.claim.class)) {
-        if run.is_waiting(context) {
-            waiting.push(run);
-        } else if !run.claim.workers.is_empty() {
-            *turn_counts.entry(&run.record.submitter).or_default() += 1;
-        }
-    }
-    waiting.sort_by_key(|run| compute_queue_time(run));
-    let mut turns: Vec<_> = (waiting.into_iter())
-        .map(|run| {
-            let count = turn_counts.entry(&run.record.submitter).or_default();
-            *count += 1;
-            let turn = *count as f64 / compute_weight(run.record.options.priority);
-            (turn, run.record.run)
-        })
-        .collect();
-    turns.sort_by(|left, right| left.0.total_cmp(&right.0));
-    turns.into_iter().map(|(_, id)| id).collect()
-}
-
-/// Returns the time of the run's arrival in milliseconds, less what its priority is worth.
-fn compute_queue_time(run: &ActiveRun) -> i128 {
-    let advantage = PRIORITY_STEP.as_millis() as i128 * i128::from(run.record.options.priority);
-    run.epochs.activated_at.as_millis() as i128 - advantage
 }
 
 /// Returns the large runs in queue order, each with the size that its share should have.

@@ -30,6 +30,8 @@ pub struct Context {
     pub registry: WorkerRegistry,
     /// The size of the largest epoch that the log held when this leader was elected.
     pub logged_member_count: u32,
+    /// Until then, some workers are kept free for small runs.
+    pub reserve_until: Duration,
     pub last_epoch: Epoch,
     /// `Event::age` holds the time of the event.
     pub events: VecDeque<Event>,

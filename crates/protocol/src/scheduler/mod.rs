@@ -4,39 +4,36 @@ mod allocation;
 mod claim;
 mod context;
 mod epochs;
+mod guests;
 mod link_failures;
+mod members;
 mod proposals;
+mod queue;
 mod registry;
 mod resizing;
 mod run;
+mod sessions;
 mod shares;
 mod status;
 mod stragglers;
 
 use std::time::Duration;
 
-use self::allocation::{Allocator, Runs};
 use self::context::Context;
 pub use self::context::SchedulerOutput;
 use self::epochs::Phase;
 pub use self::proposals::{Proposal, RunRecord};
-use self::run::ActiveRun;
+use self::run::{ActiveRun, Runs};
 use crate::RunId;
 use crate::ledger::extend_ledger;
-use crate::message::{
-    Heartbeat, Hello, LeaderMessage, LinkFailure, Outcome, Role, RunEpoch, RunUpdate, WorkerId,
-    WorkerMessage,
-};
-use crate::status::{
-    EventKind, EvictionCause, LiveStatus, RunStatus, WorkerMetrics, append_level_timing,
-};
+use crate::message::{LinkFailure, Outcome, RunEpoch, RunUpdate, WorkerId, WorkerMessage};
+use crate::status::{EventKind, EvictionCause, LiveStatus, RunStatus, append_level_timing};
 
 /// The scheduler of one term. Every method takes the time of a
 /// [`StallFreeClock`](crate::StallFreeClock), and is followed by [`Scheduler::take_outputs`].
 pub struct Scheduler {
     context: Context,
     runs: Runs,
-    allocator: Allocator,
     /// The status of the run that ended last.
     last_status: Option<RunStatus>,
 }
@@ -62,7 +59,6 @@ impl Scheduler {
         Self {
             context,
             runs: records.into_iter().map(create_run).collect(),
-            allocator: Allocator::default(),
             last_status: None,
         }
     }
@@ -120,7 +116,12 @@ impl Scheduler {
         for worker in (self.context.registry)
             .list_workers(|entry| entry.is_connected && now >= entry.last_received_at + timeout)
         {
-            self.close_session(worker, EvictionCause::HeartbeatTimeout);
+            sessions::close_session(
+                &mut self.runs,
+                &mut self.context,
+                worker,
+                EvictionCause::HeartbeatTimeout,
+            );
         }
         let heartbeat_interval = self.context.get_timeouts().heartbeat_interval;
         for run in self.runs.values_mut() {
@@ -135,7 +136,7 @@ impl Scheduler {
             }
         }
         if self.context.has_quorum {
-            (self.allocator).adjust_shares(&mut self.runs, &mut self.context);
+            allocation::adjust_shares(&mut self.runs, &mut self.context);
         }
         self.reconcile_runs(self.runs.keys().copied().collect());
     }
@@ -145,7 +146,7 @@ impl Scheduler {
         if !self.context.has_quorum {
             return;
         }
-        ids.extend(self.allocator.place_guests(&mut self.runs, &self.context));
+        ids.extend(guests::place_guests(&mut self.runs, &mut self.context));
         for id in ids {
             if let Some(run) = self.runs.get_mut(&id) {
                 run.reconcile_state(&mut self.context);
@@ -155,7 +156,12 @@ impl Scheduler {
 
     pub fn handle_session_closed(&mut self, now: Duration, worker: WorkerId) {
         self.context.now = now;
-        self.disconnect_worker(worker, EvictionCause::ConnectionClosed);
+        sessions::disconnect_worker(
+            &mut self.runs,
+            &mut self.context,
+            worker,
+            EvictionCause::ConnectionClosed,
+        );
     }
 
     /// `worker` is the sender of the session's `Hello`. That replaces the node's previous session,
@@ -163,13 +169,22 @@ impl Scheduler {
     pub fn handle_message(&mut self, now: Duration, worker: WorkerId, message: WorkerMessage) {
         self.context.now = now;
         match message {
-            WorkerMessage::Hello(hello) if hello.peer.id == worker => self.connect_worker(hello),
+            WorkerMessage::Hello(hello) if hello.peer.id == worker => {
+                sessions::connect_worker(&mut self.runs, &mut self.context, hello)
+            }
             WorkerMessage::Hello(_) => {}
-            WorkerMessage::Heartbeat(heartbeat) => self.receive_heartbeat(worker, *heartbeat),
+            WorkerMessage::Heartbeat(heartbeat) => {
+                sessions::receive_heartbeat(&mut self.runs, &mut self.context, worker, *heartbeat)
+            }
             WorkerMessage::RunUpdate(update) => self.receive_run_update(worker, *update),
             WorkerMessage::Prepared(id) => {
                 if let Some(run) = self.runs.get_mut(&id) {
                     run.resizing.record_preparation(worker);
+                }
+            }
+            WorkerMessage::HandedOver(run_epoch) => {
+                if let Some(run) = find_run(&mut self.runs, run_epoch) {
+                    run.resizing.handed_over.insert(worker);
                 }
             }
             WorkerMessage::LinkFailed {
@@ -208,106 +223,18 @@ impl Scheduler {
         }
     }
 
-    fn connect_worker(&mut self, hello: Hello) {
-        let (context, worker) = (&mut self.context, hello.peer.id);
-        let previous =
-            (context.registry.entries.get(&worker.node)).map(|entry| entry.hello.peer.id);
-        let mut is_evicted = false;
-        for run in self.runs.values_mut() {
-            let RunEpoch { run: id, epoch } = run.epochs.run_epoch;
-            let is_in_epoch = hello.runs.get(&id) == Some(&Some(epoch));
-            if let Some(previous) = previous.filter(|&previous| previous != worker || !is_in_epoch)
-            {
-                is_evicted |= run.evict_worker(previous, EvictionCause::ConnectionClosed, context);
-                run.holders.remove(&previous);
-            }
-        }
-        if is_evicted {
-            (context.registry).record_eviction(
-                worker,
-                EvictionCause::ConnectionClosed,
-                context.now,
-            );
-        }
-        for (&id, &epoch) in &hello.runs {
-            let Some(run) = self.runs.get_mut(&id) else {
-                context.assign_role(worker, id, Role::Release { keeps_files: false });
-                continue;
-            };
-            run.holders.insert(worker);
-            let is_member = run.epochs.survivors.contains(&worker)
-                || run.epochs.phase == Phase::Resuming && epoch == Some(run.epochs.run_epoch.epoch);
-            if epoch.is_some() && !is_member {
-                run.assign_standby(worker, context);
-            }
-        }
-        context.registry.connect_worker(hello, context.now);
-    }
-
-    fn close_session(&mut self, worker: WorkerId, cause: EvictionCause) {
-        (self.context.outputs).push(SchedulerOutput::CloseSession(worker));
-        self.disconnect_worker(worker, cause);
-    }
-
-    fn disconnect_worker(&mut self, worker: WorkerId, cause: EvictionCause) {
-        let context = &mut self.context;
-        let Some(entry) = context.registry.find_connected(worker) else {
-            return;
-        };
-        entry.is_connected = false;
-        context.registry.changed_at = context.now;
-        let mut is_evicted = false;
-        for run in self.runs.values_mut() {
-            is_evicted |= run.evict_worker(worker, cause, context);
-            run.holders.remove(&worker);
-        }
-        if is_evicted {
-            context.registry.record_eviction(worker, cause, context.now);
-        }
-    }
-
-    fn receive_heartbeat(&mut self, worker: WorkerId, heartbeat: Heartbeat) {
-        let (now, worker_count) = (self.context.now, self.context.registry.get_worker_count());
-        let Some(entry) = self.context.registry.find_connected(worker) else {
-            return;
-        };
-        let acknowledgment = LeaderMessage::Acknowledgment {
-            sent_at: heartbeat.sent_at,
-            worker_count,
-        };
-        (self.context.outputs).push(SchedulerOutput::Send(worker, acknowledgment));
-        (entry.last_received_at, entry.metrics.cpu_time) = (now, heartbeat.cpu_time);
-        entry.metrics.round_trip_time = heartbeat.round_trip_time;
-        entry.memory_bytes = 0;
-        // The oldest run is last, so that its counters represent the worker.
-        for sample in heartbeat.runs.into_iter().rev() {
-            entry.metrics = WorkerMetrics {
-                cpu_time: heartbeat.cpu_time,
-                round_trip_time: heartbeat.round_trip_time,
-                ..sample.metrics
-            };
-            entry.memory_bytes = entry.memory_bytes.max(entry.metrics.memory_bytes);
-            let Some(run) = self.runs.get_mut(&sample.run_epoch.run) else {
-                continue;
-            };
-            if entry.hello.runs.contains_key(&sample.run_epoch.run) {
-                run.epochs.inherit_elapsed_time(&entry.metrics, now);
-            }
-            if run.epochs.survivors.contains(&worker) {
-                (run.epochs.stragglers).record_heartbeat(worker, &entry.metrics, &sample.waits);
-                run.member_metrics
-                    .insert(worker.node, entry.metrics.clone());
-            }
-        }
-    }
-
     fn receive_run_update(&mut self, worker: WorkerId, update: RunUpdate) {
         let Some(run) = find_run(&mut self.runs, update.run_epoch) else {
             return;
         };
         if update.ledger.first_level as usize > run.epochs.ledger.len() {
             // An earlier update was lost. The worker's next session starts with the whole ledger.
-            return self.close_session(worker, EvictionCause::ConnectionClosed);
+            return sessions::close_session(
+                &mut self.runs,
+                &mut self.context,
+                worker,
+                EvictionCause::ConnectionClosed,
+            );
         }
         run.status.progress = update.progress;
         for timing in update.levels {

@@ -17,6 +17,9 @@ const MAX_JOIN_INTERVAL: Duration = Duration::from_secs(64);
 pub struct Resizing {
     /// The workers that were asked to compile the model.
     pub invited: BTreeSet<WorkerId>,
+    /// The members that were asked to hand over in this epoch, and those that have.
+    pub leaving: BTreeSet<WorkerId>,
+    pub handed_over: BTreeSet<WorkerId>,
     prepared: BTreeSet<WorkerId>,
     first_prepared_at: Option<Duration>,
     small_join_count: u32,

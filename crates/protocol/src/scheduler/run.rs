@@ -1,17 +1,19 @@
 //! Brings the epochs of one run in line with its allotted workers, and the log with its epochs.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
 use std::time::Duration;
 
 use super::claim::{Claim, Class};
 use super::context::{Context, SchedulerOutput};
 use super::epochs::{Epochs, Phase};
+use super::members::{find_resumed_members, send_assignments};
 use super::proposals::{Proposer, RunRecord};
 use super::resizing::Resizing;
-use crate::message::{Assignment, Outcome, Role, RunEpoch, WorkerId};
+use crate::message::{LeaderMessage, Outcome, Role, RunEpoch, WorkerId};
 use crate::status::{EventKind, EvictionCause, RunStatus, WorkerMetrics};
-use crate::{Grid, NodeId};
+use crate::{NodeId, RunId};
+
+pub type Runs = BTreeMap<RunId, ActiveRun>;
 
 pub struct ActiveRun {
     pub record: RunRecord,
@@ -183,35 +185,19 @@ impl ActiveRun {
 
     /// Adopts the epoch in the log if all its members are still in it, or else starts a new one.
     fn resume_run(&mut self, context: &mut Context) {
-        let (timeouts, RunEpoch { run, epoch }) = (context.get_timeouts(), self.epochs.run_epoch);
-        let entries =
-            (self.record.members.iter()).filter_map(|node| context.registry.entries.get(node));
-        let entries: Vec<_> = entries.filter(|entry| entry.is_connected).collect();
-        let member_count = self.record.members.len();
-        let is_complete = entries.len() == member_count;
-        let is_intact = is_complete
-            && self.epochs.link_failures.is_empty()
-            && (entries.iter()).all(|entry| entry.hello.runs.get(&run) == Some(&Some(epoch)));
-        let members: Vec<_> = entries.iter().map(|entry| entry.hello.peer.id).collect();
-        // With most members missing, they are more likely starting up than lost.
-        let timeout = match 2 * members.len() + 1 >= member_count {
-            true => timeouts.session / 2,
-            false => 3 * timeouts.session,
-        };
-        let activated_at = self.epochs.activated_at;
-        if !is_complete
-            && context.now < context.registry.changed_at.max(activated_at) + timeout
-            && context.now < activated_at + 4 * timeouts.session
-        {
+        let Some((members, is_intact)) = find_resumed_members(&self.record, &self.epochs, context)
+        else {
             return;
-        }
+        };
+        let member_count = self.record.members.len();
         self.claim.workers = members.iter().copied().collect();
-        self.claim.started_at = activated_at;
+        self.claim.started_at = self.epochs.activated_at;
         if member_count > 1 || self.claim.class > Class::Small {
             (self.claim.class, self.claim.has_share) = (Class::Large, !members.is_empty());
             self.claim.demand = self.claim.demand.max(member_count);
         }
-        self.epochs.enter_epoch(epoch, members, context.now);
+        self.epochs
+            .enter_epoch(self.epochs.run_epoch.epoch, members, context.now);
         if is_intact {
             self.count_epoch(EventKind::EpochAdopted { member_count }, context);
         } else {
@@ -250,7 +236,7 @@ impl ActiveRun {
         }
     }
 
-    /// Adds the workers that the run was allotted. That interrupts no recovery.
+    /// Adds the workers that the run was allotted, and lets the others hand over. That interrupts no recovery.
     fn resize_run(&mut self, context: &mut Context) {
         let (now, member_count) = (context.now, self.epochs.members.len());
         let epoch_age = now - self.epochs.started_at;
@@ -267,12 +253,29 @@ impl ActiveRun {
             return;
         }
         let joiners = (self.resizing).take_joiners(&newcomers, member_count, epoch_age, now);
-        if !joiners.is_empty() {
-            self.start_epoch(&self.epochs.survivors | &joiners, context);
+        let Resizing {
+            leaving,
+            handed_over,
+            ..
+        } = &mut self.resizing;
+        let is_handover_complete = !leaving.is_empty() && leaving == handed_over;
+        if !joiners.is_empty() || is_handover_complete {
+            let leavers = match is_handover_complete {
+                true => &*leaving - &self.claim.workers,
+                false => BTreeSet::new(),
+            };
+            self.start_epoch(&(&self.epochs.survivors - &leavers) | &joiners, context);
+            (leavers.into_iter()).for_each(|worker| self.release_standby(worker, context));
+        } else if leaving.is_empty() && !self.epochs.survivors.is_disjoint(&self.claim.workers) {
+            *leaving = &self.epochs.survivors - &self.claim.workers;
+            let message = LeaderMessage::HandOver(self.epochs.run_epoch);
+            let requests = leaving
+                .iter()
+                .map(|&worker| SchedulerOutput::Send(worker, message.clone()));
+            context.outputs.extend(requests);
         }
     }
 
-    /// Sends the assignments of a new epoch. Member 0 is first, since it starts the search.
     fn start_epoch(&mut self, workers: BTreeSet<WorkerId>, context: &mut Context) {
         let members = self.epochs.arrange_members(&workers);
         let ended_at = match self.epochs.phase {
@@ -287,25 +290,11 @@ impl ActiveRun {
                 self.record_event(EventKind::WorkerJoined { node: worker.node }, context);
             }
         }
-        let (epoch, options) = (context.allocate_epoch(), self.record.options);
-        let grid = Grid::new(members.len() as u32, options.grid_dimensions);
-        let ledger: Arc<[_]> = self.epochs.ledger.as_slice().into();
-        for (member, &worker) in (0..).zip(&members) {
-            let neighbors = grid.list_neighbors(member).into_iter();
-            let peers = neighbors.map(|neighbor| members[neighbor.member as usize]);
-            let assignment = Assignment {
-                spec: self.record.spec.clone(),
-                ledger: ledger.clone(),
-                grid,
-                member,
-                peers: (peers.map(|peer| context.registry.get_hello(peer).peer.clone())).collect(),
-                packet_bytes: options.packet_bytes,
-                worker_count: context.registry.get_worker_count(),
-            };
-            context.send_directive(worker, self.record.run, epoch, Role::Member(assignment));
-        }
+        let epoch = send_assignments(&self.record, &self.epochs, &members, context);
         let member_count = members.len();
         self.holders.extend(workers);
+        self.resizing.leaving.clear();
+        self.resizing.handed_over.clear();
         self.epochs.enter_epoch(epoch, members, context.now);
         self.count_epoch(EventKind::EpochStarted { member_count }, context);
     }

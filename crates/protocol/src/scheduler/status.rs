@@ -3,10 +3,10 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use super::allocation::{Runs, list_queue};
 use super::claim::Class;
 use super::context::Context;
-use super::run::ActiveRun;
+use super::queue::list_queue;
+use super::run::{ActiveRun, Runs};
 use crate::status::{Event, LiveStatus, RunStatus, WorkerState, WorkerStatus};
 use crate::{NodeId, RunId};
 

@@ -30,6 +30,8 @@ pub struct Member {
     pub has_begun: bool,
     /// Once set, the member only keeps its links alive until the leader ends the run.
     pub outcome: Option<Outcome>,
+    /// The leader has asked this member to hand its shards over.
+    pub is_leaving: bool,
     neighbors: Vec<Neighbor>,
     router: Router,
     barrier: Barrier,
@@ -67,6 +69,7 @@ impl Member {
             reporter: (member == 0).then(|| Reporter::new(ledger, member_count, effects.now)),
             has_begun: false,
             outcome: None,
+            is_leaving: false,
             router: Router::new(grid, member, &neighbors, assignment.packet_bytes),
             barrier: Barrier::new(grid.get_stage_count(), &neighbors),
             next_step: Some(Step::BeginEpoch {

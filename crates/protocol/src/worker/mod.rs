@@ -109,6 +109,7 @@ impl Worker {
                 silent_peers.extend(member.links.check_links(&mut slot.effects));
             }
             slot.make_progress();
+            slot.poll_handover();
         }
         // Runs share a link.
         for peer in silent_peers {
@@ -122,7 +123,16 @@ impl Worker {
         self.advance_time(now);
         let worker_counts = (self.iterate_members()).map(|member| member.assignment.worker_count);
         self.session = Some(Session::new(worker_counts.max().unwrap_or(0), now));
-        let get_epoch = |slot: &RunSlot| Some(slot.member.as_ref()?.run_epoch.epoch);
+        // A new leader must not adopt an epoch of whose hand-over it does not know.
+        let get_epoch = |slot: &RunSlot| {
+            Some(
+                slot.member
+                    .as_ref()
+                    .filter(|member| !member.is_leaving)?
+                    .run_epoch
+                    .epoch,
+            )
+        };
         let runs = (self.slots.iter()).map(|(&run, slot)| (run, get_epoch(slot)));
         let hello = Hello {
             runs: runs.collect(),
@@ -151,6 +161,11 @@ impl Worker {
             } => {
                 session.timeouts = Timeouts::for_worker_count(worker_count);
                 session.round_trip_time = now.saturating_sub(sent_at);
+            }
+            LeaderMessage::HandOver(run_epoch) => {
+                if let Some(slot) = self.slots.get_mut(&run_epoch.run) {
+                    slot.start_handover(run_epoch);
+                }
             }
             LeaderMessage::Directive(directive) if !directive.is_valid() => self.close_session(),
             LeaderMessage::Directive(directive) => self.apply_directive(*directive),

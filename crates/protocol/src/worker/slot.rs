@@ -206,6 +206,24 @@ impl RunSlot {
         }
     }
 
+    pub fn start_handover(&mut self, run_epoch: RunEpoch) {
+        if let Some(member) = find_member(&mut self.member, run_epoch) {
+            member.is_leaving = true;
+            self.poll_handover();
+        }
+    }
+
+    /// Passes the leader's request on once the epoch has begun, and reports its completion.
+    pub fn poll_handover(&mut self) {
+        let member = self.member.as_ref().filter(|member| member.is_leaving);
+        if let Some((member, participant)) = member.zip(self.get_participant()) {
+            participant.request_handover();
+            if participant.get_progress().is_handed_over {
+                (self.effects).send_to_leader(WorkerMessage::HandedOver(member.run_epoch));
+            }
+        }
+    }
+
     /// Returns the engine, if this worker is a member for which `begin_epoch` has returned.
     fn get_participant(&self) -> Option<&dyn Participant> {
         let search = self.search.as_ref()?.as_ref().ok()?;

@@ -116,7 +116,7 @@ fn a_large_run_gets_its_share_from_one_that_has_every_worker() {
     let world = run_together(12, create_workload(600.0), vec![second]);
     let count_both = |seconds| [1, 2].map(|run| count_members(&world, run, SECOND * seconds));
     assert_eq!(count_both(9), [12, 0]);
-    assert!(count_both(20)[1] >= 8);
+    assert_eq!(count_both(20), [4, 8]);
     assert_eq!(count_members(&world, 1, world.now), 12);
 }
 

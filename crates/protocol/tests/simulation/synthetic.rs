@@ -104,6 +104,7 @@ struct State {
     /// The batches of the previous, the current and the next round.
     received: [Tally; 3],
     work_units: u32,
+    is_leaving: bool,
 }
 
 struct SyntheticSearch {
@@ -190,6 +191,10 @@ impl Participant for SyntheticSearch {
         Ok(())
     }
 
+    fn request_handover(&self) {
+        self.state.lock().unwrap().is_leaving = true;
+    }
+
     fn is_stealing_enabled(&self) -> bool {
         self.workload.is_stealing_enabled
     }
@@ -255,6 +260,7 @@ impl Participant for SyntheticSearch {
         Progress {
             phase: "exploring".into(),
             depth: (state.first_level + state.round) as u32,
+            is_handed_over: state.is_leaving,
             ..Progress::default()
         }
     }

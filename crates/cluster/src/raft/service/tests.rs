@@ -18,7 +18,8 @@ async fn load_follower() -> (TempDir, Arc<Member>) {
         role: Role::Coordinator,
         address: "127.0.0.1:1".to_owned(),
     };
-    let config = ClusterConfig::create(directory.path(), vec![node], VoterPolicy::All).unwrap();
+    let config =
+        ClusterConfig::create(directory.path(), vec![node], VoterPolicy::All, true).unwrap();
     let store = Store::open(&directory.path().join("log.redb"), "test").unwrap();
     let network = Network::load(directory.path(), Principal::Node).unwrap();
     let member = Member::load(

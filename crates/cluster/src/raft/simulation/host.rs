@@ -122,7 +122,9 @@ async fn use_leader(member: &Member, observations: &RefCell<Observations>) -> an
             previous.is_none() && last_run < Some(&run),
             "run {run} was acknowledged after run {last_run:?}"
         );
-        _ = member.propose_command(Command::Cancel { run }).await;
+        _ = member
+            .propose_command(Command::Cancel { run, ending: None })
+            .await;
     }
     Ok(())
 }

@@ -115,6 +115,8 @@ impl Strategies {
             state_count: (ledger.total.count)
                 .saturating_mul(plan.map_or(model.get_group_order(), |_| 1)),
             seconds: ledger.elapsed_micros as f64 / 1e6,
+            is_growing: (ledger.levels.last())
+                .is_some_and(|last| last.tally.count > ledger.total.count / 5),
         };
         let thread_count = self.capacity.thread_count as usize;
         let proposal = planner.propose_plan(observation, thread_count, &self.compiled.stop.flag);

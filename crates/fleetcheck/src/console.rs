@@ -1,13 +1,24 @@
 //! Standard output and standard error. Control characters in text are escaped.
 
-use std::io::Write;
+use std::io::{IsTerminal, Write};
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use anyhow::{Context, Result};
 use fleetcheck_job::escape_controls;
 use serde::Serialize;
+use tracing_subscriber::EnvFilter;
 
 static HAS_PRINTED_JSON: AtomicBool = AtomicBool::new(false);
+
+/// Logs to standard error what `FLEETCHECK_LOG` selects, or without it `default_filter`.
+pub fn start_logging(default_filter: &str) {
+    let filter = std::env::var("FLEETCHECK_LOG");
+    tracing_subscriber::fmt()
+        .with_env_filter(EnvFilter::new(filter.as_deref().unwrap_or(default_filter)))
+        .with_writer(std::io::stderr)
+        .with_ansi(std::io::stderr().is_terminal())
+        .init();
+}
 
 /// Prints an object for a failure if the command line has `--json`, unless one was printed before.
 pub fn print_json_error(message: &str, exit_code: u8) {

@@ -84,6 +84,8 @@ pub enum Command {
 }
 
 pub fn run_command(command: Command) -> Result<ExitStatus> {
+    let is_node = matches!(command, Command::Coordinator(_) | Command::Worker(_));
+    crate::console::start_logging(if is_node { "fleetcheck=info" } else { "off" });
     match command {
         Command::Check(arguments) => check::run_check(&arguments),
         Command::Validate(arguments) => validate::run_validate(&arguments),

@@ -1,6 +1,5 @@
 //! `fleetcheck coordinator` and `fleetcheck worker`.
 
-use std::io::IsTerminal;
 use std::os::fd::AsFd;
 use std::path::PathBuf;
 
@@ -11,7 +10,6 @@ use fleetcheck_cluster::config::{ClusterConfig, Role};
 use fleetcheck_cluster::launcher::bind_to_parent;
 use fleetcheck_cluster::net::Principal;
 use fleetcheck_cluster::node::{self, Node, NodeOptions};
-use tracing_subscriber::EnvFilter;
 
 use super::cluster_arguments::ClusterFileArgument;
 use crate::arguments::{NodeResourceArguments, get_default_data_directory};
@@ -46,14 +44,6 @@ pub struct NodeArguments {
 
 pub fn run_node(role: Role, arguments: &NodeArguments) -> Result<ExitStatus> {
     arguments.launcher_pid.map(bind_to_parent).transpose()?;
-    let filter = std::env::var("FLEETCHECK_LOG");
-    tracing_subscriber::fmt()
-        .with_env_filter(EnvFilter::new(
-            filter.as_deref().unwrap_or("fleetcheck=info"),
-        ))
-        .with_writer(std::io::stderr)
-        .with_ansi(std::io::stderr().is_terminal())
-        .init();
     let config = arguments.file.load_config()?;
     let create_error = || CommandError::Invalid(format!("cannot start the {role}"));
     let options = create_options(role, config, arguments).with_context(create_error)?;

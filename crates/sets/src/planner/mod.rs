@@ -10,6 +10,7 @@ mod arrangement;
 mod candidates;
 mod contest;
 mod core_split;
+mod round;
 mod sample;
 mod trial;
 
@@ -18,34 +19,23 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::time::{Duration, Instant};
 
-use fleetcheck_model::{Model, Outcome};
-use rayon::prelude::*;
+use fleetcheck_model::Model;
 
-use self::affinity::Affinities;
-use self::candidates::Generator;
-use self::contest::hold_contest;
-use self::sample::Sample;
-use self::trial::{Submodel, TrialSetup};
+use self::round::Round;
 use crate::{Plan, SymbolicModel};
 
 const STACK_SIZE: usize = 16 << 20;
-const SAMPLE_SIZE: usize = 384;
-const SAMPLE_TIMEOUT: Duration = Duration::from_millis(15);
-/// The work of one thread in a second, roughly.
-const WORK_PER_SECOND: f64 = 30e6;
 const MIN_CONTEST_SECONDS: f64 = 0.15;
-/// A contest is held only if its initial plan comes within this factor of the required rate.
+/// A longer round has several contests, each on new submodels that fit its initial plan.
+const MAX_SINGLE_CONTEST_SECONDS: f64 = 0.5;
+const CONTESTS_PER_LONG_ROUND: usize = 3;
+const MAX_ROUND_SECONDS: f64 = 40.0;
+/// The share of a search's time that contests take.
+const CONTEST_SHARE: f64 = 0.2;
+/// The share that the flat search spends on finding out whether a contest is worthwhile.
+const PROBE_SHARE: f64 = 0.04;
+/// A contest is worthwhile if its initial plan comes within this factor of the required rate.
 const MAX_CONTEST_GAIN: f64 = 3.0;
-/// A model that takes at most this much work needs no contest.
-const SMALL_MODEL_WORK: u64 = 400_000;
-/// The share of a search's time that later contests take, and their longest duration.
-const PLANNING_SHARE: f64 = 0.2;
-const MAX_CONTEST_SECONDS: f64 = 40.0;
-/// In the time of a contest, one thread can search a submodel this many times.
-const TRIALS_PER_CONTEST: f64 = 100.0;
-const MIN_SUBMODEL_COUNT: f64 = 3.0;
-/// The bytes that a trial needs per unit of work.
-const BYTES_PER_WORK: u64 = 12;
 /// The flat search returns if it found states this many times faster than a plan does.
 const MAX_SLOWDOWN: f64 = 2.0;
 /// A search in level order costs this many times more than a trial, which is in closure order.
@@ -74,6 +64,8 @@ pub struct Observation {
     /// Without symmetry reduction.
     pub state_count: u128,
     pub seconds: f64,
+    /// The last level is clearly larger than those before it, so most of the search remains.
+    pub is_growing: bool,
 }
 
 pub struct Proposal {
@@ -87,11 +79,10 @@ pub struct Planner {
     native: Arc<dyn Model>,
     model: Arc<SymbolicModel>,
     options: PlannerOptions,
-    random: fastrand::Rng,
     /// The best plan of the last contest.
     champion: Option<Plan>,
-    /// How long the last call took to find a plan.
-    planning_seconds: f64,
+    /// The flat search is not interrupted again before it has run this long.
+    next_round_seconds: f64,
     /// The states per second of the flat search.
     flat_rate: f64,
     /// A plan that was given up for the flat search had this rate in its trial.
@@ -104,9 +95,8 @@ impl Planner {
     /// `native` and `model` are two forms of one model.
     pub fn new(native: Arc<dyn Model>, model: Arc<SymbolicModel>, options: PlannerOptions) -> Self {
         Self {
-            random: fastrand::Rng::with_seed(options.seed),
             champion: None,
-            planning_seconds: 0.0,
+            next_round_seconds: 0.0,
             flat_rate: 0.0,
             abandoned_rate: 0.0,
             proposed_rate: 0.0,
@@ -134,7 +124,7 @@ impl Planner {
                 score: 0,
             });
         }
-        if PLANNING_SHARE * current.seconds < self.planning_seconds {
+        if current.plan.is_none() && current.seconds < self.next_round_seconds {
             return None;
         }
         let start = Instant::now();
@@ -145,28 +135,21 @@ impl Planner {
             .build()
             .ok()?
             .install(|| self.find_plan(&current, thread_count, stop));
-        self.planning_seconds = start.elapsed().as_secs_f64();
+        // Early probes are repeated sooner, because a single one often misjudges a model.
+        let share = PROBE_SHARE / current.seconds.min(1.0);
+        self.next_round_seconds = start.elapsed().as_secs_f64() / share.min(0.5);
         proposal
     }
 
     /// Stores `plan`, under which a search has finished, as a candidate for later runs.
     pub fn remember_plan(&self, plan: &Plan) {
+        // A champion that was not worth a restart is still better for the next run.
+        let plan = self.champion.as_ref().unwrap_or(plan);
         if let Some(directory) = &self.options.plan_directory
             && let Err(error) = archive::store_plan(directory, &self.model, plan)
         {
             tracing::debug!("cannot store the plan in {}: {error}", directory.display());
         }
-    }
-
-    fn list_start_states(&self) -> Vec<Vec<u64>> {
-        let description = self.native.get_description();
-        let covers = &mut vec![0; description.covers.len()];
-        let states = (0..description.start_states.len()).filter_map(|index| {
-            let mut state = vec![0; description.word_count];
-            (self.native.run_start_state(index, &mut state, covers) == Outcome::Fired)
-                .then_some(state)
-        });
-        states.collect()
     }
 
     /// Returns the states per second that a trial must exceed to replace the flat search.
@@ -187,95 +170,86 @@ impl Planner {
         stop: &Arc<AtomicBool>,
     ) -> Option<Proposal> {
         let seconds =
-            (PLANNING_SHARE * current.seconds).clamp(MIN_CONTEST_SECONDS, MAX_CONTEST_SECONDS);
-        let (start, model) = (Instant::now(), &Arc::clone(&self.model));
-        let start_states = Some(self.list_start_states()).filter(|states| !states.is_empty())?;
-        let deadline = start + SAMPLE_TIMEOUT.max(Duration::from_secs_f64(seconds / 10.0));
-        let sample = Sample::collect_states(
-            &*self.native,
-            &start_states,
-            SAMPLE_SIZE,
-            &mut self.random,
-            (deadline, stop),
-        );
-        let mut generator = Generator {
-            model,
-            affinities: &Affinities::new(model, &sample),
-            random: self.random.fork(),
-        };
-        let setup = TrialSetup {
-            model,
-            memory_limit: self.options.memory_limit / thread_count as u64,
+            (CONTEST_SHARE * current.seconds).clamp(MIN_CONTEST_SECONDS, MAX_ROUND_SECONDS);
+        let (start, model) = (Instant::now(), Arc::clone(&self.model));
+        let seed = current.seconds.to_bits();
+        let mut round = Round::new(
+            (&*self.native, &model),
+            seed,
+            self.options.memory_limit,
             stop,
-        };
-        let initial = (current.plan.clone().or(self.champion.take()))
-            .unwrap_or_else(|| self.recall_plan(&mut generator));
-        let required_rate = if current.plan.is_none() {
-            self.get_required_rate()
-        } else {
-            0.0
-        };
-
-        // More threads afford more submodels, and larger ones.
-        let thread_factor = (thread_count as f64).powf(0.25);
-        let target_work = (seconds * WORK_PER_SECOND * thread_factor / TRIALS_PER_CONTEST) as u64;
-        let target_work = target_work.min(setup.memory_limit / BYTES_PER_WORK / 4);
-        let seed = self.random.u64(..);
-        let create_trial = |index: usize| {
-            let steps = sample.iterate_steps(
-                index % 3 == 2,
-                &mut fastrand::Rng::with_seed(seed ^ index as u64),
-            );
-            setup.create_submodel(&initial, steps, target_work)
-        };
-        let submodel_count = (MIN_SUBMODEL_COUNT * thread_factor) as usize;
-        let trials =
-            Vec::from_par_iter((0..submodel_count).into_par_iter().filter_map(create_trial));
-        trials
-            .iter()
-            .find(|trial| MAX_CONTEST_GAIN * trial.1.project_rate() > required_rate)?;
-
-        let whole_model = Submodel {
-            rules: (0..model.rules.len()).collect(),
-            start_states,
-        };
-        let is_small = current.plan.is_none()
-            && setup
-                .run_trial(&initial, &whole_model, SMALL_MODEL_WORK)
-                .is_some();
-        let (plan, work_ratio) = if is_small {
-            (initial, 1.0)
-        } else {
-            let deadline = start + Duration::from_secs_f64(seconds);
-            let (champion, work_ratio) =
-                hold_contest(&setup, &generator, (initial, trials), deadline);
-            self.champion = Some(champion.plan.clone());
-            if champion.project_rate() < required_rate
-                || current.plan.is_some() && work_ratio < MIN_WORK_RATIO
-            {
+        )?;
+        let mut plan = current
+            .plan
+            .clone()
+            .unwrap_or_else(|| self.recall_plan(&round));
+        let required_rate = self.get_required_rate();
+        let mut probes = Vec::new();
+        if current.plan.is_none() {
+            let probe_seconds = (PROBE_SHARE * current.seconds).clamp(MIN_CONTEST_SECONDS, seconds);
+            probes = round.create_trials(&plan, probe_seconds, 1);
+            probes
+                .iter()
+                .find(|probe| MAX_CONTEST_GAIN * probe.1.project_rate() > required_rate)?;
+            if round.is_model_small(&plan) {
+                return Some(self.create_proposal(&round, &plan, 1.0));
+            }
+            // The search may well end before a contest would.
+            if !current.is_growing && current.seconds < seconds {
                 return None;
             }
-            self.proposed_rate = champion.project_rate();
-            (champion.plan, work_ratio)
+        }
+
+        let contest_count = if seconds > MAX_SINGLE_CONTEST_SECONDS {
+            CONTESTS_PER_LONG_ROUND
+        } else {
+            1
         };
-        let thread_count = self.options.cluster_thread_count;
-        Some(Proposal {
-            plan: Some(core_split::split_core(
-                model,
-                &plan,
-                &sample.states,
-                thread_count,
-            )),
-            score: (work_ratio * 1024.0) as u64,
+        let contest_seconds = seconds / contest_count as f64;
+        let (mut work_ratio, mut rate) = (1.0, 0.0);
+        for contest in 1..=contest_count {
+            let mut trials = std::mem::take(&mut probes);
+            if trials.is_empty() || thread_count > 1 || seconds > MIN_CONTEST_SECONDS {
+                trials = round.create_trials(&plan, contest_seconds, thread_count);
+            }
+            let deadline = start + Duration::from_secs_f64(contest as f64 * contest_seconds);
+            let gain;
+            (plan, gain, rate) = round.improve_plan(plan, trials, self.options.seed, deadline);
+            work_ratio *= gain;
+        }
+        let is_better = match current.plan {
+            None => rate > required_rate,
+            Some(_) => work_ratio > MIN_WORK_RATIO,
+        };
+        self.champion = Some(plan.clone());
+        is_better.then(|| {
+            self.proposed_rate = rate;
+            self.create_proposal(&round, &plan, work_ratio)
         })
     }
 
-    /// Returns a remembered plan if one fits, and otherwise a new one.
-    fn recall_plan(&self, generator: &mut Generator) -> Plan {
-        let directory = self.options.plan_directory.as_ref();
-        match directory.and_then(|directory| archive::recall_layers(directory, &self.model)) {
-            Some(layers) => generator.complete_plan(layers),
-            None => generator.create_plan(),
+    fn create_proposal(&self, round: &Round, plan: &Plan, work_ratio: f64) -> Proposal {
+        let thread_count = self.options.cluster_thread_count;
+        Proposal {
+            plan: Some(core_split::split_core(
+                &self.model,
+                plan,
+                &round.sample.states,
+                thread_count,
+            )),
+            score: (work_ratio * 1024.0) as u64,
         }
+    }
+
+    /// Returns the last champion, a remembered plan that fits, or a new plan.
+    fn recall_plan(&self, round: &Round) -> Plan {
+        let mut generator = round.create_generator(0);
+        let directory = self.options.plan_directory.as_ref();
+        self.champion.clone().unwrap_or_else(|| {
+            match directory.and_then(|directory| archive::recall_layers(directory, &self.model)) {
+                Some(layers) => generator.complete_plan(layers),
+                None => generator.create_plan(),
+            }
+        })
     }
 }

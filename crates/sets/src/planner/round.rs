@@ -1,0 +1,134 @@
+//! What one planning round knows about a model, and the experiments that it runs.
+//!
+//! With equal seeds, members draw the same sample, initial plan and submodels, so the gains that
+//! they report can be compared. Only their challengers differ.
+
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::time::{Duration, Instant};
+
+use fleetcheck_model::{Model, Outcome};
+use rayon::prelude::*;
+
+use super::affinity::Affinities;
+use super::candidates::Generator;
+use super::contest::hold_contest;
+use super::sample::Sample;
+use super::trial::{Measurement, Submodel, TrialSetup};
+use crate::{Plan, SymbolicModel};
+
+const SAMPLE_SIZE: usize = 384;
+const SAMPLE_TIMEOUT: Duration = Duration::from_millis(20);
+/// The work of one thread in a second, roughly.
+const WORK_PER_SECOND: f64 = 30e6;
+/// In the time of a contest, one thread can search a submodel this many times.
+const TRIALS_PER_CONTEST: f64 = 100.0;
+const MIN_SUBMODEL_COUNT: usize = 3;
+/// The bytes that a trial needs per unit of work.
+const BYTES_PER_WORK: u64 = 12;
+/// A model that takes at most this much work needs no contest.
+const SMALL_MODEL_WORK: u64 = 400_000;
+
+pub type Trials = Vec<(Submodel, Measurement)>;
+
+pub struct Round<'a> {
+    setup: TrialSetup<'a>,
+    start_states: Vec<Vec<u64>>,
+    pub sample: Sample,
+    affinities: Affinities,
+    random: fastrand::Rng,
+}
+
+impl<'a> Round<'a> {
+    /// Returns `None` for a model without a start state. `memory_limit` is that of all threads of
+    /// the current pool.
+    pub fn new(
+        (native, model): (&dyn Model, &'a Arc<SymbolicModel>),
+        seed: u64,
+        memory_limit: u64,
+        stop: &'a Arc<AtomicBool>,
+    ) -> Option<Self> {
+        let (mut random, description) = (fastrand::Rng::with_seed(seed), native.get_description());
+        let covers = &mut vec![0; description.covers.len()];
+        let start_states =
+            Vec::from_iter((0..description.start_states.len()).filter_map(|index| {
+                let mut state = vec![0; description.word_count];
+                (native.run_start_state(index, &mut state, covers) == Outcome::Fired)
+                    .then_some(state)
+            }));
+        start_states.first()?;
+        let limits = (Instant::now() + SAMPLE_TIMEOUT, &**stop);
+        let sample = Sample::collect_states(
+            native,
+            &start_states,
+            SAMPLE_SIZE,
+            &mut random.fork(),
+            limits,
+        );
+        Some(Self {
+            setup: TrialSetup {
+                model,
+                memory_limit: memory_limit / rayon::current_num_threads() as u64,
+                stop,
+            },
+            affinities: Affinities::new(model, &sample),
+            start_states,
+            sample,
+            random,
+        })
+    }
+
+    pub fn create_generator(&self, seed: u64) -> Generator<'_> {
+        Generator {
+            model: self.setup.model,
+            affinities: &self.affinities,
+            random: fastrand::Rng::with_seed(self.random.get_seed() ^ seed.rotate_left(32)),
+        }
+    }
+
+    /// Returns submodels that suit a contest of `seconds` on `thread_count` threads.
+    pub fn create_trials(&mut self, plan: &Plan, seconds: f64, thread_count: usize) -> Trials {
+        // More threads afford more submodels, and larger ones.
+        let factor = (thread_count as f64).powf(0.25);
+        let target_work = (seconds * WORK_PER_SECOND * factor / TRIALS_PER_CONTEST) as u64;
+        let target_work = target_work.min(self.setup.memory_limit / BYTES_PER_WORK / 4);
+        let seed = self.random.u64(..);
+        let indexes = 0..(MIN_SUBMODEL_COUNT as f64 * factor) as usize;
+        let trials = indexes.into_par_iter().filter_map(|index| {
+            let random = &mut fastrand::Rng::with_seed(seed ^ index as u64);
+            let steps = self.sample.iterate_steps(index % 3 == 2, random);
+            self.setup.create_submodel(plan, steps, target_work)
+        });
+        trials.collect()
+    }
+
+    /// Returns whether the whole search takes little work under `plan`.
+    pub fn is_model_small(&self, plan: &Plan) -> bool {
+        let whole_model = Submodel {
+            rules: (0..self.setup.model.rules.len()).collect(),
+            start_states: self.start_states.clone(),
+        };
+        self.setup
+            .run_trial(plan, &whole_model, SMALL_MODEL_WORK)
+            .is_some()
+    }
+
+    /// Returns the best plan found by `deadline`, how many times less work than `plan` it needs, and
+    /// its projected rate.
+    pub fn improve_plan(
+        &self,
+        plan: Plan,
+        trials: Trials,
+        member_seed: u64,
+        deadline: Instant,
+    ) -> (Plan, f64, f64) {
+        if trials.is_empty() {
+            return (plan, 1.0, 0.0);
+        }
+        let generator = self.create_generator(member_seed + 1);
+        let (champion, work_ratio) =
+            hold_contest(&self.setup, &generator, (plan, trials), deadline);
+        let rate = champion.project_rate();
+        (champion.plan, work_ratio, rate)
+    }
+}

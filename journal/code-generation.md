@@ -24,7 +24,7 @@ The machine (32 virtual AMD EPYC cores) was heavily loaded, with a load average 
 separate runs differed by up to 60%. So all variants ran alternately in one process on chunks of
 10,000 states, and a figure sums the best of 12 times per chunk. The first row was measured twice:
 differences below about 5% mean nothing. The switches were temporary constants in the source;
-`crates/codegen/examples/measure.rs` measures the committed configuration.
+an example program, since removed, measured the committed configuration.
 
 | Step that is off | outbox | German, 5 nodes | FLASH | chain replication | worker pool |
 |---|---|---|---|---|---|

@@ -40,6 +40,7 @@ pub fn describe_progress(search: &Search, compiled: &CompiledProblem) -> Progres
     let audit_firings = audit.map_or(0, |audit| audit.statistics.sum_rule_weights());
     let firings = (ledger.statistics.sum_rule_weights()).saturating_add(audit_firings);
     let get_entry_count = |level: usize| ledger.levels[level].entry_count;
+    let has_levels = ledger.strategy.order == SearchOrder::Levels;
     Progress {
         phase: search.step.get_phase().into(),
         is_replaying: match search.step {
@@ -50,14 +51,16 @@ pub fn describe_progress(search: &Search, compiled: &CompiledProblem) -> Progres
         is_safety_complete,
         has_counterexample: has_counterexample(search, compiled),
         has_symmetry: compiled.problem.symmetry.is_some(),
-        has_levels: ledger.strategy.order == SearchOrder::Levels,
+        has_levels,
         depth: ledger.get_level_count().saturating_sub(1),
         state_count: ledger
             .convert_weight(audit.map_or(ledger.state_weight, |audit| audit.state_weight)),
         queued_count: search.in_flight.count,
         transition_count: has_statistics(search).then(|| ledger.convert_weight(firings)),
         expanded_entry_count: ledger.entry_count,
-        remaining_entry_count: estimate_remaining_entries(ledger.levels.len(), get_entry_count),
+        // The entries of a round in closure order do not predict its time.
+        remaining_entry_count: estimate_remaining_entries(ledger.levels.len(), get_entry_count)
+            .filter(|_| has_levels),
         ..Progress::default()
     }
 }

@@ -24,7 +24,7 @@ use fleetcheck_cluster::config::Role;
 use crate::console::print_stdout;
 use crate::exit::ExitStatus;
 
-/// A distributed explicit-state model checker for Murphi models
+/// A distributed explicit-state model checker for Murphi and TLA+
 #[derive(Debug, Parser)]
 #[command(
     name = "fleetcheck",

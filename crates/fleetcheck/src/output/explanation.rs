@@ -6,6 +6,9 @@ use itertools::Itertools;
 
 use super::values::format_bindings;
 
+/// The cause of a lasso is usually a rule that is enabled, so few of the disabled ones are shown.
+const MAX_LASSO_DISABLED_COUNT: usize = 8;
+
 /// Formats the loop of `violation`, and the rules that never fire.
 pub fn format_explanation(violation: &Violation, model_file: &str) -> Option<String> {
     let explanation = violation.explanation.as_ref()?;
@@ -37,11 +40,23 @@ pub fn format_explanation(violation: &Violation, model_file: &str) -> Option<Str
             )
         }
     };
-    for (title, groups) in [
-        (&*disabled, &explanation.disabled_rules),
-        (untaken, &explanation.untaken_rules),
+    let max_disabled_count = violation
+        .loop_start
+        .map_or(usize::MAX, |_| MAX_LASSO_DISABLED_COUNT);
+    for (title, groups, max_count) in [
+        (untaken, &explanation.untaken_rules, usize::MAX),
+        (&*disabled, &explanation.disabled_rules, max_disabled_count),
     ] {
-        let lines = groups.iter().map(|group| format_group(group, model_file));
+        let omitted = (groups.len() > max_count).then(|| {
+            format!(
+                "  and {} more, which --json lists",
+                groups.len() - max_count
+            )
+        });
+        let shown = groups.iter().take(max_count);
+        let lines = shown
+            .map(|group| format_group(group, model_file))
+            .chain(omitted);
         sections.extend((!groups.is_empty()).then(|| format!("{title}\n{}", lines.format("\n"))));
     }
     Some(sections.join("\n")).filter(|text| !text.is_empty())

@@ -2,7 +2,7 @@
 
 use fleetcheck_job::{
     AssumedFairness, CheckedProperty, LivenessKind, PartialOrderReduction, PropertyKind, RunResult,
-    Verdict,
+    Verdict, Violation,
 };
 use itertools::Itertools;
 
@@ -100,8 +100,9 @@ fn list_coverage_facts(result: &RunResult) -> Vec<Fact> {
         let group = match kind {
             _ if violated.contains(&property) => continue,
             PropertyKind::Cover if result.covers_never_hit.contains(name) => &mut violated,
-            // The search ends at the first liveness property that fails.
-            PropertyKind::Liveness if violation.is_some_and(|other| other.kind == *kind) => {
+            PropertyKind::Liveness
+                if violation.is_some_and(|other| may_preempt(other, *liveness_kind)) =>
+            {
                 &mut undecided
             }
             _ => {
@@ -142,6 +143,14 @@ fn list_fairness(result: &RunResult) -> Vec<String> {
         format!("{} {name:?}", if *is_strong { "strong" } else { "weak" })
     };
     result.bounds.fairness.iter().map(format_action).collect()
+}
+
+/// Whether `violation` may have ended the search before a liveness property of `kind` was decided.
+/// The properties that must stay possible are decided before any lasso is sought.
+fn may_preempt(violation: &Violation, kind: Option<LivenessKind>) -> bool {
+    let is_decided_first =
+        violation.loop_start.is_some() && kind == Some(LivenessKind::StaysPossible);
+    violation.kind == PropertyKind::Liveness && !is_decided_first
 }
 
 fn quote_names(names: &[String]) -> Vec<String> {

@@ -19,6 +19,7 @@ pub fn format_overrides(constants: &BTreeMap<String, String>) -> impl Iterator<I
 pub fn list_changed_options(options: &RunOptions) -> Vec<String> {
     let [values, defaults] = [options, &RunOptions::default()].map(|options| json!(options));
     let names = [
+        "search",
         "por",
         "symmetry",
         "deadlock",

@@ -161,7 +161,8 @@ fn check_predicates(harness: &mut Harness, model: &CompiledModel, graph: &Graph,
         check_predicate(Predicate::Deadlock { is_stuttering }, &|state, steps| {
             (0..description.terminals.len())
                 .all(|index| !holds(PropertyKind::Terminal, index, state))
-                && steps.iter().all(|step| step.0 != Outcome::Pruned)
+                && (steps.iter())
+                    .all(|step| !matches!(step.0, Outcome::Pruned | Outcome::Failed(_)))
                 && list_successors(steps).all(|successor| is_stuttering && successor == state)
         });
     }

@@ -4,6 +4,7 @@ use rustc_hash::FxHashMap;
 
 use super::Scope;
 use super::action::apply_action;
+use super::algebra::subtract_sets;
 use super::cores::{Labels, get_lower_events, get_lower_term};
 use super::counting::count_states;
 use super::events::Source;
@@ -56,13 +57,9 @@ pub fn compute_statistics(
     }
     let sums = sum_weights(scope, &weighted, &conditions)?;
 
-    let state_covers = model
-        .cover_conditions
-        .iter()
-        .map(|cover| (cover.0, cover.1.holds));
-    let step_covers = rules.iter().flat_map(|rule| rule.covers.iter().copied());
     let mut covers = vec![0; model.cover_count];
-    for (cover, condition) in state_covers.chain(step_covers) {
+    hit_state_covers(scope, entries, &mut covers)?;
+    for (cover, condition) in rules.iter().flat_map(|rule| rule.covers.iter().copied()) {
         let condition = import(condition);
         for (labels, set) in entries {
             if covers[cover] != 0 {
@@ -79,6 +76,40 @@ pub fn compute_statistics(
         rule_counts,
         covers,
     })
+}
+
+/// Like native code, evaluates no cover declaration in a state after a violation in it.
+fn hit_state_covers(
+    scope: &mut Scope,
+    entries: &[(Labels, SetId)],
+    covers: &mut [u8],
+) -> SetResult<()> {
+    let tables = scope.tables;
+    let (conditions, set_layer) = (&tables.model.cover_conditions, tables.plan.core_layer_count);
+    for (labels, set) in entries {
+        if conditions.iter().all(|(cover, _)| covers[*cover] != 0) {
+            break;
+        }
+        let events = get_lower_events(
+            scope,
+            Source::Disjuncts(Predicate::AnyInvariantViolated),
+            labels,
+        );
+        let violations = select_states(scope, events, *set, false)?;
+        let mut set = subtract_sets(scope, *set, violations)?;
+        for (cover, condition) in conditions {
+            if covers[*cover] == 0 && !set.is_empty() {
+                let holds = get_lower_term(scope, tables.import_term(condition.holds), labels, 0);
+                covers[*cover] = (count_states(scope, holds, set, set_layer)? > 0).into();
+            }
+            if condition.fails != TermId::FALSE && !set.is_empty() {
+                let fails = get_lower_term(scope, tables.import_term(condition.fails), labels, 0);
+                let failures = apply_action(scope, fails, set, set_layer)?;
+                set = subtract_sets(scope, set, failures)?;
+            }
+        }
+    }
+    Ok(())
 }
 
 /// Returns, per condition, the total weight of the states in which it holds. Weights flow down the

@@ -49,7 +49,8 @@ pub enum Predicate {
         checks_liveness: bool,
     },
     RuleFailed,
-    /// No rule is enabled, or with `is_stuttering` none changes the state, and no terminal holds.
+    /// No rule is enabled, or with `is_stuttering` none changes the state. No rule fails, and no
+    /// terminal holds.
     Deadlock {
         is_stuttering: bool,
     },

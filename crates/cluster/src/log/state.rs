@@ -236,10 +236,15 @@ impl LogState {
         ending: Option<Ending>,
     ) -> Result<Run, Rejection> {
         let run = self.queue.remove(self.find_index(id)?);
+        let mut run = Arc::unwrap_or_clone(run.expect("the index is in the queue"));
+        // Only a run without a result needs its ledger, to say how far it got.
+        if matches!(outcome, Outcome::Result(_)) {
+            run.ledger = Vec::new();
+        }
         Ok(Run {
             outcome: Some(outcome),
             ending,
-            ..Arc::unwrap_or_clone(run.expect("the index is in the queue"))
+            ..run
         })
     }
 }

@@ -19,7 +19,7 @@ use crate::store::Storage;
 use crate::store::batch_store::RoundBatches;
 use crate::store::checkpoint::{Checkpointer, Manifest, SavedShard};
 use crate::strategies::Strategies;
-use crate::work::member::{Executor, RoundInput};
+use crate::work::executor::{Executor, RoundInput};
 use crate::work::stealing::ChunkQueue;
 use crate::{
     Advance, Coverage, EngineError, LedgerEntry, Outbox, Progress, Resources, SearchOrder, Strategy,

@@ -2,6 +2,7 @@
 
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
+use fleetcheck_sets::SetError;
 use serde::{Deserialize, Serialize};
 
 use crate::EngineError;
@@ -41,6 +42,17 @@ impl From<EngineError> for RoundError {
 impl From<Interruption> for RoundError {
     fn from(interruption: Interruption) -> Self {
         Self::Interrupted(interruption)
+    }
+}
+
+impl From<SetError> for RoundError {
+    fn from(error: SetError) -> Self {
+        match error {
+            SetError::Stopped => EngineError::Aborted.into(),
+            SetError::OutOfMemory => Interruption::OutOfMemory.into(),
+            SetError::CountOverflow => EngineError::Exhausted(error.to_string()).into(),
+            SetError::Malformed => EngineError::Internal(error.to_string()).into(),
+        }
     }
 }
 

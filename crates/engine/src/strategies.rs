@@ -7,13 +7,14 @@ use fleetcheck_sets::{Observation, Plan, Planner, PlannerOptions};
 
 use crate::search::Search;
 use crate::search::placement::Capacity;
-use crate::search::planning::Proposal;
+use crate::search::planning::{Proposal, select_order};
 use crate::space::CompiledProblem;
 use crate::space::flat::FlatSpace;
 use crate::space::layered::LayeredSpace;
 use crate::store::Storage;
 use crate::store::checkpoint::SavedShard;
-use crate::work::member::{Executor, ShardExecutor};
+use crate::work::executor::Executor;
+use crate::work::member::ShardExecutor;
 use crate::{EngineError, Resources, SearchOrder, Strategy};
 
 pub struct Strategies {
@@ -104,7 +105,7 @@ impl Strategies {
                 memory_limit: self.storage.budget.get_available_bytes() / 4,
                 cluster_thread_count: capacities.map(|member| member.thread_count as usize).sum(),
                 plan_directory: self.plan_directory.clone(),
-                is_level_order: search.select_order(problem) == SearchOrder::Levels,
+                is_level_order: select_order(&ledger.strategy, problem) == SearchOrder::Levels,
             };
             Planner::new(Arc::clone(&problem.model), Arc::clone(&model), options)
         });

@@ -2,7 +2,7 @@
 
 use fleetcheck_engine::{Counterexample, Summary};
 use fleetcheck_frontend::Notation;
-use fleetcheck_model::{Instance, Symmetry};
+use fleetcheck_model::Instance;
 use itertools::Either::{Left, Right};
 use itertools::Itertools;
 
@@ -15,11 +15,8 @@ use crate::{
 
 impl Job {
     /// Creates the result of a finished search. Replays its counterexample with the interpreter.
-    pub fn finish(&self, mut summary: Summary) -> Result<RunResult, JobError> {
+    pub fn finish(&self, summary: Summary) -> Result<RunResult, JobError> {
         self.check_summary_shape(&summary)?;
-        if let Some(group) = &self.compiled.group {
-            group.get_layout().close_covers(&mut summary.covers_hit);
-        }
         self.refuse_empty_search(&summary)?;
         let mut adjustments = self.spec.adjustments.clone();
         let Some(counterexample) = &summary.counterexample else {

@@ -2,7 +2,6 @@
 
 use fleetcheck_engine::{Coverage, LedgerEntry, Progress};
 use fleetcheck_frontend::StopFlag;
-use fleetcheck_model::Symmetry;
 use itertools::Itertools;
 
 use crate::job::{describe_model, parse_spec};
@@ -22,10 +21,7 @@ impl Job {
         let mut result = self.create_incomplete(levels, reason);
         // The ledger of a resumed search is published only after its first round.
         let is_current = result.level_counts.is_none() || result.states == progress.state_count;
-        if let Some(mut coverage) = coverage.filter(|_| is_current && progress.state_count > 0) {
-            if let Some(group) = &self.compiled.group {
-                group.get_layout().close_covers(&mut coverage.covers_hit);
-            }
+        if let Some(coverage) = coverage.filter(|_| is_current && progress.state_count > 0) {
             let covers_hit = self.merge_cover_instances(&coverage.covers_hit);
             self.add_coverage(&mut result, &coverage.rule_counts, &covers_hit);
         }

@@ -1,27 +1,15 @@
-//! Decides when a search widens, when shards split or move, and when members steal.
+//! Decides which members a search uses, when shards split or move, and when members steal.
 
 use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 
+use super::forecast::estimate_remaining_entries;
 use super::ledger::Ledger;
 use super::load::{Effort, Load};
 use super::placement::{Capacity, compute_weights};
 use crate::Tuning;
 
-/// Below this, a level of whole states is cheaper on one shard.
-const MIN_WIDE_LEVEL: u64 = 4096;
-/// A search takes more members once a level takes this long, which is several barriers.
-const MIN_WIDENING_MICROS: u64 = 20_000;
-/// Levels that are shorter than this on average are faster on one shard than on several threads.
-const MIN_SHARED_LEVEL_MICROS: u64 = 500;
-/// It also takes more once each member stores this many entries.
-const MAX_NARROW_ENTRIES: u64 = 1 << 22;
-/// A single shard cannot spill in parts. But narrow levels are much faster on one, so they stay there
-/// while a member has this much memory per entry.
-const NARROW_ENTRY_BYTES: u64 = 512;
-/// Each widening moves all entries, so there are few of them.
-const WIDENING_FACTOR: usize = 16;
 const DEFAULT_REBALANCE_THRESHOLD: u64 = 500_000;
 const MAX_EXCESS_PERCENTAGE: u64 = 12;
 /// Speed raises a member's share by at most this. Together with `MAX_EXCESS_PERCENTAGE`, the
@@ -30,6 +18,8 @@ const MAX_SPEED_BONUS: f64 = 1.1;
 /// Shards are resized once the others have waited this long for the slowest member, and for a
 /// quarter of their own time.
 const MIN_STRAGGLER_DELAY_MICROS: u64 = 500_000;
+/// Cores differ in cost so much that fewer than these per member say nothing about its speed.
+const MIN_TIMED_CORE_COUNT: u64 = 10_000;
 /// A stolen entry crosses the network twice. That pays only if expanding it costs more.
 const MIN_STEALING_NANOS_PER_ENTRY: u64 = 1000;
 const MIN_STEALING_GAIN_MICROS: u64 = 20_000;
@@ -43,7 +33,7 @@ pub struct Balancer {
     /// The members that must get no shards. At least one member stays.
     leaving_members: BTreeSet<usize>,
     total_weight: u64,
-    used_count: u64,
+    pub used_count: u64,
     /// The search must grow by a quarter between two attempts to rebalance.
     entries_at_last_attempt: u64,
     sizing: Sizing,
@@ -79,6 +69,10 @@ impl Balancer {
         self.leaving_members.contains(&member)
     }
 
+    pub fn has_spare_member(&self) -> bool {
+        (self.used_count as usize) < self.capacities.len() - self.leaving_members.len()
+    }
+
     /// Uses `width` members, or more if the `owners` of shards are more. Returns the capacities in
     /// use.
     pub fn select_members(&mut self, width: usize, owners: BTreeSet<usize>) -> Vec<Capacity> {
@@ -95,33 +89,6 @@ impl Balancer {
         self.total_weight = self.weights.iter().sum();
         self.sizing = Sizing::Capacity;
         capacities
-    }
-
-    /// Returns the entries in a level from which a search leaves its single shard.
-    pub fn get_widening_threshold(tuning: &Tuning) -> u64 {
-        tuning.widening_threshold.unwrap_or(MIN_WIDE_LEVEL)
-    }
-
-    /// Returns the width after the last level of `ledger`, if it exceeds the current one.
-    pub fn request_width(&self, load: Load, ledger: &Ledger, tuning: &Tuning) -> Option<usize> {
-        let entry_count = ledger.levels.last()?.entry_count;
-        let is_wide = entry_count >= Self::get_widening_threshold(tuning);
-        let is_large = ledger.entry_count > MAX_NARROW_ENTRIES * self.used_count;
-        let is_slow = load.max_busy_micros >= MIN_WIDENING_MICROS
-            && entry_count >= WIDENING_FACTOR as u64 * self.used_count;
-        // A round on a single shard runs many levels.
-        let has_slow_levels =
-            load.max_effort_micros >= MIN_SHARED_LEVEL_MICROS * ledger.levels.len() as u64;
-        let needs_shards = (self.capacities.iter())
-            .any(|capacity| ledger.entry_count > capacity.memory_limit / NARROW_ENTRY_BYTES);
-        let width = match ledger.width {
-            _ if tuning.widening_threshold.is_some() => is_wide.then_some(usize::MAX),
-            0 => (is_wide || is_slow && has_slow_levels || is_large && needs_shards).then_some(1),
-            width => (is_large || is_slow).then_some(width.saturating_mul(WIDENING_FACTOR)),
-        };
-        let has_spare_member =
-            (self.used_count as usize) < self.capacities.len() - self.leaving_members.len();
-        width.filter(|_| ledger.width == 0 || has_spare_member)
     }
 
     /// Compares a member's shards with its share of the `total` entries of the closed levels. The
@@ -154,6 +121,7 @@ impl Balancer {
         let total = ledger.entry_count;
         if self.sizing == Sizing::Capacity
             && !tuning.ignore_speeds
+            && (ledger.strategy.plan.is_none() || total > MIN_TIMED_CORE_COUNT * self.used_count)
             && self.has_straggler(load)
             && is_mostly_unexplored(ledger)
         {
@@ -165,6 +133,12 @@ impl Balancer {
         let is_uneven = load.excess_percentage > MAX_EXCESS_PERCENTAGE && load.excess > threshold
             || load.shortfall > threshold / 8
             || load.oversized_shard / 4 > threshold;
+        // Members that join this late would cost more than they save, and no member fills up.
+        let get_size = |level: usize| ledger.levels[level].entry_count;
+        let is_nearly_finished = tuning.rebalance_threshold.is_none()
+            && estimate_remaining_entries(ledger.levels.len(), get_size)
+                .is_some_and(|count| count < total / 8);
+        let is_uneven = is_uneven && !is_nearly_finished;
         let may_retry = total > self.entries_at_last_attempt + self.entries_at_last_attempt / 4;
         (is_uneven && may_retry || self.sizing == Sizing::AwaitingSpeeds).then(|| {
             self.entries_at_last_attempt = total;

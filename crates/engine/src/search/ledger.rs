@@ -7,7 +7,9 @@ use serde::{Deserialize, Serialize};
 use super::findings::{Candidate, Findings, Statistics};
 use super::report::LevelReport;
 use crate::error::ensure;
-use crate::{EngineError, LedgerEntry, LedgerUpdate, Strategy, Tally, find_current_levels};
+use crate::{
+    EngineError, LedgerEntry, LedgerUpdate, SearchOrder, Strategy, Tally, find_current_levels,
+};
 
 /// One level, or a member's part of it.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
@@ -55,6 +57,21 @@ impl Ledger {
             strategy,
             ..Self::default()
         }
+    }
+
+    /// Creates the empty ledger of the next strategy.
+    pub fn create_successor(&self, plan: Option<Vec<u8>>, order: SearchOrder) -> Self {
+        tracing::info!(
+            is_layered = plan.is_some(),
+            ?order,
+            "restarting with another strategy"
+        );
+        Self::new(Arc::new(Strategy {
+            sequence: self.strategy.sequence + 1,
+            plan,
+            order,
+            fingerprint: self.strategy.fingerprint,
+        }))
     }
 
     pub fn get_level_count(&self) -> u32 {

@@ -18,8 +18,8 @@ pub mod progress;
 pub mod report;
 pub mod shard_map;
 pub mod step;
+pub mod width;
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
@@ -28,12 +28,12 @@ use balance::Balancer;
 use conclusion::{Conclusion, Continuation};
 use ledger::Ledger;
 use report::{InventoryReport, LevelReport, Report, StepResult, Traffic};
-use shard_map::{Assignment, HASH_LIMIT, MAX_SHARD_COUNT, ShardMap};
+use shard_map::{Assignment, MAX_SHARD_COUNT, ShardMap};
 use step::{LevelStep, Step};
 
-use crate::error::{Interruption, ensure};
+use crate::error::ensure;
 use crate::space::CompiledProblem;
-use crate::{Counterexample, EngineError, Problem, Reduction, SearchOrder, Strategy};
+use crate::{Counterexample, EngineError, Problem, SearchOrder};
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Search {
@@ -69,7 +69,14 @@ impl Search {
     ) -> Result<(), EngineError> {
         let (step, problem) = (std::mem::take(&mut self.step), &compiled.problem);
         if let Some(interruption) = report.interruption {
-            return self.handle_interruption(interruption, problem);
+            // The next round is an inventory.
+            let capacities = &self.balancer.capacities;
+            return (self.planning).handle_interruption(
+                interruption,
+                &mut self.ledger,
+                capacities,
+                problem,
+            );
         }
         if !matches!(step, Step::Inventory) {
             self.balancer.add_leaving_members(report.leaving_members);
@@ -110,7 +117,10 @@ impl Search {
             }
             (Step::Plan { next }, StepResult::Plan(None)) => Step::Level(next),
             (Step::Plan { .. }, StepResult::Plan(Some(proposal))) => {
-                self.change_strategy(proposal.plan, problem)
+                let order = self
+                    .planning
+                    .accept_proposal(&proposal, &self.ledger, problem);
+                self.restart_search(proposal.plan, order, problem)
             }
             (Step::Survey { .. }, StepResult::Survey(survey)) => {
                 self.balancer.apply_speeds(&survey.efforts);
@@ -146,59 +156,23 @@ impl Search {
         Ok(())
     }
 
-    /// Makes the next round an inventory.
-    fn handle_interruption(
+    fn restart_search(
         &mut self,
-        interruption: Interruption,
+        plan: Option<Vec<u8>>,
+        order: SearchOrder,
         problem: &Problem,
-    ) -> Result<(), EngineError> {
-        tracing::info!(?interruption, "rebuilding shards");
-        if interruption == Interruption::Overrun {
-            let timeout = self.planning.get_level_timeout(&self.ledger, problem);
-            self.ledger.elapsed_micros += timeout.unwrap_or_default().as_micros() as u64;
-        }
-        let limits = self.balancer.capacities.iter();
-        let memory_limit = limits.map(|member| u128::from(member.memory_limit)).sum();
-        if interruption == Interruption::OutOfMemory
-            && self.planning.record_shortage(&self.ledger, memory_limit)?
-        {
-            self.replace_ledger(None, SearchOrder::Levels);
-        }
-        Ok(())
-    }
-
-    fn replace_ledger(&mut self, plan: Option<Vec<u8>>, order: SearchOrder) {
-        let previous = &self.ledger.strategy;
-        let is_layered = plan.is_some();
-        tracing::info!(is_layered, ?order, "restarting with another strategy");
-        self.ledger = Ledger::new(Arc::new(Strategy {
-            sequence: previous.sequence + 1,
-            plan,
-            order,
-            fingerprint: previous.fingerprint,
-        }));
-    }
-
-    /// Restarts the search with `plan`, in closure order unless something needs levels.
-    fn change_strategy(&mut self, plan: Option<Vec<u8>>, problem: &Problem) -> Step {
-        let mut order = self.select_order(problem);
-        if plan.is_none() {
-            order = SearchOrder::Levels;
-            self.planning.record_abandoned_plan();
-        }
-        self.replace_ledger(plan, order);
+    ) -> Step {
+        self.ledger = self.ledger.create_successor(plan, order);
         self.assign_shards(Vec::new(), problem);
         Step::Seed
     }
 
-    /// Returns the order of the next layered strategy. The flat space has only level order.
-    pub fn select_order(&self, problem: &Problem) -> SearchOrder {
-        let strategy = &self.ledger.strategy;
-        match problem.reduction {
-            Reduction::Closure if strategy.plan.is_none() => problem.order,
-            Reduction::Closure => strategy.order,
-            Reduction::None | Reduction::Stubborn(_) => SearchOrder::Levels,
-        }
+    fn restart_in_level_order(&mut self, problem: &Problem) -> Step {
+        self.restart_search(
+            self.ledger.strategy.plan.clone(),
+            SearchOrder::Levels,
+            problem,
+        )
     }
 
     fn follow_conclusion(
@@ -221,12 +195,6 @@ impl Search {
                 Step::Finished(Box::new(summary))
             }
         })
-    }
-
-    fn restart_in_level_order(&mut self, problem: &Problem) -> Step {
-        self.replace_ledger(self.ledger.strategy.plan.clone(), SearchOrder::Levels);
-        self.assign_shards(Vec::new(), problem);
-        Step::Seed
     }
 
     /// Adopts the best ledger and surviving shards, and goes back to the last level that every
@@ -259,30 +227,9 @@ impl Search {
         })
     }
 
-    /// Makes a map of the ledger's width that keeps what it can of `survivors`.
-    fn assign_shards(&mut self, mut survivors: Vec<Assignment>, problem: &Problem) {
-        // A few cores already keep several threads busy, and a shard has one thread at a time.
-        let min_width = usize::from(self.ledger.strategy.plan.is_some());
-        let min_width = if problem.full_width {
-            usize::MAX
-        } else {
-            min_width
-        };
-        let width = self.ledger.width.max(min_width);
-        self.ledger.width = width;
-        survivors.retain(|shard| (shard.range == (0..HASH_LIMIT)) == (width == 0));
-        if width == 0 {
-            let best = (survivors.into_iter()).max_by_key(|shard| (shard.level_count, shard.owner));
-            let first_member = (0..).find(|&member| !self.balancer.is_leaving(member as usize));
-            survivors = vec![best.unwrap_or(Assignment {
-                range: 0..HASH_LIMIT,
-                owner: first_member.expect("a member stays"),
-                level_count: 0,
-            })];
-        }
-        let owners = BTreeSet::from_iter(survivors.iter().map(|shard| shard.owner as usize));
-        let capacities = self.balancer.select_members(width, owners);
-        self.map = Arc::new(placement::assign_shards(survivors, &capacities));
+    fn assign_shards(&mut self, survivors: Vec<Assignment>, problem: &Problem) {
+        self.map =
+            width::create_map(survivors, &mut self.ledger, &mut self.balancer, problem).into();
     }
 
     /// Starts the transfer to a map that has the `kept` shards unchanged.
@@ -333,7 +280,9 @@ impl Search {
             return Ok(Step::Audit);
         }
         if !step.is_replay {
-            if let Some(width) = self.balancer.request_width(load, &self.ledger, tuning) {
+            if let Some(width) =
+                width::request_width(load, self.in_flight, &self.ledger, &self.balancer, tuning)
+            {
                 tracing::info!(width, level_count, "widening the search");
                 self.ledger.width = width;
                 return Ok(self.move_shards(Vec::new(), problem));

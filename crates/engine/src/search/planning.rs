@@ -5,7 +5,9 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use super::ledger::Ledger;
-use crate::{EngineError, Hook, Problem, Reduction};
+use super::placement::Capacity;
+use crate::error::Interruption;
+use crate::{EngineError, Hook, Problem, Reduction, SearchOrder, Strategy};
 
 /// A search that ends sooner never plans.
 const FIRST_PLANNING_MICROS: u64 = 15_000;
@@ -82,28 +84,59 @@ impl PlanningSchedule {
             .map(Duration::from_micros)
     }
 
-    pub fn record_abandoned_plan(&mut self) {
+    /// Returns the order in which the search restarts with `proposal`.
+    pub fn accept_proposal(
+        &mut self,
+        proposal: &Proposal,
+        ledger: &Ledger,
+        problem: &Problem,
+    ) -> SearchOrder {
+        if proposal.plan.is_some() {
+            return select_order(&ledger.strategy, problem);
+        }
         self.abandoned_count += 1;
+        SearchOrder::Levels
     }
 
-    /// Records that the sets ran out of memory, and returns whether to abandon their plan.
-    /// `memory_limit` is that of all members.
-    pub fn record_shortage(
+    /// Accounts for a level that overran, and abandons a plan whose sets keep running out of memory.
+    pub fn handle_interruption(
         &mut self,
-        ledger: &Ledger,
-        memory_limit: u128,
-    ) -> Result<bool, EngineError> {
-        let position = (ledger.strategy.sequence, ledger.get_level_count());
-        if self.last_shortage.replace(position) != Some(position) {
-            return Ok(false);
+        interruption: Interruption,
+        ledger: &mut Ledger,
+        capacities: &[Capacity],
+        problem: &Problem,
+    ) -> Result<(), EngineError> {
+        tracing::info!(?interruption, "rebuilding shards");
+        if interruption == Interruption::Overrun {
+            let timeout = self.get_level_timeout(ledger, problem);
+            ledger.elapsed_micros += timeout.unwrap_or_default().as_micros() as u64;
         }
+        let position = (ledger.strategy.sequence, ledger.get_level_count());
+        if interruption != Interruption::OutOfMemory
+            || self.last_shortage.replace(position) != Some(position)
+        {
+            return Ok(());
+        }
+        let memory_limit: u128 = (capacities.iter())
+            .map(|member| u128::from(member.memory_limit))
+            .sum();
         if ledger.convert_weight(ledger.state_weight) > MAX_SPILL_FACTOR * memory_limit {
             return Err(EngineError::Exhausted(format!(
                 "out of memory: the sets of states need more than the memory limit, which is \
                  {memory_limit} bytes on all nodes together"
             )));
         }
-        self.record_abandoned_plan();
-        Ok(true)
+        self.abandoned_count += 1;
+        *ledger = ledger.create_successor(None, SearchOrder::Levels);
+        Ok(())
+    }
+}
+
+/// Returns the order of a layered strategy that follows `strategy`. The flat space has only levels.
+pub fn select_order(strategy: &Strategy, problem: &Problem) -> SearchOrder {
+    match problem.reduction {
+        Reduction::Closure if strategy.plan.is_none() => problem.order,
+        Reduction::Closure => strategy.order,
+        Reduction::None | Reduction::Stubborn(_) => SearchOrder::Levels,
     }
 }

@@ -177,6 +177,9 @@ impl CompiledProblem {
         let rule_counts = weights.iter().map(|&weight| ledger.convert_weight(weight));
         let mut covers_hit = Vec::from_iter(statistics.covers.iter().map(|&hit| hit != 0));
         covers_hit.resize(description.covers.len(), false);
+        if let Some(group) = symmetry {
+            group.get_layout().close_covers(&mut covers_hit);
+        }
         (rule_counts.collect(), covers_hit)
     }
 }

@@ -10,10 +10,10 @@ use super::threads::ThreadState;
 use super::wire;
 use crate::Tally;
 use crate::error::{RoundResult, ensure};
-use crate::search::balance::Balancer;
 use crate::search::ledger::Level;
 use crate::search::report::LevelReport;
 use crate::search::step::LevelStep;
+use crate::search::width::get_widening_threshold;
 use crate::space::{StateSpace, Visit};
 use crate::store::OwnedShard;
 use crate::store::inbox::Channel;
@@ -240,7 +240,7 @@ pub fn explore_narrow_levels<S: StateSpace>(
     let destinations = round.destinations;
     let (space, shard) = (destinations.space, &destinations.shards.owned[0]);
     let problem = &space.get_compiled().problem;
-    let wide_count = Balancer::get_widening_threshold(&problem.tuning);
+    let wide_count = get_widening_threshold(&problem.tuning);
     // With a fixed threshold, the rounds of a search do not depend on the clock.
     let is_timed = problem.tuning.widening_threshold.is_none();
     let max_level_count = match problem.hooks.get_random_plans() {

@@ -5,7 +5,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use fleetcheck_liveness::{Entries, Error, Host, Member, NodeSpace, Operation, Report};
 use parking_lot::Mutex;
 
-use super::member::RoundInput;
+use super::executor::RoundInput;
 use super::round::Round;
 use super::router::Destinations;
 use super::wire;

@@ -7,56 +7,30 @@ use std::time::Instant;
 use fleetcheck_liveness::Operation;
 use xxhash_rust::xxh3::xxh3_64;
 
+use super::executor::{Executor, RoundInput};
 use super::liveness::{self, LivenessGraph};
 use super::owned_shards::OwnedShards;
 use super::round::Round;
 use super::router::{Destinations, RoutingTable};
-use super::stealing::ChunkQueue;
+use super::steps::run_step;
 use super::threads::Threads;
-use super::{audit, level, persistence, transfer};
+use super::{level, persistence};
 use crate::alone::NoPeers;
 use crate::error::{Interruption, RoundError, RoundResult, describe_error};
-use crate::search::Search;
 use crate::search::findings::Findings;
 use crate::search::load::{Effort, Load};
 use crate::search::placement::Capacity;
-use crate::search::report::{InventoryReport, LevelReport, Report, StepResult, SurveyReport};
+use crate::search::report::{InventoryReport, LevelReport, Report, StepResult};
 use crate::search::step::{LevelStep, Step};
 use crate::space::StateSpace;
 use crate::store::Storage;
-use crate::store::batch_store::RoundBatches;
 use crate::store::checkpoint::SavedShard;
 use crate::store::memory::MemoryAccount;
 use crate::store::sender_log::SenderLog;
-use crate::{EngineError, Outbox, Strategy, catch_panic};
+use crate::{EngineError, Strategy, catch_panic};
 
 /// After this many recoveries from unreadable files, a member ends the run.
 const MAX_DATA_LOSS_COUNT: u32 = 8;
-
-/// What a member knows of the current round.
-#[derive(Clone, Copy)]
-pub struct RoundInput<'a> {
-    pub search: &'a Search,
-    pub member: u32,
-    pub outbox: &'a dyn Outbox,
-    pub chunks: &'a ChunkQueue,
-    /// What other members have sent since the last round that consumed or discarded traffic.
-    pub batches: &'a [Arc<RoundBatches>],
-}
-
-/// A member's shards under one strategy, in whichever state space that selects.
-pub trait Executor: Send {
-    fn run_step(&mut self, input: RoundInput) -> Result<Report, EngineError>;
-    fn run_chunk(&mut self, input: RoundInput, chunk: &[u8]) -> Result<Report, EngineError>;
-    /// Records that every shard holds the levels below `level_count`.
-    fn complete_levels(&mut self, level_count: u32);
-    /// Returns the states that this member stores, which are concrete in the layered space.
-    fn count_stored_states(&self) -> u128;
-    /// Writes segments until `deadline`. Returns `None` if no new manifest should describe them.
-    fn save_shards(&mut self, deadline: Option<Instant>) -> Option<Vec<SavedShard>>;
-    /// Empties the shards and deletes their files.
-    fn clear_shards(&mut self);
-}
 
 pub struct ShardExecutor<S: StateSpace> {
     shards: OwnedShards<S>,
@@ -306,44 +280,6 @@ impl<S: StateSpace> ShardExecutor<S> {
             })
         })
     }
-}
-
-fn run_step<S: StateSpace>(
-    round: &mut Round<S>,
-    input: RoundInput,
-    effort: Effort,
-) -> RoundResult<StepResult> {
-    let (destinations, space) = (round.destinations, round.destinations.space);
-    Ok(match &input.search.step {
-        Step::Seed => StepResult::Seed(round.send_start_states()?),
-        Step::Level(step) if input.search.ledger.width == 0 && !step.is_replay => {
-            StepResult::Level(level::explore_narrow_levels(round, *step)?)
-        }
-        Step::Level(step) => StepResult::Level(level::explore_level(round, *step, input.chunks)?),
-        Step::Survey { piece_size } => StepResult::Survey(SurveyReport {
-            pieces: round.visit_shards(|state, shard| {
-                transfer::survey_shard(&mut state.context, shard, *piece_size, destinations)
-            })?,
-            efforts: vec![(input.member, effort)],
-        }),
-        Step::Transfer => {
-            round.run_tasks(&destinations.shards.retired, |state, shard| {
-                transfer::redistribute_shard(state, shard, destinations)
-            })?;
-            StepResult::None
-        }
-        Step::Install => {
-            round.visit_shards(|state, shard| transfer::install_shard(state, shard, space))?;
-            StepResult::None
-        }
-        Step::Audit => StepResult::Audit(audit::audit_shards(round)?),
-        Step::FindPredecessor { level, target } => {
-            StepResult::Predecessor(round.find_predecessor(*level, target)?)
-        }
-        Step::Inventory | Step::Plan { .. } | Step::Liveness(_) | Step::Finished(_) => {
-            StepResult::None
-        }
-    })
 }
 
 impl<S: StateSpace> Executor for ShardExecutor<S> {

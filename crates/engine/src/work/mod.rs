@@ -2,6 +2,7 @@
 //! state space.
 
 mod audit;
+pub mod executor;
 mod level;
 mod liveness;
 pub mod member;
@@ -12,6 +13,7 @@ mod round;
 mod router;
 mod sampler;
 pub mod stealing;
+mod steps;
 mod threads;
 mod transfer;
 mod wire;

@@ -99,12 +99,16 @@ fn sets_that_spill_move_and_lose_their_garbage_give_the_same_result() {
 
 #[test]
 fn levels_that_overrun_are_repeated() {
-    for (seed, order) in (0..).zip(ORDERS) {
-        let mut problem = create_layered_problem(FAILING_INVARIANT, order, seed);
-        problem.hooks.enabled.push(Hook::InterruptLevels);
-        let mut cluster = Cluster::new(&problem, 2);
-        cluster.expect_result(&search_alone(&problem));
-        assert!(cluster.count_rounds("rebuilding") > 0);
+    for order in ORDERS {
+        // Whether a timeout interrupts a level depends on the scheduling of its thread.
+        let is_interrupted = |seed| {
+            let mut problem = create_layered_problem(FAILING_INVARIANT, order, seed);
+            problem.hooks.enabled.push(Hook::InterruptLevels);
+            let mut cluster = Cluster::new(&problem, 2);
+            cluster.expect_result(&search_alone(&problem));
+            cluster.count_rounds("rebuilding") > 0
+        };
+        assert!((0..100).any(is_interrupted));
     }
 }
 

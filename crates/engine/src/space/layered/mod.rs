@@ -4,36 +4,23 @@
 //! permutations, so every orbit weighs as much as the whole group.
 
 mod checks;
+mod codec;
 mod table;
 
 use std::sync::Arc;
 
 use fleetcheck_liveness::LayeredNodes;
-use fleetcheck_sets::{
-    Plan, RuleSelection, SetContext, SetDecoder, SetEncoder, SetError, SetId, SetSpace,
-    SymbolicModel,
-};
+use fleetcheck_sets::{Plan, RuleSelection, SetContext, SetId, SetSpace, SymbolicModel};
 
 pub use table::hash_core;
 use table::{CoreTable, push_entry, split_entry};
 
 use super::flat::Evaluator;
 use super::{CompiledProblem, StateSpace, Visit};
-use crate::error::{Interruption, RoundError, RoundResult, ensure};
+use crate::error::{RoundResult, ensure};
 use crate::search::findings::{Findings, Statistics};
 use crate::search::report::AuditReport;
-use crate::{EngineError, SearchOrder, Tally};
-
-impl From<SetError> for RoundError {
-    fn from(error: SetError) -> Self {
-        match error {
-            SetError::Stopped => EngineError::Aborted.into(),
-            SetError::OutOfMemory => Interruption::OutOfMemory.into(),
-            SetError::CountOverflow => EngineError::Exhausted(error.to_string()).into(),
-            SetError::Malformed => EngineError::Internal(error.to_string()).into(),
-        }
-    }
-}
+use crate::{SearchOrder, Tally};
 
 pub struct LayeredSpace {
     compiled: Arc<CompiledProblem>,
@@ -116,28 +103,6 @@ impl LayeredSpace {
             },
             violation: None,
         })
-    }
-
-    /// Calls `visit` with each core and set of the result of `encode_entries`.
-    fn decode_sets(
-        &self,
-        sets: &mut SetContext,
-        mut bytes: &[u8],
-        mut visit: impl FnMut(&[u64], SetId) -> RoundResult,
-    ) -> RoundResult {
-        let (mut decoder, mut core) = (SetDecoder::default(), self.core_mask.clone());
-        while !bytes.is_empty() {
-            for (word, mask) in core
-                .iter_mut()
-                .zip(&self.core_mask)
-                .filter(|(_, mask)| **mask != 0)
-            {
-                let (encoded, rest) = bytes.split_first_chunk().ok_or(SetError::Malformed)?;
-                (*word, bytes) = (u64::from_le_bytes(*encoded) & mask, rest);
-            }
-            visit(&core, decoder.decode_set(sets, &mut bytes)?)?;
-        }
-        Ok(())
     }
 }
 
@@ -349,16 +314,7 @@ impl StateSpace for LayeredSpace {
         entries: &[u64],
         bytes: &mut Vec<u8>,
     ) -> RoundResult {
-        let mut encoder = SetEncoder::default();
-        for (core, set) in self.iterate_entries(entries) {
-            let words = core
-                .iter()
-                .zip(&self.core_mask)
-                .filter(|(_, mask)| **mask != 0);
-            bytes.extend(words.flat_map(|(word, _)| word.to_le_bytes()));
-            encoder.encode_set(&mut context.sets, set, bytes)?;
-        }
-        Ok(())
+        codec::encode_sets(&mut context.sets, &self.core_mask, entries, bytes)
     }
 
     fn decode_entries(
@@ -367,7 +323,7 @@ impl StateSpace for LayeredSpace {
         bytes: &[u8],
         entries: &mut Vec<u64>,
     ) -> RoundResult {
-        self.decode_sets(&mut context.sets, bytes, |core, set| {
+        codec::decode_sets(&mut context.sets, &self.core_mask, bytes, |core, set| {
             ensure!(!set.is_empty(), "malformed entry: its set is empty");
             push_entry(entries, core, set);
             Ok(())
@@ -382,7 +338,7 @@ impl StateSpace for LayeredSpace {
 
     fn decode_table(&self, context: &mut Context, bytes: &[u8]) -> RoundResult<CoreTable> {
         let mut table = self.create_table();
-        self.decode_sets(&mut context.sets, bytes, |core, set| {
+        codec::decode_sets(&mut context.sets, &self.core_mask, bytes, |core, set| {
             table.add_core(core, set);
             Ok(())
         })?;

@@ -1,0 +1,48 @@
+//! Maps each step that needs only the shards to its tasks.
+
+use super::executor::RoundInput;
+use super::round::Round;
+use super::{audit, level, transfer};
+use crate::error::RoundResult;
+use crate::search::load::Effort;
+use crate::search::report::{StepResult, SurveyReport};
+use crate::search::step::Step;
+use crate::space::StateSpace;
+
+pub fn run_step<S: StateSpace>(
+    round: &mut Round<S>,
+    input: RoundInput,
+    effort: Effort,
+) -> RoundResult<StepResult> {
+    let (destinations, space) = (round.destinations, round.destinations.space);
+    Ok(match &input.search.step {
+        Step::Seed => StepResult::Seed(round.send_start_states()?),
+        Step::Level(step) if input.search.ledger.width == 0 && !step.is_replay => {
+            StepResult::Level(level::explore_narrow_levels(round, *step)?)
+        }
+        Step::Level(step) => StepResult::Level(level::explore_level(round, *step, input.chunks)?),
+        Step::Survey { piece_size } => StepResult::Survey(SurveyReport {
+            pieces: round.visit_shards(|state, shard| {
+                transfer::survey_shard(&mut state.context, shard, *piece_size, destinations)
+            })?,
+            efforts: vec![(input.member, effort)],
+        }),
+        Step::Transfer => {
+            round.run_tasks(&destinations.shards.retired, |state, shard| {
+                transfer::redistribute_shard(state, shard, destinations)
+            })?;
+            StepResult::None
+        }
+        Step::Install => {
+            round.visit_shards(|state, shard| transfer::install_shard(state, shard, space))?;
+            StepResult::None
+        }
+        Step::Audit => StepResult::Audit(audit::audit_shards(round)?),
+        Step::FindPredecessor { level, target } => {
+            StepResult::Predecessor(round.find_predecessor(*level, target)?)
+        }
+        Step::Inventory | Step::Plan { .. } | Step::Liveness(_) | Step::Finished(_) => {
+            StepResult::None
+        }
+    })
+}

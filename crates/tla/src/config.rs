@@ -192,6 +192,11 @@ fn parse_value(cursor: &mut Cursor, symbols: &mut SymbolTable) -> Result<Value> 
             "FALSE" => Value::Bool(false),
             name => Value::Model(symbols.declare_symbol(name)),
         },
+        TokenKind::Symbol(keyword)
+            if keyword.starts_with(char::is_alphabetic) && !keyword.starts_with("CONSTANT") =>
+        {
+            Value::Model(symbols.declare_symbol(keyword))
+        }
         TokenKind::Symbol("{") => {
             cursor.advance();
             let mut elements = Vec::new();

@@ -1,9 +1,11 @@
 //! The TLA+ front end: parser, modules, configuration and reference interpreter.
 
 mod builtin;
+mod checks;
 mod config;
 pub mod frontend;
 mod interpreter;
+mod levels;
 mod library;
 mod limits;
 mod load;

@@ -5,17 +5,15 @@ use std::path::{Path, PathBuf};
 
 use fleetcheck_frontend::{SourceExcerpt, StopFlag, render_diagnostic};
 
+use crate::checks::apply_config;
 use crate::config::{Config, Override, Replacement, parse_config, parse_constant};
+use crate::levels::{assign_level, assign_levels};
 use crate::modules::{ModuleFinder, ModuleSet};
 use crate::resolve::{Formulas, resolve_modules};
-use crate::rewrite::{assign_level, assign_levels, find_alias, inline_aliases};
+use crate::rewrite::{find_alias, inline_aliases};
 use crate::source::is_builtin_source;
 use crate::syntax::ast::Name;
-use crate::temporal::{Decomposer, conjoin_formulas};
-use crate::{
-    Behavior, Diagnostic, ErrorKind, Expr, Interpreter, Level, Named, Result, SourceFile, Span,
-    Specification, Temporal, Value,
-};
+use crate::{Diagnostic, ErrorKind, Result, SourceFile, Span, Specification};
 
 /// A diagnostic with its file name, position and source line.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -190,134 +188,4 @@ fn simplify_definitions(specification: &mut Specification, formulas: &mut Formul
     formulas
         .values_mut()
         .for_each(|it| inline_aliases(it, &aliases));
-}
-
-fn apply_config(
-    specification: &mut Specification,
-    config: &Config,
-    formulas: &Formulas,
-    stop: &StopFlag,
-) -> Result<()> {
-    let get_formula = |name: &Name, greatest_level| -> Result<Expr> {
-        let mut formula = formulas[&name.text].clone();
-        let expected = match greatest_level {
-            _ if assign_level(&mut formula, &specification.definitions) <= greatest_level => {
-                return Ok(formula);
-            }
-            Level::Constant => "variables",
-            Level::State => "primes or temporal operators",
-            _ => "temporal operators",
-        };
-        let message = format!(
-            "`{}` cannot be used here, because it contains {expected}",
-            name.text
-        );
-        Err(Diagnostic::invalid(name.span, message))
-    };
-    let get_list = |names: &[Name], greatest_level| -> Result<Vec<_>> {
-        let named = names.iter().map(|name| {
-            let formula = get_formula(name, greatest_level)?;
-            let name = name.text.clone();
-            Ok(Named { name, formula })
-        });
-        named.collect()
-    };
-    let get_optional = |name: &Option<Name>, greatest_level| {
-        name.as_ref()
-            .map(|name| get_formula(name, greatest_level))
-            .transpose()
-    };
-    let interpreter = &Interpreter::with_stop_flag(specification, stop.clone());
-    let mut decomposer = Decomposer::new(specification, interpreter);
-    let behavior = match (&config.specification, &config.init, &config.next) {
-        (None, None, None) if config.list_formula_names().next().is_none() => None,
-        (Some(name), None, None) => {
-            Some(decomposer.split_specification(formulas[&name.text].clone())?)
-        }
-        (None, Some(init), Some(next)) => Some(Behavior {
-            init: get_formula(init, Level::State)?,
-            next: get_formula(next, Level::Action)?,
-            fairness: Vec::new(),
-            temporal_assumptions: Vec::new(),
-        }),
-        _ => {
-            let span = Span {
-                file: 1,
-                ..Span::default()
-            };
-            let message = "the configuration needs either SPECIFICATION, or INIT and NEXT";
-            return Err(Diagnostic::invalid(span, message));
-        }
-    };
-    let mut invariants = get_list(&config.invariants, Level::State)?;
-    for name in &config.invariants {
-        if let Ok(formula) = get_formula(name, Level::Constant)
-            && !interpreter.evaluate_predicate(&formula, None, None)?
-        {
-            let message = format!(
-                "the invariant `{}` has no variable, and is false",
-                name.text
-            );
-            return Err(Diagnostic::invalid(name.span, message));
-        }
-    }
-    let (mut initial_properties, mut action_properties) = (Vec::new(), Vec::new());
-    let mut temporal_properties = Vec::new();
-    for Named { name, formula } in get_list(&config.properties, Level::Temporal)? {
-        let parts = decomposer.split_property(formula)?;
-        let attach_name = |formula| Named {
-            name: name.clone(),
-            formula,
-        };
-        initial_properties.extend(conjoin_formulas(parts.initial).map(attach_name));
-        invariants.extend(conjoin_formulas(parts.invariants).map(attach_name));
-        action_properties.extend(conjoin_formulas(parts.actions).map(attach_name));
-        if !parts.temporal.is_empty() {
-            let formula = Temporal::And(parts.temporal);
-            temporal_properties.push(Named { name, formula });
-        }
-    }
-    let symmetry = match get_optional(&config.symmetry, Level::Constant)? {
-        Some(formula) => evaluate_symmetry(interpreter, &formula)?,
-        None => Vec::new(),
-    };
-    *specification = Specification {
-        behavior,
-        invariants,
-        initial_properties,
-        action_properties,
-        temporal_properties,
-        constraints: get_list(&config.constraints, Level::State)?,
-        action_constraints: get_list(&config.action_constraints, Level::Action)?,
-        symmetry,
-        view: get_optional(&config.view, Level::State)?,
-        alias: get_optional(&config.alias, Level::Action)?,
-        check_deadlock: config.check_deadlock.unwrap_or(true),
-        ..std::mem::take(specification)
-    };
-    Ok(())
-}
-
-fn evaluate_symmetry(interpreter: &Interpreter, formula: &Expr) -> Result<Vec<Value>> {
-    let is_permutation = |value: &Value| match value {
-        Value::Function(function) => {
-            function
-                .keys
-                .iter()
-                .all(|key| matches!(key, Value::Model(_)))
-                && Value::create_set(function.values.iter().cloned())
-                    == Value::Set(function.keys.clone())
-        }
-        _ => matches!(value, Value::Tuple(values) if values.is_empty()),
-    };
-    match interpreter.evaluate(formula, &[], None, None)? {
-        Value::Set(elements) if elements.iter().all(is_permutation) => Ok((elements.iter())
-            .filter(|it| matches!(it, Value::Function(_)))
-            .cloned()
-            .collect()),
-        _ => {
-            let message = "SYMMETRY must be a set of permutations of model values";
-            Err(Diagnostic::invalid(formula.span, message))
-        }
-    }
 }

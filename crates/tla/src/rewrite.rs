@@ -1,9 +1,7 @@
 //! Transformations and analyses of resolved expressions.
 
-use std::collections::HashMap;
-
 use crate::limits::grow_stack;
-use crate::{Builtin, Definition, Expr, ExprKind, Level, LocalId};
+use crate::{Builtin, Definition, Expr, ExprKind, LocalId};
 
 /// Replaces each of `locals` by the corresponding one of `replacements`.
 pub fn substitute_locals(expression: &Expr, locals: &[LocalId], replacements: &[Expr]) -> Expr {
@@ -106,71 +104,4 @@ pub(crate) fn find_alias(definition: &Definition, is_builtin: bool) -> Option<Ex
         _ => false,
     };
     is_alias.then(|| definition.body.kind.clone())
-}
-
-/// Sets the level of every definition.
-pub(crate) fn assign_levels(definitions: &mut [Definition]) {
-    let mut levels = vec![Level::Constant; definitions.len()];
-    let mut is_changed = true;
-    while std::mem::take(&mut is_changed) {
-        for (id, definition) in definitions.iter_mut().enumerate() {
-            let local_levels = &mut HashMap::new();
-            definition.level = update_levels(&mut definition.body, &|it| levels[it], local_levels);
-            is_changed |= std::mem::replace(&mut levels[id], definition.level) != definition.level;
-        }
-    }
-}
-
-/// Returns the level of `expression`, and sets those of its `LET` definitions.
-pub(crate) fn assign_level(expression: &mut Expr, definitions: &[Definition]) -> Level {
-    update_levels(expression, &|id| definitions[id].level, &mut HashMap::new())
-}
-
-fn update_levels(
-    expression: &mut Expr,
-    get_level: &dyn Fn(usize) -> Level,
-    local_levels: &mut HashMap<LocalId, Level>,
-) -> Level {
-    let mut level = match &mut expression.kind {
-        ExprKind::Let(definitions, body) => {
-            let is_recursive = definitions.iter().any(|(_, it)| it.is_recursive);
-            loop {
-                let mut is_changed = false;
-                for (local, definition) in definitions.iter_mut() {
-                    definition.level = update_levels(&mut definition.body, get_level, local_levels);
-                    is_changed |=
-                        local_levels.insert(*local, definition.level) != Some(definition.level);
-                }
-                if !(is_changed && is_recursive) {
-                    return update_levels(body, get_level, local_levels);
-                }
-            }
-        }
-        ExprKind::Variable(_) | ExprKind::Builtin(Builtin::MappedVariable, _) => Level::State,
-        ExprKind::Call(id, _) => get_level(*id),
-        ExprKind::Local(local, _) => local_levels.get(local).copied().unwrap_or(Level::Constant),
-        ExprKind::Builtin(builtin, _) => match builtin {
-            Builtin::Prime
-            | Builtin::Unchanged
-            | Builtin::Compose
-            | Builtin::ActionOrStutter
-            | Builtin::ActionAndChange => Level::Action,
-            Builtin::Always
-            | Builtin::Eventually
-            | Builtin::LeadsTo
-            | Builtin::WeakFairness
-            | Builtin::StrongFairness => Level::Temporal,
-            _ => Level::Constant,
-        },
-        _ => Level::Constant,
-    };
-    grow_stack(|| {
-        expression.visit_children_mut(|child| {
-            level = level.max(update_levels(child, get_level, local_levels));
-        });
-    });
-    match expression.kind {
-        ExprKind::Builtin(Builtin::Enabled, _) => Level::State,
-        _ => level,
-    }
 }

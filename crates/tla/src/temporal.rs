@@ -2,8 +2,9 @@
 
 use itertools::Itertools;
 
+use crate::levels::assign_level;
 use crate::limits::{EXPANSION_LIMIT, NESTING_LIMIT, grow_stack};
-use crate::rewrite::{assign_level, push_let_inward, substitute_locals};
+use crate::rewrite::{push_let_inward, substitute_locals};
 use crate::{
     Behavior, Binder, Builtin, Diagnostic, Expr, ExprKind, Fairness, Interpreter, Level, Pattern,
     Result, Span, Specification, Temporal, Value,

@@ -327,11 +327,13 @@ impl Store {
         while left != right {
             let (kind, other_kind) = (self.get_kind(left), self.get_kind(right));
             require(kind == other_kind || kind == Kind::Model || other_kind == Kind::Model)?;
-            if kind != other_kind
-                || kind < Kind::Set
-                || self.get_domain(left) != self.get_domain(right)
-            {
+            if kind != other_kind || kind < Kind::Set {
                 return Ok(false);
+            }
+            if let (Ok(domain), Ok(other)) = (self.get_domain(left), self.get_domain(right))
+                && domain != other
+            {
+                return self.test_equality(domain, other);
             }
             let (left_items, right_items) = (self.get_items(left), self.get_items(right));
             let mut pairs = left_items.iter().zip(right_items);

@@ -5,13 +5,15 @@ use std::sync::Arc;
 
 use itertools::Itertools;
 
-use super::actions::{is_enabled, is_step_possible};
+use super::binders::evaluate_binder;
+use super::enabled::{is_enabled, is_step_possible};
 use super::environment::{Frame, Operator, Referent, find_local};
 use super::evaluator::Environment;
-use super::sets::{apply_lazily, contains_value, is_finite_set};
+use super::functions::apply_lazily;
+use super::sets::{contains_value, is_finite_set, select_elements};
 use crate::{
-    Binder, Bound, Builtin, Diagnostic, ErrorKind, Expr, ExprKind, Result, Symbol, Update, Value,
-    apply_builtin, check_set_size, list_combinations, test_equality,
+    Builtin, Diagnostic, ErrorKind, Expr, ExprKind, Result, Symbol, Update, Value, apply_builtin,
+    list_combinations, test_equality,
 };
 
 pub fn evaluate(expression: &Expr, environment: Environment) -> Result<Value> {
@@ -162,83 +164,6 @@ fn apply_update(
     })
 }
 
-/// Calls `visit` for each binding of `bounds` to elements of `sets`, until it returns true.
-pub fn visit_bindings(
-    bounds: &[Bound],
-    sets: &[Arc<[Value]>],
-    environment: Environment,
-    visit: &mut dyn FnMut(Environment) -> Result<bool>,
-) -> Result<bool> {
-    let Some((bound, other_bounds)) = bounds.split_first() else {
-        return visit(environment);
-    };
-    test_any(sets[0].iter(), |element| {
-        let (locals, values) = bound.pattern.match_value(element, bound.set.span)?;
-        let frame = Frame::bind_values(environment.scope, locals, values);
-        visit_bindings(
-            other_bounds,
-            &sets[1..],
-            environment.with_frame(&frame),
-            visit,
-        )
-    })
-}
-
-pub fn evaluate_bounds(bounds: &[Bound], environment: Environment) -> Result<Vec<Arc<[Value]>>> {
-    bounds
-        .iter()
-        .map(|bound| evaluate_set(&bound.set, environment))
-        .collect()
-}
-
-fn evaluate_binder(
-    binder: Binder,
-    bounds: &[Bound],
-    body: &Expr,
-    environment: Environment,
-) -> Result<Value> {
-    let sets = evaluate_bounds(bounds, environment)?;
-    let visit = |visit: &mut dyn FnMut(Environment) -> Result<bool>| {
-        visit_bindings(bounds, &sets, environment, visit)
-    };
-    let mut results = Vec::new();
-    match binder {
-        Binder::Exists => return visit(&mut |inner| evaluate_bool(body, inner)).map(Value::Bool),
-        Binder::Forall => {
-            let has_exception = visit(&mut |inner| Ok(!evaluate_bool(body, inner)?))?;
-            return Ok(Value::Bool(!has_exception));
-        }
-        Binder::Choose | Binder::Filter => {
-            let mut elements = sets[0].iter();
-            visit(&mut |inner| {
-                let (element, is_selected) = (elements.next(), evaluate_bool(body, inner)?);
-                results.extend(element.filter(|_| is_selected).cloned());
-                Ok(is_selected && binder == Binder::Choose)
-            })?
-        }
-        Binder::Map | Binder::Function => {
-            check_set_size(sets.iter().map(|set| set.len() as f64).product())?;
-            visit(&mut |inner| {
-                results.push(evaluate(body, inner)?);
-                Ok(false)
-            })?
-        }
-    };
-    Ok(match (binder, sets.as_slice()) {
-        (Binder::Choose, _) => results.pop().ok_or_else(|| {
-            let set = Value::Set(sets[0].clone()).abbreviate();
-            Diagnostic::invalid(None, format!("no element of {set} satisfies this CHOOSE"))
-        })?,
-        (Binder::Filter, _) => Value::Set(results.into()),
-        (Binder::Map, _) => Value::create_set(results),
-        (_, [keys]) => Value::create_function(keys.clone(), results),
-        _ => {
-            let keys = list_combinations(&sets)?.map(|it| Value::Tuple(it.into()));
-            Value::create_function(keys.collect(), results)
-        }
-    })
-}
-
 fn evaluate_primed(expression: &Expr, environment: Environment) -> Result<Value> {
     evaluate(
         expression,
@@ -288,7 +213,7 @@ fn evaluate_builtin(
             })?
         }
         (Builtin::Intersection | Builtin::Difference, [left, right]) => {
-            return super::sets::select_elements(builtin, left, right, environment);
+            return select_elements(builtin, left, right, environment);
         }
         (Builtin::IsFiniteSet, [set]) => is_finite_set(set, environment)?,
         (Builtin::Apply, [function, key]) => {

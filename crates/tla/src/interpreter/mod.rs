@@ -2,9 +2,12 @@
 //! lowering.
 
 mod actions;
+mod binders;
+mod enabled;
 mod environment;
 mod evaluator;
 mod expressions;
+mod functions;
 mod sets;
 mod steps;
 

@@ -1,17 +1,14 @@
-//! Membership in sets, and application of functions, that are infinite or too large to enumerate.
+//! Membership in sets that are infinite or too large to enumerate.
 
 use std::slice;
 
+use super::binders::{evaluate_bounds, visit_bindings};
 use super::environment::Frame;
 use super::evaluator::Environment;
 use super::expressions::{
-    evaluate, evaluate_bool, evaluate_bounds, evaluate_set, select_arm, select_branch, test_all,
-    test_any, visit_bindings,
+    evaluate, evaluate_bool, evaluate_set, select_arm, select_branch, test_all, test_any,
 };
-use crate::operators::report_missing_key;
-use crate::{
-    Binder, Bound, Builtin, Diagnostic, ErrorKind, Expr, ExprKind, Result, Value, test_membership,
-};
+use crate::{Binder, Bound, Builtin, ErrorKind, Expr, ExprKind, Result, Value, test_membership};
 
 /// The number of nodes that `is_symbolic` inspects.
 const INSPECTED_NODE_LIMIT: usize = 256;
@@ -71,7 +68,7 @@ fn is_symbolic(set: &Expr, environment: Environment, node_count: &mut usize) -> 
 }
 
 /// Runs `visit` on the expression that `expression` selects or refers to, if it does.
-fn enter_selection<T>(
+pub fn enter_selection<T>(
     expression: &Expr,
     environment: Environment,
     visit: impl FnOnce(&Expr, Environment) -> Result<T>,
@@ -245,7 +242,7 @@ pub fn is_finite_set(set: &Expr, environment: Environment) -> Result<bool> {
 }
 
 /// Runs `visit` with each of `bounds` bound to one of `values`.
-fn evaluate_at(
+pub fn evaluate_at(
     bounds: &[Bound],
     values: &[Value],
     environment: Environment,
@@ -262,71 +259,4 @@ fn evaluate_at(
         environment.with_frame(&frame),
         visit,
     )
-}
-
-/// `function[key]`. A function constructor is evaluated only at `key` if it is recursive, is
-/// written in place, or cannot be evaluated as a whole.
-pub fn apply_lazily(function: &Expr, key: &Value, environment: Environment) -> Result<Value> {
-    if !matches!(function.kind, ExprKind::Binder(Binder::Function, ..))
-        && !is_recursive_function(function, environment)
-    {
-        match evaluate(function, environment) {
-            Ok(value) => {
-                return match value.apply_function(key) {
-                    Some(result) => Ok(result.clone()),
-                    None => Err(report_missing_key(key, value.expect_domain()?)),
-                };
-            }
-            Err(error) if error.kind == ErrorKind::Exhausted => return Err(error),
-            Err(error) => return apply_constructor(function, key, environment)?.ok_or(error),
-        }
-    }
-    Ok(apply_constructor(function, key, environment)?.expect("the function is a constructor"))
-}
-
-fn is_recursive_function(function: &Expr, environment: Environment) -> bool {
-    environment
-        .find_callee(function)
-        .is_some_and(|(callee, _)| match callee.body.kind {
-            ExprKind::Binder(Binder::Function, ..) => {
-                callee.is_recursive && callee.parameters.is_empty()
-            }
-            ExprKind::Local(..) | ExprKind::Call(..)
-                if callee.parameters.is_empty()
-                    && !callee.is_recursive
-                    && callee.cache.is_some() =>
-            {
-                is_recursive_function(callee.body, environment.with_scope(callee.scope))
-            }
-            _ => false,
-        })
-}
-
-/// Returns `None` if `function` does not lead to a function constructor.
-fn apply_constructor(
-    function: &Expr,
-    key: &Value,
-    environment: Environment,
-) -> Result<Option<Value>> {
-    let ExprKind::Binder(Binder::Function, bounds, body) = &function.kind else {
-        let visit = |body: &Expr, inner: Environment| apply_constructor(body, key, inner);
-        return enter_selection(function, environment, visit).unwrap_or(Ok(None));
-    };
-    let keys = match key {
-        Value::Tuple(keys) if bounds.len() > 1 => keys,
-        _ => slice::from_ref(key),
-    };
-    let mut pairs = bounds.iter().zip(keys);
-    if keys.len() != bounds.len()
-        || !test_all(&mut pairs, |(bound, key)| {
-            contains_value(&bound.set, key, environment)
-        })?
-    {
-        let message = format!("{} is not in the function's domain", key.abbreviate());
-        return Err(Diagnostic::invalid(None, message));
-    }
-    evaluate_at(bounds, keys, environment, &mut |inner| {
-        evaluate(body, inner)
-    })
-    .map(Some)
 }

@@ -6,8 +6,9 @@
 use std::slice;
 
 use super::actions::{complete_state, solve_conjuncts, solve_formula};
+use super::binders::{evaluate_bounds, visit_bindings};
 use super::evaluator::Environment;
-use super::expressions::{evaluate, evaluate_bounds, test_any, visit_bindings};
+use super::expressions::{evaluate, test_any};
 use crate::{
     Binder, Builtin, DefinitionId, Expr, ExprKind, Result, Span, Specification, State, Value,
 };

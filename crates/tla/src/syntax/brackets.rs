@@ -2,9 +2,8 @@
 
 use super::Cursor;
 use super::ast::{Name, Syntax, SyntaxKind};
-use super::expressions::{
-    measure_pattern, parse_bound, parse_expression, parse_field_name, parse_key, parse_subscript,
-};
+use super::expressions::{parse_expression, parse_field_name, parse_key, parse_subscript};
+use super::keywords::{measure_pattern, parse_bound};
 use super::lexer::TokenKind;
 use crate::{Binder, Builtin, Result};
 

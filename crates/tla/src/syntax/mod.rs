@@ -4,6 +4,7 @@ pub mod ast;
 mod brackets;
 mod cursor;
 mod expressions;
+mod keywords;
 pub mod lexer;
 mod operators;
 mod proofs;

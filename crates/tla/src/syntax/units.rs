@@ -1,7 +1,8 @@
 //! Modules, declarations and definitions.
 
 use super::ast::{Definition, Instance, Module, Name, Parameter, SyntaxKind, Unit};
-use super::expressions::{finish_syntax, parse_argument, parse_bound, parse_expression};
+use super::expressions::{finish_syntax, parse_argument, parse_expression};
+use super::keywords::parse_bound;
 use super::operators::{Operator, is_postfix};
 use super::{Cursor, proofs};
 use crate::{Binder, Result};

@@ -84,7 +84,8 @@ Record == /\ Len(log) < 2 /\ ~ENABLED Add(2)
           /\ UNCHANGED total
 Next == Record \/ \E step \in 1..2 : Add(step)
 Spec == Init /\ [][Next]_<<total, log>> /\ \A step \in 1..2 : WF_total(Add(step))
-Bounded == total <= Limit
+CanDo(action) == ENABLED action
+Bounded == total <= Limit /\ (CanDo(Add(2)) => total < 2)
 Progress == total < 2 /\ []Bounded /\ [][total' >= total]_total /\ (total = 0 ~> total = Limit)
 
 THEOREM Safety == Spec => []Bounded

@@ -1,63 +1,14 @@
 //! The strict first-order operators on values, with TLC's errors. The errors have no span.
 
+mod conversions;
+mod sequences;
+
 use std::sync::Arc;
 
 use itertools::Itertools;
 
-use crate::{Builtin, Diagnostic, Result, SET_SIZE_LIMIT, SymbolTable, Value, ValueKind};
-
-/// Characters of a value that an error message shows.
-const VALUE_CHARACTERS: usize = 120;
-
-impl Value {
-    /// The value as text for an error message.
-    pub fn abbreviate(&self) -> String {
-        let text = self.to_string();
-        match text.char_indices().nth(VALUE_CHARACTERS) {
-            Some((length, _)) => format!("{}...", &text[..length]),
-            None => text,
-        }
-    }
-
-    #[cold]
-    pub fn report_expected(&self, expected: &str) -> Box<Diagnostic> {
-        let message = format!("expected {expected}, found {}", self.abbreviate());
-        Diagnostic::invalid(None, message)
-    }
-
-    pub fn expect_bool(&self) -> Result<bool> {
-        match self {
-            Self::Bool(value) => Ok(*value),
-            _ => Err(self.report_expected("TRUE or FALSE")),
-        }
-    }
-
-    pub fn expect_int(&self) -> Result<i32> {
-        match self {
-            Self::Int(value) => Ok(*value),
-            _ => Err(self.report_expected("an integer")),
-        }
-    }
-
-    pub fn expect_set(&self) -> Result<&Arc<[Value]>> {
-        match self {
-            Self::Set(elements) => Ok(elements),
-            _ => Err(self.report_expected("a set")),
-        }
-    }
-
-    pub fn expect_sequence(&self) -> Result<&Arc<[Value]>> {
-        match self {
-            Self::Tuple(elements) => Ok(elements),
-            _ => Err(self.report_expected("a sequence")),
-        }
-    }
-
-    pub fn expect_domain(&self) -> Result<Arc<[Value]>> {
-        self.get_domain()
-            .ok_or_else(|| self.report_expected("a function"))
-    }
-}
+use self::sequences::{apply_sequence_operator, apply_string_operator};
+use crate::{Builtin, Diagnostic, Result, SET_SIZE_LIMIT, SymbolTable, Value};
 
 /// `left = right`. Fails if the first difference is between values of different kinds, unless one
 /// of them is a model value.
@@ -78,8 +29,10 @@ pub fn test_equality(left: &Value, right: &Value) -> Result<bool> {
         (Value::Set(left), Value::Set(right)) | (Value::Tuple(left), Value::Tuple(right)) => {
             test_all(left, right)
         }
-        (Value::Function(left), Value::Function(right)) => {
-            Ok(left.keys == right.keys && test_all(&left.values, &right.values)?)
+        _ if let (Some(left_keys), Some(right_keys)) = (left.get_domain(), right.get_domain()) => {
+            let [left, right] =
+                [left, right].map(|it| it.get_function_values().unwrap_or_default());
+            Ok(test_all(&left_keys, &right_keys)? && test_all(left, right)?)
         }
         (Value::Model(_), _) | (_, Value::Model(_)) => Ok(left == right),
         _ if left.get_kind() == right.get_kind() => Ok(left == right),
@@ -280,67 +233,4 @@ fn apply_integer_operator(builtin: Builtin, left: i32, right: i32) -> Result<Val
         Some(value) => Ok(Value::Int(value)),
         None => report(format!("{left} {symbol} {right} overflows 32 bits")),
     }
-}
-
-fn apply_sequence_operator(builtin: Builtin, operands: &[Value]) -> Result<Value> {
-    let elements = &**operands[0].expect_sequence()?;
-    Ok(Value::Tuple(match (builtin, elements) {
-        (Builtin::Len, _) => return Ok(Value::Int(elements.len() as i32)),
-        (Builtin::Head | Builtin::Tail, []) => {
-            let message = format!("{builtin:?} of the empty sequence is undefined");
-            return Err(Diagnostic::invalid(None, message));
-        }
-        (Builtin::Head, [head, ..]) => return Ok(head.clone()),
-        (Builtin::Tail, [_, tail @ ..]) => tail.into(),
-        (Builtin::Append, _) => [elements, &operands[1..]].concat().into(),
-        (Builtin::Concat, _) => {
-            let suffix = operands[1].expect_sequence()?;
-            check_set_size((elements.len() + suffix.len()) as f64)?;
-            [elements, suffix].concat().into()
-        }
-        _ => {
-            let (first, last) = (operands[1].expect_int()?, operands[2].expect_int()?);
-            if first > last {
-                [].into()
-            } else if first >= 1 && last as usize <= elements.len() {
-                elements[first as usize - 1..last as usize].into()
-            } else {
-                let length = elements.len();
-                let message = format!("the SubSeq range {first}..{last} is not within 1..{length}");
-                return Err(Diagnostic::invalid(None, message));
-            }
-        }
-    }))
-}
-
-/// Applies a sequence operator to the UTF-16 code units of strings.
-fn apply_string_operator(
-    builtin: Builtin,
-    operands: &[Value],
-    symbols: &SymbolTable,
-) -> Result<Value> {
-    if builtin == Builtin::Concat && operands[1].get_kind() != ValueKind::String {
-        return Err(operands[1].report_expected("a string"));
-    }
-    let sequences = operands.iter().map(|operand| match operand {
-        Value::String(text) => Value::Tuple(
-            text.as_str()
-                .encode_utf16()
-                .map(|unit| Value::Int(unit.into()))
-                .collect(),
-        ),
-        _ => operand.clone(),
-    });
-    Ok(
-        match apply_sequence_operator(builtin, &sequences.collect_vec())? {
-            Value::Tuple(units) => {
-                let units: Vec<_> = units
-                    .iter()
-                    .map(|it| it.expect_int().map(|it| it as u16))
-                    .try_collect()?;
-                Value::String(symbols.get_symbol(&String::from_utf16_lossy(&units)))
-            }
-            length => length,
-        },
-    )
 }

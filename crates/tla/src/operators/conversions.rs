@@ -1,0 +1,58 @@
+//! Checked access to values of one kind.
+
+use std::sync::Arc;
+
+use crate::{Diagnostic, Result, Value};
+
+/// Characters of a value that an error message shows.
+const VALUE_CHARACTERS: usize = 120;
+
+impl Value {
+    /// The value as text for an error message.
+    pub fn abbreviate(&self) -> String {
+        let text = self.to_string();
+        match text.char_indices().nth(VALUE_CHARACTERS) {
+            Some((length, _)) => format!("{}...", &text[..length]),
+            None => text,
+        }
+    }
+
+    #[cold]
+    pub fn report_expected(&self, expected: &str) -> Box<Diagnostic> {
+        let message = format!("expected {expected}, found {}", self.abbreviate());
+        Diagnostic::invalid(None, message)
+    }
+
+    pub fn expect_bool(&self) -> Result<bool> {
+        match self {
+            Self::Bool(value) => Ok(*value),
+            _ => Err(self.report_expected("TRUE or FALSE")),
+        }
+    }
+
+    pub fn expect_int(&self) -> Result<i32> {
+        match self {
+            Self::Int(value) => Ok(*value),
+            _ => Err(self.report_expected("an integer")),
+        }
+    }
+
+    pub fn expect_set(&self) -> Result<&Arc<[Value]>> {
+        match self {
+            Self::Set(elements) => Ok(elements),
+            _ => Err(self.report_expected("a set")),
+        }
+    }
+
+    pub fn expect_sequence(&self) -> Result<&Arc<[Value]>> {
+        match self {
+            Self::Tuple(elements) => Ok(elements),
+            _ => Err(self.report_expected("a sequence")),
+        }
+    }
+
+    pub fn expect_domain(&self) -> Result<Arc<[Value]>> {
+        self.get_domain()
+            .ok_or_else(|| self.report_expected("a function"))
+    }
+}

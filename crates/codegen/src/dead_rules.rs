@@ -8,16 +8,10 @@ use fleetcheck_model::analysis::{Analysis, merge_masks};
 use fleetcheck_model::ir::{Command, Expr, Program};
 
 use crate::filter::{evaluate_expr, find_input_bits};
+use crate::start_states::StartStates;
 
 /// Constant words are worth skipping if there are this many, and they are most of the state.
 const MIN_CONSTANT_WORD_COUNT: usize = 8;
-
-/// What the start states have in common.
-pub struct StartStates {
-    pub first_state: Vec<u64>,
-    /// The bits in which two of them differ.
-    pub varying_bits: Vec<u64>,
-}
 
 /// Returns [`Description::constant_words`](fleetcheck_model::Description::constant_words).
 pub fn remove_dead_rules(program: &mut Program, start: StartStates) -> Vec<Option<u64>> {

@@ -84,7 +84,10 @@ impl NativeExpander {
                 }
                 for (bit, sources) in fired.list_columns() {
                     let sources = iterate_bits(sources).map(|row| first + row);
-                    model.fire_rule_in_batch(rules[bit], states, sources, expansion, covers);
+                    let rule = (rules[bit], &model.rules[rules[bit]]);
+                    model
+                        .runner
+                        .fire_in_batch(rule, states, sources, expansion, covers);
                 }
                 let counts = skipped
                     .list_columns()

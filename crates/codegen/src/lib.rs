@@ -16,6 +16,7 @@ mod model;
 mod native;
 mod row_sort;
 mod runtime;
+mod start_states;
 
 pub use filter::Predicates;
 pub use model::{CompiledModel, compile_program, compile_program_until};

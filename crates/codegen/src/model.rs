@@ -6,22 +6,20 @@ use std::sync::{Arc, OnceLock};
 use fleetcheck_model::analysis::Analysis;
 use fleetcheck_model::ir::{Command, Expr, Program};
 use fleetcheck_model::{
-    CompileError, Description, Expander, Expansion, FailureId, Model, Outcome, PropertyKind,
-    Transition,
+    CompileError, Description, Expander, FailureId, Model, Outcome, PropertyKind,
 };
 use indexmap::IndexMap;
 use rustc_hash::FxBuildHasher;
-use smallvec::SmallVec;
 
-use crate::action::Action;
+use crate::action::{Action, ActionRunner};
 use crate::backend::create_thread_pool;
-use crate::dead_rules::{StartStates, remove_dead_rules};
+use crate::dead_rules::remove_dead_rules;
 use crate::definedness;
 use crate::edge_lean::SkipMatrix;
-use crate::emit::Status;
 use crate::expander::NativeExpander;
 use crate::filter::{FusedFilters, Predicates};
 use crate::native::{Compiler, NativeCommand, NativeCondition};
+use crate::start_states::examine_start_states;
 
 /// Optimizes `program` and compiles it on up to `thread_count` threads.
 ///
@@ -54,8 +52,8 @@ pub struct CompiledModel {
     /// Computed on first use.
     skip_matrix: OnceLock<SkipMatrix>,
     start_states: Vec<Action>,
-    rules: Vec<Action>,
-    assumptions: Vec<NativeCondition>,
+    pub(crate) rules: Vec<Action>,
+    pub(crate) runner: ActionRunner,
     liveness: Vec<NativeCondition>,
     terminals: Vec<NativeCondition>,
     predicates: Vec<NativeCondition>,
@@ -116,7 +114,11 @@ impl CompiledModel {
                 )
             });
         let (start_states, rules) = (start_states.collect(), rules.collect());
-        let assumptions = compiler.compile_conditions(&analysis, &program.assumptions)?;
+        let runner = ActionRunner {
+            word_count: description.word_count,
+            witness: program.witness,
+            assumptions: compiler.compile_conditions(&analysis, &program.assumptions)?,
+        };
         let liveness = compiler.compile_conditions(&analysis, &program.liveness)?;
         let terminals = compiler.compile_conditions(&analysis, &program.terminals)?;
         let predicates = compiler.compile_conditions(&analysis, &program.predicates)?;
@@ -133,7 +135,7 @@ impl CompiledModel {
             skip_matrix: OnceLock::new(),
             start_states,
             rules,
-            assumptions,
+            runner,
             liveness,
             terminals,
             predicates,
@@ -150,100 +152,6 @@ impl CompiledModel {
     pub fn compile_predicates(&self, predicates: &[Expr]) -> Result<Predicates, CompileError> {
         create_thread_pool(self.thread_count)?
             .install(|| Predicates::compile(&self.compiler, &self.program, predicates))
-    }
-
-    #[inline]
-    fn run_action(
-        &self,
-        action: &Action,
-        state: &[u64],
-        successor: &mut [u64],
-        covers: &mut [u8],
-    ) -> Outcome {
-        if action.is_plain {
-            return convert_status(action.command.run_command(state, successor, covers));
-        }
-        self.run_with_assumptions(action, state, successor, covers)
-    }
-
-    /// Cover hits count only if the command fires and no assumption discards its successor.
-    #[inline(never)]
-    fn run_with_assumptions(
-        &self,
-        action: &Action,
-        state: &[u64],
-        successor: &mut [u64],
-        covers: &mut [u8],
-    ) -> Outcome {
-        let mut hits = SmallVec::<[u8; 64]>::from_slice(covers);
-        if let Some((cover, _)) = self.program.witness {
-            hits[cover] = 0;
-        }
-        let outcome = convert_status(action.command.run_command(state, successor, &mut hits));
-        if outcome != Outcome::Fired {
-            return outcome;
-        }
-        for index in &action.assumptions {
-            match self.assumptions[*index]
-                .evaluate_condition(successor)
-                .into_truth()
-            {
-                Ok(true) => {}
-                Ok(false) => return Outcome::Pruned,
-                Err(failure) => return Outcome::Failed(failure),
-            }
-        }
-        if let Some((cover, failure)) = self.program.witness
-            && hits[cover] != 0
-        {
-            return Outcome::Failed(failure);
-        }
-        covers.copy_from_slice(&hits);
-        Outcome::Fired
-    }
-
-    /// Fires `rule` in the states with the indexes `sources`.
-    #[inline]
-    pub(crate) fn fire_rule_in_batch(
-        &self,
-        rule: usize,
-        states: &[u64],
-        sources: impl ExactSizeIterator<Item = usize> + Clone,
-        expansion: &mut Expansion,
-        covers: &mut [u8],
-    ) {
-        let (action, word_count) = (&self.rules[rule], self.description.word_count);
-        let firings = sources.map(|source| {
-            let transition = Transition {
-                source: source as u32,
-                rule: rule as u32,
-            };
-            (transition, &states[source * word_count..][..word_count])
-        });
-        let is_done = if action.is_plain {
-            action.fire_optimistically(firings.clone(), expansion, covers, |_| true)
-        } else {
-            let mut hits = SmallVec::<[u8; 64]>::from_slice(covers);
-            if let Some((cover, _)) = self.program.witness {
-                hits[cover] = 0;
-            }
-            let is_unchanged = |hits: &[u8]| {
-                hits == covers
-                    && self
-                        .program
-                        .witness
-                        .is_none_or(|(cover, _)| hits[cover] == 0)
-            };
-            action.assumptions.is_empty()
-                && action.fire_optimistically(firings.clone(), expansion, &mut hits, is_unchanged)
-        };
-        if !is_done {
-            for (transition, state) in firings {
-                expansion.record_firing(transition, |successor| {
-                    self.run_action(action, state, successor, covers)
-                });
-            }
-        }
     }
 
     #[inline]
@@ -295,7 +203,7 @@ impl Model for CompiledModel {
     }
 
     fn run_start_state(&self, index: usize, state: &mut [u64], covers: &mut [u8]) -> Outcome {
-        self.run_action(
+        self.runner.run_action(
             &self.start_states[index],
             &vec![0; self.description.word_count],
             state,
@@ -313,7 +221,8 @@ impl Model for CompiledModel {
         if self.template.is_some() {
             successor[..state.len()].copy_from_slice(state);
         }
-        self.run_action(&self.rules[rule], state, successor, covers)
+        self.runner
+            .run_action(&self.rules[rule], state, successor, covers)
     }
 
     fn create_expander(self: Arc<Self>) -> Box<dyn Expander> {
@@ -333,15 +242,6 @@ impl Model for CompiledModel {
             PropertyKind::Predicate => &self.predicates,
         };
         conditions[index].evaluate_condition(state).into_truth()
-    }
-}
-
-#[inline]
-fn convert_status(status: Status) -> Outcome {
-    match status {
-        Status::True => Outcome::Fired,
-        Status::False => Outcome::Disabled,
-        Status::Failed(failure) => Outcome::Failed(failure),
     }
 }
 
@@ -369,39 +269,4 @@ fn compile_distinct(
         .into_iter()
         .map(|index| compiled[index].clone())
         .collect())
-}
-
-/// Runs the start states. Tells for each field whether one of them leaves it undefined, and returns
-/// what they have in common, unless one fails or none fires.
-fn examine_start_states(
-    program: &Program,
-    start_states: &[NativeCommand],
-) -> (Vec<bool>, Option<StartStates>) {
-    let mut start = None;
-    let fields = program.layout.get_fields();
-    let empty_state = vec![0; program.layout.get_word_count()];
-    let (mut state, mut covers) = (empty_state.clone(), vec![0; program.covers.len()]);
-    let mut may_be_undefined = vec![false; fields.len()];
-    for start_state in start_states {
-        match convert_status(start_state.run_command(&empty_state, &mut state, &mut covers)) {
-            // The others may each run into the step limit too, and the search ends anyway.
-            Outcome::Failed(_) => return (vec![true; fields.len()], None),
-            Outcome::Disabled => continue,
-            Outcome::Fired | Outcome::Pruned => {}
-        }
-        for (field, may_be_undefined) in fields.iter().zip(&mut may_be_undefined) {
-            *may_be_undefined |= field.get_code(&state) == 0;
-        }
-        let StartStates {
-            first_state,
-            varying_bits,
-        } = start.get_or_insert_with(|| StartStates {
-            first_state: state.clone(),
-            varying_bits: empty_state.clone(),
-        });
-        for ((bits, first), word) in varying_bits.iter_mut().zip(first_state).zip(&state) {
-            *bits |= *first ^ word;
-        }
-    }
-    (may_be_undefined, start)
 }

@@ -13,10 +13,10 @@ fn draw_value(random: &mut Rng, width: u32) -> u64 {
 
 #[test]
 fn table_agrees_with_a_hash_set_while_it_grows_widens_and_shrinks() {
-    for seed in 0..60 {
+    for seed in 0..80 {
         let random = &mut Rng::with_seed(seed);
-        let widths: Vec<_> = (0..random.usize(1..5))
-            .map(|_| random.u32(0..=64) >> (seed % 3))
+        let widths: Vec<_> = (0..random.usize(1..7))
+            .map(|_| random.u32(0..=64).max(60 * u32::from(seed % 4 == 0)) >> (seed % 3))
             .collect();
         let mut table = KeyTable::new(vec![0; widths.len()], 0);
         let (mut expected, mut drawn) = (HashSet::new(), Vec::<Vec<u64>>::new());

@@ -7,8 +7,8 @@
 use bytemuck::{cast_slice, pod_read_unaligned};
 use wide::u8x16;
 
+use super::records::RecordShape;
 use crate::create_mask;
-use crate::hash::Mixer;
 use crate::prefetch::prefetch_element;
 
 const LINE_BYTES: usize = 64;
@@ -18,20 +18,6 @@ const MAX_SLOT_COUNT: usize = 15;
 const OVERFLOW_FLAG: u8 = 0x80;
 /// Lets a vector or a word be loaded from any bucket or slot.
 const PADDING_BYTES: usize = 16;
-
-#[derive(Clone, Copy)]
-pub struct RecordShape {
-    pub mixer: Mixer,
-    pub tail_bytes: usize,
-}
-
-impl RecordShape {
-    /// Returns the length of a record in words.
-    #[inline(always)]
-    pub fn get_length(self) -> usize {
-        1 + self.tail_bytes.div_ceil(8)
-    }
-}
 
 /// Methods take the bytes separately, so that loops keep the geometry in registers.
 #[derive(Clone, Copy)]

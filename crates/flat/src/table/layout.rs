@@ -1,11 +1,14 @@
 //! The bijection between keys and records.
 
-use super::buckets::RecordShape;
+use super::MAX_QUOTIENTED_TAIL_BYTES;
+use super::records::RecordShape;
 use crate::hash::{Mixer, hash_words};
 use crate::{Rows, create_mask, get_width, specialize_constant};
 
 /// A hash has at least this many bits, so that it can choose both a bucket and a tag.
 const MIN_HASH_WIDTH: u32 = 16;
+
+const MAX_PACKED_WIDTH: u32 = 64 + 8 * MAX_QUOTIENTED_TAIL_BYTES as u32;
 
 pub struct KeyLayout {
     widths: Vec<u32>,
@@ -13,8 +16,13 @@ pub struct KeyLayout {
 }
 
 impl KeyLayout {
-    pub fn new(widths: Vec<u32>) -> Self {
-        let width: u32 = widths.iter().sum();
+    pub fn new(mut widths: Vec<u32>) -> Self {
+        let mut width: u32 = widths.iter().sum();
+        // Long keys are not worth packing if that saves no word.
+        if width > MAX_PACKED_WIDTH && width.div_ceil(64) as usize == widths.len() {
+            widths.fill(64);
+            width = width.next_multiple_of(64);
+        }
         let shape = RecordShape {
             mixer: Mixer::new(width.clamp(MIN_HASH_WIDTH, 64)),
             tail_bytes: width.saturating_sub(64).div_ceil(8) as usize,
@@ -66,8 +74,11 @@ impl KeyLayout {
             });
         }
         records.resize(keys.get_row_count() * length, 0);
-        let mut excess = 0;
-        for (column, position, width) in self.list_columns() {
+        let (mut excess, is_unpacked) = (0, self.widths.iter().all(|&width| width == 64));
+        if is_unpacked {
+            Rows::new(&mut records[..], length).copy_columns(keys, length);
+        }
+        for (column, position, width) in self.list_columns().filter(|_| !is_unpacked) {
             let (word, shift, mut bits) = (position as usize / 64, position % 64, 0);
             let values = keys.iterate_column(column);
             let values = values.inspect(|value| bits |= value);

@@ -1,19 +1,26 @@
-//! An exact set of keys that stores only the bits that a key's position does not imply.
+//! An exact set of keys that stores, of a short key, only the bits that its position does not imply.
 //!
 //! The columns of a key are concatenated. The first 64 bits, scrambled by a bijection, are its
 //! *hash*, and any others its *tail*. Together they are a *record*.
 
 mod buckets;
+mod indexed;
 mod layout;
+mod quotiented;
 mod records;
 
+use self::indexed::IndexedSet;
 use self::layout::KeyLayout;
+use self::quotiented::QuotientedSet;
 use self::records::{RecordBatch, RecordSet};
 use crate::Rows;
 
+/// Beyond this, quotienting saves little, and growth would copy a lot.
+const MAX_QUOTIENTED_TAIL_BYTES: usize = 16;
+
 pub struct KeyTable {
     layout: KeyLayout,
-    records: RecordSet,
+    records: Box<dyn RecordSet>,
 }
 
 #[derive(Default)]
@@ -27,7 +34,12 @@ impl KeyTable {
     pub fn new(widths: Vec<u32>, capacity: usize) -> Self {
         let layout = KeyLayout::new(widths);
         Self {
-            records: RecordSet::new(layout.get_shape(), capacity),
+            records: match layout.get_shape() {
+                shape if shape.tail_bytes > MAX_QUOTIENTED_TAIL_BYTES => {
+                    Box::new(IndexedSet::new(shape, capacity))
+                }
+                shape => Box::new(QuotientedSet::new(shape, capacity)),
+            },
             layout,
         }
     }
@@ -91,7 +103,12 @@ impl KeyTable {
         let (widths, rest) = bytes.split_at_checked(column_count)?;
         let layout = KeyLayout::new(widths.iter().map(|&width| width.into()).collect());
         Some(Self {
-            records: RecordSet::read_bytes(layout.get_shape(), rest)?,
+            records: match layout.get_shape() {
+                shape if shape.tail_bytes > MAX_QUOTIENTED_TAIL_BYTES => {
+                    Box::new(IndexedSet::read_bytes(shape, rest)?)
+                }
+                shape => Box::new(QuotientedSet::read_bytes(shape, rest)?),
+            },
             layout,
         })
     }

@@ -8,7 +8,7 @@ use fleetcheck_flat::{Codec, Rows, StateSample, TermTables, propose_codec};
 use fleetcheck_model::Field;
 use parking_lot::Mutex;
 
-use super::digest::Digester;
+use super::audit::Auditor;
 
 const MAX_VERSION_COUNT: usize = 24;
 /// The first choice is made when the expanded states have this many words.
@@ -81,12 +81,12 @@ impl Codecs {
         self.get_codec(self.get_current_index())
     }
 
-    pub fn get_term_tables(&self, index: usize, digester: &Digester) -> Option<&TermTables> {
+    pub fn get_term_tables(&self, index: usize, auditor: &Auditor) -> Option<&TermTables> {
         let Version { codec, term_tables } = self.get_version(index);
         let entry_count: usize = codec.list_dictionaries().map(|(_, count)| count).sum();
         let create = || {
             (entry_count <= MAX_TABULATED_COUNT)
-                .then(|| TermTables::new(codec, digester.create_term_function()))?
+                .then(|| TermTables::new(codec, auditor.create_term_function()))?
         };
         term_tables.get_or_init(create).as_ref()
     }

@@ -3,10 +3,12 @@
 //! An entry is a key followed by a *payload*, which takes no part in duplicate detection: the words
 //! of a state outside its view, or else its edge-lean tag.
 
+use std::ops::Range;
 use std::sync::Arc;
 
-use fleetcheck_flat::{Codec, DictionaryScratch, Rows};
+use fleetcheck_flat::{Codec, DictionaryScratch, Rows, unpack_rows};
 
+use super::codecs::Codecs;
 use super::projection::Projection;
 
 #[derive(Default)]
@@ -90,6 +92,29 @@ impl Converter {
         }
         projection.embed_states(stored.words, &mut self.states);
         (stored, &self.states[..length])
+    }
+
+    /// Appends the entries in `range` of `packed`, whose first word is the index of their codec.
+    pub fn unpack_entries(
+        &mut self,
+        codecs: &Codecs,
+        packed: &[u64],
+        range: Range<usize>,
+        entries: &mut Vec<u64>,
+    ) {
+        let (codec_index, packed) = (packed[0] as usize, &packed[1..]);
+        let source = codecs.get_codec(codec_index);
+        let stride = self.get_entry_length(source);
+        if codec_index == codecs.get_current_index() {
+            return unpack_rows(packed, stride, range, entries);
+        }
+        let mut rows = Vec::new();
+        unpack_rows(packed, stride, range, &mut rows);
+        self.transcode_rows(
+            [source, codecs.get_current()],
+            Rows::new(&rows, stride),
+            entries,
+        );
     }
 
     /// Appends to `output` the rows of `source` in the form of `target`. They are keys followed by

@@ -1,8 +1,8 @@
 //! The flat space: an entry is the key of one whole state, which is a representative under symmetry.
 
+mod audit;
 mod codecs;
 mod converter;
-mod digest;
 mod evaluator;
 mod projection;
 mod table;
@@ -10,15 +10,12 @@ mod table;
 use std::ops::Range;
 use std::sync::{Arc, OnceLock};
 
-use fleetcheck_flat::{
-    KeyTable, Rows, TableScratch, pack_rows, read_rows, unpack_rows, write_rows,
-};
+use fleetcheck_flat::{KeyTable, Rows, TableScratch, pack_rows, read_rows, write_rows};
 use fleetcheck_liveness::FlatNodes;
-use fleetcheck_model::scale_checksum;
 
+use audit::{Auditor, tally_hashes};
 use codecs::Codecs;
 use converter::Converter;
-use digest::Digester;
 pub use evaluator::Evaluator;
 use projection::Projection;
 use table::StateTable;
@@ -28,9 +25,6 @@ use crate::error::{RoundResult, describe_error, ensure};
 use crate::search::findings::Findings;
 use crate::search::report::AuditReport;
 use crate::{Hook, Reduction, Tally};
-
-/// The digest of a smaller table is computed from its states.
-const MIN_TABULATED_KEY_COUNT: usize = 1 << 12;
 
 pub struct FlatSpace {
     compiled: Arc<CompiledProblem>,
@@ -42,7 +36,7 @@ pub struct FlatSpace {
     /// Per rule, if edge-lean reduction applies.
     rule_tags: Option<Vec<u32>>,
     /// Created by the first audit.
-    digester: OnceLock<Digester>,
+    auditor: OnceLock<Auditor>,
 }
 
 pub struct FlatContext {
@@ -88,7 +82,7 @@ impl FlatSpace {
             hidden_word_count,
             rule_tags: is_lean.then(get_tags).flatten(),
             projection,
-            digester: OnceLock::new(),
+            auditor: OnceLock::new(),
         }
     }
 
@@ -98,14 +92,6 @@ impl FlatSpace {
 
     fn view_entries<'a>(&self, entries: &'a [u64]) -> Rows<&'a [u64]> {
         Rows::new(entries, self.get_entry_length())
-    }
-}
-
-fn tally_hashes(hashes: &[u64]) -> Tally {
-    let sum = hashes.iter().map(|&hash| u128::from(hash)).sum();
-    Tally {
-        count: hashes.len() as u128,
-        checksum: scale_checksum(1, sum),
     }
 }
 
@@ -323,37 +309,9 @@ impl StateSpace for FlatSpace {
         context: &mut FlatContext,
         table: &StateTable,
     ) -> RoundResult<AuditReport> {
-        let (codec, Converter { stored, hashes, .. }) = (
-            self.codecs.get_codec(table.codec_index),
-            &mut context.converter,
-        );
-        let digester =
-            (self.digester).get_or_init(|| Digester::new(&self.compiled, self.projection.clone()));
-        let is_tabulated = self.compiled.canonicalizer.is_none()
-            && table.keys.get_key_count() >= MIN_TABULATED_KEY_COUNT;
-        let terms = is_tabulated
-            .then(|| self.codecs.get_term_tables(table.codec_index, digester))
-            .flatten();
-        let mut report = AuditReport::default();
-        table.keys.visit_keys(|keys| {
-            codec.hash_keys(keys, hashes);
-            report.stored += tally_hashes(hashes);
-            if let Some(checksum) = terms.and_then(|terms| terms.compute_checksum(keys)) {
-                report.concrete += Tally {
-                    count: hashes.len() as u128,
-                    checksum,
-                };
-                return;
-            }
-            let word_count = codec.get_word_count();
-            for keys in keys.split_batches(word_count) {
-                stored.resize(keys.get_row_count() * word_count, 0);
-                codec.decode_keys(keys, Rows::new(stored, word_count));
-                report.concrete += digester.tally_orbits(Rows::new(stored, word_count));
-            }
-        });
-        report.concrete.checksum = digester.add_constant_words(report.concrete.checksum);
-        Ok(report)
+        let auditor =
+            (self.auditor).get_or_init(|| Auditor::new(&self.compiled, self.projection.clone()));
+        Ok(auditor.audit_table(table, &self.codecs, &mut context.converter))
     }
 
     fn pack_entries(&self, _: &mut FlatContext, entries: &[u64]) -> Box<[u64]> {
@@ -370,19 +328,7 @@ impl StateSpace for FlatSpace {
         range: Range<usize>,
         entries: &mut Vec<u64>,
     ) {
-        let (codec_index, packed) = (packed[0] as usize, &packed[1..]);
-        let source = self.codecs.get_codec(codec_index);
-        let stride = context.converter.get_entry_length(source);
-        if codec_index == self.codecs.get_current_index() {
-            return unpack_rows(packed, stride, range, entries);
-        }
-        let mut rows = Vec::new();
-        unpack_rows(packed, stride, range, &mut rows);
-        (context.converter).transcode_rows(
-            [source, self.codecs.get_current()],
-            Rows::new(&rows, stride),
-            entries,
-        );
+        (context.converter).unpack_entries(&self.codecs, packed, range, entries);
     }
 
     /// Writes rows of a state and its tag.

@@ -1,21 +1,37 @@
-//! The count and the digest of the concrete states that stored states stand for.
+//! Scans a table for the tally of its keys, and the count and digest of their concrete states.
 
 use std::sync::Arc;
 
 use fleetcheck_flat::Rows;
 use fleetcheck_model::{StateChecksum, multiply_checksums, scale_checksum};
 
+use super::codecs::Codecs;
+use super::converter::Converter;
 use super::projection::Projection;
+use super::table::StateTable;
 use crate::Tally;
+use crate::search::report::AuditReport;
 use crate::space::CompiledProblem;
 
-pub struct Digester {
+/// The digest of a smaller table is computed from its states.
+const MIN_TABULATED_KEY_COUNT: usize = 1 << 12;
+
+/// Returns the tally of the states with `hashes`.
+pub fn tally_hashes(hashes: &[u64]) -> Tally {
+    let sum = hashes.iter().map(|&hash| u128::from(hash)).sum();
+    Tally {
+        count: hashes.len() as u128,
+        checksum: scale_checksum(1, sum),
+    }
+}
+
+pub struct Auditor {
     compiled: Arc<CompiledProblem>,
     checksum: StateChecksum,
     projection: Option<Arc<Projection>>,
 }
 
-impl Digester {
+impl Auditor {
     pub fn new(compiled: &Arc<CompiledProblem>, projection: Option<Arc<Projection>>) -> Self {
         let scalarsets = (compiled.problem.symmetry.as_ref()).map(|group| group.get_layout());
         Self {
@@ -23,6 +39,41 @@ impl Digester {
             checksum: StateChecksum::new(&compiled.get_description().fields, scalarsets),
             projection,
         }
+    }
+
+    pub fn audit_table(
+        &self,
+        table: &StateTable,
+        codecs: &Codecs,
+        converter: &mut Converter,
+    ) -> AuditReport {
+        let (codec, Converter { stored, hashes, .. }) =
+            (codecs.get_codec(table.codec_index), converter);
+        let is_tabulated = self.compiled.canonicalizer.is_none()
+            && table.keys.get_key_count() >= MIN_TABULATED_KEY_COUNT;
+        let terms = is_tabulated
+            .then(|| codecs.get_term_tables(table.codec_index, self))
+            .flatten();
+        let mut report = AuditReport::default();
+        table.keys.visit_keys(|keys| {
+            codec.hash_keys(keys, hashes);
+            report.stored += tally_hashes(hashes);
+            if let Some(checksum) = terms.and_then(|terms| terms.compute_checksum(keys)) {
+                report.concrete += Tally {
+                    count: hashes.len() as u128,
+                    checksum,
+                };
+                return;
+            }
+            let word_count = codec.get_word_count();
+            for keys in keys.split_batches(word_count) {
+                stored.resize(keys.get_row_count() * word_count, 0);
+                codec.decode_keys(keys, Rows::new(stored, word_count));
+                report.concrete += self.tally_orbits(Rows::new(stored, word_count));
+            }
+        });
+        report.concrete.checksum = self.add_constant_words(report.concrete.checksum);
+        report
     }
 
     /// Returns a function that gives the term of a stored state, without the constant words.
@@ -38,7 +89,7 @@ impl Digester {
     }
 
     /// Returns the tally of the orbits of `stored`, without the constant words.
-    pub fn tally_orbits(&self, stored: Rows<&[u64]>) -> Tally {
+    fn tally_orbits(&self, stored: Rows<&[u64]>) -> Tally {
         let mut compute_term = self.create_term_function();
         let mut state =
             (self.projection.as_ref()).map_or(Vec::new(), |projection| projection.template.clone());
@@ -65,7 +116,7 @@ impl Digester {
     }
 
     /// Completes a checksum that lacks the constant words.
-    pub fn add_constant_words(&self, checksum: u128) -> u128 {
+    fn add_constant_words(&self, checksum: u128) -> u128 {
         let terms = (self.projection.iter())
             .map(|projection| self.checksum.compute_term(&projection.template));
         terms.fold(checksum, multiply_checksums)

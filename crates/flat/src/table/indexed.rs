@@ -1,0 +1,185 @@
+//! A set of long records: a list of them, and a hash index with linear probing. Growth moves only
+//! the index, and recent records, which have the most duplicates, are adjacent.
+
+use super::records::{RecordBatch, RecordSet, RecordShape, SCAN_BATCH_WORDS};
+use crate::prefetch::prefetch_element;
+
+const BLOCK_LENGTH: usize = 256;
+const MAX_LOAD_PERCENT: usize = 75;
+/// The hash bits of a slot. The others are 1 plus the index of its record.
+const HASH_MASK: u64 = u64::MAX << 32;
+
+pub struct IndexedSet {
+    length: usize,
+    record_count: usize,
+    blocks: Vec<Vec<u64>>,
+    /// 0 if empty. The length is a power of 2.
+    slots: Vec<u64>,
+}
+
+impl IndexedSet {
+    pub fn new(shape: RecordShape, capacity: usize) -> Self {
+        let mut set = Self {
+            length: shape.get_length(),
+            record_count: 0,
+            blocks: Vec::new(),
+            slots: vec![0; 2],
+        };
+        set.reserve_records(capacity);
+        set
+    }
+
+    pub fn read_bytes(shape: RecordShape, bytes: &[u8]) -> Option<Self> {
+        let record_bytes = 8 * shape.get_length();
+        let mut set = bytes
+            .len()
+            .is_multiple_of(record_bytes)
+            .then(|| Self::new(shape, bytes.len() / record_bytes))?;
+        for bytes in bytes.chunks(BLOCK_LENGTH * record_bytes) {
+            set.append_records(&bytemuck::pod_collect_to_vec(bytes));
+        }
+        Some(set)
+    }
+
+    /// Takes a hash or a slot.
+    #[inline(always)]
+    fn get_home(&self, hash: u64) -> usize {
+        (hash >> (64 - self.slots.len().ilog2())) as usize
+    }
+
+    #[inline(always)]
+    fn get_record(&self, slot: u64) -> &[u64] {
+        let index = slot as u32 as usize - 1;
+        &self.blocks[index / BLOCK_LENGTH][index % BLOCK_LENGTH * self.length..][..self.length]
+    }
+
+    /// Returns the position of the first slot from the home of `hash` that is empty or `is_match`.
+    #[inline(always)]
+    fn find_slot(&self, hash: u64, is_match: impl Fn(u64) -> bool) -> usize {
+        let mut position = self.get_home(hash);
+        loop {
+            let slot = self.slots[position];
+            if slot == 0 || (slot ^ hash) & HASH_MASK == 0 && is_match(slot) {
+                return position;
+            }
+            position = (position + 1) & (self.slots.len() - 1);
+        }
+    }
+
+    #[inline(always)]
+    fn find_record(&self, record: &[u64]) -> usize {
+        self.find_slot(record[0], |slot| self.get_record(slot) == record)
+    }
+
+    fn reserve_records(&mut self, additional_count: usize) {
+        let slot_count = (self.record_count + additional_count) * 100 / MAX_LOAD_PERCENT + 1;
+        if slot_count > self.slots.len() {
+            assert!(
+                slot_count <= 1 << 32,
+                "a shard needs {slot_count} slots; the limit is 2^32"
+            );
+            let slots = std::mem::replace(&mut self.slots, vec![0; slot_count.next_power_of_two()]);
+            for slot in slots.into_iter().filter(|&slot| slot != 0) {
+                let position = self.find_slot(slot, |_| false);
+                self.slots[position] = slot;
+            }
+        }
+    }
+
+    /// Calls `on_new` with the index in `records` of each that was new.
+    fn add_records(&mut self, records: &[u64], mut on_new: impl FnMut(usize)) {
+        self.reserve_records(records.len() / self.length);
+        let records = records.chunks_exact(self.length);
+        (records.clone())
+            .for_each(|record| prefetch_element(&self.slots, self.get_home(record[0])));
+        // Candidates are loaded ahead only where the batch is long enough to hide their latency.
+        for record in records.clone().filter(|_| records.len() > 2 * BLOCK_LENGTH) {
+            let slot = self.slots[self.find_slot(record[0], |_| true)];
+            if slot != 0 {
+                prefetch_element(self.get_record(slot), self.length / 2);
+            }
+        }
+        for (index, record) in records.enumerate() {
+            let position = self.find_record(record);
+            if self.slots[position] == 0 {
+                if self.record_count == self.blocks.len() * BLOCK_LENGTH {
+                    let capacity = self.record_count.min(BLOCK_LENGTH) * self.length;
+                    self.blocks.push(Vec::with_capacity(capacity));
+                }
+                self.blocks[self.record_count / BLOCK_LENGTH].extend_from_slice(record);
+                self.record_count += 1;
+                self.slots[position] = record[0] & HASH_MASK | self.record_count as u64;
+                on_new(index);
+            }
+        }
+    }
+
+    /// Empties the slot at `hole`, and moves back the later ones that it separated from their homes.
+    fn clear_slot(&mut self, mut hole: usize) {
+        let (mask, mut position) = (self.slots.len() - 1, hole);
+        loop {
+            position = (position + 1) & mask;
+            let slot = self.slots[position];
+            if slot == 0 {
+                return self.slots[hole] = 0;
+            } else if position.wrapping_sub(self.get_home(slot)) & mask
+                >= position.wrapping_sub(hole) & mask
+            {
+                self.slots[std::mem::replace(&mut hole, position)] = slot;
+            }
+        }
+    }
+}
+
+impl RecordSet for IndexedSet {
+    fn get_record_count(&self) -> usize {
+        self.record_count
+    }
+
+    fn get_used_bytes(&self) -> usize {
+        8 * (self.slots.len() + self.record_count * self.length)
+    }
+
+    fn insert_records(&mut self, batch: &mut RecordBatch, new_rows: &mut Vec<u32>) {
+        self.add_records(&batch.words, |index| new_rows.push(batch.rows[index]));
+    }
+
+    fn append_records(&mut self, records: &[u64]) {
+        self.add_records(records, drop);
+    }
+
+    /// The last record of the list takes the index of the removed one.
+    fn remove_record(&mut self, record: &mut [u64]) -> bool {
+        let position = self.find_record(record);
+        let Some(index) = (self.slots[position] as u32 as usize).checked_sub(1) else {
+            return false;
+        };
+        record.copy_from_slice(self.get_record(self.record_count as u64));
+        let last_position = self.find_record(record);
+        self.slots[last_position] = record[0] & HASH_MASK | (index as u64 + 1);
+        self.blocks[index / BLOCK_LENGTH][index % BLOCK_LENGTH * self.length..][..self.length]
+            .copy_from_slice(record);
+        self.clear_slot(position);
+        self.record_count -= 1;
+        self.blocks[self.record_count / BLOCK_LENGTH]
+            .truncate(self.record_count % BLOCK_LENGTH * self.length);
+        self.blocks
+            .truncate(self.record_count.div_ceil(BLOCK_LENGTH));
+        true
+    }
+
+    fn visit_records(&self, visit: &mut dyn FnMut(&mut [u64])) {
+        let mut copy = Vec::new();
+        for records in (self.blocks.iter())
+            .flat_map(|block| block.chunks(SCAN_BATCH_WORDS.next_multiple_of(self.length)))
+        {
+            records.clone_into(&mut copy);
+            visit(&mut copy);
+        }
+    }
+
+    fn write_bytes(&self, bytes: &mut Vec<u8>) {
+        bytes.reserve(8 * self.record_count * self.length);
+        (self.blocks.iter()).for_each(|block| bytes.extend(bytemuck::cast_slice(block)));
+    }
+}

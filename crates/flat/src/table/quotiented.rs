@@ -1,0 +1,253 @@
+//! A set of short records in buckets. Those that find their bucket full go, rehashed, to a smaller set.
+
+use super::buckets::Geometry;
+use super::records::{RecordBatch, RecordSet, RecordShape, SCAN_BATCH_WORDS};
+use crate::prefetch::prefetch_element;
+use crate::specialize_constant;
+
+const MAX_LOAD_PERCENT: usize = 85;
+/// Below this many records, a set grows by a factor of 3 instead of 1.5.
+const MAX_SMALL_COUNT: usize = 4096;
+/// How many probes ahead a bucket is prefetched.
+const PREFETCH_DISTANCE: usize = 24;
+
+pub struct QuotientedSet {
+    geometry: Geometry,
+    bytes: Vec<u8>,
+    offset: usize,
+    /// Includes the records of `overflow`.
+    record_count: usize,
+    overflow: Option<Box<Self>>,
+}
+
+macro_rules! specialize_remainder {
+    ($set:expr, $name:ident => $body:expr) => {
+        specialize_constant!($set.geometry.remainder_bytes, $name in 1 | 2 | 3 | 4 | 5 | 6 | 7 => $body)
+    };
+}
+
+impl QuotientedSet {
+    pub fn new(shape: RecordShape, capacity: usize) -> Self {
+        Self::from_geometry(Geometry::new(shape, capacity * 100 / MAX_LOAD_PERCENT + 1))
+    }
+
+    fn from_geometry(geometry: Geometry) -> Self {
+        let (bytes, offset) = geometry.allocate_bytes();
+        Self {
+            geometry,
+            bytes,
+            offset,
+            record_count: 0,
+            overflow: None,
+        }
+    }
+
+    pub fn read_bytes(shape: RecordShape, bytes: &[u8]) -> Option<Self> {
+        let (header, rest) = bytes.split_at_checked(size_of::<[usize; 2]>())?;
+        let [min_slot_count, record_count] = bytemuck::pod_read_unaligned(header);
+        let geometry = Geometry::new(shape, min_slot_count);
+        let (buckets, rest) = rest.split_at_checked(geometry.get_byte_count())?;
+        let mut set = Self {
+            record_count,
+            ..Self::from_geometry(geometry)
+        };
+        set.bytes[set.offset..][..buckets.len()].copy_from_slice(buckets);
+        if !rest.is_empty() {
+            set.overflow = Some(Box::new(Self::read_bytes(shape, rest)?));
+        }
+        Some(set)
+    }
+
+    /// Leaves in `batch` the rehashed records that belong to the overflow.
+    fn probe_buckets<const REMAINDER: usize, const HAS_TAIL: bool>(
+        &mut self,
+        batch: &mut RecordBatch,
+        new_rows: &mut Vec<u32>,
+    ) {
+        let (mut geometry, bytes) = (self.geometry, &mut self.bytes[self.offset..]);
+        if !HAS_TAIL {
+            geometry.shape.tail_bytes = 0;
+        }
+        let (length, words, rows) = (
+            geometry.shape.get_length(),
+            &mut batch.words[..],
+            &mut batch.rows[..],
+        );
+        let distance = if HAS_TAIL {
+            rows.len()
+        } else {
+            PREFETCH_DISTANCE
+        };
+        for record in words.chunks_exact(length).take(distance) {
+            geometry.prefetch_bucket(bytes, geometry.find_bucket(record[0]));
+        }
+        let find_candidate = |bytes: &[u8], hash| {
+            let bucket = geometry.find_bucket(hash);
+            let matches = geometry.match_tag(bytes, bucket, hash);
+            // Without a match the candidate is slot 0.
+            (
+                bucket,
+                (matches | 1 << 16).trailing_zeros() as usize % 16,
+                matches != 0,
+            )
+        };
+        if HAS_TAIL {
+            for record in words.chunks_exact(length) {
+                let (bucket, slot, _) = find_candidate(bytes, record[0]);
+                prefetch_element(
+                    bytes,
+                    geometry.locate_slot::<REMAINDER>(bucket, slot + 1) - 1,
+                );
+            }
+        }
+        // Whether a record is a duplicate is unpredictable, so this pass drops most without a branch.
+        let mut count = 0;
+        for index in 0..rows.len() {
+            if let Some(&hash) = words.get(index + PREFETCH_DISTANCE).filter(|_| !HAS_TAIL) {
+                geometry.prefetch_bucket(bytes, geometry.find_bucket(hash));
+            }
+            let record = &words[index * length..][..length];
+            let (bucket, slot, has_match) = find_candidate(bytes, record[0]);
+            let is_duplicate =
+                has_match & geometry.has_record::<REMAINDER>(bytes, bucket, slot, record);
+            move_record(words, rows, length, index, count);
+            count += usize::from(!is_duplicate);
+        }
+        let mut overflow_count = 0;
+        for index in 0..count {
+            let record = &mut words[index * length..][..length];
+            let bucket = geometry.find_bucket(record[0]);
+            if geometry
+                .find_slot::<REMAINDER>(bytes, bucket, record)
+                .is_some()
+            {
+                continue;
+            } else if geometry.push_record::<REMAINDER>(bytes, bucket, record) {
+                new_rows.push(rows[index]);
+            } else {
+                record[0] = geometry.shape.mixer.mix_value(!record[0]);
+                move_record(words, rows, length, index, overflow_count);
+                overflow_count += 1;
+            }
+        }
+        batch.words.truncate(overflow_count * length);
+        batch.rows.truncate(overflow_count);
+    }
+
+    fn get_overflow(&mut self) -> &mut Self {
+        self.overflow
+            .get_or_insert_with(|| Box::new(Self::new(self.geometry.shape, 0)))
+    }
+
+    /// Buckets are in the order of their hashes, so growth reads and writes sequentially.
+    fn reserve_records(&mut self, additional_count: usize) {
+        let count = self.record_count + additional_count;
+        if 100 * count > MAX_LOAD_PERCENT * self.geometry.get_slot_count() {
+            // Tables fill at the same rate. A random phase keeps them from growing at the same time.
+            let percent = if count < MAX_SMALL_COUNT {
+                fastrand::usize(200..400)
+            } else {
+                150
+            };
+            let mut larger = Self::new(self.geometry.shape, count * percent / 100);
+            self.visit_records(&mut |records| larger.append_records(records));
+            *self = larger;
+        }
+    }
+}
+
+impl RecordSet for QuotientedSet {
+    fn get_record_count(&self) -> usize {
+        self.record_count
+    }
+
+    fn get_used_bytes(&self) -> usize {
+        self.bytes.len() + self.overflow.as_ref().map_or(0, |set| set.get_used_bytes())
+    }
+
+    fn insert_records(&mut self, batch: &mut RecordBatch, new_rows: &mut Vec<u32>) {
+        // Most records of a batch are duplicates, and the overflow takes any excess.
+        self.reserve_records(batch.rows.len() / 2);
+        let previous_count = new_rows.len();
+        specialize_remainder!(self, REMAINDER => if self.geometry.shape.tail_bytes == 0 {
+            self.probe_buckets::<REMAINDER, false>(batch, new_rows)
+        } else {
+            self.probe_buckets::<REMAINDER, true>(batch, new_rows)
+        });
+        if !batch.rows.is_empty() {
+            self.get_overflow().insert_records(batch, new_rows);
+        }
+        self.record_count += new_rows.len() - previous_count;
+    }
+
+    fn append_records(&mut self, records: &[u64]) {
+        let length = self.geometry.shape.get_length();
+        self.reserve_records(records.len() / length);
+        self.record_count += records.len() / length;
+        let (geometry, bytes) = (self.geometry, &mut self.bytes[self.offset..]);
+        let mut overflowing = Vec::new();
+        specialize_remainder!(self, REMAINDER => for record in records.chunks_exact(length) {
+            if !geometry.push_record::<REMAINDER>(bytes, geometry.find_bucket(record[0]), record) {
+                overflowing.push(geometry.shape.mixer.mix_value(!record[0]));
+                overflowing.extend(&record[1..]);
+            }
+        });
+        if !overflowing.is_empty() {
+            self.get_overflow().append_records(&overflowing);
+        }
+    }
+
+    fn remove_record(&mut self, record: &mut [u64]) -> bool {
+        let (geometry, bytes) = (self.geometry, &mut self.bytes[self.offset..]);
+        let bucket = geometry.find_bucket(record[0]);
+        let is_removed = specialize_remainder!(self, REMAINDER => {
+            let slot = geometry.find_slot::<REMAINDER>(bytes, bucket, record);
+            slot.map(|slot| geometry.remove_slot::<REMAINDER>(bytes, bucket, slot)).is_some()
+        }) || self.overflow.as_mut().is_some_and(|overflow| {
+            record[0] = geometry.shape.mixer.mix_value(!record[0]);
+            overflow.remove_record(record)
+        });
+        self.record_count -= usize::from(is_removed);
+        is_removed
+    }
+
+    fn visit_records(&self, visit: &mut dyn FnMut(&mut [u64])) {
+        let (geometry, bytes) = (self.geometry, &self.bytes[self.offset..]);
+        let mut records = Vec::new();
+        specialize_remainder!(self, REMAINDER => for bucket in 0..geometry.bucket_count {
+            geometry.read_bucket::<REMAINDER>(bytes, bucket, &mut records);
+            if records.len() >= SCAN_BATCH_WORDS || bucket + 1 == geometry.bucket_count {
+                visit(&mut records);
+                records.clear();
+            }
+        });
+        if let Some(overflow) = &self.overflow {
+            let RecordShape { mixer, .. } = geometry.shape;
+            overflow.visit_records(&mut |records| {
+                for record in records.chunks_exact_mut(geometry.shape.get_length()) {
+                    record[0] = mixer.unmix_value(record[0]) ^ crate::create_mask(mixer.width);
+                }
+                visit(records);
+            });
+        }
+    }
+
+    fn write_bytes(&self, bytes: &mut Vec<u8>) {
+        bytes.extend(bytemuck::bytes_of(&[
+            self.geometry.min_slot_count,
+            self.record_count,
+        ]));
+        bytes.extend(&self.bytes[self.offset..][..self.geometry.get_byte_count()]);
+        self.overflow
+            .iter()
+            .for_each(|overflow| overflow.write_bytes(bytes));
+    }
+}
+
+#[inline(always)]
+fn move_record(words: &mut [u64], rows: &mut [u32], length: usize, source: usize, target: usize) {
+    rows[target] = rows[source];
+    for word in 0..length {
+        words[target * length + word] = words[source * length + word];
+    }
+}

@@ -121,7 +121,7 @@ pub struct Report {
     pub is_enabled: bool,
     /// After [`Operation::Open`]: whether a state takes the action.
     pub is_taken: bool,
-    /// After [`Operation::Link`] in the layered space: the lowest layer that each fairness
+    /// After [`Operation::Link`] in the layered space: the highest layer that each fairness
     /// constraint reads.
     pub fairness_depths: Vec<usize>,
     /// A deterministic measure of the time spent on sets.

@@ -7,8 +7,8 @@ use crate::term::{Shape, TermId};
 use crate::{RuleSelection, SetContext, SetId, SetResult, SetSpace};
 
 impl SetSpace {
-    /// Returns the lowest layer that decides whether one of `rules` fires.
-    pub fn find_lowest_layer(&self, rules: RuleSelection) -> usize {
+    /// Returns the highest layer that helps to decide whether one of `rules` fires.
+    pub fn find_highest_layer(&self, rules: RuleSelection) -> usize {
         let tables = self.lock_tables();
         let mut pending = Vec::from_iter(
             tables
@@ -17,12 +17,12 @@ impl SetSpace {
                 .iter()
                 .map(|rule| rule.fires),
         );
-        let (mut seen, mut layer) = (rustc_hash::FxHashSet::default(), 0);
+        let (mut seen, mut layer) = (rustc_hash::FxHashSet::default(), u16::MAX);
         while let Some(term) = pending.pop() {
             match tables.model.terms.get_shape(term) {
                 _ if !seen.insert(term) => {}
                 Shape::Field(field) => {
-                    layer = layer.max(tables.memos.terms.get_position(field).layer)
+                    layer = layer.min(tables.memos.terms.get_position(field).layer)
                 }
                 shape => shape.visit_operands(|operand| pending.push(operand)),
             }

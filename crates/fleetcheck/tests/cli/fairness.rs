@@ -2,9 +2,11 @@
 
 use std::path::PathBuf;
 
+use rustix::process::Signal;
 use serde_json::Value;
 
-use crate::support::{Sandbox, assert_contains};
+use crate::local_cluster::{TestCluster, assert_same_result, list_worker_states};
+use crate::support::{OUTBOX, Sandbox, TINY, assert_contains};
 
 const LIVELOCK: &str = include_str!("../../../../models/livelock.m");
 
@@ -64,6 +66,44 @@ fn lasso_is_the_same_under_every_reduction_and_on_a_cluster() {
     ] {
         assert_eq!(find_lasso(options), expected, "{options}");
     }
+}
+
+/// The reset puts every count on a cycle, so each turn of the fixpoint removes only one state.
+#[test]
+fn long_chain_is_not_removed_one_state_per_turn() {
+    let sandbox = Sandbox::new(
+        "const LIMIT: 100000; var count: 0 .. LIMIT; startstate count := 0; end;
+         fair rule count < LIMIT ==> begin count := count + 1; end;
+         rule count = LIMIT ==> begin count := 0; end;
+         liveness count = 0 leadsto count = LIMIT;",
+    );
+    assert_eq!(sandbox.check_model("", 0)["states"], 100_001);
+}
+
+#[test]
+#[ignore = "starts 19 processes"]
+fn killing_workers_during_the_fixpoint_and_the_lasso_keeps_the_schedule() {
+    let sandbox =
+        Sandbox::new(OUTBOX.replace("strong fair rule \"receiver", "fair rule \"receiver"));
+    let options = format!("{TINY} --tuning whole_state_placement=true");
+    let expected = sandbox.check_model(&options, 1);
+    assert!(expected["violation"]["loop_start"].is_u64());
+    let cluster = TestCluster::start(&sandbox, 16);
+    let run = cluster.submit_run(&options);
+    for (phase, indexes) in [
+        ("liveness", &[15, 0, 3, 7, 11][..]),
+        ("counterexample", &[14, 1, 5, 9]),
+    ] {
+        cluster.step_run_until(cluster.workers[indexes[0]], |run| {
+            run.progress.phase == phase
+        });
+        for &index in indexes {
+            cluster.signal_node(cluster.workers[index], Signal::KILL);
+        }
+    }
+    let result = cluster.wait_for_result(run, 1);
+    assert_same_result(&result, &expected);
+    assert_eq!(list_worker_states(&result).len(), 7);
 }
 
 #[test]

@@ -1,8 +1,8 @@
 //! Chooses the next obligation of a fairness fixpoint. The choice affects only the cost.
 //!
-//! In the layered space an obligation that reads only upper layers costs a thousandth of one that
-//! reads the lowest, and what it removes makes the others cheaper. So obligations get their first
-//! turn from the top down, and then equal shares of the work.
+//! In the layered space an obligation that the upper layers mostly decide costs a hundredth of one
+//! that begins in the lowest, and what it removes makes the others cheaper. So obligations get their
+//! first turn from the top down, and then equal shares of the work.
 
 use serde::{Deserialize, Serialize};
 
@@ -32,7 +32,7 @@ pub struct Schedule {
 }
 
 impl Schedule {
-    /// `depths` has the lowest layer that each fairness constraint reads.
+    /// `depths` has the highest layer that each fairness constraint reads.
     pub fn new(mut obligations: Vec<Obligation>, depths: &[usize]) -> Self {
         // Rules tend to be declared in the order of the protocol, and states go from its end.
         obligations.reverse();

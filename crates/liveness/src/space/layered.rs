@@ -272,7 +272,7 @@ impl NodeSpace for LayeredNodes {
     fn list_fairness_depths(&self) -> Vec<usize> {
         let indexes = 0..self.problem.get_description().fairness.len();
         indexes
-            .map(|index| self.sets.find_lowest_layer(RuleSelection::Fairness(index)))
+            .map(|index| self.sets.find_highest_layer(RuleSelection::Fairness(index)))
             .collect()
     }
 

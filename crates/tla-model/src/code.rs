@@ -29,6 +29,8 @@ pub struct Node {
 pub struct Facts {
     pub reads_state: bool,
     pub has_primes: bool,
+    /// The unprimed variables that it reads. The highest bit stands for all further ones.
+    pub variable_mask: u64,
     /// The least register of a bound variable that is free in the node, or `usize::MAX`.
     pub least_register: Register,
 }
@@ -37,6 +39,7 @@ impl Facts {
     pub const CONSTANT: Self = Self {
         reads_state: false,
         has_primes: false,
+        variable_mask: 0,
         least_register: usize::MAX,
     };
 
@@ -44,6 +47,7 @@ impl Facts {
         Self {
             reads_state: self.reads_state | other.reads_state,
             has_primes: self.has_primes | other.has_primes,
+            variable_mask: self.variable_mask | other.variable_mask,
             least_register: self.least_register.min(other.least_register),
         }
     }

@@ -5,7 +5,7 @@ use fleetcheck_model::{Expansion, Outcome, Transition};
 use crate::fault::{Fallible, Fault};
 use crate::layout::{Codec, Frame};
 use crate::lineage;
-use crate::memo::Inputs;
+use crate::memo::{Inputs, UpdateCache};
 use crate::symmetry::Canonicalizer;
 use crate::tasks::TaskRunner;
 use crate::value::Value;
@@ -21,6 +21,7 @@ pub struct Machine {
     source: Frame,
     successor: Frame,
     steps: Vec<u32>,
+    update_cache: UpdateCache,
     /// A successor needs nothing but the writes of its step.
     is_plain: bool,
     reads_successors: bool,
@@ -40,6 +41,7 @@ impl Machine {
             source: Frame::default(),
             successor: Frame::default(),
             steps: Vec::new(),
+ update_cache: UpdateCache::default(),
         }
     }
 
@@ -137,7 +139,7 @@ impl Machine {
             return Ok(Outcome::Fired);
         }
         self.successor.copy_frame(&self.source);
-        step.apply_to_frame(&mut reader.inputs.codec, &mut self.successor)?;
+        step.apply_to_frame(&mut reader.inputs.codec, &mut self.update_cache, &mut self.successor)?;
         if self.reads_successors && !self.check_successor()? {
             return Ok(Outcome::Pruned);
         }
@@ -177,7 +179,7 @@ impl Machine {
             runner.run_task(task, &mut steps)?;
             let reader = &mut runner.evaluator.reader;
             (reader.recorder.forest.get_step(steps[0]))
-                .apply_to_frame(&mut reader.inputs.codec, &mut self.successor)?;
+                .apply_to_frame(&mut reader.inputs.codec, &mut self.update_cache, &mut self.successor)?;
         }
         Ok(is_kept)
     }

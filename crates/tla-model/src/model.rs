@@ -176,7 +176,7 @@ impl Expander for TlaExpander {
         machine.load_state(state, false);
         Ok(machine
             .runner
-            .test_predicates(machine.runner.tasks.invariants.clone())
+            .test_predicates(machine.runner.tasks.invariant_groups.clone())
             == Ok(true))
     }
 

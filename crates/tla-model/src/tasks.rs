@@ -3,6 +3,9 @@
 use std::ops::Range;
 use std::sync::Arc;
 
+use fleetcheck_tla::Builtin;
+use itertools::Itertools;
+
 use crate::code::{Closure, Code, NodeKind};
 use crate::compiler::nodes::create_builtin;
 use crate::evaluator::Evaluator;
@@ -10,6 +13,7 @@ use crate::evaluator::actions::{record_step, visit_successors};
 use crate::evaluator::branches::run_branches;
 use crate::evaluator::predicates::check_predicate;
 use crate::fault::{Fallible, Fault};
+use crate::layout::Layout;
 use crate::memo::{Forest, Stop, TreePolicy};
 use crate::system::System;
 use crate::value::Value;
@@ -22,6 +26,8 @@ enum Goal {
     DerivedValues,
     /// A predicate on the state, or on the step to the successor.
     Predicate,
+    /// A state predicate whose variables are read first, so that its tree is one lookup.
+    NarrowPredicate,
     /// A state predicate on the successor.
     SuccessorPredicate,
 }
@@ -39,6 +45,8 @@ pub struct Tasks {
     action_properties: Vec<Code>,
     pub rules: Range<usize>,
     pub invariants: Range<usize>,
+    /// The conjunction of these is that of `invariants`.
+    pub invariant_groups: Range<usize>,
     pub successor_invariants: Range<usize>,
     /// State constraints on the successor, and action constraints.
     pub constraints: Range<usize>,
@@ -47,8 +55,25 @@ pub struct Tasks {
     pub step_predicates: Range<usize>,
 }
 
+/// Lists the variables in `mask` that have a bit of their own.
+fn list_variables(mask: u64) -> impl Iterator<Item = usize> {
+    (0..63).filter(move |variable| mask >> variable & 1 != 0)
+}
+
+/// Conjoins the invariants that read the same single slot. Returns these groups and the others.
+fn group_invariants(invariants: &[Code], layout: &Layout) -> (Vec<Code>, Vec<Code>) {
+    let (narrow, wide): (Vec<_>, Vec<_>) = invariants.iter().cloned().partition(|invariant| {
+        let variables = list_variables(invariant.facts.variable_mask);
+        variables.map(|variable| layout.shapes[layout.roots[variable]].slots.len()).sum::<usize>() == 1
+    });
+    let narrow = narrow.into_iter().sorted_by_key(|invariant| invariant.facts.variable_mask);
+    let groups = narrow.chunk_by(|invariant| invariant.facts.variable_mask);
+    (groups.into_iter().map(|(_, group)| create_builtin(Builtin::And, group.collect_vec())).collect(), wide)
+}
+
 impl Tasks {
-    pub fn new(system: &System) -> Self {
+    pub fn new(system: &System, layout: &Layout) -> Self {
+ let (narrow_groups, wide_invariants) = group_invariants(&system.invariants, layout);
         let mut list: Vec<_> = (system.rules.iter())
             .map(|rule| Task {
                 closure: rule.action.clone(),
@@ -66,10 +91,11 @@ impl Tasks {
         let expressions = system.view.iter().map(|view| view.expressions.clone());
         let tuple = expressions
             .filter(|list| !list.is_empty())
-            .map(|list| create_builtin(fleetcheck_tla::Builtin::Tuple, list));
+            .map(|list| create_builtin(Builtin::Tuple, list));
         Self {
             rules,
             invariants: add_tasks(&system.invariants, Goal::Predicate),
+            invariant_groups: add_tasks(&narrow_groups, Goal::NarrowPredicate).start..add_tasks(&wide_invariants, Goal::Predicate).end,
             successor_invariants: add_tasks(&system.invariants, Goal::SuccessorPredicate),
             action_properties: system.action_properties.clone(),
             constraints: add_tasks(&system.constraints, Goal::SuccessorPredicate).start
@@ -240,6 +266,12 @@ fn evaluate_task(
                 .map(|expression| evaluator.evaluate_lazily(expression));
             let values = values.collect::<Fallible<Vec<_>>>()?;
             record_step(evaluator, evaluator.variables.len(), &values)
+        }
+        (Goal::NarrowPredicate, _) => {
+            for variable in list_variables(code.facts.variable_mask) {
+                evaluator.variables[variable] = evaluator.reader.force_value(evaluator.variables[variable])?;
+            }
+            evaluator.evaluate_condition(code)?.then_some(()).ok_or(Fault::Refuted)
         }
         _ => check_predicate(evaluator, code, true),
     }

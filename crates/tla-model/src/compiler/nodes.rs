@@ -88,8 +88,11 @@ fn is_symbolic(kind: &NodeKind) -> bool {
 }
 
 fn derive_facts(kind: &NodeKind) -> Facts {
-    let facts = (list_operands(kind).iter())
+    let mut facts = (list_operands(kind).iter())
         .fold(Facts::CONSTANT, |facts, operand| facts.join(operand.facts));
+    if let NodeKind::Variable(variable) = kind {
+ facts.variable_mask = 1 << variable.min(&63);
+ }
     let (reads_state, has_primes) = match kind {
         NodeKind::Local(register) => {
             return Facts {

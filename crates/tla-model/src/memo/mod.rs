@@ -18,4 +18,4 @@ pub use inputs::{INCOMPARABLE_KEY, Inputs};
 pub use nodes::{MAX_DENSE_WIDTH, Query};
 pub use policy::{DEFAULT_MISS_WINDOW, TreePolicy};
 pub use recorder::{Recorder, Stamp};
-pub use step::{Step, StepBuilder, Update};
+pub use step::{Step, StepBuilder, Update, UpdateCache};

@@ -1,5 +1,9 @@
 //! The writes of one step, as a leaf of a decision tree stores them.
 
+use std::hash::BuildHasher;
+
+use rustc_hash::FxBuildHasher;
+
 use crate::fault::Fallible;
 use crate::layout::{Codec, Frame, Layout};
 use crate::value::{Value, functions, sets};
@@ -8,6 +12,7 @@ use crate::value::{Value, functions, sets};
 const PATCH_LENGTH: usize = 5;
 /// The slot, the kind of the update, and its two operands.
 const UPDATE_LENGTH: usize = 4;
+const UPDATE_CACHE_LENGTH: usize = 1 << 17;
 
 /// A write that patches cannot express.
 #[derive(Clone, Copy)]
@@ -72,6 +77,33 @@ impl StepBuilder {
     }
 }
 
+/// The recent results of updates that depend on the old code of their slot.
+#[derive(Clone, Default)]
+pub struct UpdateCache {
+    /// A key and the new code. It is allocated on first use.
+    entries: Vec<[u32; 5]>,
+}
+
+impl UpdateCache {
+    /// `key` is the slot with the kind in the two lowest bits, the old code, and the operands.
+    #[inline]
+    fn apply_update(&mut self, codec: &mut Codec, key: [u32; 4]) -> Fallible<u32> {
+        if self.entries.is_empty() {
+            self.entries = vec![[0; 5]; UPDATE_CACHE_LENGTH];
+        }
+        let hash = FxBuildHasher.hash_one((join_halves(key[0], key[1]), join_halves(key[2], key[3])));
+        let entry = &mut self.entries[hash as usize % UPDATE_CACHE_LENGTH];
+        if entry[..4] != key {
+            let dictionary = codec.layout.slots[key[0] as usize >> 2].dictionary;
+            let old = codec.dictionaries[dictionary].get_value(key[1]);
+            let apply = if key[0] & 3 == 1 { sets::update_set } else { functions::set_item };
+            let new = apply(&mut codec.store, old, Value(key[2]), Value(key[3]));
+            *entry = [key[0], key[1], key[2], key[3], codec.intern_value(dictionary, new)?];
+        }
+        Ok(entry[4])
+    }
+}
+
 #[derive(Clone, Copy)]
 pub struct Step<'a> {
     patches: &'a [[u32; PATCH_LENGTH]],
@@ -119,7 +151,7 @@ impl<'a> Step<'a> {
     }
 
     #[inline]
-    pub fn apply_to_frame(self, codec: &mut Codec, frame: &mut Frame) -> Fallible<()> {
+    pub fn apply_to_frame(self, codec: &mut Codec, cache: &mut UpdateCache, frame: &mut Frame) -> Fallible<()> {
         self.patch_words(&mut frame.words);
         frame.escapes.retain(|&(slot, _)| {
             let slot = &codec.layout.slots[slot as usize];
@@ -129,16 +161,8 @@ impl<'a> Step<'a> {
             let code = if kind == 0 {
                 first
             } else {
-                let dictionary = codec.layout.slots[slot as usize].dictionary;
-                let old = codec.dictionaries[dictionary]
-                    .get_value(frame.get_code(&codec.layout, slot as usize));
-                let apply = if kind == 1 {
-                    sets::update_set
-                } else {
-                    functions::set_item
-                };
-                let new = apply(&mut codec.store, old, Value(first), Value(second));
-                codec.intern_value(dictionary, new)?
+                let old_code = frame.get_code(&codec.layout, slot as usize);
+                cache.apply_update(codec, [slot << 2 | kind, old_code, first, second])?
             };
             frame.escapes.retain(|&(other, _)| other != slot);
             frame.set_code(&codec.layout, slot as usize, code);

@@ -57,7 +57,7 @@ impl Assembly {
         let mut description = describe_system(specification, system, &evaluator, name_rule);
         description.start_states = vec![Instance::default(); initial_states.len()];
         let tasks = Tasks::new(system, evaluator.reader.get_layout());
- let runner = TaskRunner::new(evaluator, Arc::new(tasks), miss_window);
+        let runner = TaskRunner::new(evaluator, Arc::new(tasks), miss_window);
         let mut machine = Machine::new(runner, canonicalizer.transpose()?);
         let mut start_states = vec![0; initial_states.len() * word_count];
         let encode_state = |(index, output): (usize, &mut [u64])| {

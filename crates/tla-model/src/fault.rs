@@ -11,6 +11,8 @@ pub enum Fault {
     Refuted,
     /// A set has more than [`MAX_SET_SIZE`] elements.
     SetSize,
+    /// An infinite set is used as a value.
+    InfiniteSet,
     /// More than [`MAX_CALL_DEPTH`] calls of recursive operators are active.
     CallDepth,
     /// Evaluation reached a construct that is not supported.
@@ -31,11 +33,12 @@ pub const MAX_CALL_DEPTH: usize = 100_000;
 impl Fault {
     /// The faults that can be the outcome of a rule or predicate, in the order of their
     /// discriminants.
-    pub const OUTCOMES: [Self; 7] = [
+    pub const OUTCOMES: [Self; 8] = [
         Self::Evaluation,
         Self::Overflow,
         Self::Refuted,
         Self::SetSize,
+        Self::InfiniteSet,
         Self::CallDepth,
         Self::Unsupported,
         Self::Stopped,
@@ -51,7 +54,13 @@ impl Fault {
             Self::Evaluation => "evaluation error".to_owned(),
             Self::Overflow => "a value lies outside the inferred layout".to_owned(),
             Self::Refuted => "a step violates a property".to_owned(),
-            Self::SetSize => format!("a set has more than {MAX_SET_SIZE} elements"),
+            Self::SetSize => format!(
+                "a set, or the set of initial states, has more than {MAX_SET_SIZE} elements"
+            ),
+            Self::InfiniteSet => {
+                "an infinite set cannot be enumerated, stored, or passed to a recursive operator"
+                    .to_owned()
+            }
             Self::CallDepth => format!("recursion is deeper than {MAX_CALL_DEPTH} calls"),
             Self::Unsupported => "evaluation reached an unsupported construct".to_owned(),
             Self::Stopped => "evaluation was stopped".to_owned(),

@@ -41,7 +41,7 @@ impl Machine {
             source: Frame::default(),
             successor: Frame::default(),
             steps: Vec::new(),
- update_cache: UpdateCache::default(),
+            update_cache: UpdateCache::default(),
         }
     }
 
@@ -139,7 +139,11 @@ impl Machine {
             return Ok(Outcome::Fired);
         }
         self.successor.copy_frame(&self.source);
-        step.apply_to_frame(&mut reader.inputs.codec, &mut self.update_cache, &mut self.successor)?;
+        step.apply_to_frame(
+            &mut reader.inputs.codec,
+            &mut self.update_cache,
+            &mut self.successor,
+        )?;
         if self.reads_successors && !self.check_successor()? {
             return Ok(Outcome::Pruned);
         }
@@ -178,8 +182,11 @@ impl Machine {
             let mut steps = Vec::new();
             runner.run_task(task, &mut steps)?;
             let reader = &mut runner.evaluator.reader;
-            (reader.recorder.forest.get_step(steps[0]))
-                .apply_to_frame(&mut reader.inputs.codec, &mut self.update_cache, &mut self.successor)?;
+            (reader.recorder.forest.get_step(steps[0])).apply_to_frame(
+                &mut reader.inputs.codec,
+                &mut self.update_cache,
+                &mut self.successor,
+            )?;
         }
         Ok(is_kept)
     }

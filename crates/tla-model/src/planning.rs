@@ -57,8 +57,6 @@ pub struct Survey {
     evaluator: Evaluator,
     inference: Inference,
     request: LayoutRequest,
-    /// The concatenated sampled states.
-    states: Vec<Value>,
 }
 
 /// Lists the variables of each segment, and appends the derived variables to `names`.
@@ -110,11 +108,16 @@ impl Survey {
             }
             budget *= 2;
         };
-        let states = sampler.list_values();
         let mut evaluator = sampler.evaluator;
         let choices = evaluator.arbitrary_choices.take().unwrap_or_default();
         let is_symmetry_broken = (choices.iter())
             .any(|&choice| !system.group.fixes_value(evaluator.get_store(), choice));
+        // Samples that are far from saturated also lack the largest values.
+        let first_headroom = if inference.late_count * 4 > inference.value_count {
+            150
+        } else {
+            100
+        };
         Ok(Self {
             is_exhaustive: is_exhaustive && inference.is_complete,
             is_nearly_saturated: inference.is_complete
@@ -125,25 +128,19 @@ impl Survey {
             request: LayoutRequest {
                 names,
                 segments,
-                headroom: (witnesses.iter())
-                    .fold(100, |percent: usize, _| (percent * 3 / 2).min(1 << 24)),
+                headroom: (witnesses.iter()).fold(first_headroom, |percent: usize, _| {
+                    (percent * 3 / 2).min(1 << 24)
+                }),
                 has_lineage: is_symmetry_broken || system.view.is_some(),
             },
-            states,
         })
     }
 
     /// Returns an evaluator for an open or a closed layout.
     pub fn create_evaluator(&self, is_open: bool) -> Evaluator {
         let mut evaluator = self.evaluator.clone();
-        let mut store = std::mem::take(evaluator.get_store());
-        let layout = build_layout(
-            &mut store,
-            &self.inference,
-            &self.request,
-            &self.states,
-            is_open,
-        );
+        let store = std::mem::take(evaluator.get_store());
+        let layout = build_layout(&store, &self.inference, &self.request, is_open);
         evaluator.reader.replace_inputs(Inputs::new(Codec {
             layout: Arc::new(layout),
             store,

@@ -8,7 +8,7 @@ use rustc_hash::FxHashMap;
 use crate::code::{Closure, Code};
 use crate::evaluator::Evaluator;
 use crate::evaluator::actions::visit_successors;
-use crate::fault::Fallible;
+use crate::fault::{Fallible, Fault, MAX_SET_SIZE};
 use crate::layout::Samples;
 use crate::system::System;
 use crate::value::Value;
@@ -51,6 +51,9 @@ pub fn list_successors(
     let successors = RefCell::new(Vec::new());
     let result = visit_successors(evaluator, &action.code, &|evaluator| {
         evaluator.step_count += SUCCESSOR_STEP_COUNT;
+        if successors.borrow().len() >= MAX_SET_SIZE {
+            return Err(Fault::SetSize);
+        }
         let store = evaluator.reader.get_store();
         let start = store.stack.len();
         store.stack.extend(&evaluator.primed);
@@ -267,15 +270,5 @@ impl<'a> Sampler<'a> {
             }
         }
         samples
-    }
-
-    /// Returns the concatenated values of all states.
-    pub fn list_values(&mut self) -> Vec<Value> {
-        let store = self.evaluator.get_store();
-        self.states
-            .iter()
-            .flat_map(|state| store.get_items(state.values))
-            .copied()
-            .collect()
     }
 }

@@ -164,7 +164,19 @@ fn split_rule(evaluator: &mut Evaluator, mut rule: Rule, max_count: usize, rules
                 split_rule(evaluator, instance, max_count / elements.len(), rules);
             }
         }
-        _ => rules.push(rule),
+        _ => {
+            rule.definitions.extend(find_callee(&code));
+            rules.push(rule);
+        }
+    }
+}
+
+/// Returns the action that is the whole body of some existential quantifiers.
+fn find_callee(code: &Code) -> Option<DefinitionId> {
+    match &code.kind {
+        NodeKind::Action(definition, _) => Some(*definition),
+        NodeKind::Binder(Binder::Exists, _, body) | NodeKind::Scope(_, body) => find_callee(body),
+        _ => None,
     }
 }
 

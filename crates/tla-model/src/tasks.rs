@@ -64,16 +64,27 @@ fn list_variables(mask: u64) -> impl Iterator<Item = usize> {
 fn group_invariants(invariants: &[Code], layout: &Layout) -> (Vec<Code>, Vec<Code>) {
     let (narrow, wide): (Vec<_>, Vec<_>) = invariants.iter().cloned().partition(|invariant| {
         let variables = list_variables(invariant.facts.variable_mask);
-        variables.map(|variable| layout.shapes[layout.roots[variable]].slots.len()).sum::<usize>() == 1
+        variables
+            .map(|variable| layout.shapes[layout.roots[variable]].slots.len())
+            .sum::<usize>()
+            == 1
     });
-    let narrow = narrow.into_iter().sorted_by_key(|invariant| invariant.facts.variable_mask);
+    let narrow = narrow
+        .into_iter()
+        .sorted_by_key(|invariant| invariant.facts.variable_mask);
     let groups = narrow.chunk_by(|invariant| invariant.facts.variable_mask);
-    (groups.into_iter().map(|(_, group)| create_builtin(Builtin::And, group.collect_vec())).collect(), wide)
+    (
+        groups
+            .into_iter()
+            .map(|(_, group)| create_builtin(Builtin::And, group.collect_vec()))
+            .collect(),
+        wide,
+    )
 }
 
 impl Tasks {
     pub fn new(system: &System, layout: &Layout) -> Self {
- let (narrow_groups, wide_invariants) = group_invariants(&system.invariants, layout);
+        let (narrow_groups, wide_invariants) = group_invariants(&system.invariants, layout);
         let mut list: Vec<_> = (system.rules.iter())
             .map(|rule| Task {
                 closure: rule.action.clone(),
@@ -95,7 +106,8 @@ impl Tasks {
         Self {
             rules,
             invariants: add_tasks(&system.invariants, Goal::Predicate),
-            invariant_groups: add_tasks(&narrow_groups, Goal::NarrowPredicate).start..add_tasks(&wide_invariants, Goal::Predicate).end,
+            invariant_groups: add_tasks(&narrow_groups, Goal::NarrowPredicate).start
+                ..add_tasks(&wide_invariants, Goal::Predicate).end,
             successor_invariants: add_tasks(&system.invariants, Goal::SuccessorPredicate),
             action_properties: system.action_properties.clone(),
             constraints: add_tasks(&system.constraints, Goal::SuccessorPredicate).start
@@ -269,9 +281,14 @@ fn evaluate_task(
         }
         (Goal::NarrowPredicate, _) => {
             for variable in list_variables(code.facts.variable_mask) {
-                evaluator.variables[variable] = evaluator.reader.force_value(evaluator.variables[variable])?;
+                evaluator.variables[variable] = evaluator
+                    .reader
+                    .force_value(evaluator.variables[variable])?;
             }
-            evaluator.evaluate_condition(code)?.then_some(()).ok_or(Fault::Refuted)
+            evaluator
+                .evaluate_condition(code)?
+                .then_some(())
+                .ok_or(Fault::Refuted)
         }
         _ => check_predicate(evaluator, code, true),
     }

@@ -3,7 +3,7 @@
 use std::cell::RefCell;
 use std::rc::Rc;
 
-use fleetcheck_tla::{Definition, Expr, ExprKind, LocalId};
+use fleetcheck_tla::{Definition, Expr, ExprKind, Level, LocalId};
 use rustc_hash::FxHashMap;
 
 use crate::code::{Code, Register};
@@ -26,6 +26,8 @@ pub struct Operator<'a> {
     pub body: &'a Expr,
     pub environment: Environment<'a>,
     pub is_recursive: bool,
+    /// Known only for a definition.
+    pub level: Level,
 }
 
 impl<'a> Operator<'a> {
@@ -35,6 +37,7 @@ impl<'a> Operator<'a> {
             body: &definition.body,
             environment,
             is_recursive: definition.is_recursive,
+            level: definition.level,
         }
     }
 
@@ -49,6 +52,7 @@ impl<'a> Operator<'a> {
             body,
             environment: environment.clone(),
             is_recursive: false,
+            level: Level::Constant,
         }
     }
 

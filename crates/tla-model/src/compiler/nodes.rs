@@ -91,8 +91,8 @@ fn derive_facts(kind: &NodeKind) -> Facts {
     let mut facts = (list_operands(kind).iter())
         .fold(Facts::CONSTANT, |facts, operand| facts.join(operand.facts));
     if let NodeKind::Variable(variable) = kind {
- facts.variable_mask = 1 << variable.min(&63);
- }
+        facts.variable_mask = 1 << variable.min(&63);
+    }
     let (reads_state, has_primes) = match kind {
         NodeKind::Local(register) => {
             return Facts {

@@ -246,11 +246,19 @@ fn specialize_function<'a>(
     let function = table.specializations.len();
     // Until the body is compiled, calls depend on this register, so that none counts as a constant.
     let marker: Register = compiler.add_register();
+    let has_primes = operators[0].level
+        >= if context.is_primed {
+            Level::State
+        } else {
+            Level::Action
+        };
     let table = &mut compiler.operators;
     table.functions.insert(key, function);
     table.specializations.push((
         Facts {
             least_register: marker,
+            has_primes,
+            reads_state: has_primes,
             ..Facts::CONSTANT
         },
         operators,

@@ -7,6 +7,7 @@ use fleetcheck_tla::{Binder, Builtin};
 
 use super::Evaluator;
 use super::branches::{run_branch, run_branches, run_element_branches, test_nested};
+use super::calls::call_action;
 use super::guards::test_all_branches;
 use crate::code::{Code, Node, NodeKind, Register};
 use crate::fault::{Fallible, Fault, grow_stack, require};
@@ -244,6 +245,17 @@ fn run_action(evaluator: &mut Evaluator, node: &Node, rest: &Continuation) -> Fa
         }
         NodeKind::Builtin(Builtin::Compose, operands) => {
             return run_composition(evaluator, operands, rest);
+        }
+        NodeKind::Call(function, arguments) => {
+            let resume = |evaluator: &mut Evaluator| resume_action(evaluator, rest);
+            return call_action(
+                evaluator,
+                (*function, arguments),
+                &resume,
+                |evaluator, body, resume| {
+                    run_action(evaluator, body, &rest.replace_work(Work::Finish(resume)))
+                },
+            );
         }
         NodeKind::Unchanged(variables) => return keep_variables(evaluator, variables, rest),
         NodeKind::Binder(Binder::Exists, bounds, body) => {

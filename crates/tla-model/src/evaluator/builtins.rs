@@ -95,7 +95,7 @@ pub(super) fn evaluate_builtin(
             return membership::combine_sets(evaluator, builtin, operands);
         }
         Builtin::Nat | Builtin::Int | Builtin::StringSet | Builtin::AnySet => {
-            return Err(Fault::Evaluation);
+            return Err(Fault::InfiniteSet);
         }
         Builtin::Unsupported => return Err(Fault::Unsupported),
         _ => {

@@ -16,20 +16,20 @@ pub struct BitWriter {
 }
 
 impl BitWriter {
-    pub fn write_bit(&mut self, bit: bool) {
-        if self.bit_count.is_multiple_of(8) {
-            self.bytes.push(0);
-        }
-        self.bytes[self.bit_count / 8] |= u8::from(bit) << (self.bit_count % 8);
-        self.bit_count += 1;
-    }
-
+    /// `width` is at most 56.
     pub fn write_bits(&mut self, value: u64, width: u32) {
-        (0..width).for_each(|index| self.write_bit(value >> index & 1 != 0));
+        let (first_byte, shift) = (self.bit_count / 8, self.bit_count % 8);
+        self.bit_count += width as usize;
+        self.bytes.resize(self.bit_count.div_ceil(8), 0);
+        let new_bytes = ((value & ((1 << width) - 1)) << shift).to_le_bytes();
+        for (byte, new_byte) in self.bytes[first_byte..].iter_mut().zip(new_bytes) {
+            *byte |= new_byte;
+        }
     }
 
+    /// `value` is at most 55.
     pub fn write_unary(&mut self, value: usize) {
-        (0..=value).for_each(|index| self.write_bit(index == value));
+        self.write_bits(1 << value, value as u32 + 1);
     }
 
     /// Writes the Elias gamma code of `value + 1`.

@@ -1,7 +1,5 @@
 //! Assigns the slots of the inferred templates to bits.
 
-use rustc_hash::FxHashMap;
-
 use super::bit_stream::count_index_bits;
 use super::inference::{Inference, Template};
 use super::{Bits, Dictionary, FLAG_DICTIONARY, FlagRun, Layout, Segment, Shape, ShapeKind, Slot};
@@ -16,6 +14,8 @@ struct LayoutBuilder<'a> {
     dictionaries: &'a [Dictionary],
     /// The next free bit.
     bit_index: usize,
+    /// In the current segment: the sum over the unsaturated slots, and the maximum over the others.
+    escape_bytes: (usize, usize),
 }
 
 pub struct LayoutRequest {
@@ -23,17 +23,15 @@ pub struct LayoutRequest {
     pub names: Vec<String>,
     /// The variables of each segment.
     pub segments: Vec<Vec<usize>>,
-    /// The size of each overflow area, in percent of the greatest estimate for a sampled state.
+    /// The size of each overflow area, in percent of the estimated need.
     pub headroom: usize,
     pub has_lineage: bool,
 }
 
-/// `states` are the concatenated sampled states.
 pub fn build_layout(
-    store: &mut Store,
+    store: &Store,
     inference: &Inference,
     request: &LayoutRequest,
-    states: &[Value],
     is_open: bool,
 ) -> Layout {
     let LayoutRequest {
@@ -50,25 +48,21 @@ pub fn build_layout(
         },
         dictionaries: &inference.dictionaries,
         bit_index: 0,
+        escape_bytes: (0, 0),
     };
-    let mut cache = FxHashMap::default();
     for variables in segments {
         let first_slot = builder.layout.slots.len();
         for &variable in variables {
             let template = &inference.templates[variable];
             builder.layout.roots[variable] = builder.add_shape(store, template, &names[variable]);
         }
-        let overflow_bytes = is_open.then_some(headroom).map_or(0, |headroom| {
-            let estimate_state = |state: &[Value]| -> usize {
-                let estimate_variable = |&variable: &usize| {
-                    let template = &inference.templates[variable];
-                    inference.estimate_overflow(store, template, state[variable], &mut cache)
-                };
-                variables.iter().map(estimate_variable).sum()
-            };
-            let estimate = states.chunks(names.len().max(1)).map(estimate_state).max();
-            estimate.unwrap_or(0).max(MIN_OVERFLOW_BYTES) * headroom / 100
-        });
+        let (likely_bytes, unlikely_bytes) = std::mem::take(&mut builder.escape_bytes);
+        let estimate = (likely_bytes + unlikely_bytes).max(MIN_OVERFLOW_BYTES);
+        let overflow_bytes = if is_open {
+            estimate * headroom / 100
+        } else {
+            0
+        };
         builder.finish_segment(first_slot, overflow_bytes);
         let layout = &mut builder.layout;
         if *has_lineage && layout.lineage_words.is_none() {
@@ -123,7 +117,15 @@ impl LayoutBuilder<'_> {
     fn add_shape(&mut self, store: &Store, template: &Template, name: &str) -> usize {
         let first_slot = self.layout.slots.len();
         let kind = match template {
-            Template::Scalar { dictionary, .. } => {
+            Template::Scalar {
+                dictionary,
+                is_saturated,
+                escape_bytes,
+            } => {
+                match is_saturated {
+                    true => self.escape_bytes.1 = self.escape_bytes.1.max(*escape_bytes),
+                    false => self.escape_bytes.0 += escape_bytes,
+                }
                 self.add_slot(*dictionary, name.to_owned());
                 ShapeKind::Scalar
             }

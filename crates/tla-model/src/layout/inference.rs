@@ -4,11 +4,11 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 
 use fleetcheck_tla::SymbolTable;
-use rustc_hash::FxHashMap;
 
 use super::Dictionary;
 use super::format::Formats;
 use crate::value::functions::permute_value;
+use crate::value::sets::create_singleton;
 use crate::value::{Group, Kind, Store, Value};
 
 /// A set gets one flag per element if it has at most this many elements in all samples.
@@ -63,7 +63,10 @@ impl Samples {
 pub(super) enum Template {
     Scalar {
         dictionary: usize,
+        /// The dictionary has no late value.
         is_saturated: bool,
+        /// The estimated size of the largest escaped value, with its length.
+        escape_bytes: usize,
     },
     Function {
         domain: Value,
@@ -71,8 +74,6 @@ pub(super) enum Template {
     },
     Set {
         universe: Value,
-        /// The late elements of `universe`, as a set.
-        late_elements: Value,
         remainder: Rc<Template>,
     },
 }
@@ -178,20 +179,48 @@ impl TemplateBuilder<'_> {
         let Some(elements) = flagged else {
             return Rc::new(Template::Set {
                 universe: Value::EMPTY_SET,
-                late_elements: Value::EMPTY_SET,
                 remainder: self.infer_scalar(samples),
             });
         };
         self.count_values(&elements);
-        let late_elements = elements.list_entries().filter(|&(_, is_early)| !is_early);
-        let late_elements = self.create_set(late_elements.map(|(value, _)| value));
         let format = self.result.formats.infer_set_format(self.store, &elements);
+        let singletons = elements
+            .list_values()
+            .map(|element| create_singleton(self.store, element));
+        let singletons: Vec<_> = singletons.collect();
+        let element_bytes = self.measure_values(format, &singletons);
+        let count_late_elements = |set| {
+            (self.store.get_items(set).iter())
+                .filter(|element| !elements.0[element])
+                .count()
+        };
+        let late_count = samples
+            .list_values()
+            .map(count_late_elements)
+            .max()
+            .unwrap_or(0);
         let dictionary = Dictionary::new(vec![Value::EMPTY_SET], format);
         Rc::new(Template::Set {
             universe: self.create_set(elements.list_values()),
-            late_elements,
-            remainder: self.add_dictionary(dictionary, late_elements == Value::EMPTY_SET),
+            remainder: self.add_dictionary(
+                dictionary,
+                late_count == 0,
+                (late_count + 2) * element_bytes,
+            ),
         })
+    }
+
+    /// Returns the greatest size of one of `values` in the overflow area.
+    fn measure_values(&self, format: usize, values: &[Value]) -> usize {
+        let lengths = values.iter().map(|&value| {
+            self.result
+                .formats
+                .encode_value(self.store, format, value)
+                .len()
+        });
+        lengths
+            .max()
+            .map_or(0, |length| length + 1 + length.ilog2() as usize / 7)
     }
 
     fn infer_scalar(&mut self, samples: &Samples) -> Rc<Template> {
@@ -201,16 +230,23 @@ impl TemplateBuilder<'_> {
         let format_samples = closed.as_ref().unwrap_or(samples);
         self.count_values(format_samples);
         let format = (self.result.formats).infer_format(self.store, format_samples, false);
+        let escape_bytes = self.measure_values(format, &samples.list_values().collect::<Vec<_>>());
         let values = self.create_set(closed.unwrap_or_default().list_values());
         let values = self.store.get_items(values).to_vec();
-        self.add_dictionary(Dictionary::new(values, format), is_saturated)
+        self.add_dictionary(Dictionary::new(values, format), is_saturated, escape_bytes)
     }
 
-    fn add_dictionary(&mut self, dictionary: Dictionary, is_saturated: bool) -> Rc<Template> {
+    fn add_dictionary(
+        &mut self,
+        dictionary: Dictionary,
+        is_saturated: bool,
+        escape_bytes: usize,
+    ) -> Rc<Template> {
         self.result.dictionaries.push(dictionary);
         Rc::new(Template::Scalar {
             dictionary: self.result.dictionaries.len() - 1,
             is_saturated,
+            escape_bytes,
         })
     }
 
@@ -242,54 +278,5 @@ impl TemplateBuilder<'_> {
             }
         }
         Some(closed)
-    }
-}
-
-impl Inference {
-    /// Estimates the bytes of the overflow area that a value like `value` needs, as if every
-    /// unsaturated dictionary lacked its value.
-    pub(super) fn estimate_overflow(
-        &self,
-        store: &mut Store,
-        template: &Template,
-        value: Value,
-        cache: &mut FxHashMap<(*const Template, Value), usize>,
-    ) -> usize {
-        if let Some(&size) = cache.get(&(template as _, value)) {
-            return size;
-        }
-        let size = match template {
-            Template::Scalar {
-                is_saturated: true, ..
-            } => 0,
-            Template::Scalar { dictionary, .. } => {
-                let format = self.dictionaries[*dictionary].format;
-                let length = self.formats.encode_value(store, format, value).len();
-                length + 1 + length.ilog2() as usize / 7
-            }
-            Template::Function { children, .. } => {
-                let estimate_child = |(index, child): (usize, &Rc<Template>)| {
-                    self.estimate_overflow(store, child, store.get_items(value)[index], cache)
-                };
-                children.iter().enumerate().map(estimate_child).sum()
-            }
-            Template::Set {
-                universe: Value::EMPTY_SET,
-                remainder,
-                ..
-            } => self.estimate_overflow(store, remainder, value, cache),
-            Template::Set {
-                late_elements,
-                remainder,
-                ..
-            } => {
-                let is_late =
-                    |store: &Store, element| store.find_element(*late_elements, element).is_some();
-                let late = crate::value::sets::select_elements(store, value, is_late);
-                self.estimate_overflow(store, remainder, late, cache)
-            }
-        };
-        cache.insert((template as _, value), size);
-        size
     }
 }

@@ -91,14 +91,25 @@ impl UpdateCache {
         if self.entries.is_empty() {
             self.entries = vec![[0; 5]; UPDATE_CACHE_LENGTH];
         }
-        let hash = FxBuildHasher.hash_one((join_halves(key[0], key[1]), join_halves(key[2], key[3])));
+        let hash =
+            FxBuildHasher.hash_one((join_halves(key[0], key[1]), join_halves(key[2], key[3])));
         let entry = &mut self.entries[hash as usize % UPDATE_CACHE_LENGTH];
         if entry[..4] != key {
             let dictionary = codec.layout.slots[key[0] as usize >> 2].dictionary;
             let old = codec.dictionaries[dictionary].get_value(key[1]);
-            let apply = if key[0] & 3 == 1 { sets::update_set } else { functions::set_item };
+            let apply = if key[0] & 3 == 1 {
+                sets::update_set
+            } else {
+                functions::set_item
+            };
             let new = apply(&mut codec.store, old, Value(key[2]), Value(key[3]));
-            *entry = [key[0], key[1], key[2], key[3], codec.intern_value(dictionary, new)?];
+            *entry = [
+                key[0],
+                key[1],
+                key[2],
+                key[3],
+                codec.intern_value(dictionary, new)?,
+            ];
         }
         Ok(entry[4])
     }
@@ -151,7 +162,12 @@ impl<'a> Step<'a> {
     }
 
     #[inline]
-    pub fn apply_to_frame(self, codec: &mut Codec, cache: &mut UpdateCache, frame: &mut Frame) -> Fallible<()> {
+    pub fn apply_to_frame(
+        self,
+        codec: &mut Codec,
+        cache: &mut UpdateCache,
+        frame: &mut Frame,
+    ) -> Fallible<()> {
         self.patch_words(&mut frame.words);
         frame.escapes.retain(|&(slot, _)| {
             let slot = &codec.layout.slots[slot as usize];

@@ -325,6 +325,17 @@ fn compare_random_specifications(seeds: std::ops::Range<u64>) {
 }
 
 #[test]
+fn rare_forms_agree_with_the_interpreter() {
+    let specification = load_specification(
+        include_str!("RareForms.tla"),
+        "INIT Init NEXT Next INVARIANT Invariant",
+    );
+    for seed in 0..6 {
+        compare_specification(&specification, seed, &mut Coverage::default());
+    }
+}
+
+#[test]
 fn random_specifications_agree_with_the_interpreter() {
     compare_random_specifications(0..90);
 }

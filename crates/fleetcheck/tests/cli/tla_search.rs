@@ -1,0 +1,89 @@
+//! State counts and verdicts that depend on how a TLA+ specification is lowered.
+
+use serde_json::Value;
+
+use crate::support::Sandbox;
+
+fn check_specification(definitions: &str, config: &str, exit_code: i32) -> Value {
+    let sandbox = Sandbox::new("");
+    let module = format!("---- MODULE Search ----\nEXTENDS Naturals, TLC\n{definitions}\n====\n");
+    sandbox.write_file("Search.tla", module);
+    sandbox.write_file(
+        "Search.cfg",
+        format!("SPECIFICATION Spec CHECK_DEADLOCK FALSE {config}"),
+    );
+    sandbox
+        .run_command("check Search.tla --json", exit_code)
+        .parse_json()
+}
+
+#[test]
+fn a_view_keeps_the_state_that_the_first_disjunct_gives() {
+    for (first, second) in [(9, 3), (3, 9)] {
+        let definitions = format!(
+            r"VARIABLES x, limit
+Start(value) == x = 0 /\ x' = 1 /\ limit' = value
+Next == Start({first}) \/ Start({second}) \/ (x \in 1..limit - 1 /\ x' = x + 1 /\ UNCHANGED limit)
+Spec == x = 0 /\ limit = 0 /\ [][Next]_<<x, limit>>
+View == x"
+        );
+        assert_eq!(
+            check_specification(&definitions, "VIEW View", 0)["states"],
+            first + 1
+        );
+    }
+}
+
+#[test]
+fn a_symmetry_that_choose_breaks_keeps_the_first_state_of_an_orbit() {
+    for (operator, state_count) in [("=", 3), ("#", 2)] {
+        let definitions = format!(
+            r"CONSTANT Nodes
+VARIABLES leaders, isDone
+Elect == leaders = {{}} /\ \E node \in Nodes : leaders' = {{node}} /\ UNCHANGED isDone
+Finish == \E node \in leaders : node {operator} (CHOOSE first \in Nodes : TRUE) /\ isDone' = TRUE /\ UNCHANGED leaders
+Spec == leaders = {{}} /\ isDone = FALSE /\ [][Elect \/ Finish]_<<leaders, isDone>>
+Symmetry == Permutations(Nodes)"
+        );
+        let result = check_specification(
+            &definitions,
+            "CONSTANT Nodes = {a, b, c} SYMMETRY Symmetry",
+            0,
+        );
+        assert_eq!(result["states"], state_count);
+    }
+}
+
+#[test]
+fn a_value_that_no_sample_has_widens_the_layout() {
+    let definitions = r"VARIABLES x, record
+Next == x < 200000 /\ x' = x + 1 /\ record' = IF x = 199990 THEN [other |-> {x}] ELSE record
+Spec == x = 0 /\ record = [field |-> 0] /\ [][Next]_<<x, record>>";
+    assert_eq!(check_specification(definitions, "", 0)["states"], 200_001);
+}
+
+#[test]
+fn a_temporal_property_holds_only_after_its_precondition() {
+    for (property, exit_code) in [
+        ("x = 3 => [](x > 2)", 0),
+        ("x = 1 => [](x < 4)", 0),
+        ("x = 0 => [](x < 4)", 1),
+        ("[](x = 2 => [](x > 1))", 0),
+        ("[](x = 2 => [](x < 4))", 1),
+        ("x = 3 => (x = 1 ~> x = 0)", 0),
+        ("x = 0 => (x = 1 ~> x = 0)", 1),
+    ] {
+        let definitions = format!(
+            r"VARIABLE x
+Next == x < 5 /\ x' = x + 1
+Spec == x \in {{0, 3}} /\ [][Next]_x /\ WF_x(Next)
+Property == {property}"
+        );
+        let result = check_specification(&definitions, "PROPERTY Property", exit_code);
+        assert_eq!(
+            result["verdict"] == "verified",
+            exit_code == 0,
+            "{property}"
+        );
+    }
+}

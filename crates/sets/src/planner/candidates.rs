@@ -28,7 +28,7 @@ impl Generator<'_> {
         let costs = self.affinities.draw_costs(&mut self.random);
         let effort = costs.len().min(MAX_EFFORT_FIELD_COUNT);
         let mut forward = Arrangement::new(&costs, (0..costs.len()).collect());
-        forward.improve_order(4 * effort, &mut self.random);
+        forward.improve_order(6 * effort, &mut self.random);
         let mut reversed = Arrangement::new(&costs, forward.order.iter().rev().copied().collect());
         forward.improve_order(effort, &mut self.random);
         reversed.improve_order(effort, &mut self.random);
@@ -126,7 +126,7 @@ impl Generator<'_> {
 
     /// Cuts an order where the load is low, into layers of a few bits of entropy.
     fn cut_layers(&mut self, arrangement: &Arrangement) -> Plan {
-        let layer_bits = [0.0, 1.0, 3.0][self.random.usize(..3)];
+        let layer_bits = [-1.0, 0.0, 2.0][self.random.usize(..3)];
         let (order, information) = (&arrangement.order, &self.affinities.information);
         let mean_load = (arrangement.objective / order.len() as f32).max(1e-6);
         // Entry `end` has the least cost of the first `end` positions, and the start of their last layer.

@@ -64,9 +64,14 @@ impl Contest<'_> {
             deficit += handicap;
             let max_cost = compute_cost(&reference[index]) + margin - deficit;
             let work_limit = (max_cost.exp() as u64).saturating_sub(FIXED_WORK);
+            // Two plans that are both cut off are even.
+            let cut_off = Some(reference[index])
+                .filter(|reference| reference.is_cut_off && work_limit >= reference.work);
+            let work_limit = cut_off.map_or(work_limit, |reference| reference.work);
             let Some(measurement) = self
                 .setup
                 .run_trial(&plan, &self.submodels[index], work_limit)
+                .or(cut_off)
             else {
                 return;
             };

@@ -40,8 +40,9 @@ const MAX_CONTEST_GAIN: f64 = 3.0;
 const MAX_SLOWDOWN: f64 = 2.0;
 /// A search in level order costs this many times more than a trial, which is in closure order.
 const LEVEL_ORDER_COST: f64 = 6.0;
-/// A plan replaces another one if it needs this many times less work.
-const MIN_WORK_RATIO: f64 = 1.8;
+/// A plan replaces another one if it needs this many times less work on submodels. The gain on
+/// the whole model tends to be greater.
+const MIN_WORK_RATIO: f64 = 1.6;
 
 #[derive(Clone, Debug, Default)]
 pub struct PlannerOptions {

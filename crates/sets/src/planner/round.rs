@@ -8,7 +8,9 @@ use std::sync::atomic::AtomicBool;
 use std::time::{Duration, Instant};
 
 use fleetcheck_model::{Model, Outcome};
+use itertools::Itertools;
 use rayon::prelude::*;
+use rustc_hash::FxHashSet;
 
 use super::affinity::Affinities;
 use super::candidates::Generator;
@@ -22,7 +24,7 @@ const SAMPLE_TIMEOUT: Duration = Duration::from_millis(20);
 /// The work of one thread in a second, roughly.
 const WORK_PER_SECOND: f64 = 30e6;
 /// In the time of a contest, one thread can search a submodel this many times.
-const TRIALS_PER_CONTEST: f64 = 100.0;
+const TRIALS_PER_CONTEST: f64 = 70.0;
 const MIN_SUBMODEL_COUNT: usize = 3;
 /// The bytes that a trial needs per unit of work.
 const BYTES_PER_WORK: u64 = 12;
@@ -36,6 +38,8 @@ pub struct Round<'a> {
     start_states: Vec<Vec<u64>>,
     pub sample: Sample,
     affinities: Affinities,
+    /// Per rule, the declaration of which it is an instance.
+    declarations: Vec<u32>,
     random: fastrand::Rng,
 }
 
@@ -72,6 +76,11 @@ impl<'a> Round<'a> {
                 stop,
             },
             affinities: Affinities::new(model, &sample),
+            declarations: description
+                .rules
+                .iter()
+                .map(|rule| rule.instance.declaration)
+                .collect(),
             start_states,
             sample,
             random,
@@ -91,13 +100,31 @@ impl<'a> Round<'a> {
         // More threads afford more submodels, and larger ones.
         let factor = (thread_count as f64).powf(0.25);
         let target_work = (seconds * WORK_PER_SECOND * factor / TRIALS_PER_CONTEST) as u64;
-        let target_work = target_work.min(self.setup.memory_limit / BYTES_PER_WORK / 4);
+        let target_work = target_work.min(self.setup.memory_limit / BYTES_PER_WORK / 6);
         let seed = self.random.u64(..);
         let indexes = 0..(MIN_SUBMODEL_COUNT as f64 * factor) as usize;
         let trials = indexes.into_par_iter().filter_map(|index| {
             let random = &mut fastrand::Rng::with_seed(seed ^ index as u64);
-            let steps = self.sample.iterate_steps(index % 3 == 2, random);
-            self.setup.create_submodel(plan, steps, target_work)
+            let mut steps = self.sample.iterate_steps(index % 3 == 2, random).peekable();
+            let start_states = vec![steps.peek()?.0.clone()];
+            let mut rules = steps.map(|step| step.1).unique().collect_vec();
+            // Alternatives come last, so that the submodel reaches further.
+            let mut seen = FxHashSet::default();
+            rules.sort_by_cached_key(|&rule| {
+                let written = self.setup.model.rules[rule]
+                    .writes
+                    .iter()
+                    .map(|write| write.0);
+                !seen.insert((self.declarations[rule], written.collect_vec()))
+            });
+            self.setup.create_submodel(
+                plan,
+                &Submodel {
+                    start_states,
+                    rules,
+                },
+                target_work,
+            )
         });
         trials.collect()
     }

@@ -11,7 +11,6 @@ use std::time::Instant;
 
 use itertools::Itertools;
 
-use super::sample::Step;
 use crate::operations::action::create_set;
 use crate::operations::counting::count_states;
 use crate::operations::events::get_subset_events;
@@ -20,8 +19,6 @@ use crate::operations::{Local, Scope};
 use crate::term::TermId;
 use crate::{Plan, SetId, SetResult, SetSpace, SymbolicModel};
 
-/// The rules that a submodel may leave out because each would make it too large.
-const MAX_SKIPPED_COUNT: usize = 1;
 const LONG_SEARCH_WORK: f64 = 2e6;
 const MIN_PROJECTED_WORK: u64 = 30_000;
 
@@ -32,7 +29,6 @@ pub struct TrialSetup<'a> {
     pub stop: &'a Arc<AtomicBool>,
 }
 
-#[derive(Clone)]
 pub struct Submodel {
     pub start_states: Vec<Vec<u64>>,
     pub rules: Vec<usize>,
@@ -44,6 +40,8 @@ pub struct Measurement {
     pub work: u64,
     /// States per second.
     pub rate: f64,
+    /// The search did not finish, and `work` is a lower bound.
+    pub is_cut_off: bool,
 }
 
 impl Measurement {
@@ -89,56 +87,48 @@ impl TrialSetup<'_> {
         Some(Measurement {
             work: work.max(1),
             rate: state_count as f64 / seconds,
+            is_cut_off: false,
         })
     }
 
-    /// Returns a submodel that starts at the first of `steps`, has the rules of as many of them as
-    /// it can, and takes about `target_work` under `plan`.
-    pub fn create_submodel<'s>(
+    /// Returns `candidate` with as many of its first rules as take about `target_work` under `plan`.
+    ///
+    /// If one rule makes the work jump past that, it is included, because it may show a flaw of `plan`.
+    pub fn create_submodel(
         &self,
         plan: &Plan,
-        steps: impl Iterator<Item = &'s Step>,
+        candidate: &Submodel,
         target_work: u64,
     ) -> Option<(Submodel, Measurement)> {
-        let mut steps = steps.peekable();
-        let start_states = vec![steps.peek()?.0.clone()];
-        let mut rules = steps.map(|step| step.1).unique().collect_vec();
+        let create_prefix = |rule_count: usize| Submodel {
+            start_states: candidate.start_states.clone(),
+            rules: candidate.rules[..rule_count].to_vec(),
+        };
         // The first `fitting` rules take at most twice `target_work`, and the first `excessive` more.
-        let (mut fitting, mut excessive, mut skipped_count) = (0, None, 0);
-        let mut best = None::<(Submodel, Measurement)>;
-        while fitting < rules.len()
-            && best
-                .as_ref()
-                .is_none_or(|best| 2 * best.1.work < target_work)
+        let (mut fitting, mut excessive, mut last) = (0, None, None::<Measurement>);
+        while fitting < candidate.rules.len() && last.is_none_or(|last| 2 * last.work < target_work)
         {
-            if excessive
-                .take_if(|excessive| *excessive == fitting + 1)
-                .is_some()
-            {
-                rules.remove(fitting);
-                skipped_count += 1;
-                if skipped_count > MAX_SKIPPED_COUNT || fitting == rules.len() {
-                    break;
-                }
+            if excessive == Some(fitting + 1) {
+                let (submodel, work) = (create_prefix(fitting + 1), 4 * target_work);
+                let cut_off = last.map(|last| Measurement {
+                    work,
+                    is_cut_off: true,
+                    ..last
+                });
+                let measurement = self.run_trial(plan, &submodel, work).or(cut_off)?;
+                return Some((submodel, measurement));
             }
-            let is_small = best
-                .as_ref()
-                .is_none_or(|best| 16 * best.1.work < target_work);
-            let count = match excessive {
+            let is_small = last.is_none_or(|last| 16 * last.work < target_work);
+            let rule_count = match excessive {
                 Some(excessive) => fitting.midpoint(excessive),
-                None => rules
-                    .len()
+                None => (candidate.rules.len())
                     .min(fitting + 2 + fitting / if is_small { 2 } else { 5 }),
             };
-            let submodel = Submodel {
-                start_states: start_states.clone(),
-                rules: rules[..count].to_vec(),
-            };
-            match self.run_trial(plan, &submodel, 2 * target_work) {
-                Some(measurement) => (fitting, best) = (count, Some((submodel, measurement))),
-                None => excessive = Some(count),
+            match self.run_trial(plan, &create_prefix(rule_count), 2 * target_work) {
+                Some(measurement) => (fitting, last) = (rule_count, Some(measurement)),
+                None => excessive = Some(rule_count),
             }
         }
-        best
+        Some((create_prefix(fitting), last?))
     }
 }

@@ -13,6 +13,8 @@ use crate::store::mix_bits;
 const STRIDE: usize = 6;
 /// A walk ends after this many steps in a row that return to its own states.
 const MAX_REPEAT_COUNT: usize = 12;
+/// The first walk takes this many steps even past the deadline.
+const MIN_WALK_LENGTH: usize = 32;
 const MAX_WALK_LENGTH: usize = 400;
 /// Codes beyond this many share classes.
 const MAX_CLASS_COUNT: usize = 8;
@@ -49,7 +51,9 @@ impl Sample {
         let (mut covers, mut successor) =
             (vec![0; description.covers.len()], start_states[0].clone());
         let mut seen = FxHashSet::default();
-        let is_due = || Instant::now() > deadline || stop.load(Relaxed);
+        let is_due = |walk, step| {
+            (walk > 0 || step >= MIN_WALK_LENGTH) && Instant::now() > deadline || stop.load(Relaxed)
+        };
         for walk in 0..state_count {
             sample
                 .walks
@@ -60,7 +64,7 @@ impl Sample {
             let mut repeat_count = 0;
             seen.clear();
             for step in 0..MAX_WALK_LENGTH {
-                if sample.states.len() == state_count || step % 16 == 0 && is_due() {
+                if sample.states.len() == state_count || step % 16 == 0 && is_due(walk, step) {
                     return sample;
                 }
                 let mut choice = None;

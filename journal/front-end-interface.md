@@ -48,3 +48,6 @@ Evaluating conjuncts one by one was rejected, because a later conjunct may read 
 On a schedule of 20,000 steps over 1,001 fields, `replay`, `report` and `diff` each took under 2 s, but `--itf-out`
 built the whole document as a tree: 188 s and 55 GB, for a 2.8 GB file. Serializing one state at a time, on one
 line, takes 3.2 s and 78 MB, and the file has 0.7 GB.
+
+With 20,000 rules and as many steps, `replay` took 14 s, because each step searched all declarations by name. With two
+hash tables it takes 1.0 s.

@@ -31,3 +31,8 @@ usually holds the real behaviour, so a file is read with 8 states, and again wit
 With all 87 fields of the outbox model in each line (1.7 kB), parsing took 55% of the time and comparing most of the rest.
 Lines are therefore parsed in batches on all cores. If a line has exactly one successor, it is assumed to fit, and the
 batch's comparisons also run in parallel; a batch in which one fails is run again in order.
+
+A tree per line cost 48 µs of processor time per line on one thread, mostly in moving and freeing nodes. With each value
+in one array of nodes it costs 21 to 30 µs, and 7 to 11 µs for lines that hold only the changed fields. These figures come from a
+machine with two to three runnable threads per core, on which more threads gained nothing; the sequential thread's share
+was 7 µs per full line. Batches of 16 MiB instead of 1 MiB changed nothing but the memory.

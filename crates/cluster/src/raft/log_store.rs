@@ -18,8 +18,9 @@ use crate::store::{ENTRIES, Store, decode_row, encode_row, get_decoded_length, w
 
 const VOTE_RECORD: &str = "vote";
 const PURGED_RECORD: &str = "purged";
-/// Entries that stay in memory besides the last flushed batch, so that all followers share one copy.
-const CACHED_ENTRY_COUNT: u64 = 4;
+/// Flushed entries stay in memory up to this length of their JSON, until they are purged. Otherwise
+/// a leader would decode each of them once per follower.
+const CACHE_BYTES: usize = 4 << 20;
 /// A request holds this much, and one more entry.
 const MAX_BATCH_BYTES: usize = 1 << 20;
 
@@ -74,6 +75,18 @@ impl LogStore {
             }
         }
         Ok(entries)
+    }
+}
+
+/// Drops the entries before `kept_index` that exceed `CACHE_BYTES`.
+fn trim_tail(tail: &mut BTreeMap<u64, (Entry, usize)>, kept_index: u64) {
+    let mut byte_count = 0;
+    let last_dropped = tail.range(..kept_index).rev().find(|(_, (_, length))| {
+        byte_count += length;
+        byte_count > CACHE_BYTES
+    });
+    if let Some((&index, _)) = last_dropped {
+        *tail = tail.split_off(&(index + 1));
     }
 }
 
@@ -154,8 +167,7 @@ impl RaftLogStorage<Types> for LogStore {
         self.disk.spawn_task(move |store| {
             let result = write_entries(store, &rows);
             if let (Ok(()), Some(&(first_index, _))) = (&result, rows.first()) {
-                tail.lock()
-                    .retain(|index, _| index + CACHED_ENTRY_COUNT >= first_index);
+                trim_tail(&mut tail.lock(), first_index);
             }
             callback.io_completed(result.map_err(io::Error::other));
         })
@@ -213,7 +225,7 @@ mod tests {
             log.blocking_append([entry]).await.unwrap();
         }
         // The entries are on disk, partly in memory, and in memory.
-        for start in [0, 10, 12] {
+        for start in [0, 4, 12] {
             assert_eq!(
                 log.limited_get_log_entries(start, 16).await.unwrap().len(),
                 3

@@ -55,7 +55,7 @@ use crate::net::BuildCheck;
 use crate::store::Store;
 use crate::{Generation, NodeId, RunId};
 
-fn create_raft_config(timing: &Timing) -> Result<openraft::Config> {
+fn create_raft_config(timing: &Timing, node_count: usize) -> Result<openraft::Config> {
     let lease_ms = timing.lease.as_millis() as u64;
     let config = openraft::Config {
         heartbeat_interval: timing.heartbeat.as_millis() as u64,
@@ -72,6 +72,8 @@ fn create_raft_config(timing: &Timing) -> Result<openraft::Config> {
         snapshot_policy: SnapshotPolicy::Never,
         max_in_snapshot_log_to_keep: u64::MAX / 2,
         max_payload_entries: 512,
+        // Each batch is a message to every node, so a large cluster collects commands for longer.
+        api_batch_linger_ms: Some((node_count as u64 / 16).min(5)),
         ..Default::default()
     };
     Ok(config.validate()?)
@@ -129,7 +131,7 @@ impl Member {
         let retired_nodes = state_machine.retired_nodes.subscribe();
         let raft = Raft::new(
             node_id,
-            Arc::new(create_raft_config(&timing)?),
+            Arc::new(create_raft_config(&timing, config.nodes.len())?),
             transport.clone(),
             LogStore::new(disk.clone()),
             state_machine,

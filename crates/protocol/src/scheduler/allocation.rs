@@ -57,12 +57,15 @@ pub fn adjust_shares(runs: &mut Runs, context: &mut Context) {
     let has_deficit = targets
         .iter()
         .any(|&(id, target)| count_share(&runs[&id]) < target);
+    let is_any_waiting =
+        (targets.iter()).any(|&(id, target)| target > 0 && !runs[&id].claim.has_share);
     let mut owned_count = owned.len();
     for &(id, target) in &targets {
         let run = runs.get_mut(&id).expect("the targets name runs");
         let is_settled = context.now >= run.epochs.started_at + MIN_REBALANCE_AGE;
-        while is_settled && (has_deficit || owned_count > worker_count) && count_share(run) > target
-        {
+        // A hand-over costs an epoch, so a share that is less than a quarter too large stays.
+        let is_needed = is_any_waiting || has_deficit && 4 * target <= 3 * count_share(run);
+        while is_settled && (is_needed || owned_count > worker_count) && count_share(run) > target {
             // A worker that is not a member yet has nothing to hand over.
             let get_key = |worker: &&WorkerId| {
                 let is_shared = loads

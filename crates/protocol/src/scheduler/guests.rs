@@ -12,7 +12,7 @@ use crate::message::WorkerId;
 use crate::{NodeId, RunId};
 
 /// A guest of a wide run's member delays every round of that run. Some workers are then kept out of
-/// the shares for this long.
+/// the shares until no small run has met a wide one for this long.
 const RESERVE_TIME: Duration = Duration::from_secs(60);
 
 /// The runs that compute on one worker.
@@ -61,6 +61,7 @@ pub fn place_guests(runs: &mut Runs, context: &mut Context) -> Vec<RunId> {
     if hosts.is_empty() {
         return Vec::new();
     }
+    let has_wide_run = loads.values().any(|load| load.has_wide_run);
     let mut placed = Vec::new();
     for id in list_queue(runs, context, |class| class == Class::Small) {
         let run = runs.get_mut(&id).expect("the queue lists runs");
@@ -77,7 +78,7 @@ pub fn place_guests(runs: &mut Runs, context: &mut Context) -> Vec<RunId> {
             break;
         };
         let load = loads.entry(host.node).or_default();
-        if load.has_wide_run {
+        if load.has_wide_run || has_wide_run && context.now < context.reserve_until {
             context.reserve_until = context.now + RESERVE_TIME;
         }
         load.guest_count += 1;

@@ -337,6 +337,7 @@ fn failures_are_confirmed_in_start_states_rules_and_properties() {
             (violation.property.as_str(), violation.length),
             (message, Some(rules.len()))
         );
+        assert_eq!(violation.trace[0].changes[0].field, "x");
     }
     assert!(name_path(COUNTERS, Target::Failure, &[0]).is_err());
 }

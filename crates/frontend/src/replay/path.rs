@@ -68,7 +68,15 @@ impl<State> Path<State> {
             .map(|name| name[..].into())
             .collect();
         let describe_state = |index: usize| {
-            let state = &self.states[index];
+            // A start state that fails leaves every variable undefined.
+            let Some(state) = self.states.get(index) else {
+                return Value::Record(
+                    names
+                        .iter()
+                        .map(|name| (name.clone(), Value::Undefined))
+                        .collect(),
+                );
+            };
             let next = self.states.get(index + 1).unwrap_or(state);
             Value::Record(match interpreter.describe_alias(state, next) {
                 Some(alias) => {
@@ -77,10 +85,8 @@ impl<State> Path<State> {
                 None => (names.iter().cloned().zip(interpreter.describe_state(state))).collect(),
             })
         };
-        let mut values = (0..self.states.len()).map(describe_state);
-        let Some(mut shape) = values.clone().next().as_ref().map(Shape::new) else {
-            return Vec::new();
-        };
+        let mut values = (0..self.states.len().max(1)).map(describe_state);
+        let mut shape = Shape::new(&describe_state(0));
         if outline.notation != Notation::Murphi {
             values.clone().for_each(|value| shape.restrict_to(&value));
         }

@@ -23,6 +23,29 @@ estimated remaining states.
 A shorter fit follows the bumps of later levels. A longer one with a farther peak answers earlier, and wrongly.
 A model with levels of constant size, such as the deep pipeline, never gets an estimate; nothing in its levels shows the end.
 
+## Error at half time
+
+The level sizes of these models were seen while the variants were compared, so this is no held-out test. They ran on a heavily shared machine, in the flat space
+(forced for all but the larger producer), with `--skip-liveness --deadlock off`, once each.
+
+| Model | Threads | Exploration | Left at half time | Range shown |
+|---|---|---|---|---|
+| FIFO outbox, 5.8 million states | 1 | 7 s | 4 s | 2 s to 11 s |
+| Producer, 26 million | 1 | 50 s | 25 s | 10 s to 42 s |
+| Sharded two-phase outbox, 33 million | 1 | 210 s | 105 s | "still growing" |
+| Producer, 149 million | 4 | 262 s | 131 s | 48 s to 3 min |
+| Skewed outbox, 150 million | 4 | 269 s | 134 s | 80 s to 5 min |
+
+All four ranges held. At three quarters of the time four of five did: the larger producer had just had one level
+at a third of its usual rate, and showed 115 s to 8 min for 66 s.
+
+## What failed: closure order
+
+The same fit was first applied to the entries per round on sets. It showed "0 s to 11 s" for the outbox with three updates,
+which was still running 50 s later. Such a search had 3 to 29 rounds, of at most about a hundred cores each, and
+the time per core varied by two orders of magnitude within one search. New states per round are no better: the default outbox
+found 594, 295 and then 2,659 million in its last three. Closure order therefore gets no estimate.
+
 ## Rates
 
 After a resume the count first jumps to the saved states. The terminal had divided no increase by the time spent

@@ -3,7 +3,7 @@
 use itertools::Itertools;
 use serde_json::Value;
 
-use crate::support::{OUTBOX, Sandbox, TINY, assert_contains};
+use crate::support::{DEEP_DEFECT, OUTBOX, Sandbox, TINY, assert_contains};
 
 const SIZES: &str = include_str!("../../../../models/expected/sizes.tsv");
 const SUITE: &str = include_str!("../../../../models/suite.toml");
@@ -122,9 +122,7 @@ fn each_safety_defect_is_found_and_replays_at_typical() {
 #[ignore = "explores about 30 million states"]
 fn deep_defect_takes_37_steps_at_medium() {
     let sandbox = Sandbox::new(OUTBOX);
-    let constants =
-        "--const PROCESS_COUNT=2 --const DOCUMENT_COUNT=2 --const RETAIN_AGED_RECORDS=false";
-    let result = sandbox.check_model(&format!("{constants} --schedule-out deep.json"), 1);
+    let result = sandbox.check_model(&format!("{DEEP_DEFECT} --schedule-out deep.json"), 1);
     assert_eq!(result["violation"]["length"], 37);
     sandbox.run_command("replay model.m deep.json", 1);
 }

@@ -10,6 +10,8 @@ use tempfile::TempDir;
 
 pub const OUTBOX: &str = include_str!("../../../../models/outbox.m");
 pub const TINY: &str = "--const PROCESS_COUNT=2 --const DOCUMENT_COUNT=2 --const UPDATE_COUNT=1";
+pub const DEEP_DEFECT: &str =
+    "--const PROCESS_COUNT=2 --const DOCUMENT_COUNT=2 --const RETAIN_AGED_RECORDS=false";
 pub const SMALL: &str = "--const UPDATE_COUNT=1 --symmetry off";
 /// The same with every state stored, so that a run lasts long enough to meet a fault.
 pub const SMALL_FLAT: &str =

@@ -1,7 +1,7 @@
 //! The HTML report, opened from a file.
 
 use super::{Browser, VIEWPORTS};
-use crate::support::{COUNTER, LASSO, OUTBOX, Sandbox, TINY, assert_contains};
+use crate::support::{COUNTER, DEEP_DEFECT, LASSO, OUTBOX, Sandbox, TINY, assert_contains};
 
 const ARROW_UP: &str = "\u{e013}";
 const HOME: &str = "\u{e011}";
@@ -18,9 +18,7 @@ fn open_report(browser: &Browser, sandbox: &Sandbox, fragment: &str) {
 #[ignore = "needs Chromium"]
 fn selected_step_of_the_deep_defect_is_visible_at_every_width() {
     let sandbox = Sandbox::new(OUTBOX);
-    let constants =
-        "--const PROCESS_COUNT=2 --const DOCUMENT_COUNT=2 --const RETAIN_AGED_RECORDS=false";
-    sandbox.check_model(&format!("{constants} --report report.html"), 1);
+    sandbox.check_model(&format!("{DEEP_DEFECT} --report report.html"), 1);
     let browser = Browser::start();
     for viewport @ (width, _) in VIEWPORTS {
         let assert_selected = |index: usize| {

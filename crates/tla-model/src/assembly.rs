@@ -4,13 +4,14 @@ use std::sync::Arc;
 
 use fleetcheck_model::ir::Program;
 use fleetcheck_model::{Description, Failure, FailureId, Field, Instance, Outcome, Property, Rule};
-use fleetcheck_tla::{DefinitionId, Diagnostic, Result, Specification};
+use fleetcheck_tla::{DefinitionId, Diagnostic, Result, Specification, State};
 
 use crate::evaluator::Evaluator;
 use crate::fault::{Fallible, Fault};
 use crate::lineage::extend_path;
 use crate::machine::Machine;
 use crate::model::TlaModel;
+use crate::pilot::find_unsampled_states;
 use crate::program::create_program;
 use crate::sampling::{add_derived_values, test_predicates};
 use crate::symmetry::Canonicalizer;
@@ -87,6 +88,17 @@ impl Assembly {
             .all(|&outcome| outcome == Outcome::Fired);
         are_all_kept
             .then(|| create_program(&self.machine.runner, &self.description, &self.start_states))?
+    }
+
+    /// See [`find_unsampled_states`].
+    pub fn run_pilot(&self) -> Option<Vec<(State, bool)>> {
+        let states = self
+            .start_states
+            .chunks(self.description.word_count)
+            .zip(&self.start_outcomes);
+        let kept =
+            states.filter_map(|(state, &outcome)| (outcome == Outcome::Fired).then_some(state));
+        find_unsampled_states(self.machine.clone(), &kept.collect::<Vec<_>>())
     }
 
     pub fn into_model(self) -> TlaModel {

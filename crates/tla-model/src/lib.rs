@@ -17,6 +17,7 @@ mod lowering;
 mod machine;
 mod memo;
 mod model;
+mod pilot;
 mod planning;
 mod program;
 mod sampling;

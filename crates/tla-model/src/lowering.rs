@@ -1,7 +1,7 @@
 //! The entry point: from a specification to a model and its encoding.
 
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use fleetcheck_model::ir::Program;
 use fleetcheck_model::{FailureId, Model};
@@ -73,7 +73,7 @@ pub fn lower_specification(
         let feature = format!("a specification whose states outgrow {MAX_WIDENING_COUNT} layouts");
         return Err(Diagnostic::unsupported(None, feature));
     }
-    let survey = Survey::new(
+    let mut survey = Survey::new(
         specification,
         &system,
         evaluator,
@@ -83,7 +83,7 @@ pub fn lower_specification(
     )
     .map_err(describe_fault)?;
     let miss_window = options.miss_window.unwrap_or(DEFAULT_MISS_WINDOW);
-    let assemble = |is_open| {
+    let assemble = |survey: &Survey, is_open| {
         Assembly::new(
             specification,
             &system,
@@ -96,14 +96,26 @@ pub fn lower_specification(
     // A small specification is not worth native code. Without native code, an open layout costs
     // little, and it saves restarts.
     let is_small = survey.is_exhaustive && options.sampling_steps.is_none();
-    let closed = (!is_small && survey.is_nearly_saturated && has_ir_form(&system))
-        .then(|| assemble(false))
+    let may_be_native = !is_small && survey.is_nearly_saturated && has_ir_form(&system);
+    let mut fallback = None;
+    if may_be_native && !survey.is_saturated() {
+        let open = fallback.insert(assemble(&survey, true)?);
+        if let Some(states) = open.run_pilot() {
+            survey.add_states(specification, &system, &states);
+        }
+    }
+    let closed = (may_be_native && survey.is_saturated())
+        .then(|| assemble(&survey, false))
         .transpose()?;
     let program = closed.as_ref().and_then(Assembly::create_program);
-    let assembly = match closed.filter(|_| program.is_some()) {
-        Some(closed) => closed,
-        None => assemble(!survey.is_exhaustive)?,
+    let assembly = match closed.filter(|_| program.is_some()).or(fallback) {
+        Some(assembly) => assembly,
+        None => assemble(&survey, !survey.is_exhaustive)?,
     };
+    // A stopped evaluation must not decide the layout.
+    if options.stop.load(Ordering::Relaxed) {
+        return Err(describe_fault(Fault::Stopped));
+    }
     Ok(LoweredSpecification {
         program,
         model: Arc::new(assembly.into_model()),

@@ -2,18 +2,19 @@
 
 use std::sync::Arc;
 
-use fleetcheck_tla::{Specification, SymbolTable};
+use fleetcheck_tla::{Specification, State, SymbolTable};
 use itertools::Itertools;
 
 use crate::evaluator::Evaluator;
 use crate::fault::Fallible;
 use crate::layout::{
-    Codec, Formats, Inference, LayoutRequest, UNIVERSAL_FORMAT, build_layout, infer_templates,
+    Codec, Formats, Inference, LayoutRequest, Samples, UNIVERSAL_FORMAT, build_layout,
+    infer_templates,
 };
 use crate::memo::Inputs;
 use crate::sampling::Sampler;
 use crate::system::System;
-use crate::value::{Store, Value};
+use crate::value::{Store, Value, import_value};
 
 /// Sampling doubles its budget, in evaluated nodes, between these bounds until it is saturated.
 const MIN_SAMPLING_STEPS: u64 = 1 << 19;
@@ -52,9 +53,11 @@ impl HintFormat {
 pub struct Survey {
     /// Sampling has visited every reachable state, and each value has a code.
     pub is_exhaustive: bool,
-    /// A closed layout is likely to hold every reachable state.
+    /// Further walks may find every value, so that a closed layout holds every reachable state.
     pub is_nearly_saturated: bool,
     evaluator: Evaluator,
+    /// By variable.
+    samples: Vec<Samples>,
     inference: Inference,
     request: LayoutRequest,
 }
@@ -89,8 +92,9 @@ impl Survey {
         let mut sampler = Sampler::new(system, evaluator, initial_states, witnesses);
         let first_step = sampler.evaluator.step_count;
         let mut budget = sampling_steps.unwrap_or(MIN_SAMPLING_STEPS);
-        let max_budget = sampling_steps.unwrap_or(MAX_SAMPLING_STEPS) << witnesses.len().min(2);
-        let (inference, is_exhaustive) = loop {
+        let max_budget = sampling_steps.unwrap_or(MAX_SAMPLING_STEPS)
+            << witnesses.len().saturating_sub(1).min(2);
+        let (samples, inference, is_exhaustive) = loop {
             let is_exhaustive =
                 sampler.sample_states(first_step + budget, first_step + 2 * max_budget)?;
             let is_last = is_exhaustive || budget >= max_budget;
@@ -103,7 +107,7 @@ impl Survey {
                     &samples,
                 );
                 if is_last || inference.late_count == 0 {
-                    break (inference, is_exhaustive);
+                    break (samples, inference, is_exhaustive);
                 }
             }
             budget *= 2;
@@ -124,6 +128,7 @@ impl Survey {
                 && inference.late_count * MIN_VALUES_PER_LATE_VALUE <= inference.value_count
                 && witnesses.len() < MAX_CLOSED_ATTEMPTS,
             evaluator,
+            samples,
             inference,
             request: LayoutRequest {
                 names,
@@ -134,6 +139,29 @@ impl Survey {
                 has_lineage: is_symmetry_broken || system.view.is_some(),
             },
         })
+    }
+
+    /// The second half of the samples has no new value.
+    pub fn is_saturated(&self) -> bool {
+        self.inference.is_complete && self.inference.late_count == 0
+    }
+
+    /// Adds later samples, each with whether it is early. All previous samples count as early.
+    pub fn add_states(
+        &mut self,
+        specification: &Specification,
+        system: &System,
+        states: &[(State, bool)],
+    ) {
+        let store = self.evaluator.get_store();
+        for (variable, samples) in self.samples.iter_mut().enumerate() {
+            samples.mark_all_early();
+            for (state, is_early) in states {
+                samples.add_value(import_value(store, &state[variable]), *is_early);
+            }
+        }
+        self.inference =
+            infer_templates(store, &specification.symbols, &system.group, &self.samples);
     }
 
     /// Returns an evaluator for an open or a closed layout.

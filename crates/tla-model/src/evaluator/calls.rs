@@ -18,11 +18,17 @@ type Arguments = SmallVec<[Value; 4]>;
 /// Results that are kept at most.
 const MAX_RESULT_COUNT: usize = 1 << 20;
 
+/// The results of a function are no longer kept once its misses exceed its weighted hits by this.
+const MAX_MISS_SCORE: i64 = 1 << 17;
+const HIT_WEIGHT: i64 = 4;
+
 #[derive(Clone, Default)]
 pub(super) struct Calls {
     /// The registers that the active calls have overwritten.
     saved_registers: Vec<(Value, Stamp)>,
     depth: usize,
+    /// By function, its misses minus its weighted hits in `results`.
+    miss_scores: FxHashMap<usize, i64>,
     /// The results of pure functions.
     results: FxHashMap<(usize, Arguments), Value>,
 }
@@ -89,15 +95,19 @@ pub(super) fn call_function(
         index,
         evaluate_arguments(evaluator, arguments, function.is_pure)?,
     );
-    if function.is_pure
-        && let Some(&result) = evaluator.calls.results.get(&key)
-    {
-        return Ok(result);
+    let score = evaluator.calls.miss_scores.entry(index).or_default();
+    let is_memoized = function.is_pure && *score < MAX_MISS_SCORE;
+    if is_memoized {
+        if let Some(&result) = evaluator.calls.results.get(&key) {
+            *score -= HIT_WEIGHT;
+            return Ok(result);
+        }
+        *score += 1;
     }
     let result = enter_function(evaluator, &function.registers, &key.1, |evaluator, _| {
         evaluator.evaluate_lazily(&function.body)
     })?;
-    if function.is_pure && evaluator.calls.results.len() < MAX_RESULT_COUNT {
+    if is_memoized && evaluator.calls.results.len() < MAX_RESULT_COUNT {
         evaluator.calls.results.insert(key, result);
     }
     Ok(result)

@@ -28,6 +28,10 @@ impl Samples {
         *self.0.entry(value).or_default() |= is_early;
     }
 
+    pub fn mark_all_early(&mut self) {
+        self.0.values_mut().for_each(|is_early| *is_early = true);
+    }
+
     pub fn is_empty(&self) -> bool {
         self.0.is_empty()
     }

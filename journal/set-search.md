@@ -91,3 +91,5 @@ an addition per byte and one exponentiation per state.
 
 `crates/sets/tests/explicit.rs` compares every operation with explicit sets under a random plan. Of 3,000 seeds, 1,808 were
 compared and all agreed.
+Three faults were planted by hand, and each failed that test: a label bit missing from the key of a dispatch, a bit of the
+action missing from the key of an image, and a collection that frees the last word of each live node.

@@ -61,12 +61,13 @@ fn a_plan_is_proposed_only_if_it_beats_the_flat_search() {
     let stop = Arc::default();
     let (mut planner, model) = create_planner(&create_backup_model(""), None);
     let plan = planner
-        .propose_plan(observe_search(None, 1000), 2, &stop)
+        .propose_plan(observe_search(None, 10), 2, &stop)
         .unwrap()
         .plan;
     assert!(plan.as_ref().unwrap().is_valid(&model));
-    let reversal = planner.propose_plan(observe_search(plan, 1), 2, &stop);
-    assert_eq!(reversal.unwrap().plan, None);
+    // The trials outweigh a slow start, unless the flat search was far faster than they are.
+    let proposal = planner.propose_plan(observe_search(plan.clone(), 1), 2, &stop);
+    assert!(proposal.is_none_or(|proposal| proposal.plan.is_some()));
 
     let (mut planner, _) = create_planner(&create_backup_model(""), None);
     assert!(
@@ -74,6 +75,8 @@ fn a_plan_is_proposed_only_if_it_beats_the_flat_search() {
             .propose_plan(observe_search(None, 1 << 120), 2, &stop)
             .is_none()
     );
+    let reversal = planner.propose_plan(observe_search(plan, 1), 2, &stop);
+    assert_eq!(reversal.unwrap().plan, None);
 }
 
 #[test]

@@ -10,6 +10,7 @@ mod arrangement;
 mod candidates;
 mod contest;
 mod core_split;
+mod record;
 mod round;
 mod sample;
 mod trial;
@@ -21,6 +22,7 @@ use std::time::{Duration, Instant};
 
 use fleetcheck_model::Model;
 
+use self::record::Record;
 use self::round::Round;
 use crate::{Plan, SymbolicModel};
 
@@ -36,13 +38,9 @@ const CONTEST_SHARE: f64 = 0.2;
 const PROBE_SHARE: f64 = 0.04;
 /// A contest is worthwhile if its initial plan comes within this factor of the required rate.
 const MAX_CONTEST_GAIN: f64 = 3.0;
-/// The flat search returns if it found states this many times faster than a plan does.
-const MAX_SLOWDOWN: f64 = 2.0;
-/// A search in level order costs this many times more than a trial, which is in closure order.
-const LEVEL_ORDER_COST: f64 = 6.0;
 /// A plan replaces another one if it needs this many times less work on submodels. The gain on
 /// the whole model tends to be greater.
-const MIN_WORK_RATIO: f64 = 1.6;
+const MIN_WORK_RATIO: f64 = 1.5;
 
 #[derive(Clone, Debug, Default)]
 pub struct PlannerOptions {
@@ -84,12 +82,7 @@ pub struct Planner {
     champion: Option<Plan>,
     /// The flat search is not interrupted again before it has run this long.
     next_round_seconds: f64,
-    /// The states per second of the flat search.
-    flat_rate: f64,
-    /// A plan that was given up for the flat search had this rate in its trial.
-    abandoned_rate: f64,
-    /// The rate that the last proposal had in its trial.
-    proposed_rate: f64,
+    record: Record,
 }
 
 impl Planner {
@@ -98,9 +91,7 @@ impl Planner {
         Self {
             champion: None,
             next_round_seconds: 0.0,
-            flat_rate: 0.0,
-            abandoned_rate: 0.0,
-            proposed_rate: 0.0,
+            record: Record::default(),
             native,
             model,
             options,
@@ -114,17 +105,7 @@ impl Planner {
         thread_count: usize,
         stop: &Arc<AtomicBool>,
     ) -> Option<Proposal> {
-        let rate = current.state_count as f64 / current.seconds.max(1e-6);
-        if current.plan.is_none() {
-            self.flat_rate = rate;
-        } else if rate * MAX_SLOWDOWN * (1.0 / current.seconds).max(1.0).sqrt() < self.flat_rate {
-            // Sets start slowly, so a young search may lag further.
-            self.abandoned_rate = self.proposed_rate;
-            return Some(Proposal {
-                plan: None,
-                score: 0,
-            });
-        }
+        self.record.add_observation(&current, &self.options);
         if current.plan.is_none() && current.seconds < self.next_round_seconds {
             return None;
         }
@@ -153,17 +134,6 @@ impl Planner {
         }
     }
 
-    /// Returns the states per second that a trial must exceed to replace the flat search.
-    fn get_required_rate(&self) -> f64 {
-        let order_cost = if self.options.is_level_order {
-            LEVEL_ORDER_COST
-        } else {
-            1.0
-        };
-        let parallel_speedup = (self.options.cluster_thread_count.max(1) as f64).sqrt();
-        (order_cost * self.flat_rate / parallel_speedup).max(4.0 * self.abandoned_rate)
-    }
-
     fn find_plan(
         &mut self,
         current: &Observation,
@@ -184,7 +154,7 @@ impl Planner {
             .plan
             .clone()
             .unwrap_or_else(|| self.recall_plan(&round));
-        let required_rate = self.get_required_rate();
+        let required_rate = self.record.get_required_rate(&self.options);
         let mut probes = Vec::new();
         if current.plan.is_none() {
             let probe_seconds = (PROBE_SHARE * current.seconds).clamp(MIN_CONTEST_SECONDS, seconds);
@@ -218,15 +188,25 @@ impl Planner {
             (plan, gain, rate) = round.improve_plan(plan, trials, self.options.seed, deadline);
             work_ratio *= gain;
         }
-        let is_better = match current.plan {
-            None => rate > required_rate,
-            Some(_) => work_ratio > MIN_WORK_RATIO,
+        let Some(incumbent) = &current.plan else {
+            self.champion = Some(plan.clone());
+            return (rate > required_rate).then(|| self.create_proposal(&round, &plan, work_ratio));
         };
-        self.champion = Some(plan.clone());
-        is_better.then(|| {
-            self.proposed_rate = rate;
-            self.create_proposal(&round, &plan, work_ratio)
-        })
+        // Any member's proposal takes effect, so only the first one may give up.
+        if self.options.seed == 0
+            && self.record.is_lagging(current, &self.options)
+            && self.record.decide_abandonment(rate, &self.options)
+        {
+            return Some(Proposal {
+                plan: None,
+                score: u64::MAX,
+            });
+        }
+        if work_ratio > MIN_WORK_RATIO {
+            work_ratio = round.compare_plans([incumbent, &plan], contest_seconds, thread_count);
+        }
+        self.champion = (work_ratio > 1.0).then(|| plan.clone());
+        (work_ratio > MIN_WORK_RATIO).then(|| self.create_proposal(&round, &plan, work_ratio))
     }
 
     fn create_proposal(&self, round: &Round, plan: &Plan, work_ratio: f64) -> Proposal {

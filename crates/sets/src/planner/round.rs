@@ -30,6 +30,7 @@ const MIN_SUBMODEL_COUNT: usize = 3;
 const BYTES_PER_WORK: u64 = 12;
 /// A model that takes at most this much work needs no contest.
 const SMALL_MODEL_WORK: u64 = 400_000;
+const MAX_COMPARED_RATIO: u64 = 4;
 
 pub type Trials = Vec<(Submodel, Measurement)>;
 
@@ -138,6 +139,30 @@ impl<'a> Round<'a> {
         self.setup
             .run_trial(plan, &whole_model, SMALL_MODEL_WORK)
             .is_some()
+    }
+
+    /// Returns how many times less work the second of `plans` needs on new submodels, which no
+    /// contest has been fitted to. A submodel tends to show the flaws of the plan that it was made
+    /// for, so each plan gets its own.
+    pub fn compare_plans(&mut self, plans: [&Plan; 2], seconds: f64, thread_count: usize) -> f64 {
+        let [loss, gain] = [0, 1].map(|side| {
+            let trials = self.create_trials(plans[side], seconds, thread_count);
+            let ratios = trials.par_iter().map(|(submodel, reference)| {
+                let factor = if reference.is_cut_off {
+                    1
+                } else {
+                    MAX_COMPARED_RATIO
+                };
+                let work_limit = factor * reference.work;
+                let measurement = self.setup.run_trial(plans[1 - side], submodel, work_limit);
+                (measurement.map_or(work_limit, |other| other.work) as f64 / reference.work as f64)
+                    .ln()
+            });
+            ratios.sum::<f64>() / trials.len().max(1) as f64
+        });
+        let work_ratio = ((gain - loss) / 2.0).exp();
+        tracing::debug!(work_ratio, "compared a plan with the running one");
+        work_ratio
     }
 
     /// Returns the best plan found by `deadline`, how many times less work than `plan` it needs, and

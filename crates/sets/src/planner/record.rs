@@ -1,0 +1,69 @@
+//! What the searches of a run have achieved, from which the choice between sets and flat follows.
+
+use super::{Observation, PlannerOptions};
+
+/// The flat search returns if it finds states this many times faster than a plan does.
+const MAX_SLOWDOWN: f64 = 2.0;
+/// A search in level order costs this many times more than a trial, which is in closure order.
+const LEVEL_ORDER_COST: f64 = 6.0;
+/// A young flat search occupies one more thread in each such period.
+const SECONDS_PER_THREAD: f64 = 0.01;
+/// A projection this far above the required rate outweighs a slow start. The states of a round that
+/// is unfinished are not counted, and some plans find most of theirs last.
+const DECISIVE_FACTOR: f64 = 20.0;
+
+#[derive(Default)]
+pub struct Record {
+    /// The states per second of one thread of the flat search.
+    flat_rate: f64,
+    /// The best rate that a search on sets has had, on all threads.
+    layered_rate: f64,
+    /// A plan was given up for the flat search.
+    has_abandoned: bool,
+}
+
+impl Record {
+    pub fn add_observation(&mut self, current: &Observation, options: &PlannerOptions) {
+        let rate = current.state_count as f64 / current.seconds.max(1e-6);
+        if current.plan.is_some() {
+            self.layered_rate = self.layered_rate.max(rate);
+        } else {
+            self.flat_rate =
+                rate / (current.seconds / SECONDS_PER_THREAD).clamp(1.0, count_threads(options));
+        }
+    }
+
+    /// Returns the projected states per second that a plan needs on one thread to replace the flat
+    /// search, which gains more from further threads.
+    pub fn get_required_rate(&self, options: &PlannerOptions) -> f64 {
+        let order_cost = if options.is_level_order {
+            LEVEL_ORDER_COST
+        } else {
+            1.0
+        };
+        let caution = if self.has_abandoned {
+            DECISIVE_FACTOR
+        } else {
+            1.0
+        };
+        order_cost * caution * self.flat_rate * (count_threads(options).sqrt() / 2.0).max(1.0)
+    }
+
+    /// Returns whether no search on sets has kept up with the flat one. A young search may lag further.
+    pub fn is_lagging(&self, current: &Observation, options: &PlannerOptions) -> bool {
+        let tolerance = MAX_SLOWDOWN * current.seconds.recip().max(1.0).sqrt();
+        current.plan.is_some()
+            && self.layered_rate * tolerance < self.flat_rate * count_threads(options).powf(0.8)
+    }
+
+    /// Returns whether to give up a lagging plan whose best projection is `projected_rate`.
+    pub fn decide_abandonment(&mut self, projected_rate: f64, options: &PlannerOptions) -> bool {
+        self.has_abandoned = false;
+        self.has_abandoned = projected_rate < DECISIVE_FACTOR * self.get_required_rate(options);
+        self.has_abandoned
+    }
+}
+
+fn count_threads(options: &PlannerOptions) -> f64 {
+    options.cluster_thread_count.max(1) as f64
+}

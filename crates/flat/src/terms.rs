@@ -67,15 +67,23 @@ impl TermTables {
             }
             for shift in (0..width).step_by(PIECE_WIDTH as usize) {
                 let mask = create_mask(PIECE_WIDTH.min(width - shift));
-                let terms = (0..=mask).map(|value| {
+                let mut terms = Vec::new();
+                for value in 0..=mask {
+                    let lowest_bit = value & value.wrapping_neg();
                     state[part.bits.start / 64] = value << shift << (part.bits.start % 64);
-                    compute_term(&state)
-                });
+                    terms.push(match value == lowest_bit {
+                        true => compute_term(&state),
+                        false => multiply_checksums(
+                            terms[lowest_bit as usize],
+                            terms[(value - lowest_bit) as usize],
+                        ),
+                    });
+                }
                 tables.push(TermTable {
                     column,
                     shift,
                     mask,
-                    terms: terms.collect(),
+                    terms,
                 });
             }
             max_values.push(create_mask(width));

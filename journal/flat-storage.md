@@ -1,0 +1,101 @@
+# Flat storage: keys, dictionaries and quotiented tables
+
+## Problem
+
+Sets do not help a model whose rules rewrite most of the state. The release (b8ecdee) stored such models as
+groups of one state each: 46 bytes and 480 ns per state on the 44-bit puzzle, and 200 bytes and 1,270 ns on
+the 963-bit replicated log.
+
+Unless stated otherwise, times are whole processes on an otherwise idle virtual machine with 32 AMD EPYC
+cores, without planning (`--tuning whole_state_placement=true`) and with `--deadlock off`.
+
+## Roofline
+
+Two small loops, on a busy machine of the same type, gave 2.5 GHz, about 5 instructions per nanosecond, and
+8 to 16 ns for a prefetched random read of 16 MB to 1 GB. A stand-alone search loop with cycle counters gave
+the cost of each stage in nanoseconds per state, before any tuning:
+
+| Model | Firings | Checks | Rules | Decode | Encode | Route | Insert | Digest | Total |
+|---|---|---|---|---|---|---|---|---|---|
+| Puzzle | 3.0 | 9 | 33 | 3 | 4 | 26 | 91 | 33 | 198 |
+| Producer | 6.7 | 35 | 174 | 17 | 204 | 61 | 184 | 51 | 726 |
+| Replicated log | 4.0 | 47 | 159 | 31 | 301 | 35 | 151 | 203 | 929 |
+| Deep counters | 3.6 | 10 | 69 | 14 | 31 | 49 | 405 | 57 | 636 |
+
+The roofline is the checks and rules, plus 2 ns for a hash and 12 ns for a probe per firing: 84, 303, 262 and
+130 ns. The product takes 185, 805, 800 and 410 ns, so it is 2.2 to 3.2 times above it. For the producer the
+roofline itself is only 1.7 times faster than the release, so no design that fires and probes once per
+transition can be 4 times faster there.
+
+The first estimates were three times too low. They assumed 12 instructions per nanosecond, and that only cache
+misses count. Every stage above is a loop of 20 to 80 instructions per successor.
+
+## Results
+
+Medians of three runs that alternated with the release, with ranges.
+
+| Model | Threads | Release, s | Now, s | Release, bytes per state | Now |
+|---|---|---|---|---|---|
+| Puzzle | 1 | 9.53 (9.52-9.87) | 3.71 (3.55-4.07) | 47 | 15.5 |
+| | 32 | 0.62 (0.58-0.78) | 0.36 (0.34-0.36) | 61 | 30 |
+| Replicated log | 1 | 14.6 (13.8-14.6) | 9.15 (8.86-9.82) | 204 | 21 |
+| | 32 | 1.16 (1.08-1.19) | 0.73 (0.67-0.77) | 314 | 47 |
+| Producer | 1 | 13.4 (13.3-14.9) | 21.2 (20.7-21.5) | 12 | 14 |
+| | 32 | 1.24 (1.21-1.35) | 1.34 (1.30-1.35) | 56 | 26 |
+| Deep counters | 1 | 5.82 (5.49-5.98) | 4.08 (3.95-4.11) | 140 | 100 |
+| Deep pipeline | 1 | 1.31 (1.31-1.33) | 1.66 (1.63-1.75) | 8 | 13 |
+
+The producer is a loss. With `NETWORK_CAPACITY=4` on 32 threads it took 10.3 to 10.5 s, before the last changes, against
+5.3 to 5.9 s. The release memoized its rules per leaf and probed a bitmap per group, which suits this model.
+
+Bytes are the peak resident size. Tables and histories alone take 11.8 bytes per state on the puzzle, 9.9 on
+the producer and 15 on the replicated log. The rest is the process, the open level, and on 32 threads
+probably the allocator's huge pages per thread.
+
+## The table
+
+A key of at most 64 bits is scrambled by a bijection. Its bucket is `hash * bucket_count`, and the bucket stores
+only the low bytes that tell its hashes apart. So the bucket count need not be a power of two, growth by 1.5
+reads and writes sequentially, and a bucket of 15 keys of the puzzle is one cache line. A key whose bucket is
+full goes, rehashed, to a smaller table of the same kind. Tables take 6.3 bytes per key of 44 bits.
+
+| Option | Outcome |
+|---|---|
+| 32-bit indexes into the history | Not built. About the same memory, but a second cache miss per duplicate, and histories could not spill by themselves |
+| Tails of long keys inside the buckets | Insertion was 36% of the deep counters' profile and page faults 12%, because growth copies every tail |
+| A list of long keys with an index | Chosen above 192 bits. Peak memory of the deep counters fell from 1,114 to 980 MB |
+
+## Dictionaries
+
+A run of fields is replaced by its id in a dictionary that a member's threads share. Lookups take no lock. A
+dynamic program over up to 16 boundaries chooses the runs from a sample of 4,096 states.
+
+| Attempt | Result |
+|---|---|
+| Runs of whole words | On the producer one dictionary had 3.0 million entries. Boundaries at fields gave three with 4,881, 4,141 and 25,447 |
+| Minimizing bytes alone | It interned every state of the deep counters, one entry per state, under the insertion lock. A dictionary may now hold a quarter of the states at most |
+| Chao's estimator and the guaranteed-error estimator | Both fall short on skewed values, so the replicated log changed codecs three times and got a dictionary of 918,000 entries. Estimates now grow with the share of values seen once, and are corrected by the real size of the largest dictionary |
+| Two parts instead of four on the replicated log | Table and history shrink from 15 to 10.5 bytes, but the dictionaries grow from 0.2 to 5.4 |
+| A second level of dictionaries over pairs of ids | Not built. By arithmetic about 10 bytes in all, for two more lookups per successor |
+
+The codec changes between levels, and tables adopt it at their next insertion, so members need not agree on
+it. Placement and the ledger use a hash that is linear modulo 2^64 - 1, and so a sum of one stored number per id.
+
+## Other changes, each by itself
+
+| Change | Effect |
+|---|---|
+| Edge-lean with the tag of the first arrival | Replicated log: 6.34 to 3.98 firings per state, 11.9 to 8.6 s. Producer: 8.70 to 6.71, 23 to over 25 s against 21 s. A tag costs about 0.7 bytes per state |
+| Digest terms tabulated per dictionary id and per 12 bits | From 203 ns per state on the replicated log to under 1% of its profile |
+| Routing in batches, and loops specialized by length | Puzzle: 4.5 to 3.7 s, measured together; the first figure included deadlock detection |
+| Short levels stay on one shard | Deep counters: 21 to 4 s, together with the list of long keys. One slow round had spread levels of 100 states over 8 shards |
+| Removing rules that wait for a constant field, and constant words | 16,384 false flags with their rules: 4.4 s and 2.0 GB in the release, 1.2 s and 0.2 GB now, both on a busy machine. Nearly all of what remains is compilation. Flags that a live rule could set gain nothing from this |
+
+## What failed or was left
+
+- One shard on one thread keeps breadth-first locality, and was 13 to 22% faster in single runs on a busy machine.
+  It needs up to 30% more memory, because a whole level is unpacked and a whole table is copied at once.
+- Interleaving the shards' frontiers, to get that locality on 8 shards, gained nothing.
+- Memoizing rules on dictionary ids could save the producer at most the 55% that decoding, rules and encoding
+  take. It needs boundaries that follow the rules' footprints; the sampled ones cut through the producers, so
+  most rules would touch every part. It was not built, and is the next thing to try.

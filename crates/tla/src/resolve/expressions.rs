@@ -179,7 +179,7 @@ fn resolve_let_units<'a>(
         match unit {
             Unit::Recursive(operators) => {
                 for operator in operators {
-                    let signature = vec![0; operator.arity];
+                    let signature = operator.find_recursive_signature(units);
                     let local = resolver.bind_local(scope, &operator.name.text, &signature);
                     recursive.0.push((operator, local));
                 }
@@ -233,7 +233,7 @@ impl RecursiveDeclarations<'_> {
             return Ok(None);
         };
         let (declaration, id) = self.0.remove(index);
-        if definition.get_signature() != vec![0; declaration.arity] {
+        if definition.parameters.len() != declaration.arity {
             let message = format!("`{}` differs from its RECURSIVE declaration", name.text);
             return Err(Diagnostic::invalid(name.span, message));
         }

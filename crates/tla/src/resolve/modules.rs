@@ -109,6 +109,7 @@ fn resolve_module<'a>(
         resolver,
         instantiation,
         replacements,
+        units: &module.units,
         recursive: RecursiveDeclarations::default(),
         exports: Exports {
             scope,
@@ -130,6 +131,7 @@ struct ModuleBuilder<'a, 'b> {
     instantiation: &'b mut Instantiation<'a>,
     /// The built-in definitions that replace those of a community module.
     replacements: Option<&'b Scope<'a>>,
+    units: &'a [Unit],
     recursive: RecursiveDeclarations<'a>,
     exports: Exports<'a>,
 }
@@ -157,7 +159,8 @@ impl<'a> ModuleBuilder<'a, '_> {
                 .try_for_each(|constant| self.add_parameter(&constant.name, Some(constant.arity))),
             Unit::Variables(names) => names.iter().try_for_each(|it| self.add_parameter(it, None)),
             Unit::Recursive(operators) => operators.iter().try_for_each(|operator| {
-                let (id, binding) = self.declare(&operator.name, &vec![0; operator.arity])?;
+                let signature = operator.find_recursive_signature(self.units);
+                let (id, binding) = self.declare(&operator.name, &signature)?;
                 self.resolver.specification.definitions[id].is_recursive = true;
                 self.recursive.0.push((operator, id));
                 (self.exports.scope).declare(&operator.name, binding, Visibility::Public)

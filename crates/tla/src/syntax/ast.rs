@@ -100,3 +100,15 @@ impl Definition {
         self.parameters.iter().map(|it| it.arity).collect()
     }
 }
+
+impl Parameter {
+    /// Returns the signature of an operator that is declared `RECURSIVE` among `units`. Only its
+    /// definition says which of its parameters are operators.
+    pub fn find_recursive_signature(&self, units: &[Unit]) -> Vec<usize> {
+        let signature = units.iter().find_map(|unit| match unit {
+            Unit::Definition(it) if it.name.text == self.name.text => Some(it.get_signature()),
+            _ => None,
+        });
+        signature.unwrap_or_else(|| vec![0; self.arity])
+    }
+}

@@ -20,6 +20,8 @@ Apply(Op(_, _), a, b) == Op(a, b)
 RECURSIVE IsEven(_), IsOdd(_)
 IsEven(n) == n = 0 \/ IsOdd(n - 1)
 IsOdd(n) == n # 0 /\ IsEven(n - 1)
+RECURSIVE Reduce(_, _, _)
+Reduce(Op(_, _), s, value) == IF s = <<>> THEN value ELSE Reduce(Op, Tail(s), Op(value, Head(s)))
 factorial[n \in Nat] == IF n = 0 THEN 1 ELSE n * factorial[n - 1]
 distance[a \in Int, b \in Int] == IF a < b THEN b - a ELSE a - b
 Counting(step) == INSTANCE Counter WITH Step <- step, Combine <- +, count <- total
@@ -39,6 +41,7 @@ ASSUME \/ /\ FALSE
 ASSUME ∀ n ∈ 1‥3 : n ≤ 3 ∧ ¬(n ∉ Nat) ∧ ⟨n⟩ ≠ ⟨⟩
 ASSUME Apply(++, 1, 2) = 12 /\ Apply(LAMBDA a, b : a - b, 1, 2) = -1 /\ Apply(\cup, {1}, {2}) = 1..2
 ASSUME IsEven(100) /\ factorial[5] = 120 /\ distance[-2, 3] = 5
+ASSUME Reduce(++, <<1, 2>>, 3) = 312
 ASSUME Counting(4)!Twice = 8
 ASSUME \A n \in 1..2 : LET Inner == INSTANCE Counter WITH Step <- n, Combine <- *, count <- total
                        IN Inner!Twice = n * n

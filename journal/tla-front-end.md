@@ -51,7 +51,14 @@ assignments are immutable lists on the call stack, so backtracking undoes nothin
 A naive breadth-first search on the interpreter agreed with 260 of 307 rows on its first run, with 6 s per row; 41 timed out. Of the other 6, two were override rules,
 two are refused, and two are rows where TLC reports an error.
 
+## Temporal formulas
+
+160 random specifications with fairness, temporal assumptions, constraints and a refinement mapping were compared with TLC. The first run found three internal errors,
+all for `[](P => []Q)`, whose precondition the search ignored. Afterwards 147 verdicts agreed, and 13 properties were refused for their nesting, such as `<>(P /\ <>Q)`.
+
 ## Where TLC is not followed
 
+- Liveness under `SYMMETRY` first ran in one search without symmetry. That was sound, but reported 189,664 states where TLC reports 32,293. Now a search with symmetry
+  checks safety and gives the count, and a second one checks liveness.
 - Liveness under a `VIEW` is refused. Reporting "verified, safety only" would have exited with 0 on a row whose property TLC refutes.
 - TLC fails on `{1, "a"}` only when it happens to sort the set. Reproducing that needs its lazy normalization, so such sets are accepted.

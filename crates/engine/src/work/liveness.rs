@@ -172,6 +172,10 @@ impl<S: StateSpace> Host<<S::Nodes as NodeSpace>::Set> for EngineHost<'_, S> {
         )))
     }
 
+    fn should_collect_garbage(&self) -> bool {
+        self.destinations.space.should_collect_garbage()
+    }
+
     fn collect_garbage(&self, roots: Vec<S::Set>) {
         let Destinations { shards, space, .. } = self.destinations;
         shards.collect_sets(&mut space.create_context(), Some(roots));

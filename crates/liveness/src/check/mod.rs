@@ -5,6 +5,7 @@ mod fixpoint;
 mod lasso;
 mod path;
 mod precondition;
+mod progress;
 mod schedule;
 
 use serde::{Deserialize, Serialize};
@@ -13,6 +14,7 @@ use self::fixpoint::Fixpoint;
 use self::lasso::Lasso;
 use self::path::{Path, PathSearch};
 use self::precondition::Precondition;
+pub use self::progress::{Progress, Violation, ViolationKind};
 use crate::operation::{Operation, Report, Scope, Search, Sources, Steps, Target};
 use crate::{Error, Problem, Result};
 
@@ -20,42 +22,6 @@ use crate::{Error, Problem, Result};
 enum Next<T> {
     Run(Operation),
     Finished(T),
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum ViolationKind {
-    /// No state that satisfies this liveness instance is reachable from the last state.
-    Unreachable(usize),
-    /// The last state equals the one at `loop_start`, and stutters if that is its own index.
-    FairCycle { query: usize, loop_start: usize },
-}
-
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Violation {
-    pub kind: ViolationKind,
-    /// A path from a start state. Under symmetry, `Unreachable` has representatives.
-    pub states: Vec<Vec<u64>>,
-}
-
-/// The decided properties. They depend on the problem alone, so they outlive any member and plan.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Progress {
-    /// Counts the liveness instances, and then the cycle queries.
-    pub decided_count: usize,
-    /// The shortest violation of a liveness instance, or else that of the first cycle query.
-    pub violation: Option<Violation>,
-}
-
-impl Progress {
-    pub fn is_finished(&self, problem: &Problem) -> bool {
-        let description = problem.get_description();
-        let query_count = if self.violation.is_some() {
-            0
-        } else {
-            description.cycle_queries.len()
-        };
-        self.decided_count >= description.liveness.len() + query_count
-    }
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -138,10 +104,7 @@ impl Check {
         self.operation = match next {
             Next::Run(operation) => operation,
             Next::Finished(violation) => {
-                let candidates = progress.violation.take().into_iter().chain(violation);
-                progress.violation =
-                    candidates.min_by_key(|violation| rank_violation(violation, problem));
-                progress.decided_count += 1;
+                progress.record_result(violation, problem);
                 if progress.is_finished(problem) {
                     return Ok(());
                 }
@@ -288,22 +251,4 @@ impl Check {
             }
         }))
     }
-}
-
-/// Orders the violations of liveness instances as those of invariants are: by length, declaration,
-/// last state and instance.
-fn rank_violation(violation: &Violation, problem: &Problem) -> impl Ord + use<> {
-    let declaration = match violation.kind {
-        ViolationKind::Unreachable(index) => {
-            problem.get_description().liveness[index]
-                .instance
-                .declaration
-        }
-        ViolationKind::FairCycle { .. } => 0,
-    };
-    (
-        violation.states.len(),
-        declaration,
-        violation.states.last().cloned(),
-    )
 }

@@ -33,6 +33,8 @@ pub trait Host<Set>: Sync {
     /// Records that the graph has `byte_count` bytes apart from its sets. Returns
     /// [`Error::Exhausted`] if that is too much.
     fn reserve_memory(&self, byte_count: usize) -> Result;
+    /// Whether to call `collect_garbage` once the running tasks have ended.
+    fn should_collect_garbage(&self) -> bool;
     /// Frees the sets that neither `roots` nor the host refer to, but keeps the labels of edges
     /// valid. No other thread runs meanwhile.
     fn collect_garbage(&self, roots: Vec<Set>);

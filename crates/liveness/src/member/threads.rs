@@ -196,7 +196,7 @@ impl Queue {
                 let end = Instant::now();
                 let duration = end - std::mem::replace(&mut start, end);
                 longest = longest.max(duration);
-                if round.space.should_collect_garbage() {
+                if round.host.should_collect_garbage() {
                     self.is_paused.store(true, Relaxed);
                 }
             }

@@ -279,8 +279,4 @@ impl NodeSpace for LayeredNodes {
     fn get_work(&self, context: &SetContext) -> u64 {
         context.get_work()
     }
-
-    fn should_collect_garbage(&self) -> bool {
-        self.sets.should_collect_garbage()
-    }
 }

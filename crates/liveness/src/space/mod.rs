@@ -170,8 +170,4 @@ pub trait NodeSpace: Send + Sync {
     fn get_work(&self, _context: &Self::Context) -> u64 {
         0
     }
-
-    fn should_collect_garbage(&self) -> bool {
-        false
-    }
 }

@@ -1,9 +1,13 @@
 //! Runs a check on several members in one process.
 
 use std::hash::BuildHasher;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use fleetcheck_liveness::{Check, Entries, Host, Member, NodeSpace, Progress, Report, Result};
 use parking_lot::Mutex;
+
+/// The tasks between two garbage collections.
+const COLLECTION_INTERVAL: usize = 97;
 
 /// One member's space, its share of the states, and its garbage collector.
 pub struct Setup<S: NodeSpace> {
@@ -14,6 +18,7 @@ pub struct Setup<S: NodeSpace> {
 
 struct TestHost<'a, Set> {
     member: u32,
+    task_count: &'a AtomicUsize,
     inboxes: &'a [Mutex<Vec<Vec<u8>>>],
     collect_garbage: &'a (dyn Fn(Vec<Set>) + Sync),
 }
@@ -40,6 +45,12 @@ impl<Set> Host<Set> for TestHost<'_, Set> {
         Ok(())
     }
 
+    fn should_collect_garbage(&self) -> bool {
+        self.task_count
+            .fetch_add(1, Relaxed)
+            .is_multiple_of(COLLECTION_INTERVAL)
+    }
+
     fn collect_garbage(&self, roots: Vec<Set>) {
         (self.collect_garbage)(roots);
     }
@@ -60,6 +71,7 @@ pub fn run_check<S: NodeSpace>(
     };
     let mut members = Vec::from_iter(setups.into_iter().map(create_member));
     let (mut check, mut progress) = (Check::new(state_count as u128), Progress::default());
+    let task_count = AtomicUsize::new(state_count);
     while !progress.is_finished(&problem) {
         let batches: Vec<Vec<_>> = inboxes
             .iter()
@@ -69,6 +81,7 @@ pub fn run_check<S: NodeSpace>(
         for (index, (member, collect_garbage)) in members.iter_mut().enumerate() {
             let host = TestHost {
                 member: index as u32,
+                task_count: &task_count,
                 inboxes: &inboxes,
                 collect_garbage,
             };

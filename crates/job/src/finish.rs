@@ -109,12 +109,9 @@ impl Job {
         if let (Verdict::Witness, Some(cover)) = (verdict, self.settings.witness) {
             covers_hit[cover] = true;
         }
-        let has_stopped = violation
-            .as_ref()
-            .is_some_and(Violation::has_stopped_search);
         let (properties_checked, properties_not_checked) =
             self.settings
-                .classify_properties(outline, &covers_hit, has_stopped);
+                .classify_properties(outline, &covers_hit, violation.as_ref());
         let mut common = self.create_incomplete(&[], "");
         self.add_coverage(&mut common, &summary.rule_counts, &covers_hit);
         common.bounds.reached_max_depth = summary.reached_depth_bound;

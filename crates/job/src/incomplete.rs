@@ -73,7 +73,7 @@ fn add_progress(
     let outline = model.get_outline();
     let is_hit = |name: &String| result.covers_hit.contains(name);
     let covers_hit = (outline.covers.iter().map(|cover| is_hit(&cover.name))).collect_vec();
-    let (selected, mut unchecked) = settings.classify_properties(outline, &covers_hit, false);
+    let (selected, mut unchecked) = settings.classify_properties(outline, &covers_hit, None);
     for property in selected {
         let reason = match property.kind {
             PropertyKind::Cover if is_hit(&property.name) => None,

@@ -8,7 +8,7 @@ use itertools::Itertools;
 use crate::language::LoadedModel;
 use crate::{
     AssumedFairness, CheckedProperty, JobError, LivenessKind, PartialOrderReduction, PropertyKind,
-    RunOptions, RunSpec, UncheckedProperty,
+    RunOptions, RunSpec, UncheckedProperty, Violation,
 };
 
 const CYCLE_REASON: &str = "it is not sound for a property that must eventually hold";
@@ -134,10 +134,12 @@ impl Settings {
         &self,
         outline: &Outline,
         covers_hit: &[bool],
-        has_stopped_at_counterexample: bool,
+        violation: Option<&Violation>,
     ) -> (Vec<CheckedProperty>, Vec<UncheckedProperty>) {
-        let stop_reason =
-            has_stopped_at_counterexample.then_some("the search stopped at a counterexample");
+        let stop_reason = (violation.filter(|violation| violation.has_stopped_search()))
+            .map(|_| "the search stopped at a counterexample");
+        let liveness_violation =
+            violation.filter(|violation| violation.kind == PropertyKind::Liveness);
         let bound_reason = self
             .has_depth_bound
             .then_some("it was not hit within --max-depth");
@@ -158,9 +160,18 @@ impl Settings {
                     liveness_kind: Some(kind),
                     ..create_property(PropertyKind::Liveness, &declaration.name)
                 };
+                let skip_reason = liveness_violation
+                    .filter(|violation| {
+                        kind == LivenessKind::EventuallyHappens
+                            && violation.property != declaration.name
+                    })
+                    .map(|_| "the check stopped at another liveness violation");
                 (
                     property,
-                    self.liveness_off_reason.as_deref().or(stop_reason),
+                    self.liveness_off_reason
+                        .as_deref()
+                        .or(stop_reason)
+                        .or(skip_reason),
                 )
             });
         let covers = outline

@@ -107,6 +107,17 @@ fn killing_workers_during_the_fixpoint_and_the_lasso_keeps_the_schedule() {
 }
 
 #[test]
+fn leadsto_is_not_listed_as_checked_after_another_liveness_violation() {
+    let sandbox = Sandbox::new(format!(
+        "{} liveness \"never\" false;",
+        create_lease_model("")
+    ));
+    let result = sandbox.check_model("", 1);
+    assert_eq!(result["violation"]["property"], "never");
+    assert_eq!(result["properties_not_checked"][0]["name"], "commits");
+}
+
+#[test]
 fn leadsto_outside_a_liveness_property_is_refused() {
     let sandbox = Sandbox::new("var x: boolean; startstate x := true; end; invariant x leadsto x;");
     assert_contains(

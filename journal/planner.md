@@ -46,12 +46,45 @@ Each change to the contest, as the geometric mean of the work over 18 to 28 runs
 
 ## Sets or flat
 
-The rate of a small submodel is a poor predictor: `typical` projected 0.5 to 15 million states a second, `producer` and top-spin
-0.1 to 0.9. So a failed probe is repeated as the flat search goes on, and a plan that turns out slower than the flat search is given up.
+The rate of a small submodel is a poor predictor, and extrapolating it was a mistake: the replicated log, which suits only the flat space,
+projected 11 million states a second and stayed on sets for good, while chain replication, which gains, projected 17 million. What separates
+them is growth. From submodels of 60,000 units to 400,000, in millions of states a second:
+
+| Model | Small | Large |
+|---|---|---|
+| `typical` | 4 to 49 | 1,800 |
+| Chain replication | 0.9 to 7 | 10 to 33 |
+| Replicated log | 0.7 to 3.7 | 1.5 to 5.4 |
+| `producer` | 0.3 | 0.6 |
+
+So a plan must measure 8 times the flat rate, on large submodels if the small ones fall short. A failed probe is repeated as the flat search goes on.
+Giving up a plan because the search lags was wrong too: an unfinished round has no states, and `four-updates` went back to the flat
+space after it had found 36 billion. A lagging plan is now given up only if its submodels are slow as well.
+
 `producer` has no usable plan: six hand-made orders all took over 20 s, because a sorted insertion has a residual for every content of the network.
+
+## Edits
+
+`benches/edits` has twenty edits of the commit models. Two of the ten in `tuning` were used while tuning. The table has the ten in `held-out`: the
+work of the first plan after a contest of 0.15 s, in three runs on one thread of a loaded machine, against the best plan of those and of two rounds of 5 s.
+
+| Edit | First plans | Best | Median over best |
+|---|---|---|---|
+| `conflict-counter` | 41M, 55M, 71M | 26M | 2.2 |
+| `delivery-order` | 68M, 99M, over 20 s | 20M | 5.0 |
+| `document-cache` | 18M, 23M, 23M | 16M | 1.4 |
+| `fifo-duplicate-counter` | 47M, 48M, 50M | 41M | 1.2 |
+| `receiver-inbox` | 23M, 41M, 197M | 23M | 1.8 |
+| `shuffled-fifo` | 36M, 41M, 92M | 25M | 1.6 |
+| `shuffled-skew` | 41M, 85M, 126M | 41M | 2.1 |
+| `skew-lease-history` | 24M, 42M, 86M | 23M | 1.9 |
+| `split-delete` | 30M, 31M, 109M | 17M | 1.8 |
+| `two-phase-shard-crash` | 0.5M, 0.7M, 0.8M | 0.3M | 2.3 |
+
+Because of the bad runs, the first contest on one thread was then doubled, so later figures on these edits are not held out in that respect.
 
 ## Not done
 
 - A new plan restarts the search. Converting the visited sets would need the level exchanges that made sifting slow. A restart needs a
-  gain of 1.6 on submodels, and rounds are four times as far apart each time, so at most the time so far is lost.
+  gain of 1.5 on submodels that no contest has seen, and rounds are four times as far apart each time, so at most the time so far is lost.
 - Contests ignore how well a core divides the work among members.

@@ -18,7 +18,7 @@ const PLANNING_INTERVAL_FACTOR: u64 = 4;
 /// A level on sets is interrupted for a planning round once it has taken this many times as long
 /// as the levels before it, and at least the minimum. Its memos make the repetition cheap.
 const OVERRUN_FACTOR: u64 = 6;
-const MIN_OVERRUN_MICROS: u64 = 3_000_000;
+const MIN_OVERRUN_MICROS: u64 = 1_000_000;
 /// After this many abandoned plans, the search stays flat.
 const MAX_ABANDONED_COUNT: u32 = 3;
 /// The flat space takes over only if it could hold the states found so far, at one byte each, in

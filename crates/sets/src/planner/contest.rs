@@ -8,7 +8,7 @@ use parking_lot::Mutex;
 
 use super::arrangement::Arrangement;
 use super::candidates::Generator;
-use super::trial::{Measurement, Submodel, TrialSetup};
+use super::trial::{Measurement, Submodel, TrialSetup, find_best_rate};
 use crate::Plan;
 
 /// A challenger may be behind by this logarithm of a ratio of work after its first submodel. The
@@ -33,10 +33,6 @@ impl Champion {
     fn compute_cost(&self) -> f64 {
         self.measurements.iter().map(compute_cost).sum::<f64>() / self.measurements.len() as f64
             + self.penalty
-    }
-
-    pub fn project_rate(&self) -> f64 {
-        (self.measurements.iter().map(Measurement::project_rate)).fold(0.0, f64::max)
     }
 }
 
@@ -154,7 +150,7 @@ pub fn hold_contest(
         challenge_count = challenge_count.into_inner(),
         works = ?Vec::from_iter(champion.measurements.iter().map(|measurement| measurement.work)),
         work_ratio,
-        rate = champion.project_rate(),
+        rate = find_best_rate(&champion.measurements),
         "held a contest of plans"
     );
     (champion, work_ratio)

@@ -27,6 +27,7 @@ use self::round::Round;
 use crate::{Plan, SymbolicModel};
 
 const STACK_SIZE: usize = 16 << 20;
+/// The shortest contest on several threads. On one it is twice as long.
 const MIN_CONTEST_SECONDS: f64 = 0.15;
 /// A longer round has several contests, each on new submodels that fit its initial plan.
 const MAX_SINGLE_CONTEST_SECONDS: f64 = 0.5;
@@ -36,8 +37,9 @@ const MAX_ROUND_SECONDS: f64 = 40.0;
 const CONTEST_SHARE: f64 = 0.2;
 /// The share that the flat search spends on finding out whether a contest is worthwhile.
 const PROBE_SHARE: f64 = 0.04;
-/// A contest is worthwhile if its initial plan comes within this factor of the required rate.
-const MAX_CONTEST_GAIN: f64 = 3.0;
+/// A contest is worthwhile if its initial plan comes within this factor of the required rate. Most of
+/// the gain comes from larger submodels.
+const MAX_CONTEST_GAIN: f64 = 30.0;
 /// A plan replaces another one if it needs this many times less work on submodels. The gain on
 /// the whole model tends to be greater.
 const MIN_WORK_RATIO: f64 = 1.5;
@@ -140,8 +142,8 @@ impl Planner {
         thread_count: usize,
         stop: &Arc<AtomicBool>,
     ) -> Option<Proposal> {
-        let seconds =
-            (CONTEST_SHARE * current.seconds).clamp(MIN_CONTEST_SECONDS, MAX_ROUND_SECONDS);
+        let min_seconds = MIN_CONTEST_SECONDS * (2.0 / thread_count as f64).max(1.0);
+        let seconds = (CONTEST_SHARE * current.seconds).clamp(min_seconds, MAX_ROUND_SECONDS);
         let (start, model) = (Instant::now(), Arc::clone(&self.model));
         let seed = current.seconds.to_bits();
         let mut round = Round::new(
@@ -161,7 +163,7 @@ impl Planner {
             probes = round.create_trials(&plan, probe_seconds, 1);
             probes
                 .iter()
-                .find(|probe| MAX_CONTEST_GAIN * probe.1.project_rate() > required_rate)?;
+                .find(|probe| MAX_CONTEST_GAIN * probe.1.rate > required_rate)?;
             if round.is_model_small(&plan) {
                 return Some(self.create_proposal(&round, &plan, 1.0));
             }
@@ -180,7 +182,7 @@ impl Planner {
         let (mut work_ratio, mut rate) = (1.0, 0.0);
         for contest in 1..=contest_count {
             let mut trials = std::mem::take(&mut probes);
-            if trials.is_empty() || thread_count > 1 || seconds > MIN_CONTEST_SECONDS {
+            if trials.is_empty() || thread_count > 1 || seconds > min_seconds {
                 trials = round.create_trials(&plan, contest_seconds, thread_count);
             }
             let deadline = start + Duration::from_secs_f64(contest as f64 * contest_seconds);
@@ -190,12 +192,20 @@ impl Planner {
         }
         let Some(incumbent) = &current.plan else {
             self.champion = Some(plan.clone());
+            if rate < required_rate {
+                rate = round.measure_large_rate(&plan, contest_seconds, thread_count);
+            }
             return (rate > required_rate).then(|| self.create_proposal(&round, &plan, work_ratio));
         };
         // Any member's proposal takes effect, so only the first one may give up.
         if self.options.seed == 0
             && self.record.is_lagging(current, &self.options)
-            && self.record.decide_abandonment(rate, &self.options)
+            && self.record.decide_abandonment(
+                round
+                    .measure_large_rate(&plan, contest_seconds, thread_count)
+                    .max(rate),
+                &self.options,
+            )
         {
             return Some(Proposal {
                 plan: None,

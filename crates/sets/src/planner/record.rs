@@ -8,9 +8,10 @@ const MAX_SLOWDOWN: f64 = 2.0;
 const LEVEL_ORDER_COST: f64 = 6.0;
 /// A young flat search occupies one more thread in each such period.
 const SECONDS_PER_THREAD: f64 = 0.01;
-/// A projection this far above the required rate outweighs a slow start. The states of a round that
-/// is unfinished are not counted, and some plans find most of theirs last.
-const DECISIVE_FACTOR: f64 = 20.0;
+/// A submodel has fewer dependencies than its model, so its rate must be this much higher than needed.
+const SUBMODEL_MARGIN: f64 = 8.0;
+/// Once a plan has been given up, the next one must promise this much more.
+const RETRY_MARGIN: f64 = 10.0;
 
 #[derive(Default)]
 pub struct Record {
@@ -33,7 +34,7 @@ impl Record {
         }
     }
 
-    /// Returns the projected states per second that a plan needs on one thread to replace the flat
+    /// Returns the states per second that a plan needs on a submodel to replace the flat
     /// search, which gains more from further threads.
     pub fn get_required_rate(&self, options: &PlannerOptions) -> f64 {
         let order_cost = if options.is_level_order {
@@ -42,11 +43,15 @@ impl Record {
             1.0
         };
         let caution = if self.has_abandoned {
-            DECISIVE_FACTOR
+            RETRY_MARGIN
         } else {
             1.0
         };
-        order_cost * caution * self.flat_rate * (count_threads(options).sqrt() / 2.0).max(1.0)
+        SUBMODEL_MARGIN
+            * order_cost
+            * caution
+            * self.flat_rate
+            * (count_threads(options).sqrt() / 2.0).max(1.0)
     }
 
     /// Returns whether no search on sets has kept up with the flat one. A young search may lag further.
@@ -56,11 +61,12 @@ impl Record {
             && self.layered_rate * tolerance < self.flat_rate * count_threads(options).powf(0.8)
     }
 
-    /// Returns whether to give up a lagging plan whose best projection is `projected_rate`.
-    pub fn decide_abandonment(&mut self, projected_rate: f64, options: &PlannerOptions) -> bool {
-        self.has_abandoned = false;
-        self.has_abandoned = projected_rate < DECISIVE_FACTOR * self.get_required_rate(options);
-        self.has_abandoned
+    /// Returns whether to give up a lagging plan that has `trial_rate` on submodels. They count too,
+    /// because an unfinished round has no states yet, and some plans find most of theirs last.
+    pub fn decide_abandonment(&mut self, trial_rate: f64, options: &PlannerOptions) -> bool {
+        let is_abandoned = trial_rate < self.get_required_rate(options);
+        self.has_abandoned |= is_abandoned;
+        is_abandoned
     }
 }
 

@@ -16,7 +16,7 @@ use super::affinity::Affinities;
 use super::candidates::Generator;
 use super::contest::hold_contest;
 use super::sample::Sample;
-use super::trial::{Measurement, Submodel, TrialSetup};
+use super::trial::{Measurement, Submodel, TrialSetup, find_best_rate};
 use crate::{Plan, SymbolicModel};
 
 const SAMPLE_SIZE: usize = 384;
@@ -30,6 +30,7 @@ const MIN_SUBMODEL_COUNT: usize = 3;
 const BYTES_PER_WORK: u64 = 12;
 /// A model that takes at most this much work needs no contest.
 const SMALL_MODEL_WORK: u64 = 400_000;
+const LARGE_SUBMODEL_FACTOR: f64 = 3.0;
 const MAX_COMPARED_RATIO: u64 = 4;
 
 pub type Trials = Vec<(Submodel, Measurement)>;
@@ -130,6 +131,15 @@ impl<'a> Round<'a> {
         trials.collect()
     }
 
+    /// Returns the best rate of `plan` on submodels that are larger than those of a contest of
+    /// `seconds`. If a model suits sets, the rate grows with their size.
+    pub fn measure_large_rate(&mut self, plan: &Plan, seconds: f64, thread_count: usize) -> f64 {
+        let trials = self.create_trials(plan, LARGE_SUBMODEL_FACTOR * seconds, thread_count);
+        let rate = find_best_rate(trials.iter().map(|trial| &trial.1));
+        tracing::debug!(rate, "measured a plan on large submodels");
+        rate
+    }
+
     /// Returns whether the whole search takes little work under `plan`.
     pub fn is_model_small(&self, plan: &Plan) -> bool {
         let whole_model = Submodel {
@@ -166,7 +176,7 @@ impl<'a> Round<'a> {
     }
 
     /// Returns the best plan found by `deadline`, how many times less work than `plan` it needs, and
-    /// its projected rate.
+    /// its best rate.
     pub fn improve_plan(
         &self,
         plan: Plan,
@@ -180,7 +190,7 @@ impl<'a> Round<'a> {
         let generator = self.create_generator(member_seed + 1);
         let (champion, work_ratio) =
             hold_contest(&self.setup, &generator, (plan, trials), deadline);
-        let rate = champion.project_rate();
+        let rate = find_best_rate(&champion.measurements);
         (champion.plan, work_ratio, rate)
     }
 }

@@ -19,9 +19,6 @@ use crate::operations::{Local, Scope};
 use crate::term::TermId;
 use crate::{Plan, SetId, SetResult, SetSpace, SymbolicModel};
 
-const LONG_SEARCH_WORK: f64 = 2e6;
-const MIN_PROJECTED_WORK: u64 = 30_000;
-
 /// What all trials of a model have in common.
 pub struct TrialSetup<'a> {
     pub model: &'a Arc<SymbolicModel>,
@@ -44,14 +41,9 @@ pub struct Measurement {
     pub is_cut_off: bool,
 }
 
-impl Measurement {
-    /// Estimates the rate of a long search. Sets share more of their work as they grow.
-    pub fn project_rate(&self) -> f64 {
-        self.rate
-            * (LONG_SEARCH_WORK / self.work.max(MIN_PROJECTED_WORK) as f64)
-                .max(1.0)
-                .powf(0.6)
-    }
+/// Returns the highest rate among `measurements`.
+pub fn find_best_rate<'a>(measurements: impl IntoIterator<Item = &'a Measurement>) -> f64 {
+    (measurements.into_iter().map(|measurement| measurement.rate)).fold(0.0, f64::max)
 }
 
 impl TrialSetup<'_> {

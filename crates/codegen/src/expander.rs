@@ -5,6 +5,7 @@
 //! rule without candidates costs nothing.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use fleetcheck_model::{Expander, Expansion, FailureId, Model, PropertyKind, iterate_bits};
 
@@ -17,6 +18,9 @@ pub struct NativeExpander {
     /// One set of live rules per state of a group.
     possible: Vec<u64>,
     failing: Vec<u64>,
+    stop: Arc<AtomicBool>,
+    /// The states of a group in which a rule fires between two reads of `stop`.
+    slice_mask: u64,
 }
 
 #[derive(Clone, Copy)]
@@ -29,10 +33,14 @@ enum Selection<'a> {
 impl NativeExpander {
     pub fn new(model: Arc<CompiledModel>) -> Self {
         let sets = vec![0; GROUP_SIZE * model.get_filters().live_rules.len().div_ceil(64)];
+        // A firing that runs up to an evaluation limit takes about 0.1 s.
+        let may_be_slow = (model.get_description().failures.iter()).any(|failure| failure.is_limit);
         Self {
+            slice_mask: if may_be_slow { 0xff } else { u64::MAX },
             model,
             possible: sets.clone(),
             failing: sets,
+            stop: Arc::default(),
         }
     }
 
@@ -82,12 +90,14 @@ impl NativeExpander {
                     };
                     fired.set_row(row, (possible | failing) & selected);
                 }
-                for (bit, sources) in fired.list_columns() {
-                    let sources = iterate_bits(sources).map(|row| first + row);
+                for (bit, mut remaining) in fired.list_columns() {
                     let rule = (rules[bit], &model.rules[rules[bit]]);
-                    model
-                        .runner
-                        .fire_in_batch(rule, states, sources, expansion, covers);
+                    while remaining != 0 && !self.stop.load(Relaxed) {
+                        let sources = remaining & self.slice_mask << remaining.trailing_zeros();
+                        remaining ^= sources;
+                        let sources = iterate_bits(sources).map(|row| first + row);
+                        (model.runner).fire_in_batch(rule, states, sources, expansion, covers);
+                    }
                 }
                 let counts = skipped
                     .list_columns()
@@ -108,6 +118,10 @@ impl Expander for NativeExpander {
     ) {
         let selection = selected.map_or(Selection::All, Selection::RuleSets);
         self.expand_selection(states, selection, expansion, covers);
+    }
+
+    fn set_stop_flag(&mut self, stop: Arc<AtomicBool>) {
+        self.stop = stop;
     }
 
     fn get_rule_tags(&self) -> Option<&[u32]> {

@@ -8,6 +8,7 @@
 //! are always defined. Other states give arbitrary results, but never undefined behaviour.
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 
 use crate::ir::Program;
 use crate::{Description, Expansion, ScalarsetLayout};
@@ -87,6 +88,9 @@ pub trait Expander: Send {
         expansion: &mut Expansion,
         covers: &mut [u8],
     );
+
+    /// While `stop` is set, expansions may end early. The caller must then discard their results.
+    fn set_stop_flag(&mut self, _stop: Arc<AtomicBool>) {}
 
     /// Returns the edge-lean tag of each rule, or `None` if no tag skips a firing.
     fn get_rule_tags(&self) -> Option<&[u32]> {

@@ -33,11 +33,12 @@ impl Pacer {
     ) -> RoundResult {
         let mut start = Instant::now();
         while !entries.is_empty() {
-            space.get_compiled().check_abort()?;
             let (full_length, batch) = (self.length * space.get_entry_length(), entries);
             let batch = &batch[..full_length.min(batch.len())];
             entries = &entries[batch.len()..];
             run_batch(batch)?;
+            // A batch that met a stop is incomplete.
+            space.get_compiled().check_abort()?;
             let now = Instant::now();
             let time = now - std::mem::replace(&mut start, now);
             self.busy_time += time;

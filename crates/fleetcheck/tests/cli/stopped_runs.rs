@@ -3,7 +3,7 @@
 use serde_json::json;
 
 use crate::local_cluster::TestCluster;
-use crate::support::{LONG_RUNNING, Sandbox, assert_contains, wait_until};
+use crate::support::{ChildGuard, LONG_RUNNING, OUTBOX, Sandbox, assert_contains, wait_until};
 
 #[test]
 fn run_that_reaches_its_deadline_is_listed_with_its_report() {
@@ -30,6 +30,40 @@ fn run_that_reaches_its_deadline_is_listed_with_its_report() {
     for field in ["transitions", "elapsed_seconds", "properties_not_checked"] {
         assert_eq!(report[field], result[field]);
     }
+}
+
+/// The third level has 50 slow rules in each of 2,000 states. Its first batch alone takes minutes.
+#[test]
+fn deadline_ends_a_batch_of_rules_that_have_become_slow() {
+    let sandbox = Sandbox::new(
+        "var stage: 0 .. 2; key: 0 .. 2000; value: 0 .. 1000002;
+         startstate stage := 0; key := 0; value := 1; end;
+         ruleset k: 1 .. 2000 do rule stage = 0 ==> stage := 1; key := k; end; end;
+         rule stage = 1 ==> stage := 2; end;
+         ruleset offset: 1 .. 50 do rule stage = 2 ==> var index: 0 .. 9000000; begin
+           index := 0;
+           while index < 9000000 do
+             value := (value * 31 + offset + index) % 1000003; index := index + 1;
+           end;
+         end; end;",
+    );
+    let mut check = ChildGuard(
+        sandbox
+            .create_command("check model.m --threads 1 --deadline 2s")
+            .spawn()
+            .unwrap(),
+    );
+    wait_until(|| check.0.try_wait().unwrap().is_some());
+    assert_eq!(check.0.wait().unwrap().code(), Some(3));
+}
+
+#[test]
+fn run_that_exceeds_its_disk_limit_is_incomplete_and_names_its_files() {
+    let options =
+        "--tuning whole_state_placement=true --tuning spill_threshold=0 --disk-limit 64KiB";
+    let output = Sandbox::new(OUTBOX).run_command(&format!("check model.m {options}"), 3);
+    assert_contains(&output.stdout, "--disk-limit");
+    assert_contains(&output.stderr, "data/segments/");
 }
 
 #[test]

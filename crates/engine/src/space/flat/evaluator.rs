@@ -27,10 +27,11 @@ pub struct Evaluator {
 
 impl Evaluator {
     pub fn new(compiled: &Arc<CompiledProblem>) -> Self {
-        let description = compiled.get_description();
+        let (description, mut expander) = (compiled.get_description(), compiled.create_expander());
+        expander.set_stop_flag(Arc::clone(&compiled.stop.flag));
         Self {
             compiled: Arc::clone(compiled),
-            expander: compiled.create_expander(),
+            expander,
             expansion: Expansion::default(),
             word_count: description.word_count,
             liveness_conditions: compiled.list_liveness_conditions(),
@@ -64,6 +65,7 @@ impl Evaluator {
     ) -> RoundResult {
         if visit.is_checked {
             for state in states.chunks_exact(self.word_count) {
+                self.compiled.check_abort()?;
                 let (conditions, covers) =
                     (&self.liveness_conditions, &mut findings.statistics.covers);
                 if let Some((priority, kind)) = (self.compiled).check_properties(
@@ -88,7 +90,8 @@ impl Evaluator {
             self.record_firings(states, findings);
             self.find_deadlocks(states, findings);
         }
-        Ok(())
+        // A stop leaves the expansion incomplete.
+        Ok(self.compiled.check_abort()?)
     }
 
     /// Overwrites `expansion`. If `is_reduced`, only the rules of stubborn sets fire.

@@ -80,8 +80,8 @@ fn collect_facts<I: Interpreter>(
                 Effect::Pruned(_) => facts.has_pruned_successor = true,
                 Effect::Failed(error) => return Err(error),
                 Effect::Fired(next) => {
-                    let findings =
-                        has_step_property.then(|| check_step(interpreter, Some(state), &next));
+                    let findings = has_step_property
+                        .then(|| check_step(interpreter, Some(state), &next, true));
                     let step_violation = findings.into_iter().flatten().flatten().find(|finding| {
                         (finding.property)
                             .is_some_and(|index| matches!(properties[index].form, Form::Step(_)))

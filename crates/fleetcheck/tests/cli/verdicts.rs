@@ -75,6 +75,18 @@ fn exhausted_memory_is_incomplete_and_names_the_resource() {
 }
 
 #[test]
+fn failure_of_a_rule_is_confirmed_beside_an_unchecked_liveness_condition_that_fails_alike() {
+    let sandbox = Sandbox::new(
+        "var x: boolean; y: boolean; startstate y := true; end; liveness x; rule y := x; end;",
+    );
+    assert_eq!(sandbox.check_model("", 1)["violation"]["length"], 0);
+    assert_eq!(
+        sandbox.check_model("--skip-liveness", 1)["violation"]["length"],
+        1
+    );
+}
+
+#[test]
 fn depth_bound_is_exact_and_stated() {
     let sandbox = Sandbox::new(COUNTER);
     let output = sandbox.run_command("check model.m --const LIMIT=9 --max-depth 5", 0);

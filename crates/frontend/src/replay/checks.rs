@@ -97,6 +97,7 @@ pub(crate) fn check_step<'a, I: Interpreter>(
     interpreter: &'a I,
     previous: Option<&'a I::State>,
     state: &'a I::State,
+    checks_liveness: bool,
 ) -> impl Iterator<Item = Decided<Finding>> {
     let check_property = move |(index, property): (usize, &Property)| {
         let evaluate = |condition, from| interpreter.evaluate_condition(condition, from, state);
@@ -131,6 +132,7 @@ pub(crate) fn check_step<'a, I: Interpreter>(
         .get_properties()
         .iter()
         .enumerate()
+        .filter(move |(_, property)| checks_liveness || !property.is_liveness())
         .filter_map(check_property)
 }
 

@@ -177,6 +177,10 @@ fn run_schedule<I: Interpreter>(
         Claim::Lasso { loop_start, .. } => loop_start,
         _ => schedule.steps.len(),
     });
+    if !options.checks_liveness {
+        // The schedule may claim that one fails in its last state.
+        walk.first_liveness_index = schedule.steps.len();
+    }
     walk.run_step(&schedule.start_state)?;
     let result = (prefix.iter().try_for_each(|step| walk.run_step(step)))
         .and_then(|()| close_loop(walk, cycle));

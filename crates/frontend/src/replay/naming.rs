@@ -210,7 +210,7 @@ fn find_failure<I: Interpreter>(
                     (Effect::Fired(_), Some(crate::Form::Invariant(_)))
                 )
             };
-            (check_step(interpreter, previous, state).flatten())
+            (check_step(interpreter, previous, state, true).flatten())
                 .find(|finding| !is_state_invariant(finding))
         }
         Effect::Disabled | Effect::Pruned(None) => None,

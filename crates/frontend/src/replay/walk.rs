@@ -33,6 +33,8 @@ pub(crate) struct Walk<'a, I: Interpreter> {
     pub other_finding: Option<Finding>,
     /// Why the path may not be the one that the schedule means.
     pub ambiguity: Option<String>,
+    /// The conditions of liveness properties are not evaluated in the states before this index.
+    pub first_liveness_index: usize,
 }
 
 impl<'a, I: Interpreter> Walk<'a, I> {
@@ -44,6 +46,7 @@ impl<'a, I: Interpreter> Walk<'a, I> {
             path: Path::default(),
             other_finding: None,
             ambiguity: None,
+            first_liveness_index: 0,
         }
     }
 
@@ -164,7 +167,14 @@ impl<'a, I: Interpreter> Walk<'a, I> {
 
     fn enter_state(&mut self, step: Step, state: I::State) -> Result<(), Halt> {
         let interpreter = self.interpreter;
-        let mut findings = check_step(interpreter, self.path.states.last(), &state).collect_vec();
+        let checks_liveness = self.path.states.len() >= self.first_liveness_index;
+        let mut findings = check_step(
+            interpreter,
+            self.path.states.last(),
+            &state,
+            checks_liveness,
+        )
+        .collect_vec();
         for (index, property) in interpreter.get_properties().iter().enumerate() {
             if let (Goal::Cover(cover), &Form::Cover(condition)) = (&self.goal, &property.form)
                 && property.declaration == *cover

@@ -47,6 +47,8 @@ Medians of three runs that alternated with the release, with ranges.
 
 The producer is a loss. With `NETWORK_CAPACITY=4` on 32 threads it took 10.3 to 10.5 s, before the last changes, against
 5.3 to 5.9 s. The release memoized its rules per leaf and probed a bitmap per group, which suits this model.
+With `NETWORK_CAPACITY=5` one run found 646,620,556 states in 69 s on 32 threads, at 12.6 bytes each. From depth 16
+to 22 that model took 1.0 to 1.2 µs of processor time per state, without a step.
 
 Bytes are the peak resident size. Tables and histories alone take 11.8 bytes per state on the puzzle, 9.9 on
 the producer and 15 on the replicated log. The rest is the process, the open level, and on 32 threads
@@ -89,7 +91,7 @@ it. Placement and the ledger use a hash that is linear modulo 2^64 - 1, and so a
 | Digest terms tabulated per dictionary id and per 12 bits | From 203 ns per state on the replicated log to under 1% of its profile |
 | Routing in batches, and loops specialized by length | Puzzle: 4.5 to 3.7 s, measured together; the first figure included deadlock detection |
 | Short levels stay on one shard | Deep counters: 21 to 4 s, together with the list of long keys. One slow round had spread levels of 100 states over 8 shards |
-| Removing rules that wait for a constant field, and constant words | 16,384 false flags with their rules: 4.4 s and 2.0 GB in the release, 1.2 s and 0.2 GB now, both on a busy machine. Nearly all of what remains is compilation. Flags that a live rule could set gain nothing from this |
+| Removing rules that wait for a constant field, and constant words | 16,384 false flags with their rules: 4.4 s and 2.0 GB in the release, 1.2 s and 0.2 GB now, both on a busy machine. On an idle one, 0.66 s is compilation, and the rest takes 0.14 to 0.16 s against 0.07 to 0.10 s with one flag. Flags that a live rule could set gain nothing from this |
 
 ## What failed or was left
 

@@ -12,6 +12,8 @@ const SECONDS_PER_THREAD: f64 = 0.01;
 const SUBMODEL_MARGIN: f64 = 8.0;
 /// Once a plan has been given up, the next one must promise this much more.
 const RETRY_MARGIN: f64 = 10.0;
+/// Rates vary between submodels, so a running plan may fall this far short of the required one.
+const HYSTERESIS: f64 = 3.0;
 
 #[derive(Default)]
 pub struct Record {
@@ -64,7 +66,7 @@ impl Record {
     /// Returns whether to give up a lagging plan that has `trial_rate` on submodels. They count too,
     /// because an unfinished round has no states yet, and some plans find most of theirs last.
     pub fn decide_abandonment(&mut self, trial_rate: f64, options: &PlannerOptions) -> bool {
-        let is_abandoned = trial_rate < self.get_required_rate(options);
+        let is_abandoned = HYSTERESIS * trial_rate < self.get_required_rate(options);
         self.has_abandoned |= is_abandoned;
         is_abandoned
     }

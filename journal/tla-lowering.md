@@ -27,6 +27,8 @@ Wrong guesses about the layout:
 - The overflow area was first the greatest need of any sampled state. Kafka's model overflowed at 76% of its search, which
   cost 14 s, and long random walks on Neon's largest configuration overflowed once in a million steps. It is now the sum of
   each unsaturated slot's own maximum: 21 words instead of 14 for Kafka, and no overflow in those walks.
+- A layout that was nearly saturated was then tried as closed. The exactly-once model overflowed twice, and took about four
+  times as long as with an open layout. Now 65,536 steps of fast walks on the open layout must first find nothing new.
 - Every saturated layout was first closed. That risks a restart and gains little without native code, so a layout is
   now closed only if sampling was exhaustive, or if the specification becomes IR.
 
@@ -53,7 +55,8 @@ Trees fail where one slot has nearly as many values as there are states. The ste
 
 Item queries alone gained less than expected, because the write at the end of each path still read the whole slot.
 Judging a tree by its hit rate alone left costly evaluations recorded for too long; judging it by measured steps took
-Fast Paxos from about 10 s to 4 s. CCF remains the slowest row: its time is cache misses on a million distinct escaped values.
+Fast Paxos from about 10 s to 4 s. CCF remains the slowest row, and about twice as slow as the other checker in the engine. Its
+profile is flat, and mostly hash lookups of escaped values.
 Splitting bounded sequences into one slot per position would remove them, and was not tried.
 
 Permuting whole words with masks, instead of slot by slot, took Neon's expansion from 18 s to 14 s.

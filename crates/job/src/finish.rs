@@ -123,7 +123,11 @@ impl Job {
                 .adjustments
                 .orbit_count
                 .unwrap_or(summary.states.count),
-            concrete_states: Some(summary.concrete_state_count),
+            // The engine does not know the orbits of a model that canonicalizes its own states.
+            concrete_states: Some(summary.concrete_state_count).filter(|_| {
+                self.spec.adjustments.orbit_count.is_some()
+                    || !self.compiled.encoding.is_symmetric()
+            }),
             transitions: Some(summary.rule_counts.iter().sum()),
             depth: summary.level_counts.as_deref().map(compute_depth),
             // The levels of the second search hold concrete states.

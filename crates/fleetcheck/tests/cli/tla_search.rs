@@ -51,6 +51,7 @@ Symmetry == Permutations(Nodes)"
             0,
         );
         assert_eq!(result["states"], state_count);
+        assert_eq!(result["concrete_states"], Value::Null);
     }
 }
 

@@ -74,6 +74,10 @@ of successor indexes, and that definition does not depend on the order of a sear
 more words, and the engine keeps the least of a level's duplicates. All of Neon's rows then agree, as do those with a `VIEW`. The words
 are added only under a view, or if sampling met an arbitrary choice among permuted values.
 
+TLC's own count depends on its workers. On the static model with three terms and two entries, five workers gave 2,795,508
+states. This search gives 2,795,757, on one thread and on a cluster that lost workers, and so does the other checker
+with one worker in its TLC mode. TLC with one worker was not run on that configuration.
+
 ## Testing
 
 Random specifications compare successors, invariants and fairness labels with the reference interpreter in every state,

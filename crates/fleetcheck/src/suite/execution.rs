@@ -14,7 +14,7 @@ use crate::exit::{ExitStatus, classify_error};
 use crate::runner::{Runner, StopCondition};
 
 /// The most runs that a suite has on a cluster at once. Each needs a connection.
-const MAX_SUBMITTED_COUNT: usize = 256;
+const MAX_SUBMITTED_COUNT: usize = 128;
 /// On one machine, a run that needs longer than this continues alone, with all cores and memory.
 const TIME_SLICE: Duration = Duration::from_secs(3);
 const PROGRESS_INTERVAL: Duration = Duration::from_secs(10);

@@ -53,6 +53,8 @@ pub fn find_resumed_members(
     let members: Vec<_> = entries.iter().map(|entry| entry.hello.peer.id).collect();
     // With most members missing, they are more likely starting up than lost.
     let timeout = match 2 * members.len() + 1 >= member_count {
+        // The epoch is lost in any case, and the workers that are up connect within this time.
+        true if !epochs.link_failures.is_empty() => timeouts.heartbeat_interval,
         true => timeouts.session / 2,
         false => 3 * timeouts.session,
     };

@@ -227,8 +227,9 @@ impl World {
         let victims = self
             .random
             .choose_multiple(candidates.iter().copied(), limit);
-        let isolated = match self.random.u8(..3) {
+        let isolated = match self.random.u8(..4) {
             0 => victims.clone(),
+            1 => Vec::from_iter((0..3).filter(|node| !victims.contains(node))),
             _ => Vec::from_iter(nodes.iter().copied().filter(|_| self.random.u8(..3) == 0)),
         };
         let is_power_loss = self.random.u8(..4) == 0;

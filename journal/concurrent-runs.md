@@ -48,3 +48,30 @@ a snapshot if a later one has removed rows meanwhile.
 ## Measurements
 
 `crates/cluster/examples/load.rs` generates the load and checks every state count.
+
+On 64 one-core virtual machines and 3 one-core coordinators, all voting, with round trips of 2 ms or more through
+tunnels that use the same cores. Processors differ by up to a factor of 2. Each figure is one run unless two are given.
+
+| Load | Result |
+|---|---|
+| 1,000 runs of 10^3 to 8 x 10^8 states, one at a time | 224 s |
+| The same mix, 128 at a time | 43.7 s; 38.7 s in another order. Small runs: p99 of 1.6 and 1.8 s. |
+| The same, with the leader and 21 workers killed during the first seconds | 58.8 s, every count right. Small runs: p99 of 2.1 s. |
+| 1.6 x 10^9 states alone, and beside 140 small checks | 35.6 s and 47.8 s. The checks: p99 of 0.64 s. An earlier pair gave 54.4 s and 42.9 s, so the noise exceeds the effect. |
+| Tiny runs | 356 a second with 128 clients, 317 with 256, and 0.09 s each with one |
+
+The mix used about 810 core-seconds, so it took 3.0 to 3.5 times its core-seconds divided by 64, against a target of
+1.5. Its largest run sets the time: alone, it took 24 s and kept 43% of the cores busy.
+
+Tiny runs first reached only 135 to 155 a second. A profile showed that the leader decoded every entry from its
+disk once per follower, because it cached only four. A cache of 4 MiB and a delay of 4 ms to collect commands gave
+the figure above; the two were not measured apart. With 256 clients that connect at once, the p99 was 6 s. The cause
+was not found, so a suite uses 128.
+
+In the mix, runs went from 13 to 12 and from 18 to 16 workers, each at the cost of an epoch. A share that is less
+than a quarter too large now stays. That change came after these measurements.
+
+A further 77,000 tiny runs went at 293 a second. With 100,000 saved runs, the leader used 41 MB and a follower 28 MB,
+`runs` took 0.08 s, and each log took 640 to 710 MB. A node started in 3.5 s after a kill, which misses the target of a
+constant time. The likely cause is that redb verifies the whole file when it is opened. That check stays, because
+a damaged index could hide a saved run.

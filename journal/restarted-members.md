@@ -126,3 +126,16 @@ now fences only once it is *settled*: every member that is up has stored it.
 | redb 5 | After a process crash, a commit can be in the page cache only. | The file is synced when it is opened. |
 | redb 5 | After one failed write it refuses all others. A follower that ignored a full disk while it stored the runs of a snapshot stayed up and never caught up. | Any failure of the store ends the node. |
 | redb 5 | By its source, a file whose creation was interrupted can never be opened. | It is created under a temporary name. |
+
+## Simulation
+
+Most of the audit's findings were in this layer, and each took minutes of real time to reach. The layer now gets its
+connections from a trait and its disk queue from its caller, so `turmoil` can run real members, with openraft and
+redb, on simulated time. A seed takes about 0.4 core-seconds.
+
+Two fixes were reverted to test the simulator, each on 300 seeds. Without generations, a stale leader reused run ids,
+first in seed 26. Deferring to a learner passed every seed, until the generator also separated the other coordinators
+from the one that loses its disk; seeds 11 and 92 then never recovered.
+
+A seed does not replay exactly, because tokio wakes the receivers of a watch channel in an order that only an unstable
+interface can seed.

@@ -52,7 +52,7 @@ times that grow fourfold, a restart loses at most the time so far.
 | A state whose only enabled rule fails was a deadlock on sets | 1 of 500 random models | A failing rule prevents a deadlock |
 | Sets hit covers in a state that violates an invariant; native code stops before them | 1 of 500 | Sets follow the native order |
 | Representatives hit fewer instances of a cover than all states do | About 1 of 1,500 | The summary closes covers over orbits |
-| The replay of a failing rule stopped early, at an unchecked liveness condition with the same message | 3 of 35,000 | Replay skips those conditions |
+| The replay of a failing rule stopped early, at an unchecked liveness condition with the same message | 7 of 60,000 | Replay skips those conditions |
 
 The ordinary differential test had missed the third row, because it
 compares with the reference checker, which does not specify covers at a violation. Comparing the whole summary

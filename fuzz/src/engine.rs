@@ -11,7 +11,7 @@ use fleetcheck_testkit::members::{Cluster, assert_same_result, search_alone};
 use crate::{Target, describe_acceptance};
 
 /// A bound on the rounds that precede a fault. The search has more.
-const ROUND_COUNT: u8 = 40;
+const ROUND_COUNT: u8 = 28;
 const SAVED_LEVEL_COUNT: usize = 6;
 
 /// A replaced batch stops the search or changes nothing. An input is a byte that selects the

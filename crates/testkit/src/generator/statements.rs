@@ -161,8 +161,11 @@ impl Generator {
         let quantifier = self.create_quantifier(Type::create_range(low, high));
         let dynamic_end = self.generate_value(&Type::create_range(low, high), 1);
         let bounds = match (self.random.u8(..6), dynamic_end) {
-            // A loop with constant bounds may not count down by default.
-            (4, Some(end)) if let Some(atom) = self.generate_atom("=", 0) => {
+            // This loop may be empty, which is an error in Rumur.
+            (4, Some(end))
+                if self.profile != Profile::Rumur
+                    && let Some(atom) = self.generate_atom("=", 0) =>
+            {
                 format!(
                     "({atom} ? {high} : {low}) to {end} by {}",
                     self.choose(&[1, -1])

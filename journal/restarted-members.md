@@ -131,7 +131,7 @@ now fences only once it is *settled*: every member that is up has stored it.
 
 Most of the audit's findings were in this layer, and each took minutes of real time to reach. The layer now gets its
 connections from a trait and its disk queue from its caller, so `turmoil` can run real members, with openraft and
-redb, on simulated time. A seed takes about 0.4 core-seconds.
+redb, on simulated time. A seed takes about 0.4 core-seconds, and 10,000 seeds passed.
 
 Two fixes were reverted to test the simulator, each on 300 seeds. Without generations, a stale leader reused run ids,
 first in seed 26. Deferring to a learner passed every seed, until the generator also separated the other coordinators

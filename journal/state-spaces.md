@@ -52,11 +52,15 @@ times that grow fourfold, a restart loses at most the time so far.
 | A state whose only enabled rule fails was a deadlock on sets | 1 of 500 random models | A failing rule prevents a deadlock |
 | Sets hit covers in a state that violates an invariant; native code stops before them | 1 of 500 | Sets follow the native order |
 | Representatives hit fewer instances of a cover than all states do | About 1 of 1,500 | The summary closes covers over orbits |
-| The replay of a failing rule stopped early, at an unchecked liveness condition with the same message | 7 of 60,000 | Replay skips those conditions |
+| The replay of a failing rule stopped early, at an unchecked liveness condition with the same message | 15 of 105,000 | Replay skips those conditions |
 
 The ordinary differential test had missed the third row, because it
 compares with the reference checker, which does not specify covers at a violation. Comparing the whole summary
 of a layered search with that of a flat one found it at once.
+
+After the first four were resolved, 105,000 random models each ran flat, and with a random plan in both orders.
+Only the last row's defect showed, and those 15 models pass with its fix. About 70% of the runs were on sets; the
+other models do not suit them. 1,800 seeds of the simulator passed with random plans.
 
 ## Width
 

@@ -28,7 +28,8 @@ ones for `typical`, from the top:
 
 A residual term is small exactly where a rule's footprint is narrow *in the states at hand*. That splits rules by case
 and by index, and invariants by conjunct, with no pass in the compiler. Symbolic execution takes 1 to 3 ms on the family
-models. It refuses a third of the generator's models (wide fields, recursion, unbounded loops), and no family model.
+models. It first refused a third of the generator's models, for fields of over 31 bits and for arithmetic that may overflow, and such
+models then ran 8 to 55 times slower than in the release. With wide fields cut into slices and overflow as a condition, it refuses 2%.
 
 A write to an upper layer may depend on a lower one. The alternative to asking the child for its values first was to
 return a list of outcomes from the recursion. It needs one pass instead of one per value, but preimages and event sets

@@ -4,6 +4,7 @@ use fleetcheck_model::{Description, Field};
 use serde::{Deserialize, Serialize};
 
 use crate::SymbolicModel;
+use crate::symbolic::list_slices;
 use crate::term::{MAX_LAYER_WIDTH, Position};
 
 /// How states are stored. It affects the cost of a search, and never its result.
@@ -66,9 +67,12 @@ impl Plan {
 
     /// Returns the state mask of the core's fields.
     pub fn get_core_mask(&self, description: &Description) -> Vec<u64> {
-        let mut mask = vec![0; description.word_count];
+        let (mut mask, slices) = (
+            vec![0; description.word_count],
+            list_slices(&description.fields),
+        );
         for &field in self.layers[..self.core_layer_count].iter().flatten() {
-            let field = &description.fields[field as usize];
+            let field = &slices[field as usize].1;
             mask[field.word] |= field.get_mask();
         }
         mask

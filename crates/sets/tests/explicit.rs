@@ -258,10 +258,27 @@ fn check_tallies(
     }
 }
 
+/// Returns a model whose fields take several slices, and whose arithmetic overflows in some states.
+fn create_wide_model(seed: u64) -> String {
+    let operator = ["+", "-", "*", "/", "%"][seed as usize / 10 % 5];
+    format!(
+        "var a: -0x7fffffffffffffff - 1 .. -2; b: -1 .. 0x7ffffffffffffffd; c: 0 .. 0xffffffff; n: 0 .. 3;
+         startstate begin a := -2; b := -1; c := 0x7ffffffe; n := 0; end;
+         rule begin a := -0x7fffffffffffffff - 1; end;  rule begin b := 0x7ffffffffffffffd; end;
+         rule b < 2 ==> begin b := b + 1; end;  rule c < 0x80000001 ==> begin c := c + 1; end;
+         rule begin n := (a {operator} b) & 3; end;  rule begin n := (b {operator} b) & 3; end;
+         rule begin n := (a {operator} a) & 3; end;  rule begin b := c; end;"
+    )
+}
+
 #[test]
 fn operations_agree_with_explicit_states() {
     let statistics = check_seeds(200, |seed, statistics| {
-        let typed = parse_model("random.m", generate_model(seed, Profile::Full).text, &[]).unwrap();
+        let text = match seed % 10 {
+            0 => create_wide_model(seed),
+            _ => generate_model(seed, Profile::Full).text,
+        };
+        let typed = parse_model("random.m", text, &[]).unwrap();
         let model =
             compile_program(lower_model(&typed, &LowerOptions::default()).unwrap(), 1).unwrap();
         let Some(symbolic) = SymbolicModel::new(model.get_program(), None, &false.into()) else {

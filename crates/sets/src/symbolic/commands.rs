@@ -7,6 +7,7 @@ use fleetcheck_model::ir::{Command, Condition, Expr, Operator, Program};
 
 use super::execution::{Executor, disjoin_all};
 use super::flow::Slots;
+use super::slices::Slices;
 use crate::term::{Shape, TermId, Terms};
 
 /// The outcomes of a rule, each as the condition on the state under which it occurs.
@@ -35,12 +36,18 @@ pub struct ConditionTerms {
 pub struct Translator<'a> {
     program: &'a Program,
     terms: &'a Terms,
+    slices: &'a Slices,
     analysis: Analysis<'a>,
     executor: Executor<'a>,
 }
 
 impl<'a> Translator<'a> {
-    pub fn new(program: &'a Program, terms: &'a Terms, stop: &'a AtomicBool) -> Self {
+    pub fn new(
+        program: &'a Program,
+        terms: &'a Terms,
+        slices: &'a Slices,
+        stop: &'a AtomicBool,
+    ) -> Self {
         let analysis = Analysis::new(program);
         let mut written = vec![0; program.layout.get_word_count()];
         for rule in &program.rules {
@@ -54,13 +61,14 @@ impl<'a> Translator<'a> {
         let initial_codes = fields.map(|(index, field)| {
             let start_code = start_codes.as_ref().and_then(|codes| codes[index]);
             (start_code.filter(|_| field.get_code(&written) == 0))
-                .unwrap_or_else(|| terms.create_term(Shape::Field(index as u32)))
+                .unwrap_or_else(|| slices.read_field(terms, index))
         });
         let mut executor = Executor::new(program, terms, stop);
         executor.flow.initial_codes = initial_codes.collect();
         Self {
             program,
             terms,
+            slices,
             analysis,
             executor,
         }
@@ -109,8 +117,11 @@ impl<'a> Translator<'a> {
 
         let is_transition = terms.conjoin_terms(completes, terms.negate_term(fails));
         let fires = terms.conjoin_terms(is_transition, is_kept);
-        let mut writes =
-            Vec::from_iter(written.into_iter().map(|(slot, code)| (slot as u32, code)));
+        let mut writes = Vec::from_iter(
+            written
+                .into_iter()
+                .flat_map(|(field, code)| self.slices.split_code(terms, field, code)),
+        );
         writes.sort_unstable();
         let differences = writes.iter().map(|&(field, code)| {
             terms.create_binary(

@@ -113,7 +113,7 @@ impl<'a> Executor<'a> {
             Kind::Binary(operator, left, right, failure) => {
                 let (left, right) = (self.execute_expr(left)?, self.execute_expr(right)?);
                 if failure.is_some() {
-                    self.check_arithmetic(*operator, left, right)?;
+                    self.fail_if(terms.create_failure(*operator, left, right));
                 }
                 return Some(terms.create_binary(*operator, left, right));
             }
@@ -246,19 +246,6 @@ impl<'a> Executor<'a> {
         if failure != TermId::FALSE {
             self.failures.push(failure);
         }
-    }
-
-    /// Supports a division by zero. An operation that may overflow is left to the flat search.
-    fn check_arithmetic(&mut self, operator: Operator, left: TermId, right: TermId) -> Option<()> {
-        let [left_range, right_range] = [left, right].map(|term| self.terms.get_range(term));
-        if matches!(operator, Operator::Divide | Operator::Remainder) && left_range.low > i64::MIN {
-            self.fail_if(
-                self.terms
-                    .create_binary(Operator::Equal, right, TermId::FALSE),
-            );
-            return Some(());
-        }
-        (!operator.evaluate_range(left_range, right_range).1).then_some(())
     }
 
     /// Evaluates `items` until one differs from `neutral`.

@@ -4,6 +4,7 @@ mod commands;
 mod cycles;
 mod execution;
 mod flow;
+mod slices;
 mod symmetry;
 
 use std::sync::OnceLock;
@@ -15,8 +16,10 @@ use fleetcheck_model::{Field, PropertyKind, ScalarsetLayout, StateChecksum};
 pub use self::commands::RuleTerms;
 use self::commands::{ConditionTerms, Translator};
 pub use self::cycles::CycleClasses;
+use self::slices::Slices;
+pub use self::slices::list_slices;
 pub use self::symmetry::ConjugacyClass;
-use crate::term::{MAX_LAYER_WIDTH, Position, TermId, Terms};
+use crate::term::{TermId, Terms};
 
 /// Operations on terms recurse as deep as terms nest, and as deep as there are layers.
 const MAX_TERM_DEPTH: u32 = 8192;
@@ -63,6 +66,7 @@ pub enum Predicate {
 /// The rules and properties of a model, in the form that operations on sets need.
 pub struct SymbolicModel {
     pub(crate) terms: Terms,
+    /// The [slices](list_slices) of the state.
     pub(crate) fields: Vec<Field>,
     pub(crate) word_count: usize,
     pub(crate) rules: Vec<RuleTerms>,
@@ -82,24 +86,19 @@ pub struct SymbolicModel {
 
 impl SymbolicModel {
     /// Returns `None` if `stop` is set, or if the model is unsuitable for sets: it has an unbounded
-    /// loop, deep recursion, a field of over 31 bits, or too large a symmetry group.
+    /// loop, deep recursion, or too large a symmetry group.
     pub fn new(
         program: &Program,
         scalarsets: Option<&ScalarsetLayout>,
         stop: &AtomicBool,
     ) -> Option<Self> {
         let fields = program.layout.get_fields();
-        if !(2..=MAX_FIELD_COUNT).contains(&fields.len())
-            || fields.iter().any(|field| field.width > MAX_LAYER_WIDTH)
-        {
+        if !(2..=MAX_FIELD_COUNT).contains(&fields.len()) {
             return None;
         }
-        let positions = (0..fields.len()).map(|field| Position {
-            max_code: program.layout.get_domain(field).get_codes().high as u32,
-            ..Position::default()
-        });
-        let terms = Terms::new(positions.collect(), 1);
-        let mut translator = Translator::new(program, &terms, stop);
+        let slices = Slices::new(&program.layout);
+        let terms = Terms::new(slices.positions.clone(), 1);
+        let mut translator = Translator::new(program, &terms, &slices, stop);
         let covers = (program.cover_conditions.iter())
             .map(|(cover, condition)| Some((*cover, translator.translate_condition(condition)?)));
         let model = Self {
@@ -109,8 +108,8 @@ impl SymbolicModel {
             liveness: translator.translate_conditions(&program.liveness)?,
             terminals: translator.translate_conditions(&program.terminals)?,
             predicates: translator.translate_conditions(&program.predicates)?,
-            classes: symmetry::list_classes(&terms, scalarsets)?,
-            fields: fields.to_vec(),
+            classes: symmetry::list_classes(&terms, &slices, scalarsets)?,
+            fields: slices.fields.clone(),
             word_count: program.layout.get_word_count(),
             cover_count: program.covers.len(),
             fairness_rules: (program.fairness.iter().map(|entry| entry.rules.clone())).collect(),

@@ -8,7 +8,8 @@ use fleetcheck_model::ir::Operator;
 use itertools::Itertools;
 
 use super::execution::conjoin_all;
-use crate::term::{Shape, TermId, Terms};
+use super::slices::Slices;
+use crate::term::{TermId, Terms};
 
 const MAX_CLASS_COUNT: usize = 1024;
 /// The number of classes of a larger scalarset exceeds `MAX_CLASS_COUNT`.
@@ -24,6 +25,7 @@ pub struct ConjugacyClass {
 /// Lists the classes, the identity first. Returns `None` if there are too many.
 pub fn list_classes(
     terms: &Terms,
+    slices: &Slices,
     scalarsets: Option<&ScalarsetLayout>,
 ) -> Option<Vec<ConjugacyClass>> {
     let no_scalarsets = ScalarsetLayout::default();
@@ -45,7 +47,7 @@ pub fn list_classes(
         let centralizers = cycle_types.iter().map(|lengths| count_centralizer(lengths));
         ConjugacyClass {
             size: group_order / centralizers.product::<u128>(),
-            is_fixed: create_fixed_condition(terms, layout, &permutations.collect_vec()),
+            is_fixed: create_fixed_condition(terms, slices, layout, &permutations.collect_vec()),
         }
     };
     (cycle_types.len() <= MAX_CLASS_COUNT).then(|| cycle_types.iter().map(create_class).collect())
@@ -86,10 +88,11 @@ fn create_permutation(cycle_lengths: &[usize]) -> Vec<usize> {
 
 fn create_fixed_condition(
     terms: &Terms,
+    slices: &Slices,
     layout: &ScalarsetLayout,
     permutations: &[Vec<usize>],
 ) -> TermId {
-    let read_field = |field: usize| terms.create_term(Shape::Field(field as u32));
+    let read_field = |field: usize| slices.read_field(terms, field);
     let create_code = |value: usize| TermId::from_code(value as u32 + 1);
     let equalities = (layout.field_coordinates.iter().enumerate()).map(|(field, coordinates)| {
         let offsets = (coordinates.iter())

@@ -135,6 +135,41 @@ impl Terms {
         folded.unwrap_or_else(|| self.intern_term(Shape::Binary(operator, left, right), range))
     }
 
+    /// Returns the condition under which `left operator right` overflows or divides by zero.
+    pub fn create_failure(&self, operator: Operator, left: TermId, right: TermId) -> TermId {
+        if !operator
+            .evaluate_range(self.get_range(left), self.get_range(right))
+            .1
+        {
+            return TermId::FALSE;
+        }
+        let compare =
+            |operator, term, value| self.create_binary(operator, term, self.create_constant(value));
+        let are_both =
+            |operator| self.conjoin_terms(compare(operator, left, 0), compare(operator, right, 0));
+        // An operation that fails has the value 0, which these operands cannot give otherwise.
+        let excludes_zero = match operator {
+            Operator::Add => {
+                self.disjoin_terms(are_both(Operator::Less), are_both(Operator::Greater))
+            }
+            Operator::Subtract => self.create_binary(Operator::NotEqual, left, right),
+            Operator::Multiply => are_both(Operator::NotEqual),
+            _ => {
+                let overflows = self.conjoin_terms(
+                    compare(Operator::Equal, left, i64::MIN),
+                    compare(Operator::Equal, right, -1),
+                );
+                return self.disjoin_terms(compare(Operator::Equal, right, 0), overflows);
+            }
+        };
+        let is_zero = compare(
+            Operator::Equal,
+            self.create_binary(operator, left, right),
+            0,
+        );
+        self.conjoin_terms(is_zero, excludes_zero)
+    }
+
     /// Returns the variable and the constant part of a sum that is far from overflow.
     fn split_sum(&self, term: TermId) -> Option<(TermId, i64)> {
         let Shape::Binary(Operator::Add, variable, addend) = self.get_shape(term) else {

@@ -18,11 +18,13 @@ const MAX_GRANULE_BYTES: u64 = 16 << 10;
 const MIN_HUGE_PAGE_USAGE: u64 = 1 << 20;
 const MIN_HUGE_PAGE_LIMIT: u64 = 2 << 30;
 
-/// A search that stores less is not to blame if it shares a large, full process with others.
+/// A search that stores less is not to blame if it has shared a full process with others.
 const MIN_ACCOUNTABLE_BYTES: u64 = 64 << 20;
 
 /// The searches of this process.
 static BUDGET_COUNT: AtomicU64 = AtomicU64::new(0);
+/// The same, with those that have ended.
+static CREATION_COUNT: AtomicU64 = AtomicU64::new(0);
 
 /// What must move to disk. Each level includes those before it.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -41,6 +43,8 @@ pub struct MemoryBudget {
     /// The same, unless the tuning overrides it for spilling.
     available: u64,
     can_spill: bool,
+    /// The value of `CREATION_COUNT` for as long as no other search has run beside this one.
+    sole_creation_count: Option<u64>,
     used: AtomicU64,
     allocated_since_measurement: AtomicU64,
     is_nearly_full: AtomicBool,
@@ -63,7 +67,8 @@ impl MemoryBudget {
             }
             bytes => bytes,
         };
-        BUDGET_COUNT.fetch_add(1, Relaxed);
+        let is_alone = BUDGET_COUNT.fetch_add(1, Relaxed) == 0;
+        let creation_count = CREATION_COUNT.fetch_add(1, Relaxed) + 1;
         tracing::debug!(limit, resident_bytes, "created the memory budget");
         let free_bytes = limit.saturating_sub(resident_bytes).max(limit / 8);
         Self {
@@ -71,6 +76,7 @@ impl MemoryBudget {
             free_bytes,
             available: available.unwrap_or(free_bytes),
             can_spill,
+            sole_creation_count: is_alone.then_some(creation_count),
             used: AtomicU64::new(0),
             allocated_since_measurement: AtomicU64::new(0),
             is_nearly_full: AtomicBool::new(false),
@@ -131,9 +137,9 @@ impl MemoryBudget {
     }
 
     fn measure_process(&self) -> Result<(), EngineError> {
-        if BUDGET_COUNT.load(Relaxed) > 1
+        if self.sole_creation_count != Some(CREATION_COUNT.load(Relaxed))
             && self.used.load(Relaxed) < MIN_ACCOUNTABLE_BYTES
-            && self.limit > 4 * MIN_ACCOUNTABLE_BYTES
+            && self.limit >= MIN_ACCOUNTABLE_BYTES
         {
             self.is_nearly_full.store(false, Relaxed);
             return Ok(());

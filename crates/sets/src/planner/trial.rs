@@ -11,13 +11,16 @@ use std::time::Instant;
 
 use itertools::Itertools;
 
-use crate::operations::action::create_set;
+use crate::operations::action::{apply_action, create_set};
 use crate::operations::counting::count_states;
 use crate::operations::events::get_subset_events;
 use crate::operations::saturation::saturate_set;
 use crate::operations::{Local, Scope};
 use crate::term::TermId;
 use crate::{Plan, SetId, SetResult, SetSpace, SymbolicModel};
+
+/// Counting the orbits of a larger group can cost far more than the search, so trials include it.
+const MAX_CHEAP_GROUP_ORDER: u128 = 24;
 
 /// What all trials of a model have in common.
 pub struct TrialSetup<'a> {
@@ -70,7 +73,13 @@ impl TrialSetup<'_> {
                 .map(Vec::as_slice)
                 .collect_vec();
             let states = create_set(scope, &states, 0)?;
-            saturate_set(scope, events, states)
+            let states = saturate_set(scope, events, states)?;
+            if self.model.get_group_order() > MAX_CHEAP_GROUP_ORDER {
+                for class in &self.model.classes {
+                    apply_action(scope, tables.import_term(class.is_fixed), states, 0)?;
+                }
+            }
+            Ok(states)
         };
         let states = search_states(scope).ok()?;
         let (work, seconds) = (scope.local.get_work(), start.elapsed().as_secs_f64());

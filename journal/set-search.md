@@ -83,6 +83,10 @@ Checks add 30 to 55% to the work of a search, and the final statistics 20 to 30%
 Representatives destroy the sharing, so sets hold all states. Burnside's lemma gives the orbits from the states that one
 permutation of each conjugacy class fixes. `typical` gives the release's 611,052,972 orbits.
 
+With 14 or more values, the fixed states of a long cycle cost far more than the search, and a lock that the flat space verifies in 2 s made
+no progress. Trials now include that cost for groups of over 24 permutations, so such a model stays flat. Cycles that follow the plan's
+order would make it cheap; that was not built.
+
 ## Checksum
 
 One key per bit costs a multiplication per byte in the flat space. Keys that are powers of one generator turn that into

@@ -4,6 +4,9 @@ use std::path::PathBuf;
 
 use fleetcheck_murphi::{LowerOptions, lower_model, parse_model};
 
+/// Rumur rejects a loop whose step leads away from its bound. Here that loop is empty.
+const EMPTY_LOOP_MODELS: [&str; 2] = ["rumur-tests/for-step-1.m", "rumur-tests/for-step-neg-1.m"];
+
 #[test]
 #[ignore = "needs FLEETCHECK_SHARED"]
 fn accepts_the_same_models_as_rumur() {
@@ -17,6 +20,11 @@ fn accepts_the_same_models_as_rumur() {
             panic!("row `{row}` has too few columns");
         };
         assert_eq!(file, detail_file);
+        let verdict = if EMPTY_LOOP_MODELS.contains(&file) {
+            "verified"
+        } else {
+            verdict
+        };
         let result = parse_model(file, std::fs::read(corpus.join(file)).unwrap(), &[]);
         match (
             verdict,

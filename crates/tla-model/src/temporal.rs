@@ -289,11 +289,12 @@ pub fn compile_temporal_checks<'a>(
             predicates: Some((enabled, taken)),
         });
     }
-    let assumptions = behavior
-        .temporal_assumptions
-        .iter()
-        .map(|formula| compile_formula(compiler, formula, true));
-    let assumptions: Vec<_> = assumptions.try_collect()?;
+    let mut assumptions = Vec::new();
+    for (span, formula) in &behavior.temporal_assumptions {
+        assumptions.push(compile_formula(compiler, formula, true)?);
+        list_disjuncts(&Formula::Junction(true, assumptions.clone()))
+            .ok_or_else(|| specification.refuse_conjunct(*span))?;
+    }
     for (property, declaration) in specification.temporal_properties.iter().zip(0..) {
         let mut conjuncts = assumptions.clone();
         conjuncts.push(compile_formula(compiler, &property.formula, false)?);

@@ -49,8 +49,10 @@ pub fn apply_config(
     };
     let interpreter = &Interpreter::with_stop_flag(specification, stop.clone());
     let mut decomposer = Decomposer::new(specification, interpreter);
+    let only_checks_assumptions =
+        specification.variables.is_empty() && config.list_formula_names().next().is_none();
     let behavior = match (&config.specification, &config.init, &config.next) {
-        (None, None, None) if config.list_formula_names().next().is_none() => None,
+        (None, None, None) if only_checks_assumptions => None,
         (Some(name), None, None) => {
             Some(decomposer.split_specification(formulas[&name.text].clone())?)
         }
@@ -65,7 +67,11 @@ pub fn apply_config(
                 file: 1,
                 ..Span::default()
             };
-            let message = "the configuration needs either SPECIFICATION, or INIT and NEXT";
+            let mut message =
+                "the configuration needs either SPECIFICATION, or INIT and NEXT".to_owned();
+            if let Some(variable) = specification.variables.first() {
+                message += &format!(", because the module declares the variable `{variable}`");
+            }
             return Err(Diagnostic::invalid(span, message));
         }
     };

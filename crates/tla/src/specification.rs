@@ -2,7 +2,7 @@
 
 use itertools::Itertools;
 
-use crate::{Definition, DefinitionId, Expr, SourceFile, Span, SymbolTable, Value};
+use crate::{Definition, DefinitionId, Diagnostic, Expr, SourceFile, Span, SymbolTable, Value};
 
 /// One value per variable.
 pub type State = Vec<Value>;
@@ -56,8 +56,8 @@ pub struct Behavior {
     pub next: Expr,
     /// With quantifiers expanded.
     pub fairness: Vec<Fairness>,
-    /// The other temporal conjuncts of the `SPECIFICATION`.
-    pub temporal_assumptions: Vec<Temporal>,
+    /// The other fairness conditions of the `SPECIFICATION`, such as `[]<>P`.
+    pub temporal_assumptions: Vec<(Span, Temporal)>,
 }
 
 #[derive(Clone, Debug)]
@@ -89,7 +89,31 @@ pub enum Temporal {
     Eventually(Box<Temporal>),
 }
 
+impl Temporal {
+    /// Whether the formula is a Boolean combination of `[]<>F` and `<>[]F`, so that no finite prefix
+    /// of a behaviour affects its value.
+    pub(crate) fn is_fairness_condition(&self) -> bool {
+        match self {
+            Self::State(_) | Self::Action(_) => false,
+            Self::And(operands) | Self::Or(operands) => {
+                operands.iter().all(Self::is_fairness_condition)
+            }
+            Self::Always(operand) if matches!(**operand, Self::Eventually(_)) => true,
+            Self::Eventually(operand) if matches!(**operand, Self::Always(_)) => true,
+            Self::Not(operand) | Self::Always(operand) | Self::Eventually(operand) => {
+                operand.is_fairness_condition()
+            }
+        }
+    }
+}
+
 impl Specification {
+    /// Returns the error for the unsupported conjunct of the `SPECIFICATION` at `span`.
+    pub fn refuse_conjunct(&self, span: Span) -> Box<Diagnostic> {
+        let text = self.get_source_line(span);
+        Diagnostic::unsupported(span, format!("the conjunct `{text}` of the SPECIFICATION"))
+    }
+
     pub fn get_source_text(&self, span: Span) -> &str {
         &self.sources[span.file as usize].text[span.start as usize..span.end as usize]
     }

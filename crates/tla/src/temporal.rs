@@ -80,7 +80,12 @@ impl<'a> Decomposer<'a> {
                 let is_strong = *kind == Builtin::StrongFairness;
                 fairness.push(self.create_fairness(is_strong, operands, conjunct.span));
             } else {
-                temporal_assumptions.push(self.convert_formula(conjunct)?);
+                let span = conjunct.span;
+                let formula = self.convert_formula(conjunct)?;
+                if !formula.is_fairness_condition() {
+                    return Err(self.specification.refuse_conjunct(span));
+                }
+                temporal_assumptions.push((span, formula));
             }
         }
         let (Some(init), 1) = (conjoin_formulas(init_conjuncts), next_actions.len()) else {

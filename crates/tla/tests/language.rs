@@ -179,6 +179,9 @@ fn an_invalid_module_is_refused_at_its_line() {
 fn an_invalid_configuration_is_refused_at_its_line() {
     let body = "VARIABLE x\nInit == x = 0\nNext == x' = x\nNever == FALSE\nF(a) == a";
     let cases = [
+        ("", "because the module declares the variable `x`"),
+        (r"\* SPECIFICATION Spec", "either SPECIFICATION"),
+        ("CHECK_DEADLOCK FALSE", "either SPECIFICATION"),
         ("INIT Init", "either SPECIFICATION, or INIT and NEXT"),
         (
             "INIT Init NEXT Next INVARIANT Missing",

@@ -199,3 +199,44 @@ fn a_suite_names_the_configuration_and_the_libraries() {
         "three clients",
     );
 }
+
+#[test]
+fn a_configuration_without_a_behaviour_is_refused_if_the_module_has_variables() {
+    let sandbox = create_sandbox("");
+    sandbox.write_file("Queue.cfg", "CONSTANTS Clients = {a, b} Capacity = 2");
+    let output = sandbox.run_command(&format!("check {MODEL}"), 2);
+    assert_contains(&output.stderr, "either SPECIFICATION, or INIT and NEXT");
+    assert_contains(&output.stderr, "declares the variable `queue`");
+    sandbox.write_file("Sum.tla", "---- MODULE Sum ----\nASSUME TRUE\n====");
+    sandbox.write_file("Sum.cfg", "");
+    sandbox.run_command("check Sum.tla", 0);
+}
+
+#[test]
+fn a_temporal_conjunct_of_the_specification_is_applied_or_refused_by_name() {
+    let sandbox = Sandbox::new("");
+    let check_conjunct = |conjunct: &str, entries: &str, expected_exit_code| {
+        let module = format!(
+            "---- MODULE Bit ----\nEXTENDS Naturals\nVARIABLE x\nIsSet == <>(x = 1)\n\
+            Spec == x = 0 /\\ [][x' = 1 - x]_x /\\\n{conjunct}\n===="
+        );
+        sandbox.write_file("Bit.tla", module);
+        sandbox.write_file("Bit.cfg", format!("SPECIFICATION Spec {entries}"));
+        sandbox.run_command("check Bit.tla", expected_exit_code)
+    };
+    check_conjunct("TRUE", "PROPERTY IsSet", 1);
+    check_conjunct("[]<>(x = 1)", "PROPERTY IsSet", 0);
+    let cases = [
+        ("[](x < 1)", ""),
+        ("[](x' = x)", ""),
+        ("~<>(x = 1)", ""),
+        ("<>(x = 1)", "PROPERTY IsSet"),
+        (r"[]<>(x = 0 /\ <>(x = 1))", "PROPERTY IsSet"),
+    ];
+    for (conjunct, entries) in cases {
+        let output = check_conjunct(conjunct, entries, 2);
+        for expected in [conjunct, "of the SPECIFICATION", "Bit.tla:6:1"] {
+            assert_contains(&output.stderr, expected);
+        }
+    }
+}

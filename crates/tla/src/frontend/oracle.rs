@@ -79,7 +79,8 @@ fn list_properties(checked: &CheckedSpecification, conditions: &mut Vec<Expr>) -
     let assumptions = specification
         .behavior
         .iter()
-        .flat_map(|it| &it.temporal_assumptions);
+        .flat_map(|it| &it.temporal_assumptions)
+        .map(|(_, formula)| formula);
     let escapes = assumptions
         .map(|it| Formula::Not(convert_formula(conditions, it).into()))
         .collect_vec();

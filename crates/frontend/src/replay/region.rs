@@ -1,7 +1,5 @@
 //! Searches the states that one state leads to for the goals of "stays possible" properties.
 
-use std::time::{Duration, Instant};
-
 use indexmap::IndexSet;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
@@ -10,8 +8,8 @@ use rustc_hash::FxBuildHasher;
 use super::checks::Decided;
 use crate::{Effect, EvaluationError, Form, Interpreter};
 
-/// Ends the exploration of a model whose rules are very slow or very many.
-const TIME_LIMIT: Duration = Duration::from_secs(3);
+/// Ends the exploration of a model that has very many rules. A result must not depend on the clock.
+const MAX_FIRING_COUNT: usize = 2_000_000;
 
 pub(crate) struct Region<State> {
     /// The states that were found. Without `is_complete`, they are a sample.
@@ -38,9 +36,9 @@ pub(crate) fn explore_region<I: Interpreter>(
     region.insert_state(interpreter, origin.clone())?;
     let mut random = SmallRng::seed_from_u64(0);
     let (mut frontier, mut new_count) = (vec![0], 1);
-    let start_time = Instant::now();
+    let mut firing_count = 0;
     while !frontier.is_empty() {
-        if start_time.elapsed() > TIME_LIMIT {
+        if firing_count > MAX_FIRING_COUNT {
             // The caller evaluates the guards in each state again.
             region
                 .states
@@ -59,6 +57,7 @@ pub(crate) fn explore_region<I: Interpreter>(
         let old_count = region.states.len();
         for declaration in 0..interpreter.get_outline().rules.len() {
             for firing in interpreter.fire_declaration(declaration, &[], Some(&state)) {
+                firing_count += 1;
                 match firing.effect {
                     Effect::Fired(successor) => region.insert_state(interpreter, successor)?,
                     Effect::Failed(error) => return Err(describe_failure(&error)),

@@ -143,6 +143,8 @@ fn an_invalid_module_is_refused_at_its_line() {
         ("ASSUME 2147483647 + 1 > 0", "overflows 32 bits"),
         ("ASSUME <<1>> = [a |-> 1]", "cannot compare 1 with"),
         ("ASSUME 1 % 0 = 0", "divisor 0"),
+        (r"ASSUME {} \subseteq {1 % 0}", "divisor 0"),
+        (r"ASSUME {} \in SUBSET {1 % 0}", "divisor 0"),
         ("ASSUME <<1>>[2]", "2 is not in the function's domain {1}"),
         ("ASSUME Head(<<>>)", "empty sequence"),
         (r"ASSUME CHOOSE n \in 1..2 : n > 2", "no element of {1, 2}"),

@@ -10,7 +10,7 @@ use super::enabled::{is_enabled, is_step_possible};
 use super::environment::{Frame, Operator, Referent, find_local};
 use super::evaluator::Environment;
 use super::functions::apply_lazily;
-use super::sets::{contains_value, is_finite_set, select_elements};
+use super::sets::{contains_all, contains_value, is_finite_set, select_elements};
 use crate::{
     Builtin, Diagnostic, ErrorKind, Expr, ExprKind, Result, Symbol, Update, Value, apply_builtin,
     list_combinations, test_equality,
@@ -208,9 +208,7 @@ fn evaluate_builtin(
             !contains_value(set, &get_value(element)?, environment)?
         }
         (Builtin::SubsetEq, [subset, set]) => {
-            test_all(evaluate_set(subset, environment)?.iter(), |it| {
-                contains_value(set, it, environment)
-            })?
+            contains_all(set, &evaluate_set(subset, environment)?, environment)?
         }
         (Builtin::Intersection | Builtin::Difference, [left, right]) => {
             return select_elements(builtin, left, right, environment);

@@ -89,6 +89,15 @@ pub fn contains_value(set: &Expr, value: &Value, environment: Environment) -> Re
     }
 }
 
+/// `elements \subseteq set`. Evaluates a `set` that is not symbolic even if `elements` is empty.
+pub fn contains_all(set: &Expr, elements: &[Value], environment: Environment) -> Result<bool> {
+    if is_symbolic(set, environment, &mut 0) {
+        return test_all(elements, |it| contains_symbolically(set, it, environment));
+    }
+    let superset = evaluate_set(set, environment)?;
+    test_all(elements, |it| test_membership(it, &superset))
+}
+
 fn contains_symbolically(set: &Expr, value: &Value, environment: Environment) -> Result<bool> {
     let contains = |set: &Expr, value: &Value| contains_value(set, value, environment);
     let reject_kind = |expected| match value {
@@ -132,8 +141,10 @@ fn contains_symbolically(set: &Expr, value: &Value, environment: Environment) ->
                     _ => reject_kind("an integer"),
                 }
             }
-            (Builtin::SeqSet, [set], Value::Tuple(elements))
-            | (Builtin::PowerSet, [set], Value::Set(elements)) => {
+            (Builtin::PowerSet, [set], Value::Set(elements)) => {
+                contains_all(set, elements, environment)
+            }
+            (Builtin::SeqSet, [set], Value::Tuple(elements)) => {
                 test_all(elements.iter(), |element| contains(set, element))
             }
             (Builtin::PowerSet, ..) => reject_kind("a set"),

@@ -101,3 +101,27 @@ it. Placement and the ledger use a hash that is linear modulo 2^64 - 1, and so a
 - Memoizing rules on dictionary ids could save the producer at most the 55% that decoding, rules and encoding
   take. It needs boundaries that follow the rules' footprints; the sampled ones cut through the producers, so
   most rules would touch every part. It was not built, and is the next thing to try.
+
+### Further attempts on the producer
+
+None was kept. The machine was so busy that single runs of one build differed by 25%. So each figure is the
+ratio of processor times of an experimental build and an earlier one, run at once on the same core: the median and range of
+three pairs, on one thread with `NETWORK_CAPACITY=3`. The experimental build had switches for the changes. It also had dictionary
+lookups through a list of rows and one codegen unit for `fleetcheck-flat`, whose effects were not separated.
+
+| Change | Ratio | Note |
+|---|---|---|
+| All switches off, 64 shards | 1.08 (1.08-1.16) | Compare the other rows with this one |
+| A part that equals its source's reuses the id | 1.09 (1.06-1.13) | No gain: the comparison costs what the lookups save |
+| Successors that equal their source or an earlier one of the batch are dropped | 1.13 (1.10-1.15) | Only about 18% are, since siblings go to different shards |
+| 8 shards | 1.03 (1.03-1.04) | |
+| 1 shard | 0.90 (0.87-0.91) | |
+| 1 shard, and duplicates dropped | 0.82 (0.79-0.83) | 23 to 37% of the successors are dropped in sampled batches |
+
+The last row would remove about half of the loss on one thread, and none of it on many. It needs a rule that
+splits the only shard before memory runs short, because spilling works on whole shards.
+
+With `NETWORK_CAPACITY=2`, limits from 16 to 2,000 nodes for branch-free code made no measurable difference.
+
+Builds with `lto = "off"` mislead here: they do not inline the iterators of the inner loops, which then take
+about 15% of the profile. The table uses thin LTO, as releases do.

@@ -1,5 +1,46 @@
 # Baseline
 
+## Sets of states against `b8ecdee`
+
+Commit `b8ecdee` is the last with one bitmap per core. It ran alternately with `7c19cbe`, three times, on an otherwise idle
+virtual machine with 32 AMD EPYC cores. The options were `--symmetry off --skip-liveness --deadlock off`, with a new data
+directory for each run. The one-thread cases of a commit ran at the same time, as separate processes. Every state count
+was the expected one, and both commits gave a schedule of 36 steps for the deep defect.
+
+Seconds are medians with ranges, and memory is the worst run's. To save time, `b8ecdee` ran its three longest cases once
+and `skew-small` twice. The host delayed its second repeat by 94 processor-seconds, and the other five by 2 to 20.
+
+| Case, one thread | `b8ecdee`, s | `7c19cbe`, s | Speedup | Target | Peak MiB, before | After |
+|---|---|---|---|---|---|---|
+| `typical` | 245.7 | 2.53 (2.03-2.66) | 97 | 40 | 15,042 | 158 |
+| `skew-small` | 47.3, 51.4 | 0.41 (0.41-0.63) | 120 | 40 | 2,046 | 51 |
+| `two-phase` | 6.81 (6.69-9.56) | 0.10 (0.09-0.30) | 68 | 20 | 620 | 37 |
+| `german` | 2.56 (2.51-3.03) | 0.11 (0.10-0.47) | 23 | 10 | 199 | 49 |
+| `fifo-large` | 236.9 | 2.54 (2.33-2.90) | 93 | 10 | 10,270 | 146 |
+| `fifo-small` | 4.93 (3.69-5.08) | 0.44 (0.43-0.67) | 11 | 7 | 292 | 57 |
+| `chain-replication` | 4.72 (4.36-6.28) | 4.77 (2.45-5.63) | 1.0 | 3, missed | 715 | 573 |
+| `flash` | 5.47 (4.85-6.08) | 1.93 (0.96-2.23) | 2.8 | 3, missed | 231 | 129 |
+| `typical`, `--search levels` | 245.7 | 22.8 (22.8-51.6) | 11 | 8 | 15,042 | 1,382 |
+| `typical`, `RETAIN_AGED_RECORDS=false` | 148.5 | 22.0 (14.0-36.4) | 6.8 | 5 | 9,745 | 1,010 |
+| `worker-pool` | 2.44 (2.23-2.57) | 0.08 (0.08-0.26) | 30 | 0.83 | 152 | 34 |
+| `hot-counters` | 1.48 (1.04-1.82) | 0.56 (0.37-1.65) | 2.6 | 0.83 | 104 | 185 |
+| `top-spin` | 10.2 (9.61-11.9) | 4.33 (4.29-5.54) | 2.4 | 0.83 | 896 | 304 |
+| `deep-pipeline` | 1.98 (1.31-2.21) | 2.02 (1.90-2.80) | 1.0 | 0.83 | 75 | 139 |
+| `producer` | 15.2 (14.0-16.0) | 25.2 (24.2-34.9) | 0.61 | 0.83, missed | 288 | 359 |
+
+| Case, 32 threads | `b8ecdee`, s | `7c19cbe`, s | Speedup | Peak MiB, before | After |
+|---|---|---|---|---|---|
+| `typical` | 13.5 (12.5-15.9) | 0.69 (0.59-0.72) | 20 | 16,470 | 543 |
+| `producer` | 1.30 (1.24-1.49) | 1.50 (1.49-1.53) | 0.87 | 1,398 | 662 |
+
+The ranges of `chain-replication`, `hot-counters` and `deep-pipeline` overlap, so they show no clear change.
+[Flat storage](flat-storage.md) measured `deep-pipeline` 1.3 times slower, and explains the loss on `producer`.
+
+Two targets on 32 threads were missed. `typical` peaked at 345 to 565 MiB against 512, and the counterexample of
+`SCAN_OUTBOX=false` took 1.4 to 3.5 s against 2.
+
+## The first engine against `faab534`
+
 Commit `faab534` is the first on which the main job runs from start to finish: `check --local-cluster`
 compiles the outbox model on worker processes, explores it and saves the verdict in the replicated log.
 Speed work is measured against it. It has no single-machine `check` yet; that came with `586fffb`, which

@@ -61,4 +61,4 @@ of the machines alone accounts for 89 s.
 
 A first attempt to time recovery on 24 separate machines gave no figure. `typical` with `--por none` was expected to
 take 60 to 90 s there and took 148 to 154 s, so the measurement's time limit ended the runs with faults. The figures in
-`docs/performance.md` come from pinned workers on one machine instead.
+`docs/performance.md` of commit `b8ecdee` come from pinned workers on one machine instead.

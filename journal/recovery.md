@@ -52,7 +52,7 @@ Replicas rebuild fastest, but they cost 70% in every run. Locality keeps nearly 
 and a replica puts each of them back on it. With a third lost, some shards lose their replica too, so the
 survivors re-expand everything anyway.
 
-These runs last seconds. They compare the options, and `docs/performance.md` has a run of over a minute.
+These runs last seconds. They compare the options, and `docs/performance.md` of commit `b8ecdee` has a run of over a minute.
 
 ## Defects
 

@@ -15,7 +15,7 @@ pub fn split_core(
     sample: &[Vec<u64>],
     thread_count: usize,
 ) -> Plan {
-    let share = 0.04 + 0.045 * (thread_count.max(1) as f64).log2();
+    let share = 0.008 + 0.052 * (thread_count.max(1) as f64).log2();
     let target = (share.min(0.7) * sample.len() as f64) as usize;
     let mut hashes = vec![0; sample.len()];
     let mut layers = plan.layers.clone();

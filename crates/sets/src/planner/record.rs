@@ -4,6 +4,8 @@ use super::{Observation, PlannerOptions};
 
 /// The flat search returns if it finds states this many times faster than a plan does.
 const MAX_SLOWDOWN: f64 = 2.0;
+/// A lower rate of the flat search shows its start-up or a busy machine, not what it can do.
+const MIN_FLAT_RATE: f64 = 300e3;
 /// A search in level order costs this many times more than a trial, which is in closure order.
 const LEVEL_ORDER_COST: f64 = 6.0;
 /// A young flat search occupies one more thread in each such period.
@@ -31,8 +33,9 @@ impl Record {
         if current.plan.is_some() {
             self.layered_rate = self.layered_rate.max(rate);
         } else {
-            self.flat_rate =
+            let thread_rate =
                 rate / (current.seconds / SECONDS_PER_THREAD).clamp(1.0, count_threads(options));
+            self.flat_rate = thread_rate.max(MIN_FLAT_RATE);
         }
     }
 

@@ -186,6 +186,32 @@ active run's segment directory in the second of the timeout. At a load average o
 advanced by as few as 150 levels per second. In seed 138 at f7bd8bb, two were queued, and the first took 64 s.
 The timeout was not raised. At f7bd8bb, no restored node of the other 59 trials renamed its log twice.
 
+## The search on sets, and concurrent runs
+
+Two testers, both models that read no implementation, worked on the rebuilt engine.
+
+**Faults, at f5b3d62, on one machine:** 139 seeds in five scenarios, 4,232 runs and 1,139 faults, of which 144 came during planning, 245 during
+liveness and 63 during the search for a counterexample. No verdict, count, digest or schedule was wrong, and no result was lost. Five seeds failed `SameResult`:
+
+| Finding | Cause | Fix |
+|---|---|---|
+| A run with `--memory-limit 64MiB` ended as out of memory (3 seeds) | It was blamed for the memory of other runs in its worker's process | A search that has shared its process, and stores little itself, is not ended |
+| The explanation of a liveness violation varied (2 seeds) | The interpreter explored for 3 s | It is bounded by rule evaluations |
+
+**Verdicts, at c144256:** about 5,900 models and runs in both languages, against the release, TLC, arithmetic and a separate checker. None had a wrong verdict,
+count, digest or schedule. A blank TLA+ configuration exited with 0, and a temporal conjunct of a specification was dropped; both are now refused.
+The slow cases that it found are in [Sets](set-search.md).
+
+The first tester also listed the tests that became weaker:
+
+- Six process-level fault tests run flat, without `leadsto`. One more runs on sets, with one lost worker and no liveness.
+- The simulator does not check when files are removed if several runs are active.
+- The check of submission order compares only runs of equal submitter, priority and width, as the new promise does. Nothing checks priorities.
+- Tests that step a cluster's run pass `--keep-slow-workers`.
+- No workload with stubborn sets verifies liveness, and the wiped-directory test builds a safety counterexample instead of a liveness one.
+
+No campaign ran on separate machines, so power loss and clock steps are untested on this engine.
+
 ## Limits of the audit
 
 - The long seeded tests were not repeated in full. The simulation passed 5,000 seeds at f7bd8bb, after 20,000 had

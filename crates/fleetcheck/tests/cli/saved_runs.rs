@@ -107,9 +107,8 @@ fn interrupted_local_cluster_resumes_on_the_same_nodes() {
 fn interrupt_and_resume(target: &str) -> [Option<String>; 2] {
     let sandbox = Sandbox::new(OUTBOX);
     let read_nodes = || std::fs::read_to_string(sandbox.get_path("data/nodes.json")).ok();
-    let options = &format!(
-        "--const PROCESS_COUNT=2 --const DOCUMENT_COUNT=2 --symmetry off --skip-liveness {target}"
-    );
+    // Smaller bounds end before the signal arrives.
+    let options = &format!("--symmetry off --skip-liveness {target}");
     let mut command = sandbox.create_command(&format!("check model.m --json {options}"));
     let mut child = command
         .stdout(Stdio::piped())
@@ -127,7 +126,7 @@ fn interrupt_and_resume(target: &str) -> [Option<String>; 2] {
     assert_eq!(count_entries(&segments), 1);
     let interrupted_nodes = read_nodes();
 
-    assert_eq!(sandbox.check_model(options, 0)["states"], 39_531_570);
+    assert_eq!(sandbox.check_model(options, 0)["states"], 3_629_693_235_u64);
     assert_eq!(count_entries(&segments), 0);
     [interrupted_nodes, read_nodes()]
 }

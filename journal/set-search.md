@@ -67,6 +67,10 @@ Members share no memo. In a simulation of 32 members on `typical`, G repeats its
 members add up to 5.6M, against 18M on one. E, the best order for one machine, adds up to 33M, because its core (the relays)
 divides none of the costly nodes.
 
+Real machines agree. `UPDATE_COUNT=4` took 44 s on 32 cores of one machine, 94 s on 64 one-core machines, and was at 63% after 260 s on 600. One of the two runs on 600
+changed its plan three times, and lost up to 8 x 10^12 states; the best of 600 proposals passes the threshold more easily than the best of 64. The other
+changed it once, and its late rounds took 10 to 20 s each. That cause was not found. A core with too few values, and sets that cross each link once per batch, are the suspects.
+
 ## Roofline
 
 A visit of a core needs its labels, one dispatch per core layer, and one memo lookup for each of closure, union, difference,

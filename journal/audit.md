@@ -202,6 +202,8 @@ liveness and 63 during the search for a counterexample. No verdict, count, diges
 count, digest or schedule. A blank TLA+ configuration exited with 0, and a temporal conjunct of a specification was dropped; both are now refused.
 The slow cases that it found are in [Sets](set-search.md).
 
+At 0e18a23, seeds 1000 to 1011, 4100 and 4101 passed; three of them had failed. The tester did not make that repeat.
+
 The first tester also listed the tests that became weaker:
 
 - Six process-level fault tests run flat, without `leadsto`. One more runs on sets, with one lost worker and no liveness.

@@ -61,3 +61,13 @@ Seconds for safety, old and new alternately, three runs each:
 | `large`, 32 one-core machines | 9.7, 9.8, 11.6 | 4.7, 5.1, 5.4 |
 
 On one thread the ranges overlap, so the tuning of the inner loops has no clear gain on the outbox model.
+
+## With the shorter core
+
+Commit 4102622 against b8ecdee, alternately, three runs each on one thread, with at most five cases at a time.
+
+| Case | b8ecdee, s | 4102622, s | Ratio of medians |
+|---|---|---|---|
+| `flash` | 4.68 (4.59 to 5.14) | 0.62 (0.59 to 0.69) | 7.5 |
+| `fifo-small` | 3.92 (3.43 to 4.11) | 0.45 (0.44 to 0.45) | 8.7 |
+| `chain-replication` | 4.29 (4.14 to 5.82) | 3.04 (2.33 to 3.08) | 1.4 |

@@ -1,6 +1,6 @@
 //! Turns node counts or a hosts file into the configuration of a new cluster.
 
-use std::net::TcpListener;
+use std::net::{Ipv4Addr, TcpListener};
 use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
@@ -120,11 +120,18 @@ pub fn add_default_port(host: &str) -> String {
     }
 }
 
-/// Starts at a random port, so that clusters that are not running rarely share one.
+/// Selects a random host and first port, so that another cluster rarely binds an address while its
+/// node is not running. Only Linux routes all of 127.0.0.0/8 by default.
 fn find_loopback_addresses(count: usize) -> Result<Vec<String>> {
+    let host = if cfg!(target_os = "linux") {
+        let [second, third] = [(); 2].map(|()| rand::random_range(1..u8::MAX));
+        Ipv4Addr::new(127, second, third, 1)
+    } else {
+        Ipv4Addr::LOCALHOST
+    };
     let first_port = rand::random_range(LOOPBACK_PORTS);
     let ports = (first_port..LOOPBACK_PORTS.end).chain(LOOPBACK_PORTS.start..first_port);
-    let addresses = ports.map(|port| format!("127.0.0.1:{port}"));
+    let addresses = ports.map(|port| format!("{host}:{port}"));
     let free = addresses.filter(|address| TcpListener::bind(address).is_ok());
     let free: Vec<String> = free.take(count).collect();
     ensure!(free.len() == count, "fewer than {count} ports are free");

@@ -49,6 +49,9 @@ fn invalid_clusters_and_nodes_are_refused_with_their_cause() {
     sandbox.write_file("twice.txt", "a\nb\nc\na");
     sandbox.write_file("few.txt", "a\nb\nc\nd");
     sandbox.write_file("future.toml", "version = 2");
+    let cluster_file = sandbox.read_file("cluster/cluster.toml");
+    let address = &cluster_file[cluster_file.find("127.").unwrap()..];
+    let (host, _) = address.split_once(':').unwrap();
     for (command, cause) in [
         ("cluster init new --hosts twice.txt", "listed twice"),
         (
@@ -63,7 +66,7 @@ fn invalid_clusters_and_nodes_are_refused_with_their_cause() {
         ("cluster status --cluster future.toml", "version 2"),
         ("worker --cluster cluster --node 0", "no worker \"0\""),
         (
-            "worker --cluster cluster --node 127.0.0.1",
+            &format!("worker --cluster cluster --node {host}"),
             "several workers",
         ),
         ("status 7", "no run 7"),

@@ -94,7 +94,8 @@ fn killing_workers_during_the_fixpoint_and_the_lasso_keeps_the_schedule() {
         ("liveness", &[15, 0, 3, 7, 11][..]),
         ("counterexample", &[14, 1, 5, 9]),
     ] {
-        cluster.step_run_until(cluster.workers[indexes[0]], |run| {
+        let step_duration = std::time::Duration::from_millis(4);
+        cluster.step_run_by(step_duration, cluster.workers[indexes[0]], |run| {
             run.progress.phase == phase
         });
         for &index in indexes {

@@ -146,8 +146,8 @@ impl<'a> TestCluster<'a> {
     /// Runs `cluster add` with the cluster file in `directory`, and returns the id of the new node.
     pub fn add_node(&mut self, role: Role, directory: &str) -> usize {
         let node = self.nodes.len();
-        // The port of node 0 is in use on 127.0.0.1 only.
-        let address = (self.nodes[0].address).replace("127.0.0.1", &format!("127.0.1.{node}"));
+        // The port of node 0 is in use only on its own host, whose last octet is 1.
+        let address = (self.nodes[0].address).replace(".1:", &format!(".{}:", node + 1));
         let flag = if role == Role::Coordinator {
             "--coordinator"
         } else {
@@ -190,10 +190,20 @@ impl<'a> TestCluster<'a> {
         worker: usize,
         condition: impl Fn(&RunStatus) -> bool,
     ) -> ClusterStatus {
+        self.step_run_by(Duration::from_millis(25), worker, condition)
+    }
+
+    /// Like `step_run_until`, for a `condition` that holds for less than its step duration.
+    pub fn step_run_by(
+        &self,
+        step_duration: Duration,
+        worker: usize,
+        condition: impl Fn(&RunStatus) -> bool,
+    ) -> ClusterStatus {
         let mut status = None;
         wait_until(|| {
             self.signal_node(worker, Signal::CONT);
-            std::thread::sleep(Duration::from_millis(25));
+            std::thread::sleep(step_duration);
             self.signal_node(worker, Signal::STOP);
             std::thread::sleep(Duration::from_millis(75));
             let status = status.insert(self.get_status());

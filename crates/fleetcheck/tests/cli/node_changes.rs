@@ -257,8 +257,9 @@ fn changes_that_contradict_the_cluster_are_refused() {
     let mut cluster = TestCluster::start(&sandbox, 1);
     copy_cluster_files(&sandbox, "old");
     cluster.add_node(Role::Worker, "cluster");
+    let conflict = format!("node 4 is the worker at {}", cluster.nodes[4].address);
     for (command, cause) in [
-        ("add 127.0.2.1", "node 4 is the worker at 127.0.1.4"),
+        ("add 127.0.2.1", conflict.as_str()),
         ("remove 5", "no node 5"),
     ] {
         let output = sandbox.run_command(&format!("cluster {command} --cluster old"), 2);

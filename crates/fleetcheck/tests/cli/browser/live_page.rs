@@ -78,7 +78,7 @@ fn live_page_keeps_runs_and_faults_through_lost_nodes_and_a_restart() {
     browser.wait_for_text("#run-3 [data-fact=rate]", "states per second");
     let events = browser.get_text("#events");
     assert_contains(&events, "worker 6 evicted");
-    assert_contains(&events, &format!("coordinator {leader} at 127.0.0.1:"));
+    assert_contains(&events, &format!("coordinator {leader} at 127."));
     let dead_worker = browser.get_text("#node-6");
     assert!(
         !dead_worker.contains("states") && !dead_worker.contains("load"),

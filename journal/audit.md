@@ -228,3 +228,16 @@ No campaign ran on separate machines, so power loss and clock steps are untested
 - Clock skew ran only on separate machines, and membership changes only on one.
 - In a campaign, every client has the current cluster file. A client with an old file was audited only
   by the script above, which is not in the repository: on one machine, and without one-way partitions.
+
+## Intermittent test failures
+
+Concurrent local clusters could bind the port of a node that was not running, which failed two full CI
+runs. On Linux each local cluster now takes a random `127.x.y.1` host. One full run has passed since;
+the failure rate was not measured again.
+
+Three fault tests had their timing or workload changed, without independent review:
+
+- The test that kills workers during the fixpoint and the lasso steps by 4 ms instead of 25 ms, because
+  a run once ended before the test observed the phase. It still depends on timing.
+- The interrupt test of saved runs has a larger workload, so that the run outlasts the signal.
+- The audit's `large.toml` has a larger workload.

@@ -37,12 +37,11 @@ impl Engine {
     /// A checkpoint in `resources.directory` with the same identity is loaded in the first round.
     pub fn new(problem: Problem, mut resources: Resources) -> Result<Self, EngineError> {
         resources.thread_count = resources.thread_count.max(1);
-        let compiled = Arc::new(CompiledProblem::new(problem, resources.identity)?);
         let open_directory = |path| Arc::new(RunDirectory::open(path, resources.disk_limit));
         let directory = resources.directory.clone().map(open_directory);
         let budget = MemoryBudget::new(
             resources.memory_limit,
-            compiled.problem.tuning.spill_threshold,
+            problem.tuning.spill_threshold,
             directory.is_some(),
             resources.thread_count,
         );
@@ -50,6 +49,8 @@ impl Engine {
             budget: Arc::new(budget),
             directory: directory.clone(),
         };
+        let compiled = CompiledProblem::new(problem, resources.identity, storage.budget.clone());
+        let compiled = Arc::new(compiled?);
         let defers_chunks = compiled.problem.hooks.contains(Hook::DeferChunks);
         let chunks = Arc::new(ChunkQueue::new(resources.memory_limit, defers_chunks));
         let driver = Driver::new(&compiled, &resources, &storage, &chunks);

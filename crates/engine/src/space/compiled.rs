@@ -3,7 +3,9 @@
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
-use fleetcheck_model::{Canonicalizer, Description, Expander, PropertyKind};
+use fleetcheck_model::{
+    Canonicalizer, Description, Expander, MemoryAccount, MemoryTracker, PropertyKind,
+};
 use fleetcheck_sets::SymbolicModel;
 use parking_lot::Mutex;
 use xxhash_rust::xxh3::xxh3_64;
@@ -20,6 +22,7 @@ pub struct CompiledProblem {
     /// checkpoints and logged levels with another one are not used.
     pub fingerprint: u64,
     pub stop: Arc<StopSignal>,
+    pub memory: Arc<dyn MemoryTracker>,
     /// The same problem, as the liveness check takes it.
     pub liveness: fleetcheck_liveness::Problem,
     /// Built when it is first needed. The inner `None` is a model that does not suit sets.
@@ -27,7 +30,11 @@ pub struct CompiledProblem {
 }
 
 impl CompiledProblem {
-    pub fn new(problem: Problem, identity: [u8; 32]) -> Result<Self, EngineError> {
+    pub fn new(
+        problem: Problem,
+        identity: [u8; 32],
+        memory: Arc<dyn MemoryTracker>,
+    ) -> Result<Self, EngineError> {
         let symmetry = problem.symmetry.as_ref();
         let canonicalizer = symmetry.map(|group| group.create_canonicalizer());
         let canonicalizer: Option<Arc<dyn Canonicalizer>> =
@@ -49,6 +56,7 @@ impl CompiledProblem {
             fingerprint: compute_fingerprint(&problem, identity),
             problem,
             stop,
+            memory,
         })
     }
 
@@ -74,7 +82,9 @@ impl CompiledProblem {
     }
 
     pub fn create_expander(&self) -> Box<dyn Expander> {
-        Arc::clone(&self.problem.model).create_expander()
+        let mut expander = Arc::clone(&self.problem.model).create_expander();
+        expander.set_memory_account(MemoryAccount::new(&self.memory));
+        expander
     }
 
     #[inline]

@@ -1,8 +1,10 @@
 //! The memory budget of a member.
 
 use std::io;
+use std::sync::OnceLock;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
-use std::sync::{Arc, OnceLock};
+
+use fleetcheck_model::MemoryTracker;
 
 use crate::EngineError;
 use crate::allocator::{
@@ -43,6 +45,7 @@ pub struct MemoryBudget {
     /// The same, unless the tuning overrides it for spilling.
     available: u64,
     can_spill: bool,
+    thread_count: usize,
     /// The value of `CREATION_COUNT` for as long as no other search has run beside this one.
     sole_creation_count: Option<u64>,
     used: AtomicU64,
@@ -76,30 +79,13 @@ impl MemoryBudget {
             free_bytes,
             available: available.unwrap_or(free_bytes),
             can_spill,
+            thread_count,
             sole_creation_count: is_alone.then_some(creation_count),
             used: AtomicU64::new(0),
             allocated_since_measurement: AtomicU64::new(0),
             is_nearly_full: AtomicBool::new(false),
             huge_page_threshold: MIN_HUGE_PAGE_USAGE / thread_count as u64,
             huge_pages: OnceLock::new(),
-        }
-    }
-
-    /// Records that an allocation changed from `previous` to `bytes`.
-    fn update_usage(&self, previous: usize, bytes: usize) {
-        // Rounding keeps most updates away from the counters that all threads share.
-        let shift = (self.available / GRANULE_DIVISOR)
-            .clamp(1, MAX_GRANULE_BYTES)
-            .ilog2();
-        let round = |bytes: usize| (bytes as u64 + (1 << shift >> 1)) >> shift << shift;
-        let (previous, bytes) = (round(previous), round(bytes));
-        if bytes == previous {
-            return;
-        }
-        let used = self.used.fetch_add(bytes.wrapping_sub(previous), Relaxed);
-        (self.allocated_since_measurement).fetch_add(bytes.saturating_sub(previous), Relaxed);
-        if used > self.huge_page_threshold && self.limit >= MIN_HUGE_PAGE_LIMIT {
-            self.huge_pages.get_or_init(HugePageRequest::new);
         }
     }
 
@@ -168,6 +154,41 @@ impl MemoryBudget {
     }
 }
 
+impl MemoryTracker for MemoryBudget {
+    fn update_usage(&self, previous: usize, bytes: usize) {
+        // Rounding keeps most updates away from the counters that all threads share.
+        let shift = (self.available / GRANULE_DIVISOR)
+            .clamp(1, MAX_GRANULE_BYTES)
+            .ilog2();
+        let round = |bytes: usize| (bytes as u64 + (1 << shift >> 1)) >> shift << shift;
+        let (previous, bytes) = (round(previous), round(bytes));
+        if bytes == previous {
+            return;
+        }
+        let used = self.used.fetch_add(bytes.wrapping_sub(previous), Relaxed);
+        (self.allocated_since_measurement).fetch_add(bytes.saturating_sub(previous), Relaxed);
+        if used > self.huge_page_threshold && self.limit >= MIN_HUGE_PAGE_LIMIT {
+            self.huge_pages.get_or_init(HugePageRequest::new);
+        }
+    }
+
+    fn get_available_bytes(&self) -> u64 {
+        self.free_bytes
+    }
+
+    fn get_cache_limit(&self) -> u64 {
+        self.free_bytes / 4
+    }
+
+    fn get_thread_cache_limit(&self) -> u64 {
+        self.get_cache_limit() / self.thread_count as u64
+    }
+
+    fn should_spill(&self) -> bool {
+        self.get_pressure() >= Pressure::Tables
+    }
+}
+
 impl Drop for MemoryBudget {
     fn drop(&mut self) {
         BUDGET_COUNT.fetch_sub(1, Relaxed);
@@ -175,37 +196,7 @@ impl Drop for MemoryBudget {
     }
 }
 
-/// The memory of one owner, which counts towards a budget until it is dropped.
-pub struct MemoryAccount {
-    pub budget: Arc<MemoryBudget>,
-    bytes: usize,
-}
-
-impl MemoryAccount {
-    pub fn new(budget: &Arc<MemoryBudget>) -> Self {
-        Self {
-            budget: Arc::clone(budget),
-            bytes: 0,
-        }
-    }
-
-    pub fn get_bytes(&self) -> usize {
-        self.bytes
-    }
-
-    #[inline]
-    pub fn set_bytes(&mut self, bytes: usize) {
-        if bytes != self.bytes {
-            (self.budget).update_usage(std::mem::replace(&mut self.bytes, bytes), bytes);
-        }
-    }
-}
-
-impl Drop for MemoryAccount {
-    fn drop(&mut self) {
-        self.set_bytes(0);
-    }
-}
+pub type MemoryAccount = fleetcheck_model::MemoryAccount<MemoryBudget>;
 
 pub fn describe_spill_error(error: io::Error) -> EngineError {
     EngineError::Exhausted(format!(

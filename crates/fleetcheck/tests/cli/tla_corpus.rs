@@ -9,7 +9,7 @@ use serde_json::Value;
 
 use crate::support::{Output, Sandbox};
 
-type Row = HashMap<String, String>;
+pub type Row = HashMap<String, String>;
 
 /// A row is checked if TLC took at most this long on one worker, including its start.
 const MAX_TLC_SECONDS: f64 = 10.0;
@@ -27,8 +27,8 @@ fn get_shared_directory(name: &str) -> PathBuf {
     Path::new(&shared).join(name)
 }
 
-fn read_rows(directory: &Path) -> Vec<Row> {
-    let text = std::fs::read_to_string(directory.join("expected.tsv")).unwrap();
+pub fn read_rows(path: &Path) -> Vec<Row> {
+    let text = std::fs::read_to_string(path).unwrap();
     let mut lines = text.lines().map(|line| line.split('\t').map(str::to_owned));
     let header = lines.next().unwrap();
     lines
@@ -83,7 +83,7 @@ fn agrees_with_row(row: &Row, output: &Output) -> bool {
 #[ignore = "needs the corpus in FLEETCHECK_SHARED"]
 fn the_quick_rows_of_the_corpus_agree_with_tlc_or_are_refused_by_name() {
     let directory = get_shared_directory("tla");
-    let mut rows = read_rows(&directory);
+    let mut rows = read_rows(&directory.join("expected.tsv"));
     rows.retain(|row| {
         row["tlc_seconds"]
             .parse()
@@ -109,7 +109,7 @@ fn the_quick_rows_of_the_corpus_agree_with_tlc_or_are_refused_by_name() {
 #[ignore = "needs the corpus in FLEETCHECK_SHARED"]
 fn the_fairness_cases_agree_with_tlc() {
     let directory = get_shared_directory("fairness");
-    let rows = read_rows(&directory);
+    let rows = read_rows(&directory.join("expected.tsv"));
     assert_eq!(rows.len(), 84);
     rows.par_iter().for_each(|row| {
         let output = check_files(&directory, &format!("{}.tla", row["name"]), "Fair.cfg", &[]);

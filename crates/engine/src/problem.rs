@@ -2,8 +2,10 @@
 
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 
 use fleetcheck_model::{Model, Oracle, StubbornSets, Symmetry};
+use fleetcheck_sets::SymbolicModel;
 use serde::{Deserialize, Serialize};
 
 use crate::TestHooks;
@@ -29,6 +31,16 @@ pub enum SearchOrder {
     Levels,
 }
 
+/// How a search stores its states.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Space {
+    /// State by state.
+    Flat,
+    /// As cores with sets.
+    Sets,
+}
+
 /// What to search. Identical on every member.
 #[derive(Clone)]
 pub struct Problem {
@@ -50,13 +62,28 @@ pub struct Problem {
     pub hooks: TestHooks,
 }
 
+impl Problem {
+    /// Translates the model for a search on sets, or returns why there can be none.
+    pub fn create_symbolic_model(&self, stop: &AtomicBool) -> Result<SymbolicModel, &'static str> {
+        if matches!(self.reduction, Reduction::Stubborn(_)) {
+            return Err("stubborn sets select the rules of single states");
+        }
+        let program =
+            (self.model.get_program()).ok_or("the model is not compiled to native code")?;
+        let scalarsets = self.symmetry.as_ref().map(|group| group.get_layout());
+        SymbolicModel::new(program, scalarsets, stop).ok_or(
+            "the model has a loop or recursion without a small static bound, fewer than 2 or over \
+             4,096 fields, or a symmetry group with over 1,024 conjugacy classes",
+        )
+    }
+}
+
 /// Settings that change cost but never a result. Identical on every member.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default)]
 pub struct Tuning {
-    /// Never plan, so that every state is stored and placed by its whole value. That saves the
-    /// planner's trials on a model without structure. See `journal/state-spaces.md`.
-    pub whole_state_placement: bool,
+    /// Forces a state space. By default the search selects one; see `journal/planner.md`.
+    pub space: Option<Space>,
     /// Whether idle members take expansion work from busy ones. `None` decides per level from
     /// the measured cost of a state.
     pub stealing: Option<bool>,

@@ -15,7 +15,7 @@ use crate::store::Storage;
 use crate::store::checkpoint::SavedShard;
 use crate::work::executor::Executor;
 use crate::work::member::ShardExecutor;
-use crate::{EngineError, Resources, SearchOrder, Strategy};
+use crate::{EngineError, Resources, SearchOrder, Space, Strategy};
 
 pub struct Strategies {
     compiled: Arc<CompiledProblem>,
@@ -105,6 +105,7 @@ impl Strategies {
                 memory_limit: self.storage.budget.get_available_bytes() / 4,
                 cluster_thread_count: capacities.map(|member| member.thread_count as usize).sum(),
                 plan_directory: self.plan_directory.clone(),
+                is_forced: problem.tuning.space == Some(Space::Sets),
                 is_level_order: select_order(&ledger.strategy, problem) == SearchOrder::Levels,
             };
             Planner::new(Arc::clone(&problem.model), Arc::clone(&model), options)

@@ -29,7 +29,7 @@ fn a_search_larger_than_the_memory_limit_finishes_within_it() {
     let mut spec = RunSpec::new("model.m", WIDE_STATES);
     spec.options.thread_count = Some(2);
     spec.options.deadlock = Some(DeadlockMode::Off);
-    spec.options.tuning.whole_state_placement = true;
+    spec.options.tuning.space = Some(fleetcheck_engine::Space::Flat);
     let directory = tempfile::TempDir::new().unwrap();
     let resources = Resources {
         directory: Some(directory.path().into()),

@@ -8,7 +8,7 @@ use clap::builder::{PossibleValuesParser, RangedU64ValueParser, TypedValueParser
 use clap::{Args, ValueEnum};
 use fleetcheck_cluster::config::ClusterConfig;
 use fleetcheck_cluster::log::Submission;
-use fleetcheck_engine::{DeadlockMode, SearchOrder, Tuning};
+use fleetcheck_engine::{DeadlockMode, SearchOrder, Space, Tuning};
 use fleetcheck_job::{PartialOrderReduction, RunOptions, RunSpec};
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
@@ -24,6 +24,14 @@ pub const MAX_LOCAL_WORKER_COUNT: u64 = 10_000;
 pub enum Switch {
     Off,
     On,
+}
+
+#[derive(Clone, Copy, Debug, Default, ValueEnum)]
+pub enum SpaceArgument {
+    #[default]
+    Auto,
+    Flat,
+    Sets,
 }
 
 /// A model and everything that goes into its `RunSpec`.
@@ -68,6 +76,9 @@ pub struct ResourceArguments {
     /// Disk space per node, such as 20GiB [default: half of the free space]
     #[arg(long, value_name = "SIZE", value_parser = |text: &str| text.parse().map(|ByteSize(bytes)| bytes))]
     pub disk_limit: Option<u64>,
+    /// Store states one by one, or as sets
+    #[arg(long, value_enum, default_value_t)]
+    pub space: SpaceArgument,
     /// Spread over every worker from level 0
     #[arg(long)]
     pub full_width: bool,
@@ -143,6 +154,11 @@ impl RunArguments {
             thread_count: self.resources.node.thread_count,
             memory_limit: self.resources.node.memory_limit,
             disk_limit: self.resources.disk_limit,
+        };
+        spec.options.tuning.space = match self.resources.space {
+            SpaceArgument::Auto => None,
+            SpaceArgument::Flat => Some(Space::Flat),
+            SpaceArgument::Sets => Some(Space::Sets),
         };
         spec.options.por = spec.options.select_reduction();
         Ok(spec)

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use super::ledger::Ledger;
 use super::placement::Capacity;
 use crate::error::Interruption;
-use crate::{EngineError, Hook, Problem, Reduction, SearchOrder, Strategy};
+use crate::{EngineError, Hook, Problem, Reduction, SearchOrder, Space, Strategy};
 
 /// A search that ends sooner never plans.
 const FIRST_PLANNING_MICROS: u64 = 15_000;
@@ -54,6 +54,7 @@ impl PlanningSchedule {
                     && strategy.sequence < plans.plan_count
                     && ledger.get_level_count() >= plans.level_count
             }
+            (None, None) if strategy.plan.is_none() && problem.tuning.space.is_some() => true,
             (None, Some((_, micros))) => ledger.elapsed_micros > PLANNING_INTERVAL_FACTOR * micros,
             (None, None) if strategy.plan.is_none() => {
                 ledger.elapsed_micros > FIRST_PLANNING_MICROS
@@ -62,7 +63,7 @@ impl PlanningSchedule {
         };
         let is_due = is_due
             && self.abandoned_count < MAX_ABANDONED_COUNT
-            && !problem.tuning.whole_state_placement
+            && problem.tuning.space != Some(Space::Flat)
             && !matches!(problem.reduction, Reduction::Stubborn(_))
             && problem.model.get_program().is_some();
         if is_due {
@@ -120,7 +121,9 @@ impl PlanningSchedule {
         let memory_limit: u128 = (capacities.iter())
             .map(|member| u128::from(member.memory_limit))
             .sum();
-        if ledger.convert_weight(ledger.state_weight) > MAX_SPILL_FACTOR * memory_limit {
+        if ledger.convert_weight(ledger.state_weight) > MAX_SPILL_FACTOR * memory_limit
+            || problem.tuning.space == Some(Space::Sets)
+        {
             return Err(EngineError::Exhausted(format!(
                 "out of memory: the sets of states need more than the memory limit, which is \
                  {memory_limit} bytes on all nodes together"

@@ -63,13 +63,7 @@ impl CompiledProblem {
     pub fn get_symbolic_model(&self) -> Result<Option<Arc<SymbolicModel>>, EngineError> {
         let cached = &mut *self.symbolic_model.lock();
         if cached.is_none() {
-            let scalarsets = self
-                .problem
-                .symmetry
-                .as_ref()
-                .map(|group| group.get_layout());
-            let create_model = |program| SymbolicModel::new(program, scalarsets, &self.stop.flag);
-            let model = self.problem.model.get_program().and_then(create_model);
+            let model = self.problem.create_symbolic_model(&self.stop.flag).ok();
             self.check_abort()?;
             *cached = Some(model.map(Arc::new));
         }

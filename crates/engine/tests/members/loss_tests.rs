@@ -122,7 +122,7 @@ fn a_loss_in_any_round_of_a_widening_search_keeps_the_result() {
 #[test]
 fn added_and_returning_members_take_load() {
     let tuning = Tuning {
-        whole_state_placement: true,
+        space: Some(fleetcheck_engine::Space::Flat),
         ..create_tuning()
     };
     let problem = create_counters("", tuning);

@@ -41,7 +41,7 @@ fn states_that_share_one_core_end_balanced() {
 #[test]
 fn a_member_with_more_threads_owns_more_states() {
     let tuning = Tuning {
-        whole_state_placement: true,
+        space: Some(fleetcheck_engine::Space::Flat),
         ..Tuning::default()
     };
     let problem = create_problem(HOT_CORE, tuning);

@@ -44,7 +44,7 @@ fn a_run_that_is_killed_while_it_writes_checkpoints_resumes_on_fewer_workers() {
     spec.options.symmetry = Some(false);
     spec.options.full_width = true;
     spec.options.search = Some(fleetcheck_engine::SearchOrder::Levels);
-    spec.options.tuning.whole_state_placement = true;
+    spec.options.tuning.space = Some(fleetcheck_engine::Space::Flat);
     spec.options.tuning.checkpoint_interval_ms = Some(0);
     let mut cluster = TestCluster::start(&sandbox, 4);
     let submission = Submission::new(spec);

@@ -85,7 +85,7 @@ fn long_chain_is_not_removed_one_state_per_turn() {
 fn killing_workers_during_the_fixpoint_and_the_lasso_keeps_the_schedule() {
     let sandbox =
         Sandbox::new(OUTBOX.replace("strong fair rule \"receiver", "fair rule \"receiver"));
-    let options = format!("{TINY} --tuning whole_state_placement=true");
+    let options = format!("{TINY} --space flat");
     let expected = sandbox.check_model(&options, 1);
     assert!(expected["violation"]["loop_start"].is_u64());
     let cluster = TestCluster::start(&sandbox, 16);

@@ -22,6 +22,7 @@ mod output_files;
 mod replay;
 mod replicated_log;
 mod saved_runs;
+mod spaces;
 mod stopped_runs;
 mod suite;
 mod support;

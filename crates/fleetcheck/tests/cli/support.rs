@@ -14,8 +14,7 @@ pub const DEEP_DEFECT: &str =
     "--const PROCESS_COUNT=2 --const DOCUMENT_COUNT=2 --const RETAIN_AGED_RECORDS=false";
 pub const SMALL: &str = "--const UPDATE_COUNT=1 --symmetry off";
 /// The same with every state stored, so that a run lasts long enough to meet a fault.
-pub const SMALL_FLAT: &str =
-    "--const UPDATE_COUNT=1 --symmetry off --search levels --tuning whole_state_placement=true";
+pub const SMALL_FLAT: &str = "--const UPDATE_COUNT=1 --symmetry off --search levels --space flat";
 
 /// Counts to `LIMIT` and wraps. The invariant fails once `LIMIT` exceeds 5.
 pub const COUNTER: &str = r#"

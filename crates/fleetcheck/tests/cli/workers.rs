@@ -137,7 +137,7 @@ fn a_restarted_worker_rejoins_and_a_second_loss_changes_nothing() {
 fn killing_a_worker_that_holds_two_million_unexpanded_states_changes_nothing() {
     let sandbox = Sandbox::new(WIDE);
     // Sets would hold these states in a few entries.
-    let options = "--deadlock off --search levels --tuning whole_state_placement=true";
+    let options = "--deadlock off --search levels --space flat";
     let expected = sandbox.check_model(options, 0);
     assert_eq!(expected["level_counts"][3], 4_913_000);
     let cluster = TestCluster::start(&sandbox, 2);

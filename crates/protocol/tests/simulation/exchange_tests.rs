@@ -107,7 +107,7 @@ fn a_counterexample_on_600_workers_equals_that_of_one_thread() {
     (spec.constants).extend(constants.map(|(name, value)| (name.into(), value.into())));
     spec.options.thread_count = Some(1);
     spec.options.full_width = true;
-    spec.options.tuning.whole_state_placement = true;
+    spec.options.tuning.space = Some(fleetcheck_engine::Space::Flat);
     let workload = EngineWorkload::new(&spec);
     let (expected, _) = workload.search_alone();
     assert!(expected.counterexample.is_some());

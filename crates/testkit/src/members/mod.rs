@@ -40,7 +40,7 @@ pub fn search_alone(problem: &Problem) -> Summary {
     let problem = Problem {
         full_width: false,
         tuning: Tuning {
-            whole_state_placement: true,
+            space: Some(fleetcheck_engine::Space::Flat),
             ..Tuning::default()
         },
         hooks: Default::default(),

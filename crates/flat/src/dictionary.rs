@@ -54,6 +54,13 @@ pub struct DictionaryScratch {
 trait Value: ExactSizeIterator<Item = u64> + Clone {}
 impl<T: ExactSizeIterator<Item = u64> + Clone> Value for T {}
 
+/// Differs from the hash of a state even if the value is all of it. A visited set is converted in
+/// the order of that hash, in which linear probing into a growing table takes quadratic time.
+#[inline(always)]
+fn compute_slot_hash(linear_hash: u64) -> u64 {
+    scramble_linear_hash(linear_hash ^ 0x2545_f491_4f6c_dd1d)
+}
+
 #[inline(always)]
 fn are_equal(stored: &[AtomicU64], value: impl Value) -> bool {
     let pairs = stored.iter().zip(value);
@@ -104,7 +111,7 @@ impl Table {
 
     /// Returns the id of `value`, which is `next_id` if it is new. Only one thread may insert.
     fn insert_value(&self, linear_hash: u64, value: impl Value, next_id: u32) -> u32 {
-        let hash = scramble_linear_hash(linear_hash);
+        let hash = compute_slot_hash(linear_hash);
         self.find_value(hash, value.clone())
             .unwrap_or_else(|index| {
                 for (stored, word) in self
@@ -219,7 +226,7 @@ impl Dictionary {
         {
             let linear_hash = self.hash_value::<LENGTH>(state);
             (*hash, *total) = (
-                scramble_linear_hash(linear_hash),
+                compute_slot_hash(linear_hash),
                 add_linear_hashes(*total, linear_hash),
             );
             prefetch_element(slots, (*hash >> slot_shift) as usize);

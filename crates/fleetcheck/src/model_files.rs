@@ -33,6 +33,11 @@ fn read_source(path: &Path) -> Result<SourceFile> {
 impl ModelArguments {
     /// Reads the files into a specification with default options.
     pub fn create_spec(&self) -> Result<RunSpec> {
+        self.create_spec_with_config(None)
+    }
+
+    /// As [`Self::create_spec`]. `default_config` replaces the `.cfg` file beside a TLA+ module.
+    pub fn create_spec_with_config(&self, default_config: Option<SourceFile>) -> Result<RunSpec> {
         let root = read_source(&self.path)?;
         let mut spec = RunSpec::new(&root.name, &root.text);
         if !(self.path.extension()).is_some_and(|extension| extension.eq_ignore_ascii_case("tla")) {
@@ -49,17 +54,22 @@ impl ModelArguments {
             let message = format!("--library {} is not a directory", library.display());
             return Err(CommandError::Invalid(message).into());
         }
-        let default_config = self.path.with_extension("cfg");
-        ensure!(
-            self.config.is_some() || default_config.exists(),
-            CommandError::Invalid(format!(
-                "{} does not exist; name the configuration with --config",
-                default_config.display()
-            ))
-        );
-        spec.config = Some(read_source(
-            self.config.as_ref().unwrap_or(&default_config),
-        )?);
+        spec.config = Some(match (&self.config, default_config) {
+            (Some(path), _) => read_source(path)?,
+            (None, Some(config)) => config,
+            (None, None) => {
+                let path = self.path.with_extension("cfg");
+                ensure!(
+                    path.exists(),
+                    CommandError::Invalid(format!(
+                        "{} does not exist; name the configuration with --config",
+                        path.display()
+                    ))
+                );
+                read_source(&path)?
+            }
+        });
+        spec.libraries = Vec::from_iter(self.libraries.iter().map(|it| it.display().to_string()));
         let find_module = &mut |name: &str| {
             let path = find_module_path(name, &self.path, &self.libraries);
             let source = path.as_deref().map(read_source).transpose();

@@ -14,7 +14,7 @@ pub trait Oracle: Send + Sync {
 
     fn list_fairness(&self) -> &[Fairness];
 
-    /// Returns the schedule of a search's path, without constants. An error says where the
+    /// Returns the schedule of a search's path, without constants, configuration and options. An error says where the
     /// interpreter disagrees with the search.
     fn name_path(
         &self,

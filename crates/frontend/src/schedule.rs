@@ -1,10 +1,11 @@
 //! The schedule file: a path from a start state and the violation that it leads to.
 //!
-//! The JSON text depends only on the model, the constant overrides and the path. It holds no file
-//! name, line number, time or node count.
+//! The JSON text depends only on the model, its configuration, the options and the path. It holds
+//! no file name, line number, time or node count.
 
 use std::collections::BTreeMap;
 
+use fleetcheck_model::DeadlockMode;
 use serde::{Deserialize, Serialize};
 
 /// The version of the schedule format that this checker reads and writes.
@@ -16,6 +17,14 @@ pub struct Schedule {
     pub version: u32,
     /// The overrides of `const` declarations, as source text.
     pub constants: BTreeMap<String, String>,
+    /// The lines of the TLA+ configuration. Schedules of version 0.1.0 lack them.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub config: Option<Vec<String>>,
+    /// The `--deadlock` option of the run, if it was given.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub deadlock: Option<DeadlockMode>,
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub skip_liveness: bool,
     pub violation: Claim,
     pub start_state: Reference,
     pub steps: Vec<Reference>,

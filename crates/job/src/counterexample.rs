@@ -10,7 +10,7 @@ use fleetcheck_model::PropertyKind;
 use fleetcheck_reduction::{Permutation, ScalarsetGroup};
 
 use crate::replay::get_interpreter_limit;
-use crate::sources::add_sources;
+use crate::sources::{add_sources, split_lines};
 use crate::{Job, JobError, Violation};
 
 /// The permutations drawn to expose a failure. One behind `d` nested quantifiers over `n` values
@@ -42,7 +42,7 @@ impl<'a> Confirmation<'a> {
             counterexample.kind == ViolationKind::Deadlock
                 || compiled.find_failure(counterexample).is_some()
         };
-        let result = match (self.confirm_counterexample(counterexample), &compiled.group) {
+        match (self.confirm_counterexample(counterexample), &compiled.group) {
             (Err(JobError::Internal(_)), Some(group)) if may_be_failure() => {
                 Ok(self.confirm_image(group, counterexample))
             }
@@ -55,11 +55,7 @@ impl<'a> Confirmation<'a> {
                 Err(limit.map_or(error, JobError::from))
             }
             (result, _) => result.map(Some),
-        };
-        if self.job.stop.load(Relaxed) {
-            return Err(JobError::Stopped);
         }
-        result
     }
 
     fn confirm_image(
@@ -209,8 +205,13 @@ impl<'a> Confirmation<'a> {
                 Box::new(move |values: &[Value]| encoding.encode_state(values) == state) as _
             }),
         });
+        let spec = &self.job.spec;
         Ok(Schedule {
-            constants: self.job.spec.constants.clone(),
+            constants: spec.constants.clone(),
+            config: (spec.config.as_ref())
+                .map(|config| split_lines(&config.text).map(str::to_owned).collect()),
+            deadlock: spec.options.deadlock,
+            skip_liveness: spec.options.skip_liveness,
             ..self.oracle.name_path(&mut steps, target)?
         })
     }

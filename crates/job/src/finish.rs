@@ -1,5 +1,7 @@
 //! Converts the engine's summary into the result of a run.
 
+use std::sync::atomic::Ordering::Relaxed;
+
 use fleetcheck_engine::{Counterexample, Summary};
 use fleetcheck_frontend::Notation;
 use fleetcheck_model::Instance;
@@ -16,6 +18,14 @@ use crate::{
 impl Job {
     /// Creates the result of a finished search. Replays its counterexample with the interpreter.
     pub fn finish(&self, summary: Summary) -> Result<RunResult, JobError> {
+        let has_evaluations = summary.counterexample.is_some();
+        match self.convert_summary(summary) {
+            _ if has_evaluations && self.stop.load(Relaxed) => Err(JobError::Stopped),
+            result => result,
+        }
+    }
+
+    fn convert_summary(&self, summary: Summary) -> Result<RunResult, JobError> {
         self.check_summary_shape(&summary)?;
         self.refuse_empty_search(&summary)?;
         let mut adjustments = self.spec.adjustments.clone();

@@ -13,7 +13,7 @@ use crate::language::LoadedModel;
 use crate::region::RegionSearch;
 use crate::settings::Settings;
 use crate::sources::add_sources;
-use crate::{JobError, RunSpec};
+use crate::{JobError, RunOptions, RunSpec};
 
 /// The states that the interpreter explores for a "stays possible" property.
 const MAX_INTERPRETED_STATES: usize = 10_000;
@@ -29,7 +29,8 @@ pub struct ReplayLimits {
     pub stop: StopFlag,
 }
 
-/// Replays `schedule` on the model of `spec`, with the constants of the schedule.
+/// Replays `schedule` on the model of `spec`, with the constants of the schedule. The options of
+/// the schedule apply where `spec` has none.
 pub fn replay_schedule(
     spec: &RunSpec,
     schedule: &Schedule,
@@ -37,9 +38,18 @@ pub fn replay_schedule(
 ) -> Result<ReplayReport, JobError> {
     let spec = &RunSpec {
         constants: schedule.constants.clone(),
+        options: RunOptions {
+            deadlock: spec.options.deadlock.or(schedule.deadlock),
+            skip_liveness: spec.options.skip_liveness || schedule.skip_liveness,
+            ..spec.options.clone()
+        },
         ..spec.clone()
     };
-    let loaded = LoadedModel::load(spec, &limits.stop)?;
+    let loaded =
+        LoadedModel::load(spec, &limits.stop).map_err(|error| match limits.stop.load(Relaxed) {
+            true => JobError::Stopped,
+            false => error,
+        })?;
     let (model, settings) = (loaded.get_source(), Settings::resolve(&loaded, spec)?);
     let search = RegionSearch {
         spec,

@@ -60,6 +60,9 @@ pub struct RunResult {
     pub stolen_chunks: u64,
     pub violation: Option<Violation>,
     pub model_file: String,
+    /// The `--library` directories.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub libraries: Vec<String>,
     /// SHA-256 of the model text, in hexadecimal.
     pub model_hash: String,
     /// The overrides of `const` declarations.
@@ -197,6 +200,7 @@ impl RunResult {
             stolen_chunks: 0,
             violation: None,
             model_file: spec.file_name.clone(),
+            libraries: spec.libraries.clone(),
             model_hash: spec.compute_model_hash(),
             constants: spec.constants.clone(),
             bounds: Bounds {

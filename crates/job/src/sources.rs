@@ -62,7 +62,7 @@ pub(crate) fn add_sources(violation: &mut Violation, spec: &RunSpec, outline: &O
     }
 }
 
-fn split_lines(text: &str) -> impl Iterator<Item = &str> {
+pub(crate) fn split_lines(text: &str) -> impl Iterator<Item = &str> {
     (text.trim_start_matches('\u{feff}').lines()).flat_map(|line| line.split('\r'))
 }
 

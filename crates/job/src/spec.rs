@@ -23,6 +23,9 @@ pub struct RunSpec {
     /// The files that the model imports, directly or not.
     #[serde(default)]
     pub modules: Vec<SourceFile>,
+    /// The `--library` directories as the user typed them. They are never opened.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub libraries: Vec<String>,
     /// Overrides of `const` declarations; the values are source text.
     pub constants: BTreeMap<String, String>,
     pub options: RunOptions,
@@ -106,6 +109,7 @@ impl RunSpec {
             model_text: model_text.into(),
             config: None,
             modules: Vec::new(),
+            libraries: Vec::new(),
             constants: BTreeMap::new(),
             options: RunOptions::default(),
             adjustments: Adjustments::default(),

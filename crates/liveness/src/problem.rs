@@ -105,8 +105,10 @@ pub struct Evaluator {
 impl Evaluator {
     pub(crate) fn new(problem: &Problem) -> Self {
         let description = problem.get_description();
+        let mut expander = Arc::clone(&problem.model).create_expander();
+        expander.set_stop_flag(Arc::clone(&problem.stop));
         Self {
-            expander: Arc::clone(&problem.model).create_expander(),
+            expander,
             expansion: Expansion::default(),
             covers: vec![0; description.covers.len()],
             selected_rules: Vec::new(),
@@ -135,7 +137,6 @@ impl Evaluator {
         states: &[u64],
         mut visit: impl FnMut(usize, StepLabel, &mut [u64]),
     ) -> Result {
-        self.problem.check_stop()?;
         let description = self.problem.get_description();
         let word_count = description.word_count;
         let selected = self.problem.stubborn_sets.as_ref().map(|sets| {
@@ -148,6 +149,7 @@ impl Evaluator {
             &self.selected_rules[..]
         });
         (self.expander).expand_states(states, selected, &mut self.expansion, &mut self.covers);
+        self.problem.check_stop()?;
         for index in 0..self.expansion.get_transitions().len() {
             let transition = self.expansion.get_transitions()[index];
             let source = transition.source as usize;
@@ -172,6 +174,9 @@ impl Evaluator {
 
 #[cold]
 fn describe_failure(problem: &Problem, failure: u32) -> Error {
+    if let Err(error) = problem.check_stop() {
+        return error;
+    }
     let failure = &problem.get_description().failures[failure as usize];
     Error::Exhausted(format!(
         "a temporal property or fairness condition cannot be evaluated: {} (line {})",

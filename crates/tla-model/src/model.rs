@@ -1,5 +1,6 @@
 //! The engine's view of a specification that runs on memoized evaluation.
 
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use fleetcheck_model::{
@@ -108,6 +109,7 @@ pub struct TlaExpander {
     /// Copied on first use, since a narrow search leaves most threads idle.
     machine: Option<Machine>,
     call_count: u32,
+    stop: Arc<AtomicBool>,
 }
 
 impl TlaExpander {
@@ -116,6 +118,7 @@ impl TlaExpander {
             template: template.clone(),
             machine: None,
             call_count: 0,
+            stop: template.runner.evaluator.stop.clone(),
         }
     }
 
@@ -128,8 +131,12 @@ impl TlaExpander {
                 machine.count_bytes() > self.template.count_bytes() + CACHE_BYTES
             });
         }
-        self.machine
-            .get_or_insert_with(|| Machine::clone(&self.template))
+        (self.machine).take_if(|machine| machine.runner.evaluator.was_stopped);
+        self.machine.get_or_insert_with(|| {
+            let mut machine = Machine::clone(&self.template);
+            machine.runner.evaluator.stop = self.stop.clone();
+            machine
+        })
     }
 }
 
@@ -146,6 +153,9 @@ impl Expander for TlaExpander {
         let rule_count = self.template.runner.tasks.rules.end;
         expansion.reset(word_count);
         for (source, state) in states.chunks_exact(word_count).enumerate() {
+            if self.stop.load(Ordering::Relaxed) {
+                return;
+            }
             let machine = self.get_machine();
             machine.load_state(state, false);
             let first_word = expansion.get_successors().len();
@@ -169,6 +179,10 @@ impl Expander for TlaExpander {
                 );
             }
         }
+    }
+
+    fn set_stop_flag(&mut self, stop: Arc<AtomicBool>) {
+        (self.stop, self.machine) = (stop, None);
     }
 
     fn check_state(&mut self, state: &[u64], _covers: &mut [u8]) -> Result<bool, FailureId> {

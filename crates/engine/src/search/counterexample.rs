@@ -39,8 +39,8 @@ pub fn build_counterexample(
     let (mut expander, mut expansion) = (compiled.create_expander(), Expansion::default());
     let (mut rules, mut states) = (Vec::new(), vec![state.clone()]);
     for next in &path[1..] {
-        compiled.check_abort()?;
         expander.expand_states(&state, None, &mut expansion, covers);
+        compiled.check_abort()?;
         let successors = expansion.get_successors().chunks_exact(state.len());
         let steps = expansion.get_transitions().iter().zip(successors);
         let step = steps.filter(|(_, successor)| is_represented_by(successor, next));
@@ -63,6 +63,7 @@ pub fn build_counterexample(
         }
         other => Some(other),
     };
+    compiled.check_abort()?;
     Ok(Counterexample {
         kind: kind.ok_or_else(describe_gap)?,
         start_state,

@@ -77,6 +77,7 @@ impl CompiledProblem {
 
     pub fn create_expander(&self) -> Box<dyn Expander> {
         let mut expander = Arc::clone(&self.problem.model).create_expander();
+        expander.set_stop_flag(Arc::clone(&self.stop.flag));
         expander.set_memory_account(MemoryAccount::new(&self.memory));
         expander
     }
@@ -145,6 +146,7 @@ impl CompiledProblem {
         if result == Ok(false) {
             let message = "the fused checks and the invariants disagree";
             let violation = self.find_violated_invariant(expander, state);
+            self.check_abort()?;
             return violation
                 .map(Some)
                 .ok_or(EngineError::Internal(message.into()));

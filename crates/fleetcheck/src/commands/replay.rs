@@ -5,7 +5,9 @@ use std::path::PathBuf;
 use anyhow::{Context, Result};
 use clap::Args;
 use fleetcheck_engine::DeadlockMode;
-use fleetcheck_job::{ReplayLimits, ReplayReport, ReplayStatus, Schedule, replay_schedule};
+use fleetcheck_job::{
+    ReplayLimits, ReplayReport, ReplayStatus, Schedule, SourceFile, replay_schedule,
+};
 
 use crate::arguments::{NodeResourceArguments, create_enum_parser, get_default_data_directory};
 use crate::console::print_value;
@@ -28,9 +30,9 @@ Example:
 pub struct ReplayArguments {
     #[command(flatten)]
     model: ModelArguments,
-    /// A file from --schedule-out; it holds the constants
+    /// A file from --schedule-out; it holds the constants, the configuration and the options
     schedule: PathBuf,
-    /// Deadlock detection, unless the schedule ends in a deadlock [default: as for check]
+    /// Deadlock detection, unless the schedule ends in a deadlock [default: as in its run]
     #[arg(long, value_parser = create_enum_parser::<DeadlockMode>(&["off", "stuck", "stuttering"]))]
     deadlock: Option<DeadlockMode>,
     /// Check no liveness property but the one that the schedule names
@@ -50,19 +52,41 @@ pub struct ReplayArguments {
 }
 
 pub fn run_replay(arguments: &ReplayArguments) -> Result<ExitStatus> {
-    let mut spec = arguments.model.create_spec()?;
+    let schedule = Schedule::parse_json(read_text_file(&arguments.schedule)?.as_bytes())
+        .with_context(|| CommandError::Invalid(arguments.schedule.display().to_string()))?;
+    let saved_config = schedule.config.as_ref().map(|lines| SourceFile {
+        name: format!(
+            "the configuration in {} (--config replaces it)",
+            arguments.schedule.display()
+        ),
+        text: lines.join("\n"),
+    });
+    let mut spec = arguments.model.create_spec_with_config(saved_config)?;
     spec.options.deadlock = arguments.deadlock;
     spec.options.skip_liveness = arguments.skip_liveness;
     spec.options.thread_count = arguments.resources.thread_count;
     spec.options.memory_limit = arguments.resources.memory_limit;
-    let schedule = Schedule::parse_json(read_text_file(&arguments.schedule)?.as_bytes())
-        .with_context(|| CommandError::Invalid(arguments.schedule.display().to_string()))?;
     let limits = ReplayLimits {
         state_limit: arguments.state_limit,
         data_directory: (arguments.data_dir.clone()).or_else(|| get_default_data_directory().ok()),
         stop: StopCondition::new(None)?.get_flag(),
     };
-    let report = replay_schedule(&spec, &schedule, &limits)?;
+    let mut report = replay_schedule(&spec, &schedule, &limits)?;
+    if let Some(config) = &spec.config
+        && schedule.config.is_none()
+        && arguments.model.config.is_none()
+        && matches!(
+            report.outcome,
+            ReplayStatus::NotApplicable | ReplayStatus::Gone
+        )
+    {
+        report.outcome = ReplayStatus::Undecided;
+        report.message = format!(
+            "undecided: the schedule does not hold its configuration, so name that with --config; \
+             with {}, {}",
+            config.name, report.message
+        );
+    }
     print_value(&report, arguments.json, |report| {
         format_report(report, &spec.file_name)
     })?;

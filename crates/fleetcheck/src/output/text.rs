@@ -119,7 +119,13 @@ pub fn format_violation(violation: &Violation) -> String {
 
 fn format_replay_commands(result: &RunResult, source: ScheduleSource) -> String {
     let model = Path::new(&result.model_file);
-    let format_replay = |schedule| format_command("replay", [model, schedule]);
+    let libraries = (result.libraries.iter()).flat_map(|path| ["--library", path].map(Path::new));
+    let format_replay = |schedule| {
+        format_command(
+            "replay",
+            [model, schedule].into_iter().chain(libraries.clone()),
+        )
+    };
     let run_id = result.run_id.map(|id| id.to_string());
     let mut report_arguments = Vec::new();
     match source {

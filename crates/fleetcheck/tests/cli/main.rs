@@ -28,6 +28,7 @@ mod suite;
 mod support;
 mod tla;
 mod tla_corpus;
+mod tla_interruption;
 mod tla_regressions;
 mod tla_search;
 mod tla_traces;

@@ -190,3 +190,19 @@ fn a_signal_ends_a_replay_that_would_take_hours() {
     wait_until(|| replay.0.try_wait().unwrap().is_some());
     assert_eq!(replay.0.wait().unwrap().code(), Some(3));
 }
+
+#[test]
+fn schedule_carries_the_deadlock_and_liveness_options_of_its_run() {
+    let model = r#"var count: 0 .. 2; startstate count := 0; end;
+        rule "increment" count < 2 ==> count := count + 1; end;
+        liveness "resets" count = 0; invariant "small" count < 2;"#;
+    let sandbox = Sandbox::new(model);
+    sandbox.check_model("--deadlock off --skip-liveness --schedule-out bug.json", 1);
+    sandbox.write_file(
+        "model.m",
+        model.replace("\"small\" count < 2", "\"small\" count < 3"),
+    );
+    sandbox.run_command("replay model.m bug.json", 0);
+    let output = sandbox.run_command("replay model.m bug.json --deadlock stuck", 1);
+    assert_contains(&output.stdout, "Violation: deadlock");
+}

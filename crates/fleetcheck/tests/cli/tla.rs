@@ -73,6 +73,16 @@ fn a_specification_has_the_same_states_however_it_is_saved_or_run() {
 }
 
 #[test]
+fn the_printed_replay_command_needs_no_other_option_or_configuration_file() {
+    let sandbox = create_sandbox("");
+    let check = format!("check {MODEL} --const Capacity=3 --schedule-out bug.json");
+    let output = sandbox.run_command(&check, 1).stdout;
+    let (_, replay) = output.rsplit_once("  fleetcheck ").unwrap();
+    std::fs::remove_file(sandbox.get_path("Queue.cfg")).unwrap();
+    assert_contains(&sandbox.run_command(replay, 1).stdout, "Reproduced");
+}
+
+#[test]
 fn a_schedule_replays_until_the_specification_is_fixed() {
     let sandbox = create_sandbox("SYMMETRY Symmetry");
     let result = check_queue(&sandbox, "--const Capacity=3 --schedule-out bug.json", 1);

@@ -89,3 +89,34 @@ fn a_log_is_validated_against_a_specification() {
     assert_contains(&stdout, "line 4 of log.ndjson");
     assert_contains(&stdout, "Queue.tla:9\n       `owner = w` is false");
 }
+
+#[test]
+fn a_schedule_carries_its_configuration() {
+    let sandbox = Sandbox::new("");
+    let fixtures = concat!(
+        env!("CARGO_MANIFEST_DIR"),
+        "/tests/fixtures/tla-regressions"
+    );
+    let (model, config) = (
+        format!("{fixtures}/ReplayConfig.tla"),
+        format!("--config {fixtures}/ReplayConfigBug.cfg"),
+    );
+    sandbox.run_command(
+        &format!("check {model} {config} --schedule-out bug.json"),
+        1,
+    );
+    let get_outcome = |options: &str, exit_code| {
+        let command = format!("replay {model} bug.json --json {options}");
+        sandbox.run_command(&command, exit_code).parse_json()["outcome"].clone()
+    };
+    let fixed_config = format!("--config {fixtures}/ReplayConfig.cfg --deadlock off");
+    assert_eq!(get_outcome("", 1), "reproduced");
+    assert_eq!(get_outcome(&fixed_config, 0), "gone");
+
+    let mut schedule: serde_json::Value = sandbox.read_file("bug.json").parse().unwrap();
+    schedule.as_object_mut().unwrap().remove("config").unwrap();
+    sandbox.write_file("bug.json", schedule.to_string());
+    assert_eq!(get_outcome("", 3), "undecided");
+    assert_eq!(get_outcome(&config, 1), "reproduced");
+    assert_eq!(get_outcome(&fixed_config, 0), "gone");
+}

@@ -99,6 +99,9 @@ pub(crate) fn name_path<I: Interpreter>(
     Ok(Schedule {
         version: SCHEDULE_VERSION,
         constants: BTreeMap::new(),
+        config: None,
+        deadlock: None,
+        skip_liveness: false,
         violation,
         start_state: references.next().ok_or("the path is empty")?,
         steps: references.collect(),

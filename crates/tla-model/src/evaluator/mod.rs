@@ -25,7 +25,7 @@ use crate::lazy::StateReader;
 use crate::memo::{Stamp, StepBuilder};
 use crate::value::{Store, Value};
 
-/// The number of evaluated nodes between two checks of the stop flag.
+/// The number of evaluated nodes between two checks of the step limit.
 const POLL_INTERVAL: u64 = 1 << 16;
 
 #[derive(Clone)]
@@ -50,7 +50,9 @@ pub struct Evaluator {
     step: StepBuilder,
     /// The innermost nested condition, which is not recorded, is true.
     has_hit: bool,
-    stop: Arc<AtomicBool>,
+    pub stop: Arc<AtomicBool>,
+    /// The stop flag has ended an evaluation, so the caches may hold a partial result.
+    pub was_stopped: bool,
 }
 
 impl AsMut<StateReader> for Evaluator {
@@ -79,6 +81,7 @@ impl Evaluator {
             step: StepBuilder::default(),
             has_hit: false,
             stop,
+            was_stopped: false,
         }
     }
 
@@ -122,8 +125,18 @@ impl Evaluator {
     }
 
     /// Fails if the stop flag is set or the step limit is exceeded.
-    pub fn check_stop(&self) -> Fallible<()> {
-        if self.step_count > self.step_limit || self.stop.load(Ordering::Relaxed) {
+    pub fn check_stop(&mut self) -> Fallible<()> {
+        if self.step_count > self.step_limit {
+            return Err(Fault::Stopped);
+        }
+        self.check_stop_flag()
+    }
+
+    /// Runs before every node, because a single node can take long.
+    #[inline(always)]
+    fn check_stop_flag(&mut self) -> Fallible<()> {
+        if self.stop.load(Ordering::Relaxed) {
+            self.was_stopped = true;
             return Err(Fault::Stopped);
         }
         Ok(())
@@ -177,6 +190,7 @@ impl Evaluator {
             NodeKind::Variable(variable) => self.variables[variable],
             _ => {
                 self.step_count += 1;
+                self.check_stop_flag()?;
                 return (node.handler)(self, node);
             }
         };

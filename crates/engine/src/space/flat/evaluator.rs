@@ -27,8 +27,7 @@ pub struct Evaluator {
 
 impl Evaluator {
     pub fn new(compiled: &Arc<CompiledProblem>) -> Self {
-        let (description, mut expander) = (compiled.get_description(), compiled.create_expander());
-        expander.set_stop_flag(Arc::clone(&compiled.stop.flag));
+        let (description, expander) = (compiled.get_description(), compiled.create_expander());
         Self {
             compiled: Arc::clone(compiled),
             expander,

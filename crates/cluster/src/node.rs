@@ -9,6 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
+use fleetcheck_engine::MemoryPool;
 use rustix::process::{Resource, getrlimit, setrlimit};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::runtime::Runtime;
@@ -56,13 +57,17 @@ pub struct Node {
 impl Node {
     pub fn start(options: NodeOptions) -> Result<Self> {
         raise_file_limit();
+        let memory_pool = MemoryPool::new(options.memory_limit);
         let runtime = tokio::runtime::Builder::new_multi_thread()
             .worker_threads((options.thread_count / 4).clamp(1, 4))
-            .on_thread_park(fleetcheck_engine::release_thread_memory)
+            .on_thread_park({
+                let memory_pool = memory_pool.clone();
+                move || memory_pool.release_thread_memory()
+            })
             .enable_all()
             .build()?;
         let log_path = options.data_directory.join("log.redb");
-        let member = runtime.block_on(start_services(options, &log_path))?;
+        let member = runtime.block_on(start_services(options, &log_path, memory_pool))?;
         Ok(Self {
             runtime,
             member,
@@ -94,7 +99,11 @@ fn restart_without_log(log_path: &Path) -> io::Result<Infallible> {
     Err(command.args(std::env::args_os().skip(1)).exec())
 }
 
-async fn start_services(options: NodeOptions, log_path: &Path) -> Result<Arc<Member>> {
+async fn start_services(
+    options: NodeOptions,
+    log_path: &Path,
+    memory_pool: Arc<MemoryPool>,
+) -> Result<Arc<Member>> {
     let (config, node_id) = (options.config, options.node_id);
     let node = (config.get_node(node_id).cloned())
         .with_context(|| format!("the cluster file has no node {node_id}"))?;
@@ -116,6 +125,7 @@ async fn start_services(options: NodeOptions, log_path: &Path) -> Result<Arc<Mem
         segment_directory: options.data_directory.join("segments"),
         thread_count: options.thread_count,
         memory_limit: options.memory_limit,
+        memory_pool,
         network,
         log: member.clone(),
     };

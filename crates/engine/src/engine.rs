@@ -5,6 +5,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use parking_lot::Mutex;
 
+use crate::allocator::measure_anonymous_bytes;
 use crate::driver::Driver;
 use crate::error::describe_error;
 use crate::search::report::Report;
@@ -13,18 +14,22 @@ use crate::space::CompiledProblem;
 use crate::store::Storage;
 use crate::store::batch_store::BatchStore;
 use crate::store::directory::RunDirectory;
-use crate::store::memory::{MemoryBudget, get_resident_bytes};
+use crate::store::memory::MemoryBudget;
 use crate::work::stealing::ChunkQueue;
 use crate::{
-    Advance, EngineError, Hook, LedgerEntry, Outbox, Participant, Problem, Progress, Resources,
-    StealReply,
+    Advance, EngineError, Hook, LedgerEntry, MemoryLease, Outbox, Participant, Problem, Progress,
+    Resources, StealReply,
 };
+
+/// A thread's buffers and its pages in the allocator take about a third of this.
+const MIN_THREAD_BYTES: u64 = 12 << 20;
 
 /// The [`Participant`] that searches a [`Problem`].
 pub struct Engine {
     /// Held by the computing thread. Everything else is for other threads too.
     driver: Mutex<Driver>,
     compiled: Arc<CompiledProblem>,
+    memory: Arc<MemoryLease>,
     batches: Arc<BatchStore>,
     directory: Option<Arc<RunDirectory>>,
     chunks: Arc<ChunkQueue>,
@@ -36,21 +41,21 @@ pub struct Engine {
 impl Engine {
     /// A checkpoint in `resources.directory` with the same identity is loaded in the first round.
     pub fn new(problem: Problem, mut resources: Resources) -> Result<Self, EngineError> {
+        if resources.memory_lease.is_some() {
+            let max_thread_count = (resources.memory_limit / MIN_THREAD_BYTES) as usize;
+            resources.thread_count = resources.thread_count.min(max_thread_count);
+        }
         resources.thread_count = resources.thread_count.max(1);
         let open_directory = |path| Arc::new(RunDirectory::open(path, resources.disk_limit));
         let directory = resources.directory.clone().map(open_directory);
-        let budget = MemoryBudget::new(
-            resources.memory_limit,
-            problem.tuning.spill_threshold,
-            directory.is_some(),
-            resources.thread_count,
-        );
+        let budget = MemoryBudget::new(&resources, problem.tuning.spill_threshold);
         let storage = Storage {
             budget: Arc::new(budget),
             directory: directory.clone(),
         };
         let compiled = CompiledProblem::new(problem, resources.identity, storage.budget.clone());
         let compiled = Arc::new(compiled?);
+        storage.budget.lease.attach_search(&compiled.stop);
         let defers_chunks = compiled.problem.hooks.contains(Hook::DeferChunks);
         let chunks = Arc::new(ChunkQueue::new(resources.memory_limit, defers_chunks));
         let driver = Driver::new(&compiled, &resources, &storage, &chunks);
@@ -59,6 +64,7 @@ impl Engine {
             is_leaving: Arc::clone(&driver.is_leaving),
             driver: Mutex::new(driver),
             compiled,
+            memory: Arc::clone(&storage.budget.lease),
             batches: BatchStore::new(storage),
             directory,
             chunks,
@@ -75,6 +81,14 @@ impl Engine {
     /// Returns the coverage of the closed levels, if it is known. Waits for a running round.
     pub fn describe_coverage(&self) -> Option<crate::Coverage> {
         self.driver.lock().describe_coverage()
+    }
+
+    /// Replaces `result` if the pool has stopped the run, which looks like an abort to a round.
+    fn check_memory<T>(&self, result: Result<T, EngineError>) -> Result<T, EngineError> {
+        match self.memory.describe_exhaustion() {
+            Some(reason) => Err(EngineError::Exhausted(reason)),
+            None => result,
+        }
     }
 
     /// Takes a chunk of the current round, for this member's own `run_chunk`.
@@ -132,7 +146,7 @@ impl Participant for Engine {
         };
         let result = driver.run_round(outbox, &batches);
         self.chunks.mark_complete();
-        result
+        self.check_memory(result)
     }
 
     fn deliver_batch(&self, round: u64, batch: Vec<u8>) -> Result<(), EngineError> {
@@ -149,7 +163,7 @@ impl Participant for Engine {
     }
 
     fn run_chunk(&self, chunk: &[u8], outbox: &dyn Outbox) -> Result<(), EngineError> {
-        self.driver.lock().run_chunk(chunk, outbox)
+        self.check_memory(self.driver.lock().run_chunk(chunk, outbox))
     }
 
     fn take_report(&self) -> Vec<u8> {
@@ -166,7 +180,7 @@ impl Participant for Engine {
 
     fn advance_round(&self, merged_report: &[u8]) -> Result<Advance, EngineError> {
         let driver = &mut *self.driver.lock();
-        let advance = driver.advance_round(decode_report(merged_report)?)?;
+        let advance = self.check_memory(driver.advance_round(decode_report(merged_report)?))?;
         self.chunks.open_round(driver.round);
         let is_stealing = matches!(driver.search.step, Step::Level(step) if step.is_stealing);
         self.is_stealing.store(is_stealing, Relaxed);
@@ -178,7 +192,7 @@ impl Participant for Engine {
         let progress = self.progress.lock().clone();
         Progress {
             is_handed_over: progress.is_handed_over && self.is_leaving.load(Relaxed),
-            memory_bytes: get_resident_bytes(),
+            memory_bytes: measure_anonymous_bytes(),
             disk_bytes: (self.directory.as_ref()).map_or(0, |directory| directory.get_used_bytes()),
             ..progress
         }

@@ -17,6 +17,7 @@ mod error;
 mod hooks;
 mod interface;
 mod ledger_entry;
+mod memory_pool;
 mod problem;
 mod search;
 mod space;
@@ -25,13 +26,14 @@ mod store;
 mod strategies;
 mod work;
 
-pub use allocator::{configure_process, release_thread_memory};
+pub use allocator::configure_process;
 pub use alone::run_alone;
 pub use engine::Engine;
 pub use error::catch_panic;
 pub use hooks::*;
 pub use interface::*;
 pub use ledger_entry::*;
+pub use memory_pool::{MemoryLease, MemoryPool};
 pub use problem::*;
 
 /// The stack size of a thread that runs a model. Generated code bounds its recursion to fit.

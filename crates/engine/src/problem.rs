@@ -8,7 +8,7 @@ use fleetcheck_model::{Model, Oracle, StubbornSets, Symmetry};
 use fleetcheck_sets::SymbolicModel;
 use serde::{Deserialize, Serialize};
 
-use crate::TestHooks;
+use crate::{MemoryLease, TestHooks};
 
 pub use fleetcheck_model::DeadlockMode;
 
@@ -116,8 +116,10 @@ pub struct Tuning {
 pub struct Resources {
     /// At least 1. With 1, all computation happens on the calling thread.
     pub thread_count: usize,
-    /// Bound on the memory of the process, in bytes.
+    /// Bound on the memory of the run, in bytes.
     pub memory_limit: u64,
+    /// The run's lease for `memory_limit`. Without one, the process is not measured.
+    pub memory_lease: Option<Arc<MemoryLease>>,
     /// Bound on the size of the files in `directory`, in bytes. `None` selects half of the space
     /// that is free when the search begins.
     pub disk_limit: Option<u64>,
@@ -136,6 +138,7 @@ impl Resources {
         Self {
             thread_count,
             memory_limit,
+            memory_lease: None,
             disk_limit: None,
             directory: None,
             plan_directory: None,

@@ -1,4 +1,5 @@
-//! Stops the computation of a member: when its epoch is aborted, or when a round overruns.
+//! Stops the computation of a member: when its epoch is aborted, its memory is exhausted, or a round
+//! overruns.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
@@ -10,6 +11,7 @@ use parking_lot::Mutex;
 #[derive(Default)]
 struct Causes {
     is_aborted: bool,
+    is_exhausted: bool,
     /// The number of the timeout that is running.
     timer: Option<u64>,
     has_timed_out: bool,
@@ -26,9 +28,16 @@ impl StopSignal {
     fn update_causes<T>(&self, update: impl FnOnce(&mut Causes) -> T) -> T {
         let causes = &mut *self.causes.lock();
         let result = update(causes);
-        self.flag
-            .store(causes.is_aborted || causes.has_timed_out, SeqCst);
+        self.flag.store(
+            causes.is_aborted || causes.is_exhausted || causes.has_timed_out,
+            SeqCst,
+        );
         result
+    }
+
+    /// Stops the member for good, because it is out of memory.
+    pub fn set_exhausted(&self) {
+        self.update_causes(|causes| causes.is_exhausted = true);
     }
 
     pub fn set_aborted(&self, is_aborted: bool) {

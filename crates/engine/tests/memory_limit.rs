@@ -1,7 +1,7 @@
 //! The memory limit bounds the whole process, so this test has a process of its own.
 #![cfg(target_os = "linux")]
 
-use fleetcheck_engine::{DeadlockMode, Engine, Resources, run_alone};
+use fleetcheck_engine::{DeadlockMode, Engine, MemoryPool, Resources, run_alone};
 use fleetcheck_job::{RunSpec, prepare};
 
 #[global_allocator]
@@ -33,6 +33,9 @@ fn a_search_larger_than_the_memory_limit_finishes_within_it() {
     let directory = tempfile::TempDir::new().unwrap();
     let resources = Resources {
         directory: Some(directory.path().into()),
+        memory_lease: Some(
+            MemoryPool::new(MEMORY_LIMIT).create_lease(MEMORY_LIMIT, &Default::default()),
+        ),
         ..Resources::new(2, MEMORY_LIMIT)
     };
     let node = Engine::new(prepare(&spec).unwrap().get_problem(), resources).unwrap();

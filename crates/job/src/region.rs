@@ -4,7 +4,8 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::mpsc::{self, RecvTimeoutError};
 
 use fleetcheck_engine::{
-    DeadlockMode, Engine, Participant, Problem, Resources, Summary, ViolationKind, run_alone,
+    DeadlockMode, Engine, MemoryPool, Participant, Problem, Resources, Summary, ViolationKind,
+    run_alone,
 };
 use fleetcheck_frontend::{
     Binding, Executable, LowerRequest, RegionAnswer, RegionQuery, SourceModel,
@@ -89,9 +90,14 @@ impl RegionSearch<'_> {
                 .and_then(|()| tempfile::TempDir::with_prefix_in("replay-", parent)))
             .ok()
         });
+        let memory_limit =
+            (self.spec.options.memory_limit).unwrap_or_else(get_default_memory_limit);
         let resources = Resources {
             thread_count,
-            memory_limit: (self.spec.options.memory_limit).unwrap_or_else(get_default_memory_limit),
+            memory_limit,
+            memory_lease: Some(
+                MemoryPool::new(memory_limit).create_lease(memory_limit, &Default::default()),
+            ),
             directory: directory
                 .as_ref()
                 .map(|directory| directory.path().to_owned()),

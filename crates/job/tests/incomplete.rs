@@ -25,14 +25,7 @@ impl Outbox for NoPeers {
 /// Returns the result of a stop after each round but the last.
 fn list_stopped_results(model: &str) -> Vec<RunResult> {
     let job = prepare(&RunSpec::new("counter.m", model)).unwrap();
-    let resources = Resources {
-        thread_count: 1,
-        memory_limit: u64::MAX,
-        disk_limit: None,
-        directory: None,
-        plan_directory: None,
-        identity: [0; 32],
-    };
+    let resources = Resources::new(1, u64::MAX);
     let engine = Engine::new(job.get_problem(), resources).unwrap();
     engine.begin_epoch(0, 1, &[]).unwrap();
     let (mut ledger, mut results) = (Vec::new(), Vec::new());

@@ -3,8 +3,8 @@
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 
-use fleetcheck_engine::{Engine, Participant, Resources, Summary};
-use fleetcheck_job::Job;
+use fleetcheck_engine::{Engine, MemoryLease, Participant, Resources, Summary};
+use fleetcheck_job::{Job, JobError};
 use fleetcheck_protocol::message::{Outcome, encode_message};
 use fleetcheck_protocol::{Backend, RunId, Search};
 
@@ -58,21 +58,22 @@ impl Backend for EngineBackend {
             .options
             .thread_count
             .get_or_insert(self.context.thread_count);
-        let job = fleetcheck_job::prepare_until(&spec, stop).map_err(convert_job_error)?;
+        let memory_limit = (spec.options.memory_limit).unwrap_or(self.context.memory_limit);
+        let memory = self.context.memory_pool.create_lease(memory_limit, stop);
+        let job = fleetcheck_job::prepare_until(&spec, stop);
+        let job = job.map_err(|error| convert_error(error, &memory))?;
         let name = self.format_directory_name(run);
         let resources = Resources {
             thread_count,
-            memory_limit: spec
-                .options
-                .memory_limit
-                .unwrap_or(self.context.memory_limit),
+            memory_limit,
+            memory_lease: Some(memory.clone()),
             disk_limit: spec.options.disk_limit,
             plan_directory: Some(self.context.segment_directory.with_file_name("plans")),
             identity: spec.compute_identity(&format!("{name} {}", self.context.log.get_build_id())),
             directory: Some(self.context.segment_directory.join(name)),
         };
         let node = Engine::new(job.get_problem(), resources)?;
-        Ok(Arc::new(EngineSearch { job, node }))
+        Ok(Arc::new(EngineSearch { job, node, memory }))
     }
 
     fn remove_files(&self, run: RunId) {
@@ -91,6 +92,12 @@ impl Backend for EngineBackend {
 struct EngineSearch {
     job: Job,
     node: Engine,
+    /// Last, so that it returns the memory of the others to the system.
+    memory: Arc<MemoryLease>,
+}
+
+fn convert_error(error: JobError, memory: &MemoryLease) -> Outcome {
+    (memory.describe_exhaustion()).map_or_else(|| convert_job_error(error), Outcome::Exhausted)
 }
 
 impl Search for EngineSearch {
@@ -99,7 +106,8 @@ impl Search for EngineSearch {
     }
 
     fn encode_result(&self, summary: Summary) -> Result<Vec<u8>, Outcome> {
-        let result = self.job.finish(summary).map_err(convert_job_error)?;
+        let result =
+            (self.job.finish(summary)).map_err(|error| convert_error(error, &self.memory))?;
         let bytes = encode_message(&remove_long_trace(result));
         if bytes.len() > MAX_RESULT_BYTES {
             return Err(Outcome::Incomplete(format!(

@@ -3,6 +3,8 @@
 use std::path::PathBuf;
 use std::sync::Arc;
 
+use fleetcheck_engine::MemoryPool;
+
 use crate::NodeId;
 use crate::net::Network;
 use crate::raft::Member;
@@ -20,6 +22,7 @@ pub struct WorkerContext {
     pub thread_count: usize,
     /// The default for runs that set no memory limit, in bytes.
     pub memory_limit: u64,
+    pub memory_pool: Arc<MemoryPool>,
     pub network: Network,
     pub log: Arc<Member>,
 }

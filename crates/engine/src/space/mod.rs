@@ -44,6 +44,9 @@ pub trait StateSpace: Send + Sync + Sized + 'static {
     const MIN_TASK_LENGTH: usize;
     /// Garbage is collected only between tasks, and the last task delays the round.
     const MAX_TASK_LENGTH: usize;
+    /// Whether packed entries stay valid while they are in a file, where no garbage collection
+    /// sees them.
+    const CAN_SPILL_PACKED: bool = false;
 
     fn get_compiled(&self) -> &CompiledProblem;
     fn create_context(&self) -> Self::Context;

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use bytemuck::{cast_slice, pod_collect_to_vec};
 use serde::{Deserialize, Serialize};
 
 use super::directory::Importance;
@@ -20,11 +21,19 @@ pub enum Channel {
     Transfers(u32),
 }
 
-/// Buffers of entries, and the offsets of those that are spilled.
+/// Entries wait in blocks of this share of the memory, up to `MAX_BLOCK_BYTES`. A block is packed
+/// and written as a whole.
+const BLOCK_DIVISOR: u64 = 4096;
+const MAX_BLOCK_BYTES: u64 = 128 << 10;
+
 #[derive(Default)]
 struct Queue {
-    buffers: Vec<Vec<u64>>,
-    offsets: Vec<u64>,
+    /// The entries of the block that is being filled.
+    entries: Vec<u64>,
+    /// Packed blocks, each with its entry count.
+    blocks: Vec<(Box<[u64]>, usize)>,
+    /// The offset and the entry count of each spilled block.
+    spilled_blocks: Vec<(u64, usize)>,
 }
 
 pub struct Inbox {
@@ -49,22 +58,31 @@ impl Inbox {
         channel: Channel,
         entries: &[u64],
     ) -> RoundResult {
-        let queue = self.queues.entry(channel).or_default();
-        queue.buffers.push(entries.to_vec());
-        self.memory
-            .set_bytes(self.memory.get_bytes() + size_of_val(entries));
-        if self.memory.budget.update_pressure()? == Pressure::Inboxes
-            && let Some(file) = &mut self.spill_file
-        {
-            for buffer in queue.buffers.drain(..) {
-                let mut bytes = Vec::new();
-                space.encode_entries(context, &buffer, &mut bytes)?;
-                let offset = file.append_record(&bytes, Importance::Required);
-                queue.offsets.push(offset.map_err(describe_spill_error)?);
-                self.memory
-                    .set_bytes(self.memory.get_bytes() - 8 * buffer.len());
-            }
+        let (queue, memory) = (self.queues.entry(channel).or_default(), &mut self.memory);
+        let block_bytes =
+            (memory.budget.get_spill_threshold() / BLOCK_DIVISOR).min(MAX_BLOCK_BYTES);
+        let other_bytes = memory.get_bytes() - 8 * queue.entries.capacity();
+        queue.entries.extend_from_slice(entries);
+        memory.set_bytes(other_bytes + 8 * queue.entries.capacity());
+        if 8 * (queue.entries.len() + entries.len()) as u64 <= block_bytes {
+            return Ok(());
         }
+        let entry_count = queue.entries.len() / space.get_entry_length();
+        let is_full = memory.budget.update_pressure()? == Pressure::Inboxes;
+        if let Some(file) = self.spill_file.as_mut().filter(|_| is_full) {
+            let mut bytes = Vec::new();
+            match S::CAN_SPILL_PACKED {
+                true => bytes.extend(cast_slice(&space.pack_entries(context, &queue.entries))),
+                false => space.encode_entries(context, &queue.entries, &mut bytes)?,
+            }
+            let offset = file.append_record(&bytes, Importance::Required);
+            (queue.spilled_blocks).push((offset.map_err(describe_spill_error)?, entry_count));
+        } else {
+            let packed = space.pack_entries(context, &queue.entries);
+            memory.set_bytes(memory.get_bytes() + size_of_val(&*packed));
+            queue.blocks.push((packed, entry_count));
+        }
+        queue.entries.clear();
         Ok(())
     }
 
@@ -83,14 +101,26 @@ impl Inbox {
         let Some(queue) = self.queues.get_mut(&channel) else {
             return Ok(None);
         };
-        if let Some(buffer) = queue.buffers.pop() {
-            self.memory
-                .set_bytes(self.memory.get_bytes() - 8 * buffer.len());
-            return Ok(Some(buffer));
+        let (memory, mut entries) = (&mut self.memory, std::mem::take(&mut queue.entries));
+        memory.set_bytes(memory.get_bytes() - 8 * entries.capacity());
+        if !entries.is_empty() {
+            return Ok(Some(entries));
         }
-        if let (Some(mut offset), Some(file)) = (queue.offsets.pop(), &self.spill_file) {
-            let mut entries = Vec::new();
-            space.decode_entries(context, &file.read_record(&mut offset)?, &mut entries)?;
+        if let Some((packed, entry_count)) = queue.blocks.pop() {
+            memory.set_bytes(memory.get_bytes() - size_of_val(&*packed));
+            space.unpack_entries(context, &packed, 0..entry_count, &mut entries);
+            return Ok(Some(entries));
+        }
+        if let Some(((mut offset, entry_count), file)) =
+            queue.spilled_blocks.pop().zip(self.spill_file.as_ref())
+        {
+            let bytes = file.read_record(&mut offset)?;
+            if S::CAN_SPILL_PACKED {
+                let packed = pod_collect_to_vec(&bytes);
+                space.unpack_entries(context, &packed, 0..entry_count, &mut entries);
+            } else {
+                space.decode_entries(context, &bytes, &mut entries)?;
+            }
             return Ok(Some(entries));
         }
         self.queues.remove(&channel);
@@ -100,8 +130,21 @@ impl Inbox {
         Ok(None)
     }
 
-    pub fn iterate_buffers(&self) -> impl Iterator<Item = &Vec<u64>> {
-        self.queues.values().flat_map(|queue| &queue.buffers)
+    /// Appends the sets of the entries in memory.
+    pub fn list_sets<S: StateSpace>(
+        &self,
+        space: &S,
+        context: &mut S::Context,
+        sets: &mut Vec<S::Set>,
+    ) {
+        for queue in self.queues.values() {
+            let mut entries = queue.entries.clone();
+            for (packed, entry_count) in &queue.blocks {
+                space.unpack_entries(context, packed, 0..*entry_count, &mut entries);
+            }
+            let entries = entries.chunks_exact(space.get_entry_length());
+            sets.extend(entries.map(|entry| space.get_set(entry)));
+        }
     }
 
     pub fn clear(&mut self) {

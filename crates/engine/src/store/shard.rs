@@ -4,12 +4,15 @@ use std::sync::Arc;
 
 use super::directory::Importance;
 use super::history::{ChunkSource, History};
-use super::memory::{MemoryAccount, MemoryBudget, Pressure, describe_spill_error};
+use super::memory::{MemoryAccount, MemoryBudget, Pressure, Workspace, describe_spill_error};
 use super::record_file::RecordFile;
 use crate::error::{Interruption, RoundResult};
 use crate::search::ledger::Level;
 use crate::space::StateSpace;
 use crate::{Hook, Tally};
+
+/// A visited set is copied when it is read, grows or is written, and its new level is unpacked.
+const WORKSPACE_FACTOR: u64 = 3;
 
 /// Apart from its open level, the visited set holds exactly the states of the history.
 pub struct Shard<S: StateSpace> {
@@ -47,16 +50,22 @@ impl<S: StateSpace> Shard<S> {
         self.table.is_some()
     }
 
+    /// Waits until there is memory to load the visited set and to close a level.
+    pub fn reserve_workspace(&self) -> Option<Workspace> {
+        let table_bytes = match &self.table {
+            Some(table) => self.space.get_table_bytes(table) as u64,
+            None => self.spill_file.as_ref().map_or(0, |file| file.length),
+        };
+        (self.memory.budget).reserve_workspace(WORKSPACE_FACTOR * table_bytes)
+    }
+
     /// Removes the visited set, so that it is discarded unless the caller succeeds in changing it.
     fn take_table(&mut self, context: &mut S::Context) -> RoundResult<S::Table> {
         if let Some(table) = self.table.take() {
             return Ok(table);
         }
         if let Some(file) = self.spill_file.as_ref().filter(|_| self.is_spill_current) {
-            self.memory.budget.release_freed_memory();
-            let table = self.space.decode_table(context, &file.read_record(&mut 0)?);
-            self.memory.budget.release_freed_memory();
-            return table;
+            return self.space.decode_table(context, &file.read_record(&mut 0)?);
         }
         let (space, mut entries) = (&*self.space, Vec::new());
         let mut table = space.create_table();
@@ -228,8 +237,6 @@ impl<S: StateSpace> Shard<S> {
                 (file.append_record(&bytes, Importance::Required)).map_err(describe_spill_error)?;
             }
             (self.table, self.is_spill_current) = (None, true);
-            // The next table to be loaded must not add to what this one left resident.
-            self.memory.budget.release_freed_memory();
             self.account_memory();
         }
         Ok(())

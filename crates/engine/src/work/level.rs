@@ -32,7 +32,7 @@ fn close_level<S: StateSpace>(
     level: u32,
 ) -> RoundResult<(Level, Vec<u64>)> {
     let (mut states, mut inbox) = (shard.states.lock(), shard.inbox.lock());
-    let context = &mut state.context;
+    let (context, _workspace) = (&mut state.context, states.reserve_workspace());
     while let Some(entries) = inbox.pop_buffer(space, context, Channel::Successors(level))? {
         space.get_compiled().check_abort()?;
         states.insert_entries(context, &entries)?;

@@ -272,6 +272,7 @@ impl<S: StateSpace> ShardExecutor<S> {
             round.visit_shards(|state, shard| {
                 shard.inbox.lock().clear();
                 let mut states = shard.states.lock();
+                let _workspace = states.reserve_workspace();
                 states.discard_open_level(&mut state.context);
                 if is_new_map {
                     states.roll_back(&mut state.context, shard.level_count.load(Relaxed))?;

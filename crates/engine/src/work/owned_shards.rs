@@ -114,10 +114,7 @@ impl<S: StateSpace> OwnedShards<S> {
                 if !forgets_roots {
                     shard.states.lock().list_sets(context, &mut sets);
                 }
-                for buffer in shard.inbox.lock().iterate_buffers() {
-                    let entries = buffer.chunks_exact(space.get_entry_length());
-                    sets.extend(entries.map(|entry| space.get_set(entry)));
-                }
+                shard.inbox.lock().list_sets(space, context, &mut sets);
             }
             sets
         });

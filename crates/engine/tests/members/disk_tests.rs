@@ -321,6 +321,9 @@ fn the_disk_limit_first_drops_accelerators_and_then_ends_the_search() {
 #[test]
 fn a_memory_limit_below_the_resident_size_names_the_memory() {
     let mut cluster = Cluster::new(&create_plain_problem(), 0);
-    cluster.add_member(|resources| resources.memory_limit = 1);
+    cluster.add_member(|resources| {
+        resources.memory_lease =
+            Some(fleetcheck_engine::MemoryPool::new(1).create_lease(1, &Default::default()));
+    });
     assert_exhausted(cluster.finish_search().err(), "memory limit");
 }

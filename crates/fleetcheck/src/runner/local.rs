@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use fleetcheck_engine::{
-    Engine, EngineError, LedgerEntry, Participant, Resources, Summary, run_alone,
+    Engine, EngineError, LedgerEntry, MemoryPool, Participant, Resources, Summary, run_alone,
 };
 use fleetcheck_job::{
     JobError, MODEL_STACK_BYTES, RunResult, RunSpec, get_default_memory_limit,
@@ -27,11 +27,14 @@ pub fn search_locally(
     directory: &RunDirectory,
     stop: &StopCondition,
 ) -> Result<Attempt> {
+    let (options, stop_flag) = (&spec.options, stop.create_run_flag());
+    let memory_limit = (options.memory_limit).unwrap_or_else(get_default_memory_limit);
+    let memory_lease = MemoryPool::new(memory_limit).create_lease(memory_limit, &stop_flag);
     let describe_stop = || {
-        stop.get_reason()
-            .map_or_else(String::new, |reason| reason.to_string())
+        let reason = stop.get_reason().map(|reason| reason.to_string());
+        (memory_lease.describe_exhaustion().or(reason)).unwrap_or_default()
     };
-    let job = match fleetcheck_job::prepare_until(spec, &stop.get_flag()) {
+    let job = match fleetcheck_job::prepare_until(spec, &stop_flag) {
         Err(JobError::Stopped) => {
             return Ok(Attempt::Resumable(RunResult::create_incomplete(
                 spec,
@@ -41,10 +44,10 @@ pub fn search_locally(
         }
         job => job?,
     };
-    let options = &spec.options;
     let resources = Resources {
         thread_count: (options.thread_count).unwrap_or_else(get_default_thread_count),
-        memory_limit: (options.memory_limit).unwrap_or_else(get_default_memory_limit),
+        memory_limit,
+        memory_lease: Some(memory_lease.clone()),
         directory: Some(directory.path.join("engine")),
         identity: directory.identity,
         disk_limit: options.disk_limit,

@@ -10,6 +10,8 @@ use signal_hook::consts::{SIGINT, SIGTERM};
 
 use crate::exit::ExitStatus;
 
+const FORWARDING_INTERVAL: Duration = Duration::from_millis(20);
+
 #[derive(Clone)]
 pub struct StopCondition {
     is_interrupted: Arc<AtomicBool>,
@@ -73,6 +75,19 @@ impl StopCondition {
     /// Returns a flag that is set by a signal and at the deadline.
     pub fn get_flag(&self) -> StopFlag {
         self.flag.clone()
+    }
+
+    /// Returns a flag that follows [`Self::get_flag`], and that one run may set for itself.
+    pub fn create_run_flag(&self) -> StopFlag {
+        let (flag, run_flag) = (self.get_flag(), StopFlag::default());
+        let weak_flag = Arc::downgrade(&run_flag);
+        std::thread::spawn(move || {
+            while let Some(run_flag) = weak_flag.upgrade() {
+                run_flag.fetch_or(flag.load(Ordering::Relaxed), Ordering::Relaxed);
+                std::thread::sleep(FORWARDING_INTERVAL);
+            }
+        });
+        run_flag
     }
 
     pub fn get_reason(&self) -> Option<StopReason> {

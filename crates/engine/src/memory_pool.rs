@@ -1,0 +1,307 @@
+//! The memory of a process, which its runs share.
+//!
+//! Runs charge their large structures to a lease, and spill by that figure. A monitor thread
+//! measures the process, which covers everything else, and stops a run before a limit is exceeded.
+
+use std::cell::Cell;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, OnceLock, Weak};
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+
+use crate::allocator::{allow_huge_pages, measure_anonymous_bytes, release_free_memory};
+use crate::stop::StopSignal;
+
+/// The process is measured again before it can reach a limit at this rate, in bytes per second.
+const MAX_GROWTH_RATE: f64 = 16e9;
+const MEASUREMENT_INTERVALS: (Duration, Duration) =
+    (Duration::from_millis(2), Duration::from_millis(200));
+/// Free memory is returned to the system above this percentage of a limit.
+const RELEASE_PERCENT: u64 = 80;
+/// The time that a stopped run has to free its memory, before another run is stopped.
+const STOP_TIMEOUT: Duration = Duration::from_secs(2);
+/// Huge pages blur a limit below this.
+const MIN_HUGE_PAGE_LIMIT: u64 = 2 << 30;
+
+/// Leaves a margin for the executable's pages, and for growth until a stop takes effect.
+fn compute_usable_bytes(limit: u64) -> u64 {
+    limit - limit / 32 - (limit / 16).min(32 << 20)
+}
+
+pub struct MemoryPool {
+    limit: u64,
+    /// In the order of their creation.
+    leases: Mutex<Vec<Weak<MemoryLease>>>,
+    /// The number of times that free memory was returned to the system.
+    release_count: AtomicU64,
+    monitor: OnceLock<std::thread::Thread>,
+}
+
+/// The claim of one run on a [`MemoryPool`], from its preparation to its result.
+pub struct MemoryLease {
+    limit: u64,
+    pool: Option<Arc<MemoryPool>>,
+    /// The sum of the run's accounts.
+    pub(crate) charged_bytes: AtomicU64,
+    /// What the accounts may hold, beside other runs and the memory that nobody has charged.
+    available_bytes: AtomicU64,
+    /// The uncharged memory of the process that other runs, present or past, may have caused.
+    foreign_bytes: AtomicU64,
+    /// The uncharged memory of the process, at the last measurement that excluded free memory.
+    uncharged_bytes: AtomicU64,
+    has_huge_pages: AtomicBool,
+    job_stop: Arc<AtomicBool>,
+    search_stop: Mutex<Weak<StopSignal>>,
+    /// When the run was stopped, and the limit that it reached.
+    exhaustion: OnceLock<(Instant, u64)>,
+}
+
+impl MemoryPool {
+    /// `limit` bounds the process in bytes, unless a run has a higher limit.
+    pub fn new(limit: u64) -> Arc<Self> {
+        Arc::new(Self {
+            limit,
+            leases: Mutex::default(),
+            release_count: AtomicU64::new(0),
+            monitor: OnceLock::new(),
+        })
+    }
+
+    /// Adds a run that may use `limit` bytes. `stop` is set if it runs out of memory.
+    pub fn create_lease(self: &Arc<Self>, limit: u64, stop: &Arc<AtomicBool>) -> Arc<MemoryLease> {
+        let mut process_bytes = measure_anonymous_bytes();
+        if process_bytes > limit / 8 {
+            process_bytes = self.release_memory();
+        }
+        let mut lease = MemoryLease::create_unmonitored(limit);
+        (lease.pool, lease.job_stop) = (Some(Arc::clone(self)), Arc::clone(stop));
+        lease.foreign_bytes = process_bytes.saturating_sub(limit / 8).into();
+        lease.uncharged_bytes = process_bytes.into();
+        let lease = Arc::new(lease);
+        self.leases.lock().push(Arc::downgrade(&lease));
+        self.check_limits();
+        let pool = Arc::downgrade(self);
+        let spawn_monitor = || {
+            std::thread::spawn(move || run_monitor(&pool))
+                .thread()
+                .clone()
+        };
+        self.monitor.get_or_init(spawn_monitor).unpark();
+        lease
+    }
+
+    /// Releases the free memory that the calling thread caches, if the pool has needed memory since
+    /// the last call. No other thread can release it, so every thread that allocates batches calls
+    /// this regularly.
+    pub fn release_thread_memory(&self) {
+        thread_local!(static SEEN_COUNT: Cell<u64> = const { Cell::new(0) });
+        let release_count = self.release_count.load(Relaxed);
+        if SEEN_COUNT.replace(release_count) != release_count {
+            release_free_memory();
+        }
+    }
+
+    /// Returns free memory to the system, and then the size of the process.
+    fn release_memory(&self) -> u64 {
+        self.release_count.fetch_add(1, Relaxed);
+        self.release_thread_memory();
+        measure_anonymous_bytes()
+    }
+
+    fn list_leases(&self) -> Vec<Arc<MemoryLease>> {
+        let mut leases = self.leases.lock();
+        leases.retain(|lease| lease.strong_count() > 0);
+        leases.iter().filter_map(Weak::upgrade).collect()
+    }
+
+    /// Updates the share of each run, and stops one that has reached a limit. Returns the bytes that
+    /// remain below the nearest limit, or `None` if there is no run.
+    fn check_limits(&self) -> Option<u64> {
+        let leases = self.list_leases();
+        let limit = (leases.iter().map(|lease| lease.limit).max()?).max(self.limit);
+        let list_usages = |process_bytes| {
+            let charged_bytes = leases.iter().map(|lease| lease.get_charged_bytes()).sum();
+            let process = ProcessUsage {
+                bytes: process_bytes,
+                charged_bytes,
+                limit,
+                run_count: leases.len() as u64,
+            };
+            let usages = leases
+                .iter()
+                .map(|lease| (lease.estimate_bytes(process), lease.limit));
+            (
+                process,
+                Vec::from_iter(usages.chain([(process_bytes, limit)])),
+            )
+        };
+        let (mut process, mut usages) = list_usages(measure_anonymous_bytes());
+        let is_released = (usages.iter())
+            .any(|&(bytes, limit)| bytes > compute_usable_bytes(limit) / 100 * RELEASE_PERCENT);
+        if is_released {
+            (process, usages) = list_usages(self.release_memory());
+        }
+        (leases.iter()).for_each(|lease| lease.update_share(process, is_released));
+        let is_stopping = (leases.iter().filter_map(|lease| lease.exhaustion.get()))
+            .any(|(time, _)| time.elapsed() < STOP_TIMEOUT);
+        let mut headroom = u64::MAX;
+        for (index, (bytes, limit)) in usages.into_iter().enumerate() {
+            headroom = headroom.min(compute_usable_bytes(limit).saturating_sub(bytes));
+            if bytes > compute_usable_bytes(limit) {
+                // For the limit of the process, the newest run has the least work to lose.
+                let is_running = |lease: &&Arc<MemoryLease>| lease.exhaustion.get().is_none();
+                let newest = leases.iter().rfind(is_running).filter(|_| !is_stopping);
+                if let Some(lease) = leases.get(index).or(newest) {
+                    lease.stop_run(limit);
+                    break;
+                }
+            }
+        }
+        Some(headroom)
+    }
+}
+
+impl Drop for MemoryPool {
+    fn drop(&mut self) {
+        self.monitor.get().inspect(|monitor| monitor.unpark());
+    }
+}
+
+fn run_monitor(pool: &Weak<MemoryPool>) {
+    while let Some(headroom) = pool.upgrade().map(|pool| pool.check_limits()) {
+        let (min_interval, max_interval) = MEASUREMENT_INTERVALS;
+        match headroom.map(|bytes| Duration::from_secs_f64(bytes as f64 / MAX_GROWTH_RATE)) {
+            Some(interval) => std::thread::park_timeout(interval.clamp(min_interval, max_interval)),
+            None => std::thread::park(),
+        }
+    }
+}
+
+#[derive(Clone, Copy)]
+struct ProcessUsage {
+    bytes: u64,
+    /// The sum over all runs.
+    charged_bytes: u64,
+    limit: u64,
+    run_count: u64,
+}
+
+impl ProcessUsage {
+    fn get_uncharged_bytes(self) -> u64 {
+        self.bytes.saturating_sub(self.charged_bytes)
+    }
+}
+
+impl MemoryLease {
+    /// Creates a lease outside any pool. It bounds only the memory that is charged to it.
+    pub(crate) fn create_unmonitored(limit: u64) -> Self {
+        Self {
+            limit,
+            pool: None,
+            charged_bytes: AtomicU64::new(0),
+            available_bytes: compute_usable_bytes(limit).into(),
+            foreign_bytes: AtomicU64::new(0),
+            uncharged_bytes: AtomicU64::new(0),
+            has_huge_pages: AtomicBool::new(false),
+            job_stop: Arc::default(),
+            search_stop: Mutex::default(),
+            exhaustion: OnceLock::new(),
+        }
+    }
+
+    pub(crate) fn get_charged_bytes(&self) -> u64 {
+        self.charged_bytes.load(Relaxed)
+    }
+
+    pub(crate) fn get_available_bytes(&self) -> u64 {
+        self.available_bytes.load(Relaxed)
+    }
+
+    /// Returns the reason for which the pool has stopped the run, if it has.
+    pub fn describe_exhaustion(&self) -> Option<String> {
+        let (_, limit) = self.exhaustion.get()?;
+        Some(format!(
+            "out of memory: the process needs more than its memory limit of {limit} bytes for data \
+             that cannot be spilled to disk"
+        ))
+    }
+
+    /// Makes the pool set `signal` too when it stops the run.
+    pub(crate) fn attach_search(&self, signal: &Arc<StopSignal>) {
+        *self.search_stop.lock() = Arc::downgrade(signal);
+        if self.exhaustion.get().is_some() {
+            signal.set_exhausted();
+        }
+    }
+
+    /// Allows huge pages in the process until the run ends, unless its limit is small.
+    pub(crate) fn request_huge_pages(&self) {
+        if self.pool.is_some()
+            && self.limit >= MIN_HUGE_PAGE_LIMIT
+            && !self.has_huge_pages.load(Relaxed)
+        {
+            self.has_huge_pages.store(true, Relaxed);
+            allow_huge_pages(true);
+        }
+    }
+
+    pub(crate) fn release_thread_memory(&self) {
+        self.pool
+            .as_ref()
+            .inspect(|pool| pool.release_thread_memory());
+    }
+
+    /// Returns the memory of the run. Uncharged memory counts only if it appeared while the run
+    /// was alone in the process.
+    fn estimate_bytes(&self, process: ProcessUsage) -> u64 {
+        let uncharged_bytes = process.get_uncharged_bytes();
+        let foreign_bytes = match process.run_count {
+            1 => self.foreign_bytes.load(Relaxed).min(uncharged_bytes),
+            _ => uncharged_bytes,
+        };
+        self.foreign_bytes.store(foreign_bytes, Relaxed);
+        // Charged memory is not resident until it is written.
+        (self.get_charged_bytes() + uncharged_bytes - foreign_bytes).min(process.bytes)
+    }
+
+    /// Unless `is_released`, `process` includes free memory, so it is only an upper bound.
+    fn update_share(&self, process: ProcessUsage, is_released: bool) {
+        let mut uncharged_bytes = process.get_uncharged_bytes();
+        if !is_released {
+            uncharged_bytes = uncharged_bytes.min(self.uncharged_bytes.load(Relaxed));
+        }
+        self.uncharged_bytes.store(uncharged_bytes, Relaxed);
+        let own_bytes = uncharged_bytes.saturating_sub(self.foreign_bytes.load(Relaxed));
+        let by_run = compute_usable_bytes(self.limit).saturating_sub(own_bytes);
+        let total = compute_usable_bytes(process.limit).saturating_sub(uncharged_bytes);
+        let other_bytes = (process.charged_bytes).saturating_sub(self.get_charged_bytes());
+        let by_pool = (total.saturating_sub(other_bytes)).max(total / process.run_count);
+        (self.available_bytes).store(by_run.min(by_pool), Relaxed);
+    }
+
+    fn stop_run(&self, limit: u64) {
+        if self.exhaustion.set((Instant::now(), limit)).is_ok() {
+            let charged_bytes = self.get_charged_bytes();
+            tracing::debug!(limit, charged_bytes, "stopping a run that is out of memory");
+            self.job_stop.store(true, Relaxed);
+            (self.search_stop.lock().upgrade()).inspect(|signal| signal.set_exhausted());
+        }
+    }
+}
+
+impl Drop for MemoryLease {
+    fn drop(&mut self) {
+        if let Some(pool) = &self.pool {
+            let leases = pool.list_leases();
+            allow_huge_pages((leases.iter()).any(|lease| lease.has_huge_pages.load(Relaxed)));
+            pool.release_memory();
+        }
+    }
+}
+
+impl std::fmt::Debug for MemoryLease {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter) -> std::fmt::Result {
+        write!(formatter, "MemoryLease({} bytes)", self.limit)
+    }
+}

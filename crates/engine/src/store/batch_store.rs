@@ -46,8 +46,15 @@ impl RoundBatches {
         if let Some(batch) = self.pop_resident_batch() {
             return Ok(Some(batch));
         }
-        let spilled = offsets.pop().zip(file.as_ref());
-        (spilled.map(|(mut offset, file)| file.read_record(&mut offset))).transpose()
+        let (Some(mut offset), Some(file)) = (offsets.pop(), file) else {
+            return Ok(None);
+        };
+        let batch = file.read_record(&mut offset);
+        // Otherwise the thread that spills could delete the file at any later time.
+        if offsets.is_empty() {
+            file.remove();
+        }
+        batch.map(Some)
     }
 
     /// Returns whether there was a batch to spill. After an error it stays in memory.

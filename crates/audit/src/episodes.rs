@@ -7,6 +7,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
+use rustix::process::Signal;
 
 use crate::campaign::Scenario;
 use crate::faults::{Fault, FaultInjector};
@@ -18,6 +19,8 @@ const RESULT_TIMEOUT: Duration = Duration::from_secs(8);
 
 /// The longest wait for a run to reach the state that is to trigger a fault.
 const PROGRESS_TIMEOUT: Duration = Duration::from_secs(60);
+
+const POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 /// Above the 10 s between checkpoints.
 const CHECKPOINT_AGE: Duration = Duration::from_secs(12);
@@ -60,23 +63,48 @@ impl FaultInjector<'_, '_> {
     }
 
     /// Returns the cluster's status once the active run is in the state that the scenario targets.
+    /// If no run gets there in time, that is recorded, and fails the seed.
     fn wait_for_progress(&mut self) -> Result<Status> {
-        let is_reached: fn(&Status) -> bool = match self.get_scenario() {
-            Scenario::Checkpoints => |status| status.get_run_age() > Some(CHECKPOINT_AGE),
-            Scenario::LatePhases if self.rng.bool() => {
-                |status| status.get_search_phase() == Some("liveness")
-            }
-            Scenario::LatePhases => |status| status.get_search_phase() == Some("counterexample"),
-            _ => |_| true,
+        let target = match self.get_scenario() {
+            Scenario::Checkpoints => "checkpoint",
+            Scenario::LatePhases if self.rng.bool() => "liveness",
+            Scenario::LatePhases => "counterexample",
+            _ => return self.cluster.get_status(),
+        };
+        let is_reached = |status: &Status| match target {
+            "checkpoint" => status.get_run_age() > Some(CHECKPOINT_AGE),
+            phase => status.get_search_phase() == Some(phase),
         };
         let start = Instant::now();
-        loop {
+        while start.elapsed() < PROGRESS_TIMEOUT {
             let status = self.cluster.get_status()?;
-            if is_reached(&status) || start.elapsed() > PROGRESS_TIMEOUT {
-                return Ok(status);
+            if is_reached(&status) {
+                // A status lags behind the run, so it is read again while the run cannot advance.
+                let status = self.get_status_of_paused_run(&status)?;
+                if is_reached(&status) {
+                    return Ok(status);
+                }
             }
-            thread::sleep(Duration::from_millis(50));
+            thread::sleep(POLL_INTERVAL);
         }
+        let event = Event::PhaseMissed {
+            target: target.into(),
+        };
+        self.cluster.recorder.record_event(event)?;
+        self.cluster.get_status()
+    }
+
+    /// Pauses the owner of the most states, for which every round waits, and returns the status then.
+    fn get_status_of_paused_run(&self, status: &Status) -> Result<Status> {
+        let followers =
+            (self.cluster.list_members().into_iter()).filter(|&node| !status.is_leader(node));
+        let owner =
+            Vec::from_iter(followers.max_by_key(|&node| status.get_owned_state_count(node)));
+        self.cluster.signal_nodes(&owner, Signal::STOP)?;
+        thread::sleep(POLL_INTERVAL);
+        let status = self.cluster.get_status();
+        self.cluster.signal_nodes(&owner, Signal::CONT)?;
+        status
     }
 
     /// In half of the calls, returns as soon as a client receives a new saved result, unless the

@@ -39,6 +39,10 @@ pub enum Event {
         active_run: Option<RunId>,
         search_phase: Option<String>,
     },
+    /// No run reached the phase or age `target`, at which the next faults were to start.
+    PhaseMissed {
+        target: String,
+    },
     SegmentsDamaged {
         file_count: usize,
     },

@@ -316,6 +316,14 @@ fn rejects_unfinished_run_and_failed_node() {
 }
 
 #[test]
+fn rejects_faults_that_miss_their_phase() {
+    let target = "liveness".into();
+    assert_rejected(Promise::FaultCoverage, |history| {
+        history.push(build_entry(0, 0, Event::PhaseMissed { target }))
+    });
+}
+
+#[test]
 fn accepts_node_exit_only_while_its_disk_is_full() {
     let cases = [
         (0, 4, 15, true),

@@ -32,6 +32,8 @@ pub enum Promise {
     SubmissionOrder,
     Termination,
     ExitCodes,
+    /// A promise of the audit itself: its faults hit the phase that the scenario names.
+    FaultCoverage,
 }
 
 #[derive(Debug)]
@@ -213,6 +215,10 @@ fn check_events(
                     line,
                     "the nodes did not recover".into(),
                 );
+            }
+            Event::PhaseMissed { target } => {
+                let message = format!("no run reached {target:?}; the workloads are too short");
+                report.add_violation(Promise::FaultCoverage, line, message);
             }
             Event::NoQuorum => log::check_quorum(entry, submissions, report),
             Event::Fault {

@@ -235,9 +235,15 @@ Concurrent local clusters could bind the port of a node that was not running, wh
 runs. On Linux each local cluster now takes a random `127.x.y.1` host. One full run has passed since;
 the failure rate was not measured again.
 
-Three fault tests had their timing or workload changed, without independent review:
+Three fault tests had their timing or workload changed after they failed, and none showed that it hit its phase. They
+observed a run from outside, and every speed-up of the search made that a closer race:
 
-- The test that kills workers during the fixpoint and the lasso steps by 4 ms instead of 25 ms, because
-  a run once ended before the test observed the phase. It still depends on timing.
-- The interrupt test of saved runs has a larger workload, so that the run outlasts the signal.
-- The audit's `large.toml` has a larger workload.
+- The test that kills workers during the fixpoint and the lasso stepped the run by 25 ms, then by 4 ms. Shorter steps moved the kill into
+  the construction of the graph, which has the same phase name.
+- The interrupt test signalled once the run's directory existed, which is before compilation, and passed if nothing resumed.
+- The audit's `large.toml` was enlarged, but three of its runs still ended before the 12 s that the scenario waits for.
+
+Larger workloads would only postpone the next failure. Test builds now have a breakpoint (`crates/engine/src/breakpoint.rs`): a member that has computed
+a named step, and sent its batches, withholds its report. The name includes the space, so a test that reaches its breakpoint has also shown
+which space ran. Holding after the step, not before it, leaves the survivors the most to roll back. The audit drives release
+builds, so it confirms the phase while a worker is paused, and fails a seed whose runs never get there.

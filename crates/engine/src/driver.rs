@@ -180,6 +180,8 @@ impl Driver {
             },
             result => result?,
         };
+        #[cfg(feature = "planted-faults")]
+        crate::breakpoint::wait_at_breakpoint(search, &self.compiled)?;
         (report.leaving_members).extend(self.is_leaving.load(Relaxed).then_some(self.member));
         Ok(report)
     }

@@ -11,6 +11,8 @@
 
 mod allocator;
 mod alone;
+#[cfg(feature = "planted-faults")]
+mod breakpoint;
 mod driver;
 mod engine;
 mod error;

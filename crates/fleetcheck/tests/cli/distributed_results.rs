@@ -1,62 +1,33 @@
 //! Results on a cluster that distributed checkers are reported to have got wrong.
 
-use fleetcheck_cluster::log::Submission;
-use fleetcheck_job::RunSpec;
-use rustix::process::Signal;
-
-use crate::local_cluster::{CLUSTER, TestCluster, assert_same_result, list_worker_states};
-use crate::support::{COUNTER, OUTBOX, SMALL_FLAT, Sandbox, assert_contains, remove_leadsto};
-
-/// tlaplus/tlaplus commit ed3aed8f3 and #971: lost shards and several workers hid violations.
-#[test]
-fn killing_workers_during_the_liveness_phase_keeps_the_schedule() {
-    let sandbox = Sandbox::new(remove_leadsto(OUTBOX));
-    let options = format!("{SMALL_FLAT} --const SCAN_OUTBOX=false");
-    let expected = sandbox.check_model(&format!("{options} --schedule-out expected.json"), 1);
-    let cluster = TestCluster::start(&sandbox, 16);
-    let run = cluster.submit_run(&options);
-    cluster.step_run_until(cluster.workers[15], |run| run.progress.phase == "liveness");
-    for index in [0, 3, 7, 11, 15] {
-        cluster.signal_node(cluster.workers[index], Signal::KILL);
-    }
-    let result = cluster.wait_for_result(run, 1);
-    assert_same_result(&result, &expected);
-    assert_eq!(list_worker_states(&result).len(), 11);
-    sandbox.run_command(
-        &format!("wait {run} {CLUSTER} --schedule-out actual.json"),
-        1,
-    );
-    assert_eq!(
-        sandbox.read_file("actual.json"),
-        sandbox.read_file("expected.json")
-    );
-}
+use crate::local_cluster::{TestCluster, assert_same_result, list_worker_states};
+use crate::support::{COUNTER, OUTBOX, SMALL, Sandbox, assert_contains, remove_leadsto};
 
 /// tlaplus/tlaplus#22, #1113, #1444 and commit 078405c22: a resumed run skipped liveness, failed to
 /// load its checkpoint, depended on the worker count, or resumed from an inconsistent cut.
 #[test]
 fn a_run_that_is_killed_while_it_writes_checkpoints_resumes_on_fewer_workers() {
-    let sandbox = Sandbox::new(remove_leadsto(OUTBOX));
-    let expected = sandbox.check_model(&format!("{SMALL_FLAT} --const SCAN_OUTBOX=false"), 1);
-    let mut spec = RunSpec::new("model.m", remove_leadsto(OUTBOX));
-    let constants = [("UPDATE_COUNT", "1"), ("SCAN_OUTBOX", "false")];
-    (spec.constants).extend(constants.map(|(name, value)| (name.into(), value.into())));
-    spec.options.symmetry = Some(false);
-    spec.options.full_width = true;
-    spec.options.search = Some(fleetcheck_engine::SearchOrder::Levels);
-    spec.options.tuning.space = Some(fleetcheck_engine::Space::Flat);
-    spec.options.tuning.checkpoint_interval_ms = Some(0);
-    let mut cluster = TestCluster::start(&sandbox, 4);
-    let submission = Submission::new(spec);
-    let run = cluster.create_client().submit_run(&submission).unwrap().id;
-    cluster.step_run_until(6, |run| {
-        run.progress.depth >= 15 && run.progress.disk_bytes > 0
-    });
-    (0..7).for_each(|node| cluster.kill_node(node));
-    (0..6).for_each(|node| cluster.restart_node(node));
-    let result = cluster.wait_for_result(run, 1);
-    assert_same_result(&result, &expected);
-    assert_eq!(list_worker_states(&result).len(), 3);
+    for space in ["flat", "sets"] {
+        let sandbox = Sandbox::new(remove_leadsto(OUTBOX));
+        let options = format!(
+            "{SMALL} --const SCAN_OUTBOX=false --search levels --space {space} \
+             --tuning checkpoint_interval_ms=0"
+        );
+        let expected = sandbox.check_model(&options, 1);
+        let mut cluster = TestCluster::start(&sandbox, 4);
+        sandbox.set_breakpoint(&format!("{space}/exploring"), 15);
+        let run = cluster.submit_run(&options);
+        cluster.wait_for_hits(4);
+        (0..7).for_each(|node| cluster.kill_node(node));
+        // Only a level that a checkpoint holds is rebuilt: without one, it would be explored.
+        sandbox.set_breakpoint(&format!("{space}/rebuilding"), 13);
+        (0..6).for_each(|node| cluster.restart_node(node));
+        cluster.wait_for_hits(3);
+        sandbox.remove_breakpoint();
+        let result = cluster.wait_for_result(run, 1);
+        assert_same_result(&result, &expected);
+        assert_eq!(list_worker_states(&result).len(), 3);
+    }
 }
 
 /// tlaplus/tlaplus#752, #50 and #1516: the distributed mode omitted the deadlock message,

@@ -2,11 +2,9 @@
 
 use std::path::PathBuf;
 
-use rustix::process::Signal;
 use serde_json::Value;
 
-use crate::local_cluster::{TestCluster, assert_same_result, list_worker_states};
-use crate::support::{OUTBOX, Sandbox, TINY, assert_contains};
+use crate::support::{Sandbox, assert_contains};
 
 const LIVELOCK: &str = include_str!("../../../../models/livelock.m");
 
@@ -78,33 +76,6 @@ fn long_chain_is_not_removed_one_state_per_turn() {
          liveness count = 0 leadsto count = LIMIT;",
     );
     assert_eq!(sandbox.check_model("", 0)["states"], 100_001);
-}
-
-#[test]
-#[ignore = "starts 19 processes"]
-fn killing_workers_during_the_fixpoint_and_the_lasso_keeps_the_schedule() {
-    let sandbox =
-        Sandbox::new(OUTBOX.replace("strong fair rule \"receiver", "fair rule \"receiver"));
-    let options = format!("{TINY} --space flat");
-    let expected = sandbox.check_model(&options, 1);
-    assert!(expected["violation"]["loop_start"].is_u64());
-    let cluster = TestCluster::start(&sandbox, 16);
-    let run = cluster.submit_run(&options);
-    for (phase, indexes) in [
-        ("liveness", &[15, 0, 3, 7, 11][..]),
-        ("counterexample", &[14, 1, 5, 9]),
-    ] {
-        let step_duration = std::time::Duration::from_millis(4);
-        cluster.step_run_by(step_duration, cluster.workers[indexes[0]], |run| {
-            run.progress.phase == phase
-        });
-        for &index in indexes {
-            cluster.signal_node(cluster.workers[index], Signal::KILL);
-        }
-    }
-    let result = cluster.wait_for_result(run, 1);
-    assert_same_result(&result, &expected);
-    assert_eq!(list_worker_states(&result).len(), 7);
 }
 
 #[test]

@@ -1,5 +1,6 @@
 //! A cluster of real processes in a sandbox, and faults for its nodes.
 
+use std::collections::BTreeMap;
 use std::net::TcpStream;
 use std::path::PathBuf;
 use std::process::Stdio;
@@ -68,8 +69,13 @@ impl<'a> TestCluster<'a> {
     /// Submits `model.m` with `--full-width`, and returns the id of the run. The run keeps the worker
     /// that [`Self::step_run_until`] slows down.
     pub fn submit_run(&self, options: &str) -> u64 {
+        self.submit_model(&format!("model.m {options}"))
+    }
+
+    /// The same for `arguments` that name the model.
+    pub fn submit_model(&self, arguments: &str) -> u64 {
         let output = self.sandbox.run_command(
-            &format!("submit model.m --full-width --keep-slow-workers {options} {CLUSTER}"),
+            &format!("submit {arguments} --full-width --keep-slow-workers {CLUSTER}"),
             0,
         );
         output.stdout.trim().parse::<RunHandle>().unwrap().id
@@ -183,6 +189,13 @@ impl<'a> TestCluster<'a> {
         self.processes.push(process);
     }
 
+    /// Waits until `worker_count` workers are held at the sandbox's breakpoint, and returns the level
+    /// of each by its process id.
+    #[track_caller]
+    pub fn wait_for_hits(&self, worker_count: usize) -> BTreeMap<u32, u32> {
+        (self.sandbox).wait_for_hits(worker_count, || self.get_status().queue.is_empty())
+    }
+
     /// Lets the active run advance in short steps until `condition` holds, and returns with
     /// `worker` stopped. Every round waits for `worker`, so even a fast machine cannot finish first.
     pub fn step_run_until(
@@ -190,20 +203,10 @@ impl<'a> TestCluster<'a> {
         worker: usize,
         condition: impl Fn(&RunStatus) -> bool,
     ) -> ClusterStatus {
-        self.step_run_by(Duration::from_millis(25), worker, condition)
-    }
-
-    /// Like `step_run_until`, for a `condition` that holds for less than its step duration.
-    pub fn step_run_by(
-        &self,
-        step_duration: Duration,
-        worker: usize,
-        condition: impl Fn(&RunStatus) -> bool,
-    ) -> ClusterStatus {
         let mut status = None;
         wait_until(|| {
             self.signal_node(worker, Signal::CONT);
-            std::thread::sleep(step_duration);
+            std::thread::sleep(Duration::from_millis(25));
             self.signal_node(worker, Signal::STOP);
             std::thread::sleep(Duration::from_millis(75));
             let status = status.insert(self.get_status());

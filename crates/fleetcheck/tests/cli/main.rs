@@ -1,6 +1,7 @@
 //! End-to-end tests of the binary on one machine.
 
 mod access;
+mod breakpoints;
 mod browser;
 mod builds;
 mod cluster_commands;
@@ -19,6 +20,7 @@ mod model_library;
 mod node_changes;
 mod outbox;
 mod output_files;
+mod phase_faults;
 mod replay;
 mod replicated_log;
 mod saved_runs;

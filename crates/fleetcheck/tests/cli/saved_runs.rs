@@ -6,7 +6,7 @@ use std::process::Stdio;
 use fleetcheck_cluster::launcher::LaunchedNode;
 use serde_json::json;
 
-use crate::support::{COUNTER, OUTBOX, Output, Sandbox, assert_contains, wait_until};
+use crate::support::{COUNTER, OUTBOX, Output, SMALL, Sandbox, assert_contains};
 
 fn count_entries(directory: &Path) -> usize {
     std::fs::read_dir(directory).map_or(0, Iterator::count)
@@ -87,46 +87,72 @@ fn diff_lists_changed_rules_and_lost_witnesses() {
 
 #[test]
 fn interrupted_run_is_incomplete_and_resumes() {
-    interrupt_and_resume("--threads 2");
+    let murphi = format!("model.m {SMALL}");
+    let tla = concat!(env!("CARGO_MANIFEST_DIR"), "/../../models/Outbox.tla");
+    for model in [&murphi, tla] {
+        for space in ["flat", "sets"] {
+            interrupt_and_resume(&format!("{model} --threads 2"), space, 1);
+        }
+    }
 }
 
 #[test]
 fn interrupted_local_cluster_resumes_on_the_same_nodes() {
-    let [interrupted, resumed] =
-        interrupt_and_resume("--local-cluster 2 --threads 1").map(|nodes| {
+    let arguments = format!(
+        "model.m {SMALL} --local-cluster 2 --threads 1 --full-width --tuning checkpoint_interval_ms=0"
+    );
+    for space in ["flat", "sets"] {
+        let [interrupted, resumed] = interrupt_and_resume(&arguments, space, 2).map(|nodes| {
             let nodes: Vec<LaunchedNode> = serde_json::from_str(&nodes.unwrap()).unwrap();
-            nodes
-                .into_iter()
-                .map(|node| node.address)
-                .collect::<Vec<_>>()
+            Vec::from_iter(nodes.into_iter().map(|node| node.address))
         });
-    assert_eq!(interrupted, resumed);
+        assert_eq!(interrupted, resumed);
+    }
 }
 
+/// Interrupts a check in a late level, and requires that the next one begins near that level.
 /// Returns the content of `nodes.json`, if any, after each of the two commands.
-fn interrupt_and_resume(target: &str) -> [Option<String>; 2] {
+fn interrupt_and_resume(arguments: &str, space: &str, member_count: usize) -> [Option<String>; 2] {
+    let command =
+        format!("check {arguments} --json --skip-liveness --search levels --space {space}");
+    let expected = Sandbox::new(OUTBOX).run_command(&command, 0).parse_json();
     let sandbox = Sandbox::new(OUTBOX);
     let read_nodes = || std::fs::read_to_string(sandbox.get_path("data/nodes.json")).ok();
-    // Smaller bounds end before the signal arrives.
-    let options = &format!("--symmetry off --skip-liveness {target}");
-    let mut command = sandbox.create_command(&format!("check model.m --json {options}"));
-    let mut child = command
-        .stdout(Stdio::piped())
-        .stderr(Stdio::piped())
-        .spawn()
+    // Returns the process, and the level at which its members wait.
+    let start_check = |step: &str, min_level: u32| {
+        sandbox.set_breakpoint(&format!("{space}/{step}"), min_level);
+        let mut command = sandbox.create_command(&command);
+        let mut child = (command
+            .stdout(Stdio::piped())
+            .stderr(Stdio::piped())
+            .spawn())
         .unwrap();
-    let segments = sandbox.get_path("data/segments");
-    wait_until(|| count_entries(&segments) > 0 || child.try_wait().unwrap().is_some());
+        let hits = sandbox.wait_for_hits(member_count, || child.try_wait().unwrap().is_some());
+        (child, hits.into_values().min().unwrap())
+    };
+
+    let (child, interrupted_level) = start_check("exploring", 10);
     let process_id = rustix::process::Pid::from_child(&child);
     rustix::process::kill_process(process_id, rustix::process::Signal::INT).unwrap();
     let output = Output::from(child.wait_with_output().unwrap());
     assert_eq!(output.exit_code, 3, "{output:?}");
     assert_eq!(output.parse_json()["verdict"], "incomplete");
     assert_contains(&output.stderr, "resume");
+    let segments = sandbox.get_path("data/segments");
     assert_eq!(count_entries(&segments), 1);
     let interrupted_nodes = read_nodes();
 
-    assert_eq!(sandbox.check_model(options, 0)["states"], 3_629_693_235_u64);
+    let (child, resumed_level) = start_check("rebuilding", 0);
+    assert!(
+        resumed_level + 2 >= interrupted_level,
+        "{command}: resumed at {resumed_level}"
+    );
+    sandbox.remove_breakpoint();
+    let output = Output::from(child.wait_with_output().unwrap());
+    assert_eq!(output.exit_code, 0, "{output:?}");
+    for field in ["states", "level_counts", "state_digest"] {
+        assert_eq!(output.parse_json()[field], expected[field], "{field}");
+    }
     assert_eq!(count_entries(&segments), 0);
     [interrupted_nodes, read_nodes()]
 }

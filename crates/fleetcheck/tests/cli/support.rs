@@ -100,6 +100,7 @@ impl Sandbox {
         command
             .args(shlex::split(arguments).unwrap())
             .current_dir(self.directory.path())
+            .env("FLEETCHECK_BREAKPOINT_DIR", self.directory.path())
             .env("FLEETCHECK_DATA_DIR", self.get_path("data"));
         command
     }

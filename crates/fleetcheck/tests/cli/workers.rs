@@ -77,9 +77,11 @@ fn killing_a_worker_of_a_search_on_sets_changes_nothing() {
                    --search levels";
     let expected = sandbox.check_model(options, 0);
     let cluster = TestCluster::start(&sandbox, 3);
-    let (run, faulty_worker) = (cluster.submit_run(options), cluster.workers[2]);
-    cluster.step_run_until(faulty_worker, |run| run.progress.state_count >= 5_000_000);
-    cluster.signal_node(faulty_worker, Signal::KILL);
+    sandbox.set_breakpoint("sets/exploring", 30);
+    let run = cluster.submit_run(options);
+    cluster.wait_for_hits(3);
+    cluster.kill_node(cluster.workers[2]);
+    sandbox.remove_breakpoint();
     let result = cluster.wait_for_result(run, 0);
     assert_same_result(&result, &expected);
     assert_eq!(list_worker_states(&result).len(), 2);

@@ -1,0 +1,60 @@
+//! Holds a member at a named step, so that a test injects its fault exactly there. It exists only
+//! with the feature `planted-faults`.
+//!
+//! `FLEETCHECK_BREAKPOINT_DIR` names a directory. Its file `breakpoint` holds a step's name, such as
+//! `sets/exploring`, and a minimum level. A member that has computed such a step and sent its batches
+//! writes the level to `hit-PID`. It withholds its report until `breakpoint` changes.
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use fleetcheck_liveness::Operation;
+
+use crate::EngineError;
+use crate::error::describe_error;
+use crate::search::Search;
+use crate::search::step::Step;
+use crate::space::CompiledProblem;
+
+/// Returns the space and the phase, in which the liveness check has three parts.
+fn get_step_name(search: &Search, compiled: &CompiledProblem) -> String {
+    let space = (search.ledger.strategy.plan.as_ref()).map_or("flat", |_| "sets");
+    let goal_count = compiled.get_description().liveness.len();
+    let phase = match &search.step {
+        Step::Inventory => "inventory",
+        Step::Seed => "seeding",
+        Step::Liveness(check) if !check.is_constructing_counterexample() => match check.operation {
+            Operation::Distribute | Operation::Link => "liveness-graph",
+            _ if search.ledger.liveness.decided_count < goal_count => "goal-fixpoint",
+            _ => "fairness-fixpoint",
+        },
+        step => step.get_phase(),
+    };
+    format!("{space}/{phase}")
+}
+
+pub fn wait_at_breakpoint(search: &Search, compiled: &CompiledProblem) -> Result<(), EngineError> {
+    let Some(directory) = std::env::var_os("FLEETCHECK_BREAKPOINT_DIR").map(PathBuf::from) else {
+        return Ok(());
+    };
+    let read_breakpoint = || std::fs::read_to_string(directory.join("breakpoint")).ok();
+    let breakpoint = read_breakpoint();
+    let Some((name, min_level)) = breakpoint.as_ref().and_then(|text| text.split_once(' ')) else {
+        return Ok(());
+    };
+    let level = match search.step {
+        Step::Level(step) => step.level,
+        _ => search.ledger.get_level_count(),
+    };
+    if name != get_step_name(search, compiled) || !min_level.parse().is_ok_and(|min| level >= min) {
+        return Ok(());
+    }
+    let hit_path = directory.join(format!("hit-{}", std::process::id()));
+    std::fs::write(hit_path, format!("{name} {level}\n"))
+        .map_err(describe_error("cannot record a breakpoint hit"))?;
+    while read_breakpoint() == breakpoint {
+        compiled.check_abort()?;
+        std::thread::sleep(Duration::from_millis(2));
+    }
+    Ok(())
+}

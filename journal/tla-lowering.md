@@ -70,9 +70,7 @@ With least representatives, Neon's static model gave 61,506 states and TLC 61,40
 representatives gave 61,403 by chance, but 47,192 instead of 47,212 on the reconfiguration model, so no fixed order agrees.
 
 TLC keeps the first state that it meets. With one worker, that is the state with the least shortest path, read as a sequence
-of successor indexes, and that definition does not depend on the order of a search. So such states carry their path in three
-more words, and the engine keeps the least of a level's duplicates. All of Neon's rows then agree, as do those with a `VIEW`. The words
-are added only under a view, or if sampling met an arbitrary choice among permuted values.
+of successor indexes, and that definition does not depend on the order of a search. See `representatives.md` for how the search finds it.
 
 TLC's own count depends on its workers. On the static model with three terms and two entries, five workers gave 2,795,508
 states. This search gives 2,795,757, on one thread and on a cluster that lost workers, and so does the other checker

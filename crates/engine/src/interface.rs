@@ -58,6 +58,8 @@ pub struct Summary {
     /// instance of an orbit has the firings of all.
     pub rule_counts: Vec<u128>,
     pub covers_hit: Vec<bool>,
+    /// What the expanders have noticed, in ascending order.
+    pub remarks: Vec<String>,
     /// The search stopped at `max_depth` with a non-empty level.
     pub reached_depth_bound: bool,
     /// States owned by each member at the end.

@@ -122,6 +122,16 @@ pub trait Encoding: Send + Sync {
         false
     }
 
+    /// Lists the reductions that the lowered model applies without proof that they are sound.
+    fn list_assumptions(&self) -> Vec<String> {
+        Vec::new()
+    }
+
+    /// Returns the state digest of the states whose checksum in the search is `checksum`.
+    fn compute_digest(&self, checksum: u128) -> u128 {
+        checksum
+    }
+
     /// Whether each rule and start state instance has the declaration and the parameters of one
     /// [`Firing`](crate::Firing) of the interpreter. If not, a step of a schedule is the
     /// interpreter's first firing that leads to the same state.

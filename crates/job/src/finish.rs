@@ -124,6 +124,7 @@ impl Job {
                 .classify_properties(outline, &covers_hit, violation.as_ref());
         let mut common = self.create_incomplete(&[], "");
         self.add_coverage(&mut common, &summary.rule_counts, &covers_hit);
+        common.bounds.assumptions.extend(summary.remarks);
         common.bounds.reached_max_depth = summary.reached_depth_bound;
         RunResult {
             verdict,
@@ -144,7 +145,11 @@ impl Job {
             level_counts: summary
                 .level_counts
                 .filter(|_| self.spec.adjustments.orbit_count.is_none()),
-            state_digest: format_digest(summary.states.checksum),
+            state_digest: format_digest(
+                self.compiled
+                    .encoding
+                    .compute_digest(summary.states.checksum),
+            ),
             worker_states: summary.member_states,
             stolen_chunks: summary.stolen_chunk_count,
             violation,

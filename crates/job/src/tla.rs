@@ -7,7 +7,7 @@ use fleetcheck_frontend::{
     Encoding, Executable, LowerRequest, Lowered, LoweredSymmetry, Oracle, Outline, SourceError,
     SourceModel, StopFlag, Value,
 };
-use fleetcheck_model::{FailureId, Instance};
+use fleetcheck_model::{FailureId, Instance, multiply_checksums};
 use fleetcheck_tla::frontend::{CheckedSpecification, export_value};
 use fleetcheck_tla::{Diagnostic, ErrorKind};
 use fleetcheck_tla_model::{LoweredSpecification, LoweringOptions, lower_specification};
@@ -110,6 +110,21 @@ impl Encoding for TlaEncoding {
 
     fn is_symmetric(&self) -> bool {
         self.is_symmetric
+    }
+
+    fn list_assumptions(&self) -> Vec<String> {
+        let specification = &self.checked.specification;
+        let view = (specification.view.as_ref()).map(|view| {
+            let mut definitions = specification.definitions.iter();
+            let definition = definitions.find(|it| it.body.span == view.span);
+            definition.map_or("VIEW".to_owned(), |it| format!("VIEW {}", it.name))
+        });
+        let symmetry = self.is_symmetric.then(|| "SYMMETRY".to_owned());
+        view.into_iter().chain(symmetry).collect()
+    }
+
+    fn compute_digest(&self, checksum: u128) -> u128 {
+        multiply_checksums(checksum, self.lowered.get_digest_factor())
     }
 
     fn is_overflow(&self, failure: FailureId) -> bool {

@@ -6,19 +6,20 @@
 //! different sets collide with a probability of at most `n / 2^44` in each of two lanes.
 //!
 //! A key is a power of one generator, so a term is one addition per byte and one exponentiation.
+//! A field whose codes stand for arbitrary values has one key per code instead.
 
-use std::sync::LazyLock;
+use std::sync::{Arc, LazyLock};
 
 use crate::{Field, ScalarsetLayout};
 
 const MODULUS: u64 = (1 << 61) - 1;
 /// A primitive root of `MODULUS`.
 const GENERATOR: u64 = 37;
-/// The width of a key's exponent. The sum over the bits of a state stays below 2^64.
+/// The width of a key's exponent. The sum over the bits of a state stays below 2^63.
 const EXPONENT_BITS: u32 = 44;
 
-/// One value for each lane.
-type Lanes = [u64; 2];
+/// One signed value for each lane, in two's complement.
+pub type Exponent = [u64; 2];
 
 /// Entry `[i][b]` is `GENERATOR` to the power of `b << 8 * i`.
 static POWERS: LazyLock<[[u64; 256]; 8]> = LazyLock::new(|| {
@@ -37,9 +38,11 @@ static POWERS: LazyLock<[[u64; 256]; 8]> = LazyLock::new(|| {
 /// Computes the terms of the states of one model.
 pub struct StateChecksum {
     /// Per byte of the state, the exponent of each of its values.
-    byte_exponents: Vec<[Lanes; 256]>,
+    byte_exponents: Vec<[Exponent; 256]>,
     /// The fields that hold permuted values. They count only as defined or undefined.
-    scalarset_fields: Vec<(Field, Lanes)>,
+    scalarset_fields: Vec<(Field, Exponent)>,
+    /// The fields of several bits that have one key per code.
+    coded_fields: Vec<(Field, Arc<[Exponent]>)>,
 }
 
 impl StateChecksum {
@@ -47,19 +50,24 @@ impl StateChecksum {
     pub fn new(fields: &[Field], scalarsets: Option<&ScalarsetLayout>) -> Self {
         let word_count = fields.last().map_or(1, |last| last.word + 1);
         let mut bit_exponents = vec![[0; 2]; 64 * word_count];
-        let mut scalarset_fields = Vec::new();
+        let (mut scalarset_fields, mut coded_fields) = (Vec::new(), Vec::new());
         for (index, field) in fields.iter().enumerate() {
             let orbit = scalarsets.map_or(index, |layout| layout.get_field_orbit(index));
             let mut random = fastrand::Rng::with_seed(orbit as u64);
             let mut draw_exponent = || [0; 2].map(|_| random.u64(..) >> (64 - EXPONENT_BITS));
-            if scalarsets.is_some_and(|layout| layout.field_scalarsets[index].is_some()) {
+            let first_bit = 64 * field.word + field.shift as usize;
+            if let Some(exponents) = &field.code_exponents {
+                match exponents[..] {
+                    [_, exponent] if field.width == 1 => bit_exponents[first_bit] = exponent,
+                    _ => coded_fields.push((field.clone(), Arc::clone(exponents))),
+                }
+            } else if scalarsets.is_some_and(|layout| layout.field_scalarsets[index].is_some()) {
                 scalarset_fields.push((field.clone(), draw_exponent()));
             } else {
-                let first_bit = 64 * field.word + field.shift as usize;
                 bit_exponents[first_bit..][..field.width as usize].fill_with(draw_exponent);
             }
         }
-        let create_table = |bits: &[Lanes]| {
+        let create_table = |bits: &[Exponent]| {
             let mut table = [[0; 2]; 256];
             for byte in 1..256_usize {
                 let lowest = bits[byte.trailing_zeros() as usize];
@@ -70,6 +78,7 @@ impl StateChecksum {
         Self {
             byte_exponents: bit_exponents.chunks(8).map(create_table).collect(),
             scalarset_fields,
+            coded_fields,
         }
     }
 
@@ -77,6 +86,12 @@ impl StateChecksum {
     /// the product of their terms.
     #[inline]
     pub fn compute_term(&self, state: &[u64]) -> u128 {
+        raise_generator(self.compute_exponent(state))
+    }
+
+    /// Returns the logarithm of the term of `state`.
+    #[inline]
+    pub fn compute_exponent(&self, state: &[u64]) -> Exponent {
         let mut exponent = [0; 2];
         for (word, tables) in state.iter().zip(self.byte_exponents.as_chunks::<8>().0) {
             if *word != 0 {
@@ -90,19 +105,32 @@ impl StateChecksum {
                 exponent = add_exponents(exponent, *key);
             }
         }
-        let powers = &*POWERS;
-        pack_lanes(exponent.map(|exponent| {
-            let bytes = exponent.to_le_bytes();
-            let multiply_pair = |index: usize| {
-                let [low, high] = [index, index + 1].map(|i| powers[i][usize::from(bytes[i])]);
-                multiply_elements(low, high)
-            };
-            multiply_elements(
-                multiply_elements(multiply_pair(0), multiply_pair(2)),
-                multiply_elements(multiply_pair(4), multiply_pair(6)),
-            )
-        }))
+        for (field, keys) in &self.coded_fields {
+            let key = keys.get(field.get_code(state) as usize);
+            exponent = add_exponents(exponent, key.copied().unwrap_or_default());
+        }
+        exponent
     }
+}
+
+/// Returns the term with the logarithm `exponent`.
+#[inline]
+pub fn raise_generator(exponent: Exponent) -> u128 {
+    let powers = &*POWERS;
+    pack_lanes(exponent.map(|exponent| {
+        // The order of the generator makes a negative exponent positive.
+        let bytes = exponent
+            .wrapping_add((exponent >> 63) * (MODULUS - 1))
+            .to_le_bytes();
+        let multiply_pair = |index: usize| {
+            let [low, high] = [index, index + 1].map(|i| powers[i][usize::from(bytes[i])]);
+            multiply_elements(low, high)
+        };
+        multiply_elements(
+            multiply_elements(multiply_pair(0), multiply_pair(2)),
+            multiply_elements(multiply_pair(4), multiply_pair(6)),
+        )
+    }))
 }
 
 /// Returns the checksum of the union of two disjoint sets. The empty set has the checksum 0.
@@ -133,12 +161,17 @@ pub fn scale_checksum(checksum: u128, count: u128) -> u128 {
 }
 
 #[inline]
-fn add_exponents(left: Lanes, right: Lanes) -> Lanes {
+pub fn add_exponents(left: Exponent, right: Exponent) -> Exponent {
     [0, 1].map(|lane| left[lane].wrapping_add(right[lane]))
 }
 
 #[inline]
-fn pack_lanes([low, high]: Lanes) -> u128 {
+pub fn subtract_exponents(left: Exponent, right: Exponent) -> Exponent {
+    [0, 1].map(|lane| left[lane].wrapping_sub(right[lane]))
+}
+
+#[inline]
+fn pack_lanes([low, high]: [u64; 2]) -> u128 {
     u128::from(low) | u128::from(high) << 64
 }
 

@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{CycleQuery, Fairness};
+use crate::{CycleQuery, Exponent, Fairness};
 
 /// Everything that the engine knows about a model without running it.
 #[derive(Clone, Debug, Default)]
@@ -35,7 +35,8 @@ pub struct Description {
     /// model with IR.
     pub step_predicate_count: usize,
     /// If given, states that agree in this many leading words are duplicates. Of the duplicates
-    /// that are new in one level, the search keeps the least.
+    /// that are new in one level, the search keeps the one that a sequential breadth-first search
+    /// meets first.
     pub key_word_count: Option<usize>,
     pub fairness: Vec<Fairness>,
     /// The negations of the temporal properties, in source order.
@@ -44,6 +45,13 @@ pub struct Description {
     pub covers: Vec<Instance>,
     /// Run-time failures, indexed by [`FailureId`](crate::FailureId).
     pub failures: Vec<Failure>,
+}
+
+impl Description {
+    /// Whether each bit of a state has its own factor in the checksum.
+    pub fn has_bitwise_checksum(&self) -> bool {
+        (self.fields.iter()).all(|field| field.code_exponents.is_none())
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -64,6 +72,9 @@ pub struct Field {
     pub word: usize,
     pub shift: u32,
     pub width: u32,
+    /// If given, the field adds the entry of its code to the exponent of a state's checksum term,
+    /// instead of one key per set bit. The first entry is 0.
+    pub code_exponents: Option<Arc<[Exponent]>>,
 }
 
 /// Returns the mask of the lowest `width` bits, for a `width` in `1..=64`.

@@ -14,7 +14,8 @@ pub struct Transition {
 }
 
 /// The result of [`Expander::expand_states`](crate::Expander::expand_states). No list has a specified
-/// order.
+/// order, except that the successors of one state are in the model's order if it has a
+/// [`Description::key_word_count`](crate::Description).
 #[derive(Debug, Default)]
 pub struct Expansion {
     /// The firings with the outcome [`Outcome::Pruned`].

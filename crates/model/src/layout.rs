@@ -24,6 +24,7 @@ impl Layout {
             word,
             shift,
             width,
+            code_exponents: None,
         });
         self.domains.push(domain);
         self.fields.len() - 1
@@ -31,6 +32,10 @@ impl Layout {
 
     pub fn get_fields(&self) -> &[Field] {
         &self.fields
+    }
+
+    pub fn get_fields_mut(&mut self) -> &mut [Field] {
+        &mut self.fields
     }
 
     pub fn get_domain(&self, field: usize) -> Domain {

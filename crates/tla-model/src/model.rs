@@ -5,9 +5,10 @@ use std::sync::{Arc, Mutex, MutexGuard};
 
 use fleetcheck_model::{
     Description, Expander, Expansion, FailureId, Model, Outcome, PropertyKind, Transition,
+    add_checksums,
 };
 
-use crate::lineage::extend_paths;
+use crate::digest::Digest;
 use crate::machine::Machine;
 
 /// A thread discards its caches when they grow by this many bytes.
@@ -20,6 +21,7 @@ pub struct TlaModel {
     start_states: Vec<u64>,
     /// Each thread starts with a copy.
     template: Arc<Machine>,
+    pub digest: Arc<Digest>,
     /// Serves the calls that are made outside a search.
     shared: Mutex<TlaExpander>,
 }
@@ -30,14 +32,16 @@ impl TlaModel {
         start_outcomes: Vec<Outcome>,
         start_states: Vec<u64>,
         machine: Machine,
+        digest: Arc<Digest>,
     ) -> Self {
         let template = Arc::new(machine);
         Self {
             description,
             start_outcomes,
             start_states,
-            shared: Mutex::new(TlaExpander::new(&template)),
+            shared: Mutex::new(TlaExpander::new(&template, &digest)),
             template,
+            digest,
         }
     }
 
@@ -100,12 +104,13 @@ impl Model for TlaModel {
     }
 
     fn create_expander(self: Arc<Self>) -> Box<dyn Expander> {
-        Box::new(TlaExpander::new(&self.template))
+        Box::new(TlaExpander::new(&self.template, &self.digest))
     }
 }
 
 pub struct TlaExpander {
     template: Arc<Machine>,
+    digest: Arc<Digest>,
     /// Copied on first use, since a narrow search leaves most threads idle.
     machine: Option<Machine>,
     call_count: u32,
@@ -113,9 +118,10 @@ pub struct TlaExpander {
 }
 
 impl TlaExpander {
-    fn new(template: &Arc<Machine>) -> Self {
+    fn new(template: &Arc<Machine>, digest: &Arc<Digest>) -> Self {
         Self {
             template: template.clone(),
+            digest: digest.clone(),
             machine: None,
             call_count: 0,
             stop: template.runner.evaluator.stop.clone(),
@@ -149,7 +155,7 @@ impl Expander for TlaExpander {
         _covers: &mut [u8],
     ) {
         let layout = self.template.runner.evaluator.reader.get_layout();
-        let (word_count, lineage_words) = (layout.word_count, layout.lineage_words.clone());
+        let word_count = layout.word_count;
         let rule_count = self.template.runner.tasks.rules.end;
         expansion.reset(word_count);
         for (source, state) in states.chunks_exact(word_count).enumerate() {
@@ -158,7 +164,6 @@ impl Expander for TlaExpander {
             }
             let machine = self.get_machine();
             machine.load_state(state, false);
-            let first_word = expansion.get_successors().len();
             let rule_set = selected.map(|sets| &sets[source * rule_count.div_ceil(64)..]);
             for rule in 0..rule_count {
                 if rule_set.is_none_or(|set| set[rule / 64] >> (rule % 64) & 1 != 0) {
@@ -171,18 +176,27 @@ impl Expander for TlaExpander {
                     );
                 }
             }
-            if let Some(words) = &lineage_words {
-                extend_paths(
-                    &mut expansion.get_successors_mut()[first_word..],
-                    state,
-                    words,
-                );
-            }
         }
     }
 
     fn set_stop_flag(&mut self, stop: Arc<AtomicBool>) {
         (self.stop, self.machine) = (stop, None);
+    }
+
+    fn take_remarks(&mut self) -> Vec<String> {
+        let machine = self.machine.as_mut();
+        machine.map_or(Vec::new(), |it| {
+            std::mem::take(&mut it.runner.evaluator.asymmetries.remarks)
+        })
+    }
+
+    fn compute_checksum(&mut self, keys: &[u64]) -> Option<u128> {
+        let (digest, machine) = (self.digest.clone(), self.get_machine());
+        let keys = keys.chunks_exact(machine.get_codec().layout.count_key_words());
+        Some(
+            keys.map(|key| machine.compute_checksum(&digest, key))
+                .fold(0, add_checksums),
+        )
     }
 
     fn check_state(&mut self, state: &[u64], _covers: &mut [u8]) -> Result<bool, FailureId> {

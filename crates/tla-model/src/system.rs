@@ -9,8 +9,9 @@ use fleetcheck_tla::{
 
 use crate::code::{Closure, Code, NodeKind};
 use crate::compiler::Compiler;
-use crate::compiler::nodes::remove_caches;
+use crate::compiler::nodes::{create_builtin, remove_caches};
 use crate::evaluator::Evaluator;
+use crate::symmetry::Asymmetries;
 use crate::temporal::{TemporalChecks, compile_temporal_checks};
 use crate::value::{Group, MAX_GROUP_ORDER, Value, import_value};
 
@@ -82,7 +83,7 @@ pub fn compile_system(
         action_constraints: compile_formulas(&mut compiler, &specification.action_constraints)?,
         view: view
             .transpose()?
-            .and_then(|view| split_view(&view, specification.variables.len())),
+            .map(|view| split_view(&view, specification.variables.len())),
         group: Group::generate(&mut compiler.store, &generators).ok_or_else(|| {
             Diagnostic::unsupported(
                 None,
@@ -95,8 +96,19 @@ pub fn compile_system(
         },
         unsupported: compiler.unsupported,
     };
+    // A view with all variables merges no states, but its other parts can still fail.
+    let has_all_variables = |view: &mut View| view.variables.len() == specification.variables.len();
+    for code in (system.view.take_if(has_all_variables).into_iter()).flat_map(|it| it.expressions) {
+        let singleton = create_builtin(Builtin::SetLiteral, [code]);
+        (system.constraints).push(create_builtin(Builtin::IsFiniteSet, [singleton]));
+    }
     let mut evaluator = Evaluator::new(compiler.routines, compiler.store, stop.clone());
-    evaluator.arbitrary_choices = (!system.group.is_trivial()).then(Default::default);
+    evaluator.asymmetries = Asymmetries::new(
+        specification,
+        evaluator.get_store(),
+        &system.group,
+        &compiler.choice_spans,
+    );
     let next = Rule {
         action: next.into(),
         definitions: Vec::new(),
@@ -114,8 +126,7 @@ fn compile_formulas<'a>(
         .collect()
 }
 
-/// Returns `None` if the view has all variables.
-fn split_view(view: &Code, variable_count: usize) -> Option<View> {
+fn split_view(view: &Code, variable_count: usize) -> View {
     let (mut is_included, mut expressions) = (vec![false; variable_count], Vec::new());
     let mut pending = vec![view];
     while let Some(code) = pending.pop() {
@@ -128,10 +139,10 @@ fn split_view(view: &Code, variable_count: usize) -> Option<View> {
     let variables: Vec<_> = (0..variable_count)
         .filter(|&variable| is_included[variable])
         .collect();
-    (variables.len() < variable_count).then_some(View {
+    View {
         variables,
         expressions,
-    })
+    }
 }
 
 /// Splits disjunctions, and existential quantifiers over constant sets into at most `max_count`

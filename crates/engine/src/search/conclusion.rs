@@ -112,6 +112,7 @@ impl Conclusion {
             concrete_state_count: self.audit.concrete.count,
             rule_counts,
             covers_hit,
+            remarks: ledger.statistics.remarks.iter().cloned().collect(),
             reached_depth_bound: last_level.is_some() && last_level == problem.max_depth,
             member_states: self.apportion_states(ledger, member_count),
             stolen_chunk_count: 0,

@@ -1,5 +1,7 @@
 //! What the expansion of states reveals besides their successors.
 
+use std::collections::BTreeSet;
+
 use fleetcheck_model::Description;
 use serde::{Deserialize, Serialize};
 
@@ -9,6 +11,8 @@ use crate::ViolationKind;
 pub struct Findings {
     /// The orbits among the expanded states, times the space's weight divisor.
     pub state_weight: u128,
+    /// The most successors of one state, if entries have origins.
+    pub max_successor_count: u64,
     pub statistics: Statistics,
     pub violation: Option<Candidate>,
 }
@@ -19,6 +23,7 @@ impl Findings {
         let statistics = Statistics {
             rule_weights: vec![0; description.rules.len()],
             covers: vec![0; description.covers.len()],
+            remarks: BTreeSet::new(),
         };
         Self {
             statistics,
@@ -45,6 +50,8 @@ impl Findings {
     pub fn drain_from(&mut self, other: &mut Self) {
         let state_weight = std::mem::take(&mut other.state_weight);
         self.state_weight = self.state_weight.saturating_add(state_weight);
+        let successor_count = std::mem::take(&mut other.max_successor_count);
+        self.max_successor_count = self.max_successor_count.max(successor_count);
         self.statistics.merge(&other.statistics);
         other.statistics.rule_weights.fill(0);
         keep_least(&mut self.violation, other.violation.take());
@@ -78,6 +85,8 @@ pub struct Statistics {
     /// The firings of each rule, times the space's weight divisor. They saturate.
     pub rule_weights: Vec<u128>,
     pub covers: Vec<u8>,
+    /// See [`Expander::take_remarks`](fleetcheck_model::Expander::take_remarks).
+    pub remarks: BTreeSet<String>,
 }
 
 impl Statistics {
@@ -85,6 +94,7 @@ impl Statistics {
         let weights = &mut self.rule_weights;
         combine_elements(weights, &other.rule_weights, u128::saturating_add);
         combine_elements(&mut self.covers, &other.covers, |a, b| a | b);
+        self.remarks.extend(other.remarks.iter().cloned());
     }
 
     pub fn sum_rule_weights(&self) -> u128 {

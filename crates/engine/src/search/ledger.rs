@@ -5,6 +5,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use super::findings::{Candidate, Findings, Statistics};
+use super::numbering::Numbering;
 use super::report::LevelReport;
 use crate::error::ensure;
 use crate::{
@@ -19,6 +20,10 @@ pub struct Level {
     pub entry_count: u64,
     /// The number of orbits times [`Ledger::weight_divisor`].
     pub state_weight: u128,
+    /// The most successors of one state, if entries have origins.
+    pub max_successor_count: u64,
+    /// Set when the ledger closes the level.
+    pub numbering: Numbering,
 }
 
 impl Level {
@@ -26,6 +31,12 @@ impl Level {
         self.tally += other.tally;
         self.entry_count += other.entry_count;
         self.state_weight = self.state_weight.saturating_add(other.state_weight);
+        self.max_successor_count = self.max_successor_count.max(other.max_successor_count);
+    }
+
+    /// Returns the numbering of the next level, if this one has `numbering`.
+    pub fn get_next_numbering(&self, numbering: Numbering) -> Numbering {
+        numbering.advance_level(self.tally.count, self.max_successor_count)
     }
 }
 
@@ -78,6 +89,12 @@ impl Ledger {
         self.levels.len() as u32
     }
 
+    /// Returns the numbering of `level`, whose predecessors are closed.
+    pub fn get_numbering(&self, level: u32) -> Numbering {
+        let previous = self.levels[..level as usize].last();
+        previous.map_or_else(Numbering::default, |it| it.get_next_numbering(it.numbering))
+    }
+
     /// Converts a weight into a count. It is rounded up, since only a level of level order or a
     /// complete search holds whole orbits.
     pub fn convert_weight(&self, weight: u128) -> u128 {
@@ -123,7 +140,8 @@ impl Ledger {
                 "ledger imbalance at level {index}: recorded {recorded:?}, but rebuilt {inserted:?}"
             );
             if index == self.levels.len() && inserted.count > 0 {
-                self.levels.push(level);
+                let numbering = self.get_numbering(index as u32);
+                self.levels.push(Level { numbering, ..level });
                 self.total += inserted;
                 self.entry_count += level.entry_count;
                 self.state_weight = self.state_weight.saturating_add(level.state_weight);

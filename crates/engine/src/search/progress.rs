@@ -44,7 +44,7 @@ pub fn describe_progress(search: &Search, compiled: &CompiledProblem) -> Progres
     Progress {
         phase: search.step.get_phase().into(),
         is_replaying: match search.step {
-            Step::Level(step) => step.is_replay,
+            Step::Level(step) | Step::Rank { next: step, .. } => step.is_replay,
             Step::Inventory | Step::Seed => true,
             _ => false,
         },

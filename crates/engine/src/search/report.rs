@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 use super::findings::{Findings, keep_least};
 use super::ledger::{Ledger, Level};
 use super::load::{Effort, Load};
+use super::numbering::RankReport;
 use super::placement::{Capacity, Piece};
 use super::planning::{PlanningSchedule, Proposal};
 use super::shard_map::Assignment;
@@ -92,6 +93,7 @@ pub enum StepResult {
     Inventory(InventoryReport),
     Seed(SeedReport),
     Level(LevelReport),
+    Rank(RankReport),
     Plan(Option<Proposal>),
     Survey(SurveyReport),
     Audit(AuditReport),
@@ -113,6 +115,7 @@ impl Report {
             (result @ None, other) => *result = other,
             (Inventory(result), Inventory(other)) => result.merge(other),
             (Level(result), Level(other)) => result.merge(other),
+            (Rank(result), Rank(other)) => result.merge(other),
             (Plan(result), Plan(other)) => *result = result.take().max(other),
             (Survey(result), Survey(other)) => result.merge(other),
             (Audit(result), Audit(other)) => result.merge(other),

@@ -1,5 +1,6 @@
 //! Which member owns which range of placement hashes.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
@@ -67,6 +68,12 @@ impl ShardMap {
     pub fn iterate_owners(&self, range: &Range<u64>) -> impl Iterator<Item = u32> {
         let shards = &self.shards[self.find_shard(range.start)..=self.find_shard(range.end - 1)];
         shards.iter().map(|shard| shard.owner)
+    }
+
+    /// Lists the members that have a shard, in ascending order.
+    pub fn list_owners(&self) -> Vec<u32> {
+        let owners = BTreeSet::from_iter(self.shards.iter().map(|shard| shard.owner));
+        owners.into_iter().collect()
     }
 
     /// Returns the owner of all shards, if one member has them.

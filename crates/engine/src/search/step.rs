@@ -3,6 +3,7 @@
 use fleetcheck_liveness::Check;
 use serde::{Deserialize, Serialize};
 
+use super::numbering::{Numbering, RankPhase};
 use crate::Summary;
 
 /// What the members do in a round.
@@ -14,6 +15,11 @@ pub enum Step {
     /// Send the start states.
     Seed,
     Level(LevelStep),
+    /// Rank the states of `next` on several members.
+    Rank {
+        next: LevelStep,
+        phase: RankPhase,
+    },
     /// Propose a better plan. Without one, the search goes on with `next`.
     Plan {
         next: LevelStep,
@@ -44,20 +50,24 @@ pub struct LevelStep {
     /// The level is closed already, so its states need no checks.
     pub is_replay: bool,
     pub is_stealing: bool,
+    pub numbering: Numbering,
 }
 
 impl Step {
     /// Whether the round consumes what earlier ones sent. A planning round keeps that for the next
     /// one, and the others discard it.
     pub fn consumes_traffic(&self) -> bool {
-        matches!(self, Self::Level(_) | Self::Install | Self::Liveness(_))
+        matches!(
+            self,
+            Self::Level(_) | Self::Rank { .. } | Self::Install | Self::Liveness(_)
+        )
     }
 
     /// Returns the name of the phase in progress reports.
     pub fn get_phase(&self) -> &'static str {
         match self {
-            Self::Level(step) if step.is_replay => "rebuilding",
-            Self::Inventory | Self::Seed | Self::Level(_) => "exploring",
+            Self::Level(step) | Self::Rank { next: step, .. } if step.is_replay => "rebuilding",
+            Self::Inventory | Self::Seed | Self::Level(_) | Self::Rank { .. } => "exploring",
             Self::Plan { .. } => "planning",
             Self::Survey { .. } | Self::Transfer | Self::Install => "rebalancing",
             Self::Audit | Self::Finished(_) => "auditing",

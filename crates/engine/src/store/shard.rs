@@ -129,7 +129,7 @@ impl<S: StateSpace> Shard<S> {
         let closed = Level {
             tally,
             entry_count: (entries.len() / space.get_entry_length()) as u64,
-            state_weight: 0,
+            ..Level::default()
         };
         Ok((closed, entries))
     }

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
+use super::ranking::LevelNumbers;
 use super::round::Round;
 use super::router::Destinations;
 use super::stealing::ChunkQueue;
@@ -113,6 +114,7 @@ fn create_report<S: StateSpace>(
         report.findings.drain_from(&mut state.findings);
     }
     inserted.state_weight = report.findings.state_weight;
+    inserted.max_successor_count = report.findings.max_successor_count;
     report.levels.push((inserted, expanded));
     report
 }
@@ -164,21 +166,27 @@ fn replay_level<S: StateSpace>(round: &mut Round<S>, level: u32) -> RoundResult<
     Ok((!is_damaged.into_inner()).then_some(replay))
 }
 
-/// Runs `step` on all threads. If members steal, they share its entries through `queue`.
-pub fn explore_level<S: StateSpace>(
-    round: &mut Round<S>,
-    step: LevelStep,
-    queue: &ChunkQueue,
-) -> RoundResult<LevelReport> {
-    let destinations = round.destinations;
-    let (space, shards, level) = (destinations.space, destinations.shards, step.level);
+/// Closes `level` in the shards that do not hold it yet.
+pub fn close_shards<S: StateSpace>(round: &mut Round<S>, level: u32) -> RoundResult {
+    let space = round.destinations.space;
     round.visit_shards(
         |state, shard| match shard.level_count.load(Relaxed) > level {
             true => Ok(()),
             false => close_level(state, space, shard, level).map(drop),
         },
-    )?;
+    )
+}
 
+/// Expands the closed level of `step` on all threads. If members steal, they share its entries
+/// through `queue`.
+pub fn explore_level<S: StateSpace>(
+    round: &mut Round<S>,
+    step: LevelStep,
+    numbers: &LevelNumbers,
+    queue: &ChunkQueue,
+) -> RoundResult<LevelReport> {
+    let destinations = round.destinations;
+    let (space, shards, level) = (destinations.space, destinations.shards, step.level);
     update_encoding(destinations, level);
     let replay = replay_level(round, level)?;
     let (mut inserted, mut expanded, mut chunks) = (Level::default(), Tally::default(), Vec::new());
@@ -203,6 +211,7 @@ pub fn explore_level<S: StateSpace>(
     let result = round.run_tasks(&round.split_chunks(chunks), |state, slice| {
         let mut entries = Vec::new();
         slice.read_entries(space, &mut state.context, &mut entries)?;
+        numbers.number_entries(space, &mut entries)?;
         if !step.is_stealing || !queue.has_room() {
             return expand_entries(state, &entries, step, destinations);
         }
@@ -270,9 +279,13 @@ pub fn explore_narrow_levels<S: StateSpace>(
                 "ledger imbalance before {step:?}: sent {sent_count}, but received {received_count}"
             );
         }
+        LevelNumbers::from_entries(space, step.numbering, &entries)
+            .number_entries(space, &mut entries)?;
         let expanded = expand_entries(state, &entries, step, destinations)?;
         (state.router).flush_all_buffers(&mut state.context, destinations)?;
         inserted.state_weight = std::mem::take(&mut state.findings.state_weight);
+        inserted.max_successor_count = std::mem::take(&mut state.findings.max_successor_count);
+        step.numbering = inserted.get_next_numbering(step.numbering);
         report.levels.push((inserted, expanded));
         entry_count += inserted.entry_count;
         step.level += 1;

@@ -45,27 +45,13 @@ pub fn run_operation<S: StateSpace>(
         None => graph.insert(load_graph(round)?),
     };
     shards.has_liveness_graph.store(true, Relaxed);
-    let router = &mut round.threads.get_first_state(space).router;
-    let mut batches = Vec::new();
-    for round_batches in input.batches {
-        while let Some(batch) = round_batches.pop_batch()? {
-            router.received += tally_batch(&batch);
-            batches.push(wire::decompress_batch(space, &batch)?.into_owned());
-        }
-    }
+    let batches = round.receive_opaque_batches(input.batches)?;
     let host = EngineHost::new(destinations, &graph.memory);
     let result = graph.member.run_operation(operation, &batches, &host);
-    router.sent += host.sent.into_inner();
+    round.threads.get_first_state(space).router.sent += host.sent.into_inner();
     match host.error.into_inner() {
         Some(error) => Err(error.into()),
         None => Ok(result?),
-    }
-}
-
-fn tally_batch(batch: &[u8]) -> Traffic {
-    Traffic {
-        count: 1,
-        ..wire::tally_batch(batch)
     }
 }
 
@@ -149,7 +135,7 @@ impl<S: StateSpace> Host<<S::Nodes as NodeSpace>::Set> for EngineHost<'_, S> {
 
     fn send_batch(&self, member: u32, batch: Vec<u8>) {
         let batch = wire::compress_batch(self.destinations.space, batch);
-        *self.sent.lock() += tally_batch(&batch);
+        *self.sent.lock() += wire::tally_opaque_batch(&batch);
         if let Err(error) = self.destinations.outbox.send_batch(member as usize, batch) {
             self.error.lock().get_or_insert(error);
         }

@@ -10,6 +10,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use super::executor::{Executor, RoundInput};
 use super::liveness::{self, LivenessGraph};
 use super::owned_shards::OwnedShards;
+use super::ranking::LevelNumbers;
 use super::round::Round;
 use super::router::{Destinations, RoutingTable};
 use super::steps::run_step;
@@ -40,6 +41,8 @@ pub struct ShardExecutor<S: StateSpace> {
     threads: Threads<S>,
     log: SenderLog,
     liveness_graph: Option<LivenessGraph<S>>,
+    /// What the ranking rounds of a level have computed so far.
+    numbers: LevelNumbers,
     shared_memory: MemoryAccount,
     effort: Effort,
     data_loss_count: u32,
@@ -58,6 +61,7 @@ impl<S: StateSpace> ShardExecutor<S> {
             log: storage.create_sender_log(!space.get_compiled().problem.tuning.no_sender_log),
             shards: OwnedShards::new(Arc::new(space), storage.clone(), identity),
             liveness_graph: None,
+            numbers: LevelNumbers::default(),
             saved_shards,
             capacity,
             threads: Threads::new(capacity.thread_count as usize),
@@ -146,7 +150,7 @@ impl<S: StateSpace> ShardExecutor<S> {
             return self.take_inventory(input).map(StepResult::Inventory);
         }
         self.prepare_shards(input)?;
-        if step.consumes_traffic() && !input.batches.is_empty() {
+        if input.search.receives_entries() && !input.batches.is_empty() {
             self.open_round(Some(input), None, |round| {
                 round.insert_batches(input.batches)
             })?;
@@ -159,9 +163,11 @@ impl<S: StateSpace> ShardExecutor<S> {
             Step::Level(step) => Some(step.level + 1),
             _ => None,
         };
-        let effort = self.effort;
-        let mut result =
-            self.open_round(Some(input), level, |round| run_step(round, input, effort))?;
+        let (effort, mut numbers) = (self.effort, std::mem::take(&mut self.numbers));
+        let mut result = self.open_round(Some(input), level, |round| {
+            run_step(round, input, effort, &mut numbers)
+        })?;
+        self.numbers = numbers;
         if let (Step::Level(step), StepResult::Level(report)) = (step, &mut result) {
             self.measure_load(input, *step, start, report);
         }

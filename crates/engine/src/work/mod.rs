@@ -9,6 +9,7 @@ pub mod member;
 mod owned_shards;
 mod pacer;
 mod persistence;
+mod ranking;
 mod round;
 mod router;
 mod sampler;

@@ -10,6 +10,7 @@ use super::threads::{ThreadState, Threads};
 use super::wire;
 use crate::ViolationKind;
 use crate::error::RoundResult;
+use crate::search::numbering::ORIGIN_WORD_COUNT;
 use crate::search::report::{Merge, SeedReport};
 use crate::space::StateSpace;
 use crate::store::OwnedShard;
@@ -91,6 +92,22 @@ impl<S: StateSpace> Round<'_, S> {
         Ok(())
     }
 
+    /// Returns the decompressed contents of `batches`, which hold no entries.
+    pub fn receive_opaque_batches(
+        &mut self,
+        batches: &[Arc<RoundBatches>],
+    ) -> RoundResult<Vec<Vec<u8>>> {
+        let (space, mut contents) = (self.destinations.space, Vec::new());
+        let router = &mut self.threads.get_first_state(space).router;
+        for round_batches in batches {
+            while let Some(batch) = round_batches.pop_batch()? {
+                router.received += wire::tally_opaque_batch(&batch);
+                contents.push(wire::decompress_batch(space, &batch)?.into_owned());
+            }
+        }
+        Ok(contents)
+    }
+
     pub fn send_start_states(&mut self) -> RoundResult<SeedReport> {
         let (destinations, space) = (self.destinations, self.destinations.space);
         let compiled = space.get_compiled();
@@ -120,7 +137,11 @@ impl<S: StateSpace> Round<'_, S> {
                             break;
                         }
                         Outcome::Fired => {
-                            let entry = space.create_entry(context, &state)?;
+                            let mut entry = space.create_entry(context, &state)?;
+                            if description.key_word_count.is_some() {
+                                let parent_word = entry.len() - ORIGIN_WORD_COUNT;
+                                entry[parent_word] = index as u64;
+                            }
                             router.send_messages(
                                 Channel::Successors(0),
                                 &entry,

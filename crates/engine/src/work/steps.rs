@@ -1,6 +1,7 @@
 //! Maps each step that needs only the shards to its tasks.
 
 use super::executor::RoundInput;
+use super::ranking::LevelNumbers;
 use super::round::Round;
 use super::{audit, level, transfer};
 use crate::error::RoundResult;
@@ -13,6 +14,7 @@ pub fn run_step<S: StateSpace>(
     round: &mut Round<S>,
     input: RoundInput,
     effort: Effort,
+    numbers: &mut LevelNumbers,
 ) -> RoundResult<StepResult> {
     let (destinations, space) = (round.destinations, round.destinations.space);
     Ok(match &input.search.step {
@@ -20,7 +22,14 @@ pub fn run_step<S: StateSpace>(
         Step::Level(step) if input.search.ledger.width == 0 && !step.is_replay => {
             StepResult::Level(level::explore_narrow_levels(round, *step)?)
         }
-        Step::Level(step) => StepResult::Level(level::explore_level(round, *step, input.chunks)?),
+        Step::Level(step) => {
+            level::close_shards(round, step.level)?;
+            let numbers = std::mem::take(numbers).complete_numbers(round, input, *step)?;
+            StepResult::Level(level::explore_level(round, *step, &numbers, input.chunks)?)
+        }
+        Step::Rank { next, phase } => {
+            StepResult::Rank(numbers.run_phase(round, input, *next, phase)?)
+        }
         Step::Survey { piece_size } => StepResult::Survey(SurveyReport {
             pieces: round.visit_shards(|state, shard| {
                 transfer::survey_shard(&mut state.context, shard, *piece_size, destinations)

@@ -4,6 +4,7 @@ use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
+use rayon::slice::ParallelSliceMut;
 use rayon::{Scope, ThreadPool, ThreadPoolBuilder};
 
 use super::pacer::Pacer;
@@ -69,6 +70,14 @@ impl<S: StateSpace> Threads<S> {
     /// Returns the state of the calling thread.
     pub fn get_first_state(&mut self, space: &S) -> &mut ThreadState<S> {
         (self.states[0].get_mut()).get_or_insert_with(|| ThreadState::new(space, true))
+    }
+
+    /// Sorts `values`, on the other threads if they have started.
+    pub fn sort_values<T: Ord + Send>(&self, values: &mut [T]) {
+        match &self.pool {
+            Some(pool) => pool.install(|| values.par_sort_unstable()),
+            None => values.sort_unstable(),
+        }
     }
 
     pub fn iterate_states(&mut self) -> impl Iterator<Item = &mut ThreadState<S>> {

@@ -1,8 +1,9 @@
 //! The forms in which the flat space stores states.
 
+use std::collections::HashSet;
 use std::sync::Arc;
 
-use fleetcheck_engine::{Hook, Problem, RandomPlans, Tuning};
+use fleetcheck_engine::{DeadlockMode, Hook, Problem, RandomPlans, SearchOrder, Tuning};
 use fleetcheck_model::{Description, Expander, FailureId, Model, Outcome, PropertyKind};
 use fleetcheck_testkit::members::models::create_problem;
 use fleetcheck_testkit::members::{Cluster, search_alone};
@@ -65,15 +66,36 @@ impl Model for ViewedModel {
     }
 }
 
+/// Returns the level sizes of a sequential search in which the first word of a state is its key.
+fn count_sequential_levels(model: &dyn Model) -> Vec<u128> {
+    let mut state = vec![0; model.get_description().word_count];
+    model.run_start_state(0, &mut state, &mut []);
+    let (mut keys, mut counts) = (HashSet::from([state[0]]), Vec::new());
+    let mut level = vec![state.clone()];
+    while !level.is_empty() {
+        counts.push(level.len() as u128);
+        for source in std::mem::take(&mut level) {
+            for rule in 0..model.get_description().rules.len() {
+                if model.fire_rule(rule, &source, &mut state, &mut []) == Outcome::Fired
+                    && keys.insert(state[0])
+                {
+                    level.push(state.clone());
+                }
+            }
+        }
+    }
+    counts
+}
+
 #[test]
-fn a_view_keeps_the_least_state_of_each_key_on_any_members() {
-    // `cost` is outside the view. It is least on the paths that raise `y` only after `x`.
+fn a_view_keeps_the_first_state_of_each_key_at_any_depth_on_any_members() {
+    // `path` is outside the view, and decides the successors. Every few levels are ranked.
     let text = "
-        var x, y: 0 .. 30; cost: 0 .. 1000000000000000000;
-        startstate x := 0; y := 0; cost := 0; end;
-        rule x < 30 ==> x := x + 1; cost := cost + y; end;
-        rule y < 30 ==> y := y + 1; end;
-        invariant cost = 0;";
+        var x: 0 .. 70; y: 0 .. 199; path: 0 .. 1000000000000000000;
+        startstate x := 0; y := 0; path := 0; end;
+        ruleset step: 0 .. 29 do rule x < 70 & (path + step) % 15 = 0 | x = 0 ==>
+            x := x + 1; y := (y + path + step) % 200; path := (path * 31 + step + y) % 1000003;
+        end; end;";
     let problem = create_problem(text, Tuning::default());
     let description = Description {
         key_word_count: Some(1),
@@ -81,14 +103,22 @@ fn a_view_keeps_the_least_state_of_each_key_on_any_members() {
     };
     let mut problem = Problem {
         model: Arc::new(ViewedModel(problem.model.clone(), description)),
+        deadlock: DeadlockMode::Off,
+        order: SearchOrder::Levels,
         ..problem
     };
     let expected = search_alone(&problem);
-    assert!(expected.counterexample.is_none());
-    assert_eq!(expected.states.count, 31 * 31);
+    let level_counts = count_sequential_levels(&*problem.model);
+    assert_eq!(level_counts.len(), 71);
+    assert_eq!(expected.level_counts, Some(level_counts));
     problem.hooks.enabled.push(Hook::RandomCodecs);
-    let mut cluster = Cluster::new(&problem, 3);
-    cluster.run_levels(20);
-    cluster.remove_member(1);
-    cluster.expect_result(&expected);
+    problem.full_width = true;
+    // The fault hits each ranking round.
+    for round_count in 5..13 {
+        problem.tuning.stealing = Some(round_count % 2 == 0);
+        let mut cluster = Cluster::new(&problem, 4);
+        cluster.run_until(|cluster| cluster.count_rounds("exploring") >= round_count);
+        cluster.remove_member(1);
+        cluster.expect_result(&expected);
+    }
 }

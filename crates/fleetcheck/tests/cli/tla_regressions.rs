@@ -76,3 +76,25 @@ fn reduction_cases_give_their_expected_results() {
 fn interruption_cases_give_their_expected_results() {
     check_table("interruption.tsv");
 }
+
+#[test]
+fn a_digest_depends_on_the_states_alone() {
+    let compute_digest = |arguments: &str| {
+        let mut command = Sandbox::new("").create_command(&format!("check {arguments} --json"));
+        let output = Output::from(command.current_dir(DIRECTORY).output().unwrap());
+        assert_eq!(output.exit_code, 0, "{}", output.stderr);
+        output.parse_json()["state_digest"].to_string()
+    };
+    assert_ne!(
+        compute_digest("digest_low.tla"),
+        compute_digest("digest_high.tla")
+    );
+    let expected = compute_digest("digest_layouts.tla");
+    for options in ["--symmetry off", "--config digest_layouts_liveness.cfg"] {
+        assert_eq!(
+            compute_digest(&format!("digest_layouts.tla {options}")),
+            expected,
+            "{options}"
+        );
+    }
+}

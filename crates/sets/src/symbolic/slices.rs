@@ -26,6 +26,7 @@ pub fn list_slices(fields: &[Field]) -> Vec<(usize, Field)> {
                 word: field.word,
                 shift: field.shift + offset,
                 width: (field.width - offset).min(MAX_LAYER_WIDTH),
+                code_exponents: None,
             };
             (index, slice)
         })

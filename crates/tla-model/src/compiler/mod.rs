@@ -25,6 +25,8 @@ pub struct Compiler<'a> {
     pub routines: Routines,
     /// The unsupported constructs in the compiled code, which fail only if evaluation reaches them.
     pub unsupported: Vec<Diagnostic>,
+    /// The register and the source of each compiled `CHOOSE`.
+    pub choice_spans: Vec<(Register, fleetcheck_tla::Span)>,
     specification: &'a Specification,
     operators: OperatorTable<'a>,
     node_count: usize,
@@ -42,6 +44,7 @@ impl<'a> Compiler<'a> {
                 ..Routines::default()
             },
             unsupported: Vec::new(),
+            choice_spans: Vec::new(),
             specification,
             operators: OperatorTable::default(),
             node_count: 0,
@@ -141,6 +144,9 @@ impl<'a> Compiler<'a> {
             ExprKind::Binder(binder, bounds, body) => {
                 let (mut bounds, inner) = self.compile_bounds(bounds, environment, context)?;
                 let mut body = self.compile_expression(body, &inner, context)?;
+                if *binder == Binder::Choose {
+                    self.choice_spans.push((bounds[0].0, expression.span));
+                }
                 // In TLC's order of successors, the first bound varies fastest.
                 if *binder == Binder::Exists {
                     bounds.reverse();

@@ -116,17 +116,17 @@ pub(super) fn evaluate_binder(
         Binder::Choose => {
             let set = read_candidates(evaluator, set, &test)?;
             let chosen = find_element(evaluator, set, &test)?.ok_or(Fault::Evaluation)?;
-            if evaluator.arbitrary_choices.is_some() {
+            let store = evaluator.reader.get_store();
+            if evaluator.asymmetries.is_watched(store, *register, chosen) {
                 let is_other = |evaluator: &mut Evaluator, element| {
                     Ok(element != chosen && test(evaluator, element)?)
                 };
-                if let Ok(Some(other)) = evaluator
-                    .attempt_evaluation(|evaluator| find_element(evaluator, set, &is_other))
-                {
-                    evaluator
-                        .arbitrary_choices
-                        .get_or_insert_default()
-                        .extend([chosen, other]);
+                match evaluator.attempt_evaluation(|it| find_element(it, set, &is_other)) {
+                    Ok(Some(_)) => evaluator.asymmetries.record_tie(*register),
+                    Err(fault @ (Fault::Stopped | Fault::UnknownInput | Fault::Known)) => {
+                        return Err(fault);
+                    }
+                    Ok(None) | Err(_) => {}
                 }
             }
             Ok(chosen)

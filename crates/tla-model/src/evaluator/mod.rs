@@ -16,13 +16,13 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use fleetcheck_tla::Builtin;
-use rustc_hash::FxHashSet;
 
 use crate::code::{Code, Node, NodeKind, Register, Routines};
 use crate::fault::{Fallible, Fault, require};
 use crate::layout::Dictionary;
 use crate::lazy::StateReader;
 use crate::memo::{Stamp, StepBuilder};
+use crate::symmetry::Asymmetries;
 use crate::value::{Store, Value};
 
 /// The number of evaluated nodes between two checks of the step limit.
@@ -37,8 +37,7 @@ pub struct Evaluator {
     /// The number of evaluated nodes, a deterministic measure of time.
     pub step_count: u64,
     pub step_limit: u64,
-    /// If given, collects the results that depend on the order of the elements of a set.
-    pub arbitrary_choices: Option<FxHashSet<Value>>,
+    pub asymmetries: Asymmetries,
     next_poll: u64,
     routines: Arc<Routines>,
     /// The stamp tells whether the value of a deferred expression is valid.
@@ -71,7 +70,7 @@ impl Evaluator {
             primed: vec![Value::NONE; routines.variable_count],
             step_count: 0,
             step_limit: u64::MAX,
-            arbitrary_choices: None,
+            asymmetries: Asymmetries::default(),
             next_poll: 0,
             registers: vec![(Value::NONE, Stamp::default()); routines.register_count],
             trail: Vec::new(),

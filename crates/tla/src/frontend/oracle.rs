@@ -128,7 +128,8 @@ impl<'a> TlaOracle<'a> {
         }
     }
 
-    /// Whether the constraints admit `state`, and the step to it from `previous`.
+    /// Whether the constraints admit `state`, and the step to it from `previous`. It fails if the
+    /// view of an admitted state does.
     fn is_admitted(&self, previous: Option<&[Value]>, state: &[Value]) -> Result<bool> {
         let on_state = self.specification.constraints.iter().map(|it| (it, state));
         let action_constraints = self.specification.action_constraints.iter();
@@ -141,6 +142,9 @@ impl<'a> TlaOracle<'a> {
             )? {
                 return Ok(false);
             }
+        }
+        if let Some(view) = &self.specification.view {
+            self.interpreter.evaluate(view, &[], Some(state), None)?;
         }
         Ok(true)
     }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use fleetcheck_flat::Rows;
-use fleetcheck_model::{StateChecksum, multiply_checksums, scale_checksum};
+use fleetcheck_model::{Expander, StateChecksum, multiply_checksums, scale_checksum};
 
 use super::codecs::Codecs;
 use super::converter::Converter;
@@ -46,10 +46,12 @@ impl Auditor {
         table: &StateTable,
         codecs: &Codecs,
         converter: &mut Converter,
+        expander: &mut dyn Expander,
     ) -> AuditReport {
         let (codec, Converter { stored, hashes, .. }) =
             (codecs.get_codec(table.codec_index), converter);
         let is_tabulated = self.compiled.canonicalizer.is_none()
+            && self.compiled.get_description().has_bitwise_checksum()
             && table.keys.get_key_count() >= MIN_TABULATED_KEY_COUNT;
         let terms = is_tabulated
             .then(|| codecs.get_term_tables(table.codec_index, self))
@@ -69,7 +71,13 @@ impl Auditor {
             for keys in keys.split_batches(word_count) {
                 stored.resize(keys.get_row_count() * word_count, 0);
                 codec.decode_keys(keys, Rows::new(stored, word_count));
-                report.concrete += self.tally_orbits(Rows::new(stored, word_count));
+                report.concrete += match expander.compute_checksum(stored) {
+                    Some(checksum) => Tally {
+                        count: keys.get_row_count() as u128,
+                        checksum,
+                    },
+                    None => self.tally_orbits(Rows::new(stored, word_count)),
+                };
             }
         });
         report.concrete.checksum = self.add_constant_words(report.concrete.checksum);

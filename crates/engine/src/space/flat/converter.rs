@@ -1,7 +1,7 @@
 //! Converts between states and entries.
 //!
 //! An entry is a key followed by a *payload*, which takes no part in duplicate detection: the words
-//! of a state outside its view, or else its edge-lean tag.
+//! of a state outside its view and its origin, or else its edge-lean tag.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -45,7 +45,7 @@ impl Converter {
         codec.get_column_count() + self.payload_length
     }
 
-    /// Overwrites `self.entries` and `self.hashes`. The tags are 0.
+    /// Overwrites `self.entries` and `self.hashes`. The tags and origins are 0.
     pub fn encode_states(&mut self, codec: &Codec, states: &[u64]) {
         let mut states = states;
         let length = self.get_entry_length(codec);
@@ -62,9 +62,12 @@ impl Converter {
             &mut self.hashes,
             &mut self.scratch,
         );
-        copy_suffixes(
-            stored,
-            Rows::new(&mut self.entries, length),
+        copy_columns(
+            (stored, codec.get_word_count()),
+            (
+                Rows::new(&mut self.entries, length),
+                codec.get_column_count(),
+            ),
             stored.stride - codec.get_word_count(),
         );
     }
@@ -77,9 +80,9 @@ impl Converter {
         );
         self.stored.resize(entries.get_row_count() * stride, 0);
         codec.decode_keys(entries, Rows::new(&mut self.stored, stride));
-        copy_suffixes(
-            entries,
-            Rows::new(&mut self.stored, stride),
+        copy_columns(
+            (entries, codec.get_column_count()),
+            (Rows::new(&mut self.stored, stride), codec.get_word_count()),
             stride - codec.get_word_count(),
         );
         let stored = Rows::new(&self.stored[..], stride);
@@ -140,17 +143,28 @@ impl Converter {
                 Rows::new(&mut output[start..], stride),
             );
             target.encode_states(states, keys, &mut self.hashes, &mut self.scratch);
-            copy_suffixes(rows, Rows::new(&mut output[start..], stride), suffix_length);
+            copy_columns(
+                (rows, source.get_column_count()),
+                (
+                    Rows::new(&mut output[start..], stride),
+                    target.get_column_count(),
+                ),
+                suffix_length,
+            );
         }
     }
 }
 
-/// Copies the last `length` words of each row.
-fn copy_suffixes(source: Rows<&[u64]>, target: Rows<&mut [u64]>, length: usize) {
-    for offset in 1..=length {
-        let values = source.iterate_column(source.stride - offset);
+/// Copies `length` columns. Each side comes with the index of its first one.
+fn copy_columns(
+    (source, source_start): (Rows<&[u64]>, usize),
+    (target, target_start): (Rows<&mut [u64]>, usize),
+    length: usize,
+) {
+    for offset in 0..length {
+        let values = source.iterate_column(source_start + offset);
         for (row, value) in target.words.chunks_exact_mut(target.stride).zip(values) {
-            row[target.stride - offset] = value;
+            row[target_start + offset] = value;
         }
     }
 }

@@ -88,6 +88,7 @@ impl Evaluator {
         if visit.is_checked && visit.is_expanded {
             self.record_firings(states, findings);
             self.find_deadlocks(states, findings);
+            (findings.statistics.remarks).extend(self.expander.take_remarks());
         }
         // A stop leaves the expansion incomplete.
         Ok(self.compiled.check_abort()?)

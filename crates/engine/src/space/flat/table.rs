@@ -5,6 +5,7 @@ use foldhash::HashMap;
 
 use super::codecs::Codecs;
 use super::converter::Converter;
+use crate::search::numbering::ORIGIN_WORD_COUNT;
 
 /// An open level of entries with several words is packed in blocks of this many.
 const BLOCK_LENGTH: usize = 256;
@@ -98,7 +99,7 @@ impl StateTable {
         }
     }
 
-    /// Like `append_entries`, but keeps the least of all `entries` with a key of the open level.
+    /// Like `append_entries`, but keeps the least origin for each key of the open level.
     pub fn append_least_entries(
         &mut self,
         entries: Rows<&[u64]>,
@@ -116,7 +117,7 @@ impl StateTable {
         for entry in entries.words.chunks_exact(entries.stride) {
             if let Some(&position) = level.positions.get(&entry[..key_length]) {
                 let least = &mut level.entries[position..][..entry.len()];
-                if *entry < *least {
+                if entry.last_chunk::<ORIGIN_WORD_COUNT>() < least.last_chunk() {
                     least.copy_from_slice(entry);
                 }
             }

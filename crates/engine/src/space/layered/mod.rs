@@ -100,8 +100,9 @@ impl LayeredSpace {
             statistics: Statistics {
                 rule_weights: statistics.rule_counts,
                 covers: statistics.covers,
+                ..Statistics::default()
             },
-            violation: None,
+            ..Findings::default()
         })
     }
 }

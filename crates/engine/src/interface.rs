@@ -62,6 +62,8 @@ pub struct Summary {
     pub remarks: Vec<String>,
     /// The search stopped at `max_depth` with a non-empty level.
     pub reached_depth_bound: bool,
+    /// No behaviour satisfies the fairness conditions, so every temporal property holds vacuously.
+    pub lacks_fair_behaviour: bool,
     /// States owned by each member at the end.
     pub member_states: Vec<u128>,
     /// Chunks that a member expanded for another.

@@ -2,8 +2,10 @@
 
 use std::collections::BTreeSet;
 
-use crate::replay::{Lasso, check_step};
-use crate::{Effect, EvaluationError, Form, Interpreter, Value};
+use itertools::Itertools;
+
+use crate::replay::check_step;
+use crate::{Effect, EvaluationError, Form, Formula, Interpreter, Value};
 
 #[derive(Debug, Default)]
 pub struct StateFacts {
@@ -17,8 +19,14 @@ pub struct StateFacts {
     pub covers_hit: BTreeSet<usize>,
     /// Per "stays possible" property, whether its goal holds.
     pub goals: Vec<bool>,
-    /// Per temporal property, whether it holds if the state stutters forever.
+    /// The values of the distinct state conditions of the temporal properties, from left to right.
     pub temporal_values: Vec<bool>,
+    /// Per fairness condition, whether it is enabled.
+    pub enabled_values: Vec<bool>,
+    /// Per successor, the values of the distinct step conditions of the temporal properties, and
+    /// then whether it takes each fairness condition. It is `None` if an evaluation fails, which
+    /// only the liveness phase reports.
+    pub step_values: Vec<Option<Vec<bool>>>,
 }
 
 /// Returns `None` if the interpreter reaches a limit.
@@ -56,17 +64,30 @@ fn collect_facts<I: Interpreter>(
             Form::StaysPossible(condition) if checks_liveness => {
                 facts.goals.push(evaluate(*condition)?)
             }
-            Form::Temporal(formula) if checks_liveness => {
-                let lasso = Lasso::new(interpreter, std::slice::from_ref(state), 0);
-                facts
-                    .temporal_values
-                    .push(lasso.evaluate_formula(formula)?[0]);
-            }
             Form::Terminal(condition) => match evaluate(*condition) {
                 Err(error) if error.is_limit => return Err(error),
                 result => facts.is_terminal |= result == Ok(true),
             },
             _ => {}
+        }
+    }
+    let formulas = properties
+        .iter()
+        .filter_map(|property| match &property.form {
+            Form::Temporal(formula) if checks_liveness => Some(formula),
+            _ => None,
+        });
+    let mut step_conditions = Vec::new();
+    for (condition, is_step) in formulas.clone().flat_map(Formula::list_conditions).unique() {
+        match is_step {
+            true => step_conditions.push(condition),
+            false => facts.temporal_values.push(evaluate(condition)?),
+        }
+    }
+    if formulas.count() > 0 {
+        for fairness in interpreter.get_fairness() {
+            facts.enabled_values.push(evaluate(fairness.enabled)?);
+            step_conditions.push(fairness.taken);
         }
     }
     let has_step_property = properties
@@ -90,6 +111,16 @@ fn collect_facts<I: Interpreter>(
                         facts.violation =
                             Some(format!("a violation of {:?}", finding.violation.property));
                     }
+                    let step_values =
+                        step_conditions
+                            .iter()
+                            .map(|&condition| match next == *state {
+                                true => Some(false),
+                                false => {
+                                    interpreter.evaluate_condition(condition, state, &next).ok()
+                                }
+                            });
+                    facts.step_values.push(step_values.collect());
                     facts
                         .successors
                         .push((declaration, interpreter.describe_state(&next)));

@@ -143,8 +143,10 @@ pub enum Form {
 /// A formula of linear temporal logic over behaviours that may stutter.
 #[derive(Clone, Debug)]
 pub enum Formula {
-    /// Holds on the first step of the behaviour.
+    /// Holds in the first state of the behaviour.
     Condition(ConditionId),
+    /// The first step changes the state, and satisfies the condition.
+    Step(ConditionId),
     Not(Box<Formula>),
     And(Vec<Formula>),
     Or(Vec<Formula>),

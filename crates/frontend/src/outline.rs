@@ -13,6 +13,8 @@ pub struct Outline {
     pub constants: Vec<(String, String)>,
     /// The names of the assumptions and constraints that discard states.
     pub assumptions: Vec<String>,
+    /// Whether an assumption or a constraint may discard a state or a step.
+    pub has_constraints: bool,
     pub start_states: Vec<Declaration>,
     pub rules: Vec<Declaration>,
     /// Safety properties of states, of start states and of steps.

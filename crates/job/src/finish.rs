@@ -35,6 +35,14 @@ impl Job {
                 return self
                     .request_restart(adjustments, "liveness needs a search without symmetry");
             }
+            if summary.lacks_fair_behaviour && !self.model.get_outline().has_constraints {
+                return Err(JobError::Invalid(format!(
+                    "{}: no behaviour satisfies the fairness conditions, so every temporal \
+                     property would hold vacuously; a fair action can probably take a step that \
+                     the next-state action does not allow",
+                    self.spec.file_name
+                )));
+            }
             let violation = (self.find_missed_cover(&summary.covers_hit))
                 .map(|cover| self.describe_missed_cover(cover));
             return Ok(self.create_result(summary, violation));
@@ -119,12 +127,17 @@ impl Job {
         if let (Verdict::Witness, Some(cover)) = (verdict, self.settings.witness) {
             covers_hit[cover] = true;
         }
+        let mut settings = self.settings.clone();
+        if summary.lacks_fair_behaviour {
+            settings.liveness_off_reason =
+                Some("no fair behaviour stays within the constraints".to_owned());
+        }
         let (properties_checked, properties_not_checked) =
-            self.settings
-                .classify_properties(outline, &covers_hit, violation.as_ref());
+            settings.classify_properties(outline, &covers_hit, violation.as_ref());
         let mut common = self.create_incomplete(&[], "");
         self.add_coverage(&mut common, &summary.rule_counts, &covers_hit);
         common.bounds.assumptions.extend(summary.remarks);
+        common.bounds.safety_only = settings.is_safety_only();
         common.bounds.reached_max_depth = summary.reached_depth_bound;
         RunResult {
             verdict,

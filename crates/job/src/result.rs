@@ -118,6 +118,10 @@ pub struct CheckedProperty {
     /// What a liveness property claims.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub liveness_kind: Option<LivenessKind>,
+    /// The invariant is a `PROPERTY` without a temporal operator, which constrains only the
+    /// initial states.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_initial_only: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -19,9 +19,11 @@ pub struct Settings {
     /// Why `deadlock` is off, if it is.
     deadlock_off_reason: &'static str,
     /// Why liveness properties are not checked, if they are not.
-    liveness_off_reason: Option<String>,
+    pub liveness_off_reason: Option<String>,
     /// One entry per liveness declaration.
     liveness_kinds: Vec<LivenessKind>,
+    /// The names of the safety properties that constrain only the initial states.
+    initial_only_names: Vec<String>,
     pub has_depth_bound: bool,
     /// An index into the covers of the outline.
     pub witness: Option<usize>,
@@ -62,6 +64,7 @@ impl Settings {
             liveness_off_reason: liveness_off_reason
                 .or_else(|| outline.liveness_off_reason.clone()),
             liveness_kinds,
+            initial_only_names: list_initial_only_names(model),
             has_depth_bound: options.max_depth.is_some(),
             witness: (options.witness.as_deref())
                 .map(|name| find_cover(outline, name))
@@ -147,6 +150,8 @@ impl Settings {
             kind,
             name: name.to_owned(),
             liveness_kind: None,
+            is_initial_only: kind == PropertyKind::Invariant
+                && self.initial_only_names.iter().any(|other| other == name),
         };
         let invariants = (outline.invariants.iter()).map(|declaration| {
             (
@@ -204,6 +209,18 @@ impl Settings {
             }),
         })
     }
+}
+
+fn list_initial_only_names(model: &LoadedModel) -> Vec<String> {
+    let outline = model.get_outline();
+    let (initial, others): (Vec<_>, Vec<_>) = (model.get_oracle().list_properties().iter())
+        .filter_map(|property| Some((property, &property.get_declaration(outline)?.name)))
+        .partition_map(|(property, name)| match property.form {
+            Form::Initial(_) => Left(name),
+            _ => Right(name),
+        });
+    let names = initial.into_iter().filter(|name| !others.contains(name));
+    names.cloned().collect()
 }
 
 fn refuse_unsound_options(options: &RunOptions) -> Result<(), JobError> {

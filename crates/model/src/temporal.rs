@@ -46,6 +46,10 @@ pub struct Fairness {
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct CycleQuery {
     pub instance: Instance,
+    /// A match is no violation, but shows that the fairness conditions admit a behaviour. Such
+    /// queries come last, and constrain only the loop. A model needs none if its fairness
+    /// constraints consist of rules: then every bottom component of its graph is a fair loop.
+    pub is_fairness_witness: bool,
     /// Whether the premise state must be the first state of the behaviour.
     pub is_initial: bool,
     /// Holds in the premise state or an earlier one. If it is given, `is_initial` applies to that

@@ -87,6 +87,8 @@ pub enum NodeKind {
     Unchanged(Vec<usize>),
     /// The negation of `Unchanged`. Under `ENABLED`, a variable that is not assigned can change.
     Changed(Vec<usize>),
+    /// A condition that is false where its operand has an evaluation error. It assigns nothing.
+    Attempt(Code),
 }
 
 pub struct Update {

@@ -229,6 +229,35 @@ fn add_predicate(predicates: &mut Vec<Code>, code: Code) -> usize {
 }
 
 impl TemporalChecks {
+    /// Adds the conditions of `formula` from left to right, as the interpreter lists them.
+    fn add_conditions<'a>(
+        &mut self,
+        compiler: &mut Compiler<'a>,
+        formula: &'a Temporal,
+    ) -> Result<()> {
+        match formula {
+            Temporal::State(predicate) => self
+                .state_predicates
+                .push(compiler.compile_formula(predicate)?),
+            Temporal::Always(operand) if let Temporal::Action(action) = &**operand => {
+                let negation = create_builtin(Builtin::Not, [compiler.compile_formula(action)?]);
+                self.step_predicates.push(negation);
+            }
+            Temporal::Action(action) => {
+                self.step_predicates.push(compiler.compile_formula(action)?)
+            }
+            Temporal::Not(operand) | Temporal::Always(operand) | Temporal::Eventually(operand) => {
+                self.add_conditions(compiler, operand)?
+            }
+            Temporal::And(operands) | Temporal::Or(operands) => {
+                for operand in operands {
+                    self.add_conditions(compiler, operand)?;
+                }
+            }
+        }
+        Ok(())
+    }
+
     fn add_query(&mut self, instance: Instance, conjunction: Conjunction) {
         let conjoin =
             |codes: Vec<Code>| (!codes.is_empty()).then(|| create_builtin(Builtin::And, codes));
@@ -236,6 +265,7 @@ impl TemporalChecks {
         let mut add_step = |code| add_predicate(&mut self.step_predicates, code);
         self.queries.push(CycleQuery {
             instance,
+            is_fairness_witness: false,
             is_initial: !conjunction.is_eventual && !conjunction.is_prefix_independent(),
             precondition: conjoin(conjunction.precondition).map(&mut add_state),
             premise: conjoin(conjunction.premise).map(&mut add_state),
@@ -265,6 +295,15 @@ pub fn compile_temporal_checks<'a>(
     let mut checks = TemporalChecks::default();
     if specification.temporal_properties.is_empty() {
         return Ok(checks);
+    }
+    let assumed = behavior.temporal_assumptions.iter().map(|it| &it.1);
+    for formula in assumed.chain(
+        specification
+            .temporal_properties
+            .iter()
+            .map(|it| &it.formula),
+    ) {
+        checks.add_conditions(compiler, formula)?;
     }
     for fairness in &behavior.fairness {
         let enabled = add_predicate(
@@ -318,6 +357,17 @@ pub fn compile_temporal_checks<'a>(
                 conjunction,
             );
         }
+    }
+    if !(assumptions.is_empty() && behavior.fairness.is_empty()) {
+        let first_witness = checks.queries.len();
+        for conjunction in list_disjuncts(&Formula::Junction(true, assumptions))
+            .into_iter()
+            .flatten()
+        {
+            checks.add_query(Instance::default(), conjunction);
+        }
+        (checks.queries[first_witness..].iter_mut())
+            .for_each(|query| query.is_fairness_witness = true);
     }
     Ok(checks)
 }

@@ -80,7 +80,7 @@ pub struct Fairness {
 pub enum Temporal {
     /// A state predicate, which may contain `ENABLED`.
     State(Expr),
-    /// A predicate on a step, which may be a stuttering step.
+    /// `[A]_v` directly under `Always`, or `<<A>>_v` directly under `Eventually`.
     Action(Expr),
     Not(Box<Temporal>),
     And(Vec<Temporal>),

@@ -81,6 +81,11 @@ impl<'a> Decomposer<'a> {
                 fairness.push(self.create_fairness(is_strong, operands, conjunct.span));
             } else {
                 let span = conjunct.span;
+                if (self.match_always(&conjunct)?)
+                    .is_some_and(|mut operand| self.get_level(&mut operand) < Level::Temporal)
+                {
+                    return Err(self.specification.refuse_conjunct(span));
+                }
                 let formula = self.convert_formula(conjunct)?;
                 if !formula.is_fairness_condition() {
                     return Err(self.specification.refuse_conjunct(span));
@@ -252,7 +257,11 @@ impl<'a> Decomposer<'a> {
         let unsupported = Diagnostic::unsupported(formula.span, "this form of temporal formula");
         let (builtin, operands) = match self.get_level(&mut formula) {
             Level::Constant | Level::State => return Ok(State(formula)),
-            Level::Action => return Ok(Action(formula)),
+            Level::Action => {
+                let message = "an action in a temporal formula must have the form \
+                    `[][Action]_vars` or `<><<Action>>_vars`";
+                return Err(Diagnostic::invalid(formula.span, message));
+            }
             Level::Temporal => match formula.kind {
                 ExprKind::Builtin(builtin, operands) => (builtin, operands),
                 _ => return Err(unsupported),
@@ -267,6 +276,18 @@ impl<'a> Decomposer<'a> {
                 _ => Eventually(Always(Not(enabled.into()).into()).into()),
             };
             return Ok(Or(vec![is_disabled, recur(Action(change))]));
+        }
+        if let Builtin::Always | Builtin::Eventually = builtin {
+            let operand = self.unfold_formula(operands[0].clone(), Level::Action)?;
+            match (builtin, &operand.kind) {
+                (Builtin::Always, ExprKind::Builtin(Builtin::ActionOrStutter, _)) => {
+                    return Ok(Always(Action(operand).into()));
+                }
+                (Builtin::Eventually, ExprKind::Builtin(Builtin::ActionAndChange, _)) => {
+                    return Ok(Eventually(Action(operand).into()));
+                }
+                _ => {}
+            }
         }
         let operands = operands.into_iter().map(|it| self.convert_formula(it));
         let operands: Vec<_> = operands.try_collect()?;

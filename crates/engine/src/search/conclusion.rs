@@ -114,6 +114,7 @@ impl Conclusion {
             covers_hit,
             remarks: ledger.statistics.remarks.iter().cloned().collect(),
             reached_depth_bound: last_level.is_some() && last_level == problem.max_depth,
+            lacks_fair_behaviour: ledger.liveness.lacks_fair_behaviour(&compiled.liveness),
             member_states: self.apportion_states(ledger, member_count),
             stolen_chunk_count: 0,
         })

@@ -94,6 +94,7 @@ fn list_coverage_facts(result: &RunResult) -> Vec<Fact> {
         kind,
         name,
         liveness_kind,
+        is_initial_only,
     } in &result.properties_checked
     {
         let mut property = format_property(*kind, name);
@@ -104,6 +105,12 @@ fn list_coverage_facts(result: &RunResult) -> Vec<Fact> {
                 if violation.is_some_and(|other| may_preempt(other, *liveness_kind)) =>
             {
                 &mut undecided
+            }
+            _ if *is_initial_only => {
+                property = format!(
+                    "property {name:?}: in the initial states only, since it has no temporal operator"
+                );
+                &mut holding
             }
             _ => {
                 property += match liveness_kind {

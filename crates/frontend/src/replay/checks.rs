@@ -99,6 +99,9 @@ pub(crate) fn check_step<'a, I: Interpreter>(
     state: &'a I::State,
     checks_liveness: bool,
 ) -> impl Iterator<Item = Decided<Finding>> {
+    // The fairness conditions are evaluated once, with this property.
+    let first_temporal_index = (interpreter.get_properties().iter())
+        .position(|property| matches!(property.form, Form::Temporal(_)));
     let check_property = move |(index, property): (usize, &Property)| {
         let evaluate = |condition, from| interpreter.evaluate_condition(condition, from, state);
         let find_failure = |condition: ConditionId| evaluate(condition, state).map(|_| true);
@@ -110,8 +113,19 @@ pub(crate) fn check_step<'a, I: Interpreter>(
             (Form::Cover(condition) | Form::StaysPossible(condition), _) => {
                 find_failure(*condition)
             }
-            (Form::Temporal(formula), _) => (formula.list_conditions().into_iter())
-                .try_fold(true, |_, condition| find_failure(condition)),
+            (Form::Temporal(formula), _) => {
+                let fairness = interpreter.get_fairness().iter();
+                let fairness = fairness.filter(|_| first_temporal_index == Some(index));
+                let fairness = fairness.flat_map(|it| [(it.enabled, false), (it.taken, true)]);
+                let mut conditions = formula.list_conditions().into_iter().chain(fairness);
+                conditions.try_fold(true, |_, (condition, is_step)| match previous {
+                    _ if !is_step => find_failure(condition),
+                    Some(previous) if previous != state => {
+                        evaluate(condition, previous).map(|_| true)
+                    }
+                    _ => Ok(true),
+                })
+            }
             _ => Ok(true),
         };
         let create = || create_finding(interpreter, index, PropertyKind::Invariant);

@@ -10,9 +10,11 @@ pub(crate) struct Lasso<'a, I: Interpreter> {
 }
 
 impl Formula {
-    pub(crate) fn list_conditions(&self) -> Vec<ConditionId> {
+    /// Lists the conditions from left to right, each with whether it is a step condition.
+    pub(crate) fn list_conditions(&self) -> Vec<(ConditionId, bool)> {
         match self {
-            Self::Condition(condition) => vec![*condition],
+            Self::Condition(condition) => vec![(*condition, false)],
+            Self::Step(condition) => vec![(*condition, true)],
             Self::Not(operand) | Self::Always(operand) | Self::Eventually(operand) => {
                 operand.list_conditions()
             }
@@ -44,12 +46,14 @@ impl<'a, I: Interpreter> Lasso<'a, I> {
     /// Returns the first fairness condition that excludes the behaviour.
     pub fn find_unmet_fairness(&self) -> Result<Option<&'a Fairness>, EvaluationError> {
         for fairness in self.interpreter.get_fairness() {
-            let enabled = self.evaluate_from(self.loop_start, fairness.enabled)?;
+            let enabled = self.evaluate_from(self.loop_start, fairness.enabled, false)?;
             let is_due = match fairness.is_strong {
                 true => enabled.contains(&true),
                 false => !enabled.contains(&false),
             };
-            if is_due && !(self.evaluate_from(self.loop_start, fairness.taken)?).contains(&true) {
+            if is_due
+                && !(self.evaluate_from(self.loop_start, fairness.taken, true)?).contains(&true)
+            {
                 return Ok(Some(fairness));
             }
         }
@@ -62,7 +66,8 @@ impl<'a, I: Interpreter> Lasso<'a, I> {
         let deciding = matches!(formula, Formula::Or(_) | Formula::Eventually(_));
         let combine = |left: bool, right: bool| if left == deciding { left } else { right };
         match formula {
-            Formula::Condition(condition) => self.evaluate_from(0, *condition),
+            Formula::Condition(condition) => self.evaluate_from(0, *condition, false),
+            Formula::Step(condition) => self.evaluate_from(0, *condition, true),
             Formula::Not(operand) => Ok(self
                 .evaluate_formula(operand)?
                 .iter()
@@ -96,13 +101,11 @@ impl<'a, I: Interpreter> Lasso<'a, I> {
         &self,
         first: usize,
         condition: ConditionId,
+        is_step: bool,
     ) -> Result<Vec<bool>, EvaluationError> {
-        let evaluate = |index| {
-            (self.interpreter).evaluate_condition(
-                condition,
-                &self.states[index],
-                self.get_successor(index),
-            )
+        let evaluate = |index| match (&self.states[index], self.get_successor(index)) {
+            (state, next) if is_step && state == next => Ok(false),
+            (state, next) => (self.interpreter).evaluate_condition(condition, state, next),
         };
         (first..self.states.len()).map(evaluate).collect()
     }

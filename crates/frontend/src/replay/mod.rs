@@ -20,7 +20,6 @@ use crate::{Binding, Claim, Interpreter, Schedule, TraceStep, Value, Violation};
 pub(crate) use checks::check_step;
 use ending::{check_deadlock, check_goals, check_lasso, close_loop};
 use goal::{Goal, find_ambiguity, find_unresolved_step};
-pub(crate) use lasso::Lasso;
 pub(crate) use naming::name_path;
 pub use naming::{SearchStep, Target};
 use walk::{Halt, Walk};

@@ -185,7 +185,7 @@ impl Check {
         &mut self,
         report: Report,
         index: usize,
-        progress: &Progress,
+        progress: &mut Progress,
         problem: &Problem,
     ) -> Result<Next<Option<Violation>>> {
         let (query, steps) = (
@@ -196,6 +196,10 @@ impl Check {
             (Phase::Fixpoint(fixpoint), operation) => match fixpoint.advance(operation, &report) {
                 Next::Run(operation) => operation,
                 Next::Finished(false) => return Ok(Next::Finished(None)),
+                Next::Finished(true) if query.is_fairness_witness => {
+                    progress.has_fair_behaviour = true;
+                    return Ok(Next::Finished(None));
+                }
                 Next::Finished(true) => {
                     self.phase = Phase::Suffix;
                     let predicates = Vec::from_iter(query.suffix);

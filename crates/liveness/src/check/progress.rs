@@ -26,12 +26,22 @@ pub struct Progress {
     pub decided_count: usize,
     /// The shortest violation of a liveness instance, or else that of the first cycle query.
     pub violation: Option<Violation>,
+    /// Whether a query with `is_fairness_witness` has matched.
+    pub has_fair_behaviour: bool,
 }
 
 impl Progress {
+    /// Whether the finished check has shown that every temporal property holds vacuously.
+    pub fn lacks_fair_behaviour(&self, problem: &Problem) -> bool {
+        let last_query = problem.get_description().cycle_queries.last();
+        last_query.is_some_and(|query| query.is_fairness_witness)
+            && self.is_finished(problem)
+            && !(self.has_fair_behaviour || self.violation.is_some())
+    }
+
     pub fn is_finished(&self, problem: &Problem) -> bool {
         let description = problem.get_description();
-        let query_count = if self.violation.is_some() {
+        let query_count = if self.violation.is_some() || self.has_fair_behaviour {
             0
         } else {
             description.cycle_queries.len()

@@ -128,6 +128,8 @@ fn check_model(seed: u64, weakens_fairness: bool, statistics: &Statistics) -> bo
     if graph.is_vacuous() || !is_safe {
         return true;
     }
+    // This is why a model whose fairness consists of rules needs no witness query.
+    assert!(graph.has_fair_behaviour(&CycleQuery::default()));
     let mut random = fastrand::Rng::with_seed(seed);
     let mut program = lower_model(&model, &LowerOptions::default()).unwrap();
     if !program.predicates.is_empty() && random.u8(..3) == 0 {

@@ -143,6 +143,7 @@ fn create_outline(model: &TypedModel, variables: Vec<String>) -> Outline {
         notation: Notation::Murphi,
         variables,
         constants: constants.collect(),
+        has_constraints: !model.assumptions.is_empty(),
         assumptions: (model
             .assumptions
             .iter()

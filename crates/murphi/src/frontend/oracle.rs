@@ -15,6 +15,7 @@ use crate::typed::{CoverId, Property, Rule};
 
 enum Condition<'m> {
     Property(Instantiation<'m, Property>),
+    Negation(Instantiation<'m, Property>),
     /// The function of some property hits the `cover` statement.
     CoverStatement(CoverId),
     /// The rule instance changes the state.
@@ -97,9 +98,9 @@ impl<'m> MurphiInterpreter<'m> {
             }
         }
         for (premise, goal) in &interpreter.leadsto {
-            let [trigger, goal] = [premise, goal].map(|operand| {
-                Formula::Condition(add_condition(Condition::Property(operand.clone())))
-            });
+            let trigger = Formula::Condition(add_condition(Condition::Property(premise.clone())));
+            let is_pending = Formula::Condition(add_condition(Condition::Negation(goal.clone())));
+            let goal = Formula::Not(is_pending.into());
             let index = model.liveness.len() + premise.index;
             let form = Form::Temporal(Formula::create_leads_to(trigger, goal));
             add_property(
@@ -219,6 +220,9 @@ impl frontend::Interpreter for MurphiInterpreter<'_> {
     ) -> Result<bool, EvaluationError> {
         let result = match &self.conditions[condition] {
             Condition::Property(property) => self.interpreter.evaluate_property(property, state),
+            Condition::Negation(property) => {
+                (self.interpreter.evaluate_property(property, state)).map(|holds| !holds)
+            }
             Condition::CoverStatement(cover) => {
                 let entry = self.source.model.covers[*cover].instances.start;
                 (self.interpreter.list_state_covers(state)).map(|hits| hits.contains(&entry))

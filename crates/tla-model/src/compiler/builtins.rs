@@ -114,7 +114,11 @@ pub(super) fn compile_action_builtin<'a>(
                 *builtin == ActionAndChange,
             );
             match builtin {
-                ActionOrStutter => create_builtin(Or, [subscript, action]),
+                // A subscript that cannot be compared is an error only if the action is false.
+                ActionOrStutter => {
+                    let is_stuttering = create_node(NodeKind::Attempt(subscript.clone()));
+                    create_builtin(Or, [is_stuttering, action, subscript])
+                }
                 // The negation keeps `subscript` one test, and not branches of the action.
                 _ => create_builtin(
                     And,

@@ -19,6 +19,7 @@ fn list_operands(kind: &NodeKind) -> Vec<&Code> {
         NodeKind::Cached(_, body)
         | NodeKind::Deferred(_, body)
         | NodeKind::Scope(_, body)
+        | NodeKind::Attempt(body)
         | NodeKind::Action(_, body) => vec![body],
         NodeKind::Builtin(_, operands)
         | NodeKind::Record(_, operands)

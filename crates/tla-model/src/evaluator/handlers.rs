@@ -94,6 +94,15 @@ pub fn select_handler(kind: &NodeKind) -> Handler {
             require(variables.iter().all(|&variable| evaluator.primed[variable] != Value::NONE))?;
             test_change(evaluator, variables).map(|is_changed| Value::from_boolean(!is_changed))
         }),
+        Attempt(_) => create_handler!(evaluator, Attempt(condition) => {
+            let stack_length = evaluator.get_store().stack.len();
+            let result = evaluator.evaluate_condition(condition);
+            evaluator.get_store().stack.truncate(stack_length);
+            match result {
+                Err(Fault::Evaluation) => Ok(Value::from_boolean(false)),
+                result => result.map(Value::from_boolean),
+            }
+        }),
         Changed(_) => {
             create_handler!(evaluator, Changed(variables) => test_change(evaluator, variables).map(Value::from_boolean))
         }

@@ -10,8 +10,8 @@ use itertools::Itertools;
 use super::outline::get_location;
 use super::{CheckedSpecification, export_value, import_value};
 use crate::{
-    ActionLabel, Diagnostic, Expr, Interpreter, Named, Result, Specification, State, Temporal,
-    Value,
+    ActionLabel, Builtin, Diagnostic, Expr, ExprKind, Interpreter, Named, Result, Specification,
+    State, Temporal, Value,
 };
 
 pub struct TlaOracle<'a> {
@@ -37,9 +37,17 @@ fn convert_formula(conditions: &mut Vec<Expr>, formula: &Temporal) -> Formula {
         Temporal::Or(operands) => Formula::Or(operands.iter().map(convert).collect()),
         Temporal::Always(operand) => Formula::Always(convert(operand).into()),
         Temporal::Eventually(operand) => Formula::Eventually(convert(operand).into()),
-        Temporal::State(condition) | Temporal::Action(condition) => {
+        Temporal::State(condition) => {
             Formula::Condition(add_condition(conditions, condition.clone()))
         }
+        Temporal::Action(action) => match action.kind {
+            ExprKind::Builtin(Builtin::ActionOrStutter, _) => {
+                let negation = ExprKind::Builtin(Builtin::Not, vec![action.clone()]);
+                let negation = add_condition(conditions, Expr::new(negation, action.span));
+                Formula::Not(Formula::Step(negation).into())
+            }
+            _ => Formula::Step(add_condition(conditions, action.clone())),
+        },
     }
 }
 

@@ -170,6 +170,8 @@ pub fn create_outline(
         variables: specification.variables.clone(),
         constants: constants.collect(),
         assumptions: constraints.collect(),
+        has_constraints: !(specification.constraints.is_empty()
+            && specification.action_constraints.is_empty()),
         start_states: vec![start_state],
         rules,
         invariants: invariant_names.into_iter().map(declare).collect(),

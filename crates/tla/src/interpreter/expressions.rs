@@ -176,8 +176,7 @@ pub fn is_unchanged(expression: &Expr, environment: Environment) -> Result<bool>
         evaluate(expression, environment)?,
         evaluate_primed(expression, environment)?,
     );
-    // A variable may change its kind, which `[A]_v` and `<<A>>_v` count as a change.
-    Ok(old == new)
+    test_equality(&old, &new)
 }
 
 /// Applies an operator argument to values.
@@ -262,10 +261,14 @@ fn evaluate_builtin(
         (Builtin::Prime, [operand]) => return evaluate_primed(operand, environment),
         (Builtin::Unchanged, [operand]) => is_unchanged(operand, environment)?,
         (Builtin::ActionOrStutter, [action, subscript]) => {
-            is_unchanged(subscript, environment)? || test(action)?
+            match is_unchanged(subscript, environment) {
+                Err(error) if error.is_limit() => return Err(error),
+                Ok(true) => true,
+                is_stuttering => test(action)? || is_stuttering?,
+            }
         }
         (Builtin::ActionAndChange, [action, subscript]) => {
-            !is_unchanged(subscript, environment)? && test(action)?
+            test(action)? && !is_unchanged(subscript, environment)?
         }
         (Builtin::Enabled, _) => is_enabled(operands, environment)?,
         (Builtin::MappedVariable, _) => {

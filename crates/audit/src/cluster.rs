@@ -112,9 +112,8 @@ impl<'a> Cluster<'a> {
                 "--voters=coordinators"
             },
         ])?;
-        self.nodes
-            .iter()
-            .try_for_each(|node| node.disk.install_configuration(self.directory))
+        (self.nodes.iter().enumerate())
+            .try_for_each(|(index, node)| node.disk.install_configuration(self.directory, index))
     }
 
     /// Appends a node that is not running, and returns its address.
@@ -163,7 +162,7 @@ impl<'a> Cluster<'a> {
         self.client_binary.run_checked(&arguments)?;
         self.nodes[index]
             .disk
-            .install_configuration(self.directory)?;
+            .install_configuration(self.directory, index)?;
         self.nodes[index].resume()?;
         Ok(index)
     }

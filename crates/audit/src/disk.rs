@@ -43,9 +43,9 @@ impl Disk {
         Ok(disk)
     }
 
-    /// Copies the files that a node needs from `source_directory`, and saves a first snapshot.
-    pub fn install_configuration(&self, source_directory: &Path) -> Result<()> {
-        for name in [CLUSTER_FILE, "ca.pem", "node.pem"] {
+    /// Copies the files that `node` needs from `source_directory`, and saves a first snapshot.
+    pub fn install_configuration(&self, source_directory: &Path, node: usize) -> Result<()> {
+        for name in [CLUSTER_FILE, "ca.pem", &format!("node-{node}.pem")] {
             fs::copy(source_directory.join(name), self.directory.join(name))?;
         }
         fs::create_dir(self.directory.join(DATA_DIRECTORY))?;

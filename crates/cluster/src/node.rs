@@ -79,22 +79,26 @@ impl Node {
     /// outdated, the process executes its command line again.
     pub fn run(self) -> anyhow::Error {
         let (runtime, member) = (self.runtime, self.member);
-        let result = runtime.block_on(runtime.spawn(async move { member.run().await }));
-        runtime.shutdown_background();
+        let running_member = member.clone();
+        let result = runtime.block_on(runtime.spawn(async move { running_member.run().await }));
         let error = result.unwrap_or_else(anyhow::Error::new);
         if !error.is::<OutdatedLog>() {
+            runtime.shutdown_background();
             return error;
         }
-        let Err(restart_error) = restart_without_log(&self.log_path);
+        let runs = runtime.block_on(member.read_store(Store::list_checksums));
+        runtime.shutdown_background();
+        let run_count = runs.ok().map(|runs| runs.len());
+        let Err(restart_error) = restart_without_log(&self.log_path, run_count);
         anyhow::Error::new(restart_error).context(format!("{error}, and cannot be replaced"))
     }
 }
 
 /// Renames the log, because it may hold results that no other node has.
-fn restart_without_log(log_path: &Path) -> io::Result<Infallible> {
+fn restart_without_log(log_path: &Path, run_count: Option<usize>) -> io::Result<Infallible> {
     let new_path = log_path.with_extension(format!("outdated-{}.redb", get_unix_time_ms()));
     std::fs::rename(log_path, &new_path)?;
-    tracing::warn!(path = %new_path.display(), "{OutdatedLog}; renamed it, and restarting");
+    tracing::warn!(path = %new_path.display(), run_count, "{OutdatedLog}; renamed it, and restarting");
     let mut command = Command::new(std::env::current_exe()?);
     Err(command.args(std::env::args_os().skip(1)).exec())
 }

@@ -112,7 +112,7 @@ impl Server {
                 };
                 match self.member.propose_command(command).await {
                     Ok(_) | Err(ProposeError::Rejected(Rejection::InactiveRun(_))) => {
-                        self.get_run(run)
+                        self.get_run(run).await
                     }
                     Err(error) => Err(error.into()),
                 }
@@ -134,8 +134,11 @@ impl Server {
         self.member.watch_state().borrow().clone()
     }
 
-    fn get_run(&self, handle: RunHandle) -> Result<Response, RequestError> {
-        let run = (self.member).read_store(|store| store.find_run(&self.get_state(), handle.id))?;
+    async fn get_run(&self, handle: RunHandle) -> Result<Response, RequestError> {
+        let state = self.get_state();
+        let run = (self.member)
+            .read_store(move |store| store.find_run(&state, handle.id))
+            .await?;
         if self.get_state().deleted_runs.contains(&handle.id) {
             return Err(RequestError::Invalid(format!(
                 "run {} was deleted",
@@ -159,7 +162,7 @@ impl Server {
         if has_ended(&state.borrow()) {
             // Another leader may have deleted it.
             self.member.confirm_leadership().await?;
-            return self.get_run(run);
+            return self.get_run(run).await;
         }
         let confirm_leadership = async {
             tokio::time::sleep(wait).await;
@@ -170,15 +173,17 @@ impl Server {
             Ok(()) = async { state.wait_for(has_ended).await.map(drop) } => {}
             result = confirm_leadership => result?,
         }
-        self.get_run(run)
+        self.get_run(run).await
     }
 
     async fn list_runs(&self, max_count: usize) -> Result<Response, RequestError> {
         self.member.confirm_leadership().await?;
         // A run moves from the state to the store, so reading in this order misses none.
         let state = self.get_state();
+        let deleted_runs = state.deleted_runs.clone();
         let mut runs = (self.member)
-            .read_store(|store| store.read_summaries(max_count, &state.deleted_runs))?;
+            .read_store(move |store| store.read_summaries(max_count, &deleted_runs))
+            .await?;
         let live = self.scheduler.get_status(None);
         // The store may be ahead of `state`, and a listing shows one point in time.
         runs.retain(|run| state.has_ended_run(run.id));
@@ -190,11 +195,10 @@ impl Server {
 
     async fn delete_runs(&self, selection: Selection) -> Result<Response, RequestError> {
         self.member.confirm_leadership().await?;
-        let (member, state) = (self.member.clone(), self.get_state());
-        let select = move || member.read_store(|store| store.select_runs(&state, &selection));
-        let ids = tokio::task::spawn_blocking(select)
-            .await
-            .map_err(io::Error::other)??;
+        let state = self.get_state();
+        let ids = (self.member)
+            .read_store(move |store| store.select_runs(&state, &selection))
+            .await?;
         let ids = ids.map_err(RequestError::Invalid)?;
         let command = Command::DeleteRuns(ids.iter().map(|&id| id..=id).collect());
         self.member.propose_command(command).await?;

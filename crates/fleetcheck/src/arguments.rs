@@ -42,9 +42,9 @@ pub struct RunArguments {
     /// Override a constant (repeatable)
     #[arg(long = "const", value_name = "NAME=VALUE", value_parser = parse_assignment)]
     pub constants: Vec<(String, String)>,
-    /// Partial-order reduction
+    /// Partial-order reduction; stubborn is faster only if processes mostly take private steps
     #[arg(long, default_value = "closure")]
-    #[arg(value_parser = create_enum_parser::<PartialOrderReduction>(&["none", "closure", "edge-lean", "stubborn"]))]
+    #[arg(value_parser = create_enum_parser::<PartialOrderReduction>(&["none", "closure", "stubborn"]))]
     pub por: PartialOrderReduction,
     /// Search order; only levels give a depth [default: closure, unless an option needs levels]
     #[arg(long, value_name = "ORDER", value_parser = create_enum_parser::<SearchOrder>(&["closure", "levels"]))]
@@ -160,7 +160,6 @@ impl RunArguments {
             SpaceArgument::Flat => Some(Space::Flat),
             SpaceArgument::Sets => Some(Space::Sets),
         };
-        spec.options.por = spec.options.select_reduction();
         Ok(spec)
     }
 }

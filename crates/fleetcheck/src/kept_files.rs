@@ -38,7 +38,8 @@ fn classify_path(path: &Path) -> Option<&'static str> {
     Some(match path.file_name()?.to_string_lossy().as_ref() {
         name if name.ends_with(".redb") || name == "runs.lock" => "a log",
         "cluster.toml" => "a cluster file",
-        "ca.pem" | "node.pem" | "client.pem" => "a credential",
+        "ca.pem" | "ca-key.pem" | "node.pem" | "client.pem" => "a credential",
+        name if name.starts_with("node-") && name.ends_with(".pem") => "a credential",
         "nodes.json" => "the list of a local cluster's processes",
         "node.log" | "log.reserve" if is_in_data_directory(path) => "a file of a node",
         _ if path.ancestors().any(is_run_directory) => "the segments of a run",

@@ -92,7 +92,7 @@ pub enum PartialOrderReduction {
     None,
     #[default]
     Closure,
-    /// The default of version 0.1.0, which its results name. As an option it selects `Closure`.
+    /// Only in stored results, runs and suites. A run that has it uses `Closure`.
     EdgeLean,
     /// Stores far fewer states of processes that mostly take private steps; turn it on for those.
     /// It is off by default because a state costs many times as much, and it excludes symmetry.
@@ -126,11 +126,7 @@ impl RunSpec {
 
     /// Whether both specifications are equal except for their adjustments.
     pub fn is_same_request(&self, other: &Self) -> bool {
-        let mut other = other.replace_adjustments(self.adjustments.clone());
-        if other.options.select_reduction() == self.options.select_reduction() {
-            other.options.por = self.options.por;
-        }
-        *self == other
+        *self == other.replace_adjustments(self.adjustments.clone())
     }
 
     /// Lists the texts of the model file, the configuration and the modules.

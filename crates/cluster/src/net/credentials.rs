@@ -1,8 +1,8 @@
 //! The certificates and keys of a cluster.
 //!
 //! A cluster has its own certificate authority, which signs one certificate for all clients. It also
-//! signs either one for all nodes, and its key is then discarded, or one for each node, which the
-//! removal of that node revokes. Certificates name no host.
+//! signs one for each node, which the removal of that node revokes, or on request one for all nodes,
+//! and its key is then discarded. Certificates name no host.
 
 use std::path::Path;
 use std::sync::Arc;
@@ -34,12 +34,9 @@ pub enum Principal {
 impl Principal {
     /// Returns the principal as which `node` connects, given the files in `directory`.
     pub fn select_for_node(directory: &Path, node: NodeId) -> Self {
-        let is_shared = Self::Node.get_path(directory).exists();
-        if is_shared {
-            Self::Node
-        } else {
-            Self::SingleNode(node)
-        }
+        let own = Self::SingleNode(node);
+        let is_shared = !own.get_path(directory).exists() && has_shared_credential(directory);
+        if is_shared { Self::Node } else { own }
     }
 
     fn format_name(self) -> String {
@@ -57,6 +54,11 @@ impl Principal {
     pub(super) fn format_dns_name(self) -> String {
         format!("{}.fleetcheck.invalid", self.format_name())
     }
+}
+
+/// Whether `directory` has the credential of all nodes, which no removal revokes.
+pub fn has_shared_credential(directory: &Path) -> bool {
+    Principal::Node.get_path(directory).exists()
 }
 
 /// rcgen's default is P-384, for which ring has no assembly code. A handshake then costs milliseconds.
@@ -88,13 +90,17 @@ pub fn generate_credentials(directory: &Path, is_shared: bool) -> Result<()> {
     }
 }
 
-/// Writes a credential for each of `nodes`, if `directory` has the authority's key.
+/// Writes a credential for each of `nodes`, unless the nodes share one.
 pub fn issue_node_credentials(directory: &Path, nodes: std::ops::Range<NodeId>) -> Result<()> {
     let path = directory.join(AUTHORITY_KEY_FILE_NAME);
-    if !path.exists() {
+    if !path.exists() && has_shared_credential(directory) {
         return Ok(());
     }
-    let key = KeyPair::from_pem(&std::fs::read_to_string(path)?)?;
+    let key_text = std::fs::read_to_string(&path).with_context(|| {
+        let path = path.display();
+        format!("cannot read {path}, which signs the credentials of new nodes")
+    })?;
+    let key = KeyPair::from_pem(&key_text)?;
     let issuer = Issuer::new(create_authority_parameters(), key);
     (nodes.map(Principal::SingleNode))
         .try_for_each(|node| write_credential(directory, node, &issuer))

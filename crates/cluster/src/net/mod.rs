@@ -9,7 +9,9 @@ mod tls;
 use tokio::io::{AsyncRead, AsyncWrite};
 
 pub use builds::BuildCheck;
-pub use credentials::{Principal, generate_credentials, issue_node_credentials};
+pub use credentials::{
+    Principal, generate_credentials, has_shared_credential, issue_node_credentials,
+};
 pub use duplex::{MessageQueue, MessageSender, create_message_queue};
 pub use frames::{FrameReader, FrameWriter, split_into_frames};
 pub use tls::{Acceptor, Network};

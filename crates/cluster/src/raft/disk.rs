@@ -11,7 +11,8 @@ type Task = Box<dyn FnOnce(&Store) + Send>;
 
 #[derive(Clone)]
 pub struct Disk {
-    /// For reads, which do not wait for writes.
+    /// A read does not wait for writes, but does for [`Store::shrink_file`], so none may run on the
+    /// runtime once the node has started.
     pub store: Arc<Store>,
     tasks: mpsc::UnboundedSender<Task>,
     failure: watch::Sender<Option<String>>,

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::fmt::Debug;
 use std::io;
-use std::ops::{Bound, RangeBounds};
+use std::ops::{Bound, Range, RangeBounds};
 use std::sync::Arc;
 
 use anyhow::Result;
@@ -24,12 +24,14 @@ const CACHE_BYTES: usize = 4 << 20;
 /// A request holds this much, and one more entry.
 const MAX_BATCH_BYTES: usize = 1 << 20;
 
+/// A suffix of the log that includes every entry that is not flushed yet, each with the length of
+/// its JSON.
+type Tail = BTreeMap<u64, (Entry, usize)>;
+
 #[derive(Clone)]
 pub struct LogStore {
     disk: Disk,
-    /// A suffix of the log that includes every entry that is not flushed yet, each with the length
-    /// of its JSON.
-    tail: Arc<Mutex<BTreeMap<u64, (Entry, usize)>>>,
+    tail: Arc<Mutex<Tail>>,
 }
 
 impl LogStore {
@@ -40,8 +42,13 @@ impl LogStore {
         }
     }
 
-    /// Stops after the first entry with which the JSON of the entries exceeds `max_bytes`.
-    fn read_entries(&self, range: impl RangeBounds<u64>, max_bytes: usize) -> Result<Vec<Entry>> {
+    /// Stops after the first entry with which the JSON of the entries exceeds `max_bytes`. Entries
+    /// before the tail are read on the thread of the log.
+    async fn read_entries(
+        &self,
+        range: impl RangeBounds<u64>,
+        max_bytes: usize,
+    ) -> io::Result<Vec<Entry>> {
         let start = match range.start_bound() {
             Bound::Included(&index) => index,
             Bound::Excluded(&index) => index + 1,
@@ -53,12 +60,19 @@ impl LogStore {
             Bound::Unbounded => u64::MAX,
         }
         .max(start);
-        let tail = self.tail.lock();
-        let stored_end = tail.keys().next().map_or(end, |&index| index.min(end));
-        let (mut entries, mut byte_count) = (Vec::new(), 0);
-        if start < stored_end {
-            let table = self.disk.store.begin_read()?.open_table(ENTRIES)?;
-            for row in table.range(start..stored_end)? {
+        let mut entries = Vec::new();
+        {
+            let tail = self.tail.lock();
+            if find_stored_end(&tail, end) <= start {
+                append_tail(&tail, start..end, max_bytes, &mut entries);
+                return Ok(entries);
+            }
+        }
+        let tail = self.tail.clone();
+        let read = move |store: &Store| {
+            let (table, tail) = (store.begin_read()?.open_table(ENTRIES)?, tail.lock());
+            let mut byte_count = 0;
+            for row in table.range(start..find_stored_end(&tail, end).max(start))? {
                 let (_, row) = row?;
                 entries.push(decode_row(row.value())?);
                 byte_count += get_decoded_length(row.value())?;
@@ -66,20 +80,31 @@ impl LogStore {
                     return Ok(entries);
                 }
             }
+            append_tail(&tail, start..end, max_bytes - byte_count, &mut entries);
+            Ok(entries)
+        };
+        self.disk.run_task(read).await
+    }
+}
+
+/// Returns the index, at most `end`, below which entries are only in the store.
+fn find_stored_end(tail: &Tail, end: u64) -> u64 {
+    tail.keys().next().map_or(end, |&index| index.min(end))
+}
+
+fn append_tail(tail: &Tail, range: Range<u64>, max_bytes: usize, entries: &mut Vec<Entry>) {
+    let mut byte_count = 0;
+    for (_, (entry, length)) in tail.range(range) {
+        entries.push(entry.clone());
+        byte_count += length;
+        if byte_count > max_bytes {
+            break;
         }
-        for (_, (entry, length)) in tail.range(start..end) {
-            entries.push(entry.clone());
-            byte_count += length;
-            if byte_count > max_bytes {
-                break;
-            }
-        }
-        Ok(entries)
     }
 }
 
 /// Drops the entries before `kept_index` that exceed `CACHE_BYTES`.
-fn trim_tail(tail: &mut BTreeMap<u64, (Entry, usize)>, kept_index: u64) {
+fn trim_tail(tail: &mut Tail, kept_index: u64) {
     let mut byte_count = 0;
     let last_dropped = tail.range(..kept_index).rev().find(|(_, (_, length))| {
         byte_count += length;
@@ -114,20 +139,19 @@ fn read_log_state(store: &Store) -> Result<LogState<Types>> {
 }
 
 impl RaftLogReader<Types> for LogStore {
-    async fn try_get_log_entries<Range: RangeBounds<u64> + Clone + Debug + Send>(
+    async fn try_get_log_entries<R: RangeBounds<u64> + Clone + Debug + Send>(
         &mut self,
-        range: Range,
+        range: R,
     ) -> io::Result<Vec<Entry>> {
-        (self.read_entries(range, usize::MAX)).map_err(io::Error::other)
+        self.read_entries(range, usize::MAX).await
     }
 
     async fn limited_get_log_entries(&mut self, start: u64, end: u64) -> io::Result<Vec<Entry>> {
-        (self.read_entries(start..end, MAX_BATCH_BYTES)).map_err(io::Error::other)
+        self.read_entries(start..end, MAX_BATCH_BYTES).await
     }
 
     async fn read_vote(&mut self) -> io::Result<Option<Vote>> {
-        let vote = self.disk.store.read_record(VOTE_RECORD);
-        vote.map_err(io::Error::other)
+        (self.disk.run_task(|store| store.read_record(VOTE_RECORD))).await
     }
 }
 

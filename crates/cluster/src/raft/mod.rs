@@ -174,9 +174,14 @@ impl Member {
         }
     }
 
-    /// Calls `read` on this thread. An error stops the node.
-    pub fn read_store<T>(&self, read: impl FnOnce(&Store) -> Result<T>) -> io::Result<T> {
-        read(&self.disk.store).map_err(|error| self.disk.report_failure(error))
+    /// Calls `read` on a thread that may block. An error stops the node.
+    pub async fn read_store<T: Send + 'static>(
+        &self,
+        read: impl FnOnce(&Store) -> Result<T> + Send + 'static,
+    ) -> io::Result<T> {
+        let store = self.disk.store.clone();
+        let result = tokio::task::spawn_blocking(move || read(&store)).await?;
+        result.map_err(|error| self.disk.report_failure(error))
     }
 
     pub fn list_retired_nodes(&self) -> BTreeSet<NodeId> {

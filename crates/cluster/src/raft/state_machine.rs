@@ -140,7 +140,7 @@ impl RaftStateMachine<Types> for StateMachine {
     }
 
     async fn get_current_snapshot(&mut self) -> io::Result<Option<Snapshot>> {
-        let stored = read_snapshot(&self.disk.store)?;
+        let stored = (self.disk.run_task(|store| Ok(read_snapshot(store)?))).await?;
         Ok(stored.map(|(meta, snapshot)| Snapshot { meta, snapshot }))
     }
 }

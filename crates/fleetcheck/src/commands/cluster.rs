@@ -7,7 +7,7 @@ use clap::{Args, Subcommand};
 use fleetcheck_cluster::NodeId;
 use fleetcheck_cluster::config::{NodeConfig, Role};
 use fleetcheck_cluster::launcher::{LaunchOptions, LocalCluster};
-use fleetcheck_cluster::net::{Principal, issue_node_credentials};
+use fleetcheck_cluster::net::{Principal, has_shared_credential, issue_node_credentials};
 use signal_hook::consts::{SIGINT, SIGTERM};
 use signal_hook::iterator::Signals;
 
@@ -16,7 +16,7 @@ use super::cluster_shape::{
     ShapeArguments, add_default_port, create_cluster, load_or_create_cluster,
 };
 use crate::arguments::{NodeResourceArguments, get_default_data_directory, load_config};
-use crate::console::{print_stdout, print_value};
+use crate::console::{print_stderr, print_stdout, print_value};
 use crate::dashboard::{DashboardArguments, start_dashboard};
 use crate::exit::{ExitStatus, mark_invalid};
 use crate::output::status::format_cluster_status;
@@ -104,6 +104,11 @@ pub fn run_cluster(command: &ClusterCommand) -> Result<ExitStatus> {
             let config = create_cluster(&arguments.directory, hosts, &arguments.shape)?;
             let (path, node_count) = (config.path.display(), config.nodes.len());
             print_stdout(&format!("wrote {path} with {node_count} nodes"))?;
+            if !has_shared_credential(config.get_directory()) {
+                print_stderr(
+                    "Give each machine only cluster.toml, ca.pem and its own node-INDEX.pem.",
+                );
+            }
         }
         ClusterCommand::Up(arguments) => run_all_nodes(arguments)?,
         ClusterCommand::Status(arguments) => {
@@ -116,6 +121,12 @@ pub fn run_cluster(command: &ClusterCommand) -> Result<ExitStatus> {
             let generation = (arguments.client.create_client()?).remove_node(arguments.node)?;
             config.record_change(&generation, &[])?;
             print_stdout(&format!("removed node {}", arguments.node))?;
+            if has_shared_credential(config.get_directory()) {
+                print_stderr(
+                    "warning: the node still holds node.pem, which all nodes share and trust; \
+                     replace the credentials",
+                );
+            }
         }
     }
     Ok(ExitStatus::Success)
@@ -143,11 +154,7 @@ fn run_all_nodes(arguments: &UpArguments) -> Result<()> {
         memory_limit: arguments.resources.memory_limit,
     };
     let cluster = LocalCluster::start(config, &options).map_err(mark_invalid)?;
-    start_dashboard(
-        &arguments.dashboard,
-        &cluster.config,
-        Principal::select_for_node(cluster.config.get_directory(), 0),
-    )?;
+    start_dashboard(&arguments.dashboard, &cluster.config, Principal::Client)?;
     let mut signals = Signals::new([SIGINT, SIGTERM]).context("cannot handle signals")?;
     print_stdout(&format!(
         "{} nodes are up; use them with --cluster {}, and stop them with Ctrl-C",
@@ -171,12 +178,13 @@ fn add_nodes(arguments: &AddArguments) -> Result<()> {
         .nodes
         .extend(addresses.map(|address| NodeConfig { role, address }));
     config.validate().map_err(mark_invalid)?;
+    // A node that cannot get a credential must not become a voter.
+    let ids = first_index as NodeId..config.nodes.len() as NodeId;
+    issue_node_credentials(config.get_directory(), ids).map_err(mark_invalid)?;
     let added_nodes = &config.nodes[first_index..];
     let mut client = arguments.client.create_client()?;
     let generation = client.add_nodes(first_index as NodeId, added_nodes)?;
     config.record_change(&generation, added_nodes)?;
-    let ids = first_index as NodeId..config.nodes.len() as NodeId;
-    issue_node_credentials(config.get_directory(), ids)?;
     for (id, node) in config.iter_nodes().skip(first_index) {
         print_stdout(&format!("node {id} is the {role} at {}", node.address))?;
     }

@@ -31,8 +31,11 @@ pub struct ShapeArguments {
     /// The nodes that vote in the log; only `all` survives the loss of any third [default: all]
     #[arg(long, value_parser = create_enum_parser::<VoterPolicy>(&["all", "coordinators"]))]
     voters: Option<VoterPolicy>,
-    /// Give each node its own credential, which `cluster remove` revokes
+    /// Give all nodes one credential, which stays valid on a removed machine
     #[arg(long)]
+    shared_credential: bool,
+    /// The default: each node has its own credential, which `cluster remove` revokes
+    #[arg(long, hide = true, conflicts_with = "shared_credential")]
     per_node_credentials: bool,
 }
 
@@ -75,13 +78,8 @@ pub fn create_cluster(
         .zip(addresses)
         .map(|(role, address)| NodeConfig { role, address });
     let voters = shape.voters.unwrap_or(VoterPolicy::All);
-    ClusterConfig::create(
-        directory,
-        nodes.collect(),
-        voters,
-        !shape.per_node_credentials,
-    )
-    .map_err(mark_invalid)
+    ClusterConfig::create(directory, nodes.collect(), voters, shape.shared_credential)
+        .map_err(mark_invalid)
 }
 
 fn read_hosts(path: &Path, coordinator_count: usize) -> Result<Vec<String>> {

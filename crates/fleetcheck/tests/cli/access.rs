@@ -53,7 +53,7 @@ async fn invalid_frames_close_only_their_connection() {
         network.builds = Arc::new(BuildCheck::new(env!("FLEETCHECK_BUILD_ID")));
         network
     };
-    let (node_network, client_network) = (load(Principal::Node), load(Principal::Client));
+    let (node_network, client_network) = (load(Principal::SingleNode(0)), load(Principal::Client));
     let oversized: &[u8] = &[0xff; 4];
     let malformed: &[u8] = &[0, 0, 0, 3, 0xff, 0xff, 0xff];
     let leader = cluster.get_status().leader.address;
@@ -91,7 +91,6 @@ async fn invalid_frames_close_only_their_connection() {
 #[test]
 fn removing_a_node_revokes_its_own_credential() {
     let sandbox = Sandbox::new(COUNTER);
-    sandbox.run_command("cluster init cluster --workers 1 --per-node-credentials", 0);
     let mut cluster = TestCluster::start(&sandbox, 1);
     let added_node = cluster.add_node(Role::Worker, "cluster");
     cluster.restart_node(added_node);
@@ -106,4 +105,21 @@ fn removing_a_node_revokes_its_own_credential() {
     sandbox.run_command("cluster remove 3 --cluster cluster", 0);
     assert!(!is_accepted(3) && is_accepted(4));
     assert_eq!(cluster.run_command("check model.m", 0)["states"], 4);
+}
+
+#[test]
+fn adding_a_node_needs_the_key_of_the_authority_or_a_shared_credential() {
+    let sandbox = Sandbox::new(COUNTER);
+    sandbox.run_command("cluster init other", 0);
+    std::fs::remove_file(sandbox.get_path("other/ca-key.pem")).unwrap();
+    let output = sandbox.run_command("cluster add 127.0.0.1:1 --cluster other", 2);
+    assert_contains(&output.stderr, "ca-key.pem");
+
+    sandbox.run_command("cluster init cluster --workers 1 --shared-credential", 0);
+    let mut cluster = TestCluster::start(&sandbox, 1);
+    let added_node = cluster.add_node(Role::Worker, "cluster");
+    cluster.restart_node(added_node);
+    wait_for_voters(&mut cluster.create_client(), 5);
+    let output = sandbox.run_command("cluster remove 3 --cluster cluster", 0);
+    assert_contains(&output.stderr, "node.pem");
 }

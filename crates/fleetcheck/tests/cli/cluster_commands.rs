@@ -33,10 +33,10 @@ fn init_reads_a_hosts_file_and_never_overwrites_a_cluster() {
         sandbox.write_file(&path, &encode_for_windows(&sandbox.read_file(&path))[index]);
         assert_eq!(ClusterConfig::load(&config.path).unwrap(), config);
 
-        let credential = sandbox.read_file(&format!("fleet-{index}/node.pem"));
+        let credential = sandbox.read_file(&format!("fleet-{index}/node-0.pem"));
         assert_contains(&sandbox.run_command(&init, 2).stderr, "already exists");
         assert_eq!(
-            sandbox.read_file(&format!("fleet-{index}/node.pem")),
+            sandbox.read_file(&format!("fleet-{index}/node-0.pem")),
             credential
         );
     }

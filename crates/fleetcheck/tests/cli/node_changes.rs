@@ -16,7 +16,9 @@ const ADDED_NODES: Range<usize> = 4..12;
 
 fn copy_cluster_files(sandbox: &Sandbox, directory: &str) {
     std::fs::create_dir(sandbox.get_path(directory)).unwrap();
-    for name in ["cluster.toml", "ca.pem", "node.pem", "client.pem"] {
+    let entries = sandbox.get_path("cluster").read_dir().unwrap();
+    let names = entries.map(|entry| entry.unwrap().file_name().into_string().unwrap());
+    for name in names.filter(|name| name == "cluster.toml" || name.ends_with(".pem")) {
         let content = sandbox.read_file(&format!("cluster/{name}"));
         sandbox.write_file(&format!("{directory}/{name}"), content);
     }

@@ -89,7 +89,7 @@ fn output_cannot_replace_a_kept_file_of_any_directory() {
     let paths = [
         "cluster/cluster.toml",
         "cluster/ca.pem",
-        "cluster/node.pem",
+        "cluster/node-0.pem",
         "cluster/client.pem",
         "cluster/nodes.json",
         "cluster/node-1/log.redb",
@@ -119,7 +119,7 @@ fn output_cannot_replace_a_kept_file_of_any_directory() {
     }
     for path in [
         "cluster/cluster.toml",
-        "cluster/node.pem",
+        "cluster/node-0.pem",
         "other/runs.redb",
     ] {
         std::fs::copy(sandbox.get_path(path), sandbox.get_path("backup")).unwrap();

@@ -25,6 +25,8 @@ pub struct Outline {
     pub default_deadlock: DeadlockMode,
     /// Why the liveness properties cannot be checked soundly, if they cannot.
     pub liveness_off_reason: Option<String>,
+    /// Likely mistakes in the model that do not prevent a check.
+    pub warnings: Vec<String>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]

@@ -79,6 +79,9 @@ pub struct RunResult {
     pub covers_never_hit: Vec<String>,
     /// A hash of the tokens of each declaration, by kind and name, for comparing two runs.
     pub declaration_hashes: BTreeMap<String, String>,
+    /// Likely mistakes in the model that did not prevent the check.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub warnings: Vec<String>,
     pub checker_version: String,
     /// Wall time from submission to result. The caller of `Job::finish` sets it.
     pub elapsed_seconds: f64,
@@ -223,6 +226,7 @@ impl RunResult {
             covers_hit: Vec::new(),
             covers_never_hit: Vec::new(),
             declaration_hashes: BTreeMap::new(),
+            warnings: Vec::new(),
             checker_version: CHECKER_VERSION.to_owned(),
             elapsed_seconds: 0.0,
         }

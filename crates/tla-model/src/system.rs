@@ -11,6 +11,7 @@ use crate::code::{Closure, Code, NodeKind};
 use crate::compiler::Compiler;
 use crate::compiler::nodes::{create_builtin, remove_caches};
 use crate::evaluator::Evaluator;
+use crate::handlers::split_handlers;
 use crate::symmetry::Asymmetries;
 use crate::temporal::{TemporalChecks, compile_temporal_checks};
 use crate::value::{Group, MAX_GROUP_ORDER, Value, import_value};
@@ -114,6 +115,10 @@ pub fn compile_system(
         definitions: Vec::new(),
     };
     split_rule(&mut evaluator, next, MAX_RULE_COUNT, &mut system.rules);
+    // Separate handlers change the order of successors, on which a representative depends.
+    if system.view.is_none() && system.group.is_trivial() {
+        system.rules = system.rules.iter().flat_map(split_handlers).collect();
+    }
     Ok((system, evaluator))
 }
 

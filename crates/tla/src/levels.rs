@@ -22,7 +22,7 @@ pub(crate) fn assign_levels(definitions: &mut [Definition]) {
 
 /// Returns the level of `expression`, and sets those of its `LET` definitions.
 pub(crate) fn assign_level(expression: &mut Expr, definitions: &[Definition]) -> Level {
-    update_levels(expression, definitions, &mut HashMap::new())
+    visit_levels(expression, definitions, &mut HashMap::new(), &mut |_, _| {})
 }
 
 /// Whether the definition uses parameter `index` only under `ENABLED`.
@@ -41,10 +41,15 @@ fn is_only_under_enabled(definitions: &[Definition], id: DefinitionId, index: us
     true
 }
 
-fn update_levels(
+/// Receives an expression and the levels of its direct subexpressions.
+pub(crate) type LevelVisitor<'a> = &'a mut dyn FnMut(&Expr, &[Level]);
+
+/// Like `assign_level`, and calls `visit` on each subexpression, innermost first.
+pub(crate) fn visit_levels(
     expression: &mut Expr,
     globals: &[Definition],
     local_levels: &mut HashMap<LocalId, Level>,
+    visit: LevelVisitor,
 ) -> Level {
     let mut level = match &mut expression.kind {
         ExprKind::Let(definitions, body) => {
@@ -52,12 +57,13 @@ fn update_levels(
             loop {
                 let mut is_changed = false;
                 for (local, definition) in definitions.iter_mut() {
-                    definition.level = update_levels(&mut definition.body, globals, local_levels);
+                    definition.level =
+                        visit_levels(&mut definition.body, globals, local_levels, visit);
                     is_changed |=
                         local_levels.insert(*local, definition.level) != Some(definition.level);
                 }
                 if !(is_changed && is_recursive) {
-                    return update_levels(body, globals, local_levels);
+                    return visit_levels(body, globals, local_levels, visit);
                 }
             }
         }
@@ -83,19 +89,21 @@ fn update_levels(
         ExprKind::Call(id, _) => Some(id),
         _ => None,
     };
-    let mut index = 0;
+    let mut child_levels = Vec::new();
     grow_stack(|| {
         expression.visit_children_mut(|child| {
-            let mut child_level = update_levels(child, globals, local_levels);
+            let mut child_level = visit_levels(child, globals, local_levels, visit);
+            let index = child_levels.len();
+            child_levels.push(child_level);
             if child_level > Level::State
                 && callee.is_some_and(|id| is_only_under_enabled(globals, id, index))
             {
                 child_level = Level::State;
             }
             level = level.max(child_level);
-            index += 1;
         });
     });
+    visit(expression, &child_levels);
     match expression.kind {
         ExprKind::Builtin(Builtin::Enabled, _) => Level::State,
         _ => level,

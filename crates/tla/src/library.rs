@@ -36,9 +36,16 @@ pub(crate) const STANDARD_MODULES: &[BuiltinModule] = list_modules!["../modules/
     "TLAPS",
 ];
 
+/// Standard modules without native operators. A file of the same name takes precedence.
+pub(crate) const FALLBACK_MODULES: &[BuiltinModule] = list_modules!["../modules/";
+    "RealTime": "Reals now A v D E t r",
+    "Toolbox": "Naturals FiniteSets TLC f Nat",
+];
+
 /// Definitions that replace those with the same name and arity in a module of the same name. They
 /// stand for the operators that TLC implements in Java.
 pub(crate) const COMMUNITY_OVERRIDES: &[BuiltinModule] = list_modules!["../modules/community/";
-    "BagsExt", "Bitwise", "CSV", "FiniteSetsExt", "Functions", "GraphSearch", "Graphs", "IOUtils",
-    "SVG", "SequencesExt", "UndirectedGraphs",
+    "BagsExt", "Bitwise", "CBOR", "CSV", "Combinatorics", "DyadicRationals", "FiniteSetsExt",
+    "Functions", "GraphSearch", "GraphViz", "Graphs", "IOUtils", "SVG", "SequencesExt",
+    "Statistics", "UndirectedGraphs", "VectorClocks",
 ];

@@ -7,8 +7,10 @@ use fleetcheck_frontend::{SourceExcerpt, StopFlag, render_diagnostic};
 
 use crate::checks::apply_config;
 use crate::config::{Config, Override, Replacement, parse_config, parse_constant};
+use crate::level_rules::check_levels;
 use crate::levels::{assign_level, assign_levels};
 use crate::modules::{ModuleFinder, ModuleSet};
+use crate::pluscal::check_translations;
 use crate::resolve::{Formulas, resolve_modules};
 use crate::rewrite::{find_alias, inline_aliases};
 use crate::source::is_builtin_source;
@@ -123,6 +125,8 @@ fn fill_specification(
     specification.name = module_set.root_name.clone();
     let mut formulas = resolve_modules(specification, &module_set, &config)?;
     simplify_definitions(specification, &mut formulas);
+    check_levels(specification)?;
+    check_translations(specification);
     apply_config(specification, &config, &formulas, stop)
 }
 

@@ -1,8 +1,9 @@
 //! Finds and parses the modules that a specification imports, and ranks their symbols as TLC does.
 
 use std::collections::{HashMap, HashSet};
+use std::path::Path;
 
-use crate::library::{BuiltinModule, COMMUNITY_OVERRIDES, STANDARD_MODULES};
+use crate::library::{BuiltinModule, COMMUNITY_OVERRIDES, FALLBACK_MODULES, STANDARD_MODULES};
 use crate::source::BUILTIN_DIRECTORY;
 use crate::syntax::ast::{Module, Name, Unit};
 use crate::syntax::lexer::{Token, TokenKind, tokenize_modules};
@@ -43,6 +44,10 @@ impl ModuleSet {
             specification.symbols.declare_symbol(text);
         }
         set.root_name = set.add_file(specification, 0, None)?;
+        check_root_name(
+            &specification.sources[0],
+            &set.modules[&set.root_name].syntax.name,
+        )?;
         while let Some(name) = set.find_missing_import()? {
             if set.modules.len() >= MODULE_LIMIT {
                 let feature = format!("importing more than {MODULE_LIMIT} modules");
@@ -76,19 +81,26 @@ impl ModuleSet {
         name: &Name,
         find_module: &mut ModuleFinder,
     ) -> Result<()> {
-        let builtin = STANDARD_MODULES.iter().find(|it| it.name == name.text);
+        let find_builtin =
+            |list: &'static [BuiltinModule]| list.iter().find(|it| it.name == name.text);
+        let mut builtin = find_builtin(STANDARD_MODULES);
         let file = match builtin {
             Some(builtin) => add_builtin_source(specification, builtin),
+            None if let Some(source) = find_module(&name.text)
+                .map_err(|message| Diagnostic::invalid(name.span, message))? =>
+            {
+                specification.sources.push(source);
+                specification.sources.len() - 1
+            }
             None => {
                 let missing = format!(
                     "module `{0}` was not found; put {0}.tla beside the specification, \
                      or pass its directory with --library",
                     name.text
                 );
-                let source = find_module(&name.text).and_then(|source| source.ok_or(missing));
-                let source = source.map_err(|message| Diagnostic::invalid(name.span, message))?;
-                specification.sources.push(source);
-                specification.sources.len() - 1
+                builtin = find_builtin(FALLBACK_MODULES);
+                let fallback = builtin.ok_or_else(|| Diagnostic::invalid(name.span, missing))?;
+                add_builtin_source(specification, fallback)
             }
         };
         let found_name = self.add_file(specification, file, builtin)?;
@@ -213,6 +225,19 @@ impl ParsedModule {
             .map(|(name, is_instance)| Import { name, is_instance })
             .collect()
     }
+}
+
+fn check_root_name(source: &SourceFile, name: &Name) -> Result<()> {
+    let stem = Path::new(&source.name).file_stem().unwrap_or_default();
+    if stem == name.text.as_str() {
+        return Ok(());
+    }
+    let message = format!(
+        "the module `{}` must have the name of its file, `{}`",
+        name.text,
+        stem.display()
+    );
+    Err(Diagnostic::invalid(name.span, message))
 }
 
 fn add_builtin_source(specification: &mut Specification, builtin: &BuiltinModule) -> usize {

@@ -41,6 +41,8 @@ pub struct Specification {
     pub view: Option<Expr>,
     pub alias: Option<Expr>,
     pub check_deadlock: bool,
+    /// Likely mistakes that do not prevent a check.
+    pub warnings: Vec<String>,
 }
 
 #[derive(Clone, Debug)]
@@ -112,6 +114,14 @@ impl Specification {
     pub fn refuse_conjunct(&self, span: Span) -> Box<Diagnostic> {
         let text = self.get_source_line(span);
         Diagnostic::unsupported(span, format!("the conjunct `{text}` of the SPECIFICATION"))
+    }
+
+    pub(crate) fn add_warning(&mut self, span: Span, message: &str) {
+        let (file_name, line) = (
+            &self.sources[span.file as usize].name,
+            self.get_line_number(span),
+        );
+        self.warnings.push(format!("{file_name}:{line}: {message}"));
     }
 
     pub fn get_source_text(&self, span: Span) -> &str {

@@ -118,6 +118,17 @@ fn community_operators_have_the_meaning_that_tlc_gives_them() {
 fn an_invalid_module_is_refused_at_its_line() {
     let cases = [
         ("A == B", "`B` is not defined"),
+        ("A == 1 B(A) == 2", "`A` is already defined"),
+        ("A == 1 B == LET A == 2 IN A", "`A` is already defined"),
+        (r"A == \A a, a \in {} : TRUE", "`a` is already defined"),
+        ("VARIABLE x A == x' B == A'", "cannot be primed"),
+        ("VARIABLE x A(a) == a' B == A(x')", "cannot be primed"),
+        ("VARIABLE x A == [](x' = x)", "only in the form `[][A]_v`"),
+        (r"VARIABLE x ASSUME TRUE \/ x", "cannot contain variables"),
+        (
+            "I == INSTANCE Other WITH N <- 1, N <- 2",
+            "substituted twice",
+        ),
         ("A == 1 A == 2", "`A` is already defined"),
         ("A == Len(1, 2)", "takes 1 argument, not 2"),
         ("A == 1 + 2 % 3", "precedences of `+` and `%` conflict"),

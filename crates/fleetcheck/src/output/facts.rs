@@ -24,6 +24,7 @@ pub fn list_facts(result: &RunResult) -> Vec<Fact> {
         .map(|constant| format!("{}={}", constant.name, constant.value));
     let mut facts = vec![
         ("detail", detail.collect()),
+        ("warnings", result.warnings.clone()),
         ("model", vec![model]),
         ("overrides", join_words(format_overrides(&result.constants))),
         ("other constants", join_words(defaults)),

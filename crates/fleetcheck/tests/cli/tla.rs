@@ -238,7 +238,6 @@ fn a_temporal_conjunct_of_the_specification_is_applied_or_refused_by_name() {
     check_conjunct("[]<>(x = 1)", "PROPERTY IsSet", 0);
     let cases = [
         ("[](x < 1)", ""),
-        ("[](x' = x)", ""),
         ("~<>(x = 1)", ""),
         ("<>(x = 1)", "PROPERTY IsSet"),
         (r"[]<>(x = 0 /\ <>(x = 1))", "PROPERTY IsSet"),

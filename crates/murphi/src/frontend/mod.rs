@@ -140,6 +140,7 @@ fn create_outline(model: &TypedModel, variables: Vec<String>) -> Outline {
         )
     });
     Outline {
+        warnings: Vec::new(),
         notation: Notation::Murphi,
         variables,
         constants: constants.collect(),

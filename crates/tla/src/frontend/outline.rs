@@ -186,5 +186,6 @@ pub fn create_outline(
             false => DeadlockMode::Off,
         },
         liveness_off_reason: None,
+        warnings: specification.warnings.clone(),
     }
 }

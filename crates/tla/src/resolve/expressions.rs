@@ -120,10 +120,11 @@ fn resolve_bounds<'a>(
         .collect::<Result<Vec<_>>>()?;
     let mut resolved = Vec::new();
     for (bound, set) in bounds.iter().zip(sets) {
-        let locals = (bound.names.iter()).map(|name| resolver.bind_local(scope, &name.text, &[]));
+        let locals = (bound.names.iter()).map(|name| resolver.declare_local(scope, name, &[]));
+        let locals = locals.collect::<Result<Vec<_>>>()?;
         let patterns = match bound.is_tuple {
-            true => vec![Pattern::Tuple(locals.collect())],
-            false => locals.map(Pattern::Name).collect(),
+            true => vec![Pattern::Tuple(locals)],
+            false => locals.into_iter().map(Pattern::Name).collect(),
         };
         resolver.copied_node_count += (patterns.len() - 1) * set.count_nodes();
         if resolver.copied_node_count > EXPANSION_LIMIT {
@@ -162,7 +163,7 @@ pub fn resolve_operator<'a>(
     definition: &'a ast::Definition,
 ) -> Result<(Vec<LocalId>, Expr)> {
     let local_count = scope.locals.len();
-    let parameters = resolver.bind_parameters(scope, &definition.parameters);
+    let parameters = resolver.bind_parameters(scope, &definition.parameters)?;
     let body = resolve_expression(resolver, scope, &definition.body)?;
     scope.locals.truncate(local_count);
     Ok((parameters, body))
@@ -180,7 +181,7 @@ fn resolve_let_units<'a>(
             Unit::Recursive(operators) => {
                 for operator in operators {
                     let signature = operator.find_recursive_signature(units);
-                    let local = resolver.bind_local(scope, &operator.name.text, &signature);
+                    let local = resolver.declare_local(scope, &operator.name, &signature)?;
                     recursive.0.push((operator, local));
                 }
             }
@@ -190,12 +191,16 @@ fn resolve_let_units<'a>(
                     .name
                     .as_ref()
                     .expect("LET has only named instances");
+                scope.check_undefined(name)?;
                 scope.locals.push((name.text.clone(), binding));
             }
             Unit::Definition(definition) => {
                 let name = &definition.name.text;
                 let signature = definition.get_signature();
                 let declared = recursive.take_declaration(definition)?;
+                if declared.is_none() {
+                    scope.check_undefined(&definition.name)?;
+                }
                 let early_local = match declared {
                     None if definition.is_function => Some(resolver.bind_local(scope, name, &[])),
                     _ => declared,

@@ -1,6 +1,6 @@
 //! `INSTANCE`: each one resolves its module again, with the parameters substituted.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::rc::Rc;
 
 use super::Resolver;
@@ -95,7 +95,7 @@ pub fn resolve_instance<'a>(
     instance: &'a Instance,
 ) -> Result<Binding<'a>> {
     let mut site_scope = scope.clone();
-    let parameters = resolver.bind_parameters(&mut site_scope, &instance.parameters);
+    let parameters = resolver.bind_parameters(&mut site_scope, &instance.parameters)?;
     let mut captures = scope.captures.to_vec();
     for (_, binding) in &site_scope.locals {
         if let Target::Local(local) = binding.target {
@@ -111,7 +111,12 @@ pub fn resolve_instance<'a>(
         modules: HashMap::new(),
     };
     let exports = import_module(resolver, &mut instantiation, scope, &instance.module)?;
+    let mut substituted_names = HashSet::new();
     for (name, _) in &instance.substitutions {
+        if !substituted_names.insert(&name.text) {
+            let message = format!("`{}` is substituted twice", name.text);
+            return Err(Diagnostic::invalid(name.span, message));
+        }
         let entry = exports.scope.entries.get(&name.text);
         if entry.is_none_or(|(_, visibility)| *visibility != Visibility::Parameter) {
             let (module, text) = (&instance.module.text, &name.text);
@@ -121,7 +126,7 @@ pub fn resolve_instance<'a>(
     }
     let mut members = exports.scope.clone();
     (members.entries).retain(|_, (_, visibility)| *visibility == Visibility::Public);
-    separate_overridden_members(resolver, &mut members, instance.module.span);
+    separate_overridden_members(resolver, &mut members, instance);
     let signature = Vec::from_iter(instance.parameters.iter().map(|it| it.arity));
     let target = Target::Instance(parameters.into(), members.into());
     Ok(Binding::new(target, &signature))

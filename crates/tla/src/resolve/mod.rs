@@ -32,6 +32,8 @@ struct Origin {
     is_unassigned_constant: bool,
     /// Whether it belongs to an instance of a module with constants or variables.
     is_instantiated: bool,
+    /// For an unnamed instance's copy of a member: that member, and the span of the module's name.
+    original: Option<(DefinitionId, Span)>,
 }
 
 /// The tables that resolution fills.
@@ -97,9 +99,24 @@ impl<'a> Resolver<'a> {
         local
     }
 
-    fn bind_parameters(&mut self, scope: &mut Scope<'a>, parameters: &[Parameter]) -> Vec<LocalId> {
+    /// Like `bind_local`, for a name that must not hide another one.
+    fn declare_local(
+        &mut self,
+        scope: &mut Scope<'a>,
+        name: &Name,
+        signature: &[usize],
+    ) -> Result<LocalId> {
+        scope.check_undefined(name)?;
+        Ok(self.bind_local(scope, &name.text, signature))
+    }
+
+    fn bind_parameters(
+        &mut self,
+        scope: &mut Scope<'a>,
+        parameters: &[Parameter],
+    ) -> Result<Vec<LocalId>> {
         (parameters.iter())
-            .map(|it| self.bind_local(scope, &it.name.text, &vec![0; it.arity]))
+            .map(|it| self.declare_local(scope, &it.name, &vec![0; it.arity]))
             .collect()
     }
 
@@ -141,6 +158,7 @@ impl<'a> Resolver<'a> {
             capture_count: captures.len(),
             is_unassigned_constant: false,
             is_instantiated: false,
+            original: None,
         });
         let target = Target::Definition(id, captures.clone());
         Ok((id, Binding::new(target, signature)))

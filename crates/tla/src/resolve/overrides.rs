@@ -2,19 +2,34 @@
 
 use std::collections::{HashMap, HashSet};
 
+use itertools::Itertools;
+
 use super::references::{apply_binding, forward_parameters, get_qualified_binding};
 use super::scope::{Binding, Scope, Target};
 use super::{Origin, Resolver};
 use crate::config::{Override, Replacement};
+use crate::syntax::ast::Instance;
 use crate::{Definition, DefinitionId, Diagnostic, Expr, ExprKind, Result, Span};
 
 pub fn apply_overrides<'a>(resolver: &mut Resolver<'a>, root: &Scope<'a>) -> Result<()> {
     let mut overridden = Vec::new();
-    for entry in &resolver.config.overrides {
+    // As in TLC, `<-` takes precedence over `=`, and otherwise the last entry.
+    let entries = (resolver.config.overrides.iter())
+        .sorted_by_key(|entry| matches!(entry.replacement, Replacement::Definition(_)));
+    for entry in entries {
         let targets = match find_targets(resolver, root, entry) {
-            Err(_) if !entry.is_required => continue,
+            Err(_) if !entry.is_required => {
+                let name = &entry.name;
+                let message = format!(
+                    "the value of `{}` has no effect, because no module declares it",
+                    name.text
+                );
+                resolver.specification.add_warning(name.span, &message);
+                continue;
+            }
             targets => targets?,
         };
+        warn_of_unaffected_members(resolver, entry, &targets);
         for id in targets {
             overridden.push(id);
             resolver.origins[id].is_unassigned_constant = false;
@@ -44,6 +59,31 @@ pub fn apply_overrides<'a>(resolver: &mut Resolver<'a>, root: &Scope<'a>) -> Res
         let message = format!("the configuration gives the constant `{name}` no value");
         Err(Diagnostic::invalid(resolver.origins[id].span, message))
     })
+}
+
+/// Warns if `entry` replaces a member of an unnamed instance, whose own references stay as they are.
+fn warn_of_unaffected_members(resolver: &mut Resolver, entry: &Override, targets: &[DefinitionId]) {
+    let definitions = &resolver.specification.definitions;
+    let mut copies = targets
+        .iter()
+        .filter_map(|&id| resolver.origins[id].original);
+    let used_original = copies.find(|&(original, _)| {
+        let is_call = |node: &Expr| matches!(node.kind, ExprKind::Call(id, _) if id == original);
+        definitions.iter().any(|it| it.body.contains_node(&is_call))
+    });
+    if let Some((_, module_span)) = used_original {
+        let (name, module) = (
+            &entry.name.text,
+            resolver.specification.get_source_text(module_span),
+        );
+        let message = format!(
+            "replacing `{name}` has no effect within the instance of `{module}`; \
+             write `{name} <- [{module}] ...` for that"
+        );
+        resolver
+            .specification
+            .add_warning(entry.name.span, &message);
+    }
 }
 
 /// Whether definition `id` calls itself, which an override can cause without `RECURSIVE`.
@@ -118,7 +158,12 @@ pub fn redirect_definition(
 /// Gives an instance its own copy of each member with an overridden name. In TLC, an override of
 /// `Op` affects the references to `Op` within every instance of its module, but not `Instance!Op`,
 /// and an override of `Instance!Op` affects nothing else. `Op <- [Module] ...` affects both.
-pub fn separate_overridden_members(resolver: &mut Resolver, members: &mut Scope, span: Span) {
+pub fn separate_overridden_members(
+    resolver: &mut Resolver,
+    members: &mut Scope,
+    instance: &Instance,
+) {
+    let span = instance.module.span;
     let entries = &resolver.config.overrides;
     for entry in entries {
         let name = entry.name.text.rsplit('!').next().unwrap_or_default();
@@ -139,7 +184,11 @@ pub fn separate_overridden_members(resolver: &mut Resolver, members: &mut Scope,
         if origin.is_instantiated && !has_module_override {
             let definitions = &mut resolver.specification.definitions;
             definitions.push(definitions[*id].clone());
-            resolver.origins.push(Origin { span, ..origin });
+            resolver.origins.push(Origin {
+                span,
+                original: instance.name.is_none().then_some((*id, span)),
+                ..origin
+            });
             *id = definitions.len() - 1;
         }
     }

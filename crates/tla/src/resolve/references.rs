@@ -132,8 +132,8 @@ pub fn resolve_argument<'a>(
         SyntaxKind::Lambda(names, body) if names.len() == arity => {
             let local_count = scope.locals.len();
             let parameters = (names.iter())
-                .map(|name| resolver.bind_local(scope, &name.text, &[]))
-                .collect();
+                .map(|name| resolver.declare_local(scope, name, &[]))
+                .collect::<Result<_>>()?;
             let body = resolve_expression(resolver, scope, body)?;
             scope.locals.truncate(local_count);
             let kind = ExprKind::Lambda(parameters, body.into());

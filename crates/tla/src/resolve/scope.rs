@@ -83,16 +83,21 @@ impl<'a> Scope<'a> {
         })
     }
 
+    pub fn check_undefined(&self, name: &Name) -> Result<()> {
+        if self.find_binding(&name.text).is_some() {
+            let message = format!("`{}` is already defined", name.text);
+            return Err(Diagnostic::invalid(name.span, message));
+        }
+        Ok(())
+    }
+
     pub fn declare(
         &mut self,
         name: &Name,
         binding: Binding<'a>,
         visibility: Visibility,
     ) -> Result<()> {
-        if self.find_binding(&name.text).is_some() {
-            let message = format!("`{}` is already defined", name.text);
-            return Err(Diagnostic::invalid(name.span, message));
-        }
+        self.check_undefined(name)?;
         self.entries
             .insert(name.text.clone(), (binding, visibility));
         Ok(())

@@ -1,0 +1,3 @@
+---- MODULE GraphViz ----
+DotDiGraph(G, VL(_), EL(_)) == _Unsupported("DotDiGraph")
+====

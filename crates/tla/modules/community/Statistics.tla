@@ -1,0 +1,3 @@
+---- MODULE Statistics ----
+ChiSquare(expected, actual, alpha) == _Unsupported("ChiSquare")
+====

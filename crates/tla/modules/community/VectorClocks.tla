@@ -1,0 +1,3 @@
+---- MODULE VectorClocks ----
+CausalOrder(log, clock(_), node(_), domain(_)) == _Unsupported("CausalOrder")
+====

@@ -20,8 +20,10 @@ pub struct Node {
     pub handler: Handler,
     pub kind: NodeKind,
     pub facts: Facts,
-    /// A set that membership tests do not enumerate, or a function that is applied pointwise.
+    /// A set that membership tests do not enumerate.
     pub is_symbolic: bool,
+    /// A function that an application does not evaluate as a whole.
+    pub is_pointwise: bool,
 }
 
 /// What a node depends on.
@@ -97,7 +99,8 @@ pub struct Update {
     pub value: Code,
 }
 
-/// A recursive operator. Its parameters are its first registers, and are passed by value.
+/// A recursive operator. Its parameters are its first registers, and are passed by value unless
+/// their evaluation fails.
 pub struct Function {
     pub registers: Range<Register>,
     pub body: Code,
@@ -111,6 +114,8 @@ pub struct Routines {
     pub functions: Vec<Function>,
     pub register_count: usize,
     pub cell_count: usize,
+    /// The cells of constant definitions, which TLC evaluates as values even in an action.
+    pub definition_cells: rustc_hash::FxHashSet<usize>,
     pub variable_count: usize,
     /// The additional primed variables under `ENABLED`.
     pub mapped_variable_count: usize,

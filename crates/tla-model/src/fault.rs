@@ -57,10 +57,7 @@ impl Fault {
             Self::SetSize => format!(
                 "a set, or the set of initial states, has more than {MAX_SET_SIZE} elements"
             ),
-            Self::InfiniteSet => {
-                "an infinite set cannot be enumerated, stored, or passed to a recursive operator"
-                    .to_owned()
-            }
+            Self::InfiniteSet => "an infinite set cannot be enumerated or stored".to_owned(),
             Self::CallDepth => format!("recursion is deeper than {MAX_CALL_DEPTH} calls"),
             Self::Unsupported => "evaluation reached an unsupported construct".to_owned(),
             Self::Stopped => "evaluation was stopped".to_owned(),

@@ -2,8 +2,8 @@
 LOCAL INSTANCE Naturals
 LOCAL INSTANCE Sequences
 LOCAL INSTANCE FiniteSets
-Print(out, val) == val
-PrintT(out) == TRUE
+Print(out, val) == _Print(out, val)
+PrintT(out) == _Print(out, TRUE)
 Assert(val, out) == _Assert(val, out)
 JavaTime == _Unsupported("JavaTime")
 \* Action composition is always available.

@@ -88,8 +88,11 @@ pub enum Builtin {
 
     Permutations,
     ToString,
-    /// `Assert(condition, message)`. The message is evaluated only if the condition is false.
+    /// `Assert(condition, message)`.
     Assert,
+    /// `Print(message, value)`. As in `Assert`, an error in the message is an error of the call,
+    /// unless it is a limit of the checker.
+    Print,
 
     Prime,
     Unchanged,

@@ -38,6 +38,14 @@ impl Symbol {
     pub fn as_str(self) -> &'static str {
         &self.0.text
     }
+
+    /// Returns the type of a model value with this name: `A` for `A_1`.
+    pub fn get_model_type(self) -> Option<u8> {
+        match self.as_str().as_bytes() {
+            [model_type, b'_', _, ..] => Some(*model_type),
+            _ => None,
+        }
+    }
 }
 
 impl PartialEq for Symbol {

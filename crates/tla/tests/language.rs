@@ -227,7 +227,7 @@ fn an_unsupported_feature_or_a_limit_is_refused_by_name() {
         ("ASSUME TLCGet(\"level\") > 0", "TLCGet"),
         (r"ASSUME \E n \in Nat : n > 1", "infinite set"),
         (
-            r"ASSUME \E s \in SUBSET (1..40) : TRUE",
+            r"ASSUME \E s \in SUBSET (1..40) \ {{}} : TRUE",
             "more than 4194304 elements",
         ),
         ("ASSUME 1.5 > 1", "no 32-bit integer"),

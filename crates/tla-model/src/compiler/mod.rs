@@ -141,11 +141,21 @@ impl<'a> Compiler<'a> {
                     other.as_deref().map(compile).transpose()?,
                 )
             }
-            ExprKind::Binder(binder, bounds, body) => {
-                let (mut bounds, inner) = self.compile_bounds(bounds, environment, context)?;
+            ExprKind::Binder(binder, patterns, body) => {
+                let (mut bounds, inner) = self.compile_bounds(patterns, environment, context)?;
                 let mut body = self.compile_expression(body, &inner, context)?;
                 if *binder == Binder::Choose {
                     self.choice_spans.push((bounds[0].0, expression.span));
+                }
+                for (bound, (register, set)) in patterns.iter().zip(&mut bounds) {
+                    match *binder == Binder::Exists
+                        && body.facts.has_primes
+                        && !set.facts.reads_state
+                    {
+                        // The body stays in a form that can be split into rules.
+                        true => *set = self.check_elements(bound, set.clone()),
+                        false => body = self.check_pattern(bound, *register, body),
+                    }
                 }
                 // In TLC's order of successors, the first bound varies fastest.
                 if *binder == Binder::Exists {
@@ -249,6 +259,28 @@ impl<'a> Compiler<'a> {
                 .collect(),
             inner,
         ))
+    }
+
+    /// Makes `body` fail unless the value in `register` matches the pattern of `bound`.
+    fn check_pattern(&mut self, bound: &Bound, register: Register, body: Code) -> Code {
+        let Pattern::Tuple(locals) = &bound.pattern else {
+            return body;
+        };
+        let domain = create_builtin(Builtin::Domain, [create_node(NodeKind::Local(register))]);
+        let indexes = create_constant(self.store.get_index_set(locals.len()));
+        let is_match = create_builtin(Builtin::Equal, [domain, indexes]);
+        create_node(NodeKind::Case(vec![(is_match, body)], None))
+    }
+
+    /// Makes `set` fail unless all of its elements match the pattern of `bound`.
+    fn check_elements(&mut self, bound: &Bound, set: Code) -> Code {
+        if let Pattern::Name(_) = bound.pattern {
+            return set;
+        }
+        let register = self.add_register();
+        let test = self.check_pattern(bound, register, create_constant(Value::TRUE));
+        let kind = NodeKind::Binder(Binder::Filter, vec![(register, set)], test);
+        finish_node(&mut self.routines, kind, register, Facts::CONSTANT)
     }
 
     fn bind_patterns(

@@ -51,6 +51,17 @@ pub fn remove_caches(mut node: &Code) -> &Code {
     node
 }
 
+/// Whether `code` is a function constructor, or may select one without a call.
+pub fn is_constructor(code: &Code) -> bool {
+    match &remove_caches(code).kind {
+        NodeKind::Binder(Binder::Function, ..) => true,
+        kind @ (NodeKind::Builtin(Builtin::If, _) | NodeKind::Scope(..) | NodeKind::Case(..)) => {
+            list_operands(kind).into_iter().any(is_constructor)
+        }
+        _ => false,
+    }
+}
+
 fn is_symbolic(kind: &NodeKind) -> bool {
     use Builtin::*;
     let has_symbolic_operand = || {
@@ -78,6 +89,22 @@ fn is_symbolic(kind: &NodeKind) -> bool {
             _ => false,
         },
         NodeKind::Binder(Binder::Filter, bounds, _) => bounds[0].1.is_symbolic,
+        _ => false,
+    }
+}
+
+fn is_pointwise(kind: &NodeKind) -> bool {
+    use Builtin::{Apply, If, Range};
+    match kind {
+        NodeKind::Call(..) => true,
+        NodeKind::Builtin(Apply, operands) => operands[0].is_pointwise,
+        // The result of a call is kept, so that each further application is one lookup.
+        NodeKind::Cached(_, body) | NodeKind::Deferred(_, body) => {
+            body.is_pointwise && is_constructor(body)
+        }
+        NodeKind::Builtin(If, _) | NodeKind::Scope(..) | NodeKind::Case(..) => list_operands(kind)
+            .iter()
+            .any(|operand| operand.is_pointwise),
         NodeKind::Binder(Binder::Function, bounds, body) => {
             let is_large = |set: &Code| {
                 set.is_symbolic && !matches!(remove_caches(set).kind, NodeKind::Builtin(Range, _))
@@ -121,6 +148,7 @@ pub fn create_node(kind: NodeKind) -> Code {
         handler: select_handler(&kind),
         facts: derive_facts(&kind),
         is_symbolic: is_symbolic(&kind),
+        is_pointwise: is_pointwise(&kind),
         kind,
     })
 }
@@ -145,16 +173,21 @@ pub fn finish_node(
     if facts.least_register >= first_register {
         facts.least_register = usize::MAX;
     }
-    let is_symbolic = is_symbolic(&kind);
     let node = Arc::new(Node {
         handler: select_handler(&kind),
+        is_symbolic: is_symbolic(&kind),
+        is_pointwise: is_pointwise(&kind),
         kind,
         facts,
-        is_symbolic,
     });
     if !facts.is_constant() {
         return node;
     }
+    create_cached(routines, node)
+}
+
+/// Gives the constant `node` the next cell.
+pub fn create_cached(routines: &mut Routines, node: Code) -> Code {
     routines.cell_count += 1;
     create_node(NodeKind::Cached(routines.cell_count - 1, node))
 }

@@ -8,7 +8,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::Compiler;
 use super::environment::{Binding, Context, DeferredExpressions, Entries, Environment, Operator};
-use super::nodes::{create_constant, create_node, finish_node};
+use super::nodes::{create_cached, create_constant, create_node, finish_node, is_constructor};
 use crate::code::{Code, Facts, Function, NodeKind, Register};
 use crate::value::Value;
 
@@ -19,11 +19,14 @@ const MAX_SPECIALIZATION_DEPTH: usize = 64;
 const INLINING_BUDGET: usize = 100_000;
 const LARGE_OPERATOR_SIZE: usize = 300;
 
+/// The identities of an operator and of its operator arguments, and whether each of its other
+/// arguments has primes.
+type Signature = (Vec<(usize, usize)>, Vec<bool>, Context);
+
 #[derive(Default)]
 pub struct OperatorTable<'a> {
     definitions: std::rc::Rc<RefCell<DeferredExpressions>>,
-    /// From the identities of an operator and of its operator arguments to its function.
-    functions: FxHashMap<(Vec<(usize, usize)>, Context), usize>,
+    functions: FxHashMap<Signature, usize>,
     /// By function. The operators keep their identities valid.
     specializations: Vec<(Facts, Vec<Operator<'a>>)>,
     depth: usize,
@@ -87,6 +90,15 @@ pub(super) fn compile_reference<'a>(
         ExprKind::Call(definition, _) if is_action(&code) && !context.is_primed => {
             create_node(NodeKind::Action(definition, code))
         }
+        ExprKind::Call(_, ref arguments)
+            if arguments.is_empty()
+                && code.facts.is_constant()
+                && !matches!(code.kind, NodeKind::Constant(_)) =>
+        {
+            let routines = &mut compiler.routines;
+            routines.definition_cells.insert(routines.cell_count);
+            create_cached(routines, code)
+        }
         _ => code,
     })
 }
@@ -112,14 +124,19 @@ fn is_call_preferred<'a>(
         return Ok(false);
     }
     let arguments = compiler.compile_list(arguments, environment, context)?;
-    Ok(arguments
-        .iter()
-        .all(|argument| !argument.is_symbolic && (context.is_primed || !argument.facts.has_primes)))
+    Ok(arguments.iter().all(|argument| {
+        !argument.is_symbolic
+            && !(argument.is_pointwise && is_constructor(argument))
+            && (context.is_primed || !argument.facts.has_primes)
+    }))
 }
 
 /// Whether `code` may be an action. Other values with primes keep their form.
 fn is_action(code: &Code) -> bool {
-    code.facts.has_primes && !code.is_symbolic && !matches!(code.kind, NodeKind::Primed(_))
+    code.facts.has_primes
+        && !code.is_symbolic
+        && !(code.is_pointwise && is_constructor(code))
+        && !matches!(code.kind, NodeKind::Primed(_) | NodeKind::Local(_))
 }
 
 fn compile_deferred<'a>(
@@ -161,12 +178,21 @@ fn compile_call<'a>(
     if let (ExprKind::Binder(Binder::Function, bounds, body), []) =
         (&operator.body.kind, operator.parameters)
     {
-        let (function, facts) =
-            specialize_function(compiler, vec![operator.clone()], context, |compiler| {
+        let (function, facts) = specialize_function(
+            compiler,
+            vec![operator.clone()],
+            Vec::new(),
+            context,
+            |compiler| {
                 let registers = bounds.iter().map(|_| compiler.add_register()).collect_vec();
                 let inner = compiler.bind_patterns(bounds, &registers, &operator.environment);
-                compiler.compile_expression(body, &inner, context)
-            })?;
+                let body = compiler.compile_expression(body, &inner, context)?;
+                let checks = bounds.iter().zip(registers);
+                Ok(checks.fold(body, |body, (bound, it)| {
+                    compiler.check_pattern(bound, it, body)
+                }))
+            },
+        )?;
         let (bounds, _) = compiler.compile_bounds(bounds, &operator.environment, context)?;
         let keys = bounds
             .iter()
@@ -194,27 +220,39 @@ fn compile_call<'a>(
         .cloned()
         .partition(|argument| argument.parameters.is_empty());
     operators.insert(0, operator.clone());
-    let (function, facts) = specialize_function(compiler, operators, context, |compiler| {
-        let bind_argument = |argument: &Operator<'a>| match argument.parameters {
-            [] => Binding::Parameter(
-                create_node(NodeKind::Local(compiler.add_register())),
-                context,
-            ),
-            _ => Binding::Operator(argument.clone(), None),
-        };
-        let bindings = operator
-            .parameters
-            .iter()
-            .copied()
-            .zip(arguments.iter().map(bind_argument));
-        let inner = operator
-            .environment
-            .add_scope(Entries::Bindings(bindings.collect()));
-        compiler.compile_expression(operator.body, &inner, context)
-    })?;
     let values = (values.iter())
         .map(|value| compiler.compile_expression(value.body, &value.environment, context));
-    let kind = NodeKind::Call(function, values.collect::<Result<_>>()?);
+    let values = values.collect::<Result<Vec<_>>>()?;
+    let primes = values.iter().map(|it| it.facts.has_primes).collect_vec();
+    let (function, facts) =
+        specialize_function(compiler, operators, primes.clone(), context, |compiler| {
+            let mut primes = primes.into_iter();
+            let bind_argument = |argument: &Operator<'a>| match argument.parameters {
+                [] => {
+                    let has_primes = primes.next() == Some(true);
+                    let facts = Facts {
+                        has_primes,
+                        ..Facts::CONSTANT
+                    };
+                    let kind = NodeKind::Local(compiler.add_register());
+                    Binding::Parameter(
+                        finish_node(&mut compiler.routines, kind, usize::MAX, facts),
+                        context,
+                    )
+                }
+                _ => Binding::Operator(argument.clone(), None),
+            };
+            let bindings = operator
+                .parameters
+                .iter()
+                .copied()
+                .zip(arguments.iter().map(bind_argument));
+            let inner = operator
+                .environment
+                .add_scope(Entries::Bindings(bindings.collect()));
+            compiler.compile_expression(operator.body, &inner, context)
+        })?;
+    let kind = NodeKind::Call(function, values);
     Ok(finish_node(
         &mut compiler.routines,
         kind,
@@ -228,12 +266,14 @@ fn compile_call<'a>(
 fn specialize_function<'a>(
     compiler: &mut Compiler<'a>,
     operators: Vec<Operator<'a>>,
+    primes: Vec<bool>,
     context: Context,
     compile_body: impl FnOnce(&mut Compiler<'a>) -> Result<Code>,
 ) -> Result<(usize, Facts)> {
     let table = &mut compiler.operators;
     let key = (
         operators.iter().map(Operator::get_identity).collect(),
+        primes,
         context,
     );
     if let Some(&function) = table.functions.get(&key) {

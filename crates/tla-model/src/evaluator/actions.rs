@@ -6,12 +6,14 @@ use std::sync::Arc;
 use fleetcheck_tla::{Binder, Builtin};
 
 use super::Evaluator;
+use super::application::{apply_keys, enter_item};
 use super::branches::{run_branch, run_branches, run_element_branches, test_nested};
-use super::calls::call_action;
+use super::calls::{call_action, run_in_registers};
 use super::guards::test_all_branches;
 use crate::code::{Code, Node, NodeKind, Register};
 use crate::fault::{Fallible, Fault, grow_stack, require};
 use crate::lazy::record_writes;
+use crate::memo::Stamp;
 use crate::value::{Value, sets};
 
 /// What remains to do after a node has succeeded.
@@ -121,13 +123,20 @@ fn run_composition(
         result
     };
     let run_second = |evaluator: &mut Evaluator| {
-        evaluator.variables = std::mem::replace(&mut evaluator.primed, target.clone());
+        // As in TLC, a variable that the first operand does not assign keeps its value.
+        let assigned = std::mem::replace(&mut evaluator.primed, target.clone());
+        for (variable, &value) in evaluator.variables.iter_mut().zip(&assigned) {
+            if value != Value::NONE {
+                *variable = value;
+            }
+        }
         let result = run_action(
             evaluator,
             &operands[1],
             &rest.replace_work(Work::Finish(&resume)),
         );
-        evaluator.primed = std::mem::replace(&mut evaluator.variables, source.clone());
+        evaluator.variables.clone_from(&source);
+        evaluator.primed = assigned;
         result
     };
     evaluator.primed.fill(Value::NONE);
@@ -228,7 +237,8 @@ fn run_action(evaluator: &mut Evaluator, node: &Node, rest: &Continuation) -> Fa
         NodeKind::Builtin(
             builtin @ (Builtin::Equal | Builtin::In | Builtin::SubsetEq),
             operands,
-        ) if let NodeKind::Primed(variable) = operands[0].kind
+        ) if let Some(variable) =
+            find_primed_variable(evaluator, &operands[0], &evaluator.registers)
             && evaluator.primed[variable] == Value::NONE =>
         {
             let mut value = evaluator.evaluate_lazily(&operands[1])?;
@@ -257,6 +267,27 @@ fn run_action(evaluator: &mut Evaluator, node: &Node, rest: &Continuation) -> Fa
                 },
             );
         }
+        NodeKind::Local(_)
+            if let Some(thunk) = evaluator.calls.find_thunk(node, &evaluator.registers) =>
+        {
+            let callee_registers = evaluator.registers.clone();
+            let resume = |evaluator: &mut Evaluator| {
+                run_in_registers(evaluator, &callee_registers, |it| resume_action(it, rest))
+            };
+            return run_in_registers(evaluator, &thunk.registers, |evaluator| {
+                run_action(
+                    evaluator,
+                    &thunk.code,
+                    &rest.replace_work(Work::Finish(&resume)),
+                )
+            });
+        }
+        NodeKind::Builtin(Builtin::Apply, _) => {
+            match evaluator.attempt_evaluation(|evaluator| evaluator.evaluate_condition(node)) {
+                Err(Fault::Evaluation) => return run_item(evaluator, node, &[], rest),
+                result => result?,
+            }
+        }
         NodeKind::Unchanged(variables) => return keep_variables(evaluator, variables, rest),
         NodeKind::Binder(Binder::Exists, bounds, body) => {
             let (register, set) = &bounds[0];
@@ -282,6 +313,39 @@ fn run_action(evaluator: &mut Evaluator, node: &Node, rest: &Continuation) -> Fa
     } else {
         Ok(())
     }
+}
+
+/// Returns the variable whose primed form `node` is, also through arguments that are passed by name.
+fn find_primed_variable(
+    evaluator: &Evaluator,
+    node: &Node,
+    registers: &[(Value, Stamp)],
+) -> Option<usize> {
+    if let NodeKind::Primed(variable) = node.kind {
+        return Some(variable);
+    }
+    let thunk = evaluator.calls.find_thunk(node, registers)?;
+    find_primed_variable(evaluator, &thunk.code, &thunk.registers)
+}
+
+/// Runs the item of `function` at `keys` as an action, such as `Step[1]`.
+fn run_item(
+    evaluator: &mut Evaluator,
+    function: &Node,
+    keys: &[Value],
+    rest: &Continuation,
+) -> Fallible<()> {
+    let visit = |evaluator: &mut Evaluator, item: &Node, keys: &[Value]| match keys {
+        [] => run_action(evaluator, item, rest),
+        _ => run_item(evaluator, item, keys, rest),
+    };
+    enter_item(evaluator, function, keys, &visit).unwrap_or_else(|| {
+        let item = apply_keys(evaluator, function, keys)?;
+        match evaluator.reader.force_value(item)?.to_boolean()? {
+            true => resume_action(evaluator, rest),
+            false => Ok(()),
+        }
+    })
 }
 
 /// Disjunctions short-circuit once every variable is assigned.

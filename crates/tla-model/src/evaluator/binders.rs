@@ -1,12 +1,13 @@
 //! Quantifiers, comprehensions and higher-order operators.
 
 use fleetcheck_tla::{Binder, Builtin};
+use itertools::Itertools;
 use smallvec::SmallVec;
 
+use super::Evaluator;
 use super::branches::test_any_element;
-use super::{Evaluator, membership};
-use crate::code::{Code, Node, Register};
-use crate::fault::{Fallible, Fault, require};
+use crate::code::{Code, Node, NodeKind, Register};
+use crate::fault::{Fallible, Fault, MAX_SET_SIZE};
 use crate::lazy::sets as lazy_sets;
 use crate::value::{Value, sets};
 
@@ -54,6 +55,39 @@ fn find_element(
         }
     }
     Ok(None)
+}
+
+/// Returns `S` if `set` is `SUBSET S`, and is too large to be built for one search.
+#[inline]
+fn find_large_power_set(evaluator: &mut Evaluator, set: &Node) -> Fallible<Option<Value>> {
+    let max_base_size = if set.facts.is_constant() { 12 } else { 4 };
+    let set = evaluator.resolve_node(set, |node| node.is_symbolic)?;
+    let NodeKind::Builtin(Builtin::PowerSet, operands) = &set.kind else {
+        return Ok(None);
+    };
+    let base = evaluator.evaluate(&operands[0])?;
+    Ok((evaluator.get_store().get_elements(base)?.len() > max_base_size).then_some(base))
+}
+
+/// Returns the least subset of `base` that satisfies `test`.
+fn find_subset(
+    evaluator: &mut Evaluator,
+    base: Value,
+    test: &impl Fn(&mut Evaluator, Value) -> Fallible<bool>,
+) -> Fallible<Option<Value>> {
+    let elements = evaluator.get_store().get_items(base).to_vec();
+    let mut subsets = elements.into_iter().powerset();
+    for subset in subsets.by_ref().take(MAX_SET_SIZE) {
+        evaluator.count_step()?;
+        let store = evaluator.get_store();
+        let start = store.stack.len();
+        store.stack.extend(subset);
+        let subset = store.finish_sorted_set(start);
+        if test(evaluator, subset)? {
+            return Ok(Some(subset));
+        }
+    }
+    subsets.next().map_or(Ok(None), |_| Err(Fault::SetSize))
 }
 
 /// Returns the elements of the lazy `set` that satisfy `test`.
@@ -104,13 +138,21 @@ pub(super) fn evaluate_binder(
         return evaluate_comprehension(evaluator, binder, bounds, body);
     }
     let (register, set) = &bounds[0];
-    let set = evaluator.evaluate_lazily(set)?;
     let is_negated = binder == Binder::Forall;
     let test = |evaluator: &mut Evaluator, element| {
         Ok(evaluator.bind_register(*register, element, |evaluator| {
             evaluator.evaluate_condition(body)
         })? != is_negated)
     };
+    if binder != Binder::Filter
+        && let Some(base) = find_large_power_set(evaluator, set)?
+    {
+        return match (binder, find_subset(evaluator, base, &test)?) {
+            (Binder::Choose, subset) => subset.ok_or(Fault::Evaluation),
+            (_, subset) => Ok(Value::from_boolean(subset.is_some() != is_negated)),
+        };
+    }
+    let set = evaluator.evaluate_lazily(set)?;
     match binder {
         Binder::Filter => filter_elements(evaluator, set, &test),
         Binder::Choose => {
@@ -153,7 +195,7 @@ fn evaluate_comprehension(
         Ok(false)
     })?;
     if binder == Binder::Map {
-        return Ok(evaluator.get_store().finish_set(start));
+        return sets::finish_checked_set(evaluator.get_store(), start);
     }
     let domain = if let [(_, set)] = bounds {
         evaluator.evaluate(set)?
@@ -164,25 +206,6 @@ fn evaluate_comprehension(
         sets::create_product(evaluator.get_store(), indexes, &factors)?
     };
     Ok(evaluator.reader.finish_function(domain, start))
-}
-
-/// Evaluates `[bounds |-> body][key]`.
-pub(super) fn apply_pointwise(
-    evaluator: &mut Evaluator,
-    bounds: &Bounds,
-    body: &Node,
-    key: Value,
-) -> Fallible<Value> {
-    let keys: SmallVec<[Value; 4]> = match bounds.len() {
-        1 => SmallVec::from_slice(&[key]),
-        _ => evaluator.get_store().get_sequence(key)?.into(),
-    };
-    require(keys.len() == bounds.len())?;
-    for ((_, set), &key) in bounds.iter().zip(&keys) {
-        require(membership::test_membership(evaluator, key, set)?)?;
-    }
-    let registers: SmallVec<[Register; 4]> = bounds.iter().map(|bound| bound.0).collect();
-    apply_operator(evaluator, &registers, body, &keys)
 }
 
 fn apply_operator(

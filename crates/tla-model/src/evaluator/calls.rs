@@ -8,7 +8,7 @@ use smallvec::SmallVec;
 
 use super::Evaluator;
 use super::branches::run_branch;
-use crate::code::{Code, Function, Node, Register};
+use crate::code::{Code, Function, Node, NodeKind, Register};
 use crate::fault::{Fallible, Fault, MAX_CALL_DEPTH, grow_stack};
 use crate::memo::Stamp;
 use crate::value::Value;
@@ -29,30 +29,121 @@ pub(super) struct Calls {
     depth: usize,
     /// By function, its misses minus its weighted hits in `results`.
     miss_scores: FxHashMap<usize, i64>,
+    /// The arguments of the active calls that are passed by name.
+    thunks: Vec<Arc<Thunk>>,
     /// The results of pure functions.
     results: FxHashMap<(usize, Arguments), Value>,
 }
 
+/// An argument whose evaluation failed, with the registers of the caller. The callee may never use
+/// it, use only one of its items or elements, or assign the primed variables in it.
+pub(super) struct Thunk {
+    pub code: Code,
+    pub registers: Vec<(Value, Stamp)>,
+}
+
 impl Calls {
+    /// Returns the thunk that `node` denotes in `registers`.
+    pub fn find_thunk(&self, node: &Node, registers: &[(Value, Stamp)]) -> Option<Arc<Thunk>> {
+        let NodeKind::Local(register) = node.kind else {
+            return None;
+        };
+        Some(self.thunks[registers[register].0.to_thunk()?].clone())
+    }
+
     pub fn count_bytes(&self) -> usize {
         self.results.len() * 64
     }
 }
 
-/// An argument that fails is passed as `Value::NONE`, since the callee may never use it.
-fn evaluate_arguments(
+/// Runs `body` with the values of `arguments`, or thunks for those that have none.
+fn bind_arguments<T>(
     evaluator: &mut Evaluator,
     arguments: &[Code],
     is_forced: bool,
-) -> Fallible<Arguments> {
-    let evaluate_argument = |argument: &Code| match evaluator
-        .attempt_evaluation(|evaluator| evaluator.evaluate_lazily(argument))
-    {
-        Err(Fault::Evaluation) => Ok(Value::NONE),
-        result if is_forced => evaluator.reader.force_value(result?),
-        result => result,
+    body: impl FnOnce(&mut Evaluator, Arguments) -> Fallible<T>,
+) -> Fallible<T> {
+    let thunk_count = evaluator.calls.thunks.len();
+    let evaluate_argument = |argument: &Code| {
+        if let NodeKind::Local(register) = argument.kind
+            && evaluator.registers[register].0.to_thunk().is_some()
+        {
+            return Ok(evaluator.registers[register].0);
+        }
+        match evaluator.attempt_evaluation(|evaluator| evaluator.evaluate_lazily(argument)) {
+            Err(fault) if evaluator.is_recoverable(fault) => {
+                let (code, registers) = (argument.clone(), evaluator.registers.clone());
+                evaluator
+                    .calls
+                    .thunks
+                    .push(Arc::new(Thunk { code, registers }));
+                Ok(Value::from_thunk(evaluator.calls.thunks.len() - 1))
+            }
+            result if is_forced => evaluator.reader.force_value(result?),
+            result => result,
+        }
     };
-    arguments.iter().map(evaluate_argument).collect()
+    let values: Fallible<_> = arguments.iter().map(evaluate_argument).collect();
+    let result = values.and_then(|values| body(evaluator, values));
+    evaluator.calls.thunks.truncate(thunk_count);
+    result
+}
+
+/// Runs `body` with other contents of all registers, in a branch that discards its deferred values.
+pub(super) fn run_in_registers<T>(
+    evaluator: &mut Evaluator,
+    registers: &[(Value, Stamp)],
+    body: impl FnOnce(&mut Evaluator) -> Fallible<T>,
+) -> Fallible<T> {
+    evaluator.count_step()?;
+    let saved = std::mem::replace(&mut evaluator.registers, registers.to_vec());
+    let mut output = None;
+    let result = run_branch(evaluator, None, |evaluator| {
+        grow_stack(|| body(evaluator)).map(|value| output = Some(value))
+    });
+    evaluator.registers = saved;
+    result.map(|()| output.expect("a branch without a tree runs its body"))
+}
+
+/// Runs `visit` on the argument that `node` denotes, if that is passed by name.
+pub(super) fn enter_thunk<T>(
+    evaluator: &mut Evaluator,
+    node: &Node,
+    visit: impl FnOnce(&mut Evaluator, &Node) -> Fallible<T>,
+) -> Option<Fallible<T>> {
+    let thunk = evaluator.calls.find_thunk(node, &evaluator.registers)?;
+    Some(run_in_registers(evaluator, &thunk.registers, |it| {
+        visit(it, &thunk.code)
+    }))
+}
+
+#[cold]
+pub(super) fn evaluate_thunk(evaluator: &mut Evaluator, node: &Node) -> Fallible<Value> {
+    enter_thunk(evaluator, node, Evaluator::evaluate_lazily).expect("the node denotes a thunk")
+}
+
+/// Runs `visit` on the body of `node`, if that is a call or an argument that is passed by name.
+pub(super) fn enter_reference<T>(
+    evaluator: &mut Evaluator,
+    node: &Node,
+    visit: impl FnOnce(&mut Evaluator, &Node) -> Fallible<T>,
+) -> Option<Fallible<T>> {
+    let NodeKind::Call(index, arguments) = &node.kind else {
+        return enter_thunk(evaluator, node, visit);
+    };
+    let routines = Arc::clone(&evaluator.routines);
+    let function = &routines.functions[*index];
+    Some(bind_arguments(
+        evaluator,
+        arguments,
+        false,
+        |evaluator, values| {
+            evaluator.count_step()?;
+            enter_function(evaluator, &function.registers, &values, |it, _| {
+                visit(it, &function.body)
+            })
+        },
+    ))
 }
 
 /// Runs `body` with `arguments` in the first of `registers`. Its argument is the index of the
@@ -91,12 +182,23 @@ pub(super) fn call_function(
 ) -> Fallible<Value> {
     let routines = Arc::clone(&evaluator.routines);
     let function = &routines.functions[index];
-    let key = (
-        index,
-        evaluate_arguments(evaluator, arguments, function.is_pure)?,
-    );
-    let score = evaluator.calls.miss_scores.entry(index).or_default();
-    let is_memoized = function.is_pure && *score < MAX_MISS_SCORE;
+    bind_arguments(
+        evaluator,
+        arguments,
+        function.is_pure,
+        |evaluator, values| call_with_values(evaluator, function, (index, values)),
+    )
+}
+
+fn call_with_values(
+    evaluator: &mut Evaluator,
+    function: &Function,
+    key: (usize, Arguments),
+) -> Fallible<Value> {
+    let score = evaluator.calls.miss_scores.entry(key.0).or_default();
+    let is_memoized = function.is_pure
+        && *score < MAX_MISS_SCORE
+        && key.1.iter().all(|it| it.to_thunk().is_none());
     if is_memoized {
         if let Some(&result) = evaluator.calls.results.get(&key) {
             *score -= HIT_WEIGHT;
@@ -125,8 +227,7 @@ pub(super) fn call_action(
     let Function {
         registers, body, ..
     } = &routines.functions[index];
-    let arguments = evaluate_arguments(evaluator, arguments, false)?;
-    enter_function(evaluator, registers, &arguments, |evaluator, start| {
+    let run_body = |evaluator: &mut Evaluator, start: usize| {
         let swap_frames = |evaluator: &mut Evaluator| {
             let saved = &mut evaluator.calls.saved_registers[start..][..registers.len()];
             evaluator.registers[registers.clone()].swap_with_slice(saved);
@@ -139,5 +240,8 @@ pub(super) fn call_action(
             swap_frames(evaluator);
             result
         })
+    };
+    bind_arguments(evaluator, arguments, false, |evaluator, values| {
+        enter_function(evaluator, registers, &values, run_body)
     })
 }

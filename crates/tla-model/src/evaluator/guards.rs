@@ -6,8 +6,9 @@ use super::Evaluator;
 use super::branches::{
     record_hit, run_branches, run_element_branches, test_any_element, test_nested,
 };
+use super::calls::enter_reference;
 use crate::code::{Node, NodeKind};
-use crate::fault::Fallible;
+use crate::fault::{Fallible, Fault};
 
 /// Evaluates a condition without primes as a part of an action. TLC then evaluates every disjunct,
 /// so an error in one is not hidden by an earlier one that is true.
@@ -48,7 +49,18 @@ pub(super) fn test_all_branches(evaluator: &mut Evaluator, node: &Node) -> Falli
                 })
             })
         }
-        _ => evaluator.evaluate_condition(node),
+        NodeKind::Cached(cell, body) if !evaluator.routines.definition_cells.contains(cell) => {
+            if let Some(&result) = evaluator.constant_guards.get(cell) {
+                return result;
+            }
+            let result = test_all_branches(evaluator, body);
+            if result != Err(Fault::Stopped) {
+                evaluator.constant_guards.insert(*cell, result);
+            }
+            result
+        }
+        _ => enter_reference(evaluator, node, test_all_branches)
+            .unwrap_or_else(|| evaluator.evaluate_condition(node)),
     }
 }
 

@@ -1,7 +1,8 @@
 //! One small function per kind of node, which the node points to.
 
-use fleetcheck_tla::{Binder, Builtin};
+use fleetcheck_tla::Builtin;
 
+use super::application::apply_function;
 use super::{Evaluator, binders, builtins, calls};
 use crate::code::{Handler, Node, NodeKind, Update};
 use crate::fault::{Fallible, Fault, grow_stack, require};
@@ -158,7 +159,7 @@ fn apply_update(
     let (function, domain) = evaluator.reader.open_function(function)?;
     let key = evaluator.evaluate(key)?;
     let Some(index) = evaluator.get_store().find_element(domain, key) else {
-        return Ok(function);
+        return sets::check_absent(evaluator.get_store(), key, domain).map(|()| function);
     };
     let item = apply_update(
         evaluator,
@@ -167,35 +168,4 @@ fn apply_update(
         depth + 1,
     )?;
     Ok(evaluator.reader.replace_item(function, domain, index, item))
-}
-
-#[inline(always)]
-fn apply_function(evaluator: &mut Evaluator, function: &Node, key: &Node) -> Fallible<Value> {
-    if !function.is_symbolic {
-        match evaluator.attempt_evaluation(|evaluator| evaluator.evaluate_lazily(function)) {
-            Ok(function) => {
-                let key = evaluator.evaluate(key)?;
-                return match function.is_lazy() {
-                    true => projection::read_item(&mut evaluator.reader, function, key),
-                    false => evaluator.get_store().apply_function(function, key),
-                };
-            }
-            Err(Fault::Evaluation) => {}
-            Err(fault) => return Err(fault),
-        }
-    }
-    apply_definition(evaluator, function, key)
-}
-
-/// Evaluates `function[key]`. Like TLC, it needs only that point of a function definition.
-#[inline(never)]
-fn apply_definition(evaluator: &mut Evaluator, function: &Node, key: &Node) -> Fallible<Value> {
-    let key = evaluator.evaluate(key)?;
-    let inner = evaluator.resolve_node(function, |_| true)?;
-    if let NodeKind::Binder(Binder::Function, bounds, body) = &inner.kind {
-        return binders::apply_pointwise(evaluator, bounds, body, key);
-    }
-    require(function.is_symbolic)?;
-    let function = evaluator.evaluate_lazily(inner)?;
-    projection::read_item(&mut evaluator.reader, function, key)
 }

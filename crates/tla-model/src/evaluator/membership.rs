@@ -2,7 +2,7 @@
 
 use fleetcheck_tla::{Binder, Builtin};
 
-use super::{Evaluator, binders, branches};
+use super::{Evaluator, binders, branches, calls};
 use crate::code::{Code, Node, NodeKind};
 use crate::compiler::nodes::remove_caches;
 use crate::fault::{Fallible, Fault, require};
@@ -23,8 +23,41 @@ pub(super) fn test_membership(
         }
         return test_structure(evaluator, element, set);
     }
-    let set = evaluator.evaluate_lazily(set)?;
-    test_element(evaluator, element, set)
+    match evaluator.attempt_evaluation(|evaluator| evaluator.evaluate_lazily(set)) {
+        Ok(set) => test_element(evaluator, element, set),
+        Err(fault) => test_failed_set(evaluator, Some(element), set, fault),
+    }
+}
+
+/// Evaluates `element \in set` for a `set` whose evaluation failed with `fault`: an argument that is
+/// passed by name, or a literal such as `{1, "a"}` that lists `element`. Without `element`, fails
+/// only if `set` is neither.
+#[cold]
+fn test_failed_set(
+    evaluator: &mut Evaluator,
+    element: Option<Value>,
+    set: &Node,
+    fault: Fault,
+) -> Fallible<bool> {
+    if !evaluator.is_recoverable(fault) {
+        return Err(fault);
+    }
+    let set = evaluator.resolve_node(set, |_| true)?;
+    if let NodeKind::Builtin(Builtin::SetLiteral, members) = &set.kind {
+        let members = evaluator.evaluate_all(members)?;
+        let element = element
+            .map(|it| evaluator.reader.force_value(it))
+            .transpose()?;
+        return element
+            .is_none_or(|it| members.contains(&it))
+            .then_some(true)
+            .ok_or(fault);
+    }
+    let visit = |evaluator: &mut Evaluator, set: &Node| match element {
+        Some(element) => test_membership(evaluator, element, set),
+        None => open_superset(evaluator, set).map(|_| true),
+    };
+    calls::enter_thunk(evaluator, set, visit).unwrap_or(Err(fault))
 }
 
 /// Both values may be lazy.
@@ -39,7 +72,7 @@ fn test_element(evaluator: &mut Evaluator, element: Value, set: Value) -> Fallib
     })
 }
 
-/// Returns a form of `element` that has the kind `kind`, or `None` for a model value.
+/// Returns a form of `element` that has the kind `kind`, or `None` for an untyped model value.
 fn open_element(evaluator: &mut Evaluator, element: Value, kind: Kind) -> Fallible<Option<Value>> {
     let reader = &mut evaluator.reader;
     if kind == Kind::Function && reader.find_domain(element).is_some()
@@ -49,7 +82,7 @@ fn open_element(evaluator: &mut Evaluator, element: Value, kind: Kind) -> Fallib
     }
     let element = reader.force_value(element)?;
     let actual_kind = reader.get_store().get_kind(element);
-    require(actual_kind == kind || actual_kind == Kind::Model)?;
+    require(actual_kind == kind || reader.get_store().get_type(element).is_none())?;
     Ok((actual_kind == kind).then_some(element))
 }
 
@@ -96,7 +129,7 @@ fn test_structure(evaluator: &mut Evaluator, element: Value, set: &Node) -> Fall
             return test_items(
                 evaluator,
                 element,
-                |_, domain| Ok(domain == *expected),
+                |evaluator, domain| evaluator.get_store().test_equality(domain, *expected),
                 |index| &factors[index],
             );
         }
@@ -112,7 +145,7 @@ fn test_structure(evaluator: &mut Evaluator, element: Value, set: &Node) -> Fall
     };
     let mut test_operand = |index: usize| test_membership(evaluator, element, &operands[index]);
     match builtin {
-        Builtin::Union => Ok(test_operand(0)? || test_operand(1)?),
+        Builtin::Union => test_members(evaluator, element, operands),
         Builtin::Intersection => Ok(test_operand(0)? && test_operand(1)?),
         Builtin::Difference => Ok(test_operand(0)? && !test_operand(1)?),
         Builtin::AnySet => Ok(true),
@@ -130,13 +163,19 @@ fn test_structure(evaluator: &mut Evaluator, element: Value, set: &Node) -> Fall
             None => Ok(false),
         },
         Builtin::SeqSet => {
-            let is_domain =
-                |evaluator: &mut Evaluator, domain| Ok(evaluator.get_store().is_indexed(domain));
+            let is_domain = |evaluator: &mut Evaluator, domain| {
+                let store = evaluator.get_store();
+                let indexes = store.get_index_set(store.get_items(domain).len());
+                store.test_equality(domain, indexes)
+            };
             test_items(evaluator, element, is_domain, |_| &operands[0])
         }
         Builtin::FunctionSet => {
-            let is_domain =
-                |evaluator: &mut Evaluator, domain| Ok(evaluator.evaluate(&operands[0])? == domain);
+            let is_domain = |evaluator: &mut Evaluator, domain| {
+                let expected = evaluator.evaluate(&operands[0])?;
+                evaluator.get_store().get_elements(expected)?;
+                evaluator.get_store().test_equality(domain, expected)
+            };
             test_items(evaluator, element, is_domain, |_| &operands[1])
         }
         Builtin::BigUnion => test_union_membership(evaluator, element, &operands[0]),
@@ -144,16 +183,24 @@ fn test_structure(evaluator: &mut Evaluator, element: Value, set: &Node) -> Fall
     }
 }
 
+/// Tests whether `element` is in one of `sets`. It may have the wrong kind for the others.
+fn test_members(evaluator: &mut Evaluator, element: Value, sets: &[Code]) -> Fallible<bool> {
+    let mut outcome = Ok(false);
+    for set in sets {
+        match evaluator.attempt_evaluation(|evaluator| test_membership(evaluator, element, set)) {
+            Ok(false) => {}
+            Err(Fault::Evaluation) => outcome = Err(Fault::Evaluation),
+            result => return result,
+        }
+    }
+    outcome
+}
+
 /// Evaluates `element \in UNION sets`.
 fn test_union_membership(evaluator: &mut Evaluator, element: Value, sets: &Node) -> Fallible<bool> {
     match &evaluator.resolve_node(sets, |_| true)?.kind {
         NodeKind::Builtin(Builtin::SetLiteral, members) => {
-            for member in members {
-                if test_membership(evaluator, element, member)? {
-                    return Ok(true);
-                }
-            }
-            Ok(false)
+            test_members(evaluator, element, members)
         }
         NodeKind::Binder(Binder::Map, bounds, body) => {
             binders::find_binding(evaluator, bounds, &mut |evaluator| {
@@ -177,28 +224,30 @@ pub(super) fn test_subset(evaluator: &mut Evaluator, subset: Value, set: &Node) 
     )?)
 }
 
-/// Returns the lazy value of the right operand of `\subseteq`, unless it is symbolic.
+/// Returns the lazy value of the right operand of `\subseteq`, unless it is symbolic or has none.
 pub(super) fn open_superset(evaluator: &mut Evaluator, set: &Node) -> Fallible<Option<Value>> {
     if set.is_symbolic {
         return Ok(None);
     }
-    let set = evaluator.evaluate_lazily(set)?;
+    let set = match evaluator.attempt_evaluation(|evaluator| evaluator.evaluate_lazily(set)) {
+        Ok(set) => set,
+        Err(fault) => return test_failed_set(evaluator, None, set, fault).map(|_| None),
+    };
     open_element(evaluator, set, Kind::Set)?
         .ok_or(Fault::Evaluation)
         .map(Some)
 }
 
-/// Evaluates `{element} \subseteq set`. Unlike `\in`, that accepts an element of another kind.
+/// Evaluates `element \in set`, given the result of [`open_superset`].
 pub(super) fn test_inclusion(
     evaluator: &mut Evaluator,
     element: Value,
     set: &Node,
     superset: Option<Value>,
 ) -> Fallible<bool> {
-    match superset.map(|superset| test_element(evaluator, element, superset)) {
+    match superset {
+        Some(superset) => test_element(evaluator, element, superset),
         None => test_membership(evaluator, element, set),
-        Some(Err(Fault::Evaluation)) => Ok(false),
-        Some(result) => result,
     }
 }
 
@@ -259,7 +308,9 @@ pub(super) fn combine_sets(
         && let Some(part) = lazy::sets::find_set_part(reader, left)
     {
         let operand = reader.force_value(right)?;
-        return lazy::sets::update_part(reader, part, operand, builtin == Builtin::Union);
+        if lazy::sets::are_comparable(reader, part, operand)? {
+            return lazy::sets::update_part(reader, part, operand, builtin == Builtin::Union);
+        }
     }
     let (left, right) = (reader.force_value(left)?, reader.force_value(right)?);
     match builtin {

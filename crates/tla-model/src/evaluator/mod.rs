@@ -1,6 +1,7 @@
 //! Evaluates compiled expressions on lazy values.
 
 pub mod actions;
+mod application;
 mod binders;
 pub mod branches;
 mod builtins;
@@ -9,6 +10,7 @@ mod guards;
 mod handlers;
 mod membership;
 pub mod predicates;
+mod text;
 
 pub use handlers::select_handler;
 
@@ -49,6 +51,10 @@ pub struct Evaluator {
     step: StepBuilder,
     /// The innermost nested condition, which is not recorded, is true.
     has_hit: bool,
+    /// A limit was reached in a nested tree, which has no branch to continue in after that.
+    is_aborted: bool,
+    /// By cell, the value of a constant expression as a part of an action.
+    constant_guards: rustc_hash::FxHashMap<usize, Fallible<bool>>,
     pub stop: Arc<AtomicBool>,
     /// The stop flag has ended an evaluation, so the caches may hold a partial result.
     pub was_stopped: bool,
@@ -79,6 +85,8 @@ impl Evaluator {
             calls: calls::Calls::default(),
             step: StepBuilder::default(),
             has_hit: false,
+            is_aborted: false,
+            constant_guards: Default::default(),
             stop,
             was_stopped: false,
         }
@@ -107,6 +115,7 @@ impl Evaluator {
     /// Starts an evaluation, which is recorded in the tree at `root` if that is given.
     pub fn begin_evaluation(&mut self, root: Option<usize>, bindings: &[(Register, Value)]) {
         self.reader.begin_evaluation(root);
+        self.is_aborted = false;
         for &(register, value) in bindings {
             self.registers[register].0 = value;
         }
@@ -181,19 +190,32 @@ impl Evaluator {
         body(self).inspect_err(|_| self.get_store().stack.truncate(stack_length))
     }
 
+    /// Whether an evaluation that failed with `fault` may be replaced by one that needs less.
+    fn is_recoverable(&self, fault: Fault) -> bool {
+        match fault {
+            Fault::SetSize | Fault::InfiniteSet | Fault::Unsupported => !self.is_aborted,
+            _ => fault == Fault::Evaluation,
+        }
+    }
+
     #[inline(always)]
     pub fn evaluate_lazily(&mut self, node: &Node) -> Fallible<Value> {
-        let value = match node.kind {
-            NodeKind::Constant(value) => return Ok(value),
-            NodeKind::Local(register) => self.registers[register].0,
-            NodeKind::Variable(variable) => self.variables[variable],
+        match node.kind {
+            NodeKind::Constant(value) => Ok(value),
+            NodeKind::Local(register) => match self.registers[register].0 {
+                value if value.to_thunk().is_some() => calls::evaluate_thunk(self, node),
+                value => Ok(value),
+            },
+            NodeKind::Variable(variable) => {
+                let value = self.variables[variable];
+                require(value != Value::NONE).map(|()| value)
+            }
             _ => {
                 self.step_count += 1;
                 self.check_stop_flag()?;
-                return (node.handler)(self, node);
+                (node.handler)(self, node)
             }
-        };
-        require(value != Value::NONE).map(|()| value)
+        }
     }
 
     fn evaluate_all(&mut self, nodes: &[Code]) -> Fallible<smallvec::SmallVec<[Value; 4]>> {

@@ -73,8 +73,9 @@ fn check_membership(evaluator: &mut Evaluator, element: Value, set: &Node) -> Fa
         {
             return check_subset(evaluator, element, &operands[0]);
         }
-        (NodeKind::Builtin(Builtin::FunctionSet, operands), Some(domain)) => {
-            confirm(evaluator.evaluate(&operands[0])? == domain)?;
+        (NodeKind::Builtin(Builtin::FunctionSet, operands), Some(domain))
+            if evaluator.evaluate(&operands[0])? == domain =>
+        {
             (domain, &operands[1..])
         }
         (NodeKind::Product(expected, factors), Some(domain)) if *expected == domain => {

@@ -155,7 +155,11 @@ impl Codec {
                         self.store.find_element(value, element).is_some().into(),
                     );
                 }
-                sets::update_set(&mut self.store, value, Value::EMPTY_SET, *universe)
+                let remainder =
+                    sets::update_set(&mut self.store, value, Value::EMPTY_SET, *universe);
+                // Lazy set operations rely on a remainder that is comparable with the universe.
+                sets::check_sets(&self.store, remainder, *universe).map_err(|_| Fault::Overflow)?;
+                remainder
             }
             _ => return Err(Fault::Overflow),
         };

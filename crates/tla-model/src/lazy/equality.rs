@@ -24,7 +24,9 @@ pub fn test_equality(reader: &mut StateReader, left: Value, right: Value) -> Fal
         && left.abs_diff(right) == shape_count
     {
         let slots = reader.get_layout().shapes[left.min(right)].slots.clone();
-        return test_unchanged(reader, slots);
+        if let Some(is_unchanged) = compare_slots(reader, slots)? {
+            return Ok(is_unchanged);
+        }
     }
     if let Some(domain) = reader.find_domain(left)
         && reader.find_domain(right) == Some(domain)
@@ -43,12 +45,17 @@ pub fn test_equality(reader: &mut StateReader, left: Value, right: Value) -> Fal
     if let Some(successor) = sets::find_set_part(reader, left).filter(|set| !set.is_updated())
         && let Some(update) = sets::find_set_part(reader, right)
         && successor.shape == update.shape + shape_count
+        && is_update_comparable(reader, successor, update)?
     {
         return test_update(reader, update);
     }
     let right = reader.force_value(right)?;
     match sets::find_set_part(reader, left).filter(|set| !set.is_updated()) {
-        Some(set) if reader.get_store().get_kind(right) == Kind::Set => {
+        Some(set)
+            if reader.get_store().get_kind(right) == Kind::Set
+                && (set.universe == Value::EMPTY_SET
+                    || sets::are_comparable(reader, set, right)?) =>
+        {
             match_set(reader, set, right)
         }
         _ => test_value(reader, left, |reader, left| {
@@ -57,11 +64,30 @@ pub fn test_equality(reader: &mut StateReader, left: Value, right: Value) -> Fal
     }
 }
 
-fn test_unchanged(reader: &mut StateReader, slots: Range<usize>) -> Fallible<bool> {
+/// Returns `None` if the values in `slots` may be incomparable with those of the successor.
+fn compare_slots(reader: &mut StateReader, slots: Range<usize>) -> Fallible<Option<bool>> {
     if !slots.is_empty() {
         reader.record_query(Query::Unchanged(slots.start, slots.end))?;
     }
-    Ok(reader.inputs.is_unchanged(slots))
+    Ok(reader.inputs.compare_slots(slots).ok())
+}
+
+fn test_unchanged(reader: &mut StateReader, slots: Range<usize>) -> Fallible<bool> {
+    Ok(compare_slots(reader, slots)? == Some(true))
+}
+
+/// Returns true only if `successor = update` is no error.
+fn is_update_comparable(
+    reader: &mut StateReader,
+    successor: SetPart,
+    update: SetPart,
+) -> Fallible<bool> {
+    let end = reader.get_layout().shapes[update.shape].slots.end;
+    Ok(
+        (update.universe != Value::EMPTY_SET && !reader.get_layout().is_open
+            || compare_slots(reader, end - 1..end)?.is_some())
+            && sets::are_comparable(reader, successor, update.added)?,
+    )
 }
 
 fn match_set(reader: &mut StateReader, set: SetPart, expected: Value) -> Fallible<bool> {

@@ -50,11 +50,13 @@ pub enum Query {
     Match(Bits, u32, u32),
     /// The dictionary code or local code of a slot.
     Slot(usize),
-    /// Whether the set in a slot has an element.
+    /// The result of [`Inputs::test_element`]: false, true or an error.
     Contains(usize, Value),
+    /// Like `Contains`, but false in place of true.
+    Comparable(usize, Value),
     /// The result of [`Inputs::project_slot`].
     Projection(usize, Value),
-    /// Whether the successor equals the state from one slot up to another.
+    /// The result of [`Inputs::compare_slots`], from one slot up to another.
     Unchanged(usize, usize),
 }
 
@@ -107,12 +109,17 @@ impl Query {
             ),
             Self::Match(bits, mask, code) => create(&[pack_bits(MASKED, bits), mask, code], 2),
             Self::Slot(slot) => create(&[create_header(SLOT, slot)], DESCRIPTOR_LENGTH),
-            Self::Contains(slot, element) => create(&[create_header(CONTAINS, slot), element.0], 2),
+            Self::Contains(slot, element) => {
+                create(&[create_header(CONTAINS, slot), element.0, 1], 3)
+            }
+            Self::Comparable(slot, element) => {
+                create(&[create_header(CONTAINS, slot), element.0, 0], 3)
+            }
             Self::Projection(slot, key) => {
                 create(&[create_header(PROJECTION, slot), key.0], DESCRIPTOR_LENGTH)
             }
             Self::Unchanged(start, end) => {
-                create(&[create_header(UNCHANGED, start), end as u32], 2)
+                create(&[create_header(UNCHANGED, start), end as u32], 3)
             }
         }
     }
@@ -145,7 +152,12 @@ pub fn answer_query(nodes: &[u32], node: usize, inputs: &Inputs) -> Answer {
             let answer = inputs.project_slot(slot, Value(nodes[node + 1]));
             return Answer::Edge(node + 2, answer.map_or(Value::NONE.0 - 1, |item| item.0));
         }
-        CONTAINS => node + 2 + usize::from(inputs.has_element(slot, Value(nodes[node + 1]))),
-        _ => node + 2 + usize::from(inputs.is_unchanged(slot..nodes[node + 1] as usize)),
+        CONTAINS => {
+            let answer = inputs.test_element(slot, Value(nodes[node + 1]));
+            node + 3 + answer.map_or(2, |it| usize::from(it) & nodes[node + 2] as usize)
+        }
+        _ => {
+            node + 2 + (inputs.compare_slots(slot..nodes[node + 1] as usize)).map_or(2, usize::from)
+        }
     })
 }

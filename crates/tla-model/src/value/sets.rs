@@ -1,32 +1,62 @@
 //! Operators that test or build finite sets.
 
-use super::{Kind, Store, Value};
-use crate::fault::{Fallible, Fault, MAX_SET_SIZE, require};
+use super::{Store, Value};
+use crate::fault::{Fallible, Fault, MAX_SET_SIZE};
 
 fn check_size(size: Option<usize>) -> Fallible<usize> {
     size.filter(|&size| size <= MAX_SET_SIZE)
         .ok_or(Fault::SetSize)
 }
 
-/// Fails if `set` has an element other than a model value, but none of the kind of `element`.
+/// Fails if `element` is incomparable with an element of `set`.
+#[inline]
 pub fn test_membership(store: &Store, element: Value, set: Value) -> Fallible<bool> {
-    let elements = store.get_elements(set)?;
-    if store.find_element(set, element).is_some() {
-        return Ok(true);
+    store.get_elements(set)?;
+    Ok(store.find_element(set, element).is_some()
+        || check_absent(store, element, set).map(|()| false)?)
+}
+
+/// Fails if `element`, which is not in `set`, is incomparable with an element of `set`.
+pub fn check_absent(store: &Store, element: Value, set: Value) -> Fallible<()> {
+    let elements = store.get_items(set);
+    let index = elements.partition_point(|&other| store.compare_values(other, element).is_lt());
+    check_insertion(store, element, elements, index)
+}
+
+fn check_insertion(
+    store: &Store,
+    element: Value,
+    elements: &[Value],
+    index: usize,
+) -> Fallible<()> {
+    store.check_neighbors(element, elements[..index].iter().rev())?;
+    store.check_neighbors(element, &elements[index..])
+}
+
+/// Fails if an element of `left` is incomparable with one of `right`.
+pub fn check_sets(store: &Store, left: Value, right: Value) -> Fallible<()> {
+    let (elements, mut index) = (store.get_elements(right)?, 0);
+    for &element in store.get_elements(left)? {
+        if elements.get(index) != Some(&element) {
+            index +=
+                elements[index..].partition_point(|&it| store.compare_values(it, element).is_lt());
+        }
+        match elements.get(index) == Some(&element) {
+            true => index += 1,
+            false => check_insertion(store, element, elements, index)?,
+        }
     }
-    // Model values sort first.
-    let kind = store.get_kind(element);
-    let mut kinds = elements
-        .iter()
-        .rev()
-        .map(|&other| store.get_kind(other))
-        .peekable();
-    require(
-        kind == Kind::Model
-            || kinds.peek().is_none_or(|&last| last == Kind::Model)
-            || kinds.any(|other| other == kind),
-    )?;
-    Ok(false)
+    Ok(())
+}
+
+/// Like [`Store::finish_set`], but fails if two of the items are incomparable.
+pub fn finish_checked_set(store: &mut Store, start: usize) -> Fallible<Value> {
+    let set = store.finish_set(start);
+    let elements = store.get_items(set);
+    for (index, &element) in elements.iter().enumerate() {
+        store.check_neighbors(element, &elements[index + 1..])?;
+    }
+    Ok(set)
 }
 
 pub fn create_singleton(store: &mut Store, element: Value) -> Value {
@@ -51,6 +81,12 @@ pub fn unite_sets(store: &mut Store, left: Value, right: Value) -> Fallible<Valu
         if let Err(smaller_count) =
             remaining.binary_search_by(|&other| store.compare_values(other, element))
         {
+            check_insertion(
+                store,
+                element,
+                store.get_items(left),
+                left_index + smaller_count,
+            )?;
             store.push_items(left, left_index..left_index + smaller_count);
             left_index += smaller_count;
             store.stack.push(element);
@@ -67,8 +103,7 @@ pub fn restrict_set(
     right: Value,
     is_kept: bool,
 ) -> Fallible<Value> {
-    store.get_elements(left)?;
-    store.get_elements(right)?;
+    check_sets(store, left, right)?;
     Ok(select_elements(store, left, |store, element| {
         store.find_element(right, element).is_some() == is_kept
     }))
@@ -81,7 +116,7 @@ pub fn flatten_sets(store: &mut Store, sets: Value) -> Fallible<Value> {
         let set = store.get_items(sets)[index];
         store.push_items(set, 0..store.get_elements(set)?.len());
     }
-    Ok(store.finish_set(start))
+    finish_checked_set(store, start)
 }
 
 pub fn create_range(store: &mut Store, low: i32, high: i32) -> Fallible<Value> {

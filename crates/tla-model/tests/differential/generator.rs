@@ -1,4 +1,4 @@
-//! Generates random, mostly well-typed specifications with bounded state spaces.
+//! Generates random specifications, some of them with type errors and evaluation errors.
 
 use itertools::Itertools;
 
@@ -144,13 +144,64 @@ fn list_productions(kind: Type) -> &'static [&'static str] {
     }
 }
 
+/// The further productions of a specification with errors: partial functions, recursion, and values
+/// of different kinds.
+fn list_failing_productions(kind: Type) -> &'static [&'static str] {
+    match kind {
+        Boolean => &[
+            "Assert($B \\/ $B, $I)",
+            "PrintT(<<$I, Nat>>)",
+            "$O \\in Message \\cup {Nil, 0}",
+            "$O \\in {0} \\cup Message",
+            "$I \\in {0, 1, \"a\"}",
+            "{$I} \\subseteq {0, 1, \"a\"}",
+            "$Q \\in UNION {Seq(0..1), Message}",
+            "$Q \\in (0..1) \\X (0..2)",
+            "IsMember($I, Nat, 1)",
+            "IsPositive($Q)",
+            "(\\E <<%I, other%>> \\in {$Q} : $B)",
+            "(\\A %T \\in SUBSET ($T \\cup {Nil, Typed}) : $B)",
+            "ToString(1..$I) = ToString(DOMAIN $Q)",
+            "$S # {$M}",
+        ],
+        Integer => &[
+            "(2 \\div $I)",
+            "Print($H, $I)",
+            "Get(Pair($I, 0).first, $I, 1)",
+            "Get($Q, $I, 2)",
+            "Quotient[0][$I]",
+            "Pair($I, $I).first[$I]",
+            "Row[2][$I]",
+            "Shift(2, count)[$I]",
+        ],
+        Process => &["Typed"],
+        Message => &["[round |-> $H, sender |-> $P]", "[$M EXCEPT !.missing = 1]"],
+        Processes => &["{$I}", "{$P, $H}", "(UNION {$T, $T})"],
+        Messages => &["{$I}", "{$M, $M}", "($S \\cap $S)", "($S \\ $S)"],
+        Queue => &["[$Q EXCEPT !.round = 1]", "<<$H>>"],
+        Votes => &[
+            "($I :> 0 @@ $V)",
+            "($V @@ $H :> 0)",
+            "[$V EXCEPT ![$I] = 0]",
+        ],
+        Phase | Optional => &["$I"],
+    }
+}
+
 /// Each variable with its initial value and its assignments, in which `?` is the primed variable.
 const VARIABLES: [(&str, &str, &[&str]); 9] = [
     ("flag", "= FALSE", &["? = ($B)", "? \\in BOOLEAN"]),
     (
         "count",
         "= 0",
-        &["? = $I % 4", "? = (count + 1) % 7", "? \\in 0..($I % 3)"],
+        &[
+            "? = $I % 4",
+            "? = (count + 1) % 7",
+            "? \\in 0..($I % 3)",
+            "Assign(?, $I % 4, 2)",
+            "Run(? = 1 \\/ ? = $I % 4, 1)",
+            "[%I \\in 0..2 |-> ? = %][1]",
+        ],
     ),
     ("owner", "\\in Process", &["? = $P", "? \\in $T"]),
     (
@@ -193,7 +244,7 @@ const VARIABLES: [(&str, &str, &[&str]); 9] = [
 
 const PRELUDE: &str = "---- MODULE Random ----
 EXTENDS Integers, Sequences, FiniteSets, TLC
-CONSTANTS Process, Nil
+CONSTANTS Process, Nil, Typed
 VARIABLES flag, count, owner, phases, messages, last, record, queue, votes
 vars == <<flag, count, owner, phases, messages, last, record, queue, votes>>
 Message == [round : 0..1, sender : Process]
@@ -202,19 +253,32 @@ RECURSIVE Sum(_)
 Sum(items) == IF items = <<>> THEN 0 ELSE Head(items) + Sum(Tail(items))
 Twice(argument, Operator(_)) == Operator(Operator(argument))
 Factorial[number \\in Nat] == IF number = 0 THEN 1 ELSE (number * Factorial[number - 1]) % 5
+Pair(left, right) == [first |-> [divisor \\in Nat |-> left \\div divisor], second |-> right]
+Quotient == [offset \\in {0} |-> [divisor \\in 0..2 |-> offset + 2 \\div divisor]]
+Row[index \\in 0..2] == [key \\in 0..2 |-> IF index = 0 THEN count \\div key ELSE Row[index - 1][key]]
+RECURSIVE Get(_, _, _), IsMember(_, _, _), IsPositive(_), Shift(_, _), Assign(_, _, _), Run(_, _)
+Get(function, key, depth) == IF depth = 0 THEN function[key] ELSE Get(function, key, depth - 1)
+IsMember(element, set, depth) == IF depth = 0 THEN element \\in set ELSE IsMember(element, set, 0)
+IsPositive(items) == items = <<>> \\/ (Head(items) > 0 /\\ IsPositive(Tail(items)))
+Shift(depth, base) == [key \\in 0..2 |-> IF depth = 0 THEN base % key ELSE Shift(depth - 1, base)[key]]
+Assign(target, value, depth) == IF depth = 0 THEN target = value ELSE Assign(target, value, depth - 1)
+Run(action, depth) == IF depth = 0 THEN action ELSE Run(action, depth - 1)
 ";
 
 struct Generator {
     random: fastrand::Rng,
     locals: Vec<(Type, String)>,
     local_count: usize,
+    /// The percentage of expressions that have the wrong type or use a failing production.
+    error_percentage: u8,
 }
 
+const TYPES: [Type; 10] = [
+    Boolean, Integer, Process, Phase, Message, Optional, Processes, Messages, Queue, Votes,
+];
+
 fn parse_type(letter: char) -> Option<Type> {
-    let types = [
-        Boolean, Integer, Process, Phase, Message, Optional, Processes, Messages, Queue, Votes,
-    ];
-    Some(types["BIPHMOTSQV".find(letter)?])
+    Some(TYPES["BIPHMOTSQV".find(letter)?])
 }
 
 impl Generator {
@@ -227,14 +291,19 @@ impl Generator {
         if !locals.is_empty() && self.random.u8(..3) > 0 {
             return locals[self.random.usize(..locals.len())].1.clone();
         }
-        let productions = list_productions(kind);
-        let index = if depth == 0 {
+        let productions = match self.random.u8(..100) < self.error_percentage {
+            true if self.random.bool() => list_failing_productions(kind),
+            true => list_productions(TYPES[self.random.usize(..TYPES.len())]),
+            false => list_productions(kind),
+        };
+        let is_regular = productions == list_productions(kind);
+        let index = if depth == 0 && is_regular {
             0
         } else {
             self.random.usize(..productions.len())
         };
         let text = self.expand_template(productions[index], depth.saturating_sub(1));
-        if kind == Boolean {
+        if kind == Boolean || !is_regular {
             format!("({text})")
         } else {
             text
@@ -334,6 +403,7 @@ pub fn generate_specification(seed: u64) -> (String, String) {
         random: fastrand::Rng::with_seed(seed),
         locals: Vec::new(),
         local_count: 0,
+        error_percentage: [0, 3, 10, 25, 0][seed as usize % 5],
     };
     let mut module = PRELUDE.to_owned();
     let init = VARIABLES
@@ -379,7 +449,7 @@ pub fn generate_specification(seed: u64) -> (String, String) {
     ] {
         module += &format!("{name} == {}\n", generator.expand_template(template, 3));
     }
-    let mut config = "CONSTANTS Process = {p1, p2, p3} Nil = Nil\nSPECIFICATION Spec\nINVARIANTS Invariant Conjunction\n".to_owned();
+    let mut config = "CONSTANTS Process = {p1, p2, p3} Nil = Nil Typed = T_1\nSPECIFICATION Spec\nINVARIANTS Invariant Conjunction\n".to_owned();
     for option in [
         "CONSTRAINT Constraint",
         "ACTION_CONSTRAINT ActionConstraint",

@@ -2,15 +2,18 @@
 
 mod generator;
 
+use std::cell::RefCell;
 use std::collections::{BTreeSet, HashSet};
 use std::sync::Arc;
 
 use fleetcheck_codegen::compile_program;
 use fleetcheck_model::{Expander, Expansion, Instance, Model, Outcome, PropertyKind};
 use fleetcheck_tla::{
-    Builtin, Expr, ExprKind, Interpreter, Named, Specification, State, Value, load_files,
+    Builtin, Diagnostic, Expr, ExprKind, Interpreter, Named, Specification, State, Value,
+    load_files,
 };
 use fleetcheck_tla_model::{LoweredSpecification, LoweringOptions, lower_specification};
+use itertools::Itertools;
 
 /// The states that are compared per specification.
 const STATE_COUNT: usize = 150;
@@ -26,9 +29,15 @@ fn load_specification(module: &str, config: &str) -> Specification {
 struct Reference<'a> {
     specification: &'a Specification,
     interpreter: Interpreter<'a>,
+    last_error: RefCell<String>,
 }
 
 impl Reference<'_> {
+    fn log_error(&self, error: &Diagnostic) {
+        let source = error.span.map(|it| self.specification.get_source_line(it));
+        self.last_error.replace(format!("{error} at {source:?}"));
+    }
+
     /// Returns `None` after an evaluation error.
     fn evaluate_formula(
         &self,
@@ -37,7 +46,7 @@ impl Reference<'_> {
         next: Option<&[Value]>,
     ) -> Option<bool> {
         let value = self.interpreter.evaluate(formula, &[], Some(state), next);
-        Some(value.ok()? == Value::Bool(true))
+        Some(value.inspect_err(|error| self.log_error(error)).ok()? == Value::Bool(true))
     }
 
     fn evaluate_all(
@@ -66,7 +75,7 @@ impl Reference<'_> {
                 successors.push(successor);
                 Ok(())
             });
-        result.ok()?;
+        result.inspect_err(|error| self.log_error(error)).ok()?;
         let (mut kept, mut has_pruned) = (Vec::new(), false);
         for successor in successors {
             let mut is_stuttering = true;
@@ -116,8 +125,10 @@ impl Reference<'_> {
             assert_eq!(
                 actual == Some(true),
                 expected == Some(true),
-                "{} in {state:?}",
-                invariant.name
+                "{}, last error {}, in {}",
+                invariant.name,
+                self.last_error.borrow(),
+                state.iter().format(" | ")
             );
             are_all_true &= expected == Some(true);
         }
@@ -209,8 +220,10 @@ impl Reference<'_> {
             assert_eq!(
                 expansion.failures.is_empty(),
                 expected.is_some(),
-                "{:?} in {state:?}",
-                expansion.failures
+                "{:?}, last error {}, in {}",
+                expansion.failures,
+                self.last_error.borrow(),
+                state.iter().format(" | ")
             );
             let actual: BTreeSet<_> = expansion
                 .get_successors()
@@ -276,6 +289,7 @@ fn compare_specification(specification: &Specification, seed: u64, coverage: &mu
     let reference = Reference {
         specification,
         interpreter: Interpreter::new(specification),
+        last_error: RefCell::default(),
     };
     let mut options = LoweringOptions {
         checks_liveness: true,
@@ -306,17 +320,19 @@ fn compare_specification(specification: &Specification, seed: u64, coverage: &mu
 
 fn compare_random_specifications(seeds: std::ops::Range<u64>) {
     let mut coverage = Coverage::default();
-    for seed in seeds {
+    let failing_seeds = seeds.filter(|&seed| {
         let (module, config) = generator::generate_specification(seed);
         let specification = load_specification(&module, &config);
         let compare = std::panic::AssertUnwindSafe(|| {
             compare_specification(&specification, seed, &mut coverage)
         });
-        assert!(
-            std::panic::catch_unwind(compare).is_ok(),
-            "seed {seed}:\n{module}\n{config}"
-        );
-    }
+        let is_failing = std::panic::catch_unwind(compare).is_err();
+        if is_failing {
+            println!("seed {seed}:\n{module}\n{config}");
+        }
+        is_failing
+    });
+    assert_eq!(failing_seeds.collect_vec(), [0; 0]);
     println!("{coverage:?}");
     assert!(
         coverage.widening_count > 0 && coverage.program_count > 0,

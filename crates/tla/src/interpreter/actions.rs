@@ -10,7 +10,11 @@ use super::expressions::{
     evaluate, evaluate_bool, evaluate_set, is_unchanged, select_arm, select_branch, test_all,
     test_any,
 };
-use crate::{Binder, Bound, Builtin, Diagnostic, Expr, ExprKind, Result, State, Value, VariableId};
+use super::functions::{apply_lazily, enter_item};
+use crate::{
+    Binder, Bound, Builtin, Diagnostic, ErrorKind, Expr, ExprKind, Level, Result, State, Value,
+    VariableId,
+};
 
 /// Receives each extension of the assignments that satisfies a formula. Returns true to stop.
 pub type Continuation<'a> = &'a mut dyn FnMut(&Context) -> Result<bool>;
@@ -39,6 +43,14 @@ pub fn solve_formula(
         ExprKind::Binder(Binder::Forall, bounds, body) => {
             let sets = evaluate_bounds(bounds, environment)?;
             solve_universal(bounds, &sets, 0, body, environment, proceed)
+        }
+        // TLC evaluates a constant definition once, so its disjunctions short-circuit.
+        ExprKind::Call(id, arguments)
+            if arguments.is_empty()
+                && environment.evaluator.specification.definitions[*id].level
+                    == Level::Constant =>
+        {
+            Ok(evaluate_bool(formula, environment)? && proceed(context)?)
         }
         _ => environment
             .enter_body(formula, |body, inner| solve_formula(body, inner, proceed))
@@ -115,6 +127,12 @@ fn solve_builtin(
                 Ok(can_change(subscript, environment.with_context(context))? && proceed(context)?)
             })
         }
+        (Builtin::Apply, _) => match evaluate_bool(formula, environment) {
+            Err(error) if error.kind == ErrorKind::Invalid => {
+                solve_item(formula, &[], environment, proceed).unwrap_or(Err(error))
+            }
+            holds => Ok(holds? && proceed(context)?),
+        },
         (Builtin::Compose, [first, second]) => {
             let evaluator = environment.evaluator;
             let first_context = evaluator.create_context(context.current, StateView::Partial(None));
@@ -122,7 +140,7 @@ fn solve_builtin(
                 first,
                 environment.with_context(&first_context),
                 &mut |solved| {
-                    let middle = complete_state(environment.with_context(solved))?;
+                    let middle = create_middle_state(environment.with_context(solved))?;
                     let second_context =
                         evaluator.create_context(StateView::Complete(&middle), context.next);
                     solve_formula(
@@ -140,6 +158,37 @@ fn solve_builtin(
         }
         _ => Ok(evaluate_bool(formula, environment)? && proceed(context)?),
     }
+}
+
+/// Solves the item of `function` at `keys`, if a constructor defines it: `Step[1]` may be an action.
+fn solve_item(
+    function: &Expr,
+    keys: &[Value],
+    environment: Environment,
+    proceed: Continuation,
+) -> Option<Result<bool>> {
+    enter_item(
+        function,
+        keys,
+        environment,
+        &mut |item, keys, inner| match keys {
+            [] => solve_formula(item, inner, proceed),
+            _ => solve_item(item, keys, inner, proceed).unwrap_or_else(|| {
+                Ok(apply_lazily(item, keys, inner)?.expect_bool()? && proceed(inner.context)?)
+            }),
+        },
+    )
+}
+
+/// Returns the state between the operands of `\cdot`. As in TLC, a variable that the first operand
+/// does not assign keeps its value.
+fn create_middle_state(environment: Environment) -> Result<State> {
+    let variables = 0..environment.evaluator.specification.variables.len();
+    let get_value = |variable| match environment.context.next.get_variable(variable) {
+        Some(value) => Ok(value.clone()),
+        None => environment.read_variable(variable),
+    };
+    variables.map(get_value).collect()
 }
 
 pub fn solve_conjuncts(

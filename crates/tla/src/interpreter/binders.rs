@@ -1,11 +1,18 @@
 //! Quantifiers, `CHOOSE`, and the constructors of sets and functions.
 
+use std::slice;
 use std::sync::Arc;
+
+use itertools::Itertools;
 
 use super::environment::Frame;
 use super::evaluator::Environment;
 use super::expressions::{evaluate, evaluate_bool, evaluate_set, test_any};
-use crate::{Binder, Bound, Diagnostic, Expr, Result, Value, check_set_size, list_combinations};
+use super::sets::{enter_selection, evaluate_at, is_symbolic};
+use crate::{
+    Binder, Bound, Builtin, Diagnostic, Expr, ExprKind, Result, Value, check_set_size,
+    create_checked_set, list_combinations,
+};
 
 /// Calls `visit` for each binding of `bounds` to elements of `sets`, until it returns true.
 pub fn visit_bindings(
@@ -42,6 +49,11 @@ pub fn evaluate_binder(
     body: &Expr,
     environment: Environment,
 ) -> Result<Value> {
+    if let (Binder::Choose | Binder::Exists | Binder::Forall, [bound]) = (binder, bounds)
+        && let Some(base) = find_power_set_base(&bound.set, environment)?
+    {
+        return search_subsets(binder, bound, &base, body, environment);
+    }
     let sets = evaluate_bounds(bounds, environment)?;
     let visit = |visit: &mut dyn FnMut(Environment) -> Result<bool>| {
         visit_bindings(bounds, &sets, environment, visit)
@@ -75,11 +87,48 @@ pub fn evaluate_binder(
             Diagnostic::invalid(None, format!("no element of {set} satisfies this CHOOSE"))
         })?,
         (Binder::Filter, _) => Value::Set(results.into()),
-        (Binder::Map, _) => Value::create_set(results),
+        (Binder::Map, _) => create_checked_set(results)?,
         (_, [keys]) => Value::create_function(keys.clone(), results),
         _ => {
             let keys = list_combinations(&sets)?.map(|it| Value::Tuple(it.into()));
             Value::create_function(keys.collect(), results)
         }
     })
+}
+
+/// Returns the elements of `S` if `set` is `SUBSET S`.
+fn find_power_set_base(set: &Expr, environment: Environment) -> Result<Option<Arc<[Value]>>> {
+    match &set.kind {
+        ExprKind::Builtin(Builtin::PowerSet, base) => evaluate_set(&base[0], environment).map(Some),
+        _ if !is_symbolic(set, environment, &mut 0) => Ok(None),
+        _ => enter_selection(set, environment, find_power_set_base).unwrap_or(Ok(None)),
+    }
+}
+
+/// Evaluates `CHOOSE` or a quantifier over the subsets of `base`, which it creates one at a time.
+fn search_subsets(
+    binder: Binder,
+    bound: &Bound,
+    base: &[Value],
+    body: &Expr,
+    environment: Environment,
+) -> Result<Value> {
+    let is_universal = binder == Binder::Forall;
+    for (count, subset) in base.iter().cloned().powerset().enumerate() {
+        check_set_size(count as f64 + 1.0)?;
+        let subset = [Value::Set(subset.into())];
+        let test = &mut |inner: Environment| evaluate_bool(body, inner);
+        if evaluate_at(slice::from_ref(bound), &subset, environment, test)? != is_universal {
+            return Ok(match binder {
+                Binder::Choose => subset[0].clone(),
+                _ => Value::Bool(!is_universal),
+            });
+        }
+    }
+    if binder == Binder::Choose {
+        let base = Value::Set(base.into()).abbreviate();
+        let message = format!("no subset of {base} satisfies this CHOOSE");
+        return Err(Diagnostic::invalid(None, message));
+    }
+    Ok(Value::Bool(is_universal))
 }

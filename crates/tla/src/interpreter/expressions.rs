@@ -11,9 +11,10 @@ use super::environment::{Frame, Operator, Referent, find_local};
 use super::evaluator::Environment;
 use super::functions::apply_lazily;
 use super::sets::{contains_all, contains_value, is_finite_set, select_elements};
+use super::text::{format_expression, format_message};
 use crate::{
     Builtin, Diagnostic, ErrorKind, Expr, ExprKind, Result, Symbol, Update, Value, apply_builtin,
-    list_combinations, test_equality,
+    find_element, list_combinations, test_equality,
 };
 
 pub fn evaluate(expression: &Expr, environment: Environment) -> Result<Value> {
@@ -154,7 +155,8 @@ fn apply_update(
     let mut values = values
         .ok_or_else(|| old_value.report_expected("a function"))?
         .to_vec();
-    let Some(index) = old_value.find_key(&evaluate(key, environment)?) else {
+    let Some(index) = find_element(&evaluate(key, environment)?, &old_value.expect_domain()?)?
+    else {
         return Ok(old_value);
     };
     values[index] = apply_update(values[index].clone(), path, update, environment)?;
@@ -214,7 +216,7 @@ fn evaluate_builtin(
         }
         (Builtin::IsFiniteSet, [set]) => is_finite_set(set, environment)?,
         (Builtin::Apply, [function, key]) => {
-            return apply_lazily(function, &get_value(key)?, environment);
+            return apply_lazily(function, &[get_value(key)?], environment);
         }
         (Builtin::SelectSeq, [sequence, predicate]) => {
             let mut selected = Vec::new();
@@ -248,15 +250,25 @@ fn evaluate_builtin(
                 });
         }
         (Builtin::Assert, [condition, message]) => {
-            if !test(condition)? {
-                let message = format!("assertion failed: {}", get_value(message)?.abbreviate());
-                return Err(Diagnostic::create(
+            let (holds, message) = (test(condition)?, format_message(message, environment)?);
+            if !holds {
+                let (kind, message) = (
                     ErrorKind::AssertionFailed,
-                    None,
-                    message,
-                ));
+                    format!("assertion failed: {message}"),
+                );
+                return Err(Diagnostic::create(kind, None, message));
             }
             true
+        }
+        (Builtin::Print, [message, value]) => {
+            format_message(message, environment)?;
+            return get_value(value);
+        }
+        (Builtin::ToString, [operand]) => {
+            let symbols = &environment.evaluator.specification.symbols;
+            return Ok(Value::String(
+                symbols.get_symbol(&format_expression(operand, environment)?),
+            ));
         }
         (Builtin::Prime, [operand]) => return evaluate_primed(operand, environment),
         (Builtin::Unchanged, [operand]) => is_unchanged(operand, environment)?,

@@ -1,4 +1,4 @@
-//! The application of functions that are recursive or have an infinite domain.
+//! Function application, which evaluates a function constructor only at the applied key.
 
 use std::slice;
 
@@ -6,71 +6,129 @@ use super::evaluator::Environment;
 use super::expressions::{evaluate, test_all};
 use super::sets::{contains_value, enter_selection, evaluate_at};
 use crate::operators::report_missing_key;
-use crate::{Binder, Diagnostic, ErrorKind, Expr, ExprKind, Result, Value};
+use crate::{Binder, Bound, Builtin, Diagnostic, ErrorKind, Expr, ExprKind, Result, Value};
 
-/// `function[key]`. A function constructor is evaluated only at `key` if it is recursive, is
-/// written in place, or cannot be evaluated as a whole.
-pub fn apply_lazily(function: &Expr, key: &Value, environment: Environment) -> Result<Value> {
-    if !matches!(function.kind, ExprKind::Binder(Binder::Function, ..))
-        && !is_recursive_function(function, environment)
-    {
-        match evaluate(function, environment) {
-            Ok(value) => {
-                return match value.apply_function(key) {
-                    Some(result) => Ok(result.clone()),
-                    None => Err(report_missing_key(key, value.expect_domain()?)),
-                };
-            }
-            Err(error) if error.kind == ErrorKind::Exhausted => return Err(error),
-            Err(error) => return apply_constructor(function, key, environment)?.ok_or(error),
-        }
+/// Receives the expression that an application selects, and the keys that remain to be applied.
+pub type ItemVisitor<'a, T> = &'a mut dyn FnMut(&Expr, &[Value], Environment) -> Result<T>;
+
+/// `function[keys[0]][keys[1]]...`.
+pub fn apply_lazily(function: &Expr, keys: &[Value], environment: Environment) -> Result<Value> {
+    if keys.is_empty() {
+        return evaluate(function, environment);
     }
-    Ok(apply_constructor(function, key, environment)?.expect("the function is a constructor"))
+    let evaluate_whole = || evaluate(function, environment);
+    let apply_keys = |whole: Value| {
+        keys.iter()
+            .try_fold(whole, |function, key| match function.apply_function(key) {
+                Some(item) => Ok(item.clone()),
+                None => Err(report_missing_key(key, function.expect_domain()?)),
+            })
+    };
+    let apply_pointwise = || {
+        (environment.evaluator).run_nested(function.span, || {
+            enter_item(function, keys, environment, &mut apply_lazily).transpose()
+        })
+    };
+    if !is_cached(function, environment) {
+        return apply_pointwise()?.map_or_else(|| apply_keys(evaluate_whole()?), Ok);
+    }
+    match evaluate_whole() {
+        Ok(whole) => apply_keys(whole),
+        Err(error) if error.kind == ErrorKind::Exhausted => Err(error),
+        Err(error) => apply_pointwise()?.ok_or(error),
+    }
 }
 
-fn is_recursive_function(function: &Expr, environment: Environment) -> bool {
+/// Whether the whole value of `function` is kept for further applications.
+fn is_cached(function: &Expr, environment: Environment) -> bool {
     environment
         .find_callee(function)
         .is_some_and(|(callee, _)| match callee.body.kind {
-            ExprKind::Binder(Binder::Function, ..) => {
-                callee.is_recursive && callee.parameters.is_empty()
+            _ if callee.is_recursive || !callee.parameters.is_empty() => false,
+            ExprKind::Local(..) | ExprKind::Call(..) => {
+                let inner = environment.with_scope(callee.scope);
+                inner
+                    .find_callee(callee.body)
+                    .is_none_or(|(inner_callee, _)| {
+                        !inner_callee.parameters.is_empty() || is_cached(callee.body, inner)
+                    })
             }
-            ExprKind::Local(..) | ExprKind::Call(..)
-                if callee.parameters.is_empty()
-                    && !callee.is_recursive
-                    && callee.cache.is_some() =>
-            {
-                is_recursive_function(callee.body, environment.with_scope(callee.scope))
-            }
-            _ => false,
+            _ => true,
         })
 }
 
-/// Returns `None` if `function` does not lead to a function constructor.
-fn apply_constructor(
+/// Moves one step from `function` towards the expression of its item at `keys`. Returns `None` if
+/// `function` is no constructor and leads to none.
+pub fn enter_item<T>(
     function: &Expr,
-    key: &Value,
+    keys: &[Value],
     environment: Environment,
-) -> Result<Option<Value>> {
-    let ExprKind::Binder(Binder::Function, bounds, body) = &function.kind else {
-        let visit = |body: &Expr, inner: Environment| apply_constructor(body, key, inner);
-        return enter_selection(function, environment, visit).unwrap_or(Ok(None));
+    visit: ItemVisitor<T>,
+) -> Option<Result<T>> {
+    let (items, index): (Vec<&Expr>, _) = match (&function.kind, keys) {
+        (ExprKind::Builtin(Builtin::Apply, operands), _) => {
+            return Some(evaluate(&operands[1], environment).and_then(|key| {
+                let keys = [slice::from_ref(&key), keys].concat();
+                visit(&operands[0], &keys, environment)
+            }));
+        }
+        (ExprKind::Binder(Binder::Function, bounds, body), [key, other_keys @ ..]) => {
+            return Some(split_key(bounds, key, environment).and_then(|values| {
+                evaluate_at(bounds, values, environment, &mut |inner| {
+                    visit(body, other_keys, inner)
+                })
+            }));
+        }
+        (ExprKind::Record(fields), [Value::String(key), ..]) => (
+            fields.iter().map(|(_, item)| item).collect(),
+            fields.iter().position(|(name, _)| name == key)?,
+        ),
+        (ExprKind::Builtin(Builtin::Tuple, items), [Value::Int(key), ..]) => (
+            items.iter().collect(),
+            (1..=items.len() as i32).position(|index| index == *key)?,
+        ),
+        _ => return enter_selection(function, environment, |body, it| visit(body, keys, it)),
     };
-    let keys = match key {
-        Value::Tuple(keys) if bounds.len() > 1 => keys,
+    let mut others = items
+        .iter()
+        .enumerate()
+        .filter(|(other, _)| *other != index);
+    let checked = others.try_for_each(|(_, item)| check_item(item, environment));
+    Some(checked.and_then(|()| visit(items[index], &keys[1..], environment)))
+}
+
+/// Evaluates an item of a record or tuple, except for its function constructors.
+fn check_item(item: &Expr, environment: Environment) -> Result<()> {
+    let check = |item| check_item(item, environment);
+    match &item.kind {
+        ExprKind::Binder(Binder::Function, ..) => Ok(()),
+        ExprKind::Record(fields) => fields.iter().try_for_each(|(_, item)| check(item)),
+        ExprKind::Builtin(Builtin::Tuple, items) => items.iter().try_for_each(check),
+        _ => match evaluate(item, environment) {
+            Err(error) if error.kind != ErrorKind::Exhausted => {
+                enter_selection(item, environment, check_item).unwrap_or(Err(error))
+            }
+            result => result.map(drop),
+        },
+    }
+}
+
+/// Returns the value of each of `bounds` at `key`. Fails if `key` is not in their domain.
+fn split_key<'a>(
+    bounds: &[Bound],
+    key: &'a Value,
+    environment: Environment,
+) -> Result<&'a [Value]> {
+    let values = match key {
+        Value::Tuple(values) if bounds.len() > 1 => values,
         _ => slice::from_ref(key),
     };
-    let mut pairs = bounds.iter().zip(keys);
-    if keys.len() != bounds.len()
-        || !test_all(&mut pairs, |(bound, key)| {
-            contains_value(&bound.set, key, environment)
-        })?
-    {
+    let is_in_domain = values.len() == bounds.len()
+        && test_all(bounds.iter().zip(values), |(bound, value)| {
+            contains_value(&bound.set, value, environment)
+        })?;
+    is_in_domain.then_some(values).ok_or_else(|| {
         let message = format!("{} is not in the function's domain", key.abbreviate());
-        return Err(Diagnostic::invalid(None, message));
-    }
-    evaluate_at(bounds, keys, environment, &mut |inner| {
-        evaluate(body, inner)
+        Diagnostic::invalid(None, message)
     })
-    .map(Some)
 }

@@ -10,6 +10,7 @@ mod expressions;
 mod functions;
 mod sets;
 mod steps;
+mod text;
 
 use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, OnceLock};

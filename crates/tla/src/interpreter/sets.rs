@@ -2,19 +2,24 @@
 
 use std::slice;
 
+use itertools::Itertools;
+
 use super::binders::{evaluate_bounds, visit_bindings};
 use super::environment::Frame;
 use super::evaluator::Environment;
 use super::expressions::{
     evaluate, evaluate_bool, evaluate_set, select_arm, select_branch, test_all, test_any,
 };
-use crate::{Binder, Bound, Builtin, ErrorKind, Expr, ExprKind, Result, Value, test_membership};
+use crate::{
+    Binder, Bound, Builtin, ErrorKind, Expr, ExprKind, Result, Value, test_equality,
+    test_membership,
+};
 
 /// The number of nodes that `is_symbolic` inspects.
 const INSPECTED_NODE_LIMIT: usize = 256;
 
 /// Whether `set` is built from a constructor whose members are cheaper to test than to list.
-fn is_symbolic(set: &Expr, environment: Environment, node_count: &mut usize) -> bool {
+pub fn is_symbolic(set: &Expr, environment: Environment, node_count: &mut usize) -> bool {
     *node_count += 1;
     if *node_count > INSPECTED_NODE_LIMIT {
         return false;
@@ -85,8 +90,32 @@ pub fn enter_selection<T>(
 pub fn contains_value(set: &Expr, value: &Value, environment: Environment) -> Result<bool> {
     match is_symbolic(set, environment, &mut 0) {
         true => contains_symbolically(set, value, environment),
-        false => test_membership(value, &evaluate_set(set, environment)?),
+        false => contains_explicitly(set, value, environment),
     }
+}
+
+fn contains_explicitly(set: &Expr, value: &Value, environment: Environment) -> Result<bool> {
+    contains_all_explicitly(set, slice::from_ref(value), environment)
+}
+
+/// The listed elements of a literal such as `{1, "a"}` are in it, although it has no value.
+fn contains_all_explicitly(set: &Expr, values: &[Value], environment: Environment) -> Result<bool> {
+    match evaluate_set(set, environment) {
+        Ok(elements) => test_all(values, |it| test_membership(it, &elements)),
+        Err(error) if !error.is_limit() && are_listed(set, values, environment)? => Ok(true),
+        Err(error) => Err(error),
+    }
+}
+
+fn are_listed(set: &Expr, values: &[Value], environment: Environment) -> Result<bool> {
+    if let ExprKind::Builtin(Builtin::SetLiteral, members) = &set.kind {
+        let members = members.iter().map(|member| evaluate(member, environment));
+        let members: Vec<_> = members.try_collect()?;
+        return Ok(values.iter().all(|value| members.contains(value)));
+    }
+    let is_recursive = (environment.find_callee(set)).is_some_and(|(it, _)| it.is_recursive);
+    let visit = |body: &Expr, inner: Environment| are_listed(body, values, inner);
+    Ok(!is_recursive && enter_selection(set, environment, visit).unwrap_or(Ok(false))?)
 }
 
 /// `elements \subseteq set`. Evaluates a `set` that is not symbolic even if `elements` is empty.
@@ -94,37 +123,37 @@ pub fn contains_all(set: &Expr, elements: &[Value], environment: Environment) ->
     if is_symbolic(set, environment, &mut 0) {
         return test_all(elements, |it| contains_symbolically(set, it, environment));
     }
-    let superset = evaluate_set(set, environment)?;
-    test_all(elements, |it| test_membership(it, &superset))
+    contains_all_explicitly(set, elements, environment)
 }
 
 fn contains_symbolically(set: &Expr, value: &Value, environment: Environment) -> Result<bool> {
     let contains = |set: &Expr, value: &Value| contains_value(set, value, environment);
     let reject_kind = |expected| match value {
-        Value::Model(_) => Ok(false),
+        Value::Model(name) if name.get_model_type().is_none() => Ok(false),
         _ => Err(value.report_expected(expected)),
     };
     let visit = |body: &Expr, inner: Environment| contains_value(body, value, inner);
     if let Some(result) = enter_selection(set, environment, visit) {
         return result;
     }
+    let has_domain = |expected| test_equality(&Value::Set(value.expect_domain()?), &expected);
     let function_values = value.get_function_values();
     match &set.kind {
         ExprKind::RecordSet(fields) => match function_values {
-            Some(values) => Ok(values.len() == fields.len()
-                && fields
-                    .iter()
-                    .all(|(name, _)| value.find_key(&Value::String(*name)).is_some())
-                && test_all(fields, |(name, set)| {
+            Some(_) => {
+                Ok(has_domain(Value::create_set(
+                    fields.iter().map(|it| Value::String(it.0)),
+                ))? && test_all(fields.iter().sorted_by_key(|it| it.0), |(name, set)| {
                     let field = value.apply_function(&Value::String(*name));
                     field.map_or(Ok(false), |field| contains(set, field))
-                })?),
+                })?)
+            }
             None => reject_kind("a record"),
         },
         ExprKind::Binder(Binder::Filter, bounds, predicate) => Ok(contains(&bounds[0].set, value)?
             && evaluate_at(bounds, slice::from_ref(value), environment, &mut |inner| {
-                evaluate_bool(predicate, inner).map(Value::Bool)
-            })? == Value::Bool(true)),
+                evaluate_bool(predicate, inner)
+            })?),
         ExprKind::Builtin(builtin, operands) => match (builtin, operands.as_slice(), value) {
             (Builtin::AnySet, ..)
             | (Builtin::Int, _, Value::Int(_))
@@ -152,10 +181,16 @@ fn contains_symbolically(set: &Expr, value: &Value, environment: Environment) ->
                 && test_all(operands.iter().zip(elements.iter()), |(set, it)| {
                     contains(set, it)
                 })?),
-            (Builtin::SeqSet | Builtin::Product, _, Value::Function(_)) => Ok(false),
+            (Builtin::SeqSet | Builtin::Product, _, Value::Function(function)) => {
+                let length = match builtin {
+                    Builtin::SeqSet => function.keys.len(),
+                    _ => operands.len(),
+                };
+                has_domain(Value::create_set((1..=length as i32).map(Value::Int)))
+            }
             (Builtin::SeqSet | Builtin::Product, ..) => reject_kind("a sequence"),
             (Builtin::FunctionSet, [domain, range], _) => match function_values {
-                Some(values) => Ok(value.expect_domain()? == evaluate_set(domain, environment)?
+                Some(values) => Ok(has_domain(Value::Set(evaluate_set(domain, environment)?))?
                     && test_all(values, |it| contains(range, it))?),
                 None => reject_kind("a function"),
             },
@@ -167,9 +202,9 @@ fn contains_symbolically(set: &Expr, value: &Value, environment: Environment) ->
                 Ok(contains(left, value)? && !contains(right, value)?)
             }
             (Builtin::BigUnion, [sets], _) => is_in_some_member(sets, value, environment),
-            _ => test_membership(value, &evaluate_set(set, environment)?),
+            _ => contains_explicitly(set, value, environment),
         },
-        _ => test_membership(value, &evaluate_set(set, environment)?),
+        _ => contains_explicitly(set, value, environment),
     }
 }
 
@@ -179,7 +214,7 @@ fn contains_in_any(results: impl Iterator<Item = Result<bool>>) -> Result<bool> 
     for result in results {
         match result {
             Ok(true) => return result,
-            Err(error) if error.kind != ErrorKind::Invalid => return Err(error),
+            Err(error) if error.is_limit() => return Err(error),
             Err(_) if outcome.is_ok() => outcome = result,
             _ => {}
         }
@@ -229,7 +264,7 @@ pub fn select_elements(
     let mut selected = Vec::new();
     for element in elements.iter() {
         let is_member = match &filter_elements {
-            Some(filter_elements) => filter_elements.binary_search(element).is_ok(),
+            Some(filter_elements) => test_membership(element, filter_elements)?,
             None => contains_symbolically(filter, element, environment)?,
         };
         if is_member == is_intersection {
@@ -253,12 +288,12 @@ pub fn is_finite_set(set: &Expr, environment: Environment) -> Result<bool> {
 }
 
 /// Runs `visit` with each of `bounds` bound to one of `values`.
-pub fn evaluate_at(
+pub fn evaluate_at<T>(
     bounds: &[Bound],
     values: &[Value],
     environment: Environment,
-    visit: &mut dyn FnMut(Environment) -> Result<Value>,
-) -> Result<Value> {
+    visit: &mut dyn FnMut(Environment) -> Result<T>,
+) -> Result<T> {
     let Some((bound, other_bounds)) = bounds.split_first() else {
         return visit(environment);
     };

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use crate::{Diagnostic, Result, Value};
+use crate::{Builtin, Diagnostic, Result, Value};
 
 /// Characters of a value that an error message shows.
 const VALUE_CHARACTERS: usize = 120;
@@ -55,4 +55,16 @@ impl Value {
         self.get_domain()
             .ok_or_else(|| self.report_expected("a function"))
     }
+}
+
+/// Returns the text of `value`, the result of `builtin`, which is `a..b` where TLC has an interval.
+pub fn format_interval(builtin: Builtin, value: &Value) -> String {
+    if let Value::Set(elements) = value
+        && let (Some(Value::Int(low)), Some(Value::Int(high))) = (elements.first(), elements.last())
+        && (builtin == Builtin::Range
+            || builtin == Builtin::Domain && (*low, *high as usize) == (1, elements.len()))
+    {
+        return format!("{low}..{high}");
+    }
+    value.to_string()
 }

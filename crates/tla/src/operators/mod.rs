@@ -1,5 +1,6 @@
 //! The strict first-order operators on values, with TLC's errors. The errors have no span.
 
+mod comparison;
 mod conversions;
 mod sequences;
 
@@ -7,60 +8,10 @@ use std::sync::Arc;
 
 use itertools::Itertools;
 
+pub use self::comparison::*;
+pub use self::conversions::format_interval;
 use self::sequences::{apply_sequence_operator, apply_string_operator};
 use crate::{Builtin, Diagnostic, Result, SET_SIZE_LIMIT, SymbolTable, Value};
-
-/// `left = right`. Fails if the first difference is between values of different kinds, unless one
-/// of them is a model value.
-pub fn test_equality(left: &Value, right: &Value) -> Result<bool> {
-    let test_all = |left: &[Value], right: &[Value]| {
-        if left.len() != right.len() {
-            return Ok(false);
-        }
-        let mut results = left
-            .iter()
-            .zip(right)
-            .map(|(left, right)| test_equality(left, right));
-        results
-            .find(|result| !matches!(result, Ok(true)))
-            .unwrap_or(Ok(true))
-    };
-    match (left, right) {
-        (Value::Set(left), Value::Set(right)) | (Value::Tuple(left), Value::Tuple(right)) => {
-            test_all(left, right)
-        }
-        _ if let (Some(left_keys), Some(right_keys)) = (left.get_domain(), right.get_domain()) => {
-            let [left, right] =
-                [left, right].map(|it| it.get_function_values().unwrap_or_default());
-            Ok(test_all(&left_keys, &right_keys)? && test_all(left, right)?)
-        }
-        (Value::Model(_), _) | (_, Value::Model(_)) => Ok(left == right),
-        _ if left.get_kind() == right.get_kind() => Ok(left == right),
-        _ => {
-            let message = format!(
-                "cannot compare {} with {}",
-                left.abbreviate(),
-                right.abbreviate()
-            );
-            Err(Diagnostic::invalid(None, message))
-        }
-    }
-}
-
-/// `value \in elements`. Fails if `value` is no model value and has another kind than all elements,
-/// of which one is no model value.
-pub fn test_membership(value: &Value, elements: &[Value]) -> Result<bool> {
-    let Err(index) = elements.binary_search(value) else {
-        return Ok(true);
-    };
-    let neighbors = &elements[index.saturating_sub(1)..elements.len().min(index + 1)];
-    match neighbors.last() {
-        Some(last) if neighbors.iter().all(|it| it.get_kind() != value.get_kind()) => {
-            test_equality(value, last)
-        }
-        _ => Ok(false),
-    }
-}
 
 /// Refuses to enumerate a set of `size` elements if that exceeds the limit.
 pub fn check_set_size(size: f64) -> Result<()> {
@@ -91,23 +42,8 @@ pub fn apply_builtin(builtin: Builtin, operands: &[Value], symbols: &SymbolTable
         (Equivalent, [left, right]) => Value::Bool(left.expect_bool()? == right.expect_bool()?),
         (Equal, [left, right]) => Value::Bool(test_equality(left, right)?),
         (NotEqual, [left, right]) => Value::Bool(!test_equality(left, right)?),
-        (In, [value, _]) => Value::Bool(test_membership(value, get_set(1)?)?),
-        (NotIn, [value, _]) => Value::Bool(!test_membership(value, get_set(1)?)?),
-        (SubsetEq, _) => Value::Bool(get_set(0)?.iter().all({
-            let superset = get_set(1)?;
-            |element| superset.binary_search(element).is_ok()
-        })),
-        (SetLiteral, _) => Value::create_set(operands.iter().cloned()),
-        (Union, _) => {
-            let elements = get_set(0)?.iter().merge(get_set(1)?.iter());
-            Value::Set(elements.dedup().cloned().collect())
-        }
-        (Intersection | Difference, _) => {
-            let other = get_set(1)?;
-            let is_kept =
-                |it: &&Value| other.binary_search(it).is_ok() == (builtin == Intersection);
-            Value::Set(get_set(0)?.iter().filter(is_kept).cloned().collect())
-        }
+        (SetLiteral, _) => create_checked_set(operands.iter().cloned())?,
+        (Union, _) => create_checked_set(get_set(0)?.iter().merge(get_set(1)?.iter()).cloned())?,
         (PowerSet, _) => {
             check_set_size((get_set(0)?.len() as f64).exp2())?;
             let subsets = get_set(0)?.iter().cloned().powerset();
@@ -115,7 +51,7 @@ pub fn apply_builtin(builtin: Builtin, operands: &[Value], symbols: &SymbolTable
         }
         (BigUnion, _) => {
             let sets: Vec<_> = get_set(0)?.iter().map(Value::expect_set).try_collect()?;
-            Value::create_set(sets.into_iter().flat_map(|set| set.iter().cloned()))
+            create_checked_set(sets.into_iter().flat_map(|set| set.iter().cloned()))?
         }
         (Product, _) => {
             let sets: Vec<_> = (0..operands.len())
@@ -180,9 +116,9 @@ pub fn apply_builtin(builtin: Builtin, operands: &[Value], symbols: &SymbolTable
                         .zip(values.iter().cloned()),
                 );
             }
+            create_checked_set(pairs.iter().map(|(key, _)| key.clone()))?;
             Value::from_pairs(pairs)
         }
-        (ToString, [value]) => Value::String(symbols.get_symbol(&value.to_string())),
         (Len | Concat | Tail | SubSeq, [Value::String(_), ..]) => {
             apply_string_operator(builtin, operands, symbols)?
         }

@@ -150,6 +150,7 @@ impl<'a> Scope<'a> {
                     Concat,
                     Append,
                     Assert,
+                    Print,
                     SingletonFunction,
                     MergeFunctions,
                     BitAnd,

@@ -1,0 +1,171 @@
+//! Function application. As in TLC, only the applied item of a function constructor needs a value.
+
+use fleetcheck_tla::{Binder, Builtin};
+use smallvec::SmallVec;
+
+use super::{Evaluator, calls, membership};
+use crate::code::{Code, Node, NodeKind, Register};
+use crate::fault::{Fallible, Fault, grow_stack, require};
+use crate::lazy::projection;
+use crate::value::Value;
+
+/// Receives the node that an application selects, and the keys that remain to be applied.
+type ItemVisitor<'a, T> = &'a dyn Fn(&mut Evaluator, &Node, &[Value]) -> Fallible<T>;
+
+/// Evaluates `function[key]`.
+#[inline(always)]
+pub(super) fn apply_function(
+    evaluator: &mut Evaluator,
+    function: &Node,
+    key: &Node,
+) -> Fallible<Value> {
+    if function.is_pointwise {
+        let key = evaluator.evaluate(key)?;
+        return apply_keys(evaluator, function, &[key]);
+    }
+    match evaluator.attempt_evaluation(|evaluator| evaluator.evaluate_lazily(function)) {
+        Ok(function) => {
+            let key = evaluator.evaluate(key)?;
+            read_item(evaluator, function, key)
+        }
+        Err(fault) if evaluator.is_recoverable(fault) => {
+            let key = evaluator.evaluate(key)?;
+            apply_pointwise(evaluator, function, &[key]).unwrap_or(Err(fault))
+        }
+        Err(fault) => Err(fault),
+    }
+}
+
+#[inline(always)]
+fn read_item(evaluator: &mut Evaluator, function: Value, key: Value) -> Fallible<Value> {
+    match function.is_lazy() {
+        true => projection::read_item(&mut evaluator.reader, function, key),
+        false => evaluator.get_store().apply_function(function, key),
+    }
+}
+
+/// Evaluates `function[keys[0]][keys[1]]...`. The whole function is evaluated only if that value is
+/// kept, or if `function` is no constructor and leads to none.
+pub(super) fn apply_keys(
+    evaluator: &mut Evaluator,
+    function: &Node,
+    keys: &[Value],
+) -> Fallible<Value> {
+    if keys.is_empty() {
+        return evaluator.evaluate_lazily(function);
+    }
+    let is_kept = match function.kind {
+        NodeKind::Cached(..) | NodeKind::Deferred(..) => !function.is_pointwise,
+        NodeKind::Call(index, _) => evaluator.routines.functions[index].is_pure,
+        _ => false,
+    };
+    if !is_kept && let Some(result) = apply_pointwise(evaluator, function, keys) {
+        return result;
+    }
+    match evaluator.attempt_evaluation(|evaluator| evaluator.evaluate_lazily(function)) {
+        Ok(whole) => {
+            (keys.iter()).try_fold(whole, |function, &key| read_item(evaluator, function, key))
+        }
+        Err(fault) if is_kept && evaluator.is_recoverable(fault) => {
+            apply_pointwise(evaluator, function, keys).unwrap_or(Err(fault))
+        }
+        Err(fault) => Err(fault),
+    }
+}
+
+#[inline(never)]
+fn apply_pointwise(
+    evaluator: &mut Evaluator,
+    function: &Node,
+    keys: &[Value],
+) -> Option<Fallible<Value>> {
+    calls::enter_reference(evaluator, function, |it, body| apply_keys(it, body, keys))
+        .or_else(|| enter_item(evaluator, function, keys, &apply_keys))
+}
+
+/// Moves one step from `function` towards the node of its item at `keys`. Returns `None` if
+/// `function` is no constructor, application, conditional or wrapper.
+pub(super) fn enter_item<T>(
+    evaluator: &mut Evaluator,
+    function: &Node,
+    keys: &[Value],
+    visit: ItemVisitor<T>,
+) -> Option<Fallible<T>> {
+    Some(match (&function.kind, keys) {
+        (NodeKind::Builtin(Builtin::Apply, operands), _) => {
+            evaluator.evaluate(&operands[1]).and_then(|key| {
+                let mut all_keys = SmallVec::<[Value; 4]>::from_slice(keys);
+                all_keys.insert(0, key);
+                visit(evaluator, &operands[0], &all_keys)
+            })
+        }
+        (NodeKind::Binder(Binder::Function, bounds, body), [key, other_keys @ ..]) => {
+            split_key(evaluator, bounds, *key).and_then(|values| {
+                bind_values(evaluator, bounds, &values, &|it| {
+                    visit(it, body, other_keys)
+                })
+            })
+        }
+        (NodeKind::Record(domain, items), [key, other_keys @ ..]) => {
+            let index = evaluator.get_store().find_element(*domain, *key)?;
+            let mut others = items
+                .iter()
+                .enumerate()
+                .filter(|(other, _)| *other != index);
+            (others.try_for_each(|(_, item)| check_item(evaluator, item)))
+                .and_then(|()| visit(evaluator, &items[index], other_keys))
+        }
+        _ => (evaluator.find_inner_node(function).transpose()?)
+            .and_then(|inner| grow_stack(|| visit(evaluator, inner, keys))),
+    })
+}
+
+/// Evaluates an item of a record or tuple, except for its function constructors.
+fn check_item(evaluator: &mut Evaluator, item: &Node) -> Fallible<()> {
+    match &item.kind {
+        NodeKind::Binder(Binder::Function, ..) => Ok(()),
+        NodeKind::Record(_, items) => items.iter().try_for_each(|it| check_item(evaluator, it)),
+        _ => match evaluator.attempt_evaluation(|evaluator| evaluator.evaluate_lazily(item)) {
+            Err(fault) if evaluator.is_recoverable(fault) => match evaluator
+                .find_inner_node(item)?
+            {
+                Some(inner) => check_item(evaluator, inner),
+                None => calls::enter_reference(evaluator, item, check_item).unwrap_or(Err(fault)),
+            },
+            result => result.map(drop),
+        },
+    }
+}
+
+/// Returns the value of each of `bounds` at `key`. Fails if `key` is not in their domain.
+fn split_key(
+    evaluator: &mut Evaluator,
+    bounds: &[(Register, Code)],
+    key: Value,
+) -> Fallible<SmallVec<[Value; 4]>> {
+    let values: SmallVec<_> = match bounds.len() {
+        1 => SmallVec::from_slice(&[key]),
+        _ => evaluator.get_store().get_sequence(key)?.into(),
+    };
+    require(values.len() == bounds.len())?;
+    for ((_, set), &value) in bounds.iter().zip(&values) {
+        if !membership::test_membership(evaluator, value, set)? {
+            return Err(Fault::Evaluation);
+        }
+    }
+    Ok(values)
+}
+
+fn bind_values<T>(
+    evaluator: &mut Evaluator,
+    bounds: &[(Register, Code)],
+    values: &[Value],
+    body: &dyn Fn(&mut Evaluator) -> Fallible<T>,
+) -> Fallible<T> {
+    match bounds.split_first() {
+        None => body(evaluator),
+        Some(((register, _), others)) => evaluator.bind_register(*register, values[0], |it| {
+            bind_values(it, others, &values[1..], body)
+        }),
+    }
+}

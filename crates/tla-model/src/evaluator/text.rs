@@ -1,0 +1,37 @@
+//! `ToString`, and the messages of `Print` and `Assert`.
+
+use fleetcheck_tla::format_interval;
+use itertools::Itertools;
+
+use super::{Evaluator, calls};
+use crate::code::{Node, NodeKind};
+use crate::fault::{Fallible, Fault};
+use crate::value::export_value;
+
+/// As in TLC, a set that is written as `a..b` or as `DOMAIN` of a sequence is shown as an interval.
+pub(super) fn format_node(evaluator: &mut Evaluator, node: &Node) -> Fallible<String> {
+    let node = evaluator.resolve_node(node, |_| true)?;
+    if let Some(text) = calls::enter_thunk(evaluator, node, format_node) {
+        return text;
+    }
+    if let NodeKind::Record(domain, items) = &node.kind
+        && evaluator.get_store().is_indexed(*domain)
+    {
+        let items = items.iter().map(|item| format_node(evaluator, item));
+        return items.process_results(|mut items| format!("<<{}>>", items.join(", ")));
+    }
+    let value = evaluator.evaluate(node)?;
+    let value = export_value(evaluator.get_store(), value);
+    Ok(match node.kind {
+        NodeKind::Builtin(builtin, _) => format_interval(builtin, &value),
+        _ => value.to_string(),
+    })
+}
+
+/// Fails if `message` has an evaluation error. It may use an unsupported feature.
+pub(super) fn check_message(evaluator: &mut Evaluator, message: &Node) -> Fallible<()> {
+    match evaluator.attempt_evaluation(|evaluator| evaluator.evaluate_lazily(message)) {
+        Err(fault) if fault != Fault::Evaluation && evaluator.is_recoverable(fault) => Ok(()),
+        result => result.map(drop),
+    }
+}

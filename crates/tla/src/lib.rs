@@ -3,6 +3,7 @@
 mod builtin;
 mod checks;
 mod config;
+mod field_names;
 pub mod frontend;
 mod interpreter;
 mod level_rules;

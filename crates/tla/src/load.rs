@@ -7,6 +7,7 @@ use fleetcheck_frontend::{SourceExcerpt, StopFlag, render_diagnostic};
 
 use crate::checks::apply_config;
 use crate::config::{Config, Override, Replacement, parse_config, parse_constant};
+use crate::field_names::check_field_names;
 use crate::level_rules::check_levels;
 use crate::levels::{assign_level, assign_levels};
 use crate::modules::{ModuleFinder, ModuleSet};
@@ -127,6 +128,7 @@ fn fill_specification(
     simplify_definitions(specification, &mut formulas);
     check_levels(specification)?;
     check_translations(specification);
+    check_field_names(specification);
     apply_config(specification, &config, &formulas, stop)
 }
 

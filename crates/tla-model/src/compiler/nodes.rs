@@ -51,8 +51,13 @@ pub fn remove_caches(mut node: &Code) -> &Code {
     node
 }
 
+/// Whether `code` is a set or a function whose uses do not evaluate it as a whole.
+pub fn may_be_infinite(code: &Code) -> bool {
+    code.is_symbolic || code.is_pointwise && is_constructor(code)
+}
+
 /// Whether `code` is a function constructor, or may select one without a call.
-pub fn is_constructor(code: &Code) -> bool {
+fn is_constructor(code: &Code) -> bool {
     match &remove_caches(code).kind {
         NodeKind::Binder(Binder::Function, ..) => true,
         kind @ (NodeKind::Builtin(Builtin::If, _) | NodeKind::Scope(..) | NodeKind::Case(..)) => {

@@ -8,7 +8,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::Compiler;
 use super::environment::{Binding, Context, DeferredExpressions, Entries, Environment, Operator};
-use super::nodes::{create_cached, create_constant, create_node, finish_node, is_constructor};
+use super::nodes::{create_cached, create_constant, create_node, finish_node, may_be_infinite};
 use crate::code::{Code, Facts, Function, NodeKind, Register};
 use crate::value::Value;
 
@@ -125,17 +125,14 @@ fn is_call_preferred<'a>(
     }
     let arguments = compiler.compile_list(arguments, environment, context)?;
     Ok(arguments.iter().all(|argument| {
-        !argument.is_symbolic
-            && !(argument.is_pointwise && is_constructor(argument))
-            && (context.is_primed || !argument.facts.has_primes)
+        !may_be_infinite(argument) && (context.is_primed || !argument.facts.has_primes)
     }))
 }
 
 /// Whether `code` may be an action. Other values with primes keep their form.
 fn is_action(code: &Code) -> bool {
     code.facts.has_primes
-        && !code.is_symbolic
-        && !(code.is_pointwise && is_constructor(code))
+        && !may_be_infinite(code)
         && !matches!(code.kind, NodeKind::Primed(_) | NodeKind::Local(_))
 }
 

@@ -14,7 +14,7 @@ struct FieldNames {
 impl FieldNames {
     fn add_value(&mut self, value: &Value) {
         match value {
-            Value::String(text) => drop(self.defined.insert(*text)),
+            Value::String(text) => drop(self.defined.insert(text.clone())),
             Value::Set(items) | Value::Tuple(items) => {
                 items.iter().for_each(|it| self.add_value(it))
             }
@@ -30,16 +30,17 @@ impl FieldNames {
         match &expression.kind {
             ExprKind::Constant(value) => self.add_value(value),
             ExprKind::Record(fields) | ExprKind::RecordSet(fields) => {
-                self.defined.extend(fields.iter().map(|(name, _)| name));
+                self.defined
+                    .extend(fields.iter().map(|(name, _)| name.clone()));
             }
             ExprKind::Except(function, updates) => {
                 self.add_expression(function);
                 for update in updates {
                     self.add_expression(&update.value);
                     for key in &update.path {
-                        match key.kind {
+                        match &key.kind {
                             ExprKind::Constant(Value::String(name)) => {
-                                self.updated.push((name, key.span))
+                                self.updated.push((name.clone(), key.span))
                             }
                             _ => self.add_expression(key),
                         }
@@ -59,7 +60,7 @@ pub fn check_field_names(specification: &mut Specification) {
         names.add_expression(&definition.body);
     }
     for (name, span) in names.updated {
-        if names.defined.insert(name) {
+        if names.defined.insert(name.clone()) {
             let name = name.as_str();
             let message =
                 format!("no record has the field `{name}`, so this EXCEPT changes nothing");

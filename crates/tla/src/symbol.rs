@@ -1,11 +1,10 @@
-//! Interned strings and model value names, in TLC's order.
+//! Strings and model value names, in TLC's order.
 
-use std::cmp::Ordering;
-use std::collections::{HashMap, HashSet};
+use std::collections::HashMap;
 use std::hash::{Hash, Hasher};
-use std::sync::{LazyLock, Mutex};
+use std::sync::Arc;
 
-#[derive(PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
 struct SymbolData {
     rank: u32,
     text: Box<str>,
@@ -15,59 +14,25 @@ struct SymbolData {
 const COMPUTED_RANK: u32 = u32::MAX;
 
 /// Text with its rank of first appearance, which determines the result of `CHOOSE`.
-///
-/// Symbols live as long as the process, so that threads copy them without reference counting.
-#[derive(Clone, Copy)]
-pub struct Symbol(&'static SymbolData);
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Symbol(Arc<SymbolData>);
 
 impl Symbol {
-    fn intern(rank: u32, text: &str) -> Self {
-        static POOL: LazyLock<Mutex<HashSet<&SymbolData>>> = LazyLock::new(Mutex::default);
-        let data = SymbolData {
-            rank,
-            text: text.into(),
-        };
-        let mut pool = POOL.lock().expect("interning does not panic");
-        Self(pool.get(&data).copied().unwrap_or_else(|| {
-            let leaked = &*Box::leak(Box::new(data));
-            pool.insert(leaked);
-            leaked
-        }))
+    fn new(rank: u32, text: &str) -> Self {
+        let text = text.into();
+        Self(Arc::new(SymbolData { rank, text }))
     }
 
-    pub fn as_str(self) -> &'static str {
+    pub fn as_str(&self) -> &str {
         &self.0.text
     }
 
     /// Returns the type of a model value with this name: `A` for `A_1`.
-    pub fn get_model_type(self) -> Option<u8> {
+    pub fn get_model_type(&self) -> Option<u8> {
         match self.as_str().as_bytes() {
             [model_type, b'_', _, ..] => Some(*model_type),
             _ => None,
         }
-    }
-}
-
-impl PartialEq for Symbol {
-    fn eq(&self, other: &Self) -> bool {
-        std::ptr::eq(self.0, other.0)
-    }
-}
-
-impl Eq for Symbol {}
-
-impl Ord for Symbol {
-    fn cmp(&self, other: &Self) -> Ordering {
-        if self == other {
-            return Ordering::Equal;
-        }
-        self.0.cmp(other.0)
-    }
-}
-
-impl PartialOrd for Symbol {
-    fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
-        Some(self.cmp(other))
     }
 }
 
@@ -89,23 +54,23 @@ impl std::fmt::Debug for Symbol {
 /// The symbols of one specification.
 #[derive(Clone, Debug, Default)]
 pub struct SymbolTable {
-    symbols: HashMap<&'static str, Symbol>,
+    symbols: HashMap<Box<str>, Symbol>,
 }
 
 impl SymbolTable {
     /// Gives `text` the next rank unless it has one.
     pub fn declare_symbol(&mut self, text: &str) -> Symbol {
         if let Some(symbol) = self.symbols.get(text) {
-            return *symbol;
+            return symbol.clone();
         }
-        let symbol = Symbol::intern(self.symbols.len() as u32, text);
-        self.symbols.insert(symbol.as_str(), symbol);
+        let symbol = Symbol::new(self.symbols.len() as u32, text);
+        self.symbols.insert(text.into(), symbol.clone());
         symbol
     }
 
     /// Text that was not declared sorts alphabetically after all declared text.
     pub fn get_symbol(&self, text: &str) -> Symbol {
-        let declared = self.symbols.get(text).copied();
-        declared.unwrap_or_else(|| Symbol::intern(COMPUTED_RANK, text))
+        let declared = self.symbols.get(text).cloned();
+        declared.unwrap_or_else(|| Symbol::new(COMPUTED_RANK, text))
     }
 }

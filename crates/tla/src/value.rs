@@ -97,7 +97,7 @@ impl Value {
     pub fn rename_model_values(&self, rename: &impl Fn(Symbol) -> Symbol) -> Self {
         let visit = |value: &Value| value.rename_model_values(rename);
         match self {
-            Self::Model(name) => Self::Model(rename(*name)),
+            Self::Model(name) => Self::Model(rename(name.clone())),
             Self::Bool(_) | Self::Int(_) | Self::String(_) => self.clone(),
             Self::Set(elements) => Self::create_set(elements.iter().map(visit)),
             Self::Tuple(values) => Self::Tuple(values.iter().map(visit).collect()),
@@ -163,7 +163,7 @@ impl PartialOrd for Value {
 
 impl Function {
     /// The field names, if every key is a string that can be written as a record field.
-    pub fn get_field_names(&self) -> Option<Vec<&'static str>> {
+    pub fn get_field_names(&self) -> Option<Vec<&str>> {
         let is_name = |text: &str| {
             text.bytes().any(|byte| byte.is_ascii_alphabetic())
                 && (text.bytes()).all(|byte| byte.is_ascii_alphanumeric() || byte == b'_')

@@ -228,10 +228,10 @@ impl<'a> Compiler<'a> {
         environment: &Environment<'a>,
         context: Context,
     ) -> Result<(Value, Vec<Code>)> {
-        let fields = fields.iter().sorted_by_key(|field| field.0).collect_vec();
+        let fields = fields.iter().sorted_by_key(|field| &field.0).collect_vec();
         let start = self.store.stack.len();
         for (name, _) in &fields {
-            let key = self.store.create_symbol(Kind::String, *name);
+            let key = self.store.create_symbol(Kind::String, name);
             self.store.stack.push(key);
         }
         let domain = self.store.finish_sorted_set(start);

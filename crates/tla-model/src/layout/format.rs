@@ -223,7 +223,7 @@ impl Formats {
             Case::Symbol(kind) => {
                 let bytes = (0..reader.read_gamma()).map(|_| reader.read_bits(8) as u8);
                 let text = String::from_utf8(bytes.collect()).expect("the text was a string");
-                store.create_symbol(*kind, self.symbols.get_symbol(&text))
+                store.create_symbol(*kind, &self.symbols.get_symbol(&text))
             }
             Case::Set(format) => {
                 push_items(store, *format, reader.read_gamma() as usize, reader);

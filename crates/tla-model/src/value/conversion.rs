@@ -13,8 +13,8 @@ pub fn import_value(store: &mut Store, value: &SourceValue) -> Value {
         }
     };
     match value {
-        SourceValue::Model(name) => store.create_symbol(Kind::Model, *name),
-        SourceValue::String(text) => store.create_symbol(Kind::String, *text),
+        SourceValue::Model(name) => store.create_symbol(Kind::Model, name),
+        SourceValue::String(text) => store.create_symbol(Kind::String, text),
         SourceValue::Bool(value) => Value::from_boolean(*value),
         SourceValue::Int(value) => store.create_integer(*value),
         SourceValue::Set(elements) => {
@@ -45,8 +45,8 @@ pub fn export_value(store: &Store, value: Value) -> SourceValue {
         return SourceValue::create_function(keys, export_items(value).collect());
     }
     match store.get_kind(value) {
-        Kind::Model => SourceValue::Model(store.get_symbol(value)),
-        Kind::String => SourceValue::String(store.get_symbol(value)),
+        Kind::Model => SourceValue::Model(store.get_symbol(value).clone()),
+        Kind::String => SourceValue::String(store.get_symbol(value).clone()),
         Kind::Set => SourceValue::Set(export_items(value).collect()),
         _ => SourceValue::Bool(value == Value::TRUE),
     }

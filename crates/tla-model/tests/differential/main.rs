@@ -9,7 +9,7 @@ use std::sync::Arc;
 use fleetcheck_codegen::compile_program;
 use fleetcheck_model::{Expander, Expansion, Instance, Model, Outcome, PropertyKind};
 use fleetcheck_tla::{
-    Builtin, Diagnostic, Expr, ExprKind, Interpreter, Named, Specification, State, Value,
+    Builtin, Diagnostic, Expr, ExprKind, Interpreter, Named, Specification, State, Symbol, Value,
     load_files,
 };
 use fleetcheck_tla_model::{LoweredSpecification, LoweringOptions, lower_specification};
@@ -265,10 +265,11 @@ impl Reference<'_> {
     fn compare_encoding(&self, lowered: &LoweredSpecification, key: &[u64], state: &State) {
         assert!(lowered.encode_state(state).unwrap().starts_with(key));
         for permutation in &self.specification.symmetry {
-            let rename = |name| match permutation.apply_function(&Value::Model(name)) {
-                Some(&Value::Model(image)) => image,
-                _ => name,
-            };
+            let rename =
+                |name| match permutation.apply_function(&Value::Model(Symbol::clone(&name))) {
+                    Some(Value::Model(image)) => image.clone(),
+                    _ => name,
+                };
             let image: State = state
                 .iter()
                 .map(|value| value.rename_model_values(&rename))

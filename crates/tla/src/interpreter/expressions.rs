@@ -133,10 +133,13 @@ fn evaluate_fields(
 ) -> Result<(Arc<[Value]>, Vec<Value>)> {
     let pairs = fields
         .iter()
-        .map(|(name, value)| Ok((*name, evaluate(value, environment)?)));
+        .map(|(name, value)| Ok((name, evaluate(value, environment)?)));
     let mut pairs = pairs.collect::<Result<Vec<_>>>()?;
     pairs.sort_by_key(|(name, _)| *name);
-    let keys = pairs.iter().map(|(name, _)| Value::String(*name)).collect();
+    let keys = pairs
+        .iter()
+        .map(|(name, _)| Value::String((*name).clone()))
+        .collect();
     Ok((keys, pairs.into_iter().map(|(_, value)| value).collect()))
 }
 

@@ -142,9 +142,9 @@ fn contains_symbolically(set: &Expr, value: &Value, environment: Environment) ->
         ExprKind::RecordSet(fields) => match function_values {
             Some(_) => {
                 Ok(has_domain(Value::create_set(
-                    fields.iter().map(|it| Value::String(it.0)),
-                ))? && test_all(fields.iter().sorted_by_key(|it| it.0), |(name, set)| {
-                    let field = value.apply_function(&Value::String(*name));
+                    fields.iter().map(|it| Value::String(it.0.clone())),
+                ))? && test_all(fields.iter().sorted_by_key(|it| &it.0), |(name, set)| {
+                    let field = value.apply_function(&Value::String(name.clone()));
                     field.map_or(Ok(false), |field| contains(set, field))
                 })?)
             }

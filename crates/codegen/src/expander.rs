@@ -120,6 +120,42 @@ impl Expander for NativeExpander {
         self.expand_selection(states, selection, expansion, covers);
     }
 
+    fn list_candidate_rules(&mut self, state: &[u64], rules: &mut Vec<u32>) -> bool {
+        let (filters, set_length) = (self.model.get_filters(), self.possible.len() / GROUP_SIZE);
+        let (possible, failing) = (
+            &mut self.possible[..set_length],
+            &mut self.failing[..set_length],
+        );
+        rules.clear();
+        if set_length > 0 {
+            filters.filter_rules(state, possible, failing);
+        }
+        for (word, live_rules) in filters.live_rules.chunks(64).enumerate() {
+            let bits = iterate_bits(possible[word] | failing[word]);
+            rules.extend(bits.map(|bit| live_rules[bit] as u32));
+        }
+        true
+    }
+
+    fn fire_first_rule(
+        &mut self,
+        state: &[u64],
+        rules: &mut dyn Iterator<Item = usize>,
+        expansion: &mut Expansion,
+        covers: &mut [u8],
+    ) {
+        let model = &*self.model;
+        expansion.reset_with_template(state.len(), model.template.as_ref());
+        for rule in rules.take_while(|_| !self.stop.load(Relaxed)) {
+            let first = expansion.get_transitions().len();
+            let action = (rule, &model.rules[rule]);
+            (model.runner).fire_in_batch(action, state, 0..1, expansion, covers);
+            if expansion.has_left_state(state, first) {
+                return;
+            }
+        }
+    }
+
     fn set_stop_flag(&mut self, stop: Arc<AtomicBool>) {
         self.stop = stop;
     }

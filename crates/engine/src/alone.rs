@@ -1,8 +1,6 @@
 //! Drives a search that has one member.
 
-use crate::{
-    Advance, Engine, EngineError, LedgerEntry, LedgerUpdate, Outbox, Participant, Summary,
-};
+use crate::{Advance, EngineError, LedgerEntry, LedgerUpdate, Outbox, Participant, Summary};
 
 pub struct NoPeers;
 
@@ -16,7 +14,7 @@ impl Outbox for NoPeers {
 
 /// Runs a whole search on `engine`, and passes the new ledger entries to `on_update`.
 pub fn run_alone(
-    engine: &Engine,
+    engine: &dyn Participant,
     committed: &[LedgerEntry],
     mut on_update: impl FnMut(LedgerUpdate),
 ) -> Result<Summary, EngineError> {

@@ -78,6 +78,11 @@ impl Engine {
         self.driver.lock().save_checkpoint(true);
     }
 
+    /// Whether the next round leaves this member without shards, while others have some.
+    pub fn is_idle(&self) -> bool {
+        self.progress.lock().is_handed_over && !self.is_stealing.load(Relaxed)
+    }
+
     /// Returns the coverage of the closed levels, if it is known. Waits for a running round.
     pub fn describe_coverage(&self) -> Option<crate::Coverage> {
         self.driver.lock().describe_coverage()

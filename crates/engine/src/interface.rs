@@ -106,6 +106,18 @@ pub struct Progress {
     /// After [`Participant::request_handover`]: the others can go on without this member, and
     /// rebuild nothing.
     pub is_handed_over: bool,
+    /// In a simulation, and in a search once random walks beside it have found a violation.
+    pub walks: Option<Box<WalkProgress>>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct WalkProgress {
+    pub walk_count: u64,
+    pub step_count: u64,
+    /// Describes the violation, which the interpreter has replayed.
+    pub violation: Option<String>,
+    /// The result of the run if it ends now, as JSON.
+    pub result: std::sync::Arc<str>,
 }
 
 /// The firings per rule instance and the cover instances hit, as in [`Summary`].

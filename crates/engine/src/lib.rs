@@ -37,6 +37,7 @@ pub use interface::*;
 pub use ledger_entry::*;
 pub use memory_pool::{MemoryLease, MemoryPool};
 pub use problem::*;
+pub use stop::StopSignal;
 
 /// The stack size of a thread that runs a model. Generated code bounds its recursion to fit.
 pub const STACK_SIZE: usize = 16 << 20;

@@ -228,7 +228,7 @@ impl MemoryLease {
     }
 
     /// Makes the pool set `signal` too when it stops the run.
-    pub(crate) fn attach_search(&self, signal: &Arc<StopSignal>) {
+    pub fn attach_search(&self, signal: &Arc<StopSignal>) {
         *self.search_stop.lock() = Arc::downgrade(signal);
         if self.exhaustion.get().is_some() {
             signal.set_exhausted();

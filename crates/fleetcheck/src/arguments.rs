@@ -149,6 +149,7 @@ impl RunArguments {
             skip_liveness: self.skip_liveness,
             max_depth: self.max_depth,
             witness: self.witness.clone(),
+            simulation: None,
             full_width: self.resources.full_width,
             tuning: parse_tuning(&self.resources.tuning)?,
             thread_count: self.resources.node.thread_count,

@@ -35,6 +35,9 @@ pub struct Violation {
     pub detail: Option<String>,
     /// Rule firings. `None` for a cover that was never hit, which has no schedule.
     pub length: Option<usize>,
+    /// `Some(false)` if random walks found the schedule, so that a shorter one may exist.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub is_shortest: Option<bool>,
     /// For a lasso, the index into `trace` of the state that the last step returns to. If it is
     /// the last index, that state stutters forever.
     #[serde(default)]

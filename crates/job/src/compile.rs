@@ -143,6 +143,17 @@ impl Compiled {
         rejected.collect()
     }
 
+    /// Whether some instance gives a start state or fails.
+    pub fn has_start_state(&self) -> bool {
+        let description = self.model.get_description();
+        let mut state = vec![0; description.word_count];
+        let mut covers = vec![0; description.covers.len()];
+        (0..description.start_states.len()).any(|index| {
+            let outcome = self.model.run_start_state(index, &mut state, &mut covers);
+            matches!(outcome, Outcome::Fired | Outcome::Failed(_))
+        })
+    }
+
     /// Maps each start state to the least instance that produces it. `None` if an instance fails.
     pub fn list_start_states(&self) -> Option<HashMap<Vec<u64>, u32>> {
         let description = self.model.get_description();

@@ -63,7 +63,10 @@ impl Job {
     }
 
     /// Returns the hint for a wider layout, if `counterexample` only ends in an overflow.
-    fn widen_layout(&self, counterexample: &Counterexample) -> Result<Option<String>, JobError> {
+    pub(crate) fn widen_layout(
+        &self,
+        counterexample: &Counterexample,
+    ) -> Result<Option<String>, JobError> {
         let compiled = &self.compiled;
         let overflow = (compiled.find_failure(counterexample))
             .filter(|&failure| compiled.encoding.is_overflow(failure));
@@ -100,7 +103,7 @@ impl Job {
         violation
     }
 
-    fn request_restart(
+    pub(crate) fn request_restart(
         &self,
         adjustments: Adjustments,
         reason: &str,
@@ -223,7 +226,7 @@ impl Job {
     }
 
     /// Refuses a model whose start states are all discarded, in which every invariant would hold.
-    fn refuse_empty_search(&self, summary: &Summary) -> Result<(), JobError> {
+    pub(crate) fn refuse_empty_search(&self, summary: &Summary) -> Result<(), JobError> {
         let outline = self.model.get_outline();
         let cause = match outline.notation {
             Notation::Murphi => "`assume` discards every start state",

@@ -47,7 +47,12 @@ impl RunResult {
             result.reductions.symmetry = progress.has_symmetry;
             add_progress(&mut result, &model, &settings, progress);
         }
-        result
+        let walks = progress.and_then(|progress| progress.walks.as_ref());
+        result.adopt_walks(
+            walks
+                .map(|it| &it.result)
+                .or(spec.adjustments.announcement.as_ref()),
+        )
     }
 }
 

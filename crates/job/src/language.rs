@@ -15,9 +15,12 @@ fn load_source(spec: &RunSpec, stop: &StopFlag) -> Result<Box<dyn SourceModel>, 
         constants: &spec.constants,
     };
     Ok(match spec.config {
-        Some(_) => Box::new(TlaSource(
-            CheckedSpecification::load(&sources, stop)?.into(),
-        )),
+        Some(_) => {
+            let mut checked = CheckedSpecification::load(&sources, stop)?;
+            // A view identifies states for a search. Walks identify none.
+            (checked.specification.view).take_if(|_| spec.options.simulation.is_some());
+            Box::new(TlaSource(checked.into()))
+        }
         None => Box::new(fleetcheck_murphi::load_model(&sources)?),
     })
 }

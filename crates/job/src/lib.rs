@@ -3,11 +3,13 @@
 //! [`RunSpec`], [`RunResult`] and [`JobError`] are stored in the replicated log and sent between
 //! nodes. The first two are JSON within postcard, so a new field needs only `#[serde(default)]`.
 
+mod background_walks;
 mod comparison;
 mod compile;
 mod counterexample;
 mod envelope;
 mod error;
+mod execution;
 mod finish;
 mod incomplete;
 mod job;
@@ -17,6 +19,7 @@ mod replay;
 mod resources;
 mod result;
 mod settings;
+mod simulation;
 mod sources;
 mod spec;
 mod stop;
@@ -24,17 +27,20 @@ mod tla;
 mod version1;
 
 pub use error::*;
+pub use execution::Execution;
 pub use fleetcheck_frontend::escape_controls;
 pub use fleetcheck_frontend::{
     Binding, Candidate, Change, Explanation, Itf, PropertyKind, ReplayReport, ReplayStatus,
     RuleGroup, Schedule, Selector, SourceError, SourceFile, StopFlag, TraceStep, ValidationError,
     ValidationOptions, ValidationReport, ValidationStatus, Value, Violation, list_states,
 };
+pub use fleetcheck_simulation::{DEFAULT_MAX_DEPTH, WalkOptions, WalkStrategy};
 pub use fleetcheck_tla::{collect_imports, find_module_path};
 pub use job::{Job, prepare, prepare_until, validate_spec};
 pub use replay::{ReplayLimits, replay_schedule, validate_log};
 pub use resources::*;
 pub use result::*;
+pub use simulation::SimulationSummary;
 pub use spec::*;
 
 /// The version of the serialized forms of [`RunSpec`] and [`RunResult`].

@@ -59,6 +59,9 @@ pub struct RunResult {
     /// Chunks that a worker expanded for another.
     pub stolen_chunks: u64,
     pub violation: Option<Violation>,
+    /// Present if random walks gave this result.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub simulation: Option<crate::SimulationSummary>,
     pub model_file: String,
     /// The `--library` directories.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
@@ -164,9 +167,15 @@ impl RunResult {
         self.violation.as_ref()?.schedule.as_deref()
     }
 
+    /// Whether this is a verdict, or all that a simulation without a violation can give.
+    pub fn is_conclusive(&self) -> bool {
+        self.verdict != Verdict::Incomplete || self.simulation.is_some()
+    }
+
     /// Whether the search ended before it had expanded every state within the bounds.
     pub fn is_partial(&self) -> bool {
         self.verdict == Verdict::Incomplete
+            || self.simulation.is_some()
             || self
                 .violation
                 .as_ref()
@@ -206,6 +215,7 @@ impl RunResult {
             worker_states: Vec::new(),
             stolen_chunks: 0,
             violation: None,
+            simulation: None,
             model_file: spec.file_name.clone(),
             libraries: spec.libraries.clone(),
             model_hash: spec.compute_model_hash(),

@@ -1,9 +1,11 @@
 //! What a user asks for.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use fleetcheck_engine::{DeadlockMode, SearchOrder, Tuning};
 use fleetcheck_frontend::SourceFile;
+use fleetcheck_simulation::WalkOptions;
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 
@@ -43,6 +45,10 @@ pub struct Adjustments {
     /// The states of a search with symmetry that verified safety. Liveness remains to be checked,
     /// without symmetry.
     pub orbit_count: Option<u128>,
+    /// How often a simulation has widened its layout.
+    pub widening_count: u32,
+    /// The result, as JSON, for a violation that random walks found beside an earlier search.
+    pub announcement: Option<Arc<str>>,
 }
 
 /// The options of a run. `None` selects a default that depends on the model or the node.
@@ -58,6 +64,8 @@ pub struct RunOptions {
     pub max_depth: Option<u32>,
     /// Search for a shortest schedule that hits the cover with this name.
     pub witness: Option<String>,
+    /// Take random walks instead of a search.
+    pub simulation: Option<WalkOptions>,
     pub full_width: bool,
     pub tuning: Tuning,
     /// Threads per node.
@@ -124,6 +132,24 @@ impl RunSpec {
         }
     }
 
+    /// Returns the specification that takes random walks through the same model. Walks visit concrete
+    /// states, so they use no reduction.
+    pub fn create_simulation(&self, walks: WalkOptions) -> Self {
+        let options = RunOptions {
+            simulation: Some(walks),
+            por: PartialOrderReduction::None,
+            symmetry: Some(false),
+            max_depth: None,
+            skip_liveness: self.options.skip_liveness || self.options.max_depth.is_some(),
+            tuning: Tuning::default(),
+            ..self.options.clone()
+        };
+        Self {
+            options,
+            ..self.replace_adjustments(Adjustments::default())
+        }
+    }
+
     /// Whether both specifications are equal except for their adjustments.
     pub fn is_same_request(&self, other: &Self) -> bool {
         *self == other.replace_adjustments(self.adjustments.clone())
@@ -154,7 +180,10 @@ impl RunSpec {
             CHECKER_VERSION,
             self.compute_model_hash(),
             &self.constants,
-            &self.adjustments,
+            Adjustments {
+                announcement: None,
+                ..self.adjustments.clone()
+            },
             options,
         );
         let encoded = postcard::to_stdvec(&input).expect("every field has a postcard encoding");

@@ -69,6 +69,13 @@ impl Expansion {
         &mut self.successors[..self.successor_count * self.word_count]
     }
 
+    /// Whether a firing failed, or one of the successors from index `first` on differs from `state`.
+    #[inline]
+    pub fn has_left_state(&self, state: &[u64], first: usize) -> bool {
+        let successors = &self.get_successors()[first * self.word_count..];
+        !self.failures.is_empty() || (successors.chunks(self.word_count)).any(|it| it != state)
+    }
+
     /// Returns space for `count` more successors, which [`Self::commit_successors`] then adds.
     #[inline]
     pub fn reserve_successors(&mut self, count: usize) -> (&mut [Transition], &mut [u64]) {

@@ -173,7 +173,7 @@ impl LiveStatus {
     /// Returns the progress of `run`, if it has workers and one of them has reported any.
     pub fn get_progress(&self, run: RunId) -> Option<&Progress> {
         let status = (self.run.iter().chain(&self.runs)).find(|status| status.run == run)?;
-        (status.progress.state_count > 0).then_some(&status.progress)
+        Some(&status.progress).filter(|it| it.state_count > 0 || it.walks.is_some())
     }
 }
 

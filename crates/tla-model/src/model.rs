@@ -179,6 +179,25 @@ impl Expander for TlaExpander {
         }
     }
 
+    fn fire_first_rule(
+        &mut self,
+        state: &[u64],
+        rules: &mut dyn Iterator<Item = usize>,
+        expansion: &mut Expansion,
+        _covers: &mut [u8],
+    ) {
+        expansion.reset(state.len());
+        let machine = self.get_machine();
+        machine.load_state(state, false);
+        for rule in rules {
+            let (first, rule) = (expansion.get_transitions().len(), rule as u32);
+            machine.fire_rule(Transition { source: 0, rule }, expansion);
+            if expansion.has_left_state(state, first) {
+                return;
+            }
+        }
+    }
+
     fn set_stop_flag(&mut self, stop: Arc<AtomicBool>) {
         (self.stop, self.machine) = (stop, None);
     }

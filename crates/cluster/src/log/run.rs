@@ -180,10 +180,21 @@ impl Run {
                 Verdict::Witness => RunPhase::Witness,
                 Verdict::Incomplete => RunPhase::Incomplete,
             },
+            Some(Outcome::Incomplete(_) | Outcome::Cancelled) if self.has_announcement() => {
+                RunPhase::Violation
+            }
             Some(Outcome::Incomplete(_)) => RunPhase::Incomplete,
             Some(Outcome::Failed(_)) => RunPhase::Failed,
             Some(Outcome::Cancelled) => RunPhase::Cancelled,
         }
+    }
+
+    /// Whether random walks had found a violation when the run ended.
+    fn has_announcement(&self) -> bool {
+        let progress = self.ending.as_ref().and_then(|it| it.progress.as_deref());
+        let walks = progress.and_then(|progress| progress.walks.as_ref());
+        walks.is_some_and(|walks| walks.violation.is_some())
+            || self.submission.spec.adjustments.announcement.is_some()
     }
 
     /// Returns the saved result. Without one, returns an incomplete result that is not saved.
@@ -210,15 +221,13 @@ impl Run {
             },
         };
         let mut result = match &self.outcome {
-            Some(Outcome::Result(result)) => RunResult {
-                saved: result.verdict != Verdict::Incomplete,
-                ..RunResult::clone(result)
-            },
+            Some(Outcome::Result(result)) => RunResult::clone(result),
             Some(Outcome::Failed(error)) => return Err(error.clone()),
             Some(Outcome::Incomplete(reason)) => create_incomplete(reason),
             Some(Outcome::Cancelled) => create_incomplete("the run was cancelled"),
             None => create_incomplete(&format!("the run is {}", self.get_phase())),
         };
+        result.saved = self.outcome.is_some() && result.is_conclusive();
         // A later version may refuse the model. The verdict and the schedule remain.
         if let Err(error) = result.restore_trace(&self.submission.spec)
             && let Some(violation) = &mut result.violation

@@ -16,7 +16,7 @@ use tokio::time::timeout;
 
 use super::HELLO_TIMEOUT;
 use super::records::{RecordCache, create_command};
-use crate::log::Leader;
+use crate::log::{Command, Leader, Outcome};
 use crate::net::{MessageSender, Stream, create_message_queue, split_into_frames};
 use crate::raft::{Generations, Member};
 use crate::worker::MAX_FRAME_BYTES;
@@ -202,7 +202,19 @@ impl Term {
         let commit = async |proposal: Proposal| {
             let ended_epoch = find_ended_epoch(&proposal);
             let log_state = self.log.watch_state().borrow().clone();
-            let command = create_command(proposal, &log_state, self.log.get_build_id());
+            let mut command = create_command(proposal, &log_state, self.log.get_build_id());
+            // A run that ends without a result keeps what its random walks have found.
+            if let Command::FinishRun {
+                run,
+                outcome: Outcome::Incomplete(_),
+                ending: Some(ending),
+                ..
+            } = &mut command
+            {
+                let live = self.get_status(Some(*run));
+                let progress = live.get_progress(*run).filter(|it| it.walks.is_some());
+                ending.progress = progress.cloned().map(Box::new);
+            }
             let result = self.log.propose_command(command).await;
             tracing::debug!(?result, "proposed a command");
             if let Some(epoch) = ended_epoch {

@@ -3,8 +3,8 @@
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 
-use fleetcheck_engine::{Engine, MemoryLease, Participant, Resources, Summary};
-use fleetcheck_job::{Job, JobError};
+use fleetcheck_engine::{MemoryLease, Participant, Resources, Summary};
+use fleetcheck_job::{Execution, JobError};
 use fleetcheck_protocol::message::{Outcome, encode_message};
 use fleetcheck_protocol::{Backend, RunId, Search};
 
@@ -72,8 +72,8 @@ impl Backend for EngineBackend {
             identity: spec.compute_identity(&format!("{name} {}", self.context.log.get_build_id())),
             directory: Some(self.context.segment_directory.join(name)),
         };
-        let node = Engine::new(job.get_problem(), resources)?;
-        Ok(Arc::new(EngineSearch { job, node, memory }))
+        let execution = Execution::new(job, resources)?;
+        Ok(Arc::new(EngineSearch { execution, memory }))
     }
 
     fn remove_files(&self, run: RunId) {
@@ -90,8 +90,7 @@ impl Backend for EngineBackend {
 }
 
 struct EngineSearch {
-    job: Job,
-    node: Engine,
+    execution: Execution,
     /// Last, so that it returns the memory of the others to the system.
     memory: Arc<MemoryLease>,
 }
@@ -102,12 +101,12 @@ fn convert_error(error: JobError, memory: &MemoryLease) -> Outcome {
 
 impl Search for EngineSearch {
     fn get_participant(&self) -> &dyn Participant {
-        &self.node
+        &self.execution
     }
 
     fn encode_result(&self, summary: Summary) -> Result<Vec<u8>, Outcome> {
         let result =
-            (self.job.finish(summary)).map_err(|error| convert_error(error, &self.memory))?;
+            (self.execution.finish(summary)).map_err(|error| convert_error(error, &self.memory))?;
         let bytes = encode_message(&remove_long_trace(result));
         if bytes.len() > MAX_RESULT_BYTES {
             return Err(Outcome::Incomplete(format!(

@@ -4,8 +4,9 @@ use std::time::Duration;
 
 use anyhow::Result;
 use clap::Args;
+use fleetcheck_job::RunSpec;
 
-use crate::arguments::{RunArguments, TargetArguments};
+use crate::arguments::{ResourceArguments, RunArguments, TargetArguments};
 use crate::exit::ExitStatus;
 use crate::model_files::list_model_paths;
 use crate::output::OutputArguments;
@@ -40,11 +41,27 @@ pub fn run_check(arguments: &CheckArguments) -> Result<ExitStatus> {
         target,
         output,
     } = arguments;
-    let spec = run.create_spec()?;
+    execute_spec(
+        &run.create_spec()?,
+        &run.resources,
+        *deadline,
+        target,
+        output,
+    )
+}
+
+/// Executes a run, and prints and writes its result.
+pub(super) fn execute_spec(
+    spec: &RunSpec,
+    resources: &ResourceArguments,
+    deadline: Option<Duration>,
+    target: &TargetArguments,
+    output: &OutputArguments,
+) -> Result<ExitStatus> {
     // Invalid input is reported before any node starts.
-    fleetcheck_job::validate_spec(&spec)?;
-    output.validate_paths(&Vec::from_iter(list_model_paths(&spec)))?;
-    let stop = StopCondition::new(*deadline)?;
-    let result = Runner::new(target, &run.resources)?.execute_run(&spec, &stop)?;
+    fleetcheck_job::validate_spec(spec)?;
+    output.validate_paths(&Vec::from_iter(list_model_paths(spec)))?;
+    let stop = StopCondition::new(deadline)?;
+    let result = Runner::new(target, resources)?.execute_run(spec, &stop)?;
     output.emit_result(&result, ScheduleSource::Log(&target.log))
 }

@@ -12,6 +12,7 @@ mod node;
 mod replay;
 mod report;
 mod runs;
+mod simulate;
 mod suite;
 mod validate;
 mod wait;
@@ -45,6 +46,8 @@ pub struct CommandLine {
 pub enum Command {
     /// Check a model and save the verdict
     Check(Box<check::CheckArguments>),
+    /// Search for a violation by random walks, at bounds that no check can finish
+    Simulate(Box<simulate::SimulateArguments>),
     /// Run a counterexample again, on this machine
     Replay(replay::ReplayArguments),
     /// Check that the log of a real system is a behaviour of a model
@@ -88,6 +91,7 @@ pub fn run_command(command: Command) -> Result<ExitStatus> {
     crate::console::start_logging(if is_node { "fleetcheck=info" } else { "off" });
     match command {
         Command::Check(arguments) => check::run_check(&arguments),
+        Command::Simulate(arguments) => simulate::run_simulate(&arguments),
         Command::Validate(arguments) => validate::run_validate(&arguments),
         Command::Replay(arguments) => replay::run_replay(&arguments),
         Command::Suite(arguments) => suite::run_suite(&arguments),

@@ -2,7 +2,7 @@
 
 use fleetcheck_job::{
     AssumedFairness, CheckedProperty, LivenessKind, PartialOrderReduction, PropertyKind, RunResult,
-    Verdict, Violation,
+    SimulationSummary, Verdict, Violation,
 };
 use itertools::Itertools;
 
@@ -29,7 +29,10 @@ pub fn list_facts(result: &RunResult) -> Vec<Fact> {
         ("overrides", join_words(format_overrides(&result.constants))),
         ("other constants", join_words(defaults)),
     ];
-    if result.verdict != Verdict::Incomplete || result.states > 0 {
+    if let Some(simulation) = &result.simulation {
+        facts.extend(list_simulation_facts(result, simulation));
+        facts.extend(list_coverage_facts(result));
+    } else if result.verdict != Verdict::Incomplete || result.states > 0 {
         facts.extend(list_search_facts(result));
         facts.extend(list_coverage_facts(result));
     }
@@ -52,6 +55,37 @@ fn join_words(words: impl Iterator<Item = String>) -> Vec<String> {
         false => Err((line, word)),
     });
     lines.collect()
+}
+
+fn list_simulation_facts(result: &RunResult, simulation: &SimulationSummary) -> Vec<Fact> {
+    let format_count = |count: u64| HumanCount(count).to_string();
+    let schedule = simulation.unshrunk_length.map(|length| {
+        format!("shrunk from {length} steps of a random walk; not necessarily the shortest")
+    });
+    let search = (result.states > 0).then(|| {
+        let states = HumanCount(result.states);
+        format!("ended after {states} states, without reaching this violation")
+    });
+    let [walks, steps] = [simulation.walks, simulation.steps].map(format_count);
+    let mut walks = vec![format!(
+        "{walks} with {steps} steps, seed {}",
+        simulation.seed
+    )];
+    walks.extend((simulation.truncated_walks > 0).then(|| {
+        let count = format_count(simulation.truncated_walks);
+        format!("{count} ended early, because their states grew too large")
+    }));
+    let depths = format!(
+        "{:.1} on average, at most {}, limit {}",
+        simulation.mean_depth, simulation.max_depth, simulation.depth_limit
+    );
+    vec![
+        ("schedule", Vec::from_iter(schedule)),
+        ("search", Vec::from_iter(search)),
+        ("walks", walks),
+        ("depths", vec![depths]),
+        ("assumptions", quote_names(&result.bounds.assumptions)),
+    ]
 }
 
 fn list_search_facts(result: &RunResult) -> Vec<Fact> {

@@ -43,6 +43,7 @@ pub struct ProgressDisplay {
     start_time: Instant,
     last_update_time: Instant,
     history: ProgressHistory,
+    has_announced: bool,
 }
 
 impl ProgressDisplay {
@@ -57,6 +58,7 @@ impl ProgressDisplay {
             start_time,
             last_update_time: start_time,
             history: ProgressHistory::default(),
+            has_announced: false,
         }
     }
 
@@ -65,6 +67,20 @@ impl ProgressDisplay {
     pub fn update(&mut self, progress: &Progress, cluster: Option<&ClusterProgress>) {
         let elapsed = self.start_time.elapsed();
         self.history.record_progress(progress, elapsed);
+        if let Some(violation) = get_announcement(progress)
+            && !IS_HIDDEN.get()
+            && !std::mem::replace(&mut self.has_announced, true)
+        {
+            let text = format!(
+                "[{} s] A random walk found a violation: {violation}. The search goes on to a \
+                 shortest one; stop it to get this one.",
+                elapsed.as_secs()
+            );
+            match &self.line {
+                Some(line) => line.suspend(|| print_stderr(&text)),
+                None => print_stderr(&text),
+            }
+        }
         let interval = if self.line.is_some() {
             TERMINAL_INTERVAL
         } else {
@@ -131,10 +147,29 @@ pub fn format_duration(seconds: f64) -> String {
     format!("{:.0} {name}", seconds / size)
 }
 
+fn get_announcement(progress: &Progress) -> Option<&str> {
+    progress.walks.as_ref()?.violation.as_deref()
+}
+
+/// Formats what a run has found so far.
+pub fn format_finding(progress: &Progress) -> Option<String> {
+    match get_announcement(progress) {
+        Some(violation) => Some(format!("a random walk shows that {violation}")),
+        None if progress.has_counterexample => Some("possible counterexample".to_owned()),
+        None => (progress.is_safety_complete).then(|| "safety holds".to_owned()),
+    }
+}
+
 /// Formats the phase of a search and how far it is.
 pub fn format_extent(progress: &Progress) -> String {
-    if progress.state_count == 0 {
-        return progress.phase.clone();
+    let finding = format_finding(progress).map_or_else(String::new, |text| format!(", {text}"));
+    match &progress.walks {
+        Some(walks) if walks.violation.is_none() => {
+            let [walks, steps] = [walks.walk_count, walks.step_count].map(HumanCount);
+            return format!("{}: {walks} walks, {steps} steps", progress.phase);
+        }
+        _ if progress.state_count == 0 => return format!("{}{finding}", progress.phase),
+        _ => {}
     }
     let unit = if progress.has_levels {
         "depth"
@@ -142,11 +177,6 @@ pub fn format_extent(progress: &Progress) -> String {
         "round"
     };
     let (depth, states) = (progress.depth, HumanCount(progress.state_count));
-    let finding = match (progress.has_counterexample, progress.is_safety_complete) {
-        (true, _) => ", possible counterexample",
-        (false, true) => ", safety holds",
-        (false, false) => "",
-    };
     format!(
         "{}: {unit} {depth}, {states} distinct{finding}",
         progress.phase
@@ -186,7 +216,9 @@ fn format_progress(
     if let Some(forecast) = format_forecast(progress, history) {
         text += &format!(", {forecast}");
     }
-    text += &format!(", {}", HumanBytes(progress.memory_bytes));
+    if progress.memory_bytes > 0 {
+        text += &format!(", {}", HumanBytes(progress.memory_bytes));
+    }
     if progress.disk_bytes > 0 {
         text += &format!(", {} on disk", HumanBytes(progress.disk_bytes));
     }

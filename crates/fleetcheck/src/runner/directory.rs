@@ -17,6 +17,16 @@ pub enum Attempt {
     Resumable(RunResult),
 }
 
+impl From<RunResult> for Attempt {
+    /// Classifies the result of a run that was stopped.
+    fn from(result: RunResult) -> Self {
+        match result.is_conclusive() {
+            true => Self::Ended(result),
+            false => Self::Resumable(result),
+        }
+    }
+}
+
 /// The directory of one run's segments. Its name depends only on the command, so the same command
 /// finds it again. It is locked while the run is alive.
 pub struct RunDirectory {

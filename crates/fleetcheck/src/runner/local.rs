@@ -6,10 +6,10 @@ use std::time::Duration;
 
 use anyhow::Result;
 use fleetcheck_engine::{
-    Engine, EngineError, LedgerEntry, MemoryPool, Participant, Resources, Summary, run_alone,
+    EngineError, LedgerEntry, MemoryPool, Participant, Resources, Summary, run_alone,
 };
 use fleetcheck_job::{
-    JobError, MODEL_STACK_BYTES, RunResult, RunSpec, get_default_memory_limit,
+    Execution, JobError, MODEL_STACK_BYTES, RunResult, RunSpec, get_default_memory_limit,
     get_default_thread_count,
 };
 
@@ -36,11 +36,11 @@ pub fn search_locally(
     };
     let job = match fleetcheck_job::prepare_until(spec, &stop_flag) {
         Err(JobError::Stopped) => {
-            return Ok(Attempt::Resumable(RunResult::create_incomplete(
-                spec,
-                &[],
-                describe_stop(),
-            )));
+            let result = RunResult::create_incomplete(spec, &[], describe_stop());
+            let announcement = spec.adjustments.announcement.as_ref();
+            let mut result = result.adopt_walks(announcement.filter(|_| !stop.will_resume()));
+            result.restore_trace(spec)?;
+            return Ok(Attempt::from(result));
         }
         job => job?,
     };
@@ -53,19 +53,17 @@ pub fn search_locally(
         disk_limit: options.disk_limit,
         plan_directory: Some(data_directory.join("plans")),
     };
+    let execution = match Execution::new(job, resources) {
+        Err(EngineError::Exhausted(reason)) => {
+            let result = RunResult::create_incomplete(spec, &[], reason);
+            return Ok(Attempt::Resumable(result));
+        }
+        execution => execution?,
+    };
     let mut ledger = Vec::new();
-    let (mut progress, mut coverage) = Default::default();
-    let outcome = Engine::new(job.get_problem(), resources).and_then(|engine| {
-        let outcome = supervise_search(&engine, &mut ledger, stop);
-        progress = engine.get_progress();
-        coverage = outcome
-            .is_err()
-            .then(|| engine.describe_coverage())
-            .flatten();
-        outcome
-    });
+    let outcome = supervise_search(&execution, &mut ledger, stop);
     let reason = match (outcome, stop.get_reason()) {
-        (Ok(summary), _) => match job.finish(summary) {
+        (Ok(summary), _) => match execution.finish(summary) {
             Err(JobError::Stopped) => describe_stop(),
             result => return Ok(Attempt::Ended(result?)),
         },
@@ -73,13 +71,18 @@ pub fn search_locally(
         (Err(EngineError::Exhausted(message)), _) => message,
         (Err(error), _) => return Err(error.into()),
     };
-    let result = job.describe_stopped_search(&ledger, &progress, coverage, reason);
-    Ok(Attempt::Resumable(result))
+    let result = execution.describe_stop(&ledger, reason);
+    let Some(walks) = (execution.get_progress().walks).filter(|_| !stop.will_resume()) else {
+        return Ok(Attempt::Resumable(result));
+    };
+    let mut result = result.adopt_walks(Some(&walks.result));
+    result.restore_trace(spec)?;
+    Ok(Attempt::from(result))
 }
 
 /// Runs the search on another thread. This one shows progress and watches `stop`.
 fn supervise_search(
-    node: &Engine,
+    node: &Execution,
     ledger: &mut Vec<LedgerEntry>,
     stop: &StopCondition,
 ) -> Result<Summary, EngineError> {

@@ -7,7 +7,7 @@ use anyhow::{Context, Result};
 use fleetcheck_cluster::config::ClusterConfig;
 use fleetcheck_cluster::launcher::{LaunchOptions, LocalCluster};
 use fleetcheck_cluster::log::Submission;
-use fleetcheck_job::{RunResult, Verdict};
+use fleetcheck_job::RunResult;
 
 use super::directory::{Attempt, RunDirectory};
 use super::remote::RunFollower;
@@ -45,8 +45,8 @@ pub fn search_on_local_cluster(
         ..RunFollower::Local(&mut cluster).execute_run(&submission, stop)?
     };
     let is_stopped = stop.get_reason().is_some() || cluster.find_fatal_loss().is_some();
-    Ok(if is_stopped && result.verdict == Verdict::Incomplete {
-        Attempt::Resumable(result)
+    Ok(if is_stopped {
+        Attempt::from(result)
     } else {
         Attempt::Ended(result)
     })

@@ -7,7 +7,7 @@ use std::time::Instant;
 use anyhow::{Context, Result};
 use fleetcheck_cluster::local::LocalLog;
 use fleetcheck_cluster::log::{Outcome, Submission, remove_long_trace};
-use fleetcheck_job::{RunResult, Verdict};
+use fleetcheck_job::RunResult;
 use indicatif::HumanBytes;
 
 use super::directory::{Attempt, RunDirectory, measure_directory};
@@ -116,7 +116,7 @@ fn save_result(
     if result.restart.is_some() {
         return Ok(result);
     }
-    if result.verdict == Verdict::Incomplete {
+    if !result.is_conclusive() {
         return Ok(record_incomplete(data_directory, submission, result));
     }
     let run = LocalLog::new(data_directory)

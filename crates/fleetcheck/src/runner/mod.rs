@@ -70,7 +70,9 @@ impl Runner {
     }
 
     fn execute_attempt(&mut self, spec: &RunSpec, stop: &StopCondition) -> Result<RunResult> {
-        if let Some(reason) = stop.get_reason() {
+        if let Some(reason) = stop.get_reason()
+            && spec.adjustments.announcement.is_none()
+        {
             return Ok(RunResult::create_incomplete(spec, &[], reason.to_string()));
         }
         let submission = self.resources.create_submission(spec.clone());

@@ -54,14 +54,21 @@ impl RunFollower<'_> {
                 Ok(handle) => handle,
                 Err(reason) => return Ok(create_incomplete(reason)),
             };
-        let (run, reason) = self.follow_run(handle, stop)?;
+        let (mut run, reason) = self.follow_run(handle, stop)?;
         if let Self::Remote(client, file) = self
             && let Some(stop_reason) = stop.get_reason().filter(|_| reason.is_some())
         {
             if stop_reason != StopReason::Deadline {
                 print_continuation(handle, file);
-            } else if let Err(error) = client.cancel_run(handle) {
-                print_stderr(&format!("Run {handle} may still be active: {error}"));
+            } else {
+                match client.cancel_run(handle) {
+                    // The log now holds what the random walks have found.
+                    Ok(ended) if ended.get_result().is_ok_and(|it| it.saved) => run = Some(ended),
+                    Ok(_) => {}
+                    Err(error) => {
+                        print_stderr(&format!("Run {handle} may still be active: {error}"));
+                    }
+                }
             }
         }
         match run {
@@ -178,7 +185,7 @@ fn create_result(status: &RunStatus, stop_reason: Option<String>) -> Result<RunR
         None => reason,
     });
     Ok(RunResult {
-        incomplete_reason: stop_reason.or(result.incomplete_reason.clone()),
+        incomplete_reason: (result.incomplete_reason.clone()).map(|it| stop_reason.unwrap_or(it)),
         ..result
     })
 }

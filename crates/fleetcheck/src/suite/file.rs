@@ -1,11 +1,12 @@
 //! The TOML file that lists the cases of a suite.
 
 use std::collections::BTreeMap;
+use std::num::NonZeroU64;
 use std::path::Path;
 
 use anyhow::{Context, Result, bail, ensure};
 use fleetcheck_engine::{DeadlockMode, SearchOrder};
-use fleetcheck_job::{PartialOrderReduction, Verdict};
+use fleetcheck_job::{DEFAULT_MAX_DEPTH, PartialOrderReduction, RunSpec, Verdict, WalkOptions};
 use itertools::Itertools;
 use serde::Deserialize;
 
@@ -49,6 +50,8 @@ struct Entry {
     skip_liveness: bool,
     max_depth: Option<u32>,
     witness: Option<String>,
+    walks: Option<NonZeroU64>,
+    seed: Option<u64>,
     verdict: Verdict,
     property: Option<String>,
     length: Option<usize>,
@@ -105,6 +108,38 @@ fn parse_cases(
 }
 
 impl Entry {
+    /// Refuses the keys and verdicts that only a search has, or only a simulation.
+    fn check_method(&self) -> Result<()> {
+        if self.walks.is_none() {
+            ensure!(self.seed.is_none(), "seed needs walks");
+            ensure!(
+                self.verdict != Verdict::Incomplete,
+                "verdict must be \"verified\", \"violation\" or \"witness\""
+            );
+            return Ok(());
+        }
+        ensure!(
+            matches!(self.verdict, Verdict::Violation | Verdict::Incomplete),
+            "with walks, verdict must be \"violation\" or \"incomplete\""
+        );
+        ensure!(
+            self.witness.is_none() && self.states.is_none() && self.depth.is_none(),
+            "walks cannot be combined with witness, states or depth"
+        );
+        Ok(())
+    }
+
+    fn select_method(&self, spec: RunSpec) -> RunSpec {
+        self.walks.map_or(spec.clone(), |walks| {
+            spec.create_simulation(WalkOptions {
+                seed: self.seed.unwrap_or_default(),
+                walk_count: Some(walks.get()),
+                max_depth: self.max_depth.unwrap_or(DEFAULT_MAX_DEPTH),
+                ..WalkOptions::default()
+            })
+        })
+    }
+
     fn create_case(
         &self,
         (number, point_number): (usize, usize),
@@ -112,10 +147,7 @@ impl Entry {
         directory: &Path,
         resources: &ResourceArguments,
     ) -> Result<Case> {
-        ensure!(
-            self.verdict != Verdict::Incomplete,
-            "verdict must be \"verified\", \"violation\" or \"witness\""
-        );
+        self.check_method()?;
         ensure!(
             self.depth.is_none() || self.search != Some(SearchOrder::Closure),
             "depth cannot be combined with search = \"closure\", which has no levels"
@@ -143,7 +175,7 @@ impl Entry {
             symmetry: self.symmetry,
             deadlock: self.deadlock,
             skip_liveness: self.skip_liveness,
-            max_depth: self.max_depth,
+            max_depth: self.max_depth.filter(|_| self.walks.is_none()),
             witness: self.witness.clone(),
             resources: resources.clone(),
         };
@@ -155,7 +187,7 @@ impl Entry {
             },
             entry_name: self.name.clone(),
             point_number,
-            spec: arguments.create_spec()?,
+            spec: self.select_method(arguments.create_spec()?),
             expectation: Expectation {
                 verdict: self.verdict,
                 may_miss_covers: self.small_bounds_may_miss_covers && !point.is_largest,
@@ -163,6 +195,7 @@ impl Entry {
                 length: self.length,
                 states: self.states,
                 depth: self.depth,
+                walks: self.walks.map(NonZeroU64::get),
             },
             point,
         })

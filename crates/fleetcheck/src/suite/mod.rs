@@ -38,6 +38,8 @@ pub struct Expectation {
     pub length: Option<usize>,
     pub states: Option<u64>,
     pub depth: Option<u32>,
+    /// A simulation without a violation has ended once it has taken this many walks.
+    pub walks: Option<u64>,
 }
 
 #[derive(Debug, serde::Serialize)]
@@ -97,11 +99,16 @@ impl Expectation {
     /// Compares `result` with the expectation, and returns the status and the message.
     pub fn judge_result(&self, result: &RunResult) -> (CaseStatus, String) {
         let headline = format_headline(result);
-        if result.verdict == Verdict::Incomplete {
+        let walk_count = result.simulation.as_ref().map(|it| it.walks);
+        let has_all_walks = self.walks.is_some() && walk_count == self.walks;
+        if result.verdict == Verdict::Incomplete && !has_all_walks {
             return (CaseStatus::Incomplete, headline);
         }
         let violation = self.find_violation(result);
-        let verdict = violation.map_or(Verdict::Verified, |_| result.verdict);
+        let verdict = match violation {
+            None if !has_all_walks => Verdict::Verified,
+            _ => result.verdict,
+        };
         if verdict != self.verdict {
             let expected = format!("{:?}", self.verdict).to_lowercase();
             return (

@@ -24,6 +24,7 @@ mod phase_faults;
 mod replay;
 mod replicated_log;
 mod saved_runs;
+mod simulation;
 mod spaces;
 mod stopped_runs;
 mod suite;

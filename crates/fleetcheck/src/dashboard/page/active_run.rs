@@ -11,7 +11,7 @@ use crate::console::HumanCount;
 use crate::dashboard::monitor::{ListedRun, Monitor};
 use crate::output::facts::Fact;
 use crate::output::html::render_facts;
-use crate::progress::{ProgressHistory, Sample, format_duration, format_forecast};
+use crate::progress::{ProgressHistory, Sample, format_duration, format_finding, format_forecast};
 
 const SHOWN_LEVEL_COUNT: usize = 12;
 
@@ -36,11 +36,9 @@ fn list_facts(run: &RunStatus, history: &ProgressHistory) -> Vec<Fact> {
     let progress = &run.progress;
     let rate = history.compute_rate();
     let rate = rate.map(|rate| format!("{} states per second", HumanCount(rate)));
-    let finding = match (progress.has_counterexample, progress.is_safety_complete) {
-        (true, _) => "a possible counterexample",
-        (false, true) => "safety holds",
-        (false, false) => "no violation",
-    };
+    let finding = format_finding(progress).unwrap_or_else(|| "no violation".to_owned());
+    let walks = progress.walks.iter().filter(|it| it.violation.is_none());
+    let walks = walks.map(|it| HumanCount(it.walk_count).to_string());
     vec![
         ("phase", vec![progress.phase.clone()]),
         ("time", vec![format_duration(run.elapsed.as_secs_f64())]),
@@ -56,12 +54,13 @@ fn list_facts(run: &RunStatus, history: &ProgressHistory) -> Vec<Fact> {
             "distinct states",
             vec![HumanCount(progress.state_count).to_string()],
         ),
+        ("walks", walks.collect()),
         ("rate", Vec::from_iter(rate)),
         (
             "forecast",
             Vec::from_iter(format_forecast(progress, history)),
         ),
-        ("so far", vec![finding.to_owned()]),
+        ("so far", vec![finding]),
         ("workers", vec![run.member_count.to_string()]),
     ]
 }

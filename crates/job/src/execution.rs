@@ -1,0 +1,222 @@
+//! One member's part of a run: a search with random walks beside it, or a simulation.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
+
+use fleetcheck_engine::{
+    Advance, Engine, EngineError, LedgerEntry, Outbox, Participant, Progress, Resources,
+    StealReply, Summary, WalkProgress,
+};
+use fleetcheck_simulation::{Simulation, WalkProblem};
+
+use crate::background_walks::BackgroundWalks;
+use crate::{Job, JobError, RunResult, Verdict};
+
+pub struct Execution {
+    job: Job,
+    method: Method,
+    member: AtomicUsize,
+    /// A merged report of this epoch has held an announcement.
+    is_announced: AtomicBool,
+}
+
+enum Method {
+    Search(Box<Engine>, BackgroundWalks),
+    Simulation {
+        simulation: Box<Simulation>,
+        problem: Arc<WalkProblem>,
+        /// The fields of the result that no walk changes.
+        base: Box<RunResult>,
+    },
+}
+
+impl Execution {
+    pub fn new(job: Job, resources: Resources) -> Result<Self, EngineError> {
+        let method = match job.spec.options.simulation {
+            None => {
+                let walks = BackgroundWalks::start(&job, &resources);
+                Method::Search(Engine::new(job.get_problem(), resources)?.into(), walks)
+            }
+            Some(options) => {
+                let problem = job.create_walk_problem(options);
+                Method::Simulation {
+                    simulation: Simulation::new(problem.clone(), resources).into(),
+                    problem,
+                    base: job.create_incomplete(&[], "").into(),
+                }
+            }
+        };
+        Ok(Self {
+            job,
+            method,
+            member: AtomicUsize::new(0),
+            is_announced: AtomicBool::new(false),
+        })
+    }
+
+    fn get_participant(&self) -> &dyn Participant {
+        match &self.method {
+            Method::Search(engine, _) => &**engine,
+            Method::Simulation { simulation, .. } => &**simulation,
+        }
+    }
+
+    fn get_walks(&self) -> Option<&BackgroundWalks> {
+        match &self.method {
+            Method::Search(_, walks) => Some(walks),
+            Method::Simulation { .. } => None,
+        }
+    }
+
+    /// Creates the result after the last round, which gave `summary`.
+    pub fn finish(&self, summary: Summary) -> Result<RunResult, JobError> {
+        let walks = match &self.method {
+            Method::Search(_, walks) => walks,
+            Method::Simulation {
+                simulation,
+                problem,
+                ..
+            } => {
+                let (statistics, finding) = simulation.get_outcome();
+                return self.job.finish_walks(problem, &statistics, finding);
+            }
+        };
+        walks.stop_walks();
+        let mut result = self.job.finish(summary)?;
+        let announcement = walks.get_announcement().map(|it| &it.result);
+        if let Some(adjustments) = &mut result.restart {
+            adjustments.announcement = announcement.cloned();
+        } else if result.verdict == Verdict::Verified && announcement.is_some() {
+            // The interpreter has replayed it, so an assumption such as a view has hidden it.
+            result = result.adopt_walks(announcement);
+            result.restore_trace(&self.job.spec)?;
+        }
+        Ok(result)
+    }
+
+    /// Creates the result of a run in this process that has stopped after `levels`, without its walks:
+    /// see [`RunResult::adopt_walks`]. Waits for a running round.
+    pub fn describe_stop(&self, levels: &[LedgerEntry], reason: String) -> RunResult {
+        match &self.method {
+            Method::Search(engine, _) => {
+                let (progress, coverage) = (engine.get_progress(), engine.describe_coverage());
+                (self.job).describe_stopped_search(levels, &progress, coverage, reason)
+            }
+            Method::Simulation { .. } => self.job.create_incomplete(levels, reason),
+        }
+    }
+
+    /// See [`Engine::save_checkpoint`]. A simulation does not resume.
+    pub fn save_checkpoint(&self) {
+        if let Method::Search(engine, _) = &self.method {
+            engine.save_checkpoint();
+        }
+    }
+}
+
+/// A report is an optional announcement, followed by the report of the method.
+fn join_report(announcement: Option<&WalkProgress>, report: &[u8]) -> Vec<u8> {
+    let mut bytes = postcard::to_stdvec(&announcement).expect("an announcement is serializable");
+    bytes.extend_from_slice(report);
+    bytes
+}
+
+fn split_report(bytes: &[u8]) -> Result<(Option<WalkProgress>, &[u8]), EngineError> {
+    postcard::take_from_bytes(bytes)
+        .map_err(|error| EngineError::Internal(format!("malformed report: {error}")))
+}
+
+impl Participant for Execution {
+    fn begin_epoch(
+        &self,
+        member: usize,
+        member_count: usize,
+        committed: &[LedgerEntry],
+    ) -> Result<(), EngineError> {
+        self.member.store(member, Relaxed);
+        self.is_announced.store(false, Relaxed);
+        self.get_walks().inspect(|walks| walks.set_member(member));
+        (self.get_participant()).begin_epoch(member, member_count, committed)
+    }
+
+    fn abort_epoch(&self) {
+        self.get_walks().inspect(|walks| walks.set_idle(false));
+        self.get_participant().abort_epoch();
+    }
+
+    fn request_handover(&self) {
+        self.get_participant().request_handover();
+    }
+
+    fn run_round(&self, outbox: &dyn Outbox) -> Result<(), EngineError> {
+        self.get_participant().run_round(outbox)
+    }
+
+    fn deliver_batch(&self, round: u64, batch: Vec<u8>) -> Result<(), EngineError> {
+        self.get_participant().deliver_batch(round, batch)
+    }
+
+    fn is_stealing_enabled(&self) -> bool {
+        self.get_participant().is_stealing_enabled()
+    }
+
+    fn take_chunk(&self, round: u64) -> StealReply {
+        self.get_participant().take_chunk(round)
+    }
+
+    fn run_chunk(&self, chunk: &[u8], outbox: &dyn Outbox) -> Result<(), EngineError> {
+        self.get_participant().run_chunk(chunk, outbox)
+    }
+
+    fn take_report(&self) -> Vec<u8> {
+        let announcement = self.get_walks().and_then(BackgroundWalks::get_announcement);
+        let announcement = announcement.filter(|_| !self.is_announced.load(Relaxed));
+        join_report(announcement, &self.get_participant().take_report())
+    }
+
+    fn merge_reports(&self, reports: &[Vec<u8>]) -> Result<Vec<u8>, EngineError> {
+        let (mut announcements, mut inner_reports) = (Vec::new(), Vec::new());
+        for report in reports {
+            let (announcement, report) = split_report(report)?;
+            announcements.extend(announcement);
+            inner_reports.push(report.to_vec());
+        }
+        let shortest = (announcements.iter()).min_by_key(|it| (it.result.len(), &it.result));
+        let merged = self.get_participant().merge_reports(&inner_reports)?;
+        Ok(join_report(shortest, &merged))
+    }
+
+    fn advance_round(&self, merged_report: &[u8]) -> Result<Advance, EngineError> {
+        let (announcement, report) = split_report(merged_report)?;
+        let advance = self.get_participant().advance_round(report)?;
+        if let Some((walks, announcement)) = self.get_walks().zip(announcement) {
+            walks.adopt_announcement(announcement);
+            self.is_announced.store(true, Relaxed);
+        }
+        if let Method::Search(engine, walks) = &self.method {
+            walks.set_idle(engine.is_idle());
+        }
+        Ok(advance)
+    }
+
+    fn get_progress(&self) -> Progress {
+        let walks = match &self.method {
+            // Only the progress of member 0 reaches the leader.
+            _ if self.member.load(Relaxed) > 0 => None,
+            Method::Search(_, walks) => walks.get_announcement().cloned(),
+            Method::Simulation {
+                simulation,
+                problem,
+                base,
+            } => {
+                let (base, statistics) = (RunResult::clone(base), simulation.get_outcome().0);
+                let result = (self.job).describe_walks(base, &problem.options, &statistics);
+                Some(result.into_walk_progress())
+            }
+        };
+        Progress {
+            walks: walks.map(Box::new),
+            ..self.get_participant().get_progress()
+        }
+    }
+}

@@ -1,0 +1,182 @@
+//! Converts the outcome of random walks into the result of a run.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+
+use fleetcheck_engine::{Summary, WalkProgress};
+use fleetcheck_simulation::{
+    Finding, WalkContext, WalkOptions, WalkProblem, WalkStatistics, shrink_counterexample,
+};
+use serde::{Deserialize, Serialize};
+
+use crate::counterexample::Confirmation;
+use crate::{Adjustments, Job, JobError, PropertyKind, RunResult, UncheckedProperty, Verdict};
+
+/// Each widening compiles the model again. After so many, a value that does not fit the layout only
+/// ends its walk, because the states of some specifications grow with every step.
+const MAX_WIDENING_COUNT: u32 = 6;
+const SHRINKING_MEMORY_BYTES: u64 = 128 << 20;
+
+/// The walks behind a result.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct SimulationSummary {
+    pub seed: u64,
+    /// The value of `--max-depth`.
+    pub depth_limit: u32,
+    pub walks: u64,
+    /// The walks that ended at a state which was too large for the state layout.
+    pub truncated_walks: u64,
+    pub steps: u64,
+    /// Of the states in which the walks ended.
+    pub mean_depth: f64,
+    pub max_depth: u32,
+    /// The steps of the violation before its schedule was shrunk.
+    pub unshrunk_length: Option<usize>,
+}
+
+impl Job {
+    pub(crate) fn create_walk_problem(&self, options: WalkOptions) -> Arc<WalkProblem> {
+        let failures = 0..self.compiled.model.get_description().failures.len() as u32;
+        Arc::new(WalkProblem {
+            model: self.compiled.model.clone(),
+            deadlock: self.settings.deadlock,
+            checks_liveness: self.settings.checks_liveness(),
+            options,
+            overflows: Vec::from_iter(
+                failures.filter(|&id| self.compiled.encoding.is_overflow(id)),
+            ),
+            reports_overflows: self.spec.adjustments.widening_count < MAX_WIDENING_COUNT,
+        })
+    }
+
+    /// Creates the result of walks without a violation. `base` is [`Self::create_incomplete`].
+    pub(crate) fn describe_walks(
+        &self,
+        base: RunResult,
+        options: &WalkOptions,
+        statistics: &WalkStatistics,
+    ) -> RunResult {
+        let (outline, mut result) = (self.model.get_outline(), base);
+        let covers_hit = Vec::from_iter(statistics.covers.iter().map(|&is_hit| is_hit != 0));
+        let covers_hit = self.merge_cover_instances(&covers_hit);
+        // A rule that fires but never changes the state counts once.
+        let counts = (statistics.step_counts.iter().zip(&statistics.rules_fired))
+            .map(|(&count, &is_fired)| u128::from(count.max(is_fired.into())));
+        self.add_coverage(&mut result, &Vec::from_iter(counts), &covers_hit);
+        let (selected, unchecked) = self
+            .settings
+            .classify_properties(outline, &covers_hit, None);
+        result.properties_not_checked = unchecked;
+        for property in selected {
+            let reason = match property.kind {
+                PropertyKind::Cover if result.covers_hit.contains(&property.name) => {
+                    result.properties_checked.push(property);
+                    continue;
+                }
+                PropertyKind::Cover => "no walk hits it",
+                _ => "random walks do not prove it",
+            };
+            result.properties_not_checked.push(UncheckedProperty {
+                kind: property.kind,
+                name: property.name,
+                reason: reason.to_owned(),
+            });
+        }
+        (result.depth, result.level_counts) = (None, None);
+        result.simulation = Some(SimulationSummary {
+            seed: options.seed,
+            depth_limit: options.max_depth,
+            walks: statistics.walk_count,
+            truncated_walks: statistics.truncated_count,
+            steps: statistics.count_steps(),
+            mean_depth: statistics.total_depth as f64 / statistics.walk_count.max(1) as f64,
+            max_depth: statistics.max_depth,
+            unshrunk_length: None,
+        });
+        result
+    }
+
+    /// Creates the result of walks that have ended. Shrinks and replays the path of `finding`.
+    pub(crate) fn finish_walks(
+        &self,
+        problem: &Arc<WalkProblem>,
+        statistics: &WalkStatistics,
+        finding: Option<Finding>,
+    ) -> Result<RunResult, JobError> {
+        let base = self.create_incomplete(&[], "all walks have ended");
+        let result = self.describe_walks(base, &problem.options, statistics);
+        let Some(finding) = finding else {
+            return Ok(result);
+        };
+        match self.add_finding(result, problem, finding) {
+            _ if self.stop.load(Relaxed) => Err(JobError::Stopped),
+            result => result,
+        }
+    }
+
+    fn add_finding(
+        &self,
+        mut result: RunResult,
+        problem: &Arc<WalkProblem>,
+        Finding { counterexample, .. }: Finding,
+    ) -> Result<RunResult, JobError> {
+        if let Some(hint) = self.widen_layout(&counterexample)? {
+            let adjustments = Adjustments {
+                layout_hint: Some(hint),
+                widening_count: self.spec.adjustments.widening_count + 1,
+                ..Adjustments::default()
+            };
+            return self.request_restart(adjustments, "a value lies outside the state layout");
+        }
+        let length = counterexample.rules.len();
+        let context = WalkContext::new(SHRINKING_MEMORY_BYTES, 1, self.stop.clone());
+        let shrunk = shrink_counterexample(problem, &context, counterexample)
+            .map_err(|_| JobError::Stopped)?;
+        // Only the model of a search with symmetry has failures that the source may not have.
+        if let Some(mut violation) = Confirmation::new(self).confirm_in_any_order(&shrunk)? {
+            violation.is_shortest = Some(false);
+            (result.verdict, result.incomplete_reason) = (Verdict::Violation, None);
+            (result.properties_not_checked).retain(|it| it.name != violation.property);
+            result.violation = Some(violation);
+            (result.simulation.iter_mut()).for_each(|it| it.unshrunk_length = Some(length));
+        }
+        Ok(result)
+    }
+
+    /// Refuses a model in which no walk can begin.
+    pub(crate) fn check_start_states(&self) -> Result<(), JobError> {
+        match self.compiled.has_start_state() {
+            true => Ok(()),
+            false => self.refuse_empty_search(&Summary::default()),
+        }
+    }
+}
+
+impl RunResult {
+    /// Returns the progress of a run that has this result of walks if it ends now.
+    pub(crate) fn into_walk_progress(mut self) -> WalkProgress {
+        self.remove_trace();
+        let summary = self.simulation.as_ref();
+        WalkProgress {
+            walk_count: summary.map_or(0, |summary| summary.walks),
+            step_count: summary.map_or(0, |summary| summary.steps),
+            violation: self.violation.as_ref().map(ToString::to_string),
+            result: (serde_json::to_string(&self).expect("a result is serializable")).into(),
+        }
+    }
+
+    /// Returns the result of a run that has no violation of its own, given the JSON of
+    /// [`WalkProgress::result`]. It needs [`Self::restore_trace`].
+    pub fn adopt_walks(self, json: Option<&Arc<str>>) -> Self {
+        let walks = json.and_then(|json| serde_json::from_str::<Self>(json).ok());
+        match walks.filter(|_| self.violation.is_none() && self.restart.is_none()) {
+            None => self,
+            Some(walks) => Self {
+                incomplete_reason: self.incomplete_reason.filter(|_| walks.violation.is_none()),
+                states: self.states,
+                elapsed_seconds: self.elapsed_seconds,
+                ..walks
+            },
+        }
+    }
+}

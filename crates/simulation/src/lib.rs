@@ -1,0 +1,28 @@
+//! Random walks, which find deep violations where no search can finish, and never prove anything.
+//!
+//! | Module | Job |
+//! |---|---|
+//! | `stepper` | Fires rules and checks states, through an `Expander` |
+//! | `selection`, `archive` | Choose the next rule, and the state in which a walk begins |
+//! | `batch` | Runs a batch of walks, which is a function of the problem and its index |
+//! | `lasso`, `region` | Find liveness violations on a path |
+//! | `shrink` | Shortens a counterexample |
+//! | `agreement`, `simulation` | Share the batches between members, as a `Participant` |
+
+mod agreement;
+mod archive;
+mod batch;
+mod lasso;
+mod problem;
+mod region;
+mod selection;
+mod shrink;
+mod simulation;
+mod statistics;
+mod stepper;
+
+pub use batch::{Finding, Walker};
+pub use problem::*;
+pub use shrink::shrink_counterexample;
+pub use simulation::Simulation;
+pub use statistics::WalkStatistics;

@@ -1,0 +1,112 @@
+//! What a simulation takes.
+
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+
+use fleetcheck_model::{DeadlockMode, FailureId, MemoryTracker, Model};
+use serde::{Deserialize, Serialize};
+
+/// The walks that share an archive, and that one thread runs in order.
+pub const BATCH_WALK_COUNT: u64 = 1024;
+pub const DEFAULT_MAX_DEPTH: u32 = 10_000;
+
+/// What a user asks of a simulation.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct WalkOptions {
+    pub seed: u64,
+    /// With `None`, the walks go on until one finds a violation.
+    pub walk_count: Option<u64>,
+    /// States at this depth are checked, but not left.
+    pub max_depth: u32,
+    pub strategy: WalkStrategy,
+}
+
+impl Default for WalkOptions {
+    fn default() -> Self {
+        Self {
+            seed: 0,
+            walk_count: None,
+            max_depth: DEFAULT_MAX_DEPTH,
+            strategy: WalkStrategy::default(),
+        }
+    }
+}
+
+impl WalkOptions {
+    pub(crate) fn count_batches(&self) -> u64 {
+        (self.walk_count).map_or(u64::MAX, |count| count.div_ceil(BATCH_WALK_COUNT))
+    }
+}
+
+/// The first two find deep defects far later, and serve as the baseline for measurements. See
+/// `journal/simulation.md`.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum WalkStrategy {
+    /// Every walk begins in a start state, and takes each enabled action with equal probability.
+    Uniform,
+    /// Each walk has its own weights of the actions.
+    Weighted,
+    /// Most walks also continue from a state in which an earlier one reached a rare value.
+    #[default]
+    Guided,
+}
+
+/// What to simulate. Identical on every member.
+#[derive(Clone)]
+pub struct WalkProblem {
+    pub model: Arc<dyn Model>,
+    pub deadlock: DeadlockMode,
+    pub checks_liveness: bool,
+    pub options: WalkOptions,
+    /// The failures that only mean that a value lies outside the state layout.
+    pub overflows: Vec<FailureId>,
+    /// Whether an overflow is a finding. If not, it only ends its walk.
+    pub reports_overflows: bool,
+}
+
+/// What the threads of one member share.
+#[derive(Clone)]
+pub struct WalkContext {
+    pub memory: Arc<dyn MemoryTracker>,
+    /// While it is set, walks end with `EngineError::Aborted`.
+    pub stop: Arc<AtomicBool>,
+}
+
+impl WalkContext {
+    /// The caches of `thread_count` threads get half of `memory_limit`.
+    pub fn new(memory_limit: u64, thread_count: usize, stop: Arc<AtomicBool>) -> Self {
+        let memory = Arc::new(CacheBudget {
+            limit: memory_limit / 2,
+            thread_count: thread_count as u64,
+        });
+        Self { memory, stop }
+    }
+}
+
+/// Walks hold nothing but caches and archives of a bounded size, so the shares are fixed.
+struct CacheBudget {
+    limit: u64,
+    thread_count: u64,
+}
+
+impl MemoryTracker for CacheBudget {
+    fn update_usage(&self, _previous_bytes: usize, _bytes: usize) {}
+
+    fn get_available_bytes(&self) -> u64 {
+        self.limit
+    }
+
+    fn get_cache_limit(&self) -> u64 {
+        self.limit
+    }
+
+    fn get_thread_cache_limit(&self) -> u64 {
+        self.limit / self.thread_count
+    }
+
+    fn should_spill(&self) -> bool {
+        false
+    }
+}

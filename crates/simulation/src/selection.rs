@@ -1,0 +1,135 @@
+//! The random order in which a walk tries the rules of a state.
+//!
+//! An *action* is the instances of one rule. A step takes an enabled action with a probability that
+//! is proportional to its weight, and then any of its enabled instances.
+
+use fastrand::Rng;
+use fleetcheck_model::Description;
+use rustc_hash::FxHashMap;
+
+struct Action {
+    /// Its instances are in `RuleSelector::rules` from this index on.
+    start: u32,
+    instance_count: u32,
+    /// The first so many of them have not been tried in the current state.
+    open_count: u32,
+    weight: u32,
+}
+
+pub struct RuleSelector {
+    actions: Vec<Action>,
+    /// By rule instance.
+    action_indexes: Vec<u32>,
+    rules: Vec<u32>,
+    /// The actions with instances to try, and the sum of their weights.
+    open_actions: Vec<u32>,
+    open_weight: u32,
+    current_action: Option<usize>,
+    pub random: Rng,
+}
+
+/// Returns the index of each rule instance's action.
+pub fn list_actions(description: &Description) -> Vec<u32> {
+    let mut indexes = FxHashMap::default();
+    let actions = description.rules.iter().map(|rule| {
+        let (instance, next_index) = (&rule.instance, indexes.len() as u32);
+        *(indexes.entry((&instance.name, instance.line))).or_insert(next_index)
+    });
+    actions.collect()
+}
+
+impl RuleSelector {
+    pub fn new(description: &Description, random: Rng) -> Self {
+        let action_indexes = list_actions(description);
+        let mut rules = Vec::from_iter(0..action_indexes.len() as u32);
+        rules.sort_by_key(|&rule| action_indexes[rule as usize]);
+        let is_same_action =
+            |&a: &u32, &b: &u32| action_indexes[a as usize] == action_indexes[b as usize];
+        let mut end = 0;
+        let actions = rules.chunk_by(is_same_action).map(|instances| {
+            let start = end;
+            end += instances.len() as u32;
+            Action {
+                start,
+                instance_count: instances.len() as u32,
+                open_count: 0,
+                weight: 1,
+            }
+        });
+        Self {
+            actions: actions.collect(),
+            action_indexes,
+            rules,
+            open_actions: Vec::new(),
+            open_weight: 0,
+            current_action: None,
+            random,
+        }
+    }
+
+    /// Sets the weights as a function of `seed`. Some seeds give equal weights, and others make
+    /// actions such as a crash so rare that a walk gets far without them.
+    pub fn assign_weights(&mut self, seed: u32) {
+        let mut random = Rng::with_seed(seed.into());
+        let spread = [0, 2, 4, 4][random.usize(..4)];
+        for action in &mut self.actions {
+            action.weight = 1 << (spread * random.u32(..3));
+        }
+    }
+
+    /// Begins a state in which only `candidates` may be enabled, or any rule if that is `None`. A
+    /// model has candidates in all of its states or in none.
+    #[inline]
+    pub fn begin_state(&mut self, candidates: Option<&[u32]>) {
+        (self.current_action, self.open_weight) = (None, 0);
+        self.open_actions.clear();
+        for action in &mut self.actions {
+            action.open_count = candidates.map_or(action.instance_count, |_| 0);
+        }
+        for &rule in candidates.unwrap_or_default() {
+            let action = &mut self.actions[self.action_indexes[rule as usize] as usize];
+            self.rules[(action.start + action.open_count) as usize] = rule;
+            action.open_count += 1;
+        }
+        for (action, index) in self.actions.iter().zip(0..) {
+            if action.open_count > 0 {
+                self.open_actions.push(index);
+                self.open_weight += action.weight;
+            }
+        }
+    }
+
+    fn take_action(&mut self) -> Option<usize> {
+        let mut offset = (self.open_weight > 0).then(|| self.random.u32(..self.open_weight))?;
+        let position = self.open_actions.iter().position(|&index| {
+            let weight = self.actions[index as usize].weight;
+            let is_selected = offset < weight;
+            offset = offset.wrapping_sub(weight);
+            is_selected
+        })?;
+        let index = self.open_actions.swap_remove(position) as usize;
+        self.open_weight -= self.actions[index].weight;
+        Some(index)
+    }
+}
+
+impl Iterator for RuleSelector {
+    type Item = usize;
+
+    #[inline]
+    fn next(&mut self) -> Option<usize> {
+        let index = match self.current_action {
+            Some(index) if self.actions[index].open_count > 0 => index,
+            _ => self.take_action()?,
+        };
+        self.current_action = Some(index);
+        let action = &mut self.actions[index];
+        let rules = &mut self.rules[action.start as usize..][..action.open_count as usize];
+        action.open_count -= 1;
+        let last = action.open_count as usize;
+        if last > 0 {
+            rules.swap(self.random.usize(..=last), last);
+        }
+        Some(rules[last] as usize)
+    }
+}

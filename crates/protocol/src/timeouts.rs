@@ -23,11 +23,11 @@ impl Timeouts {
     pub fn for_worker_count(worker_count: u32) -> Self {
         let heartbeat_interval =
             (Duration::from_millis(2) * worker_count).max(Duration::from_millis(500));
-        let session = Duration::from_secs(2) + 3 * heartbeat_interval;
+        let session = Duration::from_millis(2500) + 2 * heartbeat_interval;
         Self {
             heartbeat_interval,
             session,
-            link: session + 3 * heartbeat_interval,
+            link: session + heartbeat_interval + Duration::from_secs(1),
             ledger_interval: 4 * heartbeat_interval,
             debounce: Duration::from_millis(40) + Duration::from_micros(250) * worker_count,
         }

@@ -16,6 +16,7 @@ use tokio::time::timeout;
 
 use super::HELLO_TIMEOUT;
 use super::records::{RecordCache, create_command};
+use crate::config::Role;
 use crate::log::{Command, Leader, Outcome};
 use crate::net::{MessageSender, Stream, create_message_queue, split_into_frames};
 use crate::raft::{Generations, Member};
@@ -51,8 +52,14 @@ impl Term {
     pub fn new(log: Arc<Member>, term: u64, proposals: mpsc::UnboundedSender<Proposal>) -> Self {
         let mut cache = RecordCache::default();
         let (records, _) = cache.take_changes(&log.watch_state().borrow(), log.get_build_id());
+        let mut machine = protocol::Scheduler::new(Duration::ZERO, term, records);
+        let (nodes, retired_nodes) = (&log.get_cluster_config().nodes, log.list_retired_nodes());
+        let workers = (0..)
+            .zip(nodes)
+            .filter(|(id, node)| node.role == Role::Worker && !retired_nodes.contains(id));
+        machine.set_configured_worker_count(workers.count() as u32);
         let state = State {
-            machine: protocol::Scheduler::new(Duration::ZERO, term, records),
+            machine,
             clock: StallFreeClock::default(),
             sessions: HashMap::new(),
             last_generation: 0,

@@ -31,7 +31,8 @@ fn a_small_check_passes_large_runs_and_failing_ones() {
     let cluster = TestCluster::start(&sandbox, 1);
     let [first, second] = [(); 2].map(|()| cluster.submit_run("--submitter nightly"));
     let urgent = cluster.submit_run("--submitter release --priority 2");
-    wait_until(|| count_members(&cluster, first) + count_members(&cluster, urgent) == 1);
+    let count_all = || [first, second, urgent].map(|run| count_members(&cluster, run));
+    wait_until(|| count_all() == [1, 0, 1]);
     assert_eq!(cluster.run_command("check small.m", 0)["states"], 4);
     assert_eq!(
         cluster.run_command("check small.m --const LIMIT=6", 1)["saved"],
@@ -43,18 +44,14 @@ fn a_small_check_passes_large_runs_and_failing_ones() {
         (&status["phase"], &status["submitter"]),
         (&json!("queued"), &json!("nightly"))
     );
-    assert!(status["queue_position"].is_u64() && status["queued_ms"].is_u64());
+    assert!(status["queue_position"] == 1 && status["queued_ms"].is_u64());
     assert_contains(
         &sandbox.run_command(&format!("runs {CLUSTER}"), 0).stdout,
         "release",
     );
 
     cluster.cancel_run(first);
-    wait_until(|| count_members(&cluster, urgent) == 1);
-    assert_eq!(
-        cluster.run_command(&format!("status {second}"), 3)["queue_position"],
-        1
-    );
+    wait_until(|| count_all() == [0, 1, 1]);
 }
 
 #[test]

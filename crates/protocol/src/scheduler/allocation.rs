@@ -7,6 +7,7 @@ use super::claim::Class;
 use super::context::Context;
 use super::epochs::Phase;
 use super::guests::{Load, measure_loads};
+use super::long_guests::{MAX_SHORT_GUEST_AGE, rotate_long_guests};
 use super::queue::compute_queue_time;
 use super::run::{ActiveRun, Runs};
 use super::shares::{Request, divide_workers};
@@ -15,8 +16,6 @@ use crate::{NodeId, RunId};
 
 /// Only a run of this age takes workers from others, and only from an epoch of this age.
 const MIN_REBALANCE_AGE: Duration = Duration::from_secs(2);
-/// A guest that has no share at this age returns to the queue, and loses that much work.
-const MAX_GUEST_AGE: Duration = Duration::from_secs(3);
 /// Until `Context::reserve_until`, one worker in this many is in no share.
 const RESERVE_DIVISOR: usize = 16;
 
@@ -96,7 +95,10 @@ pub fn adjust_shares(runs: &mut Runs, context: &mut Context) {
         grants.push((id, grant_workers(runs, id, target)));
     }
     // Young runs take only workers that no other run asks for.
-    if !runs.values().any(is_exclusive) {
+    if !runs
+        .values()
+        .any(|run| is_exclusive(run) && !run.exhaustion.is_waiting())
+    {
         for &(id, _) in &targets {
             let demand = runs[&id].claim.demand;
             grants.push((id, grant_workers(runs, id, demand)));
@@ -110,13 +112,8 @@ pub fn adjust_shares(runs: &mut Runs, context: &mut Context) {
                 .for_each(|&worker| run.release_standby(worker, context));
         }
     }
-    for (id, target) in targets {
-        let run = runs.get_mut(&id).expect("the targets name runs");
-        let is_guest = !run.claim.has_share && !run.epochs.members.is_empty();
-        if is_guest && target == 0 && context.now >= run.claim.started_at + MAX_GUEST_AGE {
-            run.suspend_run(context);
-        }
-    }
+    let unserved = targets.iter().filter(|(_, target)| *target == 0);
+    rotate_long_guests(runs, unserved.map(|(id, _)| *id).collect(), &loads, context);
 }
 
 fn count_share(run: &ActiveRun) -> usize {
@@ -129,26 +126,51 @@ fn compute_targets(runs: &Runs, context: &Context, worker_count: usize) -> Vec<(
         .filter(|run| run.claim.class != Class::Small)
         .filter(|run| run.claim.has_share || run.is_computing() || run.is_waiting(context))
         .collect();
-    large.sort_by_key(|run| compute_queue_time(run));
-    let exclusive = (large
-        .iter()
-        .filter(|run| run.claim.class == Class::Exclusive))
-    .min_by_key(|run| !run.claim.has_share)
-    .map(|run| run.record.run);
-    let owner_count = large.iter().filter(|run| run.claim.has_share).count();
+    // A guest that may end soon takes nothing from a run of lower priority.
+    let is_lasting = |run: &ActiveRun| {
+        !run.is_computing()
+            || run.claim.has_share
+            || run.get_service_time(context.now) >= MAX_SHORT_GUEST_AGE
+    };
+    let find_top_priority = |is_selected: &dyn Fn(&ActiveRun) -> bool| {
+        let selected = large.iter().filter(|run| is_selected(run));
+        selected.map(|run| run.record.options.priority).max()
+    };
+    let lasting_priority = find_top_priority(&is_lasting);
+    let needy_priority = find_top_priority(&|run| run.claim.needs_share);
+    let is_below = |run: &ActiveRun, priority| Some(run.record.options.priority) < priority;
+    large.sort_by_key(|run| (is_below(run, needy_priority), compute_queue_time(run)));
+    let exclusive = (large.iter())
+        .filter(|run| run.claim.class == Class::Exclusive && !is_below(run, lasting_priority))
+        .min_by_key(|run| !run.claim.has_share);
+    let exclusive_priority = exclusive.map(|run| run.record.options.priority);
+    let is_owner = |run: &&&ActiveRun| run.claim.has_share && !is_below(run, exclusive_priority);
+    let owner_count = large.iter().filter(is_owner).count();
+    let exclusive = exclusive.map(|run| run.record.run);
     let create_request = |run: &&'_ ActiveRun| {
         let share_count = count_share(run);
-        // A smaller share must still hold the run's states, with room to grow.
+        // A smaller share must still hold the run's states, with room to grow. But the run spills
+        // rather than keep every worker of a large cluster, or those of a higher priority.
         let memory_use: f64 = (run.epochs.survivors.iter())
             .map(|&worker| context.registry.compute_memory_use(worker))
             .sum();
-        let min_count = ((2.0 * memory_use).ceil() as usize).max(1).min(share_count);
+        let min_count = match (
+            is_below(run, needy_priority),
+            is_below(run, lasting_priority),
+        ) {
+            (true, _) => 0,
+            (_, true) => 1,
+            _ => ((2.0 * memory_use).ceil() as usize).max(1),
+        };
+        let min_count = min_count.min(share_count - share_count / RESERVE_DIVISOR);
         let is_young = !run.epochs.members.is_empty()
             && context.now < run.claim.started_at + MIN_REBALANCE_AGE;
         match exclusive {
+            _ if run.epochs.outcome.is_some() => (share_count, share_count),
+            _ if is_below(run, exclusive_priority) => (0, 0),
+            _ if run.claim.class == Class::Exclusive && is_below(run, lasting_priority) => (0, 0),
             Some(id) if id != run.record.run => (share_count, share_count),
             Some(_) if owner_count > usize::from(run.claim.has_share) => (0, 0),
-            _ if run.epochs.outcome.is_some() => (share_count, share_count),
             None if is_young => (min_count, share_count),
             _ => (min_count, run.claim.demand),
         }
@@ -188,6 +210,7 @@ fn extend_share(
     workers.truncate(count);
     if !std::mem::replace(&mut run.claim.has_share, true) {
         run.claim.workers.clear();
+        run.claim.is_long_guest = false;
     }
     workers.iter().for_each(|worker| _ = free.remove(worker));
     run.claim.workers.extend(&workers);

@@ -8,7 +8,9 @@ use crate::status::LevelTiming;
 
 /// A run that keeps its members busy for this long asks for more.
 const GROWTH_INTERVAL: Duration = Duration::from_millis(250);
-const GROWTH_FACTOR: usize = 16;
+pub const FIRST_GROWTH_FACTOR: usize = 16;
+/// Each growth costs an epoch, so a run that keeps several members busy takes a larger step.
+const GROWTH_FACTOR: usize = 64;
 /// Members are busy if they compute for this share of the time.
 const MIN_BUSY_SHARE: f64 = 0.5;
 /// After `LONG_EPOCH`, the cost of one more epoch is negligible, and this share is enough.
@@ -33,6 +35,11 @@ pub struct Claim {
     pub workers: BTreeSet<WorkerId>,
     /// Whether `workers` is a share. If not, it holds at most the host of a guest.
     pub has_share: bool,
+    /// The run is too large to be a guest.
+    pub needs_share: bool,
+    pub is_long_guest: bool,
+    /// The time for which the run computed before it last left the queue.
+    pub earlier_service_time: Duration,
     /// When the run last left the queue.
     pub started_at: Duration,
     /// Whether another run has used one of the members since then.
@@ -53,6 +60,9 @@ impl Claim {
             demand: if is_full_width { usize::MAX } else { 1 },
             workers: BTreeSet::new(),
             has_share: false,
+            needs_share: false,
+            is_long_guest: false,
+            earlier_service_time: Duration::ZERO,
             started_at: Duration::ZERO,
             has_shared_worker: false,
             window: LevelTiming::default(),
@@ -67,7 +77,7 @@ impl Claim {
 
     pub fn clear_workers(&mut self) {
         self.workers.clear();
-        self.has_share = false;
+        (self.has_share, self.is_long_guest) = (false, false);
     }
 
     pub fn record_rounds(&mut self, timing: &LevelTiming) {
@@ -103,7 +113,12 @@ impl Claim {
             || is_measured && mean_compute_time.div_duration_f64(wall_time) >= min_busy_share;
         if is_busy || is_short_of_memory {
             self.class = self.class.max(Class::Large);
-            self.demand = self.demand.max(member_count * GROWTH_FACTOR);
+            let factor = if member_count == 1 {
+                FIRST_GROWTH_FACTOR
+            } else {
+                GROWTH_FACTOR
+            };
+            self.demand = self.demand.max(member_count * factor);
         }
         if is_measured {
             self.restart_window(now);

@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use super::exhaustion::RETURN_TIMEOUT;
 use super::proposals::Proposal;
 use super::registry::WorkerRegistry;
 use crate::message::{Directive, LeaderMessage, Role, WorkerId};
@@ -30,6 +31,7 @@ pub struct Context {
     pub registry: WorkerRegistry,
     /// The size of the largest epoch that the log held when this leader was elected.
     pub logged_member_count: u32,
+    pub configured_worker_count: u32,
     /// Until then, some workers are kept free for small runs.
     pub reserve_until: Duration,
     pub last_epoch: Epoch,
@@ -41,6 +43,16 @@ pub struct Context {
 impl Context {
     pub fn get_timeouts(&self) -> Timeouts {
         Timeouts::for_worker_count((self.registry.get_worker_count()).max(self.logged_member_count))
+    }
+
+    /// Whether a worker that cannot be a member now may soon be one again.
+    pub fn has_missing_workers(&self) -> bool {
+        let expected_count = self.configured_worker_count.max(self.logged_member_count);
+        let is_recent = |time| self.now < time + RETURN_TIMEOUT;
+        let mut entries = self.registry.entries.values();
+        self.registry.get_worker_count() < expected_count && is_recent(self.elected_at)
+            || entries
+                .any(|entry| !entry.is_eligible(self.now) && is_recent(entry.last_received_at))
     }
 
     pub fn allocate_epoch(&mut self) -> Epoch {

@@ -49,7 +49,7 @@ pub struct Epochs {
     pub link_failures: LinkFailures,
     pub stragglers: StragglerDetector,
     /// Time that the run was active under earlier leaders, as far as its workers know.
-    inherited_time: Duration,
+    pub inherited_time: Duration,
 }
 
 impl Epochs {

@@ -33,7 +33,8 @@ pub fn measure_loads(runs: &Runs) -> BTreeMap<NodeId, Load> {
         for worker in workers {
             let load = loads.entry(worker.node).or_default();
             load.run_count += 1;
-            load.guest_count += usize::from(!run.claim.has_share && workers.len() == 1);
+            load.guest_count +=
+                usize::from(!run.claim.has_share && !run.claim.is_long_guest && workers.len() == 1);
             load.has_wide_run |= workers.len() > 1;
         }
     }

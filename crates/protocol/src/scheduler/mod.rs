@@ -4,8 +4,11 @@ mod allocation;
 mod claim;
 mod context;
 mod epochs;
+mod exhaustion;
+mod forecast;
 mod guests;
 mod link_failures;
+mod long_guests;
 mod members;
 mod proposals;
 mod queue;
@@ -19,6 +22,7 @@ mod stragglers;
 
 use std::time::Duration;
 
+use self::claim::Class;
 use self::context::Context;
 pub use self::context::SchedulerOutput;
 use self::epochs::Phase;
@@ -81,6 +85,11 @@ impl Scheduler {
         (self.context.has_quorum, self.context.quorum_changed_at) = (has_quorum, now);
     }
 
+    /// `worker_count` is the number of workers in the cluster's configuration.
+    pub fn set_configured_worker_count(&mut self, worker_count: u32) {
+        self.context.configured_worker_count = worker_count;
+    }
+
     /// `records` are the runs that are new or changed. A new specification restarts a run.
     pub fn handle_log_change(&mut self, now: Duration, records: Vec<RunRecord>, ended: &[RunId]) {
         let context = &mut self.context;
@@ -125,18 +134,21 @@ impl Scheduler {
         }
         let heartbeat_interval = self.context.get_timeouts().heartbeat_interval;
         for run in self.runs.values_mut() {
-            let stragglers = run
-                .epochs
-                .stragglers
-                .select_evictions(now, heartbeat_interval);
-            let may_evict =
-                run.epochs.phase == Phase::Running && !run.record.options.keeps_slow_workers;
+            let forecast = run.create_forecast(now);
+            let stragglers =
+                (run.epochs.stragglers).select_evictions(now, heartbeat_interval, forecast);
+            // A run that has exhausted its workers needs the memory of a slow one too.
+            let may_evict = run.epochs.phase == Phase::Running
+                && !run.record.options.keeps_slow_workers
+                && run.claim.class != Class::Exclusive;
             for worker in stragglers.into_iter().filter(|_| may_evict) {
                 run.quarantine_worker(worker, EvictionCause::Straggler, &mut self.context);
             }
         }
         if self.context.has_quorum {
+            (self.runs.values_mut()).for_each(|run| exhaustion::poll_wait(run, &self.context));
             allocation::adjust_shares(&mut self.runs, &mut self.context);
+            resizing::prepare_idle_workers(&mut self.runs, &mut self.context);
         }
         self.reconcile_runs(self.runs.keys().copied().collect());
     }

@@ -6,6 +6,8 @@ use std::time::Duration;
 use super::claim::{Claim, Class};
 use super::context::{Context, SchedulerOutput};
 use super::epochs::{Epochs, Phase};
+use super::exhaustion::{Exhaustion, handle_exhaustion};
+use super::forecast::Forecast;
 use super::members::{find_resumed_members, send_assignments};
 use super::proposals::{Proposer, RunRecord};
 use super::resizing::Resizing;
@@ -20,6 +22,7 @@ pub struct ActiveRun {
     pub claim: Claim,
     pub epochs: Epochs,
     pub resizing: Resizing,
+    pub exhaustion: Exhaustion,
     /// The connected workers that have a search or files of the run.
     pub holders: BTreeSet<WorkerId>,
     pub status: RunStatus,
@@ -35,6 +38,7 @@ impl ActiveRun {
             claim: Claim::new(record.is_full_width || record.options.min_workers > 0),
             epochs: Epochs::new(RunEpoch { run, epoch }, record.ledger.clone(), now),
             resizing: Resizing::default(),
+            exhaustion: Exhaustion::default(),
             holders: BTreeSet::new(),
             status: RunStatus {
                 run,
@@ -53,9 +57,25 @@ impl ActiveRun {
         has_workers && self.epochs.outcome.is_none()
     }
 
+    /// Returns the time for which the run has had workers.
+    pub fn get_service_time(&self, now: Duration) -> Duration {
+        match self.epochs.phase {
+            Phase::Queued => self.claim.earlier_service_time,
+            _ => self.claim.earlier_service_time + now.saturating_sub(self.claim.started_at),
+        }
+    }
+
+    pub fn create_forecast(&self, now: Duration) -> Forecast {
+        let inherited_time = self.epochs.inherited_time;
+        Forecast::new(
+            &self.status,
+            self.get_service_time(now).saturating_add(inherited_time),
+        )
+    }
+
     /// Whether the run lacks nothing but a worker. It waits while more are expected to connect.
     pub fn is_waiting(&self, context: &Context) -> bool {
-        if self.is_computing() || self.epochs.outcome.is_some() {
+        if self.is_computing() || self.epochs.outcome.is_some() || self.exhaustion.is_waiting() {
             return false;
         }
         let (timeouts, min_workers) = (context.get_timeouts(), self.record.options.min_workers);
@@ -106,6 +126,7 @@ impl ActiveRun {
         if is_evicted {
             (self.epochs).fail_epoch(context.now, context.get_timeouts().debounce);
             self.status.eviction_count += 1;
+            self.exhaustion.has_lost_member = true;
             let node = worker.node;
             self.record_event(EventKind::WorkerEvicted { node, cause }, context);
         }
@@ -132,10 +153,17 @@ impl ActiveRun {
         self.holders.insert(worker);
     }
 
-    /// Frees the memory and the files of `worker`, unless it is a member.
+    /// Makes `worker` compile the model, unless it has been asked to.
+    pub fn invite_worker(&mut self, worker: WorkerId, context: &mut Context) {
+        if self.resizing.invited.insert(worker) {
+            self.assign_standby(worker, context);
+        }
+    }
+
+    /// Frees the memory and the files of `worker`, unless it is a member or the run is suspended.
     pub fn release_standby(&mut self, worker: WorkerId, context: &mut Context) {
-        let is_needed =
-            self.epochs.phase == Phase::Resuming || self.epochs.survivors.contains(&worker);
+        let is_needed = matches!(self.epochs.phase, Phase::Resuming | Phase::Queued)
+            || self.epochs.survivors.contains(&worker);
         if !is_needed && self.holders.remove(&worker) {
             self.resizing.forget_worker(worker);
             context.assign_role(
@@ -153,34 +181,25 @@ impl ActiveRun {
         self.resizing = Resizing::default();
     }
 
-    /// Returns the run to the queue. It resumes from its checkpoints if it gets the same workers.
-    pub fn suspend_run(&mut self, context: &mut Context) {
-        self.release_holders(true, context);
+    /// Returns the run to the queue. With `keeps_files`, it resumes from its checkpoints if it gets
+    /// the same workers.
+    pub fn suspend_run(&mut self, keeps_files: bool, context: &mut Context) {
+        self.claim.earlier_service_time = self.get_service_time(context.now);
+        self.release_holders(keeps_files, context);
         self.claim.clear_workers();
         self.epochs.return_to_queue();
         self.status.member_count = 0;
         self.record_event(EventKind::RunSuspended, context);
     }
 
-    /// A run that lacked a resource ends only if no other run can have been the cause.
     pub fn receive_outcome(&mut self, outcome: Outcome, context: &mut Context) {
         if self.epochs.outcome.is_some() || self.epochs.phase == Phase::Queued {
             return;
         }
-        let worker_count = context.registry.list_candidates(context.now).len();
-        let had_everything = self.claim.class == Class::Exclusive
-            || !self.claim.has_shared_worker && self.epochs.members.len() >= worker_count;
-        if matches!(outcome, Outcome::Exhausted(_)) && !had_everything {
-            let had_share = self.claim.has_share || self.claim.demand == usize::MAX;
-            self.claim.class = if had_share {
-                Class::Exclusive
-            } else {
-                Class::Large
-            };
-            self.claim.demand = usize::MAX;
-            return self.suspend_run(context);
+        match outcome {
+            Outcome::Exhausted(_) => handle_exhaustion(self, outcome, context),
+            _ => self.epochs.outcome = Some(outcome),
         }
-        self.epochs.outcome = Some(outcome);
     }
 
     /// Adopts the epoch in the log if all its members are still in it, or else starts a new one.
@@ -204,6 +223,7 @@ impl ActiveRun {
             // The allocation that precedes the restart replaces the missing members.
             self.epochs.fail_epoch(context.now, Duration::ZERO);
             self.epochs.has_waited_for_members = true;
+            self.exhaustion.has_lost_member = true;
         }
     }
 
@@ -244,15 +264,14 @@ impl ActiveRun {
         let is_short_of_memory = self.claim.has_share && self.epochs.members.iter().any(is_full);
         (self.claim).update_demand(member_count, epoch_age, is_short_of_memory, now);
         let newcomers = &self.claim.workers - &self.epochs.survivors;
-        for &worker in &newcomers {
-            if self.resizing.invited.insert(worker) {
-                self.assign_standby(worker, context);
-            }
-        }
+        (newcomers.iter()).for_each(|&worker| self.invite_worker(worker, context));
         if self.epochs.recovering_since.is_some() {
             return;
         }
-        let joiners = (self.resizing).take_joiners(&newcomers, member_count, epoch_age, now);
+        let forecast = self.create_forecast(now);
+        let is_useful = |count| is_short_of_memory || forecast.is_join_profitable(count);
+        let joiners =
+            (self.resizing).take_joiners(&newcomers, member_count, is_useful, epoch_age, now);
         let Resizing {
             leaving,
             handed_over,

@@ -83,7 +83,8 @@ fn list_waiting_runs(runs: &Runs, context: &Context) -> Vec<RunId> {
     let mut queue = list_queue(runs, context, |class| class == Class::Small);
     queue.extend(list_queue(runs, context, |class| class != Class::Small));
     let is_deferred = |run: &&ActiveRun| {
-        run.epochs.run_epoch.epoch == 0 && !run.is_waiting(context) && !run.is_computing()
+        run.exhaustion.is_waiting()
+            || run.epochs.run_epoch.epoch == 0 && !run.is_waiting(context) && !run.is_computing()
     };
     queue.extend(runs.values().filter(is_deferred).map(|run| run.record.run));
     queue

@@ -4,20 +4,24 @@
 //! neighbors waited for it is its effect on the run. Two parts of that are no fault: what it waited
 //! for other late members itself, and what its higher CPU time explains. It may own a hot shard, search narrow
 //! levels alone, or host a small run.
+//!
+//! The rest is wasted time. A member is evicted only once it has wasted more than its eviction
+//! costs. Until then the engine can shrink its share, and a stall can end.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use super::forecast::Forecast;
 use crate::NodeId;
 use crate::message::{NeighborWait, WorkerId};
 use crate::status::WorkerMetrics;
 
 /// A window lasts this many heartbeat intervals.
 const WINDOW_HEARTBEAT_COUNT: u32 = 3;
-/// A member must be slow in this many consecutive windows, so that one pause evicts nobody.
-const MIN_SLOW_WINDOW_COUNT: u32 = 3;
-/// The run must be predicted to take at most this share of its time without the member.
-const MAX_TIME_SHARE: f64 = 0.8;
+/// A member may waste this share of the time for ever. A smaller share reduces its debt.
+const TOLERATED_SHARE: f64 = 0.1;
+/// The debt that a member may have beyond the cost of its eviction, so that a stall evicts nobody.
+const TOLERATED_SECONDS: f64 = 4.0;
 /// Round-trip times below this are never slow.
 const MIN_SLOW_ROUND_TRIP_SECONDS: f64 = 0.3;
 const SLOW_ROUND_TRIP_FACTOR: f64 = 20.0;
@@ -58,7 +62,8 @@ impl Samples {
 pub struct StragglerDetector {
     window_started_at: Duration,
     samples: BTreeMap<WorkerId, Samples>,
-    slow_window_counts: BTreeMap<WorkerId, u32>,
+    /// The seconds that each member has wasted beyond `TOLERATED_SHARE`.
+    debts: BTreeMap<WorkerId, f64>,
 }
 
 impl StragglerDetector {
@@ -66,7 +71,7 @@ impl StragglerDetector {
         Self {
             window_started_at: now,
             samples: BTreeMap::new(),
-            slow_window_counts: BTreeMap::new(),
+            debts: BTreeMap::new(),
         }
     }
 
@@ -93,22 +98,25 @@ impl StragglerDetector {
         &mut self,
         now: Duration,
         heartbeat_interval: Duration,
+        forecast: Forecast,
     ) -> Vec<WorkerId> {
         if now < self.window_started_at + WINDOW_HEARTBEAT_COUNT * heartbeat_interval {
             return Vec::new();
         }
-        let get_count = |worker| self.slow_window_counts.get(&worker).unwrap_or(&0) + 1;
-        let slow_members = self.list_slow_members().into_iter();
-        self.slow_window_counts = slow_members
-            .map(|worker| (worker, get_count(worker)))
-            .collect();
-        self.window_started_at = now;
+        let seconds = (now - std::mem::replace(&mut self.window_started_at, now)).as_secs_f64();
+        let max_debt = TOLERATED_SECONDS + forecast.estimate_eviction_seconds();
+        let mut stragglers = Vec::new();
+        for (worker, wasted_share) in self.measure_wasted_shares() {
+            let debt = self.debts.entry(worker).or_default();
+            *debt = (*debt + (wasted_share - TOLERATED_SHARE) * seconds).max(0.0);
+            if *debt > max_debt && forecast.is_eviction_profitable(wasted_share) {
+                stragglers.push(worker);
+            }
+        }
         (self.samples.values_mut())
             .for_each(|samples| *samples = Samples::new(samples.last.clone()));
-        let counts = self.slow_window_counts.iter();
-        let stragglers = counts.filter(|(_, count)| **count >= MIN_SLOW_WINDOW_COUNT);
-        let limit = self.samples.len().div_ceil(3);
-        stragglers.map(|(&worker, _)| worker).take(limit).collect()
+        stragglers.truncate(self.samples.len().div_ceil(3));
+        stragglers
     }
 
     /// Returns the share of the time for which most of a node's neighbors in one stage waited for it.
@@ -127,19 +135,21 @@ impl StragglerDetector {
         effects
     }
 
-    fn list_slow_members(&self) -> Vec<WorkerId> {
+    /// Returns the share of the time that the run would have saved without each member.
+    fn measure_wasted_shares(&self) -> Vec<(WorkerId, f64)> {
         let member_count = self.samples.len() as f64;
         let get_cores = |samples: &Samples| samples.compute_growth(|metrics| metrics.cpu_time);
         let get_round_trip = |samples: &Samples| samples.min_round_trip_time.as_secs_f64();
         let all = || self.samples.values();
         let median_cores = find_median(all().filter_map(get_cores));
+        let total_cores: f64 = all().filter_map(get_cores).sum();
         let wait_share = find_median(
             all().filter_map(|samples| samples.compute_growth(|metrics| metrics.wait_time)),
         );
         let slow_round_trip = (find_median(all().map(get_round_trip)) * SLOW_ROUND_TRIP_FACTOR)
             .max(MIN_SLOW_ROUND_TRIP_SECONDS);
         let effects = self.measure_effects();
-        let is_slow = |worker: &WorkerId, samples: &Samples| {
+        let measure_share = |(&worker, samples): (&WorkerId, &Samples)| {
             // A silent member is left to the heartbeat timeout.
             let cores = get_cores(samples)?;
             let get_effect = |node: NodeId| effects.get(&node).copied().unwrap_or(0.0);
@@ -152,12 +162,12 @@ impl StragglerDetector {
                 effect = effect.max(wait_share);
             }
             let unexplained_effect = effect - (cores - median_cores).max(0.0);
-            let time_share = (1.0 - unexplained_effect) * member_count / (member_count - 1.0);
-            Some(member_count > 1.0 && time_share <= MAX_TIME_SHARE)
+            // Thieves may already do most of its work.
+            let work_share = (cores / total_cores).min(1.0 / member_count);
+            let time_share = (1.0 - unexplained_effect) / (1.0 - work_share);
+            (member_count > 1.0).then_some((worker, (1.0 - time_share).clamp(0.0, 1.0)))
         };
-        let slow = (self.samples.iter())
-            .filter(|(worker, samples)| is_slow(worker, samples) == Some(true));
-        slow.map(|(&worker, _)| worker).collect()
+        self.samples.iter().filter_map(measure_share).collect()
     }
 }
 

@@ -29,6 +29,9 @@ use crate::{Epoch, RunId, Timeouts};
 
 /// The interval of ticks, and of member 0's updates, by which the leader sizes a run.
 const TICK_INTERVAL: Duration = Duration::from_millis(250);
+/// The same, during the first `RAMP_UP_TIME` of a reporter's epoch, when the run grows fastest.
+const RAMP_UP_INTERVAL: Duration = Duration::from_millis(50);
+const RAMP_UP_TIME: Duration = Duration::from_secs(1);
 /// The interval of ticks while a thief waits for an answer.
 const POLL_INTERVAL: Duration = Duration::from_millis(2);
 
@@ -38,7 +41,7 @@ pub struct Worker {
     hello: Hello,
     now: Duration,
     cpu_time: Duration,
-    next_update_at: Duration,
+    updated_at: Duration,
     session: Option<Session>,
     /// The epoch of the last directive.
     epoch: Epoch,
@@ -61,7 +64,7 @@ impl Worker {
             },
             now: Duration::ZERO,
             cpu_time: Duration::ZERO,
-            next_update_at: Duration::ZERO,
+            updated_at: Duration::ZERO,
             session: None,
             epoch: 0,
             slots: stored_runs.iter().map(create_slot).collect(),
@@ -86,6 +89,14 @@ impl Worker {
         let is_polling = |member: &Member| member.has_steal_requests() && member.outcome.is_none();
         match self.iterate_members().any(is_polling) {
             true => POLL_INTERVAL,
+            false => self.get_update_interval(),
+        }
+    }
+
+    fn get_update_interval(&self) -> Duration {
+        let mut reporters = (self.iterate_members()).filter_map(|member| member.reporter.as_ref());
+        match reporters.any(|reporter| self.now < reporter.started_at + RAMP_UP_TIME) {
+            true => RAMP_UP_INTERVAL,
             false => TICK_INTERVAL,
         }
     }
@@ -99,8 +110,8 @@ impl Worker {
             Some(session) if session.is_heartbeat_due(now) => self.send_heartbeat(),
             _ => {}
         }
-        if now >= self.next_update_at {
-            self.next_update_at = now + TICK_INTERVAL;
+        if now >= self.updated_at + self.get_update_interval() {
+            self.updated_at = now;
             self.slots.values_mut().for_each(RunSlot::report_update);
         }
         let mut silent_peers = Vec::new();

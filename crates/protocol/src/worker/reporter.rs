@@ -16,6 +16,7 @@ pub struct Reporter {
     /// The length of `ledger` after round 0, in which the members pool what they have.
     inherited_level_count: Option<usize>,
     levels: Vec<LevelTiming>,
+    pub started_at: Duration,
     round_started_at: Duration,
 }
 
@@ -27,6 +28,7 @@ impl Reporter {
             sent_level_count: ledger.len(),
             inherited_level_count: None,
             levels: Vec::new(),
+            started_at: now,
             round_started_at: now,
         }
     }

@@ -1,5 +1,7 @@
 //! What every simulation must satisfy, and measurements of a finished one.
 
+use std::time::Duration;
+
 use fleetcheck_engine::Summary;
 use fleetcheck_protocol::message::{Outcome, decode_message};
 use fleetcheck_protocol::status::{EventKind, EvictionCause, WorkerMetrics};
@@ -82,10 +84,14 @@ impl World {
         evictions.collect()
     }
 
+    pub fn list_epoch_times(&self) -> Vec<Duration> {
+        let events = self.scheduler_events.iter();
+        let epochs =
+            events.filter(|(_, event)| matches!(event.kind, EventKind::EpochStarted { .. }));
+        epochs.map(|(time, _)| *time).collect()
+    }
+
     pub fn count_epochs(&self) -> usize {
-        self.scheduler_events
-            .iter()
-            .filter(|(_, event)| matches!(event.kind, EventKind::EpochStarted { .. }))
-            .count()
+        self.list_epoch_times().len()
     }
 }

@@ -121,6 +121,57 @@ fn a_large_run_gets_its_share_from_one_that_has_every_worker() {
 }
 
 #[test]
+fn a_higher_priority_takes_workers_from_a_run_that_fills_them() {
+    for min_member_count in [1, 3] {
+        let first = SyntheticWorkload {
+            memory_bytes: 1,
+            min_member_count,
+            ..create_workload(900.0)
+        };
+        let mut urgent = create_run(20 * SECOND, "first", create_workload(24.0));
+        urgent.options.priority = 10;
+        let world = run_together(3, first, vec![urgent]);
+        assert!(count_members(&world, 2, 27 * SECOND) >= 2);
+        assert!(get_latency(&world, 2) < 18 * SECOND);
+    }
+}
+
+#[test]
+fn a_higher_priority_that_needs_every_worker_suspends_the_others() {
+    let workload = SyntheticWorkload {
+        min_member_count: 3,
+        ..create_workload(24.0)
+    };
+    let mut urgent = create_run(20 * SECOND, "first", workload);
+    urgent.options.priority = 1;
+    let world = run_together(3, create_workload(900.0), vec![urgent]);
+    assert_eq!(world.check_run(2, &workload.compute_summary()), Ok(()));
+    assert!(get_latency(&world, 2) < 30 * SECOND);
+}
+
+#[test]
+fn checks_of_some_seconds_never_wait_for_long_runs() {
+    for (long_count, check_count) in [(2, 1), (8, 1), (8, 12)] {
+        let long = (0..long_count).map(|_| create_run(SECOND, "first", create_workload(600.0)));
+        let checks =
+            (0..check_count).map(|_| create_run(100 * SECOND, "first", create_workload(5.0)));
+        let world = run_together(3, create_workload(600.0), checks.chain(long).collect());
+        let max_latency = SECOND * (20 + 10 * check_count as u32);
+        for run in 2..2 + check_count {
+            assert!(get_latency(&world, run) < max_latency, "run {run}");
+        }
+    }
+}
+
+#[test]
+fn a_run_reaches_600_workers_in_two_steps() {
+    let world = run_together(600, SyntheticWorkload::new(300, 1200), Vec::new());
+    let started_at = world.list_epoch_times()[0];
+    assert_eq!(world.count_epochs(), 3);
+    assert_eq!(count_members(&world, 1, started_at + 2 * SECOND), 600);
+}
+
+#[test]
 fn faults_change_the_result_of_no_concurrent_run() {
     let statistics = check_seeds(100, |seed, statistics| {
         let random = &mut ChaCha8Rng::seed_from_u64(seed);

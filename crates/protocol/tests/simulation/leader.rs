@@ -28,7 +28,8 @@ impl World {
         let term = self.term;
         let now = self.read_clock(self.find_leader_host(term));
         let runs = self.runs.values().filter(|run| run.saved_outcome.is_none());
-        let scheduler = Scheduler::new(now, term, runs.map(|run| run.record.clone()).collect());
+        let mut scheduler = Scheduler::new(now, term, runs.map(|run| run.record.clone()).collect());
+        scheduler.set_configured_worker_count(self.scenario.worker_count as u32);
         self.leaders.insert(
             term,
             Leader {

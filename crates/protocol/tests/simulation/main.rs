@@ -11,6 +11,7 @@ mod fault_generator;
 mod faults;
 mod fuzz_tests;
 mod leader;
+mod membership_tests;
 mod network;
 mod planted_tests;
 mod process;

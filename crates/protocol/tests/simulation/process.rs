@@ -28,6 +28,11 @@ pub trait Workload {
         planted_fault: Option<PlantedFault>,
     ) -> Arc<dyn SimulatedSearch>;
 
+    /// Whether too few members run out of memory. The run then starts again without its files.
+    fn can_exhaust_memory(&self) -> bool {
+        false
+    }
+
     fn damage_disk(&self, _host: Host, _fault: DiskFault, _random: &mut ChaCha8Rng) {}
 }
 
@@ -92,7 +97,9 @@ impl Backend for ProcessBackend<'_> {
 
     fn remove_files(&self, run: RunId) {
         let scenario = &self.0.scenario;
-        let may_be_removed = scenario.mutation_period.is_some() || !scenario.other_runs.is_empty();
+        let may_be_removed = scenario.mutation_period.is_some()
+            || !scenario.other_runs.is_empty()
+            || scenario.workload.can_exhaust_memory();
         assert!(
             may_be_removed || self.0.runs[&run].saved_outcome.is_some(),
             "the files of the only run were removed before its end"

@@ -17,6 +17,8 @@ use crate::faults::PlantedFault;
 use crate::network::Host;
 use crate::process::{SimulatedSearch, Workload};
 
+const EXHAUSTION_LEVEL: u64 = 3;
+
 #[derive(Clone, Copy)]
 pub struct SyntheticWorkload {
     pub level_count: u64,
@@ -25,6 +27,12 @@ pub struct SyntheticWorkload {
     pub skewed_chunk_count: u64,
     pub batch_bytes: usize,
     pub is_stealing_enabled: bool,
+    /// Fewer members run out of memory in level `EXHAUSTION_LEVEL` or later.
+    pub min_member_count: u64,
+    /// What each member reports. A simulated worker has a limit of one byte.
+    pub memory_bytes: u64,
+    /// Whether the members report how many chunks remain.
+    pub has_forecast: bool,
 }
 
 impl SyntheticWorkload {
@@ -35,6 +43,9 @@ impl SyntheticWorkload {
             skewed_chunk_count: 0,
             batch_bytes: 8,
             is_stealing_enabled: false,
+            min_member_count: 1,
+            memory_bytes: 0,
+            has_forecast: false,
         }
     }
 
@@ -81,6 +92,10 @@ fn decode_value<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, EngineError> {
 }
 
 impl Workload for SyntheticWorkload {
+    fn can_exhaust_memory(&self) -> bool {
+        self.min_member_count > 1
+    }
+
     fn create_search(
         &self,
         _host: Host,
@@ -156,6 +171,11 @@ impl Participant for SyntheticSearch {
             skewed_chunk_count,
             ..
         } = self.workload;
+        if state.member_count < self.workload.min_member_count
+            && state.first_level + state.round >= EXHAUSTION_LEVEL
+        {
+            return Err(EngineError::Exhausted("out of memory".into()));
+        }
         let first_chunk = (state.first_level + state.round) * chunks_per_level;
         let skewed = 0..if state.member == 0 {
             skewed_chunk_count
@@ -257,7 +277,13 @@ impl Participant for SyntheticSearch {
 
     fn get_progress(&self) -> Progress {
         let state = self.state.lock().unwrap();
+        let (workload, level) = (self.workload, state.first_level + state.round);
+        let remaining_count =
+            workload.level_count.saturating_sub(level) * workload.chunks_per_level;
         Progress {
+            expanded_entry_count: level * workload.chunks_per_level,
+            remaining_entry_count: workload.has_forecast.then_some(remaining_count),
+            memory_bytes: workload.memory_bytes,
             phase: "exploring".into(),
             depth: (state.first_level + state.round) as u32,
             is_handed_over: state.is_leaving,

@@ -1,0 +1,71 @@
+//! Weighs a change of a run's members against the time that the run has left.
+//! See `journal/failure-detection.md`.
+
+use std::time::Duration;
+
+use crate::status::RunStatus;
+
+/// The time to start an epoch, in seconds: a fixed part, and the leader's message to each member.
+const EPOCH_SECONDS: f64 = 0.05;
+const EPOCH_SECONDS_PER_MEMBER: f64 = 0.0005;
+/// A change repeats the level that it interrupts, and about one more when shards move.
+const REPEATED_LEVEL_COUNT: f64 = 2.0;
+/// Rebuilding the states of a lost member takes about this share of the elapsed time.
+const REBUILD_SHARE: f64 = 0.1;
+/// A search whose levels show no end is assumed to need this multiple of its elapsed time.
+const UNKNOWN_REMAINDER_FACTOR: f64 = 2.0;
+const RECENT_LEVEL_COUNT: usize = 3;
+
+/// All times are in seconds, at the current member count.
+#[derive(Clone, Copy)]
+pub struct Forecast {
+    member_count: f64,
+    elapsed: f64,
+    remaining: f64,
+    /// The average member's computation in the longest recent level.
+    level: f64,
+}
+
+impl Forecast {
+    pub fn new(status: &RunStatus, elapsed: Duration) -> Self {
+        let (progress, elapsed) = (&status.progress, elapsed.as_secs_f64());
+        let remaining_count =
+            (progress.remaining_entry_count).filter(|_| !progress.is_safety_complete);
+        let factor = remaining_count.map_or(UNKNOWN_REMAINDER_FACTOR, |count| {
+            count as f64 / progress.expanded_entry_count.max(1) as f64
+        });
+        let recent_levels = status.levels.iter().rev().take(RECENT_LEVEL_COUNT);
+        let level = recent_levels.map(|level| level.mean_compute_time).max();
+        Self {
+            member_count: status.member_count as f64,
+            elapsed,
+            remaining: factor * elapsed,
+            level: level.unwrap_or_default().as_secs_f64(),
+        }
+    }
+
+    /// Whether `joiner_count` more members save more time than their epoch costs.
+    pub fn is_join_profitable(self, joiner_count: usize) -> bool {
+        let total_count = self.member_count + joiner_count as f64;
+        let time_share = self.member_count / total_count;
+        let cost =
+            compute_epoch_seconds(total_count) + REPEATED_LEVEL_COUNT * self.level * time_share;
+        self.remaining * (1.0 - time_share) > cost
+    }
+
+    pub fn estimate_eviction_seconds(self) -> f64 {
+        compute_epoch_seconds(self.member_count)
+            + (REPEATED_LEVEL_COUNT + 1.0) * self.level
+            + REBUILD_SHARE * self.elapsed
+    }
+
+    /// Whether the eviction of a member that wastes `wasted_share` of the time saves more than it
+    /// costs.
+    pub fn is_eviction_profitable(self, wasted_share: f64) -> bool {
+        self.remaining * wasted_share > self.estimate_eviction_seconds() * (1.0 - wasted_share)
+    }
+}
+
+fn compute_epoch_seconds(member_count: f64) -> f64 {
+    EPOCH_SECONDS + EPOCH_SECONDS_PER_MEMBER * member_count
+}

@@ -1,0 +1,103 @@
+//! Lets the large runs that have no share take turns, one on each worker. Those that have computed
+//! least come first, so no run waits for a much longer one to end.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use super::context::Context;
+use super::guests::Load;
+use super::run::{ActiveRun, Runs};
+use super::shares::compute_weight;
+use crate::message::WorkerId;
+use crate::{NodeId, RunId};
+
+/// At this age a guest makes room for the next small run.
+pub const MAX_SHORT_GUEST_AGE: Duration = Duration::from_secs(3);
+/// A long guest yields to a run whose rank is this many times lower. A suspended run may lose its
+/// work, so its turns grow geometrically.
+const PREEMPTION_FACTOR: f64 = 4.0;
+
+/// Returns the computing time of `run` per weight. The lowest rank has the next turn.
+fn compute_rank(run: &ActiveRun, now: Duration) -> f64 {
+    let seconds = (run.get_service_time(now).max(MAX_SHORT_GUEST_AGE)).as_secs_f64();
+    let factor = if run.claim.is_long_guest {
+        PREEMPTION_FACTOR
+    } else {
+        1.0
+    };
+    seconds / compute_weight(run.record.options.priority) / factor
+}
+
+/// `ids` are the large runs that get no share now.
+pub fn rotate_long_guests(
+    runs: &mut Runs,
+    mut ids: Vec<RunId>,
+    loads: &BTreeMap<NodeId, Load>,
+    context: &mut Context,
+) {
+    let now = context.now;
+    ids.retain(|id| {
+        let run = &runs[id];
+        let is_short_guest = run.is_computing()
+            && !(run.claim.is_long_guest || run.claim.needs_share)
+            && now < run.claim.started_at + MAX_SHORT_GUEST_AGE;
+        !run.claim.has_share && run.epochs.outcome.is_none() && !is_short_guest
+    });
+    if ids.is_empty() {
+        return;
+    }
+    ids.sort_by(|left, right| {
+        compute_rank(&runs[left], now).total_cmp(&compute_rank(&runs[right], now))
+    });
+    let mut hosts = context.registry.list_candidates(now);
+    for run in runs
+        .values()
+        .filter(|run| run.exhaustion.excludes_long_guests())
+    {
+        hosts.retain(|host| !run.claim.workers.contains(host));
+    }
+    let get_host = |run: &ActiveRun| {
+        let survivors = &run.epochs.survivors;
+        let host = survivors.first().or(run.claim.workers.first()).copied();
+        host.filter(|_| survivors.len() <= 1)
+    };
+    for id in &ids {
+        let run = runs.get_mut(id).expect("the ids name runs");
+        run.claim.needs_share |= run.epochs.survivors.len() > 1;
+    }
+    let is_eligible = |id: &RunId| !runs[id].claim.needs_share;
+    let selected = Vec::from_iter(ids.iter().copied().filter(is_eligible).take(hosts.len()));
+    let mut unplaced = Vec::new();
+    for id in ids {
+        let run = runs.get_mut(&id).expect("the ids name runs");
+        let host_index = get_host(run).and_then(|host| hosts.iter().position(|&free| free == host));
+        match host_index.filter(|_| selected.contains(&id)) {
+            Some(index) => place_run(run, hosts.remove(index)),
+            None => {
+                if run.is_computing() {
+                    run.suspend_run(true, context);
+                }
+                unplaced.extend(selected.contains(&id).then_some(id));
+            }
+        }
+    }
+    for id in unplaced {
+        let run = runs.get_mut(&id).expect("the ids name runs");
+        // A holder has the run's checkpoint.
+        let get_key = |&index: &usize| {
+            let run_count = loads
+                .get(&hosts[index].node)
+                .map_or(0, |load| load.run_count);
+            (!run.holders.contains(&hosts[index]), run_count)
+        };
+        let index = (0..hosts.len()).min_by_key(get_key);
+        place_run(
+            run,
+            hosts.remove(index.expect("each selected run has a host")),
+        );
+    }
+}
+
+fn place_run(run: &mut ActiveRun, host: WorkerId) {
+    (run.claim.workers, run.claim.is_long_guest) = ([host].into(), true);
+}

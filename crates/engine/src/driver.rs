@@ -10,6 +10,7 @@ use parking_lot::Mutex;
 use crate::error::{Interruption, describe_error};
 use crate::search::Search;
 use crate::search::ledger::{Ledger, LoggedLedger};
+use crate::search::planning::PlanReport;
 use crate::search::progress::{describe_coverage, describe_progress};
 use crate::search::report::{Report, StepResult};
 use crate::search::step::Step;
@@ -139,9 +140,11 @@ impl Driver {
             self.strategy = strategy;
         }
         if matches!(self.search.step, Step::Plan { .. }) {
+            let start = Instant::now();
             let proposal = self.strategies.propose_plan(&self.search, self.member)?;
+            let elapsed = start.elapsed();
             return Ok(Report {
-                result: StepResult::Plan(proposal),
+                result: StepResult::Plan(PlanReport { proposal, elapsed }),
                 ..Report::default()
             });
         }

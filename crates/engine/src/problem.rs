@@ -63,6 +63,11 @@ pub struct Problem {
 }
 
 impl Problem {
+    /// Whether a search on sets is possible, as far as that is known without translating the model.
+    pub(crate) fn may_use_sets(&self) -> bool {
+        !matches!(self.reduction, Reduction::Stubborn(_)) && self.model.get_program().is_some()
+    }
+
     /// Translates the model for a search on sets, or returns why there can be none.
     pub fn create_symbolic_model(&self, stop: &AtomicBool) -> Result<SymbolicModel, &'static str> {
         if matches!(self.reduction, Reduction::Stubborn(_)) {

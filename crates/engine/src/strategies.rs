@@ -3,11 +3,11 @@
 use std::path::PathBuf;
 use std::sync::Arc;
 
-use fleetcheck_sets::{Observation, Plan, Planner, PlannerOptions};
+use fleetcheck_sets::{Plan, PlanRequest, Planner, PlannerOptions};
 
 use crate::search::Search;
 use crate::search::placement::Capacity;
-use crate::search::planning::{Proposal, select_order};
+use crate::search::planning::{Proposal, decode_plan};
 use crate::space::CompiledProblem;
 use crate::space::flat::FlatSpace;
 use crate::space::layered::LayeredSpace;
@@ -15,7 +15,7 @@ use crate::store::Storage;
 use crate::store::checkpoint::SavedShard;
 use crate::work::executor::Executor;
 use crate::work::member::ShardExecutor;
-use crate::{EngineError, Resources, SearchOrder, Space, Strategy};
+use crate::{EngineError, Resources, Strategy};
 
 pub struct Strategies {
     compiled: Arc<CompiledProblem>,
@@ -93,37 +93,47 @@ impl Strategies {
                 plans.seed ^ u64::from(member) << 32 ^ u64::from(ledger.strategy.sequence),
             )
             .u64(..);
-            return Ok(Some(encode_proposal(
-                seed,
-                Some(Plan::create_random(&model, seed)),
-            )));
+            let plan = encode_plan(&Plan::create_random(&model, seed));
+            return Ok(Some(Proposal {
+                score: seed,
+                plan,
+                ..Proposal::default()
+            }));
         }
         let planner = self.planner.get_or_insert_with(|| {
-            let capacities = search.balancer.capacities.iter();
             let options = PlannerOptions {
                 seed: member.into(),
-                memory_limit: self.storage.budget.get_available_bytes() / 4,
-                cluster_thread_count: capacities.map(|member| member.thread_count as usize).sum(),
                 plan_directory: self.plan_directory.clone(),
-                is_forced: problem.tuning.space == Some(Space::Sets),
-                is_level_order: select_order(&ledger.strategy, problem) == SearchOrder::Levels,
             };
             Planner::new(Arc::clone(&problem.model), Arc::clone(&model), options)
         });
-        let plan = ledger.strategy.plan.as_ref();
-        let observation = Observation {
-            plan: decode_plan(&ledger.strategy),
-            // Few orbits of the flat space are smaller than the group.
-            state_count: (ledger.total.count)
-                .saturating_mul(plan.map_or(model.get_group_order(), |_| 1)),
-            seconds: ledger.elapsed_micros as f64 / 1e6,
-            is_growing: (ledger.levels.last())
-                .is_some_and(|last| last.tally.count > ledger.total.count / 5),
+        let capacities = search.balancer.capacities.iter();
+        let thread_counts = capacities.map(|member| member.thread_count as usize);
+        let (task, total_thread_count) = (search.planning.task, thread_counts.clone().sum());
+        let request = PlanRequest {
+            incumbent: decode_plan(&ledger.strategy),
+            seconds: task.seconds,
+            shared_seed: ledger.elapsed_micros ^ search.planning.planning_seconds.to_bits(),
+            min_probe_rate: task.min_probe_rate,
+            min_trial_rate: task.min_trial_rate,
+            memory_limit: self.storage.budget.get_available_bytes() / 4,
+            thread_count: self.capacity.thread_count as usize,
+            key_thread_count: total_thread_count,
+            prefix_thread_count: match problem.full_width || search.planning.shortage_count > 0 {
+                true => total_thread_count,
+                false => thread_counts.max().unwrap_or(1),
+            },
         };
-        let thread_count = self.capacity.thread_count as usize;
-        let proposal = planner.propose_plan(observation, thread_count, &self.compiled.stop.flag);
+        let proposal = planner.propose_plan(&request, &self.compiled.stop.flag);
         self.compiled.check_abort()?;
-        Ok(proposal.map(|proposal| encode_proposal(proposal.score, proposal.plan)))
+        Ok(proposal.map(|proposal| Proposal {
+            has_key: proposal.plan.has_key(),
+            score: (1024.0 * proposal.work_ratio) as u64,
+            probe_rate: proposal.probe_rate as u128,
+            trial_rate: proposal.trial_rate as u128,
+            total_state_count: proposal.total_state_count,
+            plan: encode_plan(&proposal.plan),
+        }))
     }
 
     /// Makes the plan of `strategy`, whose exploration has ended, a candidate for later runs.
@@ -134,11 +144,6 @@ impl Strategies {
     }
 }
 
-fn decode_plan(strategy: &Strategy) -> Option<Plan> {
-    postcard::from_bytes(strategy.plan.as_ref()?).ok()
-}
-
-fn encode_proposal(score: u64, plan: Option<Plan>) -> Proposal {
-    let plan = plan.map(|plan| postcard::to_stdvec(&plan).expect("a plan is serializable"));
-    Proposal { score, plan }
+fn encode_plan(plan: &Plan) -> Vec<u8> {
+    postcard::to_stdvec(plan).expect("a plan is serializable")
 }

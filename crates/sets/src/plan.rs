@@ -14,6 +14,8 @@ pub struct Plan {
     pub(crate) layers: Vec<Vec<u32>>,
     /// The first layers, which form the core. At least one layer is left.
     pub(crate) core_layer_count: usize,
+    /// The core is a key: members that divide its values repeat little of each other's work.
+    pub(crate) has_key: bool,
 }
 
 impl Plan {
@@ -27,6 +29,7 @@ impl Plan {
         let layers = Self::group_fields(model, &fields, random.u32(1..=MAX_LAYER_WIDTH));
         Self {
             core_layer_count: random.usize(..layers.len()),
+            has_key: random.bool(),
             layers,
         }
     }
@@ -51,6 +54,30 @@ impl Plan {
             }
         }
         layers
+    }
+
+    /// Returns the plan with `fields` as its core. Both parts keep their order.
+    pub(crate) fn move_to_key(&self, model: &SymbolicModel, fields: &[u32]) -> Self {
+        let [mut layers, rest] = [true, false].map(|is_core| {
+            let parts = self.layers.iter().flat_map(|layer| {
+                let part = layer
+                    .iter()
+                    .filter(|field| fields.contains(field) == is_core);
+                Self::group_fields(model, &Vec::from_iter(part.copied()), MAX_LAYER_WIDTH)
+            });
+            Vec::from_iter(parts)
+        });
+        let core_layer_count = layers.len();
+        layers.extend(rest);
+        Self {
+            core_layer_count: core_layer_count.min(layers.len() - 1),
+            layers,
+            has_key: true,
+        }
+    }
+
+    pub fn has_key(&self) -> bool {
+        self.has_key
     }
 
     /// Whether the plan fits `model`. One that comes from a file or a peer may not.

@@ -6,7 +6,7 @@ use fleetcheck_codegen::compile_program;
 use fleetcheck_model::Model;
 use fleetcheck_murphi::{LowerOptions, lower_model, parse_model};
 use fleetcheck_sets::{
-    Observation, Plan, Planner, PlannerOptions, SetDecoder, SetEncoder, SetError, SetSpace,
+    Plan, PlanRequest, Planner, PlannerOptions, SetDecoder, SetEncoder, SetError, SetSpace,
     SymbolicModel,
 };
 
@@ -36,8 +36,6 @@ fn create_planner(
 ) -> (Planner, Arc<SymbolicModel>) {
     let (native, symbolic) = compile_text(text);
     let options = PlannerOptions {
-        memory_limit: 1 << 30,
-        cluster_thread_count: 1,
         plan_directory: plan_directory.map(Into::into),
         ..PlannerOptions::default()
     };
@@ -47,36 +45,41 @@ fn create_planner(
     )
 }
 
-fn observe_search(plan: Option<Plan>, state_count: u128) -> Observation {
-    Observation {
-        plan,
-        state_count,
-        seconds: 0.02,
-        is_growing: true,
+fn create_request(min_rate: f64) -> PlanRequest {
+    PlanRequest {
+        seconds: 0.1,
+        min_probe_rate: min_rate,
+        min_trial_rate: min_rate,
+        memory_limit: 1 << 30,
+        thread_count: 2,
+        key_thread_count: 64,
+        prefix_thread_count: 1,
+        ..PlanRequest::default()
     }
 }
 
 #[test]
-fn a_plan_is_proposed_only_if_it_beats_the_flat_search() {
-    let stop = Arc::default();
-    let (mut planner, model) = create_planner(&create_backup_model(""), None);
-    let plan = planner
-        .propose_plan(observe_search(None, 10), 2, &stop)
-        .unwrap()
-        .plan;
-    assert!(plan.as_ref().unwrap().is_valid(&model));
-    // The trials outweigh a slow start, unless the flat search was far faster than they are.
-    let proposal = planner.propose_plan(observe_search(plan.clone(), 1), 2, &stop);
-    assert!(proposal.is_none_or(|proposal| proposal.plan.is_some()));
-
-    let (mut planner, _) = create_planner(&create_backup_model(""), None);
+fn a_large_model_gets_a_key_if_its_plan_reaches_a_required_rate() {
+    let (mut planner, model) = create_planner(include_str!("../../../models/outbox.m"), None);
     assert!(
         planner
-            .propose_plan(observe_search(None, 1 << 120), 2, &stop)
+            .propose_plan(&create_request(1e30), &Arc::default())
             .is_none()
     );
-    let reversal = planner.propose_plan(observe_search(plan, 1), 2, &stop);
-    assert_eq!(reversal.unwrap().plan, None);
+    let proposal = planner
+        .propose_plan(&create_request(0.0), &Arc::default())
+        .unwrap();
+    assert!(proposal.plan.is_valid(&model) && proposal.plan.has_key());
+    assert_eq!(proposal.total_state_count, None);
+}
+
+#[test]
+fn the_probe_of_a_small_model_finds_all_states() {
+    let (mut planner, _) = create_planner(&create_backup_model(""), None);
+    let proposal = planner
+        .propose_plan(&create_request(0.0), &Arc::default())
+        .unwrap();
+    assert_eq!(proposal.total_state_count, Some(21_u128.pow(12)));
 }
 
 #[test]
@@ -102,8 +105,8 @@ fn a_remembered_plan_outlasts_an_edit_and_a_damaged_file() {
             &text.replace("EXTRA", "e: boolean;"),
             Some(directory.path()),
         );
-        let proposal = planner.propose_plan(observe_search(None, 0), 1, &Arc::default());
-        let plan = proposal.unwrap().plan.unwrap();
+        let proposal = planner.propose_plan(&create_request(0.0), &Arc::default());
+        let plan = proposal.unwrap().plan;
         assert!(plan.is_valid(&model));
         let mut fields = list_fields(&plan);
         fields.retain(|&field| field != 4);
@@ -117,7 +120,7 @@ fn a_node_larger_than_a_chunk_survives_collection_and_encoding() {
         "var flag: boolean; count: 0 .. 99999; startstate begin flag := false; count := 0; end;
          rule count < 99999 ==> begin count := count + 1; end; rule begin flag := !flag; end;",
     );
-    let plan = postcard::to_stdvec(&(vec![vec![0_u32], vec![1]], 0_usize)).unwrap();
+    let plan = postcard::to_stdvec(&(vec![vec![0_u32], vec![1]], 0_usize, false)).unwrap();
     let space = Arc::new(SetSpace::new(
         model,
         &postcard::from_bytes(&plan).unwrap(),

@@ -12,6 +12,8 @@ pub struct Load {
     pub shortfall: u64,
     /// The entries of the largest shard that keeps its member's other threads idle.
     pub oversized_shard: u64,
+    /// The memory that is charged to the run on all members.
+    pub stored_bytes: u64,
     pub max_busy_micros: u64,
     pub total_busy_micros: u64,
     /// The same over all new levels under the current map. Noise in single levels cancels here.
@@ -33,6 +35,7 @@ impl Load {
         self.shortfall = self.shortfall.max(other.shortfall);
         self.oversized_shard = self.oversized_shard.max(other.oversized_shard);
         self.max_busy_micros = self.max_busy_micros.max(other.max_busy_micros);
+        self.stored_bytes += other.stored_bytes;
         self.total_busy_micros += other.total_busy_micros;
         self.max_effort_micros = self.max_effort_micros.max(other.max_effort_micros);
         self.total_effort_micros += other.total_effort_micros;

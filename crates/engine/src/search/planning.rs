@@ -1,75 +1,229 @@
-//! Decides when the members plan, and when a plan is abandoned for lack of memory.
+//! Records what a run has observed under all of its strategies, and applies the [policy](super::policy).
 
 use std::time::Duration;
 
+use fleetcheck_sets::Plan;
 use serde::{Deserialize, Serialize};
 
 use super::ledger::Ledger;
 use super::placement::Capacity;
+use super::policy::{
+    Decision, Event, Fleet, Observation, PlanningTask, Position, Promise, select_space,
+};
+use super::report::Merge;
 use crate::error::Interruption;
-use crate::{EngineError, Hook, Problem, Reduction, SearchOrder, Space, Strategy};
+use crate::{EngineError, Hook, Problem, Reduction, SearchOrder, Strategy};
 
-/// A search that ends sooner never plans.
-const FIRST_PLANNING_MICROS: u64 = 15_000;
-/// A layered plan has won its trials, so it runs this long before the planner looks at it again.
-const FIRST_REPLANNING_MICROS: u64 = 500_000;
-/// The elapsed time grows by this factor between two planning rounds.
-const PLANNING_INTERVAL_FACTOR: u64 = 4;
-/// A level on sets is interrupted for a planning round once it has taken this many times as long
-/// as the levels before it, and at least the minimum. Its memos make the repetition cheap.
+/// A level on sets is interrupted for a decision once it has taken this many times as long as the
+/// levels before it, and at least the minimum. Its memos make the repetition cheap.
 const OVERRUN_FACTOR: u64 = 6;
 const MIN_OVERRUN_MICROS: u64 = 1_000_000;
-/// After this many abandoned plans, the search stays flat.
-const MAX_ABANDONED_COUNT: u32 = 3;
-/// The flat space takes over only if it could hold the states found so far, at one byte each, in
-/// this multiple of the members' memory.
-const MAX_SPILL_FACTOR: u128 = 4;
 
-/// A plan that is worth a restart. The greatest proposal wins.
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+/// The best plan of a member. The greatest proposal wins.
+#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Proposal {
+    pub has_key: bool,
     pub score: u64,
-    /// `None` returns to the flat space.
-    pub plan: Option<Vec<u8>>,
+    /// These three are the fields of a [`Promise`].
+    pub probe_rate: u128,
+    pub trial_rate: u128,
+    pub total_state_count: Option<u128>,
+    pub plan: Vec<u8>,
 }
 
-/// Each member has its own copy, so an inventory takes the greatest.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct PlanReport {
+    pub proposal: Option<Proposal>,
+    /// The time of the slowest member.
+    pub elapsed: Duration,
+}
+
+impl Merge for PlanReport {
+    fn merge(&mut self, other: Self) {
+        self.proposal = self.proposal.take().max(other.proposal);
+        self.elapsed = self.elapsed.max(other.elapsed);
+    }
+}
+
+/// What is known of the current strategy.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+struct StrategyHistory {
+    sequence: u32,
+    /// The last observed position.
+    current: Position,
+    /// Two earlier ones, each at least twice as old as the one before.
+    milestones: [Position; 2],
+    planned_seconds: Option<f64>,
+    has_overrun: bool,
+    /// The level count when its sets last ran out of memory.
+    shortage_level_count: Option<u32>,
+}
+
+/// The fields are those of an [`Observation`].
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct PlanningSchedule {
-    /// The sequence number and elapsed time of the strategy at the last planning round.
-    last_round: Option<(u32, u64)>,
-    /// The sequence number and level count of the strategy when its sets last ran out of memory.
-    last_shortage: Option<(u32, u32)>,
-    abandoned_count: u32,
+    strategy: StrategyHistory,
+    flat: Position,
+    max_set_state_count: f64,
+    probe_rate: f64,
+    /// The time of the strategies before the current one.
+    earlier_seconds: f64,
+    pub planning_seconds: f64,
+    pub lag_count: u32,
+    pub shortage_count: u32,
+    needs_plan: bool,
+    /// The planning round that is due or running.
+    pub task: PlanningTask,
 }
 
 impl PlanningSchedule {
-    /// Returns whether a planning round precedes the next level, and then counts it as done.
-    pub fn take_due_round(&mut self, ledger: &Ledger, problem: &Problem) -> bool {
-        let strategy = &ledger.strategy;
-        let previous = self.last_round.filter(|last| last.0 == strategy.sequence);
-        let is_due = match (problem.hooks.get_random_plans(), previous) {
-            (Some(plans), _) => {
-                previous.is_none()
-                    && strategy.sequence < plans.plan_count
-                    && ledger.get_level_count() >= plans.level_count
-            }
-            (None, None) if strategy.plan.is_none() && problem.tuning.space.is_some() => true,
-            (None, Some((_, micros))) => ledger.elapsed_micros > PLANNING_INTERVAL_FACTOR * micros,
-            (None, None) if strategy.plan.is_none() => {
-                ledger.elapsed_micros > FIRST_PLANNING_MICROS
-            }
-            (None, None) => ledger.elapsed_micros > FIRST_REPLANNING_MICROS,
-        };
-        let is_due = is_due
-            && self.abandoned_count < MAX_ABANDONED_COUNT
-            && problem.tuning.space != Some(Space::Flat)
-            && !matches!(problem.reduction, Reduction::Stubborn(_))
-            && problem.model.get_program().is_some();
-        if is_due {
-            self.last_round = Some((strategy.sequence, ledger.elapsed_micros));
+    /// Each member has its own copy, so an inventory takes the latest. The order of the arguments does
+    /// not matter.
+    pub fn select_latest(self, other: Self) -> Self {
+        std::cmp::max_by_key(self, other, |schedule| {
+            let seconds = schedule.strategy.current.seconds + schedule.planning_seconds;
+            let bytes = postcard::to_stdvec(schedule).expect("a schedule is serializable");
+            (schedule.strategy.sequence, seconds.to_bits(), bytes)
+        })
+    }
+
+    fn record_position(&mut self, ledger: &Ledger) {
+        if self.strategy.sequence != ledger.strategy.sequence {
+            self.earlier_seconds += self.strategy.current.seconds;
+            self.strategy = StrategyHistory {
+                sequence: ledger.strategy.sequence,
+                ..StrategyHistory::default()
+            };
         }
-        is_due
+        // The layered space stores all states of an orbit.
+        let is_on_sets = ledger.strategy.plan.is_some();
+        let divisor = if is_on_sets {
+            ledger.weight_divisor.max(1)
+        } else {
+            1
+        };
+        let current = Position {
+            seconds: ledger.elapsed_micros as f64 / 1e6,
+            state_count: ledger.total.count as f64 / divisor as f64,
+            level_count: ledger.get_level_count(),
+        };
+        let history = &mut self.strategy;
+        history.current = current;
+        if current.seconds >= 2.0 * history.milestones[1].seconds {
+            history.milestones = [history.milestones[1], current];
+        }
+        if is_on_sets {
+            self.max_set_state_count = self.max_set_state_count.max(current.state_count);
+        } else if current.seconds > self.flat.seconds {
+            self.flat = current;
+        }
+    }
+
+    fn apply_policy(
+        &mut self,
+        event: Event,
+        ledger: &Ledger,
+        capacities: &[Capacity],
+        problem: &Problem,
+    ) -> Decision {
+        self.record_position(ledger);
+        let thread_counts = capacities
+            .iter()
+            .map(|member| f64::from(member.thread_count));
+        let observation = Observation {
+            event,
+            forced_space: problem.tuning.space,
+            fleet: Fleet {
+                max_thread_count: thread_counts.clone().fold(1.0, f64::max),
+                total_thread_count: thread_counts.sum(),
+                total_memory_limit: capacities
+                    .iter()
+                    .map(|member| member.memory_limit as f64)
+                    .sum(),
+            },
+            is_on_sets: ledger.strategy.plan.is_some(),
+            is_level_order: select_order(&ledger.strategy, problem) == SearchOrder::Levels,
+            current: self.strategy.current,
+            earlier: self.strategy.milestones[0],
+            planned_seconds: self.strategy.planned_seconds,
+            is_growing: (ledger.levels.last())
+                .is_some_and(|last| last.tally.count > ledger.total.count / 5),
+            flat: self.flat,
+            max_set_state_count: self.max_set_state_count,
+            probe_rate: self.probe_rate,
+            run_seconds: self.earlier_seconds
+                + self.strategy.current.seconds
+                + self.planning_seconds,
+            planning_seconds: self.planning_seconds,
+            lag_count: self.lag_count,
+            shortage_count: self.shortage_count,
+            needs_plan: self.needs_plan,
+        };
+        let decision = match (problem.hooks.get_random_plans(), event) {
+            (None, _) => select_space(&observation),
+            (Some(_), Event::PlanProposed(_)) => Decision::AdoptPlan,
+            (Some(_), Event::OutOfMemory) => Decision::ReturnToFlat,
+            (Some(plans), _)
+                if problem.tuning.space != Some(crate::Space::Flat)
+                    && ledger.strategy.sequence < plans.plan_count
+                    && ledger.get_level_count() >= plans.level_count
+                    && observation.planned_seconds.is_none() =>
+            {
+                Decision::Plan(PlanningTask::default())
+            }
+            (Some(_), _) => Decision::Continue,
+        };
+        if decision != Decision::Continue || matches!(event, Event::PlanProposed(_)) {
+            tracing::debug!(?decision, ?observation, "applied the policy");
+        }
+        decision
+    }
+
+    /// Decides what precedes the next level: nothing, a planning round, or a return to the flat space.
+    pub fn decide_before_level(
+        &mut self,
+        ledger: &Ledger,
+        capacities: &[Capacity],
+        problem: &Problem,
+    ) -> Decision {
+        if !problem.may_use_sets() {
+            return Decision::Continue;
+        }
+        let event = match std::mem::take(&mut self.strategy.has_overrun) {
+            true => Event::LevelOverran,
+            false => Event::LevelClosed,
+        };
+        let decision = self.apply_policy(event, ledger, capacities, problem);
+        match decision {
+            Decision::Plan(task) => self.task = task,
+            Decision::ReturnToFlat => self.lag_count += 1,
+            _ => {}
+        }
+        decision
+    }
+
+    /// Ends a planning round, and returns the plan with which the search restarts, if it does.
+    pub fn accept_proposal(
+        &mut self,
+        report: PlanReport,
+        ledger: &Ledger,
+        capacities: &[Capacity],
+        problem: &Problem,
+    ) -> Option<Vec<u8>> {
+        self.planning_seconds += report.elapsed.as_secs_f64();
+        self.strategy.planned_seconds = Some(self.strategy.current.seconds);
+        let proposal = report.proposal.filter(|proposal| {
+            let event = Event::PlanProposed(Promise {
+                probe_rate: proposal.probe_rate as f64,
+                trial_rate: proposal.trial_rate as f64,
+                total_state_count: proposal.total_state_count.map(|count| count as f64),
+                has_key: proposal.has_key,
+            });
+            self.apply_policy(event, ledger, capacities, problem) == Decision::AdoptPlan
+        });
+        self.needs_plan = false;
+        self.probe_rate = proposal.as_ref()?.probe_rate as f64;
+        Some(proposal?.plan)
     }
 
     /// Returns the time after which a new level is interrupted, if a better plan could follow.
@@ -85,20 +239,6 @@ impl PlanningSchedule {
             .map(Duration::from_micros)
     }
 
-    /// Returns the order in which the search restarts with `proposal`.
-    pub fn accept_proposal(
-        &mut self,
-        proposal: &Proposal,
-        ledger: &Ledger,
-        problem: &Problem,
-    ) -> SearchOrder {
-        if proposal.plan.is_some() {
-            return select_order(&ledger.strategy, problem);
-        }
-        self.abandoned_count += 1;
-        SearchOrder::Levels
-    }
-
     /// Accounts for a level that overran, and abandons a plan whose sets keep running out of memory.
     pub fn handle_interruption(
         &mut self,
@@ -108,31 +248,37 @@ impl PlanningSchedule {
         problem: &Problem,
     ) -> Result<(), EngineError> {
         tracing::info!(?interruption, "rebuilding shards");
+        self.record_position(ledger);
         if interruption == Interruption::Overrun {
             let timeout = self.get_level_timeout(ledger, problem);
             ledger.elapsed_micros += timeout.unwrap_or_default().as_micros() as u64;
+            self.strategy.has_overrun = true;
         }
-        let position = (ledger.strategy.sequence, ledger.get_level_count());
+        let level_count = ledger.get_level_count();
         if interruption != Interruption::OutOfMemory
-            || self.last_shortage.replace(position) != Some(position)
+            || self.strategy.shortage_level_count.replace(level_count) != Some(level_count)
         {
             return Ok(());
         }
-        let memory_limit: u128 = (capacities.iter())
-            .map(|member| u128::from(member.memory_limit))
-            .sum();
-        if ledger.convert_weight(ledger.state_weight) > MAX_SPILL_FACTOR * memory_limit
-            || problem.tuning.space == Some(Space::Sets)
-        {
+        let decision = self.apply_policy(Event::OutOfMemory, ledger, capacities, problem);
+        if decision == Decision::GiveUp {
+            let memory_limit: u128 = (capacities.iter())
+                .map(|member| u128::from(member.memory_limit))
+                .sum();
             return Err(EngineError::Exhausted(format!(
                 "out of memory: the sets of states need more than the memory limit, which is \
                  {memory_limit} bytes on all nodes together"
             )));
         }
-        self.abandoned_count += 1;
+        self.shortage_count += 1;
+        self.needs_plan = decision == Decision::ReplacePlan;
         *ledger = ledger.create_successor(None, SearchOrder::Levels);
         Ok(())
     }
+}
+
+pub fn decode_plan(strategy: &Strategy) -> Option<Plan> {
+    postcard::from_bytes(strategy.plan.as_ref()?).ok()
 }
 
 /// Returns the order of a layered strategy that follows `strategy`. The flat space has only levels.

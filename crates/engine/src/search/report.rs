@@ -10,7 +10,7 @@ use super::ledger::{Ledger, Level};
 use super::load::{Effort, Load};
 use super::numbering::RankReport;
 use super::placement::{Capacity, Piece};
-use super::planning::{PlanningSchedule, Proposal};
+use super::planning::{PlanReport, PlanningSchedule};
 use super::shard_map::Assignment;
 use crate::error::Interruption;
 use crate::{EngineError, Tally, ViolationKind};
@@ -94,7 +94,7 @@ pub enum StepResult {
     Seed(SeedReport),
     Level(LevelReport),
     Rank(RankReport),
-    Plan(Option<Proposal>),
+    Plan(PlanReport),
     Survey(SurveyReport),
     Audit(AuditReport),
     Liveness(fleetcheck_liveness::Report),
@@ -116,7 +116,7 @@ impl Report {
             (Inventory(result), Inventory(other)) => result.merge(other),
             (Level(result), Level(other)) => result.merge(other),
             (Rank(result), Rank(other)) => result.merge(other),
-            (Plan(result), Plan(other)) => *result = result.take().max(other),
+            (Plan(result), Plan(other)) => result.merge(other),
             (Survey(result), Survey(other)) => result.merge(other),
             (Audit(result), Audit(other)) => result.merge(other),
             (Liveness(result), Liveness(other)) => result.merge(other),
@@ -134,7 +134,7 @@ impl Report {
 #[derive(Debug, Serialize, Deserialize)]
 pub struct InventoryReport {
     pub ledger: Ledger,
-    pub planning: PlanningSchedule,
+    pub planning: Box<PlanningSchedule>,
     /// The shards of the ledger's strategy.
     pub shards: Vec<Assignment>,
     /// Each member with its capacity and its program's fingerprint.
@@ -144,7 +144,7 @@ pub struct InventoryReport {
 impl InventoryReport {
     fn merge(&mut self, mut other: Self) {
         self.members.append(&mut other.members);
-        self.planning = self.planning.max(other.planning);
+        *self.planning = self.planning.select_latest(*other.planning);
         if self.ledger.strategy < other.ledger.strategy {
             self.shards.clear();
         }

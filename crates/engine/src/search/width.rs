@@ -1,134 +1,255 @@
 //! The *width* of a search: how many members it uses, or 0 while it has a single shard.
 
+use std::cmp::Reverse;
 use std::collections::BTreeSet;
 
-use super::balance::Balancer;
-use super::ledger::Ledger;
+use super::Search;
 use super::load::Load;
 use super::placement;
-use super::report::Traffic;
+use super::planning::decode_plan;
 use super::shard_map::{Assignment, HASH_LIMIT, ShardMap};
 use crate::{Problem, Tuning};
 
-/// Below this, a level of whole states is cheaper on one shard.
+/// Below this, a level of whole states is cheaper on one shard, unless it takes the longer time.
 const MIN_WIDE_LEVEL: u64 = 4096;
+const MIN_SHARED_LEVEL_MICROS: u64 = 2000;
 /// A search takes more members once a level takes this long, which is several barriers.
 const MIN_WIDENING_MICROS: u64 = 20_000;
-/// Levels that are shorter than this on average are faster on one shard than on several threads.
-const MIN_SHARED_LEVEL_MICROS: u64 = 500;
-/// It also takes more once each member stores this many entries.
-const MAX_NARROW_ENTRIES: u64 = 1 << 22;
-/// A single shard cannot spill in parts. But narrow levels are much faster on one, so they stay there
-/// while a member has this much memory per entry.
-const NARROW_ENTRY_BYTES: u64 = 512;
 /// Each widening moves all entries, so there are few of them.
 const WIDENING_FACTOR: usize = 16;
 /// After a long level, the search takes enough members to leave each this much of it.
 const MIN_MEMBER_MICROS: u64 = 5_000;
+/// A barrier between members takes at least this long, and the part for each of them.
+const BARRIER_MICROS: u64 = 2000;
+const BARRIER_MICROS_PER_MEMBER: u64 = 40;
+/// Sets leave their first member once they have run as long as this many barriers.
+const SET_BARRIER_COUNT: u64 = 4;
+/// Members repeat each other's work on sets, so all must have this many times the threads of the best.
+const MIN_SET_THREAD_RATIO: u64 = 3;
+/// The cost of moving a search.
+const MOVE_NANOS_PER_ENTRY: u64 = 50;
+const MOVE_MICROS_PER_LEVEL: u64 = 100;
+/// A narrow search of more levels than this has stalls, in which a table grows. So one round decides nothing.
+const MAX_SHALLOW_LEVEL_COUNT: usize = 256;
+/// Widening gains more than narrowing, which therefore waits this many times as long.
+const NARROWING_DELAY_FACTOR: u64 = 4;
+/// A search widens when it holds this part of its members' memory, since one shard cannot spill in
+/// parts. It narrows only below half of that.
+const MEMORY_DIVISOR: u64 = 3;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+enum Storage {
+    #[default]
+    Flat,
+    /// More members only repeat the work of one.
+    SetsWithoutKey,
+    SetsWithKey,
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+struct Observation {
+    storage: Storage,
+    width: usize,
+    member_count: u64,
+    /// The threads of all members, divided by those of the best one.
+    thread_ratio: u64,
+    /// The charged memory of all members, and the limit of the smallest.
+    stored_bytes: u64,
+    memory_limit: u64,
+    /// The entries of the last level, and those that it has sent.
+    entry_count: u64,
+    sent_count: u64,
+    /// The mean time of a level in the last round: of the slowest member, and of all together.
+    level_micros: u64,
+    total_level_micros: u64,
+    search_micros: u64,
+}
+
+/// Returns the width that suits the last level, whatever the move would cost.
+fn select_width(observation: Observation) -> usize {
+    let Observation {
+        width,
+        entry_count,
+        level_micros,
+        stored_bytes,
+        ..
+    } = observation;
+    let used_count = (width as u64).clamp(1, observation.member_count);
+    let capacity = observation.memory_limit / MEMORY_DIVISOR;
+    let is_quick = level_micros < MIN_SHARED_LEVEL_MICROS / 2 && stored_bytes < capacity / 2;
+    let is_divisible = entry_count >= WIDENING_FACTOR as u64 * used_count;
+    let wider = width.saturating_mul(WIDENING_FACTOR).max(1);
+    let barrier_micros = BARRIER_MICROS + BARRIER_MICROS_PER_MEMBER * observation.member_count;
+    match observation.storage {
+        Storage::SetsWithKey
+            if observation.thread_ratio >= MIN_SET_THREAD_RATIO
+                && observation.search_micros >= SET_BARRIER_COUNT * barrier_micros
+                && observation.sent_count > entry_count =>
+        {
+            usize::MAX
+        }
+        Storage::SetsWithKey | Storage::SetsWithoutKey => width,
+        Storage::Flat if stored_bytes / used_count > capacity => wider,
+        Storage::Flat if width == 0 => usize::from(
+            entry_count >= MIN_WIDE_LEVEL
+                || is_divisible && level_micros >= MIN_SHARED_LEVEL_MICROS,
+        ),
+        Storage::Flat if is_divisible && level_micros >= MIN_WIDENING_MICROS => {
+            wider.max((observation.total_level_micros / MIN_MEMBER_MICROS) as usize)
+        }
+        Storage::Flat if is_quick && entry_count < MIN_WIDE_LEVEL / 2 => 0,
+        Storage::Flat if is_quick && entry_count < 4 * MIN_WIDE_LEVEL => 1,
+        Storage::Flat => width,
+    }
+}
 
 /// Returns the entries in a level from which a search leaves its single shard.
 pub fn get_widening_threshold(tuning: &Tuning) -> u64 {
     tuning.widening_threshold.unwrap_or(MIN_WIDE_LEVEL)
 }
 
-/// Returns the width after the last level of `ledger`, which has sent `in_flight`, if it exceeds the
-/// current one.
+/// Returns the width to which the search moves after a round of `level_count` levels, if any. It moves
+/// once it has lost as much time at its width as the move costs, so a wrong guess costs at most that.
 pub fn request_width(
+    search: &mut Search,
     load: Load,
-    in_flight: Traffic,
-    ledger: &Ledger,
-    balancer: &Balancer,
-    tuning: &Tuning,
+    level_count: u64,
+    problem: &Problem,
 ) -> Option<usize> {
-    let entry_count = ledger.levels.last()?.entry_count;
-    let is_wide = entry_count >= get_widening_threshold(tuning);
-    let is_large = ledger.entry_count > MAX_NARROW_ENTRIES * balancer.used_count;
-    // A single core can keep a member busy, so the next level need have only a few.
-    let is_divisible = match ledger.strategy.plan {
-        Some(_) => in_flight.count > balancer.used_count,
-        None => entry_count >= WIDENING_FACTOR as u64 * balancer.used_count,
+    let (ledger, balancer) = (&search.ledger, &search.balancer);
+    let (width, entry_count) = (ledger.width, ledger.levels.last()?.entry_count);
+    let can_widen = width == 0 || balancer.has_spare_member();
+    if let Some(threshold) = problem.tuning.widening_threshold {
+        return (entry_count >= threshold && can_widen).then_some(usize::MAX);
+    }
+    let thread_counts = (balancer.capacities.iter()).map(|member| u64::from(member.thread_count));
+    let observation = Observation {
+        storage: match decode_plan(&ledger.strategy) {
+            None => Storage::Flat,
+            Some(plan) if plan.has_key() => Storage::SetsWithKey,
+            Some(_) => Storage::SetsWithoutKey,
+        },
+        width,
+        member_count: balancer.capacities.len() as u64,
+        thread_ratio: thread_counts.clone().sum::<u64>() / thread_counts.max()?,
+        stored_bytes: load.stored_bytes,
+        memory_limit: (balancer.capacities.iter().map(|member| member.memory_limit)).min()?,
+        entry_count,
+        sent_count: search.in_flight.count,
+        level_micros: load.max_busy_micros / level_count.max(1),
+        total_level_micros: load.total_busy_micros / level_count.max(1),
+        search_micros: ledger.elapsed_micros,
     };
-    let is_slow = load.max_busy_micros >= MIN_WIDENING_MICROS && is_divisible;
-    // A round on a single shard runs many levels.
-    let has_slow_levels =
-        load.max_effort_micros >= MIN_SHARED_LEVEL_MICROS * ledger.levels.len() as u64;
-    let needs_shards = (balancer.capacities.iter())
-        .any(|capacity| ledger.entry_count > capacity.memory_limit / NARROW_ENTRY_BYTES);
-    let width = match ledger.width {
-        _ if tuning.widening_threshold.is_some() => is_wide.then_some(usize::MAX),
-        0 => (is_wide || is_slow && has_slow_levels || is_large && needs_shards).then_some(1),
-        width => (is_large || is_slow).then(|| {
-            let by_time = (load.total_busy_micros / MIN_MEMBER_MICROS) as usize;
-            width.saturating_mul(WIDENING_FACTOR).max(by_time)
-        }),
+    let selected = select_width(observation);
+    let move_micros = ledger.entry_count * MOVE_NANOS_PER_ENTRY / 1000 / balancer.used_count
+        + ledger.levels.len() as u64 * MOVE_MICROS_PER_LEVEL;
+    let (lost_micros, max_lost_micros) = match balancer.used_count {
+        _ if selected > width && can_widen => {
+            let is_full = load.stored_bytes > observation.memory_limit / MEMORY_DIVISOR;
+            let is_deep = width == 0 && ledger.levels.len() > MAX_SHALLOW_LEVEL_COUNT;
+            let max_micros = if is_deep { move_micros / 8 } else { u64::MAX };
+            (
+                load.max_busy_micros.min(max_micros),
+                if is_full { 0 } else { move_micros },
+            )
+        }
+        used_count if selected < width.min(used_count as usize) && !problem.full_width => (
+            load.max_busy_micros + if used_count > 1 { BARRIER_MICROS } else { 0 },
+            NARROWING_DELAY_FACTOR * (move_micros * used_count + MIN_WIDENING_MICROS),
+        ),
+        _ => {
+            search.lost_micros -= search.lost_micros.min(load.max_busy_micros);
+            return None;
+        }
     };
-    width.filter(|_| ledger.width == 0 || balancer.has_spare_member())
+    search.lost_micros += lost_micros;
+    (search.lost_micros >= max_lost_micros).then(|| {
+        tracing::debug!(?observation, selected, "changing the width");
+        search.lost_micros = 0;
+        selected
+    })
 }
 
 /// Makes a map of the ledger's width that keeps what it can of `survivors`, and selects its members.
 pub fn create_map(
     mut survivors: Vec<Assignment>,
-    ledger: &mut Ledger,
-    balancer: &mut Balancer,
+    search: &mut Search,
     problem: &Problem,
 ) -> ShardMap {
+    let (ledger, balancer) = (&mut search.ledger, &mut search.balancer);
     // A few cores already keep several threads busy, and a shard has one thread at a time.
-    let min_width = match problem.full_width {
-        true => usize::MAX,
-        false => usize::from(ledger.strategy.plan.is_some()),
+    let min_width = match ledger.strategy.plan {
+        _ if problem.full_width => usize::MAX,
+        Some(_) if search.planning.shortage_count > 0 => usize::MAX,
+        Some(_) => 1,
+        None => 0,
     };
     ledger.width = ledger.width.max(min_width);
+    let best_member = (0..balancer.capacities.len())
+        .filter(|&member| !balancer.is_leaving(member))
+        .min_by_key(|&member| Reverse(balancer.capacities[member].thread_count))
+        .expect("a member stays");
     survivors.retain(|shard| (shard.range == (0..HASH_LIMIT)) == (ledger.width == 0));
     if ledger.width == 0 {
         let best = (survivors.into_iter()).max_by_key(|shard| (shard.level_count, shard.owner));
-        let first_member = (0..).find(|&member| !balancer.is_leaving(member as usize));
         survivors = vec![best.unwrap_or(Assignment {
             range: 0..HASH_LIMIT,
-            owner: first_member.expect("a member stays"),
+            owner: best_member as u32,
             level_count: 0,
         })];
     }
-    let owners = BTreeSet::from_iter(survivors.iter().map(|shard| shard.owner as usize));
+    let mut owners = BTreeSet::from_iter(survivors.iter().map(|shard| shard.owner as usize));
+    owners.extend(owners.is_empty().then_some(best_member));
     placement::assign_shards(survivors, &balancer.select_members(ledger.width, owners))
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::search::ledger::Level;
-    use crate::search::placement::Capacity;
 
     #[test]
-    fn a_search_takes_members_only_as_its_levels_get_long() {
-        let capacity = Capacity {
-            thread_count: 1,
-            memory_limit: 1 << 32,
+    fn a_search_uses_only_the_members_that_help_it() {
+        let observe_level = |width, entry_count, level_micros| Observation {
+            width,
+            member_count: 600,
+            thread_ratio: 600,
+            memory_limit: 4 << 30,
+            entry_count,
+            sent_count: 3 * entry_count,
+            level_micros,
+            total_level_micros: level_micros,
+            search_micros: 2 * level_micros,
+            ..Observation::default()
         };
-        let mut balancer = Balancer::new(vec![capacity; 600]);
-        balancer.select_members(1, BTreeSet::new());
-        let level = Level {
-            entry_count: 100_000,
-            ..Level::default()
+        let fill_memory = |observation| Observation {
+            stored_bytes: 2 << 30,
+            ..observation
         };
-        let ledger = Ledger {
-            levels: vec![level],
-            width: 1,
-            ..Ledger::default()
+        let keyed = Observation {
+            storage: Storage::SetsWithKey,
+            ..observe_level(1, 50, 100_000)
         };
-        let widths = [10_000, 30_000, 2_000_000].map(|micros| {
-            let load = Load {
-                max_busy_micros: micros,
-                total_busy_micros: micros,
-                ..Load::default()
-            };
-            request_width(
-                load,
-                Traffic::default(),
-                &ledger,
-                &balancer,
-                &Tuning::default(),
-            )
-        });
-        assert_eq!(widths, [None, Some(16), Some(400)]);
+        #[rustfmt::skip]
+        let cases = [
+            ("narrow levels", observe_level(0, 2500, 600), 0),
+            ("a wide level", observe_level(0, 5000, 600), 1),
+            ("expensive states", observe_level(0, 100, 5000), 1),
+            ("a single expensive state", observe_level(0, 1, 5000), 0),
+            ("one shard fills the memory", fill_memory(observe_level(0, 100, 20)), 1),
+            ("a short level", observe_level(1, 100_000, 10_000), 1),
+            ("a longer one", observe_level(1, 100_000, 30_000), 16),
+            ("a very long one", observe_level(1, 100_000, 2_000_000), 400),
+            ("levels are narrow again", observe_level(16, 100, 300), 0),
+            ("one member suffices again", observe_level(16, 5000, 500), 1),
+            ("but they do not fit on one", fill_memory(observe_level(16, 100, 300)), 16),
+            ("sets with a key", keyed, usize::MAX),
+            ("younger ones", Observation { search_micros: 50_000, ..keyed }, 1),
+            ("shrinking ones", Observation { sent_count: 10, ..keyed }, 1),
+            ("beside one large member", Observation { thread_ratio: 2, ..keyed }, 1),
+            ("sets without a key", Observation { storage: Storage::SetsWithoutKey, ..keyed }, 1),
+        ];
+        for (name, observation, expected) in cases {
+            assert_eq!(select_width(observation), expected, "{name}");
+        }
     }
 }

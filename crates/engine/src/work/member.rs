@@ -214,6 +214,7 @@ impl<S: StateSpace> ShardExecutor<S> {
         );
         report.weight_divisor = self.shards.space.get_weight_divisor();
         report.load = Load {
+            stored_bytes: self.shards.storage.budget.lease.get_charged_bytes(),
             max_busy_micros: micros,
             total_busy_micros: micros,
             max_effort_micros: self.effort.micros,
@@ -255,7 +256,7 @@ impl<S: StateSpace> ShardExecutor<S> {
         let fingerprint = self.shards.space.get_compiled().fingerprint;
         Ok(InventoryReport {
             ledger: input.search.ledger.clone(),
-            planning: input.search.planning,
+            planning: input.search.planning.into(),
             shards: self.shards.list_assignments(input.member),
             members: vec![(input.member, self.capacity, fingerprint)],
         })

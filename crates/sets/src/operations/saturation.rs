@@ -121,12 +121,18 @@ fn saturate_node(scope: &mut Scope, events: u32, node: SetId) -> SetResult {
             Ok(())
         })?;
         scope.poll_limits()?;
+        if scope.should_cut_closure() {
+            break;
+        }
     }
     let start = scope.begin_node();
     edges
         .iter()
         .for_each(|edge| scope.push_edge(edge.label, edge.child));
     let result = scope.finish_node(start)?;
+    if scope.should_cut_closure() {
+        return Ok(result);
+    }
     scope.insert_result(Operation::Saturate, create_key(events, node.0), result.0);
     if result != node {
         scope.insert_result(Operation::Saturate, create_key(events, result.0), result.0);

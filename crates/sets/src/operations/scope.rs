@@ -109,6 +109,8 @@ pub struct Local {
     insertion_counts: [u64; 2],
     /// Operations stop soon after the work exceeds this.
     pub work_limit: Option<u64>,
+    /// Once the work exceeds this, a saturation returns the part that it has found.
+    pub closure_limit: Option<u64>,
 }
 
 impl Local {
@@ -212,6 +214,11 @@ impl<'a> Scope<'a> {
         self.insert_wide_result(operation, key, 0, [number as u64, (number >> 64) as u64]);
         self.poll_limits()?;
         Ok(number)
+    }
+
+    #[inline(always)]
+    pub fn should_cut_closure(&self) -> bool {
+        (self.local.closure_limit).is_some_and(|limit| self.local.get_work() > limit)
     }
 
     #[inline(always)]

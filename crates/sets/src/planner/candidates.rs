@@ -121,6 +121,7 @@ impl Generator<'_> {
         Plan {
             layers: layers.collect(),
             core_layer_count: 0,
+            has_key: false,
         }
     }
 

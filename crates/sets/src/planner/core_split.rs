@@ -1,12 +1,37 @@
-//! Chooses how many of a plan's top fields form the core.
+//! Chooses the core: a key if the model has one, and otherwise some of the order's top fields.
 //!
-//! The work on sets hardly depends on this. More cores divide it among more threads and members,
-//! but each visit of a core has a cost of its own.
+//! On one member the work hardly depends on this. More cores divide it among more threads, but each
+//! visit of a core has a cost of its own.
 
+use itertools::Itertools;
 use rustc_hash::FxHashSet;
 
+use super::key::KeyStep;
+use super::probe::Probe;
 use crate::store::mix_bits;
 use crate::{Plan, SymbolicModel};
+
+/// Walks see few values, so a prefix for more threads can have billions of them.
+const MAX_PREFIX_THREAD_COUNT: usize = 32;
+/// A search waits for about this many mean slices, one after another.
+const SERIAL_SLICE_COUNT: f64 = 4.0;
+/// A key must make at least this many members this much faster than one.
+const MIN_KEY_MEMBER_COUNT: usize = 16;
+const MIN_KEY_SPEEDUP: f64 = 1.5;
+
+/// Returns the fields of the key that suits `thread_count` threads, if one divides the work well.
+pub fn select_key(probe: &mut Probe, thread_count: usize) -> Option<Vec<u32>> {
+    let estimate_time = |step: &KeyStep, count: usize| {
+        step.duplication / count as f64 + SERIAL_SLICE_COUNT * step.slice_share
+    };
+    let member_count = thread_count.max(MIN_KEY_MEMBER_COUNT);
+    let steps = probe.rank_key_fields(0.1 / SERIAL_SLICE_COUNT / member_count as f64);
+    tracing::debug!(?steps, "ranked the fields of a key");
+    (steps.iter()).find(|step| MIN_KEY_SPEEDUP * estimate_time(step, member_count) < 1.0)?;
+    let times = steps.iter().map(|step| estimate_time(step, thread_count));
+    let last = times.position_min_by(f64::total_cmp)?;
+    Some(steps[..=last].iter().map(|step| step.field).collect())
+}
 
 /// Returns `plan` with the shortest core that has enough distinct values in the `sample`.
 pub fn split_core(
@@ -15,8 +40,8 @@ pub fn split_core(
     sample: &[Vec<u64>],
     thread_count: usize,
 ) -> Plan {
-    let share = 0.008 + 0.052 * (thread_count.max(1) as f64).log2();
-    let target = (share.min(0.7) * sample.len() as f64) as usize;
+    let share = 0.008 + 0.052 * (thread_count.clamp(1, MAX_PREFIX_THREAD_COUNT) as f64).log2();
+    let target = (share * sample.len() as f64) as usize;
     let mut hashes = vec![0; sample.len()];
     let mut layers = plan.layers.clone();
     let mut split = None;
@@ -40,5 +65,6 @@ pub fn split_core(
     Plan {
         layers,
         core_layer_count,
+        has_key: false,
     }
 }

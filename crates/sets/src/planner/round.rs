@@ -3,11 +3,12 @@
 //! With equal seeds, members draw the same sample, initial plan and submodels, so the gains that
 //! they report can be compared. Only their challengers differ.
 
+use std::cmp::Reverse;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::time::{Duration, Instant};
 
-use fleetcheck_model::{Model, Outcome};
+use fleetcheck_model::{Description, Model, Outcome};
 use itertools::Itertools;
 use rayon::prelude::*;
 use rustc_hash::FxHashSet;
@@ -15,21 +16,24 @@ use rustc_hash::FxHashSet;
 use super::affinity::Affinities;
 use super::candidates::Generator;
 use super::contest::hold_contest;
+use super::core_split::split_core;
+use super::probe::Probe;
 use super::sample::Sample;
 use super::trial::{Measurement, Submodel, TrialSetup, find_best_rate};
-use crate::{Plan, SymbolicModel};
+use crate::{Plan, SetSpace, SymbolicModel};
 
 const SAMPLE_SIZE: usize = 384;
 const SAMPLE_TIMEOUT: Duration = Duration::from_millis(20);
 /// The work of one thread in a second, roughly.
-const WORK_PER_SECOND: f64 = 30e6;
+pub const WORK_PER_SECOND: f64 = 30e6;
 /// In the time of a contest, one thread can search a submodel this many times.
 const TRIALS_PER_CONTEST: f64 = 70.0;
 const MIN_SUBMODEL_COUNT: usize = 3;
 /// The bytes that a trial needs per unit of work.
 const BYTES_PER_WORK: u64 = 12;
-/// A model that takes at most this much work needs no contest.
-const SMALL_MODEL_WORK: u64 = 400_000;
+/// The core of a probe is the prefix for this many threads. It spreads the probe over the top layers.
+const PROBE_THREAD_COUNT: usize = 2;
+const MAX_PROBE_COUNT: usize = 8;
 const LARGE_SUBMODEL_FACTOR: f64 = 3.0;
 const MAX_COMPARED_RATIO: u64 = 4;
 
@@ -37,6 +41,7 @@ pub type Trials = Vec<(Submodel, Measurement)>;
 
 pub struct Round<'a> {
     setup: TrialSetup<'a>,
+    description: &'a Description,
     start_states: Vec<Vec<u64>>,
     pub sample: Sample,
     affinities: Affinities,
@@ -49,7 +54,7 @@ impl<'a> Round<'a> {
     /// Returns `None` for a model without a start state. `memory_limit` is that of all threads of
     /// the current pool.
     pub fn new(
-        (native, model): (&dyn Model, &'a Arc<SymbolicModel>),
+        (native, model): (&'a dyn Model, &'a Arc<SymbolicModel>),
         seed: u64,
         memory_limit: u64,
         stop: &'a Arc<AtomicBool>,
@@ -83,6 +88,7 @@ impl<'a> Round<'a> {
                 .iter()
                 .map(|rule| rule.instance.declaration)
                 .collect(),
+            description,
             start_states,
             sample,
             random,
@@ -140,15 +146,43 @@ impl<'a> Round<'a> {
         rate
     }
 
-    /// Returns whether the whole search takes little work under `plan`.
-    pub fn is_model_small(&self, plan: &Plan) -> bool {
-        let whole_model = Submodel {
-            rules: (0..self.setup.model.rules.len()).collect(),
-            start_states: self.start_states.clone(),
-        };
-        self.setup
-            .run_trial(plan, &whole_model, SMALL_MODEL_WORK)
-            .is_some()
+    /// Probes `initial`, and a new order on each other thread. Returns the first that is complete, or the
+    /// fastest. All members but the first probe only new orders.
+    pub fn race_probes(
+        &self,
+        initial: &Plan,
+        member_seed: u64,
+        work: u64,
+    ) -> Option<(Plan, Probe)> {
+        let indexes = 0..rayon::current_num_threads().min(MAX_PROBE_COUNT) as u64;
+        let probes = indexes.into_par_iter().map(|index| {
+            let order = match member_seed + index {
+                0 => initial.clone(),
+                _ => self
+                    .create_generator(member_seed)
+                    .fork_generator(index + 1)
+                    .create_plan(),
+            };
+            let mut probe = self.create_probe(&order);
+            probe.search_states(work);
+            (order, probe)
+        });
+        probes.min_by_key(|(_, probe)| {
+            (!probe.is_complete()).then(|| Reverse(probe.get_rate() as u128))
+        })
+    }
+
+    pub fn create_probe(&self, order: &Plan) -> Probe {
+        let (model, stop) = (self.setup.model, Arc::clone(self.setup.stop));
+        let plan = split_core(model, order, &self.sample.states, PROBE_THREAD_COUNT);
+        let thread_count = rayon::current_num_threads();
+        let memory_limit = self.setup.memory_limit * thread_count.div_ceil(MAX_PROBE_COUNT) as u64;
+        let space = SetSpace::new(Arc::clone(model), &plan, memory_limit, stop);
+        Probe::new(
+            space,
+            &plan.get_core_mask(self.description),
+            &self.start_states,
+        )
     }
 
     /// Returns how many times less work the second of `plans` needs on new submodels, which no

@@ -7,10 +7,10 @@
 
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
-use std::time::Instant;
 
 use itertools::Itertools;
 
+use super::round::WORK_PER_SECOND;
 use crate::operations::action::{apply_action, create_set};
 use crate::operations::counting::count_states;
 use crate::operations::events::get_subset_events;
@@ -38,7 +38,7 @@ pub struct Submodel {
 #[derive(Clone, Copy)]
 pub struct Measurement {
     pub work: u64,
-    /// States per second.
+    /// States per second at a nominal speed, so that the load of the machine does not matter.
     pub rate: f64,
     /// The search did not finish, and `work` is a lower bound.
     pub is_cut_off: bool,
@@ -65,7 +65,6 @@ impl TrialSetup<'_> {
         };
         scope.local.work_limit = Some(work_limit);
         let events = get_subset_events(scope, &submodel.rules);
-        let start = Instant::now();
         let search_states = |scope: &mut Scope| -> SetResult<SetId> {
             let states = submodel
                 .start_states
@@ -82,12 +81,12 @@ impl TrialSetup<'_> {
             Ok(states)
         };
         let states = search_states(scope).ok()?;
-        let (work, seconds) = (scope.local.get_work(), start.elapsed().as_secs_f64());
+        let work = scope.local.get_work().max(1);
         scope.local.work_limit = None;
         let state_count = count_states(scope, TermId::TRUE, states, 0).ok()?;
         Some(Measurement {
-            work: work.max(1),
-            rate: state_count as f64 / seconds,
+            work,
+            rate: state_count as f64 / work as f64 * WORK_PER_SECOND,
             is_cut_off: false,
         })
     }

@@ -1,0 +1,286 @@
+//! Decides between the flat space and sets, and when to plan. It is a pure function of what the run
+//! has observed, and chooses only speed. See `journal/planner.md`.
+//!
+//! States are orbits, and rates are states per second.
+
+use crate::Space;
+
+/// A search that ends sooner never plans.
+const FIRST_PLANNING_SECONDS: f64 = 0.015;
+/// The budget of the first planning round on several threads. On one it is twice as long.
+const FIRST_BUDGET_SECONDS: f64 = 0.15;
+/// All rounds together get that first budget and this share of the run, which stays under a tenth of
+/// any run of 5 s.
+const PLANNING_SHARE: f64 = 0.07;
+const MAX_BUDGET_SECONDS: f64 = 40.0;
+/// The age of a search grows by this factor between two planning rounds.
+const PLANNING_INTERVAL_FACTOR: f64 = 4.0;
+/// Up to this age a flat search has little to lose, and its rate does not show all threads yet.
+const YOUNG_SECONDS: f64 = 0.3;
+/// A young flat search occupies one more thread in each such period.
+const SECONDS_PER_THREAD: f64 = 0.01;
+/// A lower rate of one thread shows its start-up or a busy machine, not what it can do.
+const MIN_THREAD_RATE: f64 = 300e3;
+/// Submodels have fewer dependencies than their model, so they must be this much faster than a flat thread.
+const TRIAL_MARGIN: f64 = 8.0;
+/// Submodels of models that do not suit sets stay below this nominal rate.
+const MIN_TRIAL_RATE: f64 = 10e6;
+/// Submodels follow short walks, so they say nothing about a search of more levels than this.
+const MAX_TRIAL_DEPTH: u32 = 400;
+/// A probe must be this much faster than the flat search, and a running plan this much slower.
+const PROBE_MARGIN: f64 = 2.0;
+const LAG_MARGIN: f64 = 1.5;
+/// A plan that lags is kept if its trend overtakes the flat search by this multiple of its age.
+const TREND_HORIZON: f64 = 8.0;
+/// Level order on sets costs this many times more than trials and probes, which are in closure order.
+const LEVEL_ORDER_COST: f64 = 6.0;
+/// The flat space can hold a state for each byte in this multiple of the memory, since it spills.
+const MAX_SPILL_FACTOR: f64 = 4.0;
+/// A run tries this many other plans when its sets do not fit, and only the first if it can go flat.
+const MAX_SHORTAGE_COUNT: u32 = 6;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub enum Event {
+    #[default]
+    LevelClosed,
+    /// A round on sets has taken far longer than all before it, and was interrupted.
+    LevelOverran,
+    /// A planning round has a plan with this promise.
+    PlanProposed(Promise),
+    /// The sets do not fit, even after a garbage collection.
+    OutOfMemory,
+}
+
+/// What a plan has achieved on one thread of the planner.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub struct Promise {
+    /// On the whole model.
+    pub probe_rate: f64,
+    /// On submodels, at a nominal speed.
+    pub trial_rate: f64,
+    /// The states of the model, if the probe has found all.
+    pub total_state_count: Option<f64>,
+    pub has_key: bool,
+}
+
+/// How far a search has come under one strategy.
+#[derive(Clone, Copy, Debug, Default, PartialEq, serde::Serialize, serde::Deserialize)]
+pub struct Position {
+    pub seconds: f64,
+    pub state_count: f64,
+    pub level_count: u32,
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Fleet {
+    /// Those of the member with the most.
+    pub max_thread_count: f64,
+    pub total_thread_count: f64,
+    pub total_memory_limit: f64,
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Observation {
+    pub event: Event,
+    pub forced_space: Option<Space>,
+    pub fleet: Fleet,
+    pub is_on_sets: bool,
+    /// The order that a search on sets has, or would have.
+    pub is_level_order: bool,
+    pub current: Position,
+    /// The same search at no more than half of its age, and at its last planning round.
+    pub earlier: Position,
+    pub planned_seconds: Option<f64>,
+    /// Its last level was large, so most of it probably remains.
+    pub is_growing: bool,
+    /// The flat search that has come furthest, which may be the current one.
+    pub flat: Position,
+    /// The most states that a search on sets has found, and the probe rate of the latest plan.
+    pub max_set_state_count: f64,
+    pub probe_rate: f64,
+    /// All searches and all planning of the run, and the planning alone.
+    pub run_seconds: f64,
+    pub planning_seconds: f64,
+    /// The plans that were given up as slow, and for lack of memory.
+    pub lag_count: u32,
+    pub shortage_count: u32,
+    /// The last plan did not fit, and another one is to replace it.
+    pub needs_plan: bool,
+}
+
+/// What a planning round may spend, and what its plan must promise to have a chance.
+#[derive(Clone, Copy, Debug, Default, PartialEq, serde::Serialize, serde::Deserialize)]
+pub struct PlanningTask {
+    pub seconds: f64,
+    pub min_probe_rate: f64,
+    /// Infinite if trials do not count.
+    pub min_trial_rate: f64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Decision {
+    Continue,
+    /// Hold a planning round. The search keeps its states meanwhile.
+    Plan(PlanningTask),
+    AdoptPlan,
+    ReturnToFlat,
+    /// Drop the sets, and plan again.
+    ReplacePlan,
+    /// End the run as out of memory.
+    GiveUp,
+}
+
+pub fn select_space(observation: &Observation) -> Decision {
+    match observation.event {
+        _ if observation.forced_space == Some(Space::Flat) => Decision::Continue,
+        Event::PlanProposed(promise) if is_worth_restart(observation, promise) => {
+            Decision::AdoptPlan
+        }
+        Event::PlanProposed(_) => Decision::Continue,
+        Event::OutOfMemory => handle_shortage(observation),
+        Event::LevelClosed | Event::LevelOverran if is_lagging(observation) => {
+            Decision::ReturnToFlat
+        }
+        Event::LevelClosed | Event::LevelOverran => {
+            schedule_planning(observation).map_or(Decision::Continue, Decision::Plan)
+        }
+    }
+}
+
+impl Observation {
+    fn requires_sets(&self) -> bool {
+        self.forced_space == Some(Space::Sets) || self.needs_plan
+    }
+
+    fn get_order_cost(&self) -> f64 {
+        if self.is_level_order {
+            LEVEL_ORDER_COST
+        } else {
+            1.0
+        }
+    }
+
+    /// Estimates how many times faster than one thread the fleet is.
+    fn estimate_speedup(&self, uses_all_members: bool) -> f64 {
+        let member_count = self.fleet.total_thread_count / self.fleet.max_thread_count;
+        self.fleet.max_thread_count.powf(0.9)
+            * if uses_all_members {
+                member_count.powf(0.7)
+            } else {
+                1.0
+            }
+    }
+
+    fn estimate_flat_thread_rate(&self) -> f64 {
+        let thread_count =
+            (self.flat.seconds / SECONDS_PER_THREAD).clamp(1.0, self.fleet.max_thread_count);
+        (self.flat.state_count / self.flat.seconds / thread_count).max(MIN_THREAD_RATE)
+    }
+
+    fn estimate_flat_rate(&self) -> f64 {
+        match self.flat.seconds < YOUNG_SECONDS {
+            true => self.estimate_flat_thread_rate() * self.estimate_speedup(true),
+            false => self.flat.state_count / self.flat.seconds,
+        }
+    }
+
+    fn can_flat_space_hold_states(&self) -> bool {
+        self.forced_space.is_none()
+            && self.max_set_state_count <= MAX_SPILL_FACTOR * self.fleet.total_memory_limit
+    }
+
+    /// Returns what a plan must promise to replace the search, if it `has_key` or not.
+    fn compute_min_rates(&self, has_key: bool) -> (f64, f64) {
+        if self.is_on_sets || self.requires_sets() {
+            return (0.0, 0.0);
+        }
+        let probe_rate = PROBE_MARGIN * self.estimate_flat_rate() / self.estimate_speedup(has_key);
+        let trusts_trials = self.flat.seconds < YOUNG_SECONDS
+            && self.flat.level_count < MAX_TRIAL_DEPTH
+            && self.lag_count + self.shortage_count == 0;
+        let trial_rate = match trusts_trials {
+            true => (TRIAL_MARGIN * self.estimate_flat_thread_rate()).max(MIN_TRIAL_RATE),
+            false => f64::INFINITY,
+        };
+        // Each plan that was given up has had a good probe too.
+        let caution = f64::from(1 + self.lag_count + self.shortage_count).powi(2);
+        (
+            self.get_order_cost() * caution * probe_rate,
+            self.get_order_cost() * trial_rate,
+        )
+    }
+}
+
+fn is_worth_restart(observation: &Observation, promise: Promise) -> bool {
+    let (min_probe_rate, min_trial_rate) = observation.compute_min_rates(promise.has_key);
+    let is_nearly_finished = !observation.is_on_sets
+        && !observation.requires_sets()
+        && (promise.total_state_count)
+            .is_some_and(|total| 2.0 * observation.current.state_count > total);
+    !is_nearly_finished
+        && (promise.probe_rate >= min_probe_rate || promise.trial_rate >= min_trial_rate)
+}
+
+/// Whether the flat search would have found more states than the sets, now and by their trend.
+fn is_lagging(observation: &Observation) -> bool {
+    let Observation {
+        current, earlier, ..
+    } = *observation;
+    let state_count = match observation.event {
+        // One closure can fill a round, and shows no states until it ends.
+        Event::LevelOverran => (current.state_count)
+            .max(current.seconds * observation.probe_rate / observation.get_order_cost()),
+        _ => current.state_count,
+    };
+    let exponent =
+        (state_count / earlier.state_count).ln() / (current.seconds / earlier.seconds).ln();
+    let trend = TREND_HORIZON.powf(exponent - 1.0).max(1.0);
+    observation.is_on_sets
+        && observation.can_flat_space_hold_states()
+        && current.seconds >= YOUNG_SECONDS * observation.get_order_cost()
+        && LAG_MARGIN * (trend * state_count).max(observation.max_set_state_count)
+            < observation.estimate_flat_rate() * current.seconds
+}
+
+fn schedule_planning(observation: &Observation) -> Option<PlanningTask> {
+    let first_budget = FIRST_BUDGET_SECONDS * (2.0 / observation.fleet.max_thread_count).max(1.0);
+    let allowance = FIRST_BUDGET_SECONDS + PLANNING_SHARE * observation.run_seconds
+        - observation.planning_seconds;
+    let age = observation.current.seconds;
+    let may_gain = !observation.is_on_sets
+        || observation.is_growing
+        || observation.event == Event::LevelOverran;
+    let seconds = match observation.planned_seconds {
+        None if !observation.is_on_sets && observation.requires_sets() => {
+            first_budget * f64::from(1 + observation.shortage_count)
+        }
+        _ if observation.planning_seconds == 0.0 => {
+            Some(first_budget).filter(|_| age > FIRST_PLANNING_SECONDS)?
+        }
+        previous
+            if may_gain
+                && allowance >= FIRST_BUDGET_SECONDS
+                && age > PLANNING_INTERVAL_FACTOR * previous.unwrap_or(YOUNG_SECONDS / 2.0) =>
+        {
+            allowance.min(MAX_BUDGET_SECONDS)
+        }
+        _ => return None,
+    };
+    let (min_probe_rate, min_trial_rate) = observation.compute_min_rates(true);
+    Some(PlanningTask {
+        seconds,
+        min_probe_rate,
+        min_trial_rate,
+    })
+}
+
+fn handle_shortage(observation: &Observation) -> Decision {
+    match observation.shortage_count {
+        1.. if observation.can_flat_space_hold_states() => Decision::ReturnToFlat,
+        MAX_SHORTAGE_COUNT.. => Decision::GiveUp,
+        _ => Decision::ReplacePlan,
+    }
+}
+
+#[cfg(test)]
+mod tests;

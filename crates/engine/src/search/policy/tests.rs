@@ -1,0 +1,149 @@
+use super::Decision::*;
+use super::*;
+
+/// Stands for every planning task.
+const PLAN: Decision = Plan(PlanningTask {
+    seconds: 0.0,
+    min_probe_rate: 0.0,
+    min_trial_rate: 0.0,
+});
+
+fn create_position(seconds: f64, state_count: f64) -> Position {
+    Position {
+        seconds,
+        state_count,
+        level_count: 20,
+    }
+}
+
+/// A flat search on `member_count` machines with one thread, which has not planned.
+fn observe_flat(member_count: f64, seconds: f64, rate: f64) -> Observation {
+    let flat = create_position(seconds, seconds * rate);
+    Observation {
+        fleet: Fleet {
+            max_thread_count: 1.0,
+            total_thread_count: member_count,
+            total_memory_limit: 4e9 * member_count,
+        },
+        current: flat,
+        flat,
+        run_seconds: seconds,
+        ..Observation::default()
+    }
+}
+
+/// A search on sets that replaced a young flat one, with its states at half of its age and now.
+fn observe_sets(member_count: f64, seconds: f64, [earlier, current]: [f64; 2]) -> Observation {
+    Observation {
+        is_on_sets: true,
+        earlier: create_position(seconds / 2.0, earlier),
+        current: create_position(seconds, current),
+        max_set_state_count: current,
+        run_seconds: seconds + 0.4,
+        planning_seconds: 0.4,
+        ..observe_flat(member_count, 0.02, 1e6)
+    }
+}
+
+fn propose_plan(observation: Observation, probe_rate: f64, trial_rate: f64) -> Observation {
+    let promise = Promise {
+        probe_rate,
+        trial_rate,
+        ..Promise::default()
+    };
+    Observation {
+        event: Event::PlanProposed(promise),
+        ..observation
+    }
+}
+
+#[test]
+fn the_space_follows_observed_progress() {
+    let (young, old) = (observe_flat(64.0, 0.02, 1e6), observe_flat(64.0, 10.0, 2e7));
+    let planned = Observation {
+        planned_seconds: Some(0.02),
+        planning_seconds: 0.3,
+        ..old
+    };
+    let deep = Observation {
+        flat: Position {
+            level_count: 2000,
+            ..young.flat
+        },
+        ..young
+    };
+    let (slow, fast) = (
+        observe_sets(64.0, 1.0, [4e5, 1e6]),
+        observe_sets(64.0, 20.0, [1e9, 1e10]),
+    );
+    let overran = Observation {
+        event: Event::LevelOverran,
+        ..slow
+    };
+    let full = Observation {
+        event: Event::OutOfMemory,
+        ..slow
+    };
+    let huge = Observation {
+        max_set_state_count: 1e14,
+        ..full
+    };
+    let force_space = |space, observation| Observation {
+        forced_space: Some(space),
+        ..observation
+    };
+    #[rustfmt::skip]
+    let cases = [
+        ("a short search never plans", observe_flat(1.0, 0.01, 1e6), Continue),
+        ("the first round", young, PLAN),
+        ("a later round", planned, PLAN),
+        ("no allowance is left", Observation { planning_seconds: 0.8, ..planned }, Continue),
+        ("the last round is recent", Observation { planned_seconds: Some(5.0), ..planned }, Continue),
+        ("forced flat", force_space(Space::Flat, young), Continue),
+        ("forced sets plan at once", force_space(Space::Sets, observe_flat(1.0, 0.0, 0.0)), PLAN),
+        ("forced sets take any plan", force_space(Space::Sets, propose_plan(old, 1.0, 1.0)), AdoptPlan),
+        ("a young search trusts trials", propose_plan(young, 1e5, 1e8), AdoptPlan),
+        ("but not mediocre ones", propose_plan(young, 1e5, 5e6), Continue),
+        ("nor those of a deep model", propose_plan(deep, 1e5, 1e8), Continue),
+        ("nor twice", propose_plan(Observation { lag_count: 1, ..young }, 1e5, 1e8), Continue),
+        ("an old search keeps its work", propose_plan(old, 2e7, 1e10), Continue),
+        ("unless a probe beats it", propose_plan(old, 1e8, 0.0), AdoptPlan),
+        ("sets that the fleet outruns", slow, ReturnToFlat),
+        ("the same on one machine", observe_sets(1.0, 1.0, [4e5, 1e6]), Continue),
+        ("the same when forced", force_space(Space::Sets, slow), Continue),
+        ("sets that are too young to judge", observe_sets(64.0, 0.2, [10.0, 20.0]), Continue),
+        ("sets that accelerate", observe_sets(64.0, 1.0, [1e5, 1e6]), Continue),
+        ("a long closure with a slow probe", overran, ReturnToFlat),
+        ("a long closure with a fast probe", Observation { probe_rate: 1e9, ..overran }, Continue),
+        ("fast sets that still grow", Observation { is_growing: true, ..fast }, PLAN),
+        ("fast sets near their end", fast, Continue),
+        ("the first shortage", full, ReplacePlan),
+        ("its planning round", Observation { needs_plan: true, ..observe_flat(1.0, 0.0, 0.0) }, PLAN),
+        ("the second shortage", Observation { shortage_count: 1, ..full }, ReturnToFlat),
+        ("too many states for the flat space", Observation { shortage_count: 1, ..huge }, ReplacePlan),
+        ("no plan fits", Observation { shortage_count: 6, ..huge }, GiveUp),
+    ];
+    for (name, observation, expected) in cases {
+        let actual = match select_space(&observation) {
+            Plan(_) => PLAN,
+            decision => decision,
+        };
+        assert_eq!(actual, expected, "{name}");
+    }
+}
+
+#[test]
+fn planning_takes_at_most_a_tenth_of_a_long_run() {
+    let mut observation = observe_flat(600.0, 0.0, 0.0);
+    for step in 1..100_000 {
+        observation.current.seconds = f64::from(step) * 0.02;
+        observation.run_seconds = observation.current.seconds + observation.planning_seconds;
+        if let Plan(task) = select_space(&observation) {
+            observation.planning_seconds += task.seconds;
+            observation.planned_seconds = Some(observation.current.seconds);
+        }
+        let run_seconds = observation.current.seconds + observation.planning_seconds;
+        assert!(observation.planning_seconds <= run_seconds.max(5.0) / 10.0);
+    }
+    assert!(observation.planning_seconds > 10.0);
+}

@@ -1,0 +1,138 @@
+//! A *probe*: the beginning of the search of the whole model, on one thread and on sets of its own.
+//!
+//! It shows how fast a plan finds the model's states, while the running search keeps its work. What
+//! it has found is also the partial diagram on which a key is chosen.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use rustc_hash::FxHashMap;
+
+use super::key::{KeyStep, rank_fields};
+use crate::operations::Scope;
+use crate::operations::cores::{Labels, read_labels};
+use crate::{SetContext, SetId, SetResult, SetSpace};
+
+/// A closure is cut short after this much work, and goes on after the other cores.
+const MAX_CLOSURE_WORK: u64 = 200_000;
+/// A visit of a core that takes more work than this ends the probe.
+const MAX_VISIT_WORK: u64 = 5 * MAX_CLOSURE_WORK;
+/// The work of a visit besides its operations on sets.
+const VISIT_WORK: u64 = 40;
+
+#[derive(Default)]
+struct Core {
+    visited: SetId,
+    /// Not empty while the core is queued.
+    arrivals: SetId,
+}
+
+pub struct Probe {
+    context: SetContext,
+    cores: FxHashMap<Vec<u64>, Core>,
+    queue: VecDeque<Vec<u64>>,
+    visit_count: u64,
+    has_failed: bool,
+    pub state_count: u128,
+    elapsed: Duration,
+}
+
+impl Probe {
+    pub fn new(space: SetSpace, core_mask: &[u64], start_states: &[Vec<u64>]) -> Self {
+        let mut probe = Self {
+            context: Arc::new(space).create_context(),
+            cores: FxHashMap::default(),
+            queue: VecDeque::new(),
+            visit_count: 0,
+            has_failed: false,
+            state_count: 0,
+            elapsed: Duration::ZERO,
+        };
+        let result = start_states.iter().try_for_each(|state| {
+            let set = probe.context.create_singleton(state)?;
+            let core = state.iter().zip(core_mask).map(|(word, mask)| word & mask);
+            probe.add_arrivals(core.collect(), set)
+        });
+        probe.has_failed = result.is_err();
+        probe
+    }
+
+    /// Searches until the probe has done `work` in all, is complete, or reaches a limit.
+    pub fn search_states(&mut self, work: u64) {
+        let start = Instant::now();
+        while !self.has_failed
+            && self.context.get_work() + VISIT_WORK * self.visit_count < work
+            && let Some(core) = self.queue.pop_front()
+        {
+            self.visit_count += 1;
+            self.context.limit_work(Some(MAX_VISIT_WORK));
+            self.has_failed = self.visit_core(core).is_err();
+        }
+        self.context.limit_work(None);
+        self.elapsed += start.elapsed();
+    }
+
+    pub fn is_complete(&self) -> bool {
+        !self.has_failed && self.queue.is_empty()
+    }
+
+    /// Returns the states per second.
+    pub fn get_rate(&self) -> f64 {
+        self.state_count as f64 / self.elapsed.as_secs_f64().max(1e-6)
+    }
+
+    fn add_arrivals(&mut self, core: Vec<u64>, set: SetId) -> SetResult<()> {
+        let entry = self.cores.entry(core.clone()).or_default();
+        self.queue.extend(entry.arrivals.is_empty().then_some(core));
+        entry.arrivals = self.context.unite(entry.arrivals, set)?;
+        Ok(())
+    }
+
+    fn visit_core(&mut self, core: Vec<u64>) -> SetResult<()> {
+        let (context, entry) = (
+            &mut self.context,
+            self.cores.entry(core.clone()).or_default(),
+        );
+        let union = context.unite(entry.visited, std::mem::take(&mut entry.arrivals))?;
+        let (closed, is_closed) = context.close_set_partly(&core, union, MAX_CLOSURE_WORK)?;
+        let new = context.subtract(closed, std::mem::replace(&mut entry.visited, closed))?;
+        self.state_count = self.state_count.saturating_add(context.count_states(new)?);
+        let mut successors = Vec::new();
+        context.expand_set(&core, new, true, |core, set| {
+            successors.push((core.to_vec(), set))
+        })?;
+        successors.extend((!is_closed).then_some((core, closed)));
+        (successors.into_iter()).try_for_each(|(core, set)| self.add_arrivals(core, set))
+    }
+
+    /// Returns [the steps of a key](rank_fields) for the states that the probe has found.
+    pub fn rank_key_fields(&mut self, min_share: f64) -> Vec<KeyStep> {
+        let steps = self.context.run_operation(|scope, _| {
+            let entries = self
+                .cores
+                .iter()
+                .map(|(core, entry)| (read_labels(scope, core), entry.visited));
+            let mut entries = Vec::from_iter(entries);
+            entries.sort_unstable();
+            let root = create_diagram(scope, &entries, 0)?;
+            Ok(rank_fields(scope.tables, root, min_share))
+        });
+        steps.unwrap_or_default()
+    }
+}
+
+/// Returns the node of `layer` for sorted `entries`, whose labels above it are equal.
+fn create_diagram(scope: &mut Scope, entries: &[(Labels, SetId)], layer: usize) -> SetResult {
+    if let [(labels, set)] = entries
+        && layer == labels.len()
+    {
+        return Ok(*set);
+    }
+    let start = scope.begin_node();
+    for entries in entries.chunk_by(|left, right| left.0[layer] == right.0[layer]) {
+        let child = create_diagram(scope, entries, layer + 1)?;
+        scope.push_edge(entries[0].0[layer], child);
+    }
+    scope.finish_node(start)
+}

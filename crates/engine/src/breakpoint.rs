@@ -8,8 +8,6 @@
 use std::path::PathBuf;
 use std::time::Duration;
 
-use fleetcheck_liveness::Operation;
-
 use crate::EngineError;
 use crate::error::describe_error;
 use crate::search::Search;
@@ -23,11 +21,10 @@ fn get_step_name(search: &Search, compiled: &CompiledProblem) -> String {
     let phase = match &search.step {
         Step::Inventory => "inventory",
         Step::Seed => "seeding",
-        Step::Liveness(check) if !check.is_constructing_counterexample() => match check.operation {
-            Operation::Distribute | Operation::Link => "liveness-graph",
-            _ if search.ledger.liveness.decided_count < goal_count => "goal-fixpoint",
-            _ => "fairness-fixpoint",
-        },
+        Step::Liveness(check) if check.is_constructing_counterexample() => "counterexample",
+        Step::Liveness(check) if check.is_building_graph() => "liveness-graph",
+        Step::Liveness(_) if search.ledger.liveness.decided_count < goal_count => "goal-fixpoint",
+        Step::Liveness(_) => "fairness-fixpoint",
         step => step.get_phase(),
     };
     format!("{space}/{phase}")

@@ -69,7 +69,9 @@ impl From<fleetcheck_liveness::Error> for EngineError {
         use fleetcheck_liveness::Error;
         match error {
             Error::Stopped => Self::Aborted,
-            Error::OutOfMemory | Error::Exhausted(_) => Self::Exhausted(error.to_string()),
+            Error::OutOfMemory | Error::DataLoss | Error::Exhausted(_) => {
+                Self::Exhausted(error.to_string())
+            }
             Error::Internal(message) => Self::Internal(message),
         }
     }

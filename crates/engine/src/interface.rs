@@ -62,6 +62,9 @@ pub struct Summary {
     pub remarks: Vec<String>,
     /// The search stopped at `max_depth` with a non-empty level.
     pub reached_depth_bound: bool,
+    /// The cycle queries are undecided, because the search has stored only the representatives of
+    /// orbits. They need a search without symmetry.
+    pub needs_concrete_states: bool,
     /// No behaviour satisfies the fairness conditions, so every temporal property holds vacuously.
     pub lacks_fair_behaviour: bool,
     /// States owned by each member at the end.

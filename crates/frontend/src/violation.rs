@@ -42,6 +42,9 @@ pub struct Violation {
     /// the last index, that state stutters forever.
     #[serde(default)]
     pub loop_start: Option<usize>,
+    /// The trace violates a temporal property whatever follows it.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_finite_prefix: bool,
     /// Why a liveness property is violated.
     #[serde(default)]
     pub explanation: Option<Explanation>,
@@ -125,7 +128,7 @@ pub struct RuleGroup {
 impl Violation {
     /// Whether the search stopped at this violation, before it had expanded every state.
     pub fn has_stopped_search(&self) -> bool {
-        !matches!(self.kind, PropertyKind::Liveness | PropertyKind::Cover)
+        self.is_finite_prefix || !matches!(self.kind, PropertyKind::Liveness | PropertyKind::Cover)
     }
 
     /// Returns the source text that starts on `line` of `file`.

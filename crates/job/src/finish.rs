@@ -11,6 +11,7 @@ use itertools::Itertools;
 use crate::counterexample::Confirmation;
 use crate::result::{compute_depth, format_digest};
 use crate::sources::add_sources;
+use crate::spec::OrbitFacts;
 use crate::{
     Adjustments, Binding, Job, JobError, PropertyKind, RuleCoverage, RunResult, Verdict, Violation,
 };
@@ -18,20 +19,31 @@ use crate::{
 impl Job {
     /// Creates the result of a finished search. Replays its counterexample with the interpreter.
     pub fn finish(&self, summary: Summary) -> Result<RunResult, JobError> {
-        let has_evaluations = summary.counterexample.is_some();
+        let has_evaluations = summary.counterexample.is_some() || self.violating_prefix.is_some();
         match self.convert_summary(summary) {
             _ if has_evaluations && self.stop.load(Relaxed) => Err(JobError::Stopped),
             result => result,
         }
     }
 
-    fn convert_summary(&self, summary: Summary) -> Result<RunResult, JobError> {
+    fn convert_summary(&self, mut summary: Summary) -> Result<RunResult, JobError> {
+        if let Some(prefix) = &self.violating_prefix {
+            summary.counterexample.get_or_insert_with(|| prefix.clone());
+            summary.reached_depth_bound = false;
+        }
         self.check_summary_shape(&summary)?;
         self.refuse_empty_search(&summary)?;
         let mut adjustments = self.spec.adjustments.clone();
         let Some(counterexample) = &summary.counterexample else {
-            if self.settings.defers_liveness {
-                adjustments.orbit_count = Some(summary.states.count);
+            if self.settings.defers_liveness || summary.needs_concrete_states {
+                let result = self.create_result(summary, None);
+                adjustments.orbit_count = Some(result.states);
+                adjustments.orbit_facts = Some(OrbitFacts {
+                    level_counts: result.level_counts,
+                    rule_coverage: result.rule_coverage,
+                    state_digest: result.state_digest,
+                    reductions: result.reductions,
+                });
                 return self
                     .request_restart(adjustments, "liveness needs a search without symmetry");
             }
@@ -142,7 +154,7 @@ impl Job {
         common.bounds.assumptions.extend(summary.remarks);
         common.bounds.safety_only = settings.is_safety_only();
         common.bounds.reached_max_depth = summary.reached_depth_bound;
-        RunResult {
+        let mut result = RunResult {
             verdict,
             incomplete_reason: None,
             states: self
@@ -157,10 +169,7 @@ impl Job {
             }),
             transitions: Some(summary.rule_counts.iter().sum()),
             depth: summary.level_counts.as_deref().map(compute_depth),
-            // The levels of the second search hold concrete states.
-            level_counts: summary
-                .level_counts
-                .filter(|_| self.spec.adjustments.orbit_count.is_none()),
+            level_counts: summary.level_counts,
             state_digest: format_digest(
                 self.compiled
                     .encoding
@@ -172,7 +181,15 @@ impl Job {
             properties_checked,
             properties_not_checked,
             ..common
+        };
+        if let Some(facts) = self.spec.adjustments.orbit_facts.clone() {
+            scale_counts(&mut result.worker_states, result.states);
+            result.transitions = Some(facts.rule_coverage.iter().map(|rule| rule.fired).sum());
+            result.depth = facts.level_counts.as_deref().map(compute_depth);
+            (result.level_counts, result.rule_coverage) = (facts.level_counts, facts.rule_coverage);
+            (result.state_digest, result.reductions) = (facts.state_digest, facts.reductions);
         }
+        result
     }
 
     /// Returns, for each cover declaration, whether all of its instances are hit.
@@ -281,5 +298,15 @@ impl Job {
             coverage[rule.instance.declaration as usize].fired += count;
         }
         coverage
+    }
+}
+
+/// Scales `counts`, whose sum is positive and at least `total`, down to that sum.
+fn scale_counts(counts: &mut [u128], total: u128) {
+    let factor = total as f64 / counts.iter().sum::<u128>() as f64;
+    (counts.iter_mut()).for_each(|count| *count = (*count as f64 * factor) as u128);
+    let error = total.wrapping_sub(counts.iter().sum());
+    if let Some(greatest) = counts.iter_mut().max() {
+        *greatest = greatest.wrapping_add(error);
     }
 }

@@ -14,6 +14,7 @@ mod finish;
 mod incomplete;
 mod job;
 mod language;
+mod prefix_search;
 mod region;
 mod replay;
 mod resources;

@@ -84,13 +84,13 @@ impl Settings {
             }
             (Some(false), _) => Some("--symmetry off was given"),
             (_, PartialOrderReduction::Stubborn) => Some("--por stubborn was given"),
-            _ => (settings.checks_cycles() && model.get_source().has_symmetry())
-                .then_some(CYCLE_REASON),
+            _ => spec.adjustments.orbit_count.map(|_| CYCLE_REASON),
         };
-        if settings.symmetry_off_reason == Some(CYCLE_REASON)
-            && spec.adjustments.orbit_count.is_none()
+        // Such a model canonicalizes its own states, so the engine cannot tell that they are orbits.
+        if settings.symmetry_off_reason.is_none()
+            && settings.checks_cycles()
+            && model.get_source().has_symmetry()
         {
-            settings.symmetry_off_reason = None;
             settings.liveness_off_reason = Some("it is checked once safety is verified".to_owned());
             settings.defers_liveness = true;
         }

@@ -9,7 +9,7 @@ use fleetcheck_simulation::WalkOptions;
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 
-use crate::{CHECKER_VERSION, FORMAT_VERSION};
+use crate::{CHECKER_VERSION, FORMAT_VERSION, Reductions, RuleCoverage};
 
 /// Everything that determines a run. Nodes need no other input.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -49,6 +49,18 @@ pub struct Adjustments {
     pub widening_count: u32,
     /// The result, as JSON, for a violation that random walks found beside an earlier search.
     pub announcement: Option<Arc<str>>,
+    /// The other facts of that search, which the result reports.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub orbit_facts: Option<OrbitFacts>,
+}
+
+/// The parts of a result that depend on whether the search used symmetry.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct OrbitFacts {
+    pub level_counts: Option<Vec<u128>>,
+    pub rule_coverage: Vec<RuleCoverage>,
+    pub state_digest: String,
+    pub reductions: Reductions,
 }
 
 /// The options of a run. `None` selects a default that depends on the model or the node.

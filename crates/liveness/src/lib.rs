@@ -3,15 +3,17 @@
 //! The states form a graph whose *nodes* are cores, each with a set of states; in the flat space a
 //! node is one state. Every [`Member`] stores the edges of its nodes once. A target on another
 //! member is a *replica*, which its owner keeps up to date. Both kinds of liveness are backward
-//! fixpoints over those edges, which reach a local fixpoint in each round.
+//! fixpoints over those edges, which reach a local fixpoint in each round. Where no cycle spans
+//! members, each runs its part of the fairness fixpoint in one round.
 //!
 //! | Module | Job |
 //! |---|---|
-//! | `check` | The state machine that selects each round's [`Operation`]. Every member runs a copy. |
+//! | `check` | The state machine that selects each round's [`Operation`]s. Every member runs a copy. |
 //! | `member` | Runs an operation on one member's part of the graph |
 //! | `space` | The two representations of a node's states |
 
 mod check;
+mod evaluator;
 mod member;
 mod operation;
 mod problem;
@@ -31,6 +33,8 @@ pub enum Error {
     Stopped,
     #[error("the liveness check exceeds the memory limit")]
     OutOfMemory,
+    #[error("a spilled part of the liveness graph is unreadable")]
+    DataLoss,
     #[error("{0}")]
     Exhausted(String),
     /// A broken invariant, or a malformed batch.

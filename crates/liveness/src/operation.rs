@@ -1,40 +1,73 @@
 //! What the members do in one round, and what they report.
 //!
-//! Each node has two working sets. The *region* holds the states that a path may use. Its subset
-//! *open* holds those that are not yet known to reach a target.
+//! Each node has a set of states per [`Register`]. The *region* holds the states that a path may
+//! use. Its subset *open* holds those that are not yet known to reach a target.
 
-use fleetcheck_model::{PredicateId, StepPredicateId};
+use fleetcheck_model::{FailureId, Obligation, StateCondition, StepClass, StepPredicateId};
 use serde::{Deserialize, Serialize};
 
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Register {
+    /// The reachable states. It is empty in a replica, and if another node has the same core.
+    States,
+    Region,
+    Open,
+    /// The states in the levels of the running path search.
+    Visited,
+    /// The candidates for its next level.
+    Received,
+    /// The result of the fairness fixpoint: every state in it has a fair path that stays in it.
+    Cycles,
+    /// The states from which a behaviour matches the running query from this stage on.
+    Stage(usize),
+}
+
+impl Register {
+    #[inline]
+    pub(crate) fn get_index(self) -> usize {
+        match self {
+            Self::States => 0,
+            Self::Region => 1,
+            Self::Open => 2,
+            Self::Visited => 3,
+            Self::Received => 4,
+            Self::Cycles => 5,
+            Self::Stage(stage) => 6 + stage,
+        }
+    }
+}
+
+/// A round runs a list of these. Replicas get the region and the open states between rounds.
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Operation {
-    /// Sends the reachable states to the owners of their nodes.
-    #[default]
-    Distribute,
-    /// Creates the nodes, edges and replicas, and counts the states.
+    /// Creates the edges and replicas, and counts the states.
     Link,
-    /// Makes the region the states that satisfy `predicates`. With `saves_cycles`, the previous
-    /// region becomes [`Scope::Cycles`].
+    /// Makes the region the states of `scope` that satisfy `condition`, and those of `included`.
+    /// The regions of the replicas are empty for the rest of the round.
     Restrict {
-        predicates: Vec<PredicateId>,
-        saves_cycles: bool,
+        scope: Register,
+        condition: StateCondition,
+        included: Option<Register>,
     },
+    /// Copies the region, of the replicas too.
+    Save(Register),
     /// Opens the states of the region that do not meet `target`.
     Open { target: Target, steps: Steps },
     /// Removes from open the states with a successor in the region that is not open. It is repeated
     /// until no member sends an update.
     Close { steps: Steps, is_first: bool },
-    /// Removes the open states from the region; with `fairness`, only those that enable it.
-    Remove { fairness: Option<usize> },
-    /// Removes the states without a successor in the region, unless they `may_stutter` and enable
-    /// no fairness constraint. It is repeated like `Close`.
+    /// Removes the open states that satisfy the condition from the region.
+    Remove(StateCondition),
+    /// Removes the states without a successor in the region that satisfy `must_move`. It is
+    /// repeated like `Close`.
     Trim {
         steps: Steps,
-        may_stutter: bool,
+        must_move: StateCondition,
         is_first: bool,
     },
-    /// Reports whether a state of the region meets `target`.
-    Test { target: Target },
+    /// Runs the whole fairness fixpoint of the query with this index. No cyclic step may lead to a
+    /// replica.
+    Solve(usize),
     /// Visits one level of a breadth-first search, which starts anew if it has `sources`.
     Visit {
         sources: Option<Sources>,
@@ -48,47 +81,51 @@ pub enum Operation {
     },
 }
 
+impl Operation {
+    /// Makes the region the states of `scope`.
+    pub(crate) fn load_register(scope: Register) -> Self {
+        Self::Restrict {
+            scope,
+            condition: StateCondition::TRUE,
+            included: None,
+        }
+    }
+
+    /// Returns the register that [`Report::has_states`] tells about.
+    pub(crate) fn get_result_register(&self) -> Register {
+        match self {
+            Self::Open { .. } | Self::Close { .. } => Register::Open,
+            _ => Register::Region,
+        }
+    }
+
+    pub(crate) fn start_closure(steps: &Steps) -> Self {
+        Self::Close {
+            steps: steps.clone(),
+            is_first: true,
+        }
+    }
+}
+
 /// The steps that a path may take.
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Steps {
     /// Whether a fixpoint follows only the steps that may lie on a cycle.
     pub is_cyclic: bool,
-    pub forbidden: Option<StepPredicateId>,
+    pub forbidden: Vec<StepPredicateId>,
 }
 
-/// A class of steps.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Action {
-    /// The steps that take a fairness constraint.
-    Fairness(usize),
-    Predicate(StepPredicateId),
-}
-
-/// A condition on a state.
+/// A condition on a state. The register of a target is where its steps must lead.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Target {
-    Any,
     State(Vec<u64>),
     /// The condition of a liveness instance holds.
     Goal(usize),
-    Predicate(PredicateId),
-    /// It has a step of the action into the scope.
-    Takes(Action),
-    /// It disables the fairness constraint, or takes it into the scope.
-    Satisfies(usize),
-    Open,
-    /// It is in the region, is not open, and satisfies the predicate.
-    Closed(Option<PredicateId>),
-    Cycles,
-}
-
-/// The states that a path may use.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub enum Scope {
-    All,
-    Region,
-    /// The result of the fairness fixpoint: every state in it has a fair path that stays in it.
-    Cycles,
+    In(Register),
+    /// It has a step that belongs to all of the classes.
+    Takes(Vec<StepClass>, Register),
+    /// The obligation is not due in it, or it has a step of its action.
+    Satisfies(Obligation, Register),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -100,7 +137,8 @@ pub enum Sources {
 /// The parameters of a breadth-first search.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Search {
-    pub scope: Scope,
+    /// The states that a path may use.
+    pub scope: Register,
     /// The search follows steps that are not cyclic too.
     pub steps: Steps,
     pub target: Target,
@@ -108,41 +146,55 @@ pub struct Search {
     pub is_symmetric: bool,
 }
 
-/// The result of a round. Merging is associative and commutative.
+/// What [`Operation::Link`] finds out about the graph.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct GraphReport {
+    pub state_count: u128,
+    /// Whether a cyclic step changes the core.
+    pub(crate) has_cyclic_edges: bool,
+    /// Whether one leads to another member.
+    pub has_remote_cyclic_edges: bool,
+    /// The least failure of a step predicate.
+    pub failure: Option<FailureId>,
+    /// In the layered space: the highest layer that each fairness constraint reads.
+    pub fairness_depths: Vec<usize>,
+}
+
+/// The result of the last operation of a round. Merging is associative and commutative.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Report {
-    /// The states of the nodes, after [`Operation::Link`].
-    pub state_count: u128,
-    /// Whether the set that the operation changes, tests or visits is not empty.
+    pub graph: GraphReport,
+    /// Whether the set that the operation changes or visits is not empty.
     pub has_states: bool,
     /// Whether the region has shrunk.
     pub has_removed: bool,
-    /// After [`Operation::Open`]: whether a state enables the fairness constraint.
-    pub is_enabled: bool,
-    /// After [`Operation::Open`]: whether a state takes the action.
+    /// After [`Operation::Open`]: whether the obligation is due in a state.
+    pub is_due: bool,
+    /// After [`Operation::Open`]: whether such a state takes its action.
     pub is_taken: bool,
-    /// After [`Operation::Link`] in the layered space: the highest layer that each fairness
-    /// constraint reads.
-    pub fairness_depths: Vec<usize>,
     /// A deterministic measure of the time spent on sets.
     pub work: u64,
     pub least_state: Option<Vec<u64>>,
 }
 
+fn merge_least<T: Ord>(least: &mut Option<T>, other: Option<T>) {
+    *least = least.take().into_iter().chain(other).min();
+}
+
 impl Report {
     pub fn merge(&mut self, other: Self) {
-        self.state_count = self.state_count.saturating_add(other.state_count);
-        self.fairness_depths = std::mem::take(&mut self.fairness_depths).max(other.fairness_depths);
+        let graph = &mut self.graph;
+        graph.state_count = graph.state_count.saturating_add(other.graph.state_count);
+        graph.has_cyclic_edges |= other.graph.has_cyclic_edges;
+        graph.has_remote_cyclic_edges |= other.graph.has_remote_cyclic_edges;
+        merge_least(&mut graph.failure, other.graph.failure);
+        graph.fairness_depths =
+            std::mem::take(&mut graph.fairness_depths).max(other.graph.fairness_depths);
         self.work = self.work.saturating_add(other.work);
         self.has_states |= other.has_states;
         self.has_removed |= other.has_removed;
-        self.is_enabled |= other.is_enabled;
+        self.is_due |= other.is_due;
         self.is_taken |= other.is_taken;
-        self.least_state = self
-            .least_state
-            .take()
-            .into_iter()
-            .chain(other.least_state)
-            .min();
+        merge_least(&mut self.least_state, other.least_state);
     }
 }

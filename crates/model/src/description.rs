@@ -108,7 +108,7 @@ impl Field {
 }
 
 /// A declaration together with the values of its enclosing ruleset parameters.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Instance {
     pub name: String,
     /// Index of the declaration among those of its kind, in source order.

@@ -2,7 +2,10 @@
 //! a temporal property if the loop repeats forever.
 
 use fleetcheck_engine::{Counterexample, ViolationKind};
-use fleetcheck_model::{CycleQuery, Description, FairnessKind, PropertyKind};
+use fleetcheck_model::{
+    CycleQuery, Description, FairnessKind, PropertyKind, QueryKind, Stage, StateCondition,
+    StepClass,
+};
 use rustc_hash::FxHashMap;
 
 use crate::stepper::{Ending, Stepper};
@@ -19,21 +22,22 @@ struct Times {
 }
 
 /// What the path so far allows for one query.
-#[derive(Clone, Default)]
 struct Match {
-    has_precondition: bool,
-    /// A premise state was seen, and the suffix has held since.
-    has_premise: bool,
+    /// Per stage, and for the suffix: whether the next step can belong to it.
+    active_stages: Vec<bool>,
     /// No loop may begin before this state.
     min_loop_start: usize,
+    /// Per obligation of the query, when it was last due and when last not.
+    obligation_times: Vec<[usize; 2]>,
 }
 
 /// Returns the shortest such prefix, or a failure that the evaluation of `path` meets.
 pub fn find_lasso(stepper: &mut Stepper, path: &Counterexample) -> Option<Counterexample> {
     let model = stepper.problem.model.clone();
     let description = model.get_description();
-    let queries = (description.cycle_queries.iter()).filter(|query| !query.is_fairness_witness);
-    let mut matches = Vec::from_iter(queries.map(|query| (query, Match::default())));
+    let queries =
+        (description.cycle_queries.iter()).filter(|query| query.kind != QueryKind::FairnessWitness);
+    let mut matches = Vec::from_iter(queries.map(|query| (query, Match::new(query))));
     let mut times = Times::new(description);
     let mut occurrences = FxHashMap::<&[u64], Vec<usize>>::default();
     for (index, state) in path.states.iter().enumerate() {
@@ -50,13 +54,17 @@ pub fn find_lasso(stepper: &mut Stepper, path: &Counterexample) -> Option<Counte
         starts.push(index);
         for ((query, progress), query_index) in matches.iter_mut().zip(0..) {
             progress.advance(query, &times, index);
-            if !progress.has_premise {
+            if !progress.active_stages[query.stages.len()] {
                 continue;
             }
             // The longest loop suits weak fairness best, and the shortest strong fairness.
             let starts = &starts[starts.partition_point(|&it| it < progress.min_loop_start)..];
             let mut candidates = starts.iter().rev().take(2).chain(starts.first());
-            if let Some(&start) = candidates.find(|&&it| times.has_loop(description, query, it)) {
+            if let Some(&start) = candidates.find(|&&start| {
+                query.kind == QueryKind::FinitePrefix
+                    || times.is_fair(description, start)
+                        && progress.meets_obligations(query, &times, start)
+            }) {
                 let kind = ViolationKind::FairCycle {
                     query: query_index,
                     loop_start: start as u32,
@@ -68,34 +76,74 @@ pub fn find_lasso(stepper: &mut Stepper, path: &Counterexample) -> Option<Counte
     None
 }
 
-impl Match {
-    fn advance(&mut self, query: &CycleQuery, times: &Times, index: usize) {
-        // A new field must be handled here or in `has_loop`.
-        let &CycleQuery {
-            instance: _,
-            is_fairness_witness: _,
-            is_initial,
-            precondition,
-            premise,
-            suffix,
-            loop_invariant,
-            recurring: _,
-            forbidden_step,
-            recurring_steps: _,
-        } = query;
-        let holds = |id: Option<usize>| id.is_none_or(|id| times.predicates[id] > index);
-        let may_begin = !is_initial || index == 0;
-        self.has_precondition = match precondition {
-            Some(_) => self.has_precondition || may_begin && holds(precondition),
-            None => may_begin,
-        };
-        self.has_premise =
-            (self.has_premise || self.has_precondition && holds(premise)) && holds(suffix);
-        if !holds(suffix) || !holds(loop_invariant) {
-            self.min_loop_start = index + 1;
+/// `due` and `idle` are the times at which a condition of fairness last was and was not due.
+fn is_met(kind: FairnessKind, [due, idle, taken]: [usize; 3], loop_start: usize) -> bool {
+    taken > loop_start
+        || match kind {
+            FairnessKind::Weak => idle > loop_start,
+            FairnessKind::Strong => due <= loop_start,
         }
-        let forbidden_time = forbidden_step.map_or(0, |id| times.labels[id]);
-        self.min_loop_start = self.min_loop_start.max(forbidden_time);
+}
+
+impl Match {
+    fn new(query: &CycleQuery) -> Self {
+        Self {
+            active_stages: vec![false; query.stages.len() + 1],
+            min_loop_start: 0,
+            obligation_times: vec![[0; 2]; query.obligations.len()],
+        }
+    }
+
+    /// Takes the state at `index`, and the step into it.
+    fn advance(&mut self, query: &CycleQuery, times: &Times, index: usize) {
+        let holds = |condition: &StateCondition| times.test_condition(condition, index);
+        let has_label = |&id: &usize| index > 0 && times.labels[id] == index;
+        // Whether the previous stage ends in this state.
+        let mut is_entered = index == 0;
+        for (stage, is_active) in query.stages.iter().zip(&mut self.active_stages) {
+            match stage {
+                Stage::Test(condition) => is_entered &= holds(condition),
+                Stage::Repeat(invariant) => {
+                    is_entered |= *is_active && !invariant.forbidden.iter().any(has_label);
+                    *is_active = is_entered && holds(&invariant.source);
+                }
+                Stage::Step {
+                    required,
+                    forbidden,
+                } => {
+                    let is_taken = *is_active
+                        && required.iter().all(has_label)
+                        && !forbidden.iter().any(has_label);
+                    *is_active = is_entered;
+                    is_entered = is_taken || is_entered && required.is_empty();
+                }
+            }
+        }
+        let is_in_suffix = &mut self.active_stages[query.stages.len()];
+        is_entered |= *is_in_suffix && !query.suffix.forbidden.iter().any(has_label);
+        *is_in_suffix = is_entered && holds(&query.suffix.source);
+        for invariant in [&query.suffix, &query.loop_invariant] {
+            if !holds(&invariant.source) {
+                self.min_loop_start = index + 1;
+            } else if invariant.forbidden.iter().any(has_label) {
+                self.min_loop_start = self.min_loop_start.max(index);
+            }
+        }
+        for (obligation, times) in query.obligations.iter().zip(&mut self.obligation_times) {
+            times[usize::from(!holds(&obligation.due))] = index + 1;
+        }
+    }
+
+    /// Whether the loop from state `start` to the current one meets those of `query`.
+    fn meets_obligations(&self, query: &CycleQuery, times: &Times, start: usize) -> bool {
+        (query.obligations.iter().zip(&self.obligation_times)).all(|(obligation, &[due, idle])| {
+            let taken = match obligation.action {
+                None => 0,
+                Some(StepClass::Fairness(index)) => times.taken[index],
+                Some(StepClass::Predicate(id)) => times.labels[id],
+            };
+            is_met(obligation.kind, [due, idle, taken], start)
+        })
     }
 }
 
@@ -124,13 +172,16 @@ impl Times {
             }
         }
         let constraints = &stepper.get_description().fairness;
-        if constraints.iter().any(|it| it.predicates.is_none()) {
+        if constraints
+            .iter()
+            .any(|it| it.enabled.is_none() || it.taken.is_none())
+        {
             stepper.expand_state(state, None)?;
         }
         let rules = Vec::from_iter(stepper.iterate_steps(state).map(|step| step.0 as usize));
         for (index, constraint) in stepper.get_description().fairness.iter().enumerate() {
-            let is_enabled = match constraint.predicates {
-                Some((enabled, _)) => self.predicates[enabled] == time,
+            let is_enabled = match constraint.enabled {
+                Some(enabled) => self.predicates[enabled] == time,
                 None => (rules.iter()).any(|rule| constraint.rules.binary_search(rule).is_ok()),
             };
             match is_enabled {
@@ -161,8 +212,8 @@ impl Times {
         let steps = (stepper.iterate_steps(state)).filter(|step| step.1 == successor);
         let rules = Vec::from_iter(steps.map(|step| step.0 as usize));
         for (index, constraint) in stepper.get_description().fairness.iter().enumerate() {
-            let is_taken = match constraint.predicates {
-                Some((_, taken)) => self.labels[taken] == time,
+            let is_taken = match constraint.taken {
+                Some(taken) => self.labels[taken] == time,
                 None => (rules.iter()).any(|rule| constraint.rules.binary_search(rule).is_ok()),
             };
             if is_taken {
@@ -172,20 +223,25 @@ impl Times {
         Some(())
     }
 
-    /// Whether the loop from state `start` to the current one is fair and has all that must recur.
-    fn has_loop(&self, description: &Description, query: &CycleQuery, start: usize) -> bool {
-        let mut constraints = description.fairness.iter().enumerate();
-        query
-            .recurring
+    /// Evaluates `condition` in the current state, which is at `index`.
+    fn test_condition(&self, condition: &StateCondition, index: usize) -> bool {
+        let result = condition.evaluate(&mut |atom| match *atom {
+            StateCondition::Predicate(id) => Ok(self.predicates[id] > index),
+            StateCondition::Enabled(constraint) => Ok(self.enabled[constraint] > index),
+            _ => Err(()),
+        });
+        result == Ok(true)
+    }
+
+    /// Whether the loop from state `start` to the current one is fair.
+    fn is_fair(&self, description: &Description, start: usize) -> bool {
+        description
+            .fairness
             .iter()
-            .all(|&id| self.predicates[id] > start)
-            && (query.recurring_steps.iter()).all(|&id| self.labels[id] > start)
-            && constraints.all(|(index, constraint)| {
-                self.taken[index] > start
-                    || match constraint.kind {
-                        FairnessKind::Weak => self.disabled[index] > start,
-                        FairnessKind::Strong => self.enabled[index] <= start,
-                    }
+            .enumerate()
+            .all(|(index, constraint)| {
+                let times = [self.enabled[index], self.disabled[index], self.taken[index]];
+                is_met(constraint.kind, times, start)
             })
     }
 }

@@ -64,11 +64,31 @@ pub fn prepare_job(text: &str, options: &RunOptions) -> Result<Job, JobError> {
 
 /// Runs the whole product, which includes the replay of any counterexample.
 pub fn run_product(text: &str, options: &RunOptions) -> Result<RunResult, JobError> {
-    let job = prepare_job(text, options)?;
-    job.finish(search_problem(
-        job.get_problem(),
-        options.thread_count.unwrap_or(1),
-    ))
+    run_searches(text, options, |problem| {
+        search_problem(problem, options.thread_count.unwrap_or(1))
+    })
+}
+
+/// Runs `search` once, and again if fair cycles need a search without symmetry.
+pub fn run_searches(
+    text: &str,
+    options: &RunOptions,
+    mut search: impl FnMut(Problem) -> Summary,
+) -> Result<RunResult, JobError> {
+    let mut spec = RunSpec {
+        options: options.clone(),
+        ..RunSpec::new("model.m", text)
+    };
+    loop {
+        let job = prepare(&spec)?;
+        let result = job.finish(search(job.get_problem()))?;
+        match &result.restart {
+            Some(adjustments) if adjustments.orbit_count.is_some() => {
+                spec.adjustments = adjustments.clone()
+            }
+            _ => return Ok(result),
+        }
+    }
 }
 
 /// Panics unless `result` is the one that `graph` implies for `options`.

@@ -110,15 +110,29 @@ pub fn compile_system(
         &system.group,
         &compiler.choice_spans,
     );
-    let next = Rule {
-        action: next.into(),
-        definitions: Vec::new(),
-    };
-    split_rule(&mut evaluator, next, MAX_RULE_COUNT, &mut system.rules);
+    let has_constraints =
+        !(specification.constraints.is_empty() && system.action_constraints.is_empty());
     // Separate handlers change the order of successors, on which a representative depends.
-    if system.view.is_none() && system.group.is_trivial() {
-        system.rules = system.rules.iter().flat_map(split_handlers).collect();
-    }
+    let splits_handlers = system.view.is_none() && system.group.is_trivial();
+    let mut split_action = |action: Code| {
+        let (action, definitions, mut rules) = (action.into(), Vec::new(), Vec::new());
+        split_rule(
+            &mut evaluator,
+            Rule {
+                action,
+                definitions,
+            },
+            MAX_RULE_COUNT,
+            &mut rules,
+        );
+        match splits_handlers {
+            true => rules.iter().flat_map(split_handlers).collect(),
+            false => rules,
+        }
+    };
+    let mut rules = split_action(next);
+    (system.temporal).resolve_fairness(&mut rules, &mut split_action, has_constraints);
+    system.rules = rules;
     Ok((system, evaluator))
 }
 

@@ -41,11 +41,9 @@ impl Conclusion {
         if !compiled.problem.check_liveness || ledger.levels.is_empty() {
             return Ok(Continuation::Finished(None));
         }
-        let states = match compiled.liveness.needs_concrete_states() {
-            true => self.audit.concrete,
-            false => self.audit.stored,
-        };
-        continue_liveness(Check::new(states.count).into(), &ledger.liveness, compiled)
+        let has_orbits = compiled.canonicalizer.is_some() && ledger.strategy.plan.is_none();
+        let check = Check::new(self.audit.stored.count, has_orbits);
+        continue_liveness(check.into(), &ledger.liveness, compiled)
     }
 
     fn start_trace(
@@ -102,6 +100,7 @@ impl Conclusion {
         let last_level = ledger.get_level_count().checked_sub(1);
         let state_count = ledger.convert_weight(ledger.state_weight);
         let (rule_counts, covers_hit) = compiled.convert_statistics(ledger);
+        let is_safe = counterexample.is_none() && !ledger.levels.is_empty();
         Ok(Summary {
             counterexample,
             level_counts: has_levels.then(|| level_counts.collect()),
@@ -114,6 +113,9 @@ impl Conclusion {
             covers_hit,
             remarks: ledger.statistics.remarks.iter().cloned().collect(),
             reached_depth_bound: last_level.is_some() && last_level == problem.max_depth,
+            needs_concrete_states: problem.check_liveness
+                && is_safe
+                && !ledger.liveness.is_finished(&compiled.liveness),
             lacks_fair_behaviour: ledger.liveness.lacks_fair_behaviour(&compiled.liveness),
             member_states: self.apportion_states(ledger, member_count),
             stolen_chunk_count: 0,
@@ -141,7 +143,7 @@ pub fn continue_liveness(
     progress: &Progress,
     compiled: &CompiledProblem,
 ) -> Result<Continuation, EngineError> {
-    if !progress.is_finished(&compiled.liveness) {
+    if !check.is_finished(progress, &compiled.liveness) {
         return Ok(Continuation::Step(Step::Liveness(check)));
     }
     let counterexample = progress
@@ -151,6 +153,9 @@ pub fn continue_liveness(
             let kind = match *kind {
                 fleetcheck_liveness::ViolationKind::Unreachable(index) => {
                     ViolationKind::Liveness(index as u32)
+                }
+                fleetcheck_liveness::ViolationKind::StepPredicateFailed(failure) => {
+                    ViolationKind::PropertyFailed(failure)
                 }
                 fleetcheck_liveness::ViolationKind::FairCycle { query, loop_start } => {
                     ViolationKind::FairCycle {

@@ -43,7 +43,8 @@ impl CompiledProblem {
         Ok(Self {
             liveness: fleetcheck_liveness::Problem {
                 model: Arc::clone(&problem.model),
-                symmetry: problem.symmetry.clone().zip(canonicalizer.clone()),
+                canonicalizer: canonicalizer.clone(),
+                memory: Some(Arc::clone(&memory)),
                 stubborn_sets: match &problem.reduction {
                     Reduction::Stubborn(sets) => Some(Arc::clone(sets)),
                     Reduction::None | Reduction::Closure => None,

@@ -196,6 +196,8 @@ pub trait StateSpace: Send + Sync + Sized + 'static {
     fn get_set(&self, entry: &[u64]) -> Self::Set;
     /// Appends the core of each of `entries`, as the words of a state.
     fn unpack_cores(&self, context: &mut Self::Context, entries: &[u64], cores: &mut Vec<u64>);
+    /// Returns what `hash_cores` gives for the entries with the concatenated, unpacked `cores`.
+    fn hash_unpacked_cores(&self, cores: &[u64]) -> Vec<u64>;
     fn create_nodes(&self) -> RoundResult<Self::Nodes>;
 
     /// Returns the memory that belongs to no table and cannot be spilled.

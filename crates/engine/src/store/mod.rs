@@ -6,7 +6,7 @@ pub mod directory;
 pub mod history;
 pub mod inbox;
 pub mod memory;
-mod record_file;
+pub mod record_file;
 pub mod sender_log;
 pub mod shard;
 
@@ -52,7 +52,7 @@ pub struct Storage {
 }
 
 impl Storage {
-    fn create_temporary_file(&self, name: &str) -> Option<RecordFile> {
+    pub fn create_temporary_file(&self, name: &str) -> Option<RecordFile> {
         Some(RecordFile::create_temporary(self.directory.as_ref()?, name))
     }
 

@@ -1,9 +1,10 @@
-//! Connects a member's shards, peers and memory budget to the liveness check.
+//! Connects a member's shards, peers, memory budget and disk to the liveness check.
 
+use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use fleetcheck_liveness::{Entries, Error, Host, Member, NodeSpace, Operation, Report};
-use parking_lot::Mutex;
+use parking_lot::{Mutex, RwLock};
 
 use super::executor::RoundInput;
 use super::round::Round;
@@ -13,44 +14,60 @@ use crate::EngineError;
 use crate::error::{Interruption, RoundError, RoundResult};
 use crate::search::report::Traffic;
 use crate::space::StateSpace;
-use crate::space::layered::hash_core;
+use crate::store::batch_store::RoundBatches;
+use crate::store::directory::Importance;
 use crate::store::history::ChunkSlice;
-use crate::store::memory::{MemoryAccount, Pressure};
+use crate::store::memory::{MemoryAccount, Pressure, describe_spill_error};
+use crate::store::record_file::RecordFile;
+
+/// One task loads at least this many entries, so that few blocks of the graph are partly empty.
+const LOAD_TASK_LENGTH: usize = 1 << 14;
 
 /// This member's part of the graph, from the first operation of a check to its last.
 pub struct LivenessGraph<S: StateSpace> {
     member: Member<S::Nodes>,
+    storage: GraphStorage,
+}
+
+struct GraphStorage {
     memory: Mutex<MemoryAccount>,
+    file: RwLock<Option<RecordFile>>,
+}
+
+impl Drop for GraphStorage {
+    fn drop(&mut self) {
+        self.file.get_mut().iter_mut().for_each(RecordFile::remove);
+    }
 }
 
 impl From<Error> for RoundError {
     fn from(error: Error) -> Self {
         match error {
             Error::OutOfMemory => Interruption::OutOfMemory.into(),
+            Error::DataLoss => Interruption::DataLoss.into(),
             other => EngineError::from(other).into(),
         }
     }
 }
 
-pub fn run_operation<S: StateSpace>(
+pub fn run_operations<S: StateSpace>(
     round: &mut Round<S>,
     input: RoundInput,
-    operation: &Operation,
+    operations: &[Operation],
     graph: &mut Option<LivenessGraph<S>>,
 ) -> RoundResult<Report> {
     let destinations = round.destinations;
-    let (shards, space) = (destinations.shards, destinations.space);
     let graph = match graph {
         Some(graph) => graph,
         None => graph.insert(load_graph(round)?),
     };
-    shards.has_liveness_graph.store(true, Relaxed);
-    let batches = round.receive_opaque_batches(input.batches)?;
-    let host = EngineHost::new(destinations, &graph.memory);
-    let result = graph.member.run_operation(operation, &batches, &host);
-    round.threads.get_first_state(space).router.sent += host.sent.into_inner();
+    let host = EngineHost::new(destinations, &graph.storage, input.batches);
+    let result = graph.member.run_round(operations, &host);
+    let router = &mut round.threads.get_first_state(destinations.space).router;
+    router.sent += host.sent.into_inner();
+    router.received += host.received.into_inner();
     match host.error.into_inner() {
-        Some(error) => Err(error.into()),
+        Some(error) => Err(error),
         None => Ok(result?),
     }
 }
@@ -59,62 +76,110 @@ pub fn run_operation<S: StateSpace>(
 fn load_graph<S: StateSpace>(round: &mut Round<S>) -> RoundResult<LivenessGraph<S>> {
     let destinations = round.destinations;
     let (shards, space) = (destinations.shards, destinations.space);
-    let memory = Mutex::new(MemoryAccount::new(&shards.storage.budget));
-    let entry_count: u64 = shards.measure_shards().0.into_iter().sum();
-    let word_count = space.get_compiled().get_description().word_count;
-    EngineHost::new(destinations, &memory)
-        .reserve_memory(entry_count as usize * word_count * size_of::<u64>())?;
+    let storage = GraphStorage {
+        memory: Mutex::new(MemoryAccount::new(&shards.storage.budget)),
+        file: shards.storage.create_temporary_file("liveness").into(),
+    };
+    let host = EngineHost::new(destinations, &storage, &[]);
+    let entry_count = shards.measure_shards().0.into_iter().sum::<u64>() as usize;
+    let thread_count = round.threads.get_thread_count();
+    let member = Member::new(space.create_nodes()?, thread_count, entry_count, &host)?;
+    round.visit_shards(|state, shard| {
+        shard.states.lock().spill_if_over_budget(&mut state.context)
+    })?;
+    // A chunk on disk decodes to sets that no shard refers to.
+    shards.has_liveness_graph.store(true, Relaxed);
+    let tasks = Vec::from_iter(list_load_tasks(destinations).into_iter().enumerate());
+    round.run_tasks(&tasks, |state, (rank, chunks)| {
+        let (mut words, mut entries) = (Vec::new(), Entries::default());
+        for chunk in chunks {
+            chunk.read_entries(space, &mut state.context, &mut words)?;
+            space.unpack_cores(&mut state.context, &words, &mut entries.cores);
+            let words = words.chunks_exact(space.get_entry_length());
+            entries.sets.extend(words.map(|entry| space.get_set(entry)));
+        }
+        Ok(member.add_entries(*rank, &entries, &host)?)
+    })?;
+    drop(tasks);
+    round.visit_shards(|state, shard| {
+        shard.states.lock().spill_if_over_budget(&mut state.context)
+    })?;
+    Ok(LivenessGraph { member, storage })
+}
+
+/// Groups the chunks of the histories, by ascending level.
+fn list_load_tasks<S: StateSpace>(destinations: &Destinations<S>) -> Vec<Vec<ChunkSlice>> {
     let mut chunks = Vec::new();
-    for shard in &shards.owned {
+    for shard in &destinations.shards.owned {
         let history = &shard.states.lock().history;
         let indexes = 0..history.get_chunk_count();
         chunks.extend(
             indexes.map(|index| (history.get_chunk_level(index), history.get_chunk(index))),
         );
     }
-    let read_chunk = |context: &mut S::Context, (level, chunk): &(u32, ChunkSlice)| {
-        let (mut words, mut entries) = (
-            Vec::new(),
-            Entries {
-                level: *level,
-                ..Entries::default()
-            },
-        );
-        chunk.read_entries(space, context, &mut words)?;
-        space.unpack_cores(context, &words, &mut entries.cores);
-        let words = words.chunks_exact(space.get_entry_length());
-        entries.sets.extend(words.map(|entry| space.get_set(entry)));
-        Ok(vec![entries])
-    };
-    // A chunk on disk decodes to sets that no shard refers to.
-    shards.has_liveness_graph.store(true, Relaxed);
-    let entries = round.run_tasks(&chunks, |state, chunk| {
-        read_chunk(&mut state.context, chunk)
-    })?;
-    let member = Member::new(
-        space.create_nodes()?,
-        round.threads.get_thread_count(),
-        entries,
-    );
-    Ok(LivenessGraph { member, memory })
+    chunks.sort_by_key(|(level, _)| *level);
+    let (mut tasks, mut task, mut entry_count) = (Vec::new(), Vec::new(), 0);
+    for (_, chunk) in chunks {
+        entry_count += chunk.range.len();
+        task.push(chunk);
+        if entry_count >= LOAD_TASK_LENGTH.min(4 * S::MAX_TASK_LENGTH) {
+            tasks.push(std::mem::take(&mut task));
+            entry_count = 0;
+        }
+    }
+    tasks.push(task);
+    tasks
 }
 
 struct EngineHost<'a, S: StateSpace> {
     destinations: &'a Destinations<'a, S>,
-    memory: &'a Mutex<MemoryAccount>,
+    storage: &'a GraphStorage,
+    batches: &'a [Arc<RoundBatches>],
     sent: Mutex<Traffic>,
-    /// The first failure to send a batch.
-    error: Mutex<Option<EngineError>>,
+    received: Mutex<Traffic>,
+    /// The first failure to send or receive a batch.
+    error: Mutex<Option<RoundError>>,
 }
 
 impl<'a, S: StateSpace> EngineHost<'a, S> {
-    fn new(destinations: &'a Destinations<'a, S>, memory: &'a Mutex<MemoryAccount>) -> Self {
+    fn new(
+        destinations: &'a Destinations<'a, S>,
+        storage: &'a GraphStorage,
+        batches: &'a [Arc<RoundBatches>],
+    ) -> Self {
         Self {
             destinations,
-            memory,
+            storage,
+            batches,
             sent: Mutex::default(),
+            received: Mutex::default(),
             error: Mutex::default(),
         }
+    }
+
+    fn pop_batch(&self) -> RoundResult<Option<Vec<u8>>> {
+        for batches in self.batches {
+            if let Some(batch) = batches.pop_batch()? {
+                *self.received.lock() += wire::tally_opaque_batch(&batch);
+                return Ok(Some(
+                    wire::decompress_batch(self.destinations.space, &batch)?.into_owned(),
+                ));
+            }
+        }
+        Ok(None)
+    }
+
+    /// Adds to the bytes of the graph, and returns them. The visited sets make way for it: a recovery
+    /// rebuilds them from the histories.
+    fn charge_memory(&self, byte_count: usize) -> usize {
+        let memory = &mut *self.storage.memory.lock();
+        memory.set_bytes(memory.get_bytes() + byte_count);
+        if self.destinations.budget.get_pressure() > Pressure::None {
+            for shard in &self.destinations.shards.owned {
+                shard.states.lock().discard_table();
+            }
+        }
+        memory.get_bytes()
     }
 }
 
@@ -127,35 +192,78 @@ impl<S: StateSpace> Host<<S::Nodes as NodeSpace>::Set> for EngineHost<'_, S> {
         self.destinations.shards.map.get_sole_owner() == Some(self.get_member())
     }
 
-    /// In the layered space this is the owner of the core's shard, so no set moves.
-    fn find_owner(&self, core: &[u64]) -> u32 {
-        let map = &self.destinations.shards.map;
-        map.shards[map.find_shard(self.destinations.table.get_placement(hash_core(core)))].owner
+    /// These are the owners of the shards, so no state moves.
+    fn find_owners(&self, cores: &[u64]) -> Vec<u32> {
+        let Destinations {
+            shards,
+            space,
+            table,
+            ..
+        } = self.destinations;
+        let find_owner =
+            |hash| shards.map.shards[shards.map.find_shard(table.get_placement(hash))].owner;
+        space
+            .hash_unpacked_cores(cores)
+            .into_iter()
+            .map(find_owner)
+            .collect()
     }
 
     fn send_batch(&self, member: u32, batch: Vec<u8>) {
         let batch = wire::compress_batch(self.destinations.space, batch);
         *self.sent.lock() += wire::tally_opaque_batch(&batch);
         if let Err(error) = self.destinations.outbox.send_batch(member as usize, batch) {
-            self.error.lock().get_or_insert(error);
+            self.error.lock().get_or_insert(error.into());
         }
     }
 
-    /// The visited sets make way for the graph. A recovery rebuilds them from the histories.
+    fn receive_batch(&self) -> Result<Option<Vec<u8>>, Error> {
+        self.pop_batch().map_err(|error| {
+            self.error.lock().get_or_insert(error);
+            Error::Stopped
+        })
+    }
+
     fn reserve_memory(&self, byte_count: usize) -> Result<(), Error> {
-        let (budget, memory) = (self.destinations.budget, &mut *self.memory.lock());
-        memory.set_bytes(memory.get_bytes().max(byte_count));
-        if budget.get_pressure() > Pressure::None {
-            for shard in &self.destinations.shards.owned {
-                shard.states.lock().discard_table();
-            }
-        }
-        if byte_count as u64 <= budget.get_available_bytes() && budget.update_pressure().is_ok() {
+        let total = self.charge_memory(byte_count);
+        if byte_count == 0 || total as u64 <= self.destinations.budget.get_available_bytes() {
             return Ok(());
         }
         Err(Error::Exhausted(format!(
-            "out of memory: safety holds, but the liveness graph needs over {byte_count} bytes on one worker and cannot be spilled; add workers, or give --skip-liveness"
+            "out of memory: safety holds, but the liveness graph needs {total} bytes on one worker that cannot be spilled; add workers, or give --skip-liveness"
         )))
+    }
+
+    /// The rest of the memory is for batches and path searches.
+    fn try_reserve_memory(&self, byte_count: usize) -> bool {
+        self.charge_memory(byte_count);
+        let has_room = self.destinations.budget.get_pressure() == Pressure::None;
+        if !has_room {
+            self.release_memory(byte_count);
+        }
+        has_room
+    }
+
+    fn release_memory(&self, byte_count: usize) {
+        let memory = &mut *self.storage.memory.lock();
+        memory.set_bytes(memory.get_bytes() - byte_count);
+    }
+
+    fn write_record(&self, bytes: &[u8]) -> Result<u64, Error> {
+        let file = &mut *self.storage.file.write();
+        let file = file
+            .as_mut()
+            .expect("only a run with a directory has memory pressure");
+        (file.append_record(bytes, Importance::Required))
+            .map_err(|error| Error::Exhausted(describe_spill_error(error).to_string()))
+    }
+
+    fn read_record(&self, mut address: u64) -> Result<Vec<u8>, Error> {
+        let file = self.storage.file.read();
+        let record = file
+            .as_ref()
+            .and_then(|file| file.read_record(&mut address).ok());
+        record.ok_or(Error::DataLoss)
     }
 
     fn should_collect_garbage(&self) -> bool {

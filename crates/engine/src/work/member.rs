@@ -143,7 +143,7 @@ impl<S: StateSpace> ShardExecutor<S> {
     fn dispatch_step(&mut self, input: RoundInput) -> RoundResult<StepResult> {
         let (step, start) = (&input.search.step, Instant::now());
         if let Step::Liveness(check) = step {
-            return self.run_liveness_operation(input, &check.operation);
+            return self.run_liveness_round(input, &check.operations);
         }
         self.discard_liveness_graph();
         if matches!(step, Step::Inventory) {
@@ -175,14 +175,14 @@ impl<S: StateSpace> ShardExecutor<S> {
         Ok(result)
     }
 
-    fn run_liveness_operation(
+    fn run_liveness_round(
         &mut self,
         input: RoundInput,
-        operation: &Operation,
+        operations: &[Operation],
     ) -> RoundResult<StepResult> {
         let mut graph = self.liveness_graph.take();
         let result = self.open_round(Some(input), None, |round| {
-            liveness::run_operation(round, input, operation, &mut graph)
+            liveness::run_operations(round, input, operations, &mut graph)
         });
         self.liveness_graph = graph;
         result

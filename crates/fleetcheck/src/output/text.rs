@@ -96,6 +96,9 @@ pub fn format_violation(violation: &Violation) -> String {
         PropertyKind::Invariant => {
             format!("Violation: invariant {name:?} fails{parameters}{steps}")
         }
+        PropertyKind::Liveness if violation.is_finite_prefix => {
+            format!("Violation: liveness {name:?} fails{parameters}{steps}, whatever follows")
+        }
         PropertyKind::Liveness if let Some(start) = violation.loop_start => {
             let length = violation.length.unwrap_or_default();
             let ending = match length.saturating_sub(start) {

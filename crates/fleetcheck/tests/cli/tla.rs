@@ -236,11 +236,12 @@ fn a_temporal_conjunct_of_the_specification_is_applied_or_refused_by_name() {
     };
     check_conjunct("TRUE", "PROPERTY IsSet", 1);
     check_conjunct("[]<>(x = 1)", "PROPERTY IsSet", 0);
+    check_conjunct(r"[]<>(x = 0 /\ <>(x = 1))", "PROPERTY IsSet", 0);
     let cases = [
         ("[](x < 1)", ""),
         ("~<>(x = 1)", ""),
         ("<>(x = 1)", "PROPERTY IsSet"),
-        (r"[]<>(x = 0 /\ <>(x = 1))", "PROPERTY IsSet"),
+        (r"<>(x = 0 /\ <>(x = 1))", "PROPERTY IsSet"),
     ];
     for (conjunct, entries) in cases {
         let output = check_conjunct(conjunct, entries, 2);

@@ -89,6 +89,17 @@ pub(crate) fn check_lasso<I: Interpreter>(
     let Some(index) = violated else {
         return Ok(None);
     };
+    let mut finding = create_finding(interpreter, index, PropertyKind::Liveness);
+    if let Form::Temporal(formula) = &interpreter.get_properties()[index].form
+        && loop_start == walk.path.get_length()
+        && lasso
+            .evaluate_prefix(formula, false)
+            .map_err(describe_error)?[0]
+    {
+        finding.violation.is_finite_prefix = true;
+        finding.violation.detail = Some("these steps violate it, whatever follows".to_owned());
+        return walk.record_finding(finding).map(|()| None);
+    }
     if let Some(fairness) = lasso.find_unmet_fairness().map_err(describe_error)? {
         let parameters = fairness.parameters.iter().cloned().map(Binding::from);
         let parameters = parameters.map(|binding| format!(", {binding}")).join("");
@@ -97,7 +108,6 @@ pub(crate) fn check_lasso<I: Interpreter>(
             fairness.name
         )));
     }
-    let mut finding = create_finding(interpreter, index, PropertyKind::Liveness);
     let violation = &mut finding.violation;
     violation.explanation = Some(explain_lasso(&lasso, &violation.parameters)?);
     violation.loop_start = Some(loop_start);

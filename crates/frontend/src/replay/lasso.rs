@@ -97,6 +97,49 @@ impl<'a, I: Interpreter> Lasso<'a, I> {
         }
     }
 
+    /// Returns, for each state, whether the states from it to the last one alone give `formula`
+    /// the value `expected`, whatever follows them.
+    pub fn evaluate_prefix(
+        &self,
+        formula: &Formula,
+        expected: bool,
+    ) -> Result<Vec<bool>, EvaluationError> {
+        let needs_all = matches!(formula, Formula::And(_) | Formula::Always(_)) == expected;
+        let mut result = vec![needs_all; self.states.len()];
+        match formula {
+            Formula::Condition(_) | Formula::Step(_) => {
+                result = self.evaluate_formula(formula)?;
+                result
+                    .iter_mut()
+                    .for_each(|holds| *holds = *holds == expected);
+            }
+            Formula::Not(operand) => return self.evaluate_prefix(operand, !expected),
+            Formula::And(operands) | Formula::Or(operands) => {
+                for operand in operands {
+                    for (total, is_decided) in result
+                        .iter_mut()
+                        .zip(self.evaluate_prefix(operand, expected)?)
+                    {
+                        *total = if is_decided == needs_all {
+                            *total
+                        } else {
+                            is_decided
+                        };
+                    }
+                }
+            }
+            Formula::Always(_) | Formula::Eventually(_) if needs_all => result.fill(false),
+            Formula::Always(operand) | Formula::Eventually(operand) => {
+                let last = self
+                    .evaluate_prefix(operand, expected)?
+                    .iter()
+                    .rposition(|&it| it);
+                result[..last.map_or(0, |index| index + 1)].fill(true);
+            }
+        }
+        Ok(result)
+    }
+
     fn evaluate_from(
         &self,
         first: usize,

@@ -1,70 +1,89 @@
 //! The state machine that decides the properties one after another. It does no I/O, and every
 //! member runs its own copy on the same merged reports.
 
-mod fixpoint;
-mod lasso;
+mod cycle;
+pub(crate) mod fixpoint;
+mod goal;
 mod path;
-mod precondition;
 mod progress;
+pub(crate) mod query;
 mod schedule;
+mod trace;
 
 use serde::{Deserialize, Serialize};
 
-use self::fixpoint::Fixpoint;
-use self::lasso::Lasso;
-use self::path::{Path, PathSearch};
-use self::precondition::Precondition;
+use self::goal::GoalCheck;
 pub use self::progress::{Progress, Violation, ViolationKind};
-use crate::operation::{Operation, Report, Scope, Search, Sources, Steps, Target};
+use self::query::QueryCheck;
+use crate::operation::{GraphReport, Operation, Report};
 use crate::{Error, Problem, Result};
 
 /// What follows a round of a part of the check.
-enum Next<T> {
-    Run(Operation),
+pub(crate) enum Next<T> {
+    Run(Vec<Operation>),
     Finished(T),
 }
 
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-enum Phase {
-    #[default]
-    Graph,
-    /// Finds the states that cannot reach the goal of a liveness instance.
-    Goal,
-    Path(PathSearch),
-    Fixpoint(Fixpoint),
-    /// Finds the states that lead to a fair cycle, and tests the premise in them.
-    Suffix,
-    Precondition(Precondition),
-    Lasso(Box<Lasso>),
+impl<T> From<Operation> for Next<T> {
+    fn from(operation: Operation) -> Self {
+        Self::Run(vec![operation])
+    }
 }
 
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
+enum Phase {
+    Graph,
+    Goal(GoalCheck),
+    Query(Box<QueryCheck>),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Check {
-    /// What the members do next.
-    pub operation: Operation,
+    /// What the members do in the next round.
+    pub operations: Vec<Operation>,
     phase: Phase,
-    /// The result of [`Phase::Precondition`], after which the query starts again.
-    precondition_path: Path,
-    state_count: u128,
-    fairness_depths: Vec<usize>,
+    graph: GraphReport,
+    /// Whether the nodes are representatives of orbits.
+    has_orbits: bool,
     /// The work of the earlier rounds of a repeated operation.
     repeated_work: u64,
 }
 
 impl Check {
-    /// `state_count` is the number of states that the graph must have.
-    pub fn new(state_count: u128) -> Self {
+    /// `state_count` is the number of states that the graph must have. If it `has_orbits`, the
+    /// check ends before the cycle queries.
+    pub fn new(state_count: u128, has_orbits: bool) -> Self {
         Self {
-            state_count,
-            ..Self::default()
+            operations: vec![Operation::Link],
+            phase: Phase::Graph,
+            graph: GraphReport {
+                state_count,
+                ..GraphReport::default()
+            },
+            has_orbits,
+            repeated_work: 0,
         }
     }
 
-    pub fn is_constructing_counterexample(&self) -> bool {
-        matches!(self.phase, Phase::Path(_) | Phase::Lasso(_))
+    pub fn is_building_graph(&self) -> bool {
+        matches!(self.phase, Phase::Graph)
     }
 
-    /// Selects the next operation, unless `progress` becomes finished. `report` is that of all
+    pub fn is_constructing_counterexample(&self) -> bool {
+        match &self.phase {
+            Phase::Graph => false,
+            Phase::Goal(goal) => goal.is_constructing_counterexample(),
+            Phase::Query(query) => query.is_constructing_counterexample(),
+        }
+    }
+
+    /// Whether `progress` has every property that this check can decide.
+    pub fn is_finished(&self, progress: &Progress, problem: &Problem) -> bool {
+        progress.is_finished(problem)
+            || self.has_orbits && progress.decided_count >= problem.get_description().liveness.len()
+    }
+
+    /// Selects the next operations, unless the check becomes finished. `report` is that of all
     /// members, and `has_traffic` tells whether any of them has sent a batch.
     pub fn advance(
         &mut self,
@@ -73,39 +92,36 @@ impl Check {
         progress: &mut Progress,
         problem: &Problem,
     ) -> Result {
-        if let Operation::Close { is_first, .. } | Operation::Trim { is_first, .. } =
-            &mut self.operation
+        let mut operation = self.operations.pop().expect("a round has an operation");
+        if let Operation::Close { is_first, .. } | Operation::Trim { is_first, .. } = &mut operation
             && has_traffic
+            && report.has_states
         {
             *is_first = false;
             self.repeated_work += report.work;
+            self.operations = vec![operation];
             return Ok(());
         }
         report.work += std::mem::take(&mut self.repeated_work);
-        let description = problem.get_description();
-        let next = match progress
-            .decided_count
-            .checked_sub(description.liveness.len())
-        {
-            _ if matches!(self.operation, Operation::Distribute) => Next::Run(Operation::Link),
-            _ if matches!(self.operation, Operation::Link) => {
-                if report.state_count != self.state_count {
-                    return Err(Error::Internal(format!(
-                        "ledger imbalance: the search found {} states, but the liveness graph has {}",
-                        self.state_count, report.state_count
-                    )));
-                }
-                self.fairness_depths = report.fairness_depths;
+        let next = match &mut self.phase {
+            Phase::Graph if report.graph.state_count != self.graph.state_count => {
+                return Err(Error::Internal(format!(
+                    "ledger imbalance: the search found {} states, but the liveness graph has {}",
+                    self.graph.state_count, report.graph.state_count
+                )));
+            }
+            Phase::Graph => {
+                self.graph = report.graph;
                 Next::Run(self.start_property(progress, problem))
             }
-            None => self.advance_goal(report, progress)?,
-            Some(query) => self.advance_query(report, query, progress, problem)?,
+            Phase::Goal(goal) => goal.advance(report, progress)?,
+            Phase::Query(query) => query.advance(&operation, report, progress, problem)?,
         };
-        self.operation = match next {
-            Next::Run(operation) => operation,
+        self.operations = match next {
+            Next::Run(operations) => operations,
             Next::Finished(violation) => {
                 progress.record_result(violation, problem);
-                if progress.is_finished(problem) {
+                if self.is_finished(progress, problem) {
                     return Ok(());
                 }
                 self.start_property(progress, problem)
@@ -114,145 +130,19 @@ impl Check {
         Ok(())
     }
 
-    fn start_property(&mut self, progress: &Progress, problem: &Problem) -> Operation {
-        let description = problem.get_description();
-        let mut predicates = Vec::new();
-        self.phase = match progress
-            .decided_count
-            .checked_sub(description.liveness.len())
-        {
-            None => Phase::Goal,
+    fn start_property(&mut self, progress: &Progress, problem: &Problem) -> Vec<Operation> {
+        let goal_count = problem.get_description().liveness.len();
+        match progress.decided_count.checked_sub(goal_count) {
+            None => {
+                let (goal, operations) = GoalCheck::start(progress.decided_count);
+                self.phase = Phase::Goal(goal);
+                operations
+            }
             Some(index) => {
-                let query = &description.cycle_queries[index];
-                predicates.extend(query.suffix.into_iter().chain(query.loop_invariant));
-                Phase::Fixpoint(Fixpoint::new(problem, query, &self.fairness_depths))
+                let (query, operations) = QueryCheck::start(index, &self.graph, problem);
+                self.phase = Phase::Query(query.into());
+                operations
             }
-        };
-        Operation::Restrict {
-            predicates,
-            saves_cycles: false,
         }
-    }
-
-    fn advance_goal(
-        &mut self,
-        report: Report,
-        progress: &Progress,
-    ) -> Result<Next<Option<Violation>>> {
-        let (index, steps) = (progress.decided_count, Steps::default());
-        if let Phase::Path(search) = &mut self.phase {
-            return match search.advance(report)? {
-                Next::Run(operation) => Ok(Next::Run(operation)),
-                Next::Finished(None) if progress.violation.is_none() => Err(
-                    crate::create_internal_error("no start state leads to a violating state"),
-                ),
-                Next::Finished(path) => {
-                    let kind = ViolationKind::Unreachable(index);
-                    Ok(Next::Finished(
-                        path.map(|states| Violation { kind, states }),
-                    ))
-                }
-            };
-        }
-        Ok(Next::Run(match self.operation {
-            _ if !report.has_states => return Ok(Next::Finished(None)),
-            Operation::Restrict { .. } => Operation::Open {
-                target: Target::Goal(index),
-                steps,
-            },
-            Operation::Open { .. } => Operation::Close {
-                steps,
-                is_first: true,
-            },
-            _ => {
-                let search = Search {
-                    scope: Scope::All,
-                    steps,
-                    target: Target::Open,
-                    is_symmetric: true,
-                };
-                let max_level =
-                    (progress.violation.as_ref()).map_or(usize::MAX, |best| best.states.len() - 1);
-                let (search, operation) =
-                    PathSearch::start(Sources::StartStates, search, max_level);
-                self.phase = Phase::Path(search);
-                operation
-            }
-        }))
-    }
-
-    fn advance_query(
-        &mut self,
-        report: Report,
-        index: usize,
-        progress: &mut Progress,
-        problem: &Problem,
-    ) -> Result<Next<Option<Violation>>> {
-        let (query, steps) = (
-            &problem.get_description().cycle_queries[index],
-            Steps::default(),
-        );
-        Ok(Next::Run(match (&mut self.phase, &self.operation) {
-            (Phase::Fixpoint(fixpoint), operation) => match fixpoint.advance(operation, &report) {
-                Next::Run(operation) => operation,
-                Next::Finished(false) => return Ok(Next::Finished(None)),
-                Next::Finished(true) if query.is_fairness_witness => {
-                    progress.has_fair_behaviour = true;
-                    return Ok(Next::Finished(None));
-                }
-                Next::Finished(true) => {
-                    self.phase = Phase::Suffix;
-                    let predicates = Vec::from_iter(query.suffix);
-                    Operation::Restrict {
-                        predicates,
-                        saves_cycles: true,
-                    }
-                }
-            },
-            (Phase::Precondition(precondition), _) => match precondition.advance(report, query)? {
-                Next::Run(operation) => operation,
-                Next::Finished(None) => return Ok(Next::Finished(None)),
-                Next::Finished(Some(path)) => {
-                    self.precondition_path = path;
-                    self.start_property(progress, problem)
-                }
-            },
-            (Phase::Lasso(lasso), _) => match lasso.advance(report, problem)? {
-                Next::Run(operation) => operation,
-                Next::Finished(lasso) => {
-                    return Ok(Next::Finished(lasso.map(|(states, loop_start)| {
-                        Violation {
-                            kind: ViolationKind::FairCycle {
-                                query: index,
-                                loop_start,
-                            },
-                            states,
-                        }
-                    })));
-                }
-            },
-            (_, Operation::Restrict { .. }) => Operation::Open {
-                target: Target::Cycles,
-                steps,
-            },
-            (_, Operation::Open { .. }) => Operation::Close {
-                steps,
-                is_first: true,
-            },
-            (_, Operation::Close { .. }) => Operation::Test {
-                target: Target::Closed(query.premise),
-            },
-            _ if !report.has_states => return Ok(Next::Finished(None)),
-            _ if query.precondition.is_some() && self.precondition_path.is_empty() => {
-                self.phase = Phase::Precondition(Precondition::default());
-                return self.advance_query(report, index, progress, problem);
-            }
-            _ => {
-                let prefix = std::mem::take(&mut self.precondition_path);
-                let (lasso, operation) = Lasso::start(problem, index, prefix);
-                self.phase = Phase::Lasso(lasso.into());
-                operation
-            }
-        }))
     }
 }

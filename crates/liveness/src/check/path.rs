@@ -51,10 +51,11 @@ impl PathSearch {
                 return Ok(Next::Finished(None));
             }
             self.level += 1;
-            return Ok(Next::Run(Operation::Visit {
+            return Ok(Operation::Visit {
                 sources: None,
                 search,
-            }));
+            }
+            .into());
         };
         self.states.push(state.clone());
         let Some(level) = self.level.checked_sub(1) else {
@@ -62,10 +63,11 @@ impl PathSearch {
             return Ok(Next::Finished(Some(std::mem::take(&mut self.states))));
         };
         self.level = level;
-        Ok(Next::Run(Operation::FindPredecessor {
+        Ok(Operation::FindPredecessor {
             level,
             state,
             search,
-        }))
+        }
+        .into())
     }
 }

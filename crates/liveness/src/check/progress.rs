@@ -1,5 +1,6 @@
 //! The results of the decided properties.
 
+use fleetcheck_model::{FailureId, QueryKind};
 use serde::{Deserialize, Serialize};
 
 use crate::Problem;
@@ -8,8 +9,11 @@ use crate::Problem;
 pub enum ViolationKind {
     /// No state that satisfies this liveness instance is reachable from the last state.
     Unreachable(usize),
-    /// The last state equals the one at `loop_start`, and stutters if that is its own index.
+    /// The last state equals the one at `loop_start`, and stutters if that is its own index. A
+    /// finite prefix is given in that way too.
     FairCycle { query: usize, loop_start: usize },
+    /// A step predicate cannot be evaluated on the last step.
+    StepPredicateFailed(FailureId),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -26,7 +30,7 @@ pub struct Progress {
     pub decided_count: usize,
     /// The shortest violation of a liveness instance, or else that of the first cycle query.
     pub violation: Option<Violation>,
-    /// Whether a query with `is_fairness_witness` has matched.
+    /// Whether a [`QueryKind::FairnessWitness`] has matched.
     pub has_fair_behaviour: bool,
 }
 
@@ -34,7 +38,7 @@ impl Progress {
     /// Whether the finished check has shown that every temporal property holds vacuously.
     pub fn lacks_fair_behaviour(&self, problem: &Problem) -> bool {
         let last_query = problem.get_description().cycle_queries.last();
-        last_query.is_some_and(|query| query.is_fairness_witness)
+        last_query.is_some_and(|query| query.kind == QueryKind::FairnessWitness)
             && self.is_finished(problem)
             && !(self.has_fair_behaviour || self.violation.is_some())
     }
@@ -66,7 +70,7 @@ fn rank_violation(violation: &Violation, problem: &Problem) -> impl Ord + use<> 
                 .instance
                 .declaration
         }
-        ViolationKind::FairCycle { .. } => 0,
+        _ => 0,
     };
     (
         violation.states.len(),

@@ -4,9 +4,8 @@
 //! that begins in the lowest, and what it removes makes the others cheaper. So obligations get their
 //! first turn from the top down, and then equal shares of the work.
 
+use fleetcheck_model::{Obligation, StepClass};
 use serde::{Deserialize, Serialize};
-
-use super::fixpoint::Obligation;
 
 /// The work that stands for the rounds of a turn. It is all that a turn costs in the flat space.
 const TURN_WORK: u64 = 2000;
@@ -36,9 +35,9 @@ impl Schedule {
     pub fn new(mut obligations: Vec<Obligation>, depths: &[usize]) -> Self {
         // Rules tend to be declared in the order of the protocol, and states go from its end.
         obligations.reverse();
-        obligations.sort_by_key(|obligation| match *obligation {
-            Obligation::Weak(index) | Obligation::Strong(index) => depths.get(index),
-            Obligation::Recurring(_) | Obligation::RecurringStep(_) => None,
+        obligations.sort_by_key(|obligation| match obligation.action {
+            Some(StepClass::Fairness(index)) => depths.get(index),
+            _ => None,
         });
         let create_account = |obligation| Account {
             obligation,
@@ -54,8 +53,12 @@ impl Schedule {
         }
     }
 
-    pub fn get_current(&self) -> Option<Obligation> {
-        Some(self.accounts.get(self.current)?.obligation)
+    pub fn get_current(&self) -> Option<&Obligation> {
+        Some(&self.accounts.get(self.current)?.obligation)
+    }
+
+    pub fn iterate_obligations(&self) -> impl Iterator<Item = &Obligation> {
+        self.accounts.iter().map(|account| &account.obligation)
     }
 
     /// Whether every obligation has had `turn_count` turns.
@@ -66,7 +69,7 @@ impl Schedule {
     }
 
     /// Returns `None` if the region satisfies every obligation.
-    pub fn start_turn(&mut self) -> Option<Obligation> {
+    pub fn start_turn(&mut self) -> Option<&Obligation> {
         let accounts = self
             .accounts
             .iter()

@@ -1,14 +1,16 @@
 //! Turns the reachable states into a graph.
 
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
-
 use parking_lot::Mutex;
 
-use super::exchange::Channel;
-use super::graph::{Block, Graph, Node};
-use super::link::{Totals, check_node_count, link_block};
+use super::block::{Block, BlockView};
+use super::graph::Graph;
+use super::host::{Host, Record};
+use super::index::CoreIndex;
+use super::link::{Linker, check_node_count};
 use super::threads::Threads;
 use super::{Entries, Environment, Round};
+use crate::operation::Register;
+use crate::space::{BitColumn, Column};
 use crate::{NodeSpace, Result};
 
 /// A flat block amortizes its buffers, and few edges lie between the blocks that threads link at
@@ -16,160 +18,159 @@ use crate::{NodeSpace, Result};
 const FLAT_BLOCK_SHIFT: u32 = 9;
 /// One layered node can take seconds, so each thread gets many blocks.
 const LAYERED_BLOCKS_PER_THREAD: usize = 64;
+/// The index, the goals, and the sets of a pending block.
+const BYTES_PER_NODE: usize = 12;
 
-/// Sends each of `graph.entries` to the owner of its node.
-pub fn distribute_states<S: NodeSpace>(threads: &mut Threads<S>, round: Round<S>) -> Result {
-    let space = round.space;
-    if round.is_alone && !(S::IS_FLAT && space.get_problem().symmetry.is_some()) {
-        return Ok(());
-    }
-    let chunk_count = round.graph.entries.lock().len();
-    threads.run_tasks(round, chunk_count, |worker, chunk| {
-        // Nothing here allocates a set, so the task is never repeated.
-        let entries = std::mem::take(&mut round.graph.entries.lock()[chunk]);
-        let mut own = Entries {
-            level: entries.level,
-            ..Entries::default()
+/// A block whose position among the others is not known yet.
+pub struct PendingBlock<Set> {
+    rank: usize,
+    block: Block,
+    sets: Vec<Set>,
+}
+
+/// Reserves the memory that `entry_count` nodes cannot do without.
+pub fn create_graph<S: NodeSpace>(
+    entry_count: usize,
+    thread_count: usize,
+    host: &dyn Host<S::Set>,
+) -> Result<Graph<S>> {
+    host.reserve_memory(entry_count * BYTES_PER_NODE)?;
+    Ok(Graph::new(match S::IS_FLAT {
+        true => FLAT_BLOCK_SHIFT,
+        false => (entry_count / (LAYERED_BLOCKS_PER_THREAD * thread_count))
+            .clamp(1, 1 << FLAT_BLOCK_SHIFT)
+            .ilog2(),
+    }))
+}
+
+pub fn create_blocks<S: NodeSpace>(
+    graph: &Graph<S>,
+    rank: usize,
+    entries: &Entries<S::Set>,
+    host: &dyn Host<S::Set>,
+) -> Result<Vec<PendingBlock<S::Set>>> {
+    let word_count = (entries.cores.len() / entries.sets.len().max(1)).max(1);
+    let chunks = (entries.cores.chunks(word_count << graph.block_shift))
+        .zip(entries.sets.chunks(1 << graph.block_shift));
+    let create_block = |(cores, sets): (&[u64], &[S::Set])| {
+        let cores = match S::IS_FLAT {
+            true => Record::new(cores, host)?,
+            false => (host.reserve_memory(size_of_val(cores)))
+                .map(|()| Record::Resident(cores.into()))?,
         };
-        let mut result = Ok(());
-        for (core, &set) in entries
-            .cores
-            .chunks_exact(round.get_word_count())
-            .zip(&entries.sets)
-        {
-            space.visit_cores(core, |core| match round.find_remote_owner(core) {
-                None => {
-                    own.cores.extend_from_slice(core);
-                    own.sets.push(set);
-                }
-                Some(owner) if result.is_ok() => {
-                    let message = (entries.level, core, &[set][..]);
-                    result = (worker.outbox).send_message(
-                        &mut worker.context,
-                        round,
-                        (owner, Channel::States),
-                        message,
-                    );
-                }
-                Some(_) => {}
-            });
-            space.get_problem().check_stop()?;
-        }
-        round.graph.entries.lock()[chunk] = own;
-        result
-    })
+        let (edges, sets) = (Default::default(), sets.to_vec());
+        let block = Block { cores, edges };
+        Ok(PendingBlock { rank, block, sets })
+    };
+    chunks.map(create_block).collect()
 }
 
 pub fn build_graph<S: NodeSpace>(
     threads: &mut Threads<S>,
     environment: Environment<S>,
-    graph: &mut Graph<S::Set>,
+    graph: &mut Graph<S>,
+    pending_blocks: Vec<PendingBlock<S::Set>>,
 ) -> Result {
-    let totals = Totals::default();
-    create_nodes(threads, environment, graph, &totals)?;
+    create_nodes(threads, environment, graph, pending_blocks)?;
+    fill_index(threads, environment, graph)?;
     let round = environment.open_round(graph);
-    merge_duplicates(threads, round)?;
-    let block_count = graph.blocks.len();
+    let (linker, block_count) = (Linker::new(round), graph.blocks.len());
     threads.run_tasks(round, block_count, |worker, index| {
-        link_block(worker, round, block_count - 1 - index, &totals)
+        linker.link_block(worker, round, block_count - 1 - index)
     })?;
     let (node_count, mut replica_cores) = (
-        totals.node_count.into_inner(),
-        totals.replica_cores.into_inner(),
+        linker.node_count.into_inner(),
+        linker.replica_cores.into_inner(),
     );
-    let byte_count = totals.byte_count.into_inner();
-    tracing::debug!(
-        graph.own_count,
-        node_count,
-        byte_count,
-        "linked the liveness graph"
-    );
+    tracing::debug!(block_count, node_count, "linked the liveness graph");
     replica_cores.sort_unstable_by_key(|(first_replica, _)| *first_replica);
-    (graph.index.cores).extend(replica_cores.into_iter().flat_map(|(_, cores)| cores));
-    threads.extend_vector(&mut graph.nodes, node_count)
+    graph.replica_cores = replica_cores
+        .into_iter()
+        .flat_map(|(_, cores)| cores)
+        .collect();
+    for worker in threads.iterate_workers() {
+        worker.report.graph.failure = environment.space.get_failure(&worker.context);
+        worker.report.graph.fairness_depths = environment.space.list_fairness_depths();
+        graph.has_cyclic_edges |= worker.report.graph.has_cyclic_edges;
+    }
+    let byte_count = graph.extend_columns(Register::Cycles, node_count);
+    (environment.host).reserve_memory(byte_count + size_of_val(&*graph.replica_cores))
 }
 
-/// Gives each of `graph.entries` a node, by ascending level.
 fn create_nodes<S: NodeSpace>(
     threads: &mut Threads<S>,
     environment: Environment<S>,
-    graph: &mut Graph<S::Set>,
-    totals: &Totals,
+    graph: &mut Graph<S>,
+    mut pending_blocks: Vec<PendingBlock<S::Set>>,
 ) -> Result {
-    let word_count = environment.get_word_count();
-    let chunks = graph.entries.get_mut();
-    chunks.sort_by_key(|entries| entries.level);
-    let lengths = Vec::from_iter(chunks.iter().map(|entries| entries.sets.len()));
-    let node_count: usize = lengths.iter().sum();
+    pending_blocks.sort_by_key(|pending| pending.rank);
+    let node_count = pending_blocks.len() << graph.block_shift;
     check_node_count(node_count)?;
-    let slot_count = node_count + node_count / 2 + 1;
-    // The last term is for the two lists of a block.
-    let node_bytes =
-        size_of::<Node<S::Set>>() + size_of::<u64>() * word_count + 2 * size_of::<u32>();
-    totals.node_count.store(node_count, Relaxed);
-    totals.byte_count.store(
-        node_count * node_bytes + slot_count * size_of::<AtomicU64>(),
-        Relaxed,
-    );
-    environment
-        .host
-        .reserve_memory(totals.byte_count.load(Relaxed))?;
-
-    graph.own_count = node_count;
-    graph.block_shift = match S::IS_FLAT {
-        true => FLAT_BLOCK_SHIFT,
-        false => (node_count / (LAYERED_BLOCKS_PER_THREAD * threads.get_thread_count()))
-            .clamp(1, 1 << FLAT_BLOCK_SHIFT)
-            .ilog2(),
-    };
-    (graph.blocks).resize_with(node_count.div_ceil(1 << graph.block_shift), Block::default);
-    threads.extend_vector(&mut graph.nodes, node_count)?;
-    let mut cores = vec![0; node_count * word_count];
-    let (mut remaining_cores, mut remaining_nodes) = (&mut cores[..], &graph.nodes[..]);
-    let targets = Vec::from_iter(lengths.iter().map(|&length| {
-        let cores = remaining_cores.split_off_mut(..length * word_count);
-        Mutex::new(
-            cores
-                .zip(remaining_nodes.split_off(..length))
-                .expect("the lengths add up"),
-        )
-    }));
-    threads.run_tasks(environment.open_round(graph), targets.len(), |_, chunk| {
-        let entries = std::mem::take(&mut graph.entries.lock()[chunk]);
-        let (cores, nodes) = &mut *targets[chunk].lock();
-        cores.copy_from_slice(&entries.cores);
-        (nodes.iter().zip(entries.sets)).for_each(|(node, set)| node.states.store(set));
-        Ok(())
-    })?;
-    drop(targets);
-    *graph.entries.get_mut() = Vec::new();
-    (graph.index.word_count, graph.index.cores) = (word_count, cores);
+    let sets: Vec<_>;
+    (graph.blocks, sets) = (pending_blocks.into_iter())
+        .map(|it| (it.block, it.sets))
+        .unzip();
+    (environment.host).reserve_memory(graph.extend_columns(Register::Cycles, node_count))?;
+    if !environment.is_alone {
+        (graph.changed_nodes.insert(BitColumn::default())).extend_nodes(node_count);
+    }
+    if S::IS_FLAT && !(environment.space.get_problem().get_description().liveness).is_empty() {
+        threads.extend_vector(&mut graph.reached_goals, node_count)?;
+    }
+    // No garbage collection may run before the column holds every set.
+    let column = graph.get_column(Register::States);
+    for (block, sets) in sets.iter().enumerate() {
+        column.store_sets(graph.get_block_range(block).start, sets);
+    }
+    let slot_count = CoreIndex::count_slots(sets.iter().map(Vec::len).sum());
     threads.extend_vector(&mut graph.index.slots, slot_count)
 }
 
-/// Fills the index. Of several nodes with one core, the first to be inserted takes all states.
-fn merge_duplicates<S: NodeSpace>(threads: &mut Threads<S>, round: Round<S>) -> Result {
-    let (graph, duplicates) = (round.graph, Mutex::new(Vec::new()));
+/// Of several nodes with one core, one takes all states.
+fn fill_index<S: NodeSpace>(
+    threads: &mut Threads<S>,
+    environment: Environment<S>,
+    graph: &mut Graph<S>,
+) -> Result {
+    let (round, pairs) = (environment.open_round(graph), Mutex::new(Vec::new()));
+    let collisions = Mutex::new(rustc_hash::FxHashMap::default());
     threads.run_tasks(round, graph.blocks.len(), |_, block| {
-        let pairs = graph.index.insert_nodes(graph.get_block_range(block));
-        if !pairs.is_empty() {
-            duplicates.lock().extend(pairs);
+        let view = BlockView::new(round, graph.get_block_range(block).start);
+        let cores = view.get_cores()?.chunks_exact(round.word_count);
+        for (node, mut first) in graph.index.insert_nodes(view.first_node, cores) {
+            let core = view.get_core(node)?;
+            if BlockView::new(round, first).get_core(first)? != core {
+                first = *collisions.lock().entry(Box::from(core)).or_insert(node);
+            }
+            pairs
+                .lock()
+                .extend((first != node).then_some((first, node)));
         }
         Ok(())
     })?;
-    let mut duplicates = duplicates.into_inner();
-    duplicates.sort_unstable_by_key(|&(duplicate, first)| (first, duplicate));
-    let groups = Vec::from_iter(duplicates.chunk_by(|left, right| left.1 == right.1));
-    let tasks = Vec::from_iter(groups.chunks(1 << graph.block_shift));
+    merge_duplicates(threads, round, pairs.into_inner())?;
+    graph.index.collisions = collisions.into_inner();
+    Ok(())
+}
+
+/// Moves the states of the second node of each of `pairs` to the first.
+fn merge_duplicates<S: NodeSpace>(
+    threads: &mut Threads<S>,
+    round: Round<S>,
+    mut pairs: Vec<(u32, u32)>,
+) -> Result {
+    pairs.sort_unstable();
+    let groups = Vec::from_iter(pairs.chunk_by(|left, right| left.0 == right.0));
+    let tasks = Vec::from_iter(groups.chunks(1 << round.graph.block_shift));
+    let column = round.graph.get_column(Register::States);
     threads.run_tasks(round, tasks.len(), |worker, task| {
-        for &(duplicate, first) in tasks[task].iter().copied().flatten() {
-            let [duplicate, first] = [duplicate, first].map(|node| &graph.get_node(node).states);
-            first.store(round.space.unite_sets(
-                &mut worker.context,
-                first.load(),
-                duplicate.load(),
-            )?);
-            duplicate.take();
+        for &(first, duplicate) in tasks[task].iter().copied().flatten() {
+            let [left, right] = [first, duplicate].map(|node| column.load(node));
+            column.store(
+                first,
+                round.space.unite_sets(&mut worker.context, left, right)?,
+            );
+            column.store(duplicate, S::Set::default());
         }
         Ok(())
     })

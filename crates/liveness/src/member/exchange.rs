@@ -5,10 +5,13 @@ use std::sync::atomic::Ordering::Relaxed;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
-use super::graph::Subscription;
-use super::index::NO_NODE;
-use super::threads::Worker;
-use super::{Entries, Round, search};
+use super::graph::Subscriptions;
+use super::host::Record;
+use super::node::is_empty;
+use super::threads::{Threads, Worker};
+use super::{Round, search};
+use crate::operation::Register;
+use crate::space::Column;
 use crate::{NodeSpace, Result, create_internal_error};
 
 /// The messages in a batch. A thread buffers one batch per member.
@@ -17,8 +20,6 @@ const BATCH_LENGTH: usize = 1024;
 /// A message has one number, and perhaps a core and sets.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Channel {
-    /// A level, a core and its reachable states.
-    States,
     /// The index of a replica on the given member, and its core.
     Subscriptions(u32),
     /// The index of a replica, its region and its open states.
@@ -29,6 +30,7 @@ pub enum Channel {
 
 #[derive(Default, Serialize, Deserialize)]
 struct Batch<Sets> {
+    /// In a sent batch, each is the difference from the previous one.
     numbers: Vec<u32>,
     cores: Vec<u64>,
     sets: Sets,
@@ -77,10 +79,13 @@ fn send_batch<S: NodeSpace>(
     batch: Batch<Vec<S::Set>>,
 ) -> Result {
     let Batch {
-        numbers,
+        mut numbers,
         cores,
         sets,
     } = batch;
+    (1..numbers.len())
+        .rev()
+        .for_each(|index| numbers[index] = numbers[index].wrapping_sub(numbers[index - 1]));
     let sets = round.space.encode_sets(context, &sets)?;
     let bytes = postcard::to_stdvec(&(
         channel,
@@ -107,7 +112,7 @@ pub fn receive_batch<S: NodeSpace>(
     let (
         channel,
         Batch::<Vec<u8>> {
-            numbers,
+            mut numbers,
             cores,
             sets,
         },
@@ -115,46 +120,36 @@ pub fn receive_batch<S: NodeSpace>(
     if channel == Channel::Successors && !continues {
         return Ok(());
     }
-    let (graph, word_count) = (round.graph, round.get_word_count());
+    let (graph, word_count) = (round.graph, round.word_count);
     let sets = round.space.decode_sets(&mut worker.context, &sets)?;
     let lengths = match channel {
-        Channel::States | Channel::Successors => [word_count, 1],
+        Channel::Successors => [word_count, 1],
         Channel::Subscriptions(_) => [word_count, 0],
         Channel::Updates => [0, 2],
     };
-    let is_linked = channel == Channel::States || !graph.index.slots.is_empty();
-    if !is_linked
-        || numbers.is_empty()
+    if graph.index.slots.is_empty()
         || lengths.map(|length| length * numbers.len()) != [cores.len(), sets.len()]
     {
         return Err(create_error());
     }
+    (1..numbers.len())
+        .for_each(|index| numbers[index] = numbers[index].wrapping_add(numbers[index - 1]));
     match channel {
-        Channel::States => {
-            let level = numbers[0];
-            graph.entries.lock().push(Entries { level, cores, sets });
-        }
         Channel::Subscriptions(member) => {
-            let nodes = graph.index.find_nodes(cores.chunks_exact(word_count));
-            if nodes.contains(&NO_NODE) {
-                return Err(super::create_missing_node_error());
-            }
-            let create_subscription = |(node, replica)| Subscription {
-                node,
-                member,
-                replica,
-            };
-            (worker.subscriptions).extend(nodes.into_iter().zip(numbers).map(create_subscription));
+            let nodes = round.find_nodes(cores.chunks_exact(word_count))?;
+            let pairs = Vec::from_iter(nodes.into_iter().zip(numbers).map(<[u32; 2]>::from));
+            let pairs = Record::new(&pairs, round.host)?;
+            graph
+                .subscriptions
+                .lock()
+                .push(Subscriptions { member, pairs });
         }
         Channel::Updates => {
             for (&replica, sets) in numbers.iter().zip(sets.chunks_exact(2)) {
-                let node = graph.nodes.get(replica as usize);
-                let node = node
-                    .filter(|_| replica as usize >= graph.own_count)
-                    .ok_or_else(create_error)?;
-                node.region.store(sets[0]);
-                node.open.store(sets[1]);
-                node.version.store(graph.version, Relaxed);
+                if !(graph.get_own_count()..graph.node_count as u32).contains(&replica) {
+                    return Err(create_error());
+                }
+                graph.update_node(replica, sets[0], sets[1]);
             }
         }
         Channel::Successors => search::receive_states(worker, round, &cores, &sets)?,
@@ -162,30 +157,41 @@ pub fn receive_batch<S: NodeSpace>(
     Ok(())
 }
 
-/// Sends the region and the open states of the ascending `nodes` to their replicas.
+/// Sends the region and the open states of the changed nodes to their replicas. If the replicas
+/// `were_cleared` in this round, those are the nodes with a region.
 pub fn update_replicas<S: NodeSpace>(
-    worker: &mut Worker<S>,
+    threads: &mut Threads<S>,
     round: Round<S>,
-    nodes: &[u32],
+    were_cleared: bool,
 ) -> Result {
-    let mut subscriptions = &round.graph.subscriptions[..];
-    let end = nodes.last().map_or(0, |&last| {
-        subscriptions.partition_point(|entry| entry.node <= last)
-    });
-    subscriptions = &subscriptions[..end];
-    for &index in nodes {
-        subscriptions = &subscriptions[subscriptions.partition_point(|entry| entry.node < index)..];
-        let node = round.graph.get_node(index);
-        let sets = [node.region.load(), node.open.load()];
-        for entry in subscriptions.iter().take_while(|entry| entry.node == index) {
-            let address = (entry.member, Channel::Updates);
-            (worker.outbox).send_message(
-                &mut worker.context,
-                round,
-                address,
-                (entry.replica, &[], &sets),
-            )?;
-        }
+    let graph = round.graph;
+    let Some(changed_nodes) = &graph.changed_nodes else {
+        return Ok(());
+    };
+    if !(graph.has_changed_nodes.swap(false, Relaxed) || were_cleared) {
+        return Ok(());
     }
+    let subscriptions = &*graph.subscriptions.lock();
+    threads.run_tasks(round, subscriptions.len(), |worker, index| {
+        let Subscriptions { member, pairs } = &subscriptions[index];
+        for &[node, replica] in pairs.load(round.host)?.iter() {
+            let is_outdated = match were_cleared {
+                true => !is_empty(graph.load_set(Register::Region, node)),
+                false => changed_nodes.load(node),
+            };
+            if is_outdated {
+                let sets = [Register::Region, Register::Open].map(|it| graph.load_set(it, node));
+                let address = (*member, Channel::Updates);
+                (worker.outbox).send_message(
+                    &mut worker.context,
+                    round,
+                    address,
+                    (replica, &[], &sets),
+                )?;
+            }
+        }
+        Ok(())
+    })?;
+    changed_nodes.copy_nodes(None, 0..graph.get_own_count());
     Ok(())
 }

@@ -1,168 +1,162 @@
 //! One member's part of the graph.
 
 use std::ops::Range;
-use std::sync::OnceLock;
-use std::sync::atomic::{AtomicU8, AtomicU32};
+use std::sync::atomic::{AtomicBool, AtomicU8, AtomicU32, Ordering::Relaxed};
 
-use crossbeam_utils::atomic::AtomicCell;
 use parking_lot::Mutex;
 
-use super::Entries;
+use super::block::Block;
+use super::host::Record;
 use super::index::CoreIndex;
-use crate::operation::{Scope, Steps};
-use crate::space::Usage;
+use crate::NodeSpace;
+use crate::operation::Register;
+use crate::space::{BitColumn, Column};
 
-/// Bound on the nodes of a member, replicas included.
-pub const MAX_NODE_COUNT: usize = 1 << USAGE_SHIFT;
-const USAGE_SHIFT: u32 = 30;
-
-/// Only `region`, `open`, `cycles` and `version` are meaningful in a replica.
-#[derive(Default)]
-pub struct Node<Set> {
-    /// The reachable states. It is empty if another node has the same core.
-    pub states: AtomicCell<Set>,
-    pub region: AtomicCell<Set>,
-    pub open: AtomicCell<Set>,
-    pub cycles: AtomicCell<Set>,
-    /// The states in the levels of the running path search.
-    pub visited: AtomicCell<Set>,
-    /// The candidates for its next level.
-    pub received: AtomicCell<Set>,
-    /// Bit `i` is set if the node is known to reach each goal whose index is `i` modulo 8.
-    pub reached_goals: AtomicU8,
-    /// The sweep in which `region` or `open` last changed.
-    pub version: AtomicU32,
-}
-
-impl<Set: Copy> Node<Set> {
-    #[inline]
-    pub fn get_scope(&self, scope: Scope) -> Set {
-        match scope {
-            Scope::All => self.states.load(),
-            Scope::Region => self.region.load(),
-            Scope::Cycles => self.cycles.load(),
-        }
-    }
-}
-
-#[derive(Clone, Copy, Default)]
-pub struct Edge {
-    /// The [`Usage`] above the target node.
-    bits: u32,
-    pub label: u32,
-}
-
-impl Edge {
-    #[inline]
-    pub fn new(target: u32, usage: Usage, label: u32) -> Self {
-        let bits = (usage as u32) << USAGE_SHIFT | target;
-        Self { bits, label }
-    }
-
-    #[inline]
-    pub fn get_target(self) -> u32 {
-        self.bits & (MAX_NODE_COUNT as u32 - 1)
-    }
-
-    #[inline]
-    pub fn is_followed(self, steps: Steps) -> bool {
-        let usage = if steps.is_cyclic {
-            Usage::Cyclic
-        } else {
-            Usage::General
-        };
-        self.bits >> USAGE_SHIFT & usage as u32 != 0
-    }
-}
-
-/// The edges of the nodes of one block.
-#[derive(Default)]
-pub struct EdgeList {
-    /// The index of each node's first edge, and the edge count. It is empty without edges.
-    pub offsets: Box<[u32]>,
-    pub edges: Box<[Edge]>,
-}
-
-/// Consecutive own nodes, which one thread at a time works on. Both lists ascend.
-#[derive(Default)]
-pub struct Block {
-    pub edges: OnceLock<EdgeList>,
-    /// The nodes whose region is not empty.
-    pub region_nodes: Mutex<Vec<u32>>,
-    /// The nodes that have open states.
-    pub open_nodes: Mutex<Vec<u32>>,
-}
-
-/// A replica of an own node.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub struct Subscription {
-    pub node: u32,
+/// Own nodes, each with the index of its replica among the nodes of `member`.
+pub struct Subscriptions {
     pub member: u32,
-    /// The index of the replica among the nodes of `member`.
-    pub replica: u32,
+    pub pairs: Record<[u32; 2]>,
 }
 
-#[derive(Default)]
-pub struct Graph<Set> {
-    /// The states that have no node yet.
-    pub entries: Mutex<Vec<Entries<Set>>>,
-    /// The own nodes, roughly in breadth-first order, and then the replicas.
-    pub nodes: Vec<Node<Set>>,
-    pub own_count: usize,
-    /// Only in the layered space do its cores include those of the replicas.
-    pub index: CoreIndex,
-    /// A block has `1 << block_shift` nodes.
+/// The own nodes come first, roughly in breadth-first order, and then the replicas.
+pub struct Graph<S: NodeSpace> {
+    /// A block has up to `1 << block_shift` nodes.
     pub block_shift: u32,
     pub blocks: Vec<Block>,
-    /// Sorted.
-    pub subscriptions: Vec<Subscription>,
-    /// The levels of the running path search.
-    pub levels: Vec<Vec<(u32, Set)>>,
-    /// The nodes that have received states for its next level.
-    pub received_nodes: Vec<u32>,
+    pub node_count: usize,
+    pub index: CoreIndex,
+    /// By register. A replica has only a region, open states and what is saved of them.
+    pub columns: Vec<S::Column>,
+    /// In the flat space with goals: bit `i` is set if the own node is known to reach each goal
+    /// whose index is `i` modulo 8.
+    pub reached_goals: Vec<AtomicU8>,
+    /// In the layered space: the sweep in which the region or the open states last changed.
+    pub versions: Vec<AtomicU32>,
     /// Counts the rounds and sweeps.
     pub version: u32,
+    /// Only in the layered space.
+    pub replica_cores: Vec<u64>,
+    pub has_cyclic_edges: bool,
+    pub subscriptions: Mutex<Vec<Subscriptions>>,
+    /// The own nodes whose replicas are out of date, unless this member is alone.
+    pub changed_nodes: Option<BitColumn>,
+    pub has_changed_nodes: AtomicBool,
+    /// The levels of the running path search. Each ascends.
+    pub levels: Vec<Vec<(u32, S::Set)>>,
+    /// The nodes that have received states for its next level.
+    pub received_nodes: Vec<u32>,
 }
 
-impl<Set: Copy + Default + Eq> Graph<Set> {
-    #[inline]
-    pub fn get_node(&self, node: u32) -> &Node<Set> {
-        &self.nodes[node as usize]
-    }
-
-    pub fn get_block_range(&self, block: usize) -> Range<u32> {
-        let get_start = |block: usize| (block << self.block_shift).min(self.own_count) as u32;
-        get_start(block)..get_start(block + 1)
-    }
-
-    #[inline]
-    pub fn get_edges(&self, node: u32) -> &[Edge] {
-        let block = &self.blocks[(node >> self.block_shift) as usize];
-        let list = block.edges.get().expect("the graph is linked");
-        let index = (node & ((1 << self.block_shift) - 1)) as usize;
-        match list.offsets.get(index..index + 2) {
-            Some(&[start, end]) => &list.edges[start as usize..end as usize],
-            _ => &[],
+impl<S: NodeSpace> Graph<S> {
+    pub fn new(block_shift: u32) -> Self {
+        Self {
+            block_shift,
+            blocks: Vec::new(),
+            node_count: 0,
+            index: CoreIndex::default(),
+            columns: Vec::new(),
+            reached_goals: Vec::new(),
+            versions: Vec::new(),
+            version: 0,
+            replica_cores: Vec::new(),
+            has_cyclic_edges: false,
+            subscriptions: Mutex::default(),
+            changed_nodes: None,
+            has_changed_nodes: false.into(),
+            levels: Vec::new(),
+            received_nodes: Vec::new(),
         }
+    }
+
+    #[inline]
+    pub fn get_own_count(&self) -> u32 {
+        (self.blocks.len() << self.block_shift) as u32
+    }
+
+    #[inline]
+    pub fn get_block_range(&self, block: usize) -> Range<u32> {
+        (block as u32) << self.block_shift..(block as u32 + 1) << self.block_shift
+    }
+
+    #[inline]
+    pub fn get_column(&self, register: Register) -> &S::Column {
+        &self.columns[register.get_index()]
+    }
+
+    #[inline]
+    pub fn load_set(&self, register: Register, node: u32) -> S::Set {
+        self.get_column(register).load(node)
+    }
+
+    /// Makes every register up to `last` hold `node_count` nodes. Returns the added bytes.
+    pub fn extend_columns(&mut self, last: Register, node_count: usize) -> usize {
+        let count_bytes =
+            |graph: &Self| graph.columns.len() * graph.node_count * S::Column::BITS_PER_NODE / 8;
+        let old_byte_count = count_bytes(self);
+        let column_count = self.columns.len().max(last.get_index() + 1);
+        self.columns.resize_with(column_count, S::Column::default);
+        (self.columns.iter_mut()).for_each(|column| column.extend_nodes(node_count));
+        if !S::IS_FLAT {
+            self.versions.resize_with(node_count, AtomicU32::default);
+        }
+        self.node_count = node_count;
+        count_bytes(self) - old_byte_count
+    }
+
+    /// Returns the core of any node of the layered space, and nothing in the flat space.
+    #[inline]
+    pub fn get_layered_core(&self, node: u32, word_count: usize) -> &[u64] {
+        let (cores, offset) = match node.checked_sub(self.get_own_count()) {
+            _ if S::IS_FLAT => return &[],
+            Some(offset) => (&self.replica_cores[..], offset),
+            None => {
+                let cores = self.blocks[(node >> self.block_shift) as usize]
+                    .cores
+                    .get_resident();
+                (
+                    cores.expect("it is never spilled"),
+                    node & ((1 << self.block_shift) - 1),
+                )
+            }
+        };
+        &cores[offset as usize * word_count..][..word_count]
+    }
+
+    /// Whether `node` may have changed in or after `min_version`.
+    #[inline]
+    pub fn is_recent(&self, node: u32, min_version: u32) -> bool {
+        S::IS_FLAT || self.versions[node as usize].load(Relaxed) >= min_version
+    }
+
+    /// Sets the region and the open states, and returns whether that is a change.
+    #[inline]
+    pub fn update_node(&self, node: u32, region: S::Set, open: S::Set) -> bool {
+        let [regions, opens] = [Register::Region, Register::Open].map(|it| self.get_column(it));
+        if regions.load(node) == region && opens.load(node) == open {
+            return false;
+        }
+        regions.store(node, region);
+        opens.store(node, open);
+        if !S::IS_FLAT {
+            self.versions[node as usize].store(self.version, Relaxed);
+        }
+        if let Some(changed_nodes) = &self.changed_nodes
+            && node < self.get_own_count()
+        {
+            changed_nodes.store(node, true);
+            if !self.has_changed_nodes.load(Relaxed) {
+                self.has_changed_nodes.store(true, Relaxed);
+            }
+        }
+        true
     }
 
     /// Lists every set that a garbage collection must keep.
-    pub fn list_sets(&self) -> Vec<Set> {
-        let registers = self.nodes.iter().flat_map(|node| {
-            let Node {
-                states,
-                region,
-                open,
-                cycles,
-                visited,
-                received,
-                ..
-            } = node;
-            [states, region, open, cycles, visited, received].map(AtomicCell::load)
+    pub fn list_sets(&self) -> Vec<S::Set> {
+        let registers = self.columns.iter().flat_map(|column| {
+            (column.iterate_nodes(0..self.node_count as u32)).map(|node| column.load(node))
         });
-        let mut sets = Vec::from_iter(registers.filter(|&set| set != Set::default()));
-        sets.extend(self.levels.iter().flatten().map(|entry| entry.1));
-        sets.extend(self.entries.lock().iter().flat_map(|entries| &entries.sets));
-        sets
+        let levels = self.levels.iter().flatten().map(|entry| entry.1);
+        registers.chain(levels).collect()
     }
 }

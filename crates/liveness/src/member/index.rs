@@ -1,26 +1,28 @@
-//! Finds the node of a core.
+//! Finds the node of a core, without storing the cores.
+//!
+//! Only cores that have a node are looked up. A slot holds 32 bits of a hash, and a node whose probe
+//! sequence meets its own bits goes to an exact map instead. So every lookup is exact, and one of a
+//! core without a node is still noticed except with a probability of about 2^-30.
 
 use std::hash::BuildHasher;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
-use rustc_hash::FxBuildHasher;
+use rustc_hash::{FxBuildHasher, FxHashMap};
 
 /// The node of a core that the index lacks.
 pub const NO_NODE: u32 = u32::MAX;
 
-/// The cores of a member's nodes, and a hash table over them that threads fill together.
+/// A hash table that threads fill together.
 #[derive(Default)]
 pub struct CoreIndex {
-    pub word_count: usize,
-    pub cores: Vec<u64>,
     /// Each is 0, or the low half of a hash above 1 plus a node. There are more than nodes.
     pub slots: Vec<AtomicU64>,
+    pub collisions: FxHashMap<Box<[u64]>, u32>,
 }
 
 impl CoreIndex {
-    #[inline]
-    pub fn get_core(&self, node: u32) -> &[u64] {
-        &self.cores[node as usize * self.word_count..][..self.word_count]
+    pub fn count_slots(node_count: usize) -> usize {
+        node_count + node_count / 4 + 1
     }
 
     /// Returns the first slot and the tag of `core`.
@@ -32,40 +34,22 @@ impl CoreIndex {
         (slot as usize, hash << 32)
     }
 
-    /// Returns the first slot from `slot` on that is empty or has `tag`, and its content.
+    /// Finds `tag` from `slot` on. If it is absent, adds `new_node` unless that is `NO_NODE`.
     #[inline]
-    fn probe_slots(&self, mut slot: usize, tag: u64) -> (usize, u64) {
+    fn find_or_insert(&self, (mut slot, tag): (usize, u64), new_node: u32) -> u32 {
         loop {
             slot = if slot == self.slots.len() { 0 } else { slot };
-            let content = self.slots[slot].load(Relaxed);
-            if content == 0 || (content ^ tag) >> 32 == 0 {
-                return (slot, content);
-            }
-            slot += 1;
-        }
-    }
-
-    /// Finds `core` from `slot` on. If it is absent, adds `new_node` unless that is `NO_NODE`.
-    #[inline]
-    fn find_or_insert(&self, core: &[u64], (mut slot, tag): (usize, u64), new_node: u32) -> u32 {
-        loop {
-            let content;
-            (slot, content) = self.probe_slots(slot, tag);
-            if content != 0 {
-                if self.get_core(content as u32 - 1).iter().eq(core) {
-                    return content as u32 - 1;
+            let new_content = tag | u64::from(new_node.wrapping_add(1));
+            match self.slots[slot].load(Relaxed) {
+                0 if new_node == NO_NODE => return NO_NODE,
+                0 => {
+                    if (self.slots[slot].compare_exchange(0, new_content, Relaxed, Relaxed)).is_ok()
+                    {
+                        return new_node;
+                    }
                 }
-                slot += 1;
-            } else if new_node == NO_NODE
-                || (self.slots[slot].compare_exchange(
-                    0,
-                    tag | u64::from(new_node + 1),
-                    Relaxed,
-                    Relaxed,
-                ))
-                .is_ok()
-            {
-                return new_node;
+                content if (content ^ tag) >> 32 == 0 => return content as u32 - 1,
+                _ => slot += 1,
             }
         }
     }
@@ -80,35 +64,25 @@ impl CoreIndex {
         locations
     }
 
-    /// Adds `nodes`, and returns those whose core another node has, each with that node.
-    pub fn insert_nodes(&self, nodes: std::ops::Range<u32>) -> Vec<(u32, u32)> {
-        let locations = self.locate_cores(nodes.clone().map(|node| self.get_core(node)));
-        let insert_node = |(node, location)| {
-            (
-                node,
-                self.find_or_insert(self.get_core(node), location, node),
-            )
-        };
-        nodes
-            .zip(locations)
-            .map(insert_node)
-            .filter(|(node, first)| node != first)
-            .collect()
+    /// Adds the nodes of `cores`, which count from `first_node`. Returns those that it could not
+    /// add, each with the node that has its tag.
+    pub fn insert_nodes<'a>(
+        &self,
+        first_node: u32,
+        cores: impl Iterator<Item = &'a [u64]>,
+    ) -> Vec<(u32, u32)> {
+        let locations = self.locate_cores(cores).into_iter().zip(first_node..);
+        let pairs = locations.map(|(location, node)| (node, self.find_or_insert(location, node)));
+        pairs.filter(|(node, other)| node != other).collect()
     }
 
     /// Returns the node of each of `cores`, or `NO_NODE`.
     pub fn find_nodes<'a>(&self, cores: impl Iterator<Item = &'a [u64]> + Clone) -> Vec<u32> {
         let locations = self.locate_cores(cores.clone());
-        let candidates = locations
-            .iter()
-            .map(|&(slot, tag)| self.probe_slots(slot, tag).1 as u32);
-        let candidates = Vec::from_iter(candidates.filter_map(|content| content.checked_sub(1)));
-        std::hint::black_box(
-            candidates
-                .iter()
-                .fold(0, |sum, &node| sum ^ self.get_core(node)[0]),
-        );
-        let find_node = |(core, location)| self.find_or_insert(core, location, NO_NODE);
+        let find_node = |(core, location)| match self.collisions.get(core) {
+            Some(&node) => node,
+            None => self.find_or_insert(location, NO_NODE),
+        };
         cores.zip(locations).map(find_node).collect()
     }
 }

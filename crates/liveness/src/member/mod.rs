@@ -1,50 +1,41 @@
 //! Runs operations on one member's part of the graph.
 
+mod block;
 mod build;
+mod components;
 mod exchange;
 mod graph;
+mod host;
 mod index;
 mod link;
 mod node;
+mod obligations;
 mod search;
+mod solve;
+mod steps;
 mod sweep;
 mod threads;
+mod update;
 
 use std::ops::Deref;
 
+use parking_lot::Mutex;
+
+use self::build::PendingBlock;
 use self::graph::Graph;
-use self::sweep::List;
+pub use self::host::Host;
+use self::index::NO_NODE;
 use self::threads::Threads;
-use crate::{Error, NodeSpace, Operation, Report, Result, create_internal_error};
+use crate::operation::Register;
+use crate::space::Column;
+use crate::{NodeSpace, Operation, Report, Result, create_internal_error};
 
-/// The changed nodes whose replicas one task updates.
-const UPDATE_TASK_LENGTH: usize = 4096;
-
-/// What a member needs from its surroundings during a round.
-pub trait Host<Set>: Sync {
-    /// Returns the index of this member.
-    fn get_member(&self) -> u32;
-    /// Whether this member owns every node.
-    fn is_alone(&self) -> bool;
-    /// Returns the member that owns the node of `core`. All members agree, in every round.
-    fn find_owner(&self, core: &[u64]) -> u32;
-    /// Delivers `batch` to another member, exactly once, as an input of its next round.
-    fn send_batch(&self, member: u32, batch: Vec<u8>);
-    /// Records that the graph has `byte_count` bytes apart from its sets. Returns
-    /// [`Error::Exhausted`] if that is too much.
-    fn reserve_memory(&self, byte_count: usize) -> Result;
-    /// Whether to call `collect_garbage` once the running tasks have ended.
-    fn should_collect_garbage(&self) -> bool;
-    /// Frees the sets that neither `roots` nor the host refer to, but keeps the labels of edges
-    /// valid. No other thread runs meanwhile.
-    fn collect_garbage(&self, roots: Vec<Set>);
-}
+/// Bound on the bytes of the received batches that are in memory at once.
+const RECEIVED_BYTES: usize = 2 << 20;
 
 /// Reachable states, as concatenated cores with one non-empty set each.
 #[derive(Default)]
 pub struct Entries<Set> {
-    /// Orders the nodes. The fixpoints are fastest if it is the level of a breadth-first search.
-    pub level: u32,
     pub cores: Vec<u64>,
     pub sets: Vec<Set>,
 }
@@ -62,12 +53,13 @@ struct Environment<'a, S: NodeSpace> {
     host: &'a dyn Host<S::Set>,
     member: u32,
     is_alone: bool,
+    word_count: usize,
 }
 
 /// What the tasks of a round read.
 struct Round<'a, S: NodeSpace> {
     environment: Environment<'a, S>,
-    graph: &'a Graph<S::Set>,
+    graph: &'a Graph<S>,
 }
 
 // Deriving these would require them of `S` too.
@@ -96,141 +88,157 @@ impl<'a, S: NodeSpace> Deref for Round<'a, S> {
 }
 
 impl<'a, S: NodeSpace> Environment<'a, S> {
-    fn open_round(self, graph: &'a Graph<S::Set>) -> Round<'a, S> {
+    fn open_round(self, graph: &'a Graph<S>) -> Round<'a, S> {
         Round {
             environment: self,
             graph,
         }
     }
 
-    fn get_word_count(&self) -> usize {
-        self.space.get_problem().get_description().word_count
-    }
-
-    /// Returns the owner of `core`, unless it is this member.
-    #[inline]
-    fn find_remote_owner(&self, core: &[u64]) -> Option<u32> {
-        let owner = (!self.is_alone).then(|| self.host.find_owner(core));
-        owner.filter(|&owner| owner != self.member)
+    /// Returns nothing if this member is alone.
+    fn find_owners(&self, cores: &[u64]) -> Vec<u32> {
+        match self.is_alone {
+            true => Vec::new(),
+            false => self.host.find_owners(cores),
+        }
     }
 }
 
-fn create_missing_node_error() -> Error {
-    create_internal_error("a successor is not among the states of the search")
+impl<S: NodeSpace> Round<'_, S> {
+    fn find_nodes<'c>(&self, cores: impl Iterator<Item = &'c [u64]> + Clone) -> Result<Vec<u32>> {
+        let nodes = self.graph.index.find_nodes(cores);
+        match nodes.contains(&NO_NODE) {
+            true => Err(create_internal_error(
+                "a successor is not among the states of the search",
+            )),
+            false => Ok(nodes),
+        }
+    }
 }
 
 /// One member's part of a check. After an error it must be replaced, on all members.
 pub struct Member<S: NodeSpace> {
     space: S,
     threads: Threads<S>,
-    graph: Graph<S::Set>,
+    graph: Graph<S>,
+    pending_blocks: Mutex<Vec<PendingBlock<S::Set>>>,
 }
 
 impl<S: NodeSpace> Member<S> {
-    /// The `entries` of all members together hold every reachable state.
-    pub fn new(space: S, thread_count: usize, entries: Vec<Entries<S::Set>>) -> Self {
-        let graph = Graph {
-            entries: entries.into(),
-            ..Graph::default()
-        };
-        Self {
+    /// `entry_count` is the number of entries that [`Self::add_entries`] will get.
+    pub fn new(
+        space: S,
+        thread_count: usize,
+        entry_count: usize,
+        host: &dyn Host<S::Set>,
+    ) -> Result<Self> {
+        Ok(Self {
             space,
             threads: Threads::new(thread_count),
-            graph,
-        }
+            graph: build::create_graph(entry_count, thread_count, host)?,
+            pending_blocks: Mutex::default(),
+        })
     }
 
-    /// `batches` are those that other members sent in the previous round.
-    pub fn run_operation(
+    /// Adds states that this member owns, before the first round. `rank` orders the nodes: the
+    /// fixpoints are fastest in breadth-first order.
+    pub fn add_entries(
+        &self,
+        rank: usize,
+        entries: &Entries<S::Set>,
+        host: &dyn Host<S::Set>,
+    ) -> Result {
+        let blocks = build::create_blocks(&self.graph, rank, entries, host)?;
+        self.pending_blocks.lock().extend(blocks);
+        Ok(())
+    }
+
+    /// Returns the report of the last of `operations`.
+    pub fn run_round(
         &mut self,
-        operation: &Operation,
-        batches: &[Vec<u8>],
+        operations: &[Operation],
         host: &dyn Host<S::Set>,
     ) -> Result<Report> {
         let Self {
             space,
             threads,
             graph,
+            pending_blocks,
         } = self;
         let environment = Environment {
             space: &*space,
             host,
             member: host.get_member(),
             is_alone: host.is_alone(),
+            word_count: space.get_problem().get_description().word_count,
         };
+        if let [Operation::Link] = operations {
+            build::build_graph(
+                threads,
+                environment,
+                graph,
+                std::mem::take(pending_blocks.get_mut()),
+            )?;
+            return Ok(threads.take_report(space));
+        }
         graph.version += 1;
-        let continues = matches!(operation, Operation::Visit { sources: None, .. });
-        let round = environment.open_round(graph);
-        threads.run_tasks(round, batches.len(), |worker, index| {
-            exchange::receive_batch(worker, round, &batches[index], continues)
-        })?;
-        threads.gather_list(&mut graph.subscriptions, |worker| &mut worker.subscriptions)?;
-
-        dispatch_operation(threads, environment, graph, operation)?;
-
-        let mut changed_nodes = Vec::new();
-        threads.gather_list(&mut changed_nodes, |worker| &mut worker.changed_nodes)?;
-        let (round, tasks) = (
-            environment.open_round(graph),
-            Vec::from_iter(changed_nodes.chunks(UPDATE_TASK_LENGTH)),
-        );
-        threads.run_tasks(round, tasks.len(), |worker, task| {
-            exchange::update_replicas(worker, round, tasks[task])
-        })?;
+        let continues = matches!(operations, [Operation::Visit { sources: None, .. }]);
+        receive_batches(threads, environment.open_round(graph), continues)?;
         let mut report = Report::default();
-        for worker in threads.iterate_workers() {
-            let work = space.get_work(&worker.context);
-            worker.report.work =
-                work.saturating_sub(std::mem::replace(&mut worker.reported_work, work));
-            report.merge(std::mem::take(&mut worker.report));
+        for operation in operations {
+            report = run_operation(threads, environment, graph, operation)?;
         }
-        if matches!(operation, Operation::Link) {
-            report.fairness_depths = space.list_fairness_depths();
-        }
+        let were_cleared = operations
+            .iter()
+            .any(|it| matches!(it, Operation::Restrict { .. }));
+        exchange::update_replicas(threads, environment.open_round(graph), were_cleared)?;
         Ok(report)
     }
 }
 
-fn dispatch_operation<S: NodeSpace>(
+fn receive_batches<S: NodeSpace>(
+    threads: &mut Threads<S>,
+    round: Round<S>,
+    continues: bool,
+) -> Result {
+    loop {
+        let (mut batches, mut byte_count) = (Vec::new(), 0);
+        while byte_count < RECEIVED_BYTES
+            && let Some(batch) = round.host.receive_batch()?
+        {
+            byte_count += batch.len();
+            batches.push(batch);
+        }
+        if batches.is_empty() {
+            return Ok(());
+        }
+        threads.run_tasks(round, batches.len(), |worker, index| {
+            exchange::receive_batch(worker, round, &batches[index], continues)
+        })?;
+    }
+}
+
+fn run_operation<S: NodeSpace>(
     threads: &mut Threads<S>,
     environment: Environment<S>,
-    graph: &mut Graph<S::Set>,
+    graph: &mut Graph<S>,
     operation: &Operation,
-) -> Result {
+) -> Result<Report> {
     let round = environment.open_round(graph);
     match *operation {
-        Operation::Distribute => build::distribute_states(threads, round),
-        Operation::Link => build::build_graph(threads, environment, graph),
-        Operation::Restrict {
-            ref predicates,
-            saves_cycles,
-        } => {
-            if saves_cycles {
-                sweep::save_cycles(threads, round)?;
-            }
-            sweep::restrict_region(threads, round, predicates)
+        Operation::Link => return Err(create_internal_error("the graph is linked already")),
+        Operation::Save(register) => {
+            (environment.host).reserve_memory(graph.extend_columns(register, graph.node_count))?;
+            let region = graph.get_column(Register::Region);
+            (graph.get_column(register)).copy_nodes(Some(region), 0..graph.node_count as u32);
         }
-        Operation::Open { ref target, steps } => sweep::open_states(threads, round, target, steps),
-        Operation::Close { steps, is_first } => sweep::run_sweeps(
-            threads,
-            environment,
-            graph,
-            (List::Open, is_first),
-            |visitor, min_version| visitor.close_states(steps, min_version),
-        ),
-        Operation::Remove { fairness } => sweep::remove_states(threads, round, fairness),
-        Operation::Trim {
-            steps,
-            may_stutter,
-            is_first,
-        } => sweep::run_sweeps(
-            threads,
-            environment,
-            graph,
-            (List::Region, is_first),
-            |visitor, min_version| visitor.trim_states(steps, may_stutter, min_version),
-        ),
-        Operation::Test { ref target } => sweep::test_region(threads, round, target),
+        Operation::Restrict { .. } | Operation::Open { .. } | Operation::Remove(_) => {
+            sweep::run_pass(threads, round, operation)?
+        }
+        Operation::Close { is_first, .. } | Operation::Trim { is_first, .. } => {
+            sweep::run_sweeps(threads, environment, graph, operation, is_first)?
+        }
+        Operation::Solve(query) => solve::solve_query(threads, environment, graph, query)?,
         Operation::Visit {
             ref sources,
             ref search,
@@ -238,12 +246,24 @@ fn dispatch_operation<S: NodeSpace>(
             if let Some(sources) = sources {
                 search::start_search(threads, environment, graph, sources)?;
             }
-            search::visit_level(threads, environment, graph, search)
+            search::visit_level(threads, environment, graph, search)?;
+            return Ok(threads.take_report(environment.space));
         }
         Operation::FindPredecessor {
             level,
             ref state,
             ref search,
-        } => search::find_predecessor(threads, round, level, state, search),
+        } => {
+            search::find_predecessor(threads, round, level, state, search)?;
+            return Ok(threads.take_report(environment.space));
+        }
     }
+    let column = graph.get_column(operation.get_result_register());
+    Ok(Report {
+        has_states: column
+            .iterate_nodes(0..graph.get_own_count())
+            .next()
+            .is_some(),
+        ..threads.take_report(environment.space)
+    })
 }

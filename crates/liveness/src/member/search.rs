@@ -1,12 +1,13 @@
 //! The levels of a breadth-first search through the graph.
 
+use super::block::BlockView;
 use super::exchange::Channel;
 use super::graph::Graph;
-use super::index::NO_NODE;
 use super::node::{Visitor, is_empty};
 use super::threads::{Threads, Worker};
 use super::{Entries, Environment, Round};
-use crate::operation::{Search, Sources};
+use crate::operation::{Register, Search, Sources};
+use crate::space::Column;
 use crate::{NodeSpace, Report, Result};
 
 /// Cuts `elements`, which belong to one node each, into tasks.
@@ -16,6 +17,20 @@ fn split_tasks<'a, S: NodeSpace, T>(threads: &Threads<S>, elements: &'a [T]) -> 
     elements.chunks(length.clamp(min_length, 512)).collect()
 }
 
+/// Calls `visit` on each of the ascending `entries`.
+fn visit_entries<S: NodeSpace>(
+    worker: &mut Worker<S>,
+    round: Round<S>,
+    entries: &[(u32, S::Set)],
+    mut visit: impl FnMut(&mut Visitor<S>, S::Set) -> Result,
+) -> Result {
+    let mut view = BlockView::new(round, entries[0].0);
+    entries.iter().try_for_each(|&(node, set)| {
+        view.select_block(node);
+        visit(&mut Visitor::new(worker, round, &view, node), set)
+    })
+}
+
 /// Adds states of own nodes to the candidates for the next level.
 pub fn receive_states<S: NodeSpace>(
     worker: &mut Worker<S>,
@@ -23,16 +38,13 @@ pub fn receive_states<S: NodeSpace>(
     cores: &[u64],
     sets: &[S::Set],
 ) -> Result {
-    let nodes = (round.graph.index).find_nodes(cores.chunks_exact(round.get_word_count()));
-    if nodes.contains(&NO_NODE) {
-        return Err(super::create_missing_node_error());
-    }
+    let nodes = round.find_nodes(cores.chunks_exact(round.word_count))?;
+    let received = round.graph.get_column(Register::Received);
     for (node, &set) in nodes.into_iter().zip(sets) {
-        let received = &round.graph.get_node(node).received;
         loop {
-            let old = received.load();
+            let old = received.load(node);
             let new = round.space.unite_sets(&mut worker.context, old, set)?;
-            if new == old || received.compare_exchange(old, new).is_ok() {
+            if new == old || received.replace(node, old, new) {
                 worker.received_nodes.extend(is_empty(old).then_some(node));
                 break;
             }
@@ -41,20 +53,49 @@ pub fn receive_states<S: NodeSpace>(
     Ok(())
 }
 
+/// Makes the own ones of `entries` candidates, and sends the others to their owners if `is_sent`.
+fn route_states<S: NodeSpace>(
+    worker: &mut Worker<S>,
+    round: Round<S>,
+    entries: &Entries<S::Set>,
+    is_sent: bool,
+) -> Result {
+    if round.is_alone {
+        return receive_states(worker, round, &entries.cores, &entries.sets);
+    }
+    let (mut own, cores) = (
+        Entries::default(),
+        entries.cores.chunks_exact(round.word_count),
+    );
+    for ((core, &set), owner) in cores
+        .zip(&entries.sets)
+        .zip(round.find_owners(&entries.cores))
+    {
+        if owner == round.member {
+            own.push_entry(core, set);
+        } else if is_sent {
+            let address = (owner, Channel::Successors);
+            (worker.outbox).send_message(&mut worker.context, round, address, (0, core, &[set]))?;
+        }
+    }
+    receive_states(worker, round, &own.cores, &own.sets)
+}
+
 /// Forgets the previous search, and makes the own states of `sources` candidates.
 pub fn start_search<S: NodeSpace>(
     threads: &mut Threads<S>,
     environment: Environment<S>,
-    graph: &mut Graph<S::Set>,
+    graph: &mut Graph<S>,
     sources: &Sources,
 ) -> Result {
-    threads.gather_list(&mut graph.received_nodes, |worker| {
-        &mut worker.received_nodes
-    })?;
-    let visited_nodes = graph.levels.drain(..).flatten().map(|entry| entry.0);
-    for node in visited_nodes.chain(graph.received_nodes.drain(..)) {
-        graph.nodes[node as usize].visited.take();
-        graph.nodes[node as usize].received.take();
+    threads.gather_received_nodes(&mut graph.received_nodes)?;
+    let visited_nodes = std::mem::take(&mut graph.levels)
+        .into_iter()
+        .flatten()
+        .map(|entry| entry.0);
+    for node in visited_nodes.chain(std::mem::take(&mut graph.received_nodes)) {
+        (graph.get_column(Register::Visited)).store(node, S::Set::default());
+        (graph.get_column(Register::Received)).store(node, S::Set::default());
     }
     let round = environment.open_round(graph);
     let states = match sources {
@@ -63,33 +104,29 @@ pub fn start_search<S: NodeSpace>(
     };
     let tasks = split_tasks(threads, states);
     threads.run_tasks(round, tasks.len(), |worker, task| {
-        for state in tasks[task] {
-            let mut core = state.clone();
+        let mut entries = Entries::default();
+        for mut core in tasks[task].iter().cloned() {
             let set = round.space.split_state(&mut worker.context, &mut core)?;
-            if round.find_remote_owner(&core).is_none() {
-                receive_states(worker, round, &core, &[set])?;
-            }
+            entries.push_entry(&core, set);
         }
-        Ok(())
+        route_states(worker, round, &entries, false)
     })
 }
 
 fn report_least_state<S: NodeSpace>(
-    worker: &mut Worker<S>,
-    round: Round<S>,
-    (node, set): (u32, S::Set),
+    visitor: &mut Visitor<S>,
+    set: S::Set,
     search: &Search,
 ) -> Result {
     if !is_empty(set) {
-        let core = round.graph.index.get_core(node);
-        let least_state = Some((round.space).find_least_state(
-            &mut worker.context,
-            core,
-            set,
-            search.is_symmetric,
-        )?);
-        worker.report.merge(Report {
-            least_state,
+        let (core, context) = (
+            visitor.view.get_core(visitor.node)?,
+            &mut visitor.worker.context,
+        );
+        let state =
+            (visitor.round.space).find_least_state(context, core, set, search.is_symmetric)?;
+        visitor.worker.report.merge(Report {
+            least_state: Some(state),
             ..Report::default()
         });
     }
@@ -100,55 +137,48 @@ fn report_least_state<S: NodeSpace>(
 pub fn visit_level<S: NodeSpace>(
     threads: &mut Threads<S>,
     environment: Environment<S>,
-    graph: &mut Graph<S::Set>,
+    graph: &mut Graph<S>,
     search: &Search,
 ) -> Result {
-    threads.gather_list(&mut graph.received_nodes, |worker| {
-        &mut worker.received_nodes
-    })?;
+    threads.gather_received_nodes(&mut graph.received_nodes)?;
     let (nodes, space) = (std::mem::take(&mut graph.received_nodes), environment.space);
-    let tasks = split_tasks(threads, &nodes);
+    let (tasks, received) = (
+        split_tasks(threads, &nodes),
+        graph.get_column(Register::Received),
+    );
     threads.run_tasks(
         environment.open_round(graph),
         tasks.len(),
         |worker, task| {
-            for node in tasks[task].iter().map(|&node| graph.get_node(node)) {
-                let new = space.subtract_sets(
-                    &mut worker.context,
-                    node.received.load(),
-                    node.visited.load(),
-                )?;
-                (node.received).store(space.intersect_sets(
-                    &mut worker.context,
-                    new,
-                    node.get_scope(search.scope),
-                )?);
+            for &node in tasks[task] {
+                let [visited, scope] =
+                    [Register::Visited, search.scope].map(|it| graph.load_set(it, node));
+                let new = space.subtract_sets(&mut worker.context, received.load(node), visited)?;
+                received.store(node, space.intersect_sets(&mut worker.context, new, scope)?);
             }
             Ok(())
         },
     )?;
-    let entries = nodes
-        .iter()
-        .map(|&node| (node, graph.get_node(node).received.take()));
-    let level = entries.filter(|entry| !is_empty(entry.1)).collect();
+    let entries = nodes.into_iter().map(|node| (node, received.load(node)));
+    let mut level = Vec::from_iter(entries.filter(|entry| !is_empty(entry.1)));
+    level.shrink_to_fit();
+    (level.iter()).for_each(|entry| received.store(entry.0, S::Set::default()));
     graph.levels.push(level);
 
-    let round = environment.open_round(graph);
+    let (round, visited) = (
+        environment.open_round(graph),
+        graph.get_column(Register::Visited),
+    );
     let tasks = split_tasks(threads, &graph.levels[graph.levels.len() - 1]);
     threads.run_tasks(round, tasks.len(), |worker, task| {
         worker.report.has_states = true;
-        for &(node, set) in tasks[task] {
-            let visited = &graph.get_node(node).visited;
-            visited.store(space.unite_sets(&mut worker.context, visited.load(), set)?);
-            let targets = Visitor::new(worker, round, node).select_target(
-                set,
-                &search.target,
-                search.steps,
-                search.scope,
-            )?;
-            report_least_state(worker, round, (node, targets), search)?;
-        }
-        Ok(())
+        visit_entries(worker, round, tasks[task], |visitor, set| {
+            let (node, context) = (visitor.node, &mut visitor.worker.context);
+            visited.store(node, space.unite_sets(context, visited.load(node), set)?);
+            let others = visitor.exclude_target(set, &search.target, &search.steps)?;
+            let targets = visitor.remove_subset(set, others)?;
+            report_least_state(visitor, targets, search)
+        })
     })?;
     if threads
         .iterate_workers()
@@ -157,39 +187,20 @@ pub fn visit_level<S: NodeSpace>(
         return Ok(());
     }
     threads.run_tasks(round, tasks.len(), |worker, task| {
-        expand_nodes(worker, round, tasks[task], search)
+        let [mut sources, mut successors] = <[Entries<S::Set>; 2]>::default();
+        visit_entries(worker, round, tasks[task], |visitor, set| {
+            (visitor.view.get_core(visitor.node)).map(|core| sources.push_entry(core, set))
+        })?;
+        let emit = |core: &[u64], set| successors.push_entry(core, set);
+        space.expand_states(
+            &mut worker.context,
+            &sources.cores,
+            &sources.sets,
+            &search.steps,
+            emit,
+        )?;
+        route_states(worker, round, &successors, true)
     })
-}
-
-fn expand_nodes<S: NodeSpace>(
-    worker: &mut Worker<S>,
-    round: Round<S>,
-    entries: &[(u32, S::Set)],
-    search: &Search,
-) -> Result {
-    let [mut sources, mut own, mut remote] = <[Entries<S::Set>; 3]>::default();
-    for &(node, set) in entries {
-        sources.push_entry(round.graph.index.get_core(node), set);
-    }
-    round.space.expand_states(
-        &mut worker.context,
-        &sources.cores,
-        &sources.sets,
-        search.steps,
-        |core, set| match round.find_remote_owner(core) {
-            None => own.push_entry(core, set),
-            Some(_) => remote.push_entry(core, set),
-        },
-    )?;
-    for (core, &set) in remote
-        .cores
-        .chunks_exact(round.get_word_count())
-        .zip(&remote.sets)
-    {
-        let address = (round.host.find_owner(core), Channel::Successors);
-        (worker.outbox).send_message(&mut worker.context, round, address, (0, core, &[set]))?;
-    }
-    receive_states(worker, round, &own.cores, &own.sets)
 }
 
 pub fn find_predecessor<S: NodeSpace>(
@@ -201,17 +212,14 @@ pub fn find_predecessor<S: NodeSpace>(
 ) -> Result {
     let tasks = split_tasks(threads, &round.graph.levels[level]);
     threads.run_tasks(round, tasks.len(), |worker, task| {
-        for &(node, set) in tasks[task] {
-            let core = round.graph.index.get_core(node);
-            let sources = (round.space).select_predecessors(
-                &mut worker.context,
-                core,
-                set,
-                search.steps,
-                state,
-            )?;
-            report_least_state(worker, round, (node, sources), search)?;
-        }
-        Ok(())
+        visit_entries(worker, round, tasks[task], |visitor, set| {
+            let (core, context) = (
+                visitor.view.get_core(visitor.node)?,
+                &mut visitor.worker.context,
+            );
+            let sources =
+                (round.space).select_predecessors(context, core, set, &search.steps, state)?;
+            report_least_state(visitor, sources, search)
+        })
     })
 }

@@ -1,205 +1,143 @@
 //! The operations that pass over the region or the open states.
 
-use parking_lot::Mutex;
-
-use super::graph::{Block, Graph};
-use super::node::{Visitor, is_empty};
+use super::block::BlockView;
+use super::components;
+use super::graph::Graph;
+use super::node::Visitor;
 use super::threads::{Threads, Worker};
+use super::update::{get_active_register, update_node};
 use super::{Environment, Round};
-use crate::operation::{Scope, Steps, Target};
+use crate::operation::{Operation, Register};
+use crate::space::Column;
 use crate::{NodeSpace, Result};
-use fleetcheck_model::PredicateId;
 
-/// Calls `visit` on each of `nodes`, in descending order unless `is_ascending`.
+/// Lists the blocks that have states in `register`.
+fn list_blocks<S: NodeSpace>(graph: &Graph<S>, register: Register) -> Vec<usize> {
+    let column = graph.get_column(register);
+    let has_states = |&block: &usize| {
+        column
+            .iterate_nodes(graph.get_block_range(block))
+            .next()
+            .is_some()
+    };
+    (0..graph.blocks.len()).filter(has_states).collect()
+}
+
+/// Runs `operation` on the nodes of `block` that have states in `register`.
 #[inline]
-fn visit_nodes<S: NodeSpace>(
+fn update_block<S: NodeSpace>(
     worker: &mut Worker<S>,
     round: Round<S>,
-    nodes: &[u32],
-    is_ascending: bool,
-    visit: impl Fn(&mut Visitor<S>) -> Result,
+    (block, register): (usize, Register),
+    operation: &Operation,
+    (is_ascending, min_version): (bool, u32),
 ) -> Result {
-    let indexes = (0..nodes.len()).map(|index| {
-        if is_ascending {
-            index
-        } else {
-            nodes.len() - 1 - index
-        }
-    });
-    indexes
-        .map(|index| nodes[index])
-        .try_for_each(|node| visit(&mut Visitor::new(worker, round, node)))
+    let range = round.graph.get_block_range(block);
+    let view = BlockView::new(round, range.start);
+    let mut nodes = std::mem::take(&mut worker.block_nodes);
+    nodes.clear();
+    nodes.extend(round.graph.get_column(register).iterate_nodes(range));
+    if !is_ascending {
+        nodes.reverse();
+    }
+    worker.visit_count += nodes.len();
+    for &node in &nodes {
+        update_node(
+            &mut Visitor::new(worker, round, &view, node),
+            operation,
+            min_version,
+        )?;
+    }
+    worker.block_nodes = nodes;
+    Ok(())
 }
 
-/// Drops the nodes whose set in `list` has become empty, and reports whether any remain.
-fn compact_list<S: NodeSpace>(
-    worker: &mut Worker<S>,
+/// Runs `operation` once on each node that it affects.
+pub fn run_pass<S: NodeSpace>(
+    threads: &mut Threads<S>,
     round: Round<S>,
-    nodes: &mut Vec<u32>,
-    list: List,
-) {
-    nodes.retain(|&node| {
-        let node = round.graph.get_node(node);
-        !is_empty(if list == List::Open {
-            node.open.load()
-        } else {
-            node.region.load()
-        })
-    });
-    worker.report.has_states |= !nodes.is_empty();
-}
-
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub enum List {
-    Region,
-    Open,
-}
-
-impl List {
-    fn get_nodes(self, block: &Block) -> &Mutex<Vec<u32>> {
-        match self {
-            Self::Region => &block.region_nodes,
-            Self::Open => &block.open_nodes,
+    operation: &Operation,
+) -> Result {
+    let graph = round.graph;
+    let mut register = get_active_register(operation);
+    if let Operation::Restrict {
+        scope,
+        condition,
+        included,
+    } = operation
+    {
+        let [regions, opens] = [Register::Region, Register::Open].map(|it| graph.get_column(it));
+        opens.copy_nodes(None, 0..graph.node_count as u32);
+        regions.copy_nodes(None, graph.get_own_count()..graph.node_count as u32);
+        regions.copy_nodes(Some(graph.get_column(*scope)), 0..graph.get_own_count());
+        match included {
+            Some(_) => register = Register::States,
+            None if *condition == Default::default() => return Ok(()),
+            None => {}
         }
     }
-
-    fn list_blocks<Set>(self, graph: &Graph<Set>) -> Vec<&Block> {
-        let blocks = graph.blocks.iter();
-        blocks
-            .filter(|block| !self.get_nodes(block).lock().is_empty())
-            .collect()
-    }
-}
-
-pub fn save_cycles<S: NodeSpace>(threads: &mut Threads<S>, round: Round<S>) -> Result {
-    let chunks = Vec::from_iter(round.graph.nodes.chunks(1 << 14));
-    threads.run_tasks(round, chunks.len(), |_, chunk| {
-        chunks[chunk]
-            .iter()
-            .for_each(|node| node.cycles.store(node.region.load()));
-        Ok(())
-    })
-}
-
-pub fn restrict_region<S: NodeSpace>(
-    threads: &mut Threads<S>,
-    round: Round<S>,
-    predicates: &[PredicateId],
-) -> Result {
-    threads.run_tasks(round, round.graph.blocks.len(), |worker, index| {
-        let block = &round.graph.blocks[index];
-        block.open_nodes.lock().clear();
-        let nodes = &mut *block.region_nodes.lock();
-        *nodes = round.graph.get_block_range(index).collect();
-        visit_nodes(worker, round, nodes, true, |visitor| {
-            visitor.restrict_region(predicates)
-        })?;
-        compact_list(worker, round, nodes, List::Region);
-        Ok(())
-    })
-}
-
-pub fn open_states<S: NodeSpace>(
-    threads: &mut Threads<S>,
-    round: Round<S>,
-    target: &Target,
-    steps: Steps,
-) -> Result {
-    let blocks = List::Region.list_blocks(round.graph);
+    let blocks = list_blocks(graph, register);
     threads.run_tasks(round, blocks.len(), |worker, index| {
-        let nodes = &mut *blocks[index].open_nodes.lock();
-        nodes.clone_from(&blocks[index].region_nodes.lock());
-        visit_nodes(worker, round, nodes, true, |visitor| {
-            visitor.open_states(target, steps)
-        })?;
-        compact_list(worker, round, nodes, List::Open);
-        Ok(())
+        update_block(
+            worker,
+            round,
+            (blocks[index], register),
+            operation,
+            (true, 0),
+        )
     })
 }
 
-pub fn remove_states<S: NodeSpace>(
-    threads: &mut Threads<S>,
-    round: Round<S>,
-    fairness: Option<usize>,
-) -> Result {
-    let blocks = List::Region.list_blocks(round.graph);
-    threads.run_tasks(round, blocks.len(), |worker, index| {
-        let (open_nodes, nodes) = (
-            &mut *blocks[index].open_nodes.lock(),
-            &mut *blocks[index].region_nodes.lock(),
-        );
-        if open_nodes.is_empty() {
-            worker.report.has_states = true;
-            return Ok(());
-        }
-        visit_nodes(worker, round, open_nodes, true, |visitor| {
-            visitor.remove_states(fairness)
-        })?;
-        open_nodes.clear();
-        compact_list(worker, round, nodes, List::Region);
-        Ok(())
-    })
-}
-
-pub fn test_region<S: NodeSpace>(
-    threads: &mut Threads<S>,
-    round: Round<S>,
-    target: &Target,
-) -> Result {
-    let blocks = List::Region.list_blocks(round.graph);
-    threads.run_tasks(round, blocks.len(), |worker, index| {
-        for &node in blocks[index].region_nodes.lock().iter() {
-            let mut visitor = Visitor::new(worker, round, node);
-            let selected = visitor.select_target(
-                visitor.node.region.load(),
-                target,
-                Steps::default(),
-                Scope::Region,
-            )?;
-            worker.report.has_states |= !is_empty(selected);
-        }
-        Ok(())
-    })
-}
-
-/// Calls `visit` on the nodes of `list` until none changes. Its second argument is the least
-/// version of a node that may have changed since the last visit, which is 0 on the first.
+/// Runs a closure or a trimming until no own node changes.
 ///
 /// Most edges lead to later nodes, so the first sweeps descend. In the flat space a task then spans
-/// ever more blocks, since a long chain advances by only one task per sweep.
+/// ever more blocks, since a long chain advances by only one task per sweep. A closure that is still
+/// slow is finished by a decomposition into components.
 pub fn run_sweeps<S: NodeSpace>(
     threads: &mut Threads<S>,
     environment: Environment<S>,
-    graph: &mut Graph<S::Set>,
-    (list, is_first): (List, bool),
-    visit: impl Fn(&mut Visitor<S>, u32) -> Result + Sync,
+    graph: &mut Graph<S>,
+    operation: &Operation,
+    is_first: bool,
 ) -> Result {
+    let register = get_active_register(operation);
     let mut min_version = if is_first { 0 } else { graph.version };
+    let visit_limit =
+        components::get_visit_limit(threads, graph, register, threads.get_thread_count());
     for sweep in 0_u32.. {
         graph.version += 1;
         let (round, is_ascending) = (environment.open_round(graph), sweep % 3 == 2);
-        let mut blocks = list.list_blocks(graph);
+        if let Operation::Close { steps, .. } = operation
+            && threads.count_visits() > visit_limit
+            && components::close_states(threads, round, steps)?
+        {
+            break;
+        }
+        if matches!(operation, Operation::Trim { .. })
+            && threads.count_visits() >= threads.visit_limit
+        {
+            break;
+        }
+        let mut blocks = list_blocks(graph, register);
         if !is_ascending {
             blocks.reverse();
         }
-        let max_length = if S::IS_FLAT {
-            blocks.len().div_ceil(threads.get_thread_count())
-        } else {
-            1
+        let max_length = match S::IS_FLAT {
+            true => blocks.len().div_ceil(threads.get_thread_count()),
+            false => 1,
         };
         let tasks = Vec::from_iter(blocks.chunks((1 << sweep.min(30)).min(max_length).max(1)));
-        for worker in threads.iterate_workers() {
-            (worker.has_changed, worker.report.has_states) = (false, false);
-        }
+        (threads.iterate_workers()).for_each(|worker| worker.has_changed = false);
         threads.run_tasks(round, tasks.len(), |worker, task| {
-            for block in tasks[task] {
-                let nodes = &mut *list.get_nodes(block).lock();
-                visit_nodes(worker, round, nodes, is_ascending, |visitor| {
-                    visit(visitor, min_version)
-                })?;
-                compact_list(worker, round, nodes, list);
-            }
-            Ok(())
+            (tasks[task].iter()).try_for_each(|&block| {
+                update_block(
+                    worker,
+                    round,
+                    (block, register),
+                    operation,
+                    (is_ascending, min_version),
+                )
+            })
         })?;
         if !threads.iterate_workers().any(|worker| worker.has_changed) {
             break;

@@ -11,7 +11,6 @@ use rayon::{ThreadPool, ThreadPoolBuilder};
 
 use super::Round;
 use super::exchange::Outbox;
-use super::graph::Subscription;
 use crate::{Error, NodeSpace, Report, Result};
 
 /// Tasks run on the calling thread until they have taken this long, since waking others costs more.
@@ -23,13 +22,14 @@ pub struct Worker<S: NodeSpace> {
     pub context: S::Context,
     pub outbox: Outbox<S::Set>,
     pub report: Report,
-    pub reported_work: u64,
+    reported_work: u64,
     /// Whether a node has changed in the running sweep.
     pub has_changed: bool,
-    /// The nodes whose replicas are out of date.
-    pub changed_nodes: Vec<u32>,
+    /// The nodes that sweeps have visited.
+    pub visit_count: usize,
+    /// A buffer for the nodes of one block.
+    pub block_nodes: Vec<u32>,
     pub received_nodes: Vec<u32>,
-    pub subscriptions: Vec<Subscription>,
 }
 
 type Slot<S> = CachePadded<Mutex<Option<Worker<S>>>>;
@@ -40,6 +40,9 @@ pub struct Threads<S: NodeSpace> {
     pool: Option<ThreadPool>,
     /// The duration of the longest recent task. If it is long, the next call starts all threads.
     task_duration: Duration,
+    /// The value of [`Self::count_visits`] from which a fixpoint is finished by a decomposition, so
+    /// that a trimming ends early.
+    pub visit_limit: usize,
 }
 
 /// What the threads share while they run one list of tasks.
@@ -57,6 +60,7 @@ impl<S: NodeSpace> Threads<S> {
         Self {
             workers: (0..thread_count).map(|_| Slot::default()).collect(),
             pool: None,
+            visit_limit: usize::MAX,
             task_duration: if S::IS_FLAT {
                 Duration::ZERO
             } else {
@@ -71,6 +75,24 @@ impl<S: NodeSpace> Threads<S> {
 
     pub fn iterate_workers(&mut self) -> impl Iterator<Item = &mut Worker<S>> {
         (self.workers.iter_mut()).filter_map(|slot| slot.get_mut().as_mut())
+    }
+
+    pub fn count_visits(&mut self) -> usize {
+        self.iterate_workers()
+            .map(|worker| worker.visit_count)
+            .sum()
+    }
+
+    /// Merges and resets the reports of the workers.
+    pub fn take_report(&mut self, space: &S) -> Report {
+        let mut report = Report::default();
+        for worker in self.iterate_workers() {
+            let work = space.get_work(&worker.context);
+            worker.report.work =
+                work.saturating_sub(std::mem::replace(&mut worker.reported_work, work));
+            report.merge(std::mem::take(&mut worker.report));
+        }
+        report
     }
 
     /// Returns the pool, if `length` elements are worth dividing among threads.
@@ -103,16 +125,12 @@ impl<S: NodeSpace> Threads<S> {
         Ok(())
     }
 
-    /// Moves the elements that `get_list` selects in each worker to `list`, which becomes sorted
-    /// and free of duplicates.
-    pub fn gather_list<T: Ord + Send>(
-        &mut self,
-        list: &mut Vec<T>,
-        get_list: impl Fn(&mut Worker<S>) -> &mut Vec<T>,
-    ) -> Result {
+    /// Moves the received nodes of the workers to `list`, which becomes sorted and free of
+    /// duplicates.
+    pub fn gather_received_nodes(&mut self, list: &mut Vec<u32>) -> Result {
         let old_length = list.len();
         for worker in self.iterate_workers() {
-            list.extend(std::mem::take(get_list(worker)));
+            list.extend(std::mem::take(&mut worker.received_nodes));
         }
         if list.len() > old_length {
             match self.select_pool(list.len())? {
@@ -220,9 +238,9 @@ fn use_worker<S: NodeSpace>(
         report: Report::default(),
         reported_work: 0,
         has_changed: false,
-        changed_nodes: Vec::new(),
+        visit_count: 0,
+        block_nodes: Vec::new(),
         received_nodes: Vec::new(),
-        subscriptions: Vec::new(),
     });
     run(worker)?;
     worker.outbox.send_all_batches(&mut worker.context, round)

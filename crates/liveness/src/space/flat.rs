@@ -2,14 +2,14 @@
 
 use std::sync::Arc;
 
-use fleetcheck_model::PropertyKind;
+use fleetcheck_model::{FailureId, PropertyKind, StepClass};
 use fleetcheck_sets::SymbolicModel;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 
-use super::{NodeSpace, Usage};
-use crate::operation::{Action, Steps};
-use crate::problem::{Evaluator, StepLabel};
+use super::{BitColumn, NodeSpace, Usage};
+use crate::evaluator::{Evaluator, Step, StepLabel, list_rule_labels};
+use crate::operation::Steps;
 use crate::{Problem, Result};
 
 /// The states that one call of the expander takes.
@@ -17,13 +17,11 @@ const BATCH_LENGTH: usize = 128;
 
 type LabelIndex = FxHashMap<Box<[u64]>, u32>;
 
-/// The label of an edge is its rule or, if the model has step predicates, an index into `labels`.
+/// The label of an edge is an index into `labels`, which begins with those of the rules.
 pub struct FlatNodes {
     problem: Problem,
     /// Gives the cyclic steps. Without it, every step is cyclic.
     symbolic: Option<Arc<SymbolicModel>>,
-    /// Whether nodes are the representatives of orbits.
-    is_symmetric: bool,
     has_step_predicates: bool,
     labels: boxcar::Vec<Box<[u64]>>,
     label_index: Mutex<LabelIndex>,
@@ -40,20 +38,22 @@ impl FlatNodes {
     /// because it takes part in the choice of a counterexample.
     pub fn new(problem: Problem, symbolic: Option<Arc<SymbolicModel>>) -> Self {
         Self {
-            symbolic: symbolic.filter(|_| problem.needs_concrete_states()),
-            is_symmetric: problem.symmetry.is_some() && !problem.needs_concrete_states(),
+            symbolic,
             has_step_predicates: problem.get_description().step_predicate_count > 0,
-            labels: boxcar::Vec::new(),
+            labels: list_rule_labels(problem.get_description())
+                .into_iter()
+                .collect(),
             label_index: Mutex::default(),
             problem,
         }
     }
 
     #[inline]
-    fn intern_label(&self, cache: &mut LabelIndex, StepLabel(label): StepLabel) -> u32 {
+    fn intern_label(&self, cache: &mut LabelIndex, step: &Step) -> u32 {
         if !self.has_step_predicates {
-            return label[0] as u32;
+            return step.rule;
         }
+        let StepLabel(label) = step.label;
         if let Some(&index) = cache.get(label) {
             return index;
         }
@@ -64,33 +64,29 @@ impl FlatNodes {
     }
 
     #[inline]
-    fn test_label(&self, label: u32, steps: Steps, action: Option<Action>) -> bool {
-        let rule = [label.into()];
-        let label = StepLabel(match self.has_step_predicates {
-            true => &self.labels[label as usize],
-            false => &rule,
-        });
-        !label.is_forbidden(steps.forbidden)
-            && action
-                .is_none_or(|action| label.takes_action(self.problem.get_description(), action))
+    fn test_label(&self, label: u32, steps: &Steps, classes: &[StepClass]) -> bool {
+        if steps.forbidden.is_empty() && classes.is_empty() {
+            return true;
+        }
+        let label = StepLabel(&self.labels[label as usize]);
+        !label.has_any_predicate(&steps.forbidden)
+            && label.has_classes(self.problem.get_description(), classes)
     }
 
-    /// Calls `visit` with the index of the source in `states`, the label and the target node of
-    /// each step.
+    /// Calls `visit` with the steps of `states`, whose successors are the cores of nodes.
     #[inline]
     fn visit_steps(
         &self,
         evaluator: &mut Evaluator,
         states: &[u64],
-        mut visit: impl FnMut(usize, StepLabel, &[u64]),
+        mut visit: impl FnMut(Step),
     ) -> Result {
         let batches = states.chunks(BATCH_LENGTH * self.problem.get_description().word_count);
         for (index, batch) in batches.enumerate() {
-            evaluator.visit_steps(batch, |source, label, successor| {
-                if self.is_symmetric {
-                    self.problem.canonicalize_state(successor);
-                }
-                visit(index * BATCH_LENGTH + source, label, successor);
+            evaluator.visit_steps(batch, |mut step| {
+                self.problem.canonicalize_state(step.successor);
+                step.source += index * BATCH_LENGTH;
+                visit(step);
             })?;
         }
         Ok(())
@@ -100,6 +96,7 @@ impl FlatNodes {
 impl NodeSpace for FlatNodes {
     type Context = FlatContext;
     type Set = bool;
+    type Column = BitColumn;
 
     const IS_FLAT: bool = true;
 
@@ -115,19 +112,8 @@ impl NodeSpace for FlatNodes {
     }
 
     fn split_state(&self, _: &mut FlatContext, state: &mut [u64]) -> Result<bool> {
-        if self.is_symmetric {
-            self.problem.canonicalize_state(state);
-        }
+        self.problem.canonicalize_state(state);
         Ok(true)
-    }
-
-    fn visit_cores(&self, core: &[u64], mut emit: impl FnMut(&[u64])) {
-        match &self.problem.symmetry {
-            Some((group, _)) if !self.is_symmetric => {
-                group.list_orbit(core).iter().for_each(|state| emit(state))
-            }
-            _ => emit(core),
-        }
     }
 
     #[inline]
@@ -155,13 +141,9 @@ impl NodeSpace for FlatNodes {
         _: &mut FlatContext,
         core: &[u64],
         _: bool,
-        is_symmetric: bool,
+        _: bool,
     ) -> Result<Vec<u64>> {
-        let mut state = core.to_vec();
-        if is_symmetric {
-            self.problem.canonicalize_state(&mut state);
-        }
-        Ok(state)
+        Ok(core.to_vec())
     }
 
     #[inline]
@@ -176,7 +158,8 @@ impl NodeSpace for FlatNodes {
             .symbolic
             .as_ref()
             .map(|model| model.get_cycle_classes());
-        self.visit_steps(&mut context.evaluator, cores, |source, label, successor| {
+        self.visit_steps(&mut context.evaluator, cores, |step| {
+            let (source, successor) = (step.source, &*step.successor);
             let state = &cores[source * successor.len()..][..successor.len()];
             let is_cyclic = classes.is_none_or(|classes| classes.is_cyclic(state, successor));
             let usage = if is_cyclic {
@@ -187,7 +170,7 @@ impl NodeSpace for FlatNodes {
             emit(
                 source,
                 successor,
-                self.intern_label(&mut context.label_index, label),
+                self.intern_label(&mut context.label_index, &step),
                 usage,
             );
         })
@@ -198,12 +181,12 @@ impl NodeSpace for FlatNodes {
         context: &mut FlatContext,
         cores: &[u64],
         _: &[bool],
-        steps: Steps,
+        steps: &Steps,
         mut emit: impl FnMut(&[u64], bool),
     ) -> Result {
-        self.visit_steps(&mut context.evaluator, cores, |_, label, successor| {
-            if !label.is_forbidden(steps.forbidden) {
-                emit(successor, true);
+        self.visit_steps(&mut context.evaluator, cores, |step| {
+            if !step.label.has_any_predicate(&steps.forbidden) {
+                emit(step.successor, true);
             }
         })
     }
@@ -213,7 +196,7 @@ impl NodeSpace for FlatNodes {
         context: &mut FlatContext,
         core: &[u64],
         _: bool,
-        steps: Steps,
+        steps: &Steps,
         successor: &[u64],
     ) -> Result<bool> {
         let mut is_found = false;
@@ -237,19 +220,14 @@ impl NodeSpace for FlatNodes {
     #[inline]
     fn select_enabled(
         &self,
-        context: &mut FlatContext,
-        core: &[u64],
+        _: &mut FlatContext,
+        _: &[u64],
         set: bool,
         fairness: usize,
         mut labels: impl Iterator<Item = u32>,
     ) -> Result<bool> {
-        let action = Some(Action::Fairness(fairness));
-        match self.problem.get_description().fairness[fairness].predicates {
-            Some((enabled, _)) => {
-                self.select_property(context, core, set, (PropertyKind::Predicate, enabled))
-            }
-            None => Ok(set && labels.any(|label| self.test_label(label, Steps::default(), action))),
-        }
+        let (steps, classes) = (Steps::default(), [StepClass::Fairness(fairness)]);
+        Ok(set && labels.any(|label| self.test_label(label, &steps, &classes)))
     }
 
     #[inline]
@@ -257,31 +235,25 @@ impl NodeSpace for FlatNodes {
         &self,
         _: &mut FlatContext,
         label: u32,
-        steps: Steps,
+        steps: &Steps,
         sources: bool,
         targets: bool,
     ) -> Result<bool> {
-        Ok(
-            sources
-                && targets
-                && (steps.forbidden.is_none() || self.test_label(label, steps, None)),
-        )
+        Ok(sources && targets && self.test_label(label, steps, &[]))
     }
 
     #[inline]
-    fn select_cyclic_sources(
+    fn select_class_sources(
         &self,
         _: &mut FlatContext,
         label: Option<u32>,
-        (steps, action): (Steps, Option<Action>),
+        (steps, classes): (&Steps, &[StepClass]),
         source: (&[u64], bool),
         target: (&[u64], bool),
     ) -> Result<bool> {
-        Ok(
-            source.1
-                && target.1
-                && label.is_some_and(|label| self.test_label(label, steps, action)),
-        )
+        Ok(source.1
+            && target.1
+            && label.is_some_and(|label| self.test_label(label, steps, classes)))
     }
 
     #[inline]
@@ -289,11 +261,15 @@ impl NodeSpace for FlatNodes {
         &self,
         _: &mut FlatContext,
         _: &[u64],
-        _: Steps,
+        _: &Steps,
         _: bool,
         open: bool,
     ) -> Result<bool> {
         Ok(open)
+    }
+
+    fn get_failure(&self, context: &FlatContext) -> Option<FailureId> {
+        context.evaluator.failure
     }
 
     fn encode_sets(&self, _: &mut FlatContext, sets: &[bool]) -> Result<Vec<u8>> {

@@ -3,13 +3,14 @@
 use std::ops::ControlFlow;
 use std::sync::Arc;
 
-use fleetcheck_model::PropertyKind;
+use fleetcheck_model::{PropertyKind, StepClass};
 use fleetcheck_sets::{
     Predicate, RuleSelection, SetContext, SetDecoder, SetEncoder, SetId, SetSpace,
 };
 
+use super::column::SetColumn;
 use super::{NodeSpace, Usage};
-use crate::operation::{Action, Steps};
+use crate::operation::Steps;
 use crate::{Problem, Result, create_internal_error};
 
 /// The label of an edge is its action in the sense of [`SetContext::list_edges`]. A model with this
@@ -43,6 +44,7 @@ impl LayeredNodes {
 impl NodeSpace for LayeredNodes {
     type Context = SetContext;
     type Set = SetId;
+    type Column = SetColumn<SetId>;
 
     const IS_FLAT: bool = false;
 
@@ -93,7 +95,7 @@ impl NodeSpace for LayeredNodes {
         is_symmetric: bool,
     ) -> Result<Vec<u64>> {
         let mut least = context.find_least_state(core, set)?;
-        if is_symmetric && self.problem.symmetry.is_some() {
+        if is_symmetric && self.problem.canonicalizer.is_some() {
             self.problem.canonicalize_state(&mut least);
             let mut representative = least.clone();
             context.visit_states(core, set, |state| {
@@ -115,7 +117,7 @@ impl NodeSpace for LayeredNodes {
         sets: &[SetId],
         mut emit: impl FnMut(usize, &[u64], u32, Usage),
     ) -> Result {
-        let cyclic = (self.problem.needs_concrete_states())
+        let cyclic = (self.problem.has_cycle_queries())
             .then_some((RuleSelection::Cyclic(None), Usage::Cyclic));
         for (source, (core, set)) in self.zip_entries(cores, sets).enumerate() {
             for (rules, usage) in [(RuleSelection::All, Usage::General)]
@@ -135,7 +137,7 @@ impl NodeSpace for LayeredNodes {
         context: &mut SetContext,
         cores: &[u64],
         sets: &[SetId],
-        _: Steps,
+        _: &Steps,
         mut emit: impl FnMut(&[u64], SetId),
     ) -> Result {
         for (core, set) in self.zip_entries(cores, sets) {
@@ -149,7 +151,7 @@ impl NodeSpace for LayeredNodes {
         context: &mut SetContext,
         core: &[u64],
         set: SetId,
-        _: Steps,
+        _: &Steps,
         successor: &[u64],
     ) -> Result<SetId> {
         let mut target_core = successor.to_vec();
@@ -184,45 +186,40 @@ impl NodeSpace for LayeredNodes {
         &self,
         context: &mut SetContext,
         label: u32,
-        _: Steps,
+        _: &Steps,
         sources: SetId,
         targets: SetId,
     ) -> Result<SetId> {
         Ok(context.select_sources(label, sources, targets)?)
     }
 
-    fn select_cyclic_sources(
+    fn select_class_sources(
         &self,
         context: &mut SetContext,
         label: Option<u32>,
-        (_, action): (Steps, Option<Action>),
+        (steps, classes): (&Steps, &[StepClass]),
         (core, sources): (&[u64], SetId),
         (target_core, targets): (&[u64], SetId),
     ) -> Result<SetId> {
-        let fairness = match (action, label) {
-            (None, Some(label)) => return Ok(context.select_sources(label, sources, targets)?),
-            (None, None) => None,
-            (Some(Action::Fairness(index)), _) => Some(index),
-            (Some(Action::Predicate(_)), _) => {
+        let rules = match (classes, label, steps.is_cyclic) {
+            ([], Some(label), _) => return Ok(context.select_sources(label, sources, targets)?),
+            ([], None, false) => RuleSelection::All,
+            ([], None, true) => RuleSelection::Cyclic(None),
+            (&[StepClass::Fairness(index)], _, true) => RuleSelection::Cyclic(Some(index)),
+            _ => {
                 return Err(create_internal_error(
-                    "a model with IR has a step predicate",
+                    "a model on sets has a step predicate",
                 ));
             }
         };
-        Ok(context.select_predecessors(
-            RuleSelection::Cyclic(fairness),
-            core,
-            sources,
-            target_core,
-            targets,
-        )?)
+        Ok(context.select_predecessors(rules, core, sources, target_core, targets)?)
     }
 
     fn close_backward(
         &self,
         context: &mut SetContext,
         core: &[u64],
-        steps: Steps,
+        steps: &Steps,
         region: SetId,
         open: SetId,
     ) -> Result<SetId> {

@@ -1,14 +1,16 @@
 //! The two representations of the states of a node, behind one trait.
 
+mod column;
 mod flat;
 mod layered;
 
-use fleetcheck_model::PropertyKind;
+use fleetcheck_model::{FailureId, PropertyKind, StepClass};
 
+pub use column::{BitColumn, Column};
 pub use flat::FlatNodes;
 pub use layered::LayeredNodes;
 
-use crate::operation::{Action, Steps};
+use crate::operation::Steps;
 use crate::{Problem, Result};
 
 /// The fixpoints that follow an edge.
@@ -28,6 +30,7 @@ pub trait NodeSpace: Send + Sync {
     type Context: Send;
     /// A set of the states with one core. The default is the empty set.
     type Set: Copy + Default + Eq + Send + Sync;
+    type Column: Column<Self::Set>;
 
     /// Whether a core is a whole state. Then no step keeps the core, a visit of a node is cheap,
     /// and the label of an edge tells all about its step.
@@ -38,10 +41,6 @@ pub trait NodeSpace: Send + Sync {
 
     /// Replaces the concrete `state` by the core of its node, and returns its set.
     fn split_state(&self, context: &mut Self::Context, state: &mut [u64]) -> Result<Self::Set>;
-    /// Calls `emit` with the core of each node that the search has stored as `core`.
-    fn visit_cores(&self, core: &[u64], mut emit: impl FnMut(&[u64])) {
-        emit(core);
-    }
 
     fn unite_sets(
         &self,
@@ -86,7 +85,7 @@ pub trait NodeSpace: Send + Sync {
         context: &mut Self::Context,
         cores: &[u64],
         sets: &[Self::Set],
-        steps: Steps,
+        steps: &Steps,
         emit: impl FnMut(&[u64], Self::Set),
     ) -> Result;
     /// Returns the states of `set` that have `successor`, which is the state of a node.
@@ -95,7 +94,7 @@ pub trait NodeSpace: Send + Sync {
         context: &mut Self::Context,
         core: &[u64],
         set: Self::Set,
-        steps: Steps,
+        steps: &Steps,
         successor: &[u64],
     ) -> Result<Self::Set>;
 
@@ -106,7 +105,7 @@ pub trait NodeSpace: Send + Sync {
         set: Self::Set,
         property: (PropertyKind, usize),
     ) -> Result<Self::Set>;
-    /// Returns the states of `set` that enable a fairness constraint. `labels` are those of the
+    /// Returns the states of `set` that enable a rule of a fairness constraint. `labels` are those of the
     /// node's edges.
     fn select_enabled(
         &self,
@@ -121,17 +120,17 @@ pub trait NodeSpace: Send + Sync {
         &self,
         context: &mut Self::Context,
         label: u32,
-        steps: Steps,
+        steps: &Steps,
         sources: Self::Set,
         targets: Self::Set,
     ) -> Result<Self::Set>;
-    /// Returns the states of `source` that a cyclic step, of `action` if given, takes into `target`.
+    /// Returns the states of `source` that a step of all given classes takes into `target`.
     /// Each is a core and a set. `label` is that of an edge between them, or `None` for one core.
-    fn select_cyclic_sources(
+    fn select_class_sources(
         &self,
         context: &mut Self::Context,
         label: Option<u32>,
-        filter: (Steps, Option<Action>),
+        filter: (&Steps, &[StepClass]),
         source: (&[u64], Self::Set),
         target: (&[u64], Self::Set),
     ) -> Result<Self::Set>;
@@ -140,7 +139,7 @@ pub trait NodeSpace: Send + Sync {
         &self,
         context: &mut Self::Context,
         core: &[u64],
-        steps: Steps,
+        steps: &Steps,
         region: Self::Set,
         open: Self::Set,
     ) -> Result<Self::Set>;
@@ -161,7 +160,12 @@ pub trait NodeSpace: Send + Sync {
         self.subtract_sets(context, whole, subset)
     }
 
-    /// See [`Report::fairness_depths`](crate::Report::fairness_depths).
+    /// Returns the least failure of a step predicate that `context` has met.
+    fn get_failure(&self, _context: &Self::Context) -> Option<FailureId> {
+        None
+    }
+
+    /// Returns the highest layer that each fairness constraint reads.
     fn list_fairness_depths(&self) -> Vec<usize> {
         Vec::new()
     }

@@ -16,11 +16,25 @@ pub struct Setup<S: NodeSpace> {
     pub collect_garbage: Box<dyn Fn(Vec<S::Set>) + Sync>,
 }
 
+pub fn find_owner(core: &[u64], member_count: usize) -> usize {
+    rustc_hash::FxBuildHasher.hash_one(core) as usize % member_count
+}
+
+/// What all members share.
+struct Cluster {
+    word_count: usize,
+    task_count: AtomicUsize,
+    /// Whether two of three arrays go to `records`.
+    is_spilling: bool,
+    records: Mutex<Vec<Vec<u8>>>,
+    /// By member, the batches for this round and for the next.
+    inboxes: Vec<Mutex<[Vec<Vec<u8>>; 2]>>,
+}
+
 struct TestHost<'a, Set> {
     member: u32,
-    task_count: &'a AtomicUsize,
-    inboxes: &'a [Mutex<Vec<Vec<u8>>>],
-    collect_garbage: &'a (dyn Fn(Vec<Set>) + Sync),
+    cluster: &'a Cluster,
+    collect_garbage: Box<dyn Fn(Vec<Set>) + Sync>,
 }
 
 impl<Set> Host<Set> for TestHost<'_, Set> {
@@ -29,26 +43,52 @@ impl<Set> Host<Set> for TestHost<'_, Set> {
     }
 
     fn is_alone(&self) -> bool {
-        self.inboxes.len() == 1
+        self.cluster.inboxes.len() == 1
     }
 
-    fn find_owner(&self, core: &[u64]) -> u32 {
-        (rustc_hash::FxBuildHasher.hash_one(core) % self.inboxes.len() as u64) as u32
+    fn find_owners(&self, cores: &[u64]) -> Vec<u32> {
+        let cores = cores.chunks(self.cluster.word_count);
+        cores
+            .map(|core| find_owner(core, self.cluster.inboxes.len()) as u32)
+            .collect()
     }
 
     fn send_batch(&self, member: u32, batch: Vec<u8>) {
         assert_ne!(member, self.member);
-        self.inboxes[member as usize].lock().push(batch);
+        self.cluster.inboxes[member as usize].lock()[1].push(batch);
+    }
+
+    fn receive_batch(&self) -> Result<Option<Vec<u8>>> {
+        Ok(self.cluster.inboxes[self.member as usize].lock()[0].pop())
     }
 
     fn reserve_memory(&self, _: usize) -> Result {
         Ok(())
     }
 
+    fn try_reserve_memory(&self, _: usize) -> bool {
+        !self.cluster.is_spilling
+            || self
+                .cluster
+                .task_count
+                .fetch_add(1, Relaxed)
+                .is_multiple_of(3)
+    }
+
+    fn release_memory(&self, _: usize) {}
+
+    fn write_record(&self, bytes: &[u8]) -> Result<u64> {
+        let records = &mut *self.cluster.records.lock();
+        records.push(bytes.to_vec());
+        Ok(records.len() as u64 - 1)
+    }
+
+    fn read_record(&self, address: u64) -> Result<Vec<u8>> {
+        Ok(self.cluster.records.lock()[address as usize].clone())
+    }
+
     fn should_collect_garbage(&self) -> bool {
-        self.task_count
-            .fetch_add(1, Relaxed)
-            .is_multiple_of(COLLECTION_INTERVAL)
+        (self.cluster.task_count.fetch_add(1, Relaxed)).is_multiple_of(COLLECTION_INTERVAL)
     }
 
     fn collect_garbage(&self, roots: Vec<Set>) {
@@ -60,38 +100,43 @@ pub fn run_check<S: NodeSpace>(
     setups: Vec<Setup<S>>,
     state_count: usize,
     thread_count: usize,
+    is_spilling: bool,
 ) -> Progress {
     let problem = setups[0].space.get_problem().clone();
-    let inboxes = Vec::from_iter(setups.iter().map(|_| Mutex::default()));
-    let create_member = |setup: Setup<S>| {
-        (
-            Member::new(setup.space, thread_count, setup.entries),
-            setup.collect_garbage,
-        )
+    let cluster = &Cluster {
+        word_count: problem.get_description().word_count,
+        task_count: state_count.into(),
+        is_spilling,
+        records: Mutex::default(),
+        inboxes: setups.iter().map(|_| Mutex::default()).collect(),
     };
-    let mut members = Vec::from_iter(setups.into_iter().map(create_member));
-    let (mut check, mut progress) = (Check::new(state_count as u128), Progress::default());
-    let task_count = AtomicUsize::new(state_count);
-    while !progress.is_finished(&problem) {
-        let batches: Vec<Vec<_>> = inboxes
-            .iter()
-            .map(|inbox| std::mem::take(&mut *inbox.lock()))
-            .collect();
-        let mut report = Report::default();
-        for (index, (member, collect_garbage)) in members.iter_mut().enumerate() {
-            let host = TestHost {
-                member: index as u32,
-                task_count: &task_count,
-                inboxes: &inboxes,
-                collect_garbage,
-            };
-            report.merge(
-                member
-                    .run_operation(&check.operation, &batches[index], &host)
-                    .unwrap(),
-            );
+    let create_member = |(setup, index): (Setup<S>, u32)| {
+        let host = TestHost {
+            member: index,
+            cluster,
+            collect_garbage: setup.collect_garbage,
+        };
+        let member = Member::new(setup.space, thread_count, state_count, &host).unwrap();
+        for (rank, entries) in setup.entries.iter().enumerate() {
+            member.add_entries(rank, entries, &host).unwrap();
         }
-        let has_traffic = inboxes.iter().any(|inbox| !inbox.lock().is_empty());
+        (member, host)
+    };
+    let mut members = Vec::from_iter(setups.into_iter().zip(0..).map(create_member));
+    let (mut check, mut progress) = (Check::new(state_count as u128, false), Progress::default());
+    while !check.is_finished(&progress, &problem) {
+        let mut report = Report::default();
+        for (member, host) in &mut members {
+            report.merge(member.run_round(&check.operations, host).unwrap());
+        }
+        cluster
+            .inboxes
+            .iter()
+            .for_each(|inbox| inbox.lock().swap(0, 1));
+        let has_traffic = cluster
+            .inboxes
+            .iter()
+            .any(|inbox| !inbox.lock()[0].is_empty());
         check
             .advance(report, has_traffic, &mut progress, &problem)
             .unwrap();

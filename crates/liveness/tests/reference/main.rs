@@ -8,14 +8,16 @@ use fleetcheck_codegen::compile_program;
 use fleetcheck_liveness::{
     Entries, FlatNodes, LayeredNodes, NodeSpace, Problem, Progress, ViolationKind,
 };
-use fleetcheck_model::{CycleQuery, Model};
+use fleetcheck_model::{
+    CycleQuery, FairnessKind, Model, Obligation, QueryKind, Stage, StateCondition, StepInvariant,
+};
 use fleetcheck_murphi::{LowerOptions, lower_model, parse_model};
 use fleetcheck_sets::{Plan, SetSpace, SymbolicModel};
 use fleetcheck_testkit::generator::{Profile, generate_model, generate_temporal_model};
 use fleetcheck_testkit::reference::{Cause, Options, StateGraph};
 use fleetcheck_testkit::seeds::{Statistics, check_seeds};
 
-use crate::cluster::{Setup, run_check};
+use crate::cluster::{Setup, find_owner, run_check};
 
 const STATE_LIMIT: usize = 3000;
 
@@ -27,7 +29,7 @@ struct Case<'a> {
 }
 
 impl Case<'_> {
-    /// Deals the states out to `member_count` members, whatever their owners are.
+    /// Gives the states to their owners among `member_count` members, in groups of random length.
     fn run_members<S: NodeSpace>(
         &mut self,
         member_count: usize,
@@ -35,25 +37,33 @@ impl Case<'_> {
     ) -> Progress {
         let mut setups = Vec::from_iter((0..member_count).map(|_| create_setup()));
         let mut contexts = Vec::from_iter(setups.iter().map(|setup| setup.space.create_context()));
-        for (state, level) in self.graph.states.iter().zip(0..) {
-            let member = self.random.usize(..member_count);
-            let mut cores = self
+        for state in &self.graph.states {
+            let state = self
                 .graph
                 .interpreter
                 .layout
                 .pack_state(state.iter().copied());
-            let sets = vec![
-                setups[member]
-                    .space
-                    .split_state(&mut contexts[member], &mut cores)
-                    .unwrap(),
-            ];
-            setups[member].entries.push(Entries { level, cores, sets });
+            let mut core = state.clone();
+            setups[0]
+                .space
+                .split_state(&mut contexts[0], &mut core)
+                .unwrap();
+            let member = find_owner(&core, member_count);
+            let Setup { space, entries, .. } = &mut setups[member];
+            let set = space
+                .split_state(&mut contexts[member], &mut state.clone())
+                .unwrap();
+            if entries.is_empty() || self.random.u8(..32) == 0 {
+                entries.push(Entries::default());
+            }
+            entries.last_mut().unwrap().push_entry(&core, set);
         }
+        let thread_count = if self.random.u8(..4) == 0 { 3 } else { 1 };
         run_check(
             setups,
             self.graph.states.len(),
-            if self.random.u8(..16) == 0 { 3 } else { 1 },
+            thread_count,
+            self.random.u8(..4) == 0,
         )
     }
 
@@ -90,17 +100,43 @@ impl Case<'_> {
 }
 
 fn draw_query(random: &mut fastrand::Rng, predicate_count: usize) -> CycleQuery {
-    let is_initial = random.u8(..3) == 0;
-    let mut draw_predicate = || random.bool().then(|| random.usize(..predicate_count));
+    let draw_condition = |random: &mut fastrand::Rng| {
+        let [first, second] =
+            [(); 2].map(|()| StateCondition::Predicate(random.usize(..predicate_count)));
+        match random.u8(..8) {
+            0..3 => StateCondition::TRUE,
+            3..5 => first,
+            5..7 => !first,
+            _ => StateCondition::Any(vec![!first, second]),
+        }
+    };
+    let draw_invariant = |random: &mut fastrand::Rng| StepInvariant {
+        source: draw_condition(random),
+        forbidden: Vec::new(),
+    };
+    let stages = Vec::from_iter((0..random.u8(..5)).map(|_| match random.u8(..5) {
+        0..2 => Stage::Test(draw_condition(random)),
+        2..4 => Stage::Repeat(draw_invariant(random)),
+        _ => Stage::Step {
+            required: Vec::new(),
+            forbidden: Vec::new(),
+        },
+    }));
+    let obligations = (0..random.u8(..3)).map(|_| Obligation {
+        kind: FairnessKind::Weak,
+        due: !draw_condition(random),
+        action: None,
+    });
     CycleQuery {
-        is_initial,
-        premise: draw_predicate(),
-        suffix: draw_predicate(),
-        loop_invariant: draw_predicate(),
-        recurring: draw_predicate()
-            .into_iter()
-            .chain(draw_predicate())
-            .collect(),
+        obligations: obligations.collect(),
+        kind: if random.u8(..6) == 0 {
+            QueryKind::FinitePrefix
+        } else {
+            QueryKind::Lasso
+        },
+        stages,
+        suffix: draw_invariant(random),
+        loop_invariant: draw_invariant(random),
         ..CycleQuery::default()
     }
 }
@@ -132,7 +168,7 @@ fn check_model(seed: u64, weakens_fairness: bool, statistics: &Statistics) -> bo
     assert!(graph.has_fair_behaviour(&CycleQuery::default()));
     let mut random = fastrand::Rng::with_seed(seed);
     let mut program = lower_model(&model, &LowerOptions::default()).unwrap();
-    if !program.predicates.is_empty() && random.u8(..3) == 0 {
+    if !program.predicates.is_empty() && random.bool() {
         program.cycle_queries = vec![draw_query(&mut random, program.predicates.len())];
     }
     let compiled: Arc<dyn Model> = Arc::new(compile_program(program, 1).unwrap());
@@ -143,7 +179,8 @@ fn check_model(seed: u64, weakens_fairness: bool, statistics: &Statistics) -> bo
             .map(Arc::new),
         problem: Problem {
             model: compiled.clone(),
-            symmetry: None,
+            canonicalizer: None,
+            memory: None,
             stubborn_sets: None,
             stop: Arc::default(),
             weakens_fairness,
@@ -184,6 +221,7 @@ fn check_model(seed: u64, weakens_fairness: bool, statistics: &Statistics) -> bo
             assert!(expected.causes.contains(&Cause::Liveness(index)));
             statistics.count_case("unreachable goal");
         }
+        ViolationKind::StepPredicateFailed(_) => panic!("a Murphi model has no step predicate"),
         ViolationKind::FairCycle { query, loop_start } => {
             assert_eq!(Some(query), violated_query);
             graph.check_lasso(&queries[query], &path, loop_start);

@@ -20,7 +20,8 @@ pub struct Probe {
 pub fn list_fairness(model: &TypedModel, rules: &[Command]) -> Vec<Fairness> {
     let create_constraint = |(index, Command { instance, .. }): (usize, &Command)| {
         Some(Fairness {
-            predicates: None,
+            enabled: None,
+            taken: None,
             kind: model.rules[instance.declaration as usize].fairness?,
             instance: instance.clone(),
             rules: vec![index],
@@ -68,12 +69,12 @@ impl Lowerer<'_> {
         let goals = self.lower_properties(declarations.map(|leadsto| &leadsto.goal).enumerate())?;
         let (mut predicates, mut queries) = (Vec::new(), Vec::new());
         for (premise, Condition { instance, value }) in premises.into_iter().zip(goals) {
-            queries.push(CycleQuery {
-                instance: instance.clone(),
-                premise: Some(predicates.len()),
-                suffix: Some(predicates.len() + 1),
-                ..CycleQuery::default()
-            });
+            let first = predicates.len();
+            queries.push(CycleQuery::create_leads_to(
+                instance.clone(),
+                first,
+                first + 1,
+            ));
             let value = !value;
             predicates.extend([premise, Condition { instance, value }]);
         }

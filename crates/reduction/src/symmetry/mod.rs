@@ -16,7 +16,6 @@ use std::sync::Arc;
 use fleetcheck_model::{
     Canonicalizer, CompileError, Coordinate, Description, Field, ScalarsetLayout, Symmetry,
 };
-use indexmap::IndexSet;
 use itertools::Itertools;
 
 use enumeration::EnumeratingCanonicalizer;
@@ -168,21 +167,6 @@ impl ScalarsetGroup {
 impl Symmetry for ScalarsetGroup {
     fn get_layout(&self) -> &ScalarsetLayout {
         &self.action.layout
-    }
-
-    fn list_orbit(&self, state: &[u64]) -> Vec<Vec<u64>> {
-        let scalarsets = 0..self.action.element_ranges.len();
-        let generators = scalarsets
-            .flat_map(|index| self.list_generators(index))
-            .collect_vec();
-        let (mut orbit, mut index) = (IndexSet::from([state.to_vec()]), 0);
-        while index < orbit.len() {
-            for generator in &generators {
-                orbit.insert(self.permute_state(generator, &orbit[index]));
-            }
-            index += 1;
-        }
-        orbit.into_iter().collect()
     }
 
     fn get_rule_orbit(&self, rule: usize) -> usize {

@@ -1,27 +1,62 @@
-//! Fair cycles by recursive decomposition into strongly connected components.
+//! Fair cycles by recursive decomposition into strongly connected components. The queries have no
+//! step predicates, and their obligations are weak and without an action.
 
-use fleetcheck_model::{CycleQuery, FairnessKind, PredicateId};
+use std::collections::BTreeSet;
+use std::convert::Infallible;
+
+use fleetcheck_model::{CycleQuery, FairnessKind, Instance, QueryKind, Stage, StateCondition};
 use petgraph::algo::kosaraju_scc;
 use petgraph::graphmap::DiGraphMap;
 
 use super::StateGraph;
 
+/// Returns the nodes in which `stages` can end. `test_node` evaluates a condition in a node.
+fn follow_stages(
+    stages: &[Stage],
+    mut nodes: BTreeSet<usize>,
+    test_node: impl Fn(&StateCondition, usize) -> bool,
+    list_successors: impl Fn(usize) -> Vec<usize>,
+) -> BTreeSet<usize> {
+    for stage in stages {
+        match stage {
+            Stage::Test(condition) => nodes.retain(|&node| test_node(condition, node)),
+            Stage::Step { .. } => {
+                nodes.extend(nodes.clone().into_iter().flat_map(&list_successors))
+            }
+            Stage::Repeat(invariant) => {
+                let mut pending = Vec::from_iter(nodes.clone());
+                while let Some(node) = pending.pop() {
+                    if test_node(&invariant.source, node) {
+                        pending.extend(
+                            list_successors(node)
+                                .into_iter()
+                                .filter(|&it| nodes.insert(it)),
+                        );
+                    }
+                }
+            }
+        }
+    }
+    nodes
+}
+
 impl StateGraph<'_> {
     /// Lists the queries of the `leadsto` instances. Instance `i` has the premise `2 * i` and the
     /// negated goal `2 * i + 1` as predicates.
     pub fn list_leadsto_queries(&self) -> Vec<CycleQuery> {
-        let create_query = |index| CycleQuery {
-            premise: Some(2 * index),
-            suffix: Some(2 * index + 1),
-            ..CycleQuery::default()
-        };
         (0..self.interpreter.leadsto.len())
-            .map(create_query)
+            .map(|index| CycleQuery::create_leads_to(Instance::default(), 2 * index, 2 * index + 1))
             .collect()
     }
 
-    fn test_predicate(&self, predicate: Option<PredicateId>, state: usize) -> bool {
-        predicate.is_none_or(|index| self.nodes[state].predicates[index] == Ok(true))
+    fn test_condition(&self, condition: &StateCondition, state: usize) -> bool {
+        let mut test_atom = |atom: &StateCondition| match *atom {
+            StateCondition::Predicate(index) => {
+                Ok::<_, Infallible>(self.nodes[state].predicates[index] == Ok(true))
+            }
+            _ => unreachable!("a query has only predicates"),
+        };
+        condition.evaluate(&mut test_atom) == Ok(true)
     }
 
     /// Lists the rule and the successor of each step that changes `state`.
@@ -33,22 +68,24 @@ impl StateGraph<'_> {
 
     /// Whether a fair behaviour matches `query`. The graph must be complete.
     pub fn has_fair_behaviour(&self, query: &CycleQuery) -> bool {
-        let first_states = match query.is_initial {
-            true => self.origin.successors.clone(),
-            false => (0..self.nodes.len()).collect(),
+        let follow = |stages: &[Stage], states| {
+            let list_successors = |state| self.list_steps(state).map(|step| step.1).collect();
+            follow_stages(
+                stages,
+                states,
+                |it, state| self.test_condition(it, state),
+                list_successors,
+            )
         };
-        let mut pending = first_states;
-        pending.retain(|&state| self.test_predicate(query.premise, state));
-        let mut is_reached = vec![false; self.nodes.len()];
-        while let Some(state) = pending.pop() {
-            if self.test_predicate(query.suffix, state)
-                && !std::mem::replace(&mut is_reached[state], true)
-            {
-                pending.extend(self.list_steps(state).map(|step| step.1));
-            }
+        let states = follow(
+            &query.stages,
+            self.origin.successors.iter().copied().collect(),
+        );
+        if query.kind == QueryKind::FinitePrefix {
+            return !states.is_empty();
         }
-        let states = (0..self.nodes.len())
-            .filter(|&state| is_reached[state] && self.test_predicate(query.loop_invariant, state));
+        let loop_test = Stage::Test(query.suffix.conjoin(&query.loop_invariant).source);
+        let states = follow(&[Stage::Repeat(query.suffix.clone()), loop_test], states);
         self.has_fair_cycle(query, &Vec::from_iter(states))
     }
 
@@ -78,10 +115,10 @@ impl StateGraph<'_> {
     }
 
     fn has_recurring_states(&self, query: &CycleQuery, states: &[usize]) -> bool {
-        (query.recurring.iter()).all(|&index| {
+        (query.obligations.iter()).all(|it| {
             states
                 .iter()
-                .any(|&state| self.test_predicate(Some(index), state))
+                .any(|&state| !self.test_condition(&it.due, state))
         })
     }
 
@@ -124,18 +161,26 @@ impl StateGraph<'_> {
         }
         let states = &path[loop_start..];
         assert_eq!(states.first(), states.last(), "the loop is open");
-        let holds_from = |predicate, index: usize| {
-            path[index.min(loop_start)..]
-                .iter()
-                .all(|&state| self.test_predicate(predicate, state))
+        let get_next = |index: usize| match index + 1 < path.len() {
+            true => vec![index + 1],
+            false => vec![(loop_start + 1).min(index)],
         };
-        let mut premise_indexes = 0..if query.is_initial { 1 } else { path.len() };
+        let test_index =
+            |condition: &StateCondition, index: usize| self.test_condition(condition, path[index]);
+        let indexes = follow_stages(&query.stages, [0].into(), test_index, get_next);
+        if query.kind == QueryKind::FinitePrefix {
+            return assert!(indexes.contains(&(path.len() - 1)));
+        }
+        let holds_from = |condition, index: usize| {
+            (index.min(loop_start)..path.len()).all(|it| test_index(condition, it))
+        };
         assert!(
-            premise_indexes.any(|index| self.test_predicate(query.premise, path[index])
-                && holds_from(query.suffix, index))
+            indexes
+                .into_iter()
+                .any(|index| holds_from(&query.suffix.source, index))
         );
         assert!(
-            holds_from(query.loop_invariant, loop_start)
+            holds_from(&query.loop_invariant.source, loop_start)
                 && self.has_recurring_states(query, states)
         );
         let is_step = |source, successor| states.windows(2).any(|pair| pair == [source, successor]);

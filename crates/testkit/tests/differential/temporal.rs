@@ -5,7 +5,7 @@ use fleetcheck_job::{PartialOrderReduction, RunOptions};
 use fleetcheck_testkit::generator::{Profile, generate_model, generate_temporal_model};
 use fleetcheck_testkit::product::{
     create_plain_options, draw_hooks, expect_reference_result, find_difference, prepare_job,
-    search_problem,
+    run_searches, search_problem,
 };
 use fleetcheck_testkit::reference::StateGraph;
 use fleetcheck_testkit::seeds::check_seeds;
@@ -39,13 +39,11 @@ fn leadsto_gives_the_reference_result_and_one_lasso() {
                 deadlock: Some(DeadlockMode::Off),
                 ..create_plain_options()
             };
-            let job = prepare_job(&text, &options).unwrap();
-            let problem = Problem {
-                hooks: draw_hooks(&mut random),
-                ..job.get_problem()
-            };
-            let result =
-                expect_reference_result(&graph, &options, job.finish(search_problem(problem, 1)));
+            let result = run_searches(&text, &options, |problem| {
+                let hooks = draw_hooks(&mut random);
+                search_problem(Problem { hooks, ..problem }, 1)
+            });
+            let result = expect_reference_result(&graph, &options, result);
             let lasso = result
                 .violation
                 .filter(|violation| violation.loop_start.is_some());

@@ -7,7 +7,7 @@ use std::collections::{BTreeSet, HashSet};
 use std::sync::Arc;
 
 use fleetcheck_codegen::compile_program;
-use fleetcheck_model::{Expander, Expansion, Instance, Model, Outcome, PropertyKind};
+use fleetcheck_model::{Expander, Expansion, Fairness, Instance, Model, Outcome, PropertyKind};
 use fleetcheck_tla::{
     Builtin, Diagnostic, Expr, ExprKind, Interpreter, Named, Specification, State, Symbol, Value,
     load_files,
@@ -139,17 +139,41 @@ impl Reference<'_> {
                 ExprKind::Builtin(Builtin::Enabled, vec![source.action.clone()]),
                 source.action.span,
             );
-            let actual = expander.evaluate_property(
-                PropertyKind::Predicate,
-                condition.predicates.unwrap().0,
-                encoded,
-            );
-            if let (Ok(actual), Some(expected)) =
+            let actual = match condition.enabled {
+                Some(predicate) => expander
+                    .evaluate_property(PropertyKind::Predicate, predicate, encoded)
+                    .ok(),
+                None => self
+                    .list_fair_successors(expander, condition, encoded)
+                    .map(|it| !it.is_empty()),
+            };
+            if let (Some(actual), Some(expected)) =
                 (actual, self.evaluate_formula(&enabled, state, None))
             {
                 assert_eq!(actual, expected, "ENABLED {} in {state:?}", source.name);
             }
         }
+    }
+
+    /// Lists the other states to which the rules of `fairness` lead. Returns `None` after a failure,
+    /// and if one encoding stands for several states.
+    fn list_fair_successors(
+        &self,
+        expander: &mut dyn Expander,
+        fairness: &Fairness,
+        encoded: &[u64],
+    ) -> Option<Vec<Vec<u64>>> {
+        (self.specification.symmetry.is_empty() && self.specification.view.is_none())
+            .then_some(())?;
+        let mut expansion = Expansion::default();
+        expander.expand_states(encoded, None, &mut expansion, &mut []);
+        let steps = expansion
+            .get_transitions()
+            .iter()
+            .zip(expansion.get_successors().chunks(encoded.len()));
+        let steps = steps
+            .filter(|step| fairness.rules.contains(&(step.0.rule as usize)) && step.1 != encoded);
+        (expansion.failures.is_empty()).then(|| steps.map(|step| step.1.to_vec()).collect())
     }
 
     fn compare_labels(
@@ -161,6 +185,7 @@ impl Reference<'_> {
     ) {
         let (conditions, mut labels) = (&model.get_description().fairness, [0]);
         if conditions.is_empty()
+            || states[0] == states[1]
             || expander
                 .label_step(encoded[0], encoded[1], &mut labels)
                 .is_err()
@@ -171,7 +196,13 @@ impl Reference<'_> {
             .iter()
             .zip(&self.specification.behavior.as_ref().unwrap().fairness)
         {
-            let actual = labels[0] >> condition.predicates.unwrap().1 & 1 != 0;
+            let actual = match condition.taken {
+                Some(predicate) => labels[0] >> predicate & 1 != 0,
+                None => match self.list_fair_successors(expander, condition, encoded[0]) {
+                    Some(successors) => successors.iter().any(|it| it == encoded[1]),
+                    None => continue,
+                },
+            };
             assert_eq!(
                 Some(actual),
                 self.evaluate_formula(&source.action, states[0], Some(states[1])),

@@ -12,7 +12,7 @@ use std::sync::Arc;
 use fleetcheck_liveness::LayeredNodes;
 use fleetcheck_sets::{Plan, RuleSelection, SetContext, SetId, SetSpace, SymbolicModel};
 
-pub use table::hash_core;
+use table::hash_core;
 use table::{CoreTable, push_entry, split_entry};
 
 use super::flat::Evaluator;
@@ -348,6 +348,11 @@ impl StateSpace for LayeredSpace {
 
     fn unpack_cores(&self, _: &mut Context, entries: &[u64], cores: &mut Vec<u64>) {
         cores.extend(self.iterate_entries(entries).flat_map(|(core, _)| core));
+    }
+
+    fn hash_unpacked_cores(&self, cores: &[u64]) -> Vec<u64> {
+        let word_count = self.compiled.get_description().word_count;
+        cores.chunks_exact(word_count).map(hash_core).collect()
     }
 
     fn create_nodes(&self) -> RoundResult<LayeredNodes> {

@@ -1,0 +1,176 @@
+//! Finds a short violation of a temporal property that a finite path can violate, such as
+//! `[](P => []Q)`, before the search. The liveness check finds them all, but only once every state
+//! is known, which never happens in an unbounded model.
+
+use std::collections::HashSet;
+use std::sync::Arc;
+
+use fleetcheck_engine::{Counterexample, ViolationKind};
+use fleetcheck_frontend::StopFlag;
+use fleetcheck_model::{
+    CycleQuery, Expander, Expansion, Model, Outcome, PropertyKind, QueryKind, Stage, StateCondition,
+};
+
+/// Bound on the words of the successors that are generated, counted once per active stage.
+const MAX_WORD_COUNT: usize = 1 << 21;
+/// Bound on the number of those successors.
+const MAX_STEP_COUNT: usize = 1 << 18;
+
+/// A state that a path has reached in a stage of a query.
+struct Position {
+    state: Arc<[u64]>,
+    query: usize,
+    stage: usize,
+    /// The previous position, unless this is a start state.
+    parent: Option<usize>,
+    /// The rule that leads here, or the index of the start state.
+    origin: u32,
+}
+
+struct PrefixSearch<'a> {
+    queries: &'a [CycleQuery],
+    expander: Box<dyn Expander>,
+    /// In breadth-first order.
+    positions: Vec<Position>,
+    visited: HashSet<(Arc<[u64]>, usize, usize)>,
+    remaining_step_count: usize,
+}
+
+/// Why the search ends: with the index of a position that completes a query, or without a result.
+type End = Option<usize>;
+
+/// The result depends on `model` alone, unless `stop` is set. Any failure is left to the engine.
+pub fn find_violating_prefix(model: &Arc<dyn Model>, stop: &StopFlag) -> Option<Counterexample> {
+    let description = model.get_description();
+    let queries = &description.cycle_queries;
+    let indexes = Vec::from_iter(
+        (0..queries.len()).filter(|&it| queries[it].kind == QueryKind::FinitePrefix),
+    );
+    indexes.first()?;
+    let mut search = PrefixSearch {
+        queries,
+        expander: Arc::clone(model).create_expander(),
+        positions: Vec::new(),
+        visited: HashSet::new(),
+        remaining_step_count: MAX_STEP_COUNT.min(MAX_WORD_COUNT / description.word_count),
+    };
+    search.expander.set_stop_flag(stop.clone());
+    let last = search.visit_positions(&**model, &indexes, stop).err()??;
+    let mut path = Vec::from_iter(std::iter::successors(
+        Some(&search.positions[last]),
+        |position| Some(&search.positions[position.parent?]),
+    ));
+    path.reverse();
+    Some(Counterexample {
+        kind: ViolationKind::FairCycle {
+            query: path[0].query as u32,
+            loop_start: path.len() as u32 - 1,
+        },
+        start_state: path[0].origin,
+        rules: path[1..].iter().map(|position| position.origin).collect(),
+        states: path
+            .iter()
+            .map(|position| position.state.to_vec())
+            .collect(),
+    })
+}
+
+impl PrefixSearch<'_> {
+    fn visit_positions(
+        &mut self,
+        model: &dyn Model,
+        queries: &[usize],
+        stop: &StopFlag,
+    ) -> Result<(), End> {
+        let description = model.get_description();
+        let (mut state, mut covers) = (
+            vec![0; description.word_count],
+            vec![0; description.covers.len()],
+        );
+        for (index, &query) in itertools::iproduct!(0..description.start_states.len(), queries) {
+            if model.run_start_state(index, &mut state, &mut covers) == Outcome::Fired {
+                self.enter_stage(&state, (query, 0), None, index as u32)?;
+            }
+        }
+        let (mut expansion, mut labels) = (
+            Expansion::default(),
+            vec![0; description.step_predicate_count.div_ceil(64)],
+        );
+        for index in 0.. {
+            let position = self.positions.get(index).ok_or(None)?;
+            let (state, query, stage) = (position.state.clone(), position.query, position.stage);
+            // A finite prefix has no invariants.
+            let (required, next_stage) = match &self.queries[query].stages[stage] {
+                Stage::Step { required, .. } => (&required[..], stage + 1),
+                _ => (&[][..], stage),
+            };
+            (self.expander).expand_states(&state, None, &mut expansion, &mut covers);
+            if !expansion.failures.is_empty() || stop.load(std::sync::atomic::Ordering::Relaxed) {
+                return Err(None);
+            }
+            let steps = expansion
+                .get_transitions()
+                .iter()
+                .zip(expansion.get_successors().chunks(state.len()));
+            for (transition, successor) in steps.filter(|step| *step.1 != *state) {
+                if !required.is_empty() {
+                    (self.expander.label_step(&state, successor, &mut labels)).map_err(|_| None)?;
+                }
+                if required
+                    .iter()
+                    .all(|bit| labels[bit / 64] >> (bit % 64) & 1 == 1)
+                {
+                    self.enter_stage(successor, (query, next_stage), Some(index), transition.rule)?;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Adds the positions of `state` in `first_stage`, and in the later ones that need no step.
+    fn enter_stage(
+        &mut self,
+        state: &[u64],
+        (query, first_stage): (usize, usize),
+        parent: Option<usize>,
+        origin: u32,
+    ) -> Result<(), End> {
+        self.remaining_step_count = self.remaining_step_count.checked_sub(1).ok_or(None)?;
+        let state = Arc::<[u64]>::from(state);
+        for stage in first_stage.. {
+            let pattern = self.queries[query].stages.get(stage);
+            if let Some(Stage::Test(condition)) = pattern {
+                let holds = condition.evaluate(&mut |atom| match *atom {
+                    StateCondition::Predicate(index) => {
+                        (self
+                            .expander
+                            .evaluate_property(PropertyKind::Predicate, index, &state))
+                        .map_err(|_| None)
+                    }
+                    _ => Err(None),
+                });
+                if holds? {
+                    continue;
+                }
+                break;
+            }
+            if !self.visited.insert((state.clone(), query, stage)) {
+                break;
+            }
+            let state = state.clone();
+            self.positions.push(Position {
+                state,
+                query,
+                stage,
+                parent,
+                origin,
+            });
+            match pattern {
+                None => return Err(Some(self.positions.len() - 1)),
+                Some(Stage::Repeat(_)) => {}
+                Some(_) => break,
+            }
+        }
+        Ok(())
+    }
+}

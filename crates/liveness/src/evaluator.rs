@@ -1,0 +1,177 @@
+//! Evaluates the model on single states.
+
+use std::sync::Arc;
+
+use fleetcheck_model::{
+    Description, Expander, Expansion, FailureId, MemoryAccount, PropertyKind, StepClass,
+    StepPredicateId,
+};
+
+use crate::{Error, Problem, Result};
+
+/// The classes of a step as a bit set: the step predicates, one bit for their failure, and the
+/// fairness constraints that have the rule of the step.
+#[derive(Clone, Copy)]
+pub(crate) struct StepLabel<'a>(pub &'a [u64]);
+
+/// Returns the predicate that holds on the steps on which a step predicate of the model fails.
+pub(crate) fn get_failure_predicate(description: &Description) -> StepPredicateId {
+    description.step_predicate_count
+}
+
+fn get_bit_index(description: &Description, class: StepClass) -> usize {
+    match class {
+        StepClass::Predicate(predicate) => predicate,
+        StepClass::Fairness(index) => get_failure_predicate(description) + 1 + index,
+    }
+}
+
+/// Returns the label of each rule's steps on which no step predicate holds.
+pub(crate) fn list_rule_labels(description: &Description) -> Vec<Box<[u64]>> {
+    let bit_count = get_bit_index(description, StepClass::Fairness(description.fairness.len()));
+    let mut labels = vec![Box::from(vec![0; bit_count.div_ceil(64)]); description.rules.len()];
+    for (index, fairness) in description.fairness.iter().enumerate() {
+        let bit = get_bit_index(description, StepClass::Fairness(index));
+        for &rule in &fairness.rules {
+            let label: &mut Box<[u64]> = &mut labels[rule];
+            label[bit / 64] |= 1 << (bit % 64);
+        }
+    }
+    labels
+}
+
+impl StepLabel<'_> {
+    #[inline]
+    fn has_bit(self, bit: usize) -> bool {
+        self.0[bit / 64] >> (bit % 64) & 1 == 1
+    }
+
+    #[inline]
+    pub fn has_any_predicate(self, predicates: &[StepPredicateId]) -> bool {
+        predicates.iter().any(|&predicate| self.has_bit(predicate))
+    }
+
+    #[inline]
+    pub fn has_classes(self, description: &Description, classes: &[StepClass]) -> bool {
+        (classes.iter()).all(|&class| self.has_bit(get_bit_index(description, class)))
+    }
+}
+
+/// A step that changes its state.
+pub(crate) struct Step<'a> {
+    /// The index of the source among the expanded states.
+    pub source: usize,
+    pub rule: u32,
+    pub label: StepLabel<'a>,
+    pub successor: &'a mut [u64],
+}
+
+/// Evaluates the model on one thread.
+pub struct Evaluator {
+    problem: Problem,
+    expander: Box<dyn Expander>,
+    expansion: Expansion,
+    covers: Vec<u8>,
+    selected_rules: Vec<u64>,
+    rule_labels: Vec<Box<[u64]>>,
+    label: Vec<u64>,
+    /// The least failure of a step predicate so far.
+    pub(crate) failure: Option<FailureId>,
+}
+
+impl Evaluator {
+    pub(crate) fn new(problem: &Problem) -> Self {
+        let description = problem.get_description();
+        let mut expander = Arc::clone(&problem.model).create_expander();
+        expander.set_stop_flag(Arc::clone(&problem.stop));
+        if let Some(memory) = &problem.memory {
+            expander.set_memory_account(MemoryAccount::new(memory));
+        }
+        let rule_labels = list_rule_labels(description);
+        Self {
+            expander,
+            expansion: Expansion::default(),
+            covers: vec![0; description.covers.len()],
+            selected_rules: Vec::new(),
+            label: rule_labels
+                .first()
+                .map_or(Vec::new(), |label| label.to_vec()),
+            rule_labels,
+            failure: None,
+            problem: problem.clone(),
+        }
+    }
+
+    /// The search has found no failure of the property in a reachable state.
+    #[inline]
+    pub(crate) fn test_property(
+        &mut self,
+        kind: PropertyKind,
+        index: usize,
+        state: &[u64],
+    ) -> Result<bool> {
+        let result = self.expander.evaluate_property(kind, index, state);
+        result.map_err(|failure| describe_failure(&self.problem, failure))
+    }
+
+    /// Calls `visit` with the steps of the concatenated `states`.
+    #[inline]
+    pub(crate) fn visit_steps(&mut self, states: &[u64], mut visit: impl FnMut(Step)) -> Result {
+        let description = self.problem.get_description();
+        let word_count = description.word_count;
+        let selected = self.problem.stubborn_sets.as_ref().map(|sets| {
+            let length = description.rules.len().div_ceil(64);
+            self.selected_rules
+                .resize(length * states.len() / word_count, 0);
+            for (index, state) in states.chunks_exact(word_count).enumerate() {
+                sets.select_rules(state, &mut self.selected_rules[index * length..][..length]);
+            }
+            &self.selected_rules[..]
+        });
+        (self.expander).expand_states(states, selected, &mut self.expansion, &mut self.covers);
+        self.problem.check_stop()?;
+        for index in 0..self.expansion.get_transitions().len() {
+            let transition = self.expansion.get_transitions()[index];
+            let source = transition.source as usize;
+            let state = &states[source * word_count..][..word_count];
+            let successor =
+                &mut self.expansion.get_successors_mut()[index * word_count..][..word_count];
+            if state.iter().eq(successor.iter()) {
+                continue;
+            }
+            let mut label = &*self.rule_labels[transition.rule as usize];
+            if description.step_predicate_count > 0 {
+                self.label.fill(0);
+                if let Err(failure) = self.expander.label_step(state, successor, &mut self.label) {
+                    if description.failures[failure as usize].is_limit {
+                        return Err(describe_failure(&self.problem, failure));
+                    }
+                    let bit = get_failure_predicate(description);
+                    self.label[bit / 64] |= 1 << (bit % 64);
+                    self.failure = Some(self.failure.map_or(failure, |least| least.min(failure)));
+                }
+                (self.label.iter_mut().zip(label)).for_each(|(word, rule_word)| *word |= rule_word);
+                label = &self.label;
+            }
+            visit(Step {
+                source,
+                rule: transition.rule,
+                label: StepLabel(label),
+                successor,
+            });
+        }
+        Ok(())
+    }
+}
+
+#[cold]
+fn describe_failure(problem: &Problem, failure: FailureId) -> Error {
+    if let Err(error) = problem.check_stop() {
+        return error;
+    }
+    let failure = &problem.get_description().failures[failure as usize];
+    Error::Exhausted(format!(
+        "a temporal property or fairness condition cannot be evaluated: {} (line {})",
+        failure.message, failure.line
+    ))
+}

@@ -1,0 +1,123 @@
+//! Consecutive own nodes, which one thread at a time works on, with their cores and edges.
+
+use std::borrow::Cow;
+use std::cell::OnceCell;
+use std::sync::OnceLock;
+
+use super::Round;
+use super::host::Record;
+use crate::operation::Steps;
+use crate::space::Usage;
+use crate::{NodeSpace, Result};
+
+/// Bound on the nodes of a member, replicas included.
+pub const MAX_NODE_COUNT: usize = 1 << USAGE_SHIFT;
+const USAGE_SHIFT: u32 = 30;
+
+/// The [`Usage`] above the target node, and the label.
+#[derive(Clone, Copy)]
+pub struct Edge(pub [u32; 2]);
+
+impl Edge {
+    #[inline]
+    pub fn new(target: u32, usage: Usage, label: u32) -> Self {
+        Self([(usage as u32) << USAGE_SHIFT | target, label])
+    }
+
+    #[inline]
+    pub fn get_target(self) -> u32 {
+        self.0[0] & (MAX_NODE_COUNT as u32 - 1)
+    }
+
+    #[inline]
+    pub fn get_label(self) -> u32 {
+        self.0[1]
+    }
+
+    #[inline]
+    pub fn is_followed(self, steps: &Steps) -> bool {
+        let usage = match steps.is_cyclic {
+            true => Usage::Cyclic,
+            false => Usage::General,
+        };
+        self.0[0] >> USAGE_SHIFT & usage as u32 != 0
+    }
+}
+
+pub struct Block {
+    /// Only the flat space spills these.
+    pub cores: Record<u64>,
+    /// The index of each node's first edge and the end of the last, followed by the edges. It is
+    /// empty without edges.
+    pub edges: OnceLock<Record<u32>>,
+}
+
+/// Returns the edges of the node at `offset` of a block whose edges are `words`.
+#[inline]
+pub fn select_edges(words: &[u32], offset: usize) -> &[[u32; 2]] {
+    match words.get(offset..offset + 2) {
+        Some(&[start, end]) => words[start as usize..end as usize].as_chunks().0,
+        _ => &[],
+    }
+}
+
+/// Reads each part of a block from disk at most once.
+pub struct BlockView<'a, S: NodeSpace> {
+    round: Round<'a, S>,
+    block: &'a Block,
+    pub first_node: u32,
+    cores: OnceCell<Cow<'a, [u64]>>,
+    edges: OnceCell<Cow<'a, [u32]>>,
+}
+
+impl<'a, S: NodeSpace> BlockView<'a, S> {
+    /// Opens the block of `node`.
+    #[inline]
+    pub fn new(round: Round<'a, S>, node: u32) -> Self {
+        let index = node >> round.graph.block_shift;
+        Self {
+            round,
+            block: &round.graph.blocks[index as usize],
+            first_node: index << round.graph.block_shift,
+            cores: OnceCell::new(),
+            edges: OnceCell::new(),
+        }
+    }
+
+    /// Switches to the block of `node`, if that is another one.
+    #[inline]
+    pub fn select_block(&mut self, node: u32) {
+        if (node ^ self.first_node) >> self.round.graph.block_shift != 0 {
+            *self = Self::new(self.round, node);
+        }
+    }
+
+    #[inline]
+    pub fn get_cores(&self) -> Result<&[u64]> {
+        if let Some(cores) = self.cores.get() {
+            return Ok(cores);
+        }
+        let cores = self.block.cores.load(self.round.host)?;
+        Ok(self.cores.get_or_init(|| cores))
+    }
+
+    #[inline]
+    pub fn get_core(&self, node: u32) -> Result<&[u64]> {
+        let word_count = self.round.word_count;
+        Ok(&self.get_cores()?[(node - self.first_node) as usize * word_count..][..word_count])
+    }
+
+    #[inline]
+    pub fn iterate_edges(&self, node: u32) -> Result<impl Iterator<Item = Edge> + Clone> {
+        let words = match self.edges.get() {
+            Some(words) => words,
+            None => {
+                let record = self.block.edges.get().expect("the graph is linked");
+                let words = record.load(self.round.host)?;
+                self.edges.get_or_init(|| words)
+            }
+        };
+        let edges = select_edges(words, (node - self.first_node) as usize);
+        Ok(edges.iter().copied().map(Edge))
+    }
+}

@@ -1,0 +1,268 @@
+//! Computes a fairness fixpoint of the flat space in linear time, on one thread.
+//!
+//! Tarjan's algorithm lists the strongly connected components from the bottom up. A component can
+//! meet the obligations that it meets itself, and those of its surviving successors. If it misses
+//! a weak one, it is removed. If it misses a strong one, the states in which that is due are
+//! removed, and the rest is decomposed again. The result equals that of Emerson and Lei.
+
+use fleetcheck_model::{FairnessKind, Obligation, StateCondition};
+
+use super::Round;
+use super::block::{Edge, select_edges};
+use super::graph::Graph;
+use super::obligations::ObligationTable;
+use super::threads::Threads;
+use crate::operation::{Register, Steps};
+use crate::space::Column;
+use crate::{NodeSpace, Result};
+
+/// The decomposition costs about this many visits of a sweep per node.
+const VISITS_PER_NODE: usize = 3;
+/// The marks, and the stacks in a typical graph.
+const BYTES_PER_NODE: usize = 12;
+
+/// A mark is one of these, or 1 plus a position in the stack.
+const UNVISITED: u32 = 0;
+const REMOVED: u32 = u32::MAX;
+/// Is added to the id of the set of obligations that a surviving node can meet.
+const SURVIVED: u32 = 1 << 31;
+
+/// Returns the value of [`Threads::count_visits`] at which sweeps on `thread_count` threads will
+/// have taken as long as a decomposition of the nodes in `register`.
+pub fn get_visit_limit<S: NodeSpace>(
+    threads: &mut Threads<S>,
+    graph: &Graph<S>,
+    register: Register,
+    thread_count: usize,
+) -> usize {
+    if !S::IS_FLAT {
+        return usize::MAX;
+    }
+    let node_count = graph
+        .get_column(register)
+        .iterate_nodes(0..graph.get_own_count())
+        .count();
+    threads.count_visits() + thread_count * (VISITS_PER_NODE * node_count + graph.node_count / 8)
+}
+
+/// Runs the fairness fixpoint. Returns `false`, and changes nothing, if memory is scarce.
+pub fn remove_unfair_states<S: NodeSpace>(
+    threads: &mut Threads<S>,
+    round: Round<S>,
+    steps: &Steps,
+    obligations: &[Obligation],
+) -> Result<bool> {
+    let (graph, empty) = (round.graph, S::Set::default());
+    decompose_graph(
+        threads,
+        round,
+        Register::Region,
+        steps,
+        obligations,
+        |node, has_survived| {
+            let region = if has_survived {
+                graph.load_set(Register::Region, node)
+            } else {
+                empty
+            };
+            graph.update_node(node, region, empty);
+        },
+    )
+}
+
+/// Finishes a closure, as the fixpoint of an obligation that only the closed nodes meet. Returns
+/// `false`, and changes nothing, if memory is scarce.
+pub fn close_states<S: NodeSpace>(
+    threads: &mut Threads<S>,
+    round: Round<S>,
+    steps: &Steps,
+) -> Result<bool> {
+    let obligation = Obligation {
+        kind: FairnessKind::Weak,
+        due: StateCondition::TRUE,
+        action: None,
+    };
+    decompose_graph(
+        threads,
+        round,
+        Register::Open,
+        steps,
+        &[obligation],
+        |node, has_survived| {
+            if has_survived {
+                let region = round.graph.load_set(Register::Region, node);
+                round.graph.update_node(node, region, S::Set::default());
+            }
+        },
+    )
+}
+
+/// Calls `finish` with each own node in `register`, and with whether it survives. Under
+/// [`Register::Open`], the other nodes of the region meet every obligation.
+fn decompose_graph<S: NodeSpace>(
+    threads: &mut Threads<S>,
+    round: Round<S>,
+    register: Register,
+    steps: &Steps,
+    obligations: &[Obligation],
+    finish: impl Fn(u32, bool) + Sync,
+) -> Result<bool> {
+    let graph = round.graph;
+    let edges = graph.blocks.iter().map(|block| {
+        block
+            .cores
+            .get_resident()
+            .and(block.edges.get()?.get_resident())
+    });
+    let (Some(edges), byte_count) = (
+        edges.collect::<Option<Vec<_>>>(),
+        graph.node_count * BYTES_PER_NODE,
+    ) else {
+        return Ok(false);
+    };
+    if !round.host.try_reserve_memory(byte_count) {
+        return Ok(false);
+    }
+    threads.run_tasks(round, 1, |worker, _| {
+        let mut search = Decomposition {
+            table: ObligationTable::new(worker, round, steps, obligations),
+            edges: &edges,
+            block_shift: graph.block_shift,
+            marks: vec![REMOVED; graph.node_count],
+            stack: Vec::new(),
+            frames: Vec::new(),
+        };
+        if register == Register::Open {
+            let mark = SURVIVED + search.table.intern_all();
+            for node in graph
+                .get_column(Register::Region)
+                .iterate_nodes(0..graph.node_count as u32)
+            {
+                let is_open = graph.load_set(register, node) != S::Set::default();
+                search.marks[node as usize] = if is_open { REMOVED } else { mark };
+            }
+        }
+        let iterate_nodes = |range| graph.get_column(register).iterate_nodes(range);
+        iterate_nodes(0..graph.get_own_count())
+            .for_each(|node| search.marks[node as usize] = UNVISITED);
+        // Most edges lead to later nodes, so this order keeps the search shallow.
+        for root in (0..graph.get_own_count()).rev() {
+            if search.marks[root as usize] == UNVISITED {
+                search.visit_root(root)?;
+            }
+        }
+        iterate_nodes(0..graph.get_own_count())
+            .for_each(|node| finish(node, search.marks[node as usize] != REMOVED));
+        Ok(())
+    })?;
+    round.host.release_memory(byte_count);
+    Ok(true)
+}
+
+struct Frame {
+    node: u32,
+    next_edge: u32,
+    /// The least mark that the node is known to reach.
+    least_mark: u32,
+}
+
+struct Decomposition<'a, 'r, S: NodeSpace> {
+    table: ObligationTable<'a, 'r, S>,
+    /// By block.
+    edges: &'a [&'a [u32]],
+    block_shift: u32,
+    marks: Vec<u32>,
+    /// The visited nodes whose component is not complete.
+    stack: Vec<u32>,
+    frames: Vec<Frame>,
+}
+
+impl<'a, S: NodeSpace> Decomposition<'a, '_, S> {
+    #[inline]
+    fn get_edges(&self, node: u32) -> &'a [[u32; 2]] {
+        let offset = node & ((1 << self.block_shift) - 1);
+        select_edges(
+            self.edges[(node >> self.block_shift) as usize],
+            offset as usize,
+        )
+    }
+
+    #[inline]
+    fn enter_node(&mut self, node: u32) -> Frame {
+        self.stack.push(node);
+        let least_mark = self.stack.len() as u32;
+        self.marks[node as usize] = least_mark;
+        Frame {
+            node,
+            next_edge: 0,
+            least_mark,
+        }
+    }
+
+    fn visit_root(&mut self, root: u32) -> Result {
+        let (first_frame, mut frame) = (self.frames.len(), self.enter_node(root));
+        'nodes: loop {
+            self.table.round.space.get_problem().check_stop()?;
+            for edge in self.get_edges(frame.node)[frame.next_edge as usize..]
+                .iter()
+                .copied()
+                .map(Edge)
+            {
+                frame.next_edge += 1;
+                match self.marks[edge.get_target() as usize] {
+                    SURVIVED.. => {}
+                    _ if !self.table.is_followed(edge)? => {}
+                    UNVISITED => {
+                        let child = self.enter_node(edge.get_target());
+                        self.frames.push(std::mem::replace(&mut frame, child));
+                        continue 'nodes;
+                    }
+                    mark => frame.least_mark = frame.least_mark.min(mark),
+                }
+            }
+            let least_mark = frame.least_mark;
+            if least_mark == self.marks[frame.node as usize] {
+                self.decide_component(least_mark as usize - 1)?;
+            }
+            if self.frames.len() == first_frame {
+                return Ok(());
+            }
+            frame = self.frames.pop().expect("the frame has a parent");
+            frame.least_mark = frame.least_mark.min(least_mark);
+        }
+    }
+
+    /// Pops the component that begins at `position` of the stack, and marks its nodes.
+    fn decide_component(&mut self, position: usize) -> Result {
+        self.table.start_component();
+        for &node in &self.stack[position..] {
+            let edges = self.get_edges(node).iter().copied().map(Edge);
+            self.table.add_node(edges.map(|edge| {
+                match self.marks[edge.get_target() as usize] {
+                    REMOVED => (edge, false, None),
+                    mark => (edge, true, mark.checked_sub(SURVIVED)),
+                }
+            }))?;
+        }
+        let mut mark = REMOVED;
+        if self.table.meets_weak_obligations(&self.stack[position..])? {
+            let unfair_nodes = self.table.list_unfair_nodes(&self.stack[position..])?;
+            if !unfair_nodes.is_empty() {
+                let nodes = self.stack.split_off(position);
+                nodes
+                    .iter()
+                    .for_each(|&node| self.marks[node as usize] = UNVISITED);
+                (unfair_nodes.into_iter()).for_each(|node| self.marks[node as usize] = REMOVED);
+                for node in nodes {
+                    if self.marks[node as usize] == UNVISITED {
+                        self.visit_root(node)?;
+                    }
+                }
+                return Ok(());
+            }
+            mark = SURVIVED + self.table.intern_met();
+        }
+        (self.stack.drain(position..)).for_each(|node| self.marks[node as usize] = mark);
+        Ok(())
+    }
+}

@@ -1,0 +1,70 @@
+//! What a member needs from its surroundings, and the data that it may move to disk there.
+
+use std::borrow::Cow;
+
+use bytemuck::Pod;
+
+use crate::Result;
+
+pub trait Host<Set>: Sync {
+    /// Returns the index of this member.
+    fn get_member(&self) -> u32;
+    /// Whether this member owns every node.
+    fn is_alone(&self) -> bool;
+    /// Returns the member that owns each of the concatenated `cores`. All members agree, in every
+    /// round.
+    fn find_owners(&self, cores: &[u64]) -> Vec<u32>;
+    /// Delivers `batch` to another member, exactly once, as an input of its next round.
+    fn send_batch(&self, member: u32, batch: Vec<u8>);
+    /// Returns one of the batches of the previous round that no call has returned yet.
+    fn receive_batch(&self) -> Result<Option<Vec<u8>>>;
+    /// Charges memory that the graph cannot do without. Returns
+    /// [`Error::Exhausted`](crate::Error::Exhausted) if that is too much.
+    fn reserve_memory(&self, byte_count: usize) -> Result;
+    /// Charges memory only if the run has it to spare, and returns whether it had.
+    fn try_reserve_memory(&self, byte_count: usize) -> bool;
+    fn release_memory(&self, byte_count: usize);
+    /// Writes `bytes` to disk, and returns their address.
+    fn write_record(&self, bytes: &[u8]) -> Result<u64>;
+    fn read_record(&self, address: u64) -> Result<Vec<u8>>;
+    /// Whether to call `collect_garbage` once the running tasks have ended.
+    fn should_collect_garbage(&self) -> bool;
+    /// Frees the sets that neither `roots` nor the host refer to, but keeps the labels of edges
+    /// valid. No other thread runs meanwhile.
+    fn collect_garbage(&self, roots: Vec<Set>);
+}
+
+/// An immutable array, which is on disk if memory was scarce when it was created.
+pub enum Record<T> {
+    Resident(Box<[T]>),
+    Spilled(u64),
+}
+
+impl<T: Pod> Record<T> {
+    pub fn new<Set>(values: &[T], host: &dyn Host<Set>) -> Result<Self> {
+        match values.is_empty() || host.try_reserve_memory(size_of_val(values)) {
+            true => Ok(Self::Resident(values.into())),
+            false => host
+                .write_record(bytemuck::cast_slice(values))
+                .map(Self::Spilled),
+        }
+    }
+
+    #[inline]
+    pub fn get_resident(&self) -> Option<&[T]> {
+        match self {
+            Self::Resident(values) => Some(values),
+            Self::Spilled(_) => None,
+        }
+    }
+
+    #[inline]
+    pub fn load<Set>(&self, host: &dyn Host<Set>) -> Result<Cow<'_, [T]>> {
+        Ok(match self {
+            Self::Resident(values) => Cow::Borrowed(values),
+            Self::Spilled(address) => {
+                bytemuck::pod_collect_to_vec(&host.read_record(*address)?).into()
+            }
+        })
+    }
+}

@@ -1,0 +1,164 @@
+//! Expresses fairness by the rules of the next-state action where that is possible. Such a
+//! constraint needs no predicates: the edges of the graph tell where it is enabled and taken.
+
+use std::sync::Arc;
+
+use fleetcheck_model::{Fairness, FairnessKind, Instance, QueryKind};
+use fleetcheck_tla::{Binder, Builtin, ExprKind, Result};
+use itertools::Itertools;
+
+use super::signature::SignatureWriter;
+use super::{TemporalChecks, add_predicate};
+use crate::code::{Code, Node, NodeKind};
+use crate::compiler::Compiler;
+use crate::compiler::nodes::{create_builtin, create_constant, create_node, remove_caches};
+use crate::system::Rule;
+use crate::value::Value;
+
+/// A `WF_v(A)` or `SF_v(A)`.
+pub struct FairAction {
+    name: String,
+    kind: FairnessKind,
+    /// `A`.
+    action: Code,
+    /// The variables of `v`, if it lists each variable of the specification and nothing else.
+    variables: Option<Vec<usize>>,
+    /// `ENABLED` ranges over the variables of an instantiated module.
+    is_instantiated: bool,
+    enabled: Code,
+    taken: Code,
+}
+
+fn list_variables(subscript: &Code) -> Option<Vec<usize>> {
+    match &remove_caches(subscript).kind {
+        NodeKind::Variable(variable) => Some(vec![*variable]),
+        NodeKind::Record(_, items) => items
+            .iter()
+            .map(list_variables)
+            .collect::<Option<Vec<_>>>()
+            .map(|it| it.concat()),
+        _ => None,
+    }
+}
+
+/// Makes each step of `action` compare the old and new values of `variables`, as `<<A>>_v` does.
+/// That fails if the first that changes takes a value of another kind.
+fn add_comparison(action: &Code, variables: &[usize]) -> Code {
+    let kind = match &action.kind {
+        NodeKind::Binder(Binder::Exists, bounds, body) => NodeKind::Binder(
+            Binder::Exists,
+            bounds.clone(),
+            add_comparison(body, variables),
+        ),
+        NodeKind::Scope(registers, body) => {
+            NodeKind::Scope(registers.clone(), add_comparison(body, variables))
+        }
+        _ => {
+            let outcomes = [
+                create_node(NodeKind::Changed(variables.to_vec())),
+                create_constant(Value::from_boolean(true)),
+            ];
+            return create_builtin(
+                Builtin::And,
+                [action.clone(), create_builtin(Builtin::Or, outcomes)],
+            );
+        }
+    };
+    Arc::new(Node { kind, ..**action })
+}
+
+impl FairAction {
+    pub fn compile<'a>(
+        compiler: &mut Compiler<'a>,
+        fairness: &'a fleetcheck_tla::Fairness,
+    ) -> Result<Self> {
+        let (ExprKind::Builtin(_, operands), ExprKind::Builtin(_, enabled_operands)) =
+            (&fairness.action.kind, &fairness.enabled.kind)
+        else {
+            unreachable!("they are `<<A>>_v` and its `ENABLED`");
+        };
+        let variables = list_variables(&compiler.compile_formula(&operands[1])?);
+        let variable_count = compiler.routines.variable_count;
+        Ok(Self {
+            name: fairness.name.clone(),
+            kind: match fairness.is_strong {
+                true => FairnessKind::Strong,
+                false => FairnessKind::Weak,
+            },
+            action: compiler.compile_formula(&operands[0])?,
+            variables: variables.filter(|list| list.iter().unique().count() == variable_count),
+            is_instantiated: enabled_operands.len() > 1,
+            enabled: compiler.compile_formula(&fairness.enabled)?,
+            taken: compiler.compile_formula(&fairness.action)?,
+        })
+    }
+}
+
+impl TemporalChecks {
+    /// `split_action` must have made `rules` of the next-state action. With `has_constraints`, a
+    /// rule may be enabled without an edge.
+    pub fn resolve_fairness(
+        &mut self,
+        rules: &mut [Rule],
+        mut split_action: impl FnMut(Code) -> Vec<Rule>,
+        has_constraints: bool,
+    ) {
+        let actions = std::mem::take(&mut self.fair_actions);
+        let mut writer = SignatureWriter::default();
+        let signatures = (0..rules.len()).filter(|_| !actions.is_empty());
+        let rules_by_signature = signatures
+            .filter_map(|rule| Some((writer.write_closure(&rules[rule].action)?, rule)))
+            .into_group_map();
+        // Then every path can be continued fairly, if the constraints are ignored.
+        let mut is_machine_closed = !self.has_assumptions;
+        let mut comparisons = Vec::new();
+        for action in actions {
+            let parts = split_action(action.action).into_iter();
+            let parts =
+                parts.map(|part| rules_by_signature.get(&writer.write_closure(&part.action)?));
+            let own_rules = parts.collect::<Option<Vec<_>>>();
+            is_machine_closed &= own_rules.is_some() && !action.is_instantiated;
+            let mut fairness = Fairness {
+                instance: Instance {
+                    name: action.name,
+                    ..Instance::default()
+                },
+                kind: action.kind,
+                rules: Vec::new(),
+                enabled: None,
+                taken: None,
+            };
+            match own_rules.zip(action.variables) {
+                Some((own_rules, variables)) => {
+                    fairness.rules = own_rules
+                        .into_iter()
+                        .flatten()
+                        .copied()
+                        .sorted()
+                        .dedup()
+                        .collect();
+                    comparisons
+                        .extend(fairness.rules.iter().map(|&rule| (rule, variables.clone())));
+                }
+                None => {
+                    fairness.taken = Some(add_predicate(&mut self.step_predicates, action.taken))
+                }
+            }
+            if fairness.taken.is_some() || has_constraints || action.is_instantiated {
+                fairness.enabled = Some(add_predicate(&mut self.state_predicates, action.enabled));
+            }
+            self.fairness.push(fairness);
+        }
+        for (rule, variables) in comparisons.into_iter().unique() {
+            rules[rule].action.code = add_comparison(&rules[rule].action.code, &variables);
+        }
+        if is_machine_closed && (!has_constraints || self.fairness.is_empty()) {
+            (self.queries).retain(|query| query.kind != QueryKind::FairnessWitness);
+        }
+        for query in &mut self.queries {
+            if query.kind == QueryKind::FinitePrefix && !is_machine_closed {
+                query.kind = QueryKind::Lasso;
+            }
+        }
+    }
+}

@@ -65,16 +65,25 @@ pub struct Problem {
 impl Problem {
     /// Whether a search on sets is possible, as far as that is known without translating the model.
     pub(crate) fn may_use_sets(&self) -> bool {
-        !matches!(self.reduction, Reduction::Stubborn(_)) && self.model.get_program().is_some()
+        !matches!(self.reduction, Reduction::Stubborn(_))
+            && (self.model.get_program().is_some() || self.model.has_learner())
     }
 
     /// Translates the model for a search on sets, or returns why there can be none.
-    pub fn create_symbolic_model(&self, stop: &AtomicBool) -> Result<SymbolicModel, &'static str> {
+    pub fn create_symbolic_model(
+        &self,
+        stop: &Arc<AtomicBool>,
+    ) -> Result<SymbolicModel, &'static str> {
         if matches!(self.reduction, Reduction::Stubborn(_)) {
             return Err("stubborn sets select the rules of single states");
         }
-        let program =
-            (self.model.get_program()).ok_or("the model is not compiled to native code")?;
+        let Some(program) = self.model.get_program() else {
+            let learn_model = |learner| SymbolicModel::learn_model(&*self.model, learner, stop);
+            return self.model.create_learner().and_then(learn_model).ok_or(
+                "the specification has a SYMMETRY, VIEW or ACTION_CONSTRAINT, a temporal formula \
+                 on steps, variables with too many values, or fewer than 2 or over 4,096 fields",
+            );
+        };
         let scalarsets = self.symmetry.as_ref().map(|group| group.get_layout());
         SymbolicModel::new(program, scalarsets, stop).ok_or(
             "the model has a loop or recursion without a small static bound, fewer than 2 or over \

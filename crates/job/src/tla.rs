@@ -50,8 +50,8 @@ impl SourceModel for TlaSource {
                 ..Instance::default()
             }
         };
-        let mut lowered = lower_specification(&checked.specification, &options, &name_rule)
-            .map_err(|error| {
+        let lowered =
+            lower_specification(&checked.specification, &options, &name_rule).map_err(|error| {
                 // The lowering has no location for an error in the initial predicate.
                 let located = (error.span.is_none() && error.kind == ErrorKind::Invalid)
                     .then(|| checked.find_initial_error(stop));
@@ -73,10 +73,7 @@ impl SourceModel for TlaSource {
             return Err(checked.specification.report_error(&error));
         }
         Ok(Lowered {
-            executable: match lowered.program.take() {
-                Some(program) => Executable::Program(program.into()),
-                None => Executable::Model(lowered.get_model()),
-            },
+            executable: Executable::Model(lowered.get_model()),
             encoding: Box::new(TlaEncoding {
                 checked: checked.clone(),
                 lowered,

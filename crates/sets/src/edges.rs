@@ -2,7 +2,7 @@
 
 use crate::operations::cores::{list_core_steps, read_labels};
 use crate::operations::events::Source;
-use crate::operations::{action, algebra, backward};
+use crate::operations::{action, algebra, backward, learning};
 use crate::term::{Shape, TermId};
 use crate::{RuleSelection, SetContext, SetId, SetResult, SetSpace};
 
@@ -45,6 +45,7 @@ impl SetContext {
     ) -> SetResult<()> {
         self.run_operation(|scope, layer| {
             let labels = read_labels(scope, core);
+            learning::learn_set(scope, &labels, set)?;
             let mut target_core = core.to_vec();
             for (target_labels, residual) in
                 list_core_steps(scope, Source::Rules(rules), &labels, set)?

@@ -4,11 +4,12 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use fleetcheck_model::{
-    Description, Expander, Expansion, FailureId, Model, Outcome, PropertyKind, Transition,
+    Description, Expander, Expansion, FailureId, Learner, Model, Outcome, PropertyKind, Transition,
     add_checksums,
 };
 
 use crate::digest::Digest;
+use crate::learning::TreeLearner;
 use crate::machine::Machine;
 
 /// A thread discards its caches when they grow by this many bytes.
@@ -22,6 +23,7 @@ pub struct TlaModel {
     /// Each thread starts with a copy.
     template: Arc<Machine>,
     pub digest: Arc<Digest>,
+    has_learner: bool,
     /// Serves the calls that are made outside a search.
     shared: Mutex<TlaExpander>,
 }
@@ -33,6 +35,7 @@ impl TlaModel {
         start_states: Vec<u64>,
         machine: Machine,
         digest: Arc<Digest>,
+        has_learner: bool,
     ) -> Self {
         let template = Arc::new(machine);
         Self {
@@ -42,6 +45,7 @@ impl TlaModel {
             shared: Mutex::new(TlaExpander::new(&template, &digest)),
             template,
             digest,
+            has_learner,
         }
     }
 
@@ -53,6 +57,14 @@ impl TlaModel {
 impl Model for TlaModel {
     fn get_description(&self) -> &Description {
         &self.description
+    }
+
+    fn has_learner(&self) -> bool {
+        self.has_learner
+    }
+
+    fn create_learner(&self) -> Option<Box<dyn Learner>> {
+        (self.has_learner).then(|| Box::new(TreeLearner::new(self.template.runner.clone())) as _)
     }
 
     fn run_start_state(&self, index: usize, state: &mut [u64], _covers: &mut [u8]) -> Outcome {

@@ -30,6 +30,7 @@ pub enum Source {
 /// The actions of a source by the layer in which they begin.
 struct SourceTable {
     source: Source,
+    version_number: u32,
     /// No layer past the last one with an action has an entry.
     layers: Vec<Vec<TermId>>,
     is_always_true: bool,
@@ -91,16 +92,17 @@ impl EventStore {
         import_term(&model.terms, terms, &mut self.imported.lock(), term)
     }
 
-    /// Returns the event set of the top layer. `list_actions` is called once per source.
+    /// Returns the event set of the top layer. `list_actions` is called once per source and
+    /// version number.
     fn get_top_events(
         &self,
         terms: &Terms,
-        source: Source,
+        key: (Source, u32),
         list_actions: impl FnOnce() -> Vec<TermId>,
     ) -> u32 {
-        let create_table = || Self::create_table(terms, source, list_actions());
-        let table =
-            (self.tables).intern_value(source, |table| table.source == source, create_table);
+        let create_table = || Self::create_table(terms, key, list_actions());
+        let has_key = |table: &SourceTable| (table.source, table.version_number) == key;
+        let table = self.tables.intern_value(key, has_key, create_table);
         let is_always_true = self.tables.get_value(table).is_always_true;
         self.intern_events(
             terms,
@@ -110,7 +112,11 @@ impl EventStore {
         )
     }
 
-    fn create_table(terms: &Terms, source: Source, mut actions: Vec<TermId>) -> SourceTable {
+    fn create_table(
+        terms: &Terms,
+        (source, version_number): (Source, u32),
+        mut actions: Vec<TermId>,
+    ) -> SourceTable {
         actions.sort_unstable();
         actions.dedup();
         let mut layers: Vec<Vec<TermId>> = Vec::new();
@@ -123,6 +129,7 @@ impl EventStore {
         }
         SourceTable {
             source,
+            version_number,
             layers,
             is_always_true: actions.contains(&TermId::TRUE),
         }
@@ -225,7 +232,10 @@ fn list_rule_actions<'a>(
 }
 
 pub fn get_top_events(scope: &mut Scope, source: Source) -> u32 {
-    let tables @ Tables { model, memos, .. } = scope.tables;
+    if let Some(&events) = scope.local.top_events.get(&source) {
+        return events;
+    }
+    let (tables @ Tables { memos, .. }, model) = (scope.tables, scope.get_model());
     let list_actions = || match source {
         Source::Rules(selection) => list_rule_actions(tables, model.select_rules(selection)),
         Source::Disjuncts(predicate) => {
@@ -236,16 +246,10 @@ pub fn get_top_events(scope: &mut Scope, source: Source) -> u32 {
             actions
         }
     };
-    let find_events = || {
-        memos
-            .events
-            .get_top_events(&memos.terms, source, list_actions)
-    };
-    *scope
-        .local
-        .top_events
-        .entry(source)
-        .or_insert_with(find_events)
+    let key = (source, model.get_version_number());
+    let events = memos.events.get_top_events(&memos.terms, key, list_actions);
+    scope.local.top_events.insert(source, events);
+    events
 }
 
 /// Makes `rules` all the rules of a space that has no event set yet, and returns their event set.
@@ -254,7 +258,10 @@ pub fn get_subset_events(scope: &Scope, rules: &[usize]) -> u32 {
     let list_actions = || list_rule_actions(tables, rules.iter().map(|&rule| &model.rules[rule]));
     (memos.events).get_top_events(
         &memos.terms,
-        Source::Rules(RuleSelection::All),
+        (
+            Source::Rules(RuleSelection::All),
+            model.get_version_number(),
+        ),
         list_actions,
     )
 }

@@ -103,6 +103,8 @@ pub struct Local {
     pub steps: FrontCache,
     pub dispatches: FrontCache,
     pub top_events: FxHashMap<Source, u32>,
+    /// The version of a learned model that replaces the first one.
+    pub version: Option<Arc<SymbolicModel>>,
     span: Span,
     work: u64,
     next_poll: u64,
@@ -131,6 +133,18 @@ pub fn create_key(high: u32, low: u32) -> u64 {
 }
 
 impl<'a> Scope<'a> {
+    pub fn get_model(&self) -> Arc<SymbolicModel> {
+        Arc::clone(self.local.version.as_ref().unwrap_or(&self.tables.model))
+    }
+
+    pub fn get_version_number(&self) -> u32 {
+        self.local
+            .version
+            .as_ref()
+            .unwrap_or(&self.tables.model)
+            .get_version_number()
+    }
+
     #[inline(always)]
     pub fn get_terms(&self) -> &'a Terms {
         &self.tables.memos.terms

@@ -8,6 +8,7 @@ use super::algebra::subtract_sets;
 use super::cores::{Labels, get_lower_events, get_lower_term};
 use super::counting::count_states;
 use super::events::Source;
+use super::learning::learn_set;
 use super::selection::select_states;
 use crate::term::TermId;
 use crate::{Predicate, SetError, SetId, SetResult};
@@ -32,7 +33,15 @@ pub fn compute_statistics(
     is_expanded: bool,
 ) -> SetResult<SetStatistics> {
     let tables = scope.tables;
-    let (model, set_layer) = (&*tables.model, tables.plan.core_layer_count);
+    // One version must be exact on all entries.
+    while {
+        let number = scope.get_version_number();
+        for (labels, set) in entries {
+            learn_set(scope, labels, *set)?;
+        }
+        number != scope.get_version_number()
+    } {}
+    let (model, set_layer) = (scope.get_model(), tables.plan.core_layer_count);
     let import = |term| tables.import_term(term);
     let rules = if is_expanded { &model.rules[..] } else { &[] };
 
@@ -69,8 +78,11 @@ pub fn compute_statistics(
             covers[cover] = (count_states(scope, condition, *set, set_layer)? > 0).into();
         }
     }
-    let mut rule_counts = sums[1..].to_vec();
-    rule_counts.resize(model.rules.len(), 0);
+    let last_rule = model.rules.len().checked_sub(1);
+    let mut rule_counts = vec![0; last_rule.map_or(0, |rule| model.get_described_rule(rule) + 1)];
+    for (rule, &sum) in sums[1..].iter().enumerate() {
+        add_product(&mut rule_counts[model.get_described_rule(rule)], sum, 1)?;
+    }
     Ok(SetStatistics {
         stabilizer_sum: sums[0],
         rule_counts,

@@ -70,7 +70,7 @@ impl<'a> Round<'a> {
         start_states.first()?;
         let limits = (Instant::now() + SAMPLE_TIMEOUT, &**stop);
         let sample = Sample::collect_states(
-            native,
+            (native, model),
             &start_states,
             SAMPLE_SIZE,
             &mut random.fork(),
@@ -83,10 +83,12 @@ impl<'a> Round<'a> {
                 stop,
             },
             affinities: Affinities::new(model, &sample),
-            declarations: description
-                .rules
-                .iter()
-                .map(|rule| rule.instance.declaration)
+            declarations: (0..model.rules.len())
+                .map(|rule| {
+                    description.rules[model.get_described_rule(rule)]
+                        .instance
+                        .declaration
+                })
                 .collect(),
             description,
             start_states,

@@ -4,9 +4,10 @@ use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Instant;
 
-use fleetcheck_model::{Field, Model, Outcome};
+use fleetcheck_model::{Field, Model};
 use rustc_hash::FxHashSet;
 
+use crate::SymbolicModel;
 use crate::store::mix_bits;
 
 /// Consecutive states of a walk are nearly equal, so only one in this many is kept.
@@ -35,19 +36,19 @@ pub struct Sample {
 impl Sample {
     /// Collects up to `state_count` states before `deadline`.
     pub fn collect_states(
-        model: &dyn Model,
+        (native, model): (&dyn Model, &SymbolicModel),
         start_states: &[Vec<u64>],
         state_count: usize,
         random: &mut fastrand::Rng,
         (deadline, stop): (Instant, &AtomicBool),
     ) -> Self {
-        let description = model.get_description();
+        let description = native.get_description();
         let mut sample = Self {
             walks: Vec::new(),
             states: Vec::new(),
-            firing_counts: vec![0; description.rules.len()],
+            firing_counts: vec![0; model.rules.len()],
         };
-        let mut rules = Vec::from_iter(0..description.rules.len());
+        let mut rules = Vec::from_iter(0..model.rules.len());
         let (mut covers, mut successor) =
             (vec![0; description.covers.len()], start_states[0].clone());
         let mut seen = FxHashSet::default();
@@ -60,7 +61,7 @@ impl Sample {
                 .resize_with(MAX_WALK_COUNT.min(walk + 1), Vec::new);
             let mut state = start_states[random.usize(..start_states.len())].clone();
             // A rule that is always enabled, such as a crash, would otherwise always come early.
-            let rates = Vec::from_iter(description.rules.iter().map(|_| 255 >> random.u32(..5)));
+            let rates = Vec::from_iter(model.rules.iter().map(|_| 255 >> random.u32(..5)));
             let mut repeat_count = 0;
             seen.clear();
             for step in 0..MAX_WALK_LENGTH {
@@ -72,7 +73,7 @@ impl Sample {
                     let other = random.usize(index..rules.len());
                     rules.swap(index, other);
                     let rule = rules[index];
-                    if model.fire_rule(rule, &state, &mut successor, &mut covers) == Outcome::Fired
+                    if model.fire_rule(native, rule, (&state, &mut successor), &mut covers)
                         && successor != state
                     {
                         choice = Some(rule);
@@ -84,7 +85,7 @@ impl Sample {
                 let Some(rule) = choice.filter(|_| repeat_count < MAX_REPEAT_COUNT) else {
                     break;
                 };
-                model.fire_rule(rule, &state, &mut successor, &mut covers);
+                model.fire_rule(native, rule, (&state, &mut successor), &mut covers);
                 if let Some(walk) = sample.walks.get_mut(walk) {
                     walk.push((state.clone(), rule));
                 }

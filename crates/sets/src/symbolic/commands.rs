@@ -27,6 +27,37 @@ pub struct RuleTerms {
     pub covers: Vec<(usize, TermId)>,
 }
 
+impl RuleTerms {
+    /// `is_kept` says whether the successor satisfies the assumptions.
+    pub fn new(
+        terms: &Terms,
+        is_enabled: TermId,
+        fails: TermId,
+        is_kept: TermId,
+        writes: Vec<(u32, TermId)>,
+    ) -> Self {
+        let is_transition = terms.conjoin_terms(is_enabled, terms.negate_term(fails));
+        let fires = terms.conjoin_terms(is_transition, is_kept);
+        let differences = writes.iter().map(|&(field, code)| {
+            terms.create_binary(
+                Operator::NotEqual,
+                code,
+                terms.create_term(Shape::Field(field)),
+            )
+        });
+        Self {
+            fires,
+            is_pruned: terms.conjoin_terms(is_transition, terms.negate_term(is_kept)),
+            fails,
+            is_transition,
+            is_enabled,
+            changes_state: terms.conjoin_terms(fires, disjoin_all(terms, differences)),
+            covers: Vec::new(),
+            writes,
+        }
+    }
+}
+
 pub struct ConditionTerms {
     /// It is true and does not fail.
     pub holds: TermId,
@@ -115,34 +146,17 @@ impl<'a> Translator<'a> {
             }
         }
 
-        let is_transition = terms.conjoin_terms(completes, terms.negate_term(fails));
-        let fires = terms.conjoin_terms(is_transition, is_kept);
         let mut writes = Vec::from_iter(
             written
                 .into_iter()
                 .flat_map(|(field, code)| self.slices.split_code(terms, field, code)),
         );
         writes.sort_unstable();
-        let differences = writes.iter().map(|&(field, code)| {
-            terms.create_binary(
-                Operator::NotEqual,
-                code,
-                terms.create_term(Shape::Field(field)),
-            )
-        });
-        let covers = hits
-            .into_iter()
-            .map(|(cover, is_hit)| (cover, terms.conjoin_terms(is_hit, fires)));
-        Some(RuleTerms {
-            fires,
-            is_pruned: terms.conjoin_terms(is_transition, terms.negate_term(is_kept)),
-            fails,
-            is_transition,
-            is_enabled: completes,
-            changes_state: terms.conjoin_terms(fires, disjoin_all(terms, differences)),
-            covers: covers.collect(),
-            writes,
-        })
+        let mut rule = RuleTerms::new(terms, completes, fails, is_kept, writes);
+        let covers = (hits.into_iter())
+            .map(|(cover, is_hit)| (cover, terms.conjoin_terms(is_hit, rule.fires)));
+        rule.covers = covers.collect();
+        Some(rule)
     }
 
     /// Returns, per invariant, the condition under which each of its clauses is false or fails.

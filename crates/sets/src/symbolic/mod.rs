@@ -4,11 +4,12 @@ mod commands;
 mod cycles;
 mod execution;
 mod flow;
+mod learned;
 mod slices;
 mod symmetry;
 
-use std::sync::OnceLock;
 use std::sync::atomic::AtomicBool;
+use std::sync::{Arc, OnceLock};
 
 use fleetcheck_model::ir::Program;
 use fleetcheck_model::{Field, PropertyKind, ScalarsetLayout, StateChecksum};
@@ -16,6 +17,7 @@ use fleetcheck_model::{Field, PropertyKind, ScalarsetLayout, StateChecksum};
 pub use self::commands::RuleTerms;
 use self::commands::{ConditionTerms, Translator};
 pub use self::cycles::CycleClasses;
+use self::learned::{Learning, Version};
 use self::slices::Slices;
 pub use self::slices::list_slices;
 pub use self::symmetry::ConjugacyClass;
@@ -61,11 +63,13 @@ pub enum Predicate {
     Property(PropertyKind, usize),
     /// One of the rules has a successor that differs from the state.
     RuleChangesState(RuleSelection),
+    /// A learned rule or property has not been evaluated on a state like this one.
+    Unknown,
 }
 
 /// The rules and properties of a model, in the form that operations on sets need.
 pub struct SymbolicModel {
-    pub(crate) terms: Terms,
+    pub(crate) terms: Arc<Terms>,
     /// The [slices](list_slices) of the state.
     pub(crate) fields: Vec<Field>,
     pub(crate) word_count: usize,
@@ -81,7 +85,10 @@ pub struct SymbolicModel {
     cycle_classes: OnceLock<CycleClasses>,
     /// The classes of the symmetry group, the identity first.
     pub(crate) classes: Vec<ConjugacyClass>,
-    pub(crate) checksum: StateChecksum,
+    pub(crate) checksum: Arc<StateChecksum>,
+    /// If the model is learned.
+    pub(crate) version: Option<Version>,
+    pub(crate) learning: Option<Learning>,
 }
 
 impl SymbolicModel {
@@ -114,8 +121,10 @@ impl SymbolicModel {
             cover_count: program.covers.len(),
             fairness_rules: (program.fairness.iter().map(|entry| entry.rules.clone())).collect(),
             cycle_classes: OnceLock::new(),
-            checksum: StateChecksum::new(fields, scalarsets),
-            terms,
+            checksum: StateChecksum::new(fields, scalarsets).into(),
+            terms: terms.into(),
+            version: None,
+            learning: None,
         };
         (model.compute_term_depth() <= MAX_TERM_DEPTH).then_some(model)
     }
@@ -183,6 +192,10 @@ impl SymbolicModel {
                 let conditions = covers.chain(temporal.filter(|_| checks_liveness));
                 conditions.map(|condition| condition.fails).collect()
             }
+            Predicate::Unknown => self
+                .version
+                .as_ref()
+                .map_or(Vec::new(), |it| it.unknown.clone()),
             Predicate::RuleFailed => self.rules.iter().map(|rule| rule.fails).collect(),
             Predicate::Deadlock { is_stuttering } => {
                 let steps = self.rules.iter().flat_map(|rule| match is_stuttering {

@@ -32,6 +32,12 @@ pub fn find_edge(nodes: &[u32], descriptor: usize, answer: u32) -> Option<usize>
     Some(nodes[find_pair(nodes, descriptor, answer) + 1] as usize).filter(|&cell| cell != 0)
 }
 
+/// Lists each answer with its cell.
+pub fn list_edges(nodes: &[u32], descriptor: usize) -> impl Iterator<Item = (u32, usize)> {
+    let pairs = &nodes[nodes[descriptor] as usize..][..2 * compute_capacity(nodes[descriptor + 1])];
+    (pairs.chunks(2).filter(|pair| pair[1] != 0)).map(|pair| (pair[0], pair[1] as usize))
+}
+
 /// Returns the cell of `answer`, which is a new unknown cell if there was none.
 pub fn ensure_edge(nodes: &mut Vec<u32>, descriptor: usize, answer: u32) -> usize {
     if let Some(cell) = find_edge(nodes, descriptor, answer) {

@@ -18,8 +18,6 @@ pub struct Stamp {
 #[derive(Clone, Default)]
 pub struct Recorder {
     pub forest: Forest,
-    /// If given, only the branches in these cells are evaluated.
-    pub guide: Option<Vec<usize>>,
     /// Queries fail with [`Fault::UnknownInput`].
     pub is_speculating: bool,
     /// The cell for the next node, if the evaluation is recorded.
@@ -97,19 +95,13 @@ impl Recorder {
         inputs: &Inputs,
     ) -> Fallible<bool> {
         self.cursor = Some(cell);
-        let target = match (&self.guide, result) {
-            // A guide either ends inside the nested tree, or has one of the cells after it.
-            (Some(guide), _) => (cell + 1..cell + 4)
-                .find(|target| guide.contains(target))
-                .ok_or(Fault::Stopped)?,
-            (None, Ok(()) | Err(Fault::Refuted | Fault::Evaluation)) => {
-                let target = self.forest.test_condition(cell, inputs, &mut self.steps);
-                target.expect("the tree covers the state that it has learned")
-            }
-            (None, Err(fault)) => return Err(fault),
+        let (Ok(()) | Err(Fault::Refuted | Fault::Evaluation)) = result else {
+            return result.map(|()| false);
         };
+        let target = self.forest.test_condition(cell, inputs, &mut self.steps);
+        let target = target.expect("the tree covers the state that it has learned");
         self.cursor = Some(target);
-        if self.guide.is_none() && self.find_result(target, inputs).is_some() {
+        if self.find_result(target, inputs).is_some() {
             return Err(Fault::Known);
         }
         [Ok(false), Ok(true), Err(Fault::Evaluation)][target - cell - 1]
@@ -165,9 +157,6 @@ impl Recorder {
     /// Returns the result of the branch in `cell`, if its tree already covers `inputs`.
     #[inline]
     pub fn find_result(&mut self, cell: usize, inputs: &Inputs) -> Option<Fallible<()>> {
-        if let Some(guide) = &self.guide {
-            return (!guide.contains(&cell)).then_some(Ok(()));
-        }
         match self.forest.traverse(cell, inputs, &mut self.steps) {
             Ok(()) => Some(Ok(())),
             Err(Stop::Fault(fault)) => Some(Err(fault)),

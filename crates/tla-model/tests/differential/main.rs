@@ -1,12 +1,12 @@
 //! Compares lowered models with the reference interpreter, state by state.
 
 mod generator;
+mod learning;
 
 use std::cell::RefCell;
 use std::collections::{BTreeSet, HashSet};
 use std::sync::Arc;
 
-use fleetcheck_codegen::compile_program;
 use fleetcheck_model::{Expander, Expansion, Fairness, Instance, Model, Outcome, PropertyKind};
 use fleetcheck_tla::{
     Builtin, Diagnostic, Expr, ExprKind, Interpreter, Named, Specification, State, Symbol, Value,
@@ -314,7 +314,7 @@ impl Reference<'_> {
 #[derive(Debug, Default)]
 struct Coverage {
     widening_count: usize,
-    program_count: usize,
+    learned_count: usize,
 }
 
 fn compare_specification(specification: &Specification, seed: u64, coverage: &mut Coverage) {
@@ -332,17 +332,13 @@ fn compare_specification(specification: &Specification, seed: u64, coverage: &mu
         ..LoweringOptions::default()
     };
     loop {
-        let mut lowered =
+        let lowered =
             lower_specification(specification, &options, &|_| Instance::default()).unwrap();
-        let mut models = vec![lowered.get_model()];
-        if let Some(program) = lowered.program.take() {
-            models.insert(0, Arc::new(compile_program(program, 1).unwrap()));
-            coverage.program_count += 1;
+        if let Some(is_equal) = learning::compare_learned_model(&lowered.get_model(), seed, false) {
+            assert!(is_equal, "the learned rules differ from the evaluator");
+            coverage.learned_count += 1;
         }
-        match models
-            .into_iter()
-            .try_for_each(|model| reference.compare_model(&lowered, model))
-        {
+        match reference.compare_model(&lowered, lowered.get_model()) {
             Ok(()) => return,
             Err(state) => options.layout_hint = lowered.widen_layout(&state),
         }
@@ -367,7 +363,7 @@ fn compare_random_specifications(seeds: std::ops::Range<u64>) {
     assert_eq!(failing_seeds.collect_vec(), [0; 0]);
     println!("{coverage:?}");
     assert!(
-        coverage.widening_count > 0 && coverage.program_count > 0,
+        coverage.widening_count > 0 && coverage.learned_count > 0,
         "{coverage:?}"
     );
 }

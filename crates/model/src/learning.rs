@@ -1,0 +1,69 @@
+//! Rules and properties that are known only on the states on which they were evaluated.
+//!
+//! A tree is exact wherever it is known, so what a member has learned never affects a result.
+
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+
+/// How an evaluation ends early.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Exit {
+    /// A predicate is false.
+    Refuted,
+    /// A failure that a [`DecisionTree::Condition`] catches.
+    Error,
+    /// Any other failure.
+    Fatal,
+}
+
+/// Fields are indexes into [`Description::fields`](crate::Description::fields).
+#[derive(Clone, Debug)]
+pub enum DecisionTree {
+    Unknown,
+    /// A rule has no step, or a predicate holds.
+    Empty,
+    /// The written fields in ascending order, each with its new code.
+    Step(Vec<(u32, u32)>),
+    Exit(Exit),
+    /// A field, and a subtree for each group of its codes. The other codes are unknown.
+    Switch(u32, Vec<(Vec<u32>, DecisionTree)>),
+    /// All subtrees are followed in order, until one exits.
+    Fork(Vec<DecisionTree>),
+    /// A test, then the subtrees for when it misses, hits, and exits with [`Exit::Error`]. It
+    /// *hits* if it reaches a step without an exit, or exits with [`Exit::Refuted`].
+    Condition(Box<[DecisionTree; 4]>),
+}
+
+/// A rule that exits fails. A tree that has not changed keeps its address.
+#[derive(Clone, Default)]
+pub struct DecisionTrees {
+    pub rules: Vec<Arc<DecisionTree>>,
+    pub invariants: Vec<Arc<DecisionTree>>,
+    pub predicates: Vec<Arc<DecisionTree>>,
+    /// Every reachable state satisfies them. A successor that does not is pruned, and its step
+    /// fails unless it satisfies the invariants.
+    pub constraints: Vec<Arc<DecisionTree>>,
+}
+
+/// Why the trees cannot be extended.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum LearningError {
+    Stopped,
+    /// The trees exceed their size limit.
+    TooLarge,
+}
+
+pub trait Learner: Send {
+    /// Returns the number of codes of each field.
+    fn list_code_counts(&self) -> Vec<u32>;
+
+    /// Makes all trees known on the concatenated `states`, and on some states near them. Returns
+    /// whether a tree has grown.
+    fn learn_states(
+        &mut self,
+        states: &[u64],
+        stop: &Arc<AtomicBool>,
+    ) -> Result<bool, LearningError>;
+
+    fn export_trees(&mut self) -> DecisionTrees;
+}

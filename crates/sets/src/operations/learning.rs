@@ -1,0 +1,105 @@
+//! Extends a learned model until it is exact on a set.
+
+use super::Scope;
+use super::cores::get_lower_events;
+use super::events::Source;
+use super::saturation::saturate_set;
+use super::selection::select_states;
+use crate::{Predicate, RuleSelection, SetId, SetResult};
+
+/// Unknown states are drawn in batches of this many, until a batch teaches nothing.
+const WITNESS_COUNT: usize = 64;
+
+/// Makes the thread's version of the model exact on the states of `set` under the core with
+/// `labels`.
+#[inline]
+pub fn learn_set(scope: &mut Scope, labels: &[u32], set: SetId) -> SetResult<()> {
+    adopt_latest_version(scope);
+    extend_model(scope, labels, set).map(drop)
+}
+
+/// The same. Returns whether the version that the thread had before already was exact.
+fn extend_model(scope: &mut Scope, labels: &[u32], set: SetId) -> SetResult<bool> {
+    let Some(learning) = &scope.tables.model.learning else {
+        return Ok(true);
+    };
+    let mut was_exact = true;
+    loop {
+        let events = get_lower_events(scope, Source::Disjuncts(Predicate::Unknown), labels);
+        let unknown = select_states(scope, events, set, false)?;
+        if unknown.is_empty() {
+            return Ok(was_exact);
+        }
+        was_exact = false;
+        let mut session = learning.lock_session();
+        if adopt_latest_version(scope) {
+            continue;
+        }
+        let mut random = fastrand::Rng::with_seed(scope.local.get_work());
+        while {
+            let states = draw_states(scope, labels, unknown, &mut random);
+            session.learn_states(&states, &scope.tables.stop)?
+        } {}
+        let previous = scope.get_model();
+        learning.publish_version(&mut session, &previous)?;
+        adopt_latest_version(scope);
+        assert_ne!(
+            scope.get_model().list_disjuncts(Predicate::Unknown),
+            previous.list_disjuncts(Predicate::Unknown),
+            "the learner regards states as known that its trees do not cover"
+        );
+    }
+}
+
+/// Returns whether the thread had an older version. Threads share memos only within a version.
+fn adopt_latest_version(scope: &mut Scope) -> bool {
+    let learning = scope.tables.model.learning.as_ref();
+    let latest = learning.and_then(|learning| learning.get_latest_version());
+    let Some(latest) = latest.filter(|it| it.get_version_number() > scope.get_version_number())
+    else {
+        return false;
+    };
+    scope.local.version = Some(latest);
+    scope.local.top_events.clear();
+    true
+}
+
+/// Returns the least superset of `set` that is closed under the steps that keep `labels`.
+pub fn close_set(scope: &mut Scope, labels: &[u32], set: SetId) -> SetResult {
+    adopt_latest_version(scope);
+    let mut start = set;
+    loop {
+        let events = get_lower_events(scope, Source::Rules(RuleSelection::All), labels);
+        let closed = saturate_set(scope, events, start)?;
+        if extend_model(scope, labels, closed)? {
+            return Ok(closed);
+        }
+        let is_sound = (scope.get_model().version.as_ref()).is_some_and(|version| version.is_sound);
+        start = if is_sound { closed } else { set };
+    }
+}
+
+/// Returns `WITNESS_COUNT` concatenated random states of the non-empty `set`.
+fn draw_states(
+    scope: &mut Scope,
+    labels: &[u32],
+    set: SetId,
+    random: &mut fastrand::Rng,
+) -> Vec<u64> {
+    let tables = scope.tables;
+    let mut states = vec![0; WITNESS_COUNT * tables.model.word_count];
+    for state in states.chunks_mut(tables.model.word_count) {
+        let mut node = set;
+        for (index, layer) in tables.layers.iter().enumerate() {
+            let label = labels.get(index).copied().unwrap_or_else(|| {
+                let (label, child) = random
+                    .choice(scope.get_edges(node))
+                    .expect("a node has an edge");
+                node = child;
+                label
+            });
+            layer.toggle_label(label, state);
+        }
+    }
+    states
+}

@@ -1,0 +1,248 @@
+//! A model whose rules are learned during the search.
+//!
+//! Each *version* is a whole [`SymbolicModel`] that is exact on the states in which
+//! [`Predicate::Unknown`](super::Predicate::Unknown) does not hold. All versions share their terms.
+
+mod rules;
+mod trees;
+
+use std::sync::atomic::AtomicBool;
+use std::sync::{Arc, OnceLock};
+
+use fleetcheck_model::{Learner, LearningError, Model, Outcome, StateChecksum};
+use itertools::Itertools;
+use parking_lot::{Mutex, MutexGuard, RwLock};
+
+use self::rules::{LearnedTerms, TreeCache};
+use super::{ConjugacyClass, MAX_FIELD_COUNT, MAX_TERM_DEPTH, SymbolicModel};
+use crate::term::{Position, Shape, TermId, Terms};
+use crate::{SetError, SetResult};
+
+/// The first version is learned from at most this many start states.
+const MAX_START_STATE_COUNT: usize = 64;
+
+/// What distinguishes the versions of a learned model, besides their rules and properties.
+#[derive(Default)]
+pub struct Version {
+    pub number: u32,
+    pub unknown: Vec<TermId>,
+    /// Per rule of the version, the rule of the description of which it is an alternative.
+    pub rule_indexes: Vec<usize>,
+    /// Every step of this version, and of the earlier ones, is a step of the model.
+    pub is_sound: bool,
+}
+
+/// Creates the versions after the first, which owns it.
+pub struct Learning {
+    session: Mutex<Session>,
+    latest: RwLock<Option<Arc<SymbolicModel>>>,
+    /// Per fairness constraint, the rules of the description.
+    fairness_rules: Vec<Vec<usize>>,
+}
+
+pub struct Session {
+    learner: Box<dyn Learner>,
+    cache: TreeCache,
+}
+
+impl From<LearningError> for SetError {
+    fn from(error: LearningError) -> Self {
+        match error {
+            LearningError::Stopped => Self::Stopped,
+            LearningError::TooLarge => Self::OutOfMemory,
+        }
+    }
+}
+
+impl Session {
+    pub fn learn_states(&mut self, states: &[u64], stop: &Arc<AtomicBool>) -> SetResult<bool> {
+        Ok(self.learner.learn_states(states, stop)?)
+    }
+}
+
+impl Learning {
+    pub fn get_latest_version(&self) -> Option<Arc<SymbolicModel>> {
+        self.latest.read().clone()
+    }
+
+    pub fn lock_session(&self) -> MutexGuard<'_, Session> {
+        self.session.lock()
+    }
+
+    /// Makes what `session` has learned the version after `previous`.
+    pub fn publish_version(
+        &self,
+        session: &mut Session,
+        previous: &SymbolicModel,
+    ) -> SetResult<()> {
+        let model = self.create_version(session, previous);
+        if model.compute_term_depth() > MAX_TERM_DEPTH {
+            return Err(SetError::OutOfMemory);
+        }
+        *self.latest.write() = Some(model.into());
+        Ok(())
+    }
+
+    fn create_version(&self, session: &mut Session, previous: &SymbolicModel) -> SymbolicModel {
+        let trees = session.learner.export_trees();
+        let learned = LearnedTerms::new(&previous.terms, &trees, &mut session.cache);
+        let (rule_count, term_count) = (learned.rules.len(), previous.terms.count_terms());
+        tracing::debug!(rule_count, term_count, "learned a version of the model");
+        let (rule_indexes, rules): (Vec<_>, Vec<_>) = learned.rules.into_iter().unzip();
+        let list_alternatives = |rules: &Vec<usize>| {
+            rule_indexes
+                .iter()
+                .positions(|rule| rules.contains(rule))
+                .collect()
+        };
+        SymbolicModel {
+            fairness_rules: self.fairness_rules.iter().map(list_alternatives).collect(),
+            version: Some(Version {
+                number: previous.get_version_number() + 1,
+                unknown: learned.unknown,
+                is_sound: trees.constraints.is_empty()
+                    && rules.iter().all(|rule| rule.fails == TermId::FALSE),
+                rule_indexes,
+            }),
+            rules,
+            invariants: learned.invariants,
+            predicates: learned.predicates,
+            ..create_empty_model(
+                previous.terms.clone(),
+                previous.fields.clone(),
+                previous.word_count,
+                previous.checksum.clone(),
+            )
+        }
+    }
+}
+
+fn create_empty_model(
+    terms: Arc<Terms>,
+    fields: Vec<fleetcheck_model::Field>,
+    word_count: usize,
+    checksum: Arc<StateChecksum>,
+) -> SymbolicModel {
+    SymbolicModel {
+        terms,
+        fields,
+        word_count,
+        checksum,
+        rules: Vec::new(),
+        invariants: Vec::new(),
+        liveness: Vec::new(),
+        terminals: Vec::new(),
+        predicates: Vec::new(),
+        cover_conditions: Vec::new(),
+        cover_count: 0,
+        fairness_rules: Vec::new(),
+        cycle_classes: OnceLock::new(),
+        classes: vec![ConjugacyClass {
+            size: 1,
+            is_fixed: TermId::TRUE,
+        }],
+        version: None,
+        learning: None,
+    }
+}
+
+impl SymbolicModel {
+    /// Returns the first version of `model`, which depends on the model alone. Returns `None` if
+    /// `stop` is set, or if the model does not suit sets.
+    pub fn learn_model(
+        model: &dyn Model,
+        mut learner: Box<dyn Learner>,
+        stop: &Arc<AtomicBool>,
+    ) -> Option<Self> {
+        let description = model.get_description();
+        let fields = description.fields.clone();
+        (2..=MAX_FIELD_COUNT)
+            .contains(&fields.len())
+            .then_some(())?;
+        let start_count = description.start_states.len();
+        let indexes = (0..start_count).step_by(start_count.div_ceil(MAX_START_STATE_COUNT).max(1));
+        let start_states = indexes.filter_map(|index| {
+            let mut state = vec![0; description.word_count];
+            (model.run_start_state(index, &mut state, &mut []) == Outcome::Fired).then_some(state)
+        });
+        learner.learn_states(&start_states.concat(), stop).ok()?;
+        let positions = learner
+            .list_code_counts()
+            .into_iter()
+            .map(|count| Position {
+                max_code: count - 1,
+                ..Position::default()
+            });
+        let terms = Terms::new(positions.collect(), 1).into();
+        let checksum = StateChecksum::new(&fields, None).into();
+        let empty = create_empty_model(terms, fields, description.word_count, checksum);
+        let learning = Learning {
+            session: Mutex::new(Session {
+                learner,
+                cache: TreeCache::default(),
+            }),
+            latest: RwLock::default(),
+            fairness_rules: description
+                .fairness
+                .iter()
+                .map(|it| it.rules.clone())
+                .collect(),
+        };
+        let mut first = learning.create_version(&mut learning.lock_session(), &empty);
+        first.learning = Some(learning);
+        (first.compute_term_depth() <= MAX_TERM_DEPTH).then_some(first)
+    }
+
+    pub(crate) fn get_version_number(&self) -> u32 {
+        self.version.as_ref().map_or(0, |version| version.number)
+    }
+
+    /// Returns the index in the description of `self.rules[rule]`.
+    pub(crate) fn get_described_rule(&self, rule: usize) -> usize {
+        self.version
+            .as_ref()
+            .map_or(rule, |version| version.rule_indexes[rule])
+    }
+
+    /// Like [`Model::fire_rule`] of `native`, for `self.rules[rule]`. Returns whether it fired.
+    pub(crate) fn fire_rule(
+        &self,
+        native: &dyn Model,
+        rule: usize,
+        (state, successor): (&[u64], &mut [u64]),
+        covers: &mut [u8],
+    ) -> bool {
+        if self.version.is_none() {
+            return native.fire_rule(rule, state, successor, covers) == Outcome::Fired;
+        }
+        let rule = &self.rules[rule];
+        if self.evaluate_term(rule.fires, state) == 0 {
+            return false;
+        }
+        successor.copy_from_slice(state);
+        for &(field, value) in &rule.writes {
+            let field = &self.fields[field as usize];
+            let change = field.get_code(state) ^ self.evaluate_term(value, state) as u64;
+            successor[field.word] ^= change << field.shift;
+        }
+        true
+    }
+
+    fn evaluate_term(&self, term: TermId, state: &[u64]) -> i64 {
+        let evaluate = |term| self.evaluate_term(term, state);
+        match self.terms.get_shape(term) {
+            Shape::Constant(value) => value,
+            Shape::Field(field) => self.fields[field as usize].get_code(state) as i64,
+            Shape::Binary(operator, left, right) => operator
+                .evaluate(evaluate(left), evaluate(right))
+                .unwrap_or(0),
+            Shape::Not(operand) => (evaluate(operand) == 0).into(),
+            Shape::And(left, right) => (evaluate(left) != 0 && evaluate(right) != 0).into(),
+            Shape::Or(left, right) => (evaluate(left) != 0 || evaluate(right) != 0).into(),
+            Shape::Select(test, then, other) => {
+                evaluate(if evaluate(test) != 0 { then } else { other })
+            }
+            shape => unreachable!("{shape:?} is an action"),
+        }
+    }
+}

@@ -1,0 +1,140 @@
+//! The terms of the rules and properties of one version of the trees.
+
+use std::sync::Arc;
+
+use fleetcheck_model::{DecisionTree, DecisionTrees, Exit};
+use itertools::Itertools;
+use rustc_hash::FxHashMap;
+
+use super::trees::{Alternative, Outcomes, TreeTranslator};
+use crate::symbolic::commands::{ConditionTerms, RuleTerms};
+use crate::symbolic::execution::disjoin_all;
+use crate::term::{TermId, Terms};
+
+/// The translation of each tree, by its address.
+pub type TreeCache = FxHashMap<usize, (Arc<DecisionTree>, Arc<Outcomes>)>;
+
+#[derive(Default)]
+pub struct LearnedTerms {
+    /// The alternatives of all rules, each with the index of its rule.
+    pub rules: Vec<(usize, RuleTerms)>,
+    pub invariants: Vec<Vec<TermId>>,
+    pub predicates: Vec<ConditionTerms>,
+    /// The other terms are exact where none of these holds.
+    pub unknown: Vec<TermId>,
+}
+
+impl LearnedTerms {
+    pub fn new(terms: &Terms, trees: &DecisionTrees, cache: &mut TreeCache) -> Self {
+        let (mut result, old_cache) = (Self::default(), std::mem::take(cache));
+        let translator = TreeTranslator { terms, writes: &[] };
+        let lists = [
+            &trees.rules,
+            &trees.invariants,
+            &trees.predicates,
+            &trees.constraints,
+        ];
+        let [rules, invariants, predicates, _] = lists.map(|list| {
+            let translate = |tree: &Arc<DecisionTree>| {
+                let key = Arc::as_ptr(tree).addr();
+                let outcomes = (old_cache.get(&key)).map_or_else(
+                    || translator.translate_tree(tree).into(),
+                    |entry| entry.1.clone(),
+                );
+                cache.insert(key, (tree.clone(), outcomes.clone()));
+                result.unknown.push(outcomes.is_unknown);
+                outcomes
+            };
+            list.iter().map(translate).collect_vec()
+        });
+        result.invariants = invariants.iter().map(|it| it.exits.to_vec()).collect();
+        result
+            .predicates
+            .extend(predicates.iter().map(|it| ConditionTerms {
+                holds: terms.negate_term(it.has_exit(terms)),
+                fails: create_failure(terms, it),
+            }));
+        for (rule, outcomes) in rules.iter().enumerate() {
+            // A rule without a step still has its failures.
+            let disabled = [Alternative {
+                guard: TermId::FALSE,
+                writes: Vec::new(),
+            }];
+            let alternatives = outcomes.alternatives.iter();
+            for alternative in
+                alternatives.chain(&disabled[..outcomes.alternatives.is_empty().into()])
+            {
+                let terms = result.create_rule(terms, trees, alternative, outcomes.has_exit(terms));
+                result.rules.push((rule, terms));
+            }
+        }
+        result.unknown.retain(|&term| term != TermId::FALSE);
+        result
+    }
+
+    fn create_rule(
+        &mut self,
+        terms: &Terms,
+        trees: &DecisionTrees,
+        Alternative { guard, writes }: &Alternative,
+        rule_fails: TermId,
+    ) -> RuleTerms {
+        let translator = TreeTranslator { terms, writes };
+        let mut conjuncts = Vec::new();
+        for constraint in &trees.constraints {
+            list_affected_conjuncts(constraint, writes, &mut conjuncts);
+        }
+        let constraints = translator.translate_fork(&conjuncts);
+        let is_excluded = constraints.exits[Exit::Refuted as usize];
+        let (mut step_fails, mut is_unknown) =
+            (create_failure(terms, &constraints), constraints.is_unknown);
+        if is_excluded != TermId::FALSE {
+            let invariants =
+                translator.translate_fork(&trees.invariants.iter().map(|it| &**it).collect_vec());
+            let add_case =
+                |term, case| terms.disjoin_terms(term, terms.conjoin_terms(is_excluded, case));
+            step_fails = add_case(step_fails, invariants.has_exit(terms));
+            is_unknown = add_case(is_unknown, invariants.is_unknown);
+        }
+        let is_reached = terms.conjoin_terms(*guard, terms.negate_term(rule_fails));
+        self.unknown
+            .push(terms.conjoin_terms(is_reached, is_unknown));
+        let fails = terms.disjoin_terms(rule_fails, terms.conjoin_terms(*guard, step_fails));
+        let is_kept = terms.negate_term(terms.disjoin_terms(is_excluded, constraints.is_unknown));
+        RuleTerms::new(terms, *guard, fails, is_kept, writes.clone())
+    }
+}
+
+fn create_failure(terms: &Terms, outcomes: &Outcomes) -> TermId {
+    disjoin_all(
+        terms,
+        [Exit::Error, Exit::Fatal].map(|exit| outcomes.exits[exit as usize]),
+    )
+}
+
+/// Omits the conjuncts that read no field of `writes`. Where they are known on the state, they
+/// hold on its successor.
+fn list_affected_conjuncts<'a>(
+    tree: &'a DecisionTree,
+    writes: &[(u32, TermId)],
+    conjuncts: &mut Vec<&'a DecisionTree>,
+) {
+    match tree {
+        DecisionTree::Fork(branches) => {
+            (branches.iter()).for_each(|branch| list_affected_conjuncts(branch, writes, conjuncts));
+        }
+        _ => conjuncts.extend(is_affected(tree, writes).then_some(tree)),
+    }
+}
+
+fn is_affected(tree: &DecisionTree, writes: &[(u32, TermId)]) -> bool {
+    match tree {
+        DecisionTree::Switch(field, cases) => {
+            writes.iter().any(|write| write.0 == *field)
+                || cases.iter().any(|case| is_affected(&case.1, writes))
+        }
+        DecisionTree::Fork(branches) => branches.iter().any(|it| is_affected(it, writes)),
+        DecisionTree::Condition(parts) => parts.iter().any(|it| is_affected(it, writes)),
+        _ => false,
+    }
+}

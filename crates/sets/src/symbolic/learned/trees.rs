@@ -1,0 +1,241 @@
+//! Turns decision trees into terms.
+
+use std::collections::BTreeMap;
+
+use fleetcheck_model::ir::Operator;
+use fleetcheck_model::{DecisionTree, Exit};
+use itertools::Itertools;
+
+use crate::symbolic::execution::disjoin_all;
+use crate::term::{Shape, TermId, Terms};
+
+/// A guard and the writes that give at most one successor.
+#[derive(Clone)]
+pub struct Alternative {
+    pub guard: TermId,
+    /// Sorted by field. The values are arbitrary where `guard` does not hold.
+    pub writes: Vec<(u32, TermId)>,
+}
+
+/// The conditions under which a tree has each outcome. The others are exact only where `is_unknown`
+/// does not hold.
+#[derive(Clone)]
+pub struct Outcomes {
+    pub is_unknown: TermId,
+    /// By [`Exit`].
+    pub exits: [TermId; 3],
+    pub alternatives: Vec<Alternative>,
+}
+
+impl Outcomes {
+    const EMPTY: Self = Self {
+        is_unknown: TermId::FALSE,
+        exits: [TermId::FALSE; 3],
+        alternatives: Vec::new(),
+    };
+
+    pub fn has_exit(&self, terms: &Terms) -> TermId {
+        disjoin_all(terms, self.exits)
+    }
+}
+
+/// Translates trees for the state that `writes` make of the current one.
+pub struct TreeTranslator<'a> {
+    pub terms: &'a Terms,
+    pub writes: &'a [(u32, TermId)],
+}
+
+impl TreeTranslator<'_> {
+    pub fn translate_tree(&self, tree: &DecisionTree) -> Outcomes {
+        let mut outcomes = Outcomes::EMPTY;
+        match tree {
+            DecisionTree::Empty => {}
+            DecisionTree::Unknown => outcomes.is_unknown = TermId::TRUE,
+            DecisionTree::Exit(exit) => outcomes.exits[*exit as usize] = TermId::TRUE,
+            DecisionTree::Step(writes) => outcomes.alternatives.push(Alternative {
+                guard: TermId::TRUE,
+                writes: (writes
+                    .iter()
+                    .map(|&(field, code)| (field, TermId::from_code(code))))
+                .collect(),
+            }),
+            DecisionTree::Switch(field, cases) => return self.translate_switch(*field, cases),
+            DecisionTree::Fork(branches) => {
+                return self.translate_fork(&branches.iter().collect_vec());
+            }
+            DecisionTree::Condition(parts) => return self.translate_condition(parts),
+        }
+        outcomes
+    }
+
+    pub fn translate_fork(&self, branches: &[&DecisionTree]) -> Outcomes {
+        let (left, right) = match branches {
+            [] => return Outcomes::EMPTY,
+            [branch] => return self.translate_tree(branch),
+            _ => branches.split_at(branches.len() / 2),
+        };
+        let (terms, mut left, right) = (
+            self.terms,
+            self.translate_fork(left),
+            self.translate_fork(right),
+        );
+        let join_terms = |first, is_skipped, second| {
+            terms.disjoin_terms(
+                first,
+                terms.conjoin_terms(terms.negate_term(is_skipped), second),
+            )
+        };
+        left.is_unknown = join_terms(left.is_unknown, left.has_exit(terms), right.is_unknown);
+        left.exits = std::array::from_fn(|exit| {
+            let other_exits = [1, 2].map(|offset| left.exits[(exit + offset) % 3]);
+            join_terms(
+                left.exits[exit],
+                disjoin_all(terms, other_exits),
+                right.exits[exit],
+            )
+        });
+        left.alternatives.extend(right.alternatives);
+        left
+    }
+
+    fn translate_switch(&self, field: u32, cases: &[(Vec<u32>, DecisionTree)]) -> Outcomes {
+        let terms = self.terms;
+        let written = self.writes.iter().find(|write| write.0 == field);
+        let value = written.map_or_else(|| terms.create_term(Shape::Field(field)), |write| write.1);
+        let outcomes = cases
+            .iter()
+            .map(|case| self.translate_tree(&case.1))
+            .collect_vec();
+        let max_code = terms.get_position(field).max_code;
+        merge_cases(&outcomes, |case_terms, default| {
+            let codes = case_terms
+                .iter()
+                .flat_map(|&(case, term)| cases[case].0.iter().map(move |&code| (code, term)));
+            create_table(
+                terms,
+                value,
+                &list_runs(codes.sorted_unstable(), default, max_code),
+            )
+        })
+    }
+
+    fn translate_condition(&self, parts: &[DecisionTree; 4]) -> Outcomes {
+        let terms = self.terms;
+        let test = self.translate_tree(&parts[0]);
+        let [is_refuted, has_error, is_fatal] = test.exits;
+        let has_step = disjoin_all(terms, test.alternatives.iter().map(|it| it.guard));
+        let trees = [
+            &DecisionTree::Unknown,
+            &DecisionTree::Exit(Exit::Fatal),
+            &parts[3],
+            &parts[2],
+            &parts[1],
+        ];
+        // The first case whose test holds applies.
+        let tests = [
+            test.is_unknown,
+            is_fatal,
+            has_error,
+            terms.disjoin_terms(is_refuted, has_step),
+            TermId::TRUE,
+        ];
+        let outcomes = trees.map(|tree| self.translate_tree(tree));
+        merge_cases(&outcomes, |case_terms, default| {
+            let cases = (0..tests.len()).rev().filter_map(|case| {
+                let term = case_terms.iter().find(|it| it.0 == case).map(|it| it.1);
+                Some((tests[case], term.or(default)?))
+            });
+            let select = |other, (test, then)| {
+                Some(terms.create_select(test, then, Option::unwrap_or(other, then)))
+            };
+            cases.fold(None, select).expect("some case has a term")
+        })
+    }
+}
+
+/// Combines exclusive cases. `select` gets the terms of some cases, and the term of all others if
+/// that matters. Alternatives of different cases become one if they write the same fields.
+fn merge_cases(
+    cases: &[Outcomes],
+    select: impl Fn(&[(usize, TermId)], Option<TermId>) -> TermId,
+) -> Outcomes {
+    let select_condition = |get_term: &dyn Fn(&Outcomes) -> TermId, default| {
+        select(
+            &cases.iter().map(get_term).enumerate().collect_vec(),
+            Some(default),
+        )
+    };
+    let mut groups = BTreeMap::<Vec<u32>, Vec<Vec<(usize, &Alternative)>>>::new();
+    for (case, outcomes) in cases.iter().enumerate() {
+        for alternative in &outcomes.alternatives {
+            let fields = alternative.writes.iter().map(|write| write.0).collect();
+            let lists = groups.entry(fields).or_default();
+            let index = lists.partition_point(|list| list[list.len() - 1].0 == case);
+            lists.resize_with(lists.len().max(index + 1), Vec::new);
+            lists[index].push((case, alternative));
+        }
+    }
+    let merge_alternatives = |list: &Vec<(usize, &Alternative)>| {
+        let select_term = |get_term: &dyn Fn(&Alternative) -> TermId, default| {
+            select(
+                &list
+                    .iter()
+                    .map(|&(case, it)| (case, get_term(it)))
+                    .collect_vec(),
+                default,
+            )
+        };
+        let writes = list[0].1.writes.iter().enumerate();
+        Alternative {
+            guard: select_term(&|it| it.guard, Some(TermId::FALSE)),
+            writes: (writes
+                .map(|(index, write)| (write.0, select_term(&|it| it.writes[index].1, None))))
+            .collect(),
+        }
+    };
+    Outcomes {
+        is_unknown: select_condition(&|it| it.is_unknown, TermId::TRUE),
+        exits: std::array::from_fn(|exit| select_condition(&|it| it.exits[exit], TermId::FALSE)),
+        alternatives: groups.values().flatten().map(merge_alternatives).collect(),
+    }
+}
+
+/// Lists the first code and the term of each run of codes with one term. `entries` ascend. The
+/// codes without an entry have the term `default`, or any term without one.
+fn list_runs(
+    entries: impl Iterator<Item = (u32, TermId)>,
+    default: Option<TermId>,
+    max_code: u32,
+) -> Vec<(u32, TermId)> {
+    let (mut runs, mut next_code) = (Vec::new(), 0);
+    for (code, term) in entries {
+        runs.extend(
+            default
+                .filter(|_| code > next_code)
+                .map(|default| (next_code, default)),
+        );
+        runs.push((code, term));
+        next_code = code + 1;
+    }
+    runs.extend(
+        default
+            .filter(|_| next_code <= max_code)
+            .map(|default| (next_code, default)),
+    );
+    runs.dedup_by_key(|run| run.1);
+    runs
+}
+
+/// Returns a binary search for `value` among `runs`.
+fn create_table(terms: &Terms, value: TermId, runs: &[(u32, TermId)]) -> TermId {
+    if let [(_, term)] = runs {
+        return *term;
+    }
+    let (lower, upper) = runs.split_at(runs.len() / 2);
+    let is_lower = terms.create_binary(Operator::Less, value, TermId::from_code(upper[0].0));
+    terms.create_select(
+        is_lower,
+        create_table(terms, value, lower),
+        create_table(terms, value, upper),
+    )
+}

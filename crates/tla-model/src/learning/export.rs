@@ -1,0 +1,93 @@
+//! Copies a memoized tree whose queries read one slot each.
+
+use fleetcheck_model::{DecisionTree, Exit};
+use itertools::Itertools;
+use rustc_hash::FxHashMap;
+
+use crate::fault::{Fault, grow_stack};
+use crate::layout::{Bits, Codec};
+use crate::memo::{Forest, Inputs, TreeNode};
+
+/// The slots of a closed layout that have bits, as the fields of the description.
+pub struct FieldTable {
+    /// The bits and the number of codes of each field.
+    pub fields: Vec<(Bits, u32)>,
+    /// From a word and a shift to a field.
+    indexes: FxHashMap<(u32, u32), u32>,
+    word_count: u32,
+}
+
+impl FieldTable {
+    pub fn new(codec: &Codec) -> Self {
+        let slots = codec.layout.slots[..codec.layout.count_slots()].iter();
+        let fields = (slots.filter(|slot| slot.bits.width > 0))
+            .map(|slot| (slot.bits, codec.dictionaries[slot.dictionary].size))
+            .collect_vec();
+        Self {
+            indexes: fields
+                .iter()
+                .map(|(bits, _)| (bits.word, bits.shift))
+                .zip(0..)
+                .collect(),
+            fields,
+            word_count: codec.layout.word_count as u32,
+        }
+    }
+
+    /// A slot of the successor has the field of the same slot of the state.
+    fn find_field(&self, word: u32, shift: u32) -> u32 {
+        self.indexes[&(word % self.word_count, shift)]
+    }
+
+    pub fn export_tree(&self, forest: &Forest, inputs: &Inputs, cell: usize) -> DecisionTree {
+        let export = |cell| grow_stack(|| self.export_tree(forest, inputs, cell));
+        match forest.describe_cell(cell, inputs) {
+            TreeNode::Unknown => DecisionTree::Unknown,
+            TreeNode::Empty => DecisionTree::Empty,
+            TreeNode::Fault(Fault::Refuted) => DecisionTree::Exit(Exit::Refuted),
+            TreeNode::Fault(Fault::Evaluation) => DecisionTree::Exit(Exit::Error),
+            TreeNode::Fault(_) => DecisionTree::Exit(Exit::Fatal),
+            TreeNode::Step(step) => DecisionTree::Step(self.list_writes(forest, step)),
+            TreeNode::Query(node, bits) => {
+                let field = self.find_field(bits.word, bits.shift);
+                let cells = forest.list_code_cells(node, self.fields[field as usize].1);
+                let cells = cells.into_iter().map(|(code, cell)| (cell, code));
+                let groups = cells.sorted_unstable().chunk_by(|&(cell, _)| cell);
+                let cases = groups
+                    .into_iter()
+                    .map(|(cell, group)| (group.map(|it| it.1).collect(), export(cell)));
+                DecisionTree::Switch(field, cases.collect())
+            }
+            TreeNode::Fork(cells) => DecisionTree::Fork(cells.map(export).collect()),
+            TreeNode::Each(shape, first_cell) => {
+                let layout = &inputs.codec.layout;
+                let slots = &layout.shapes[shape].slots;
+                let flags = layout.slots[slots.start..slots.end - 1]
+                    .iter()
+                    .zip(first_cell..);
+                let branches = flags.map(|(slot, cell)| {
+                    let cases = vec![(vec![0], DecisionTree::Empty), (vec![1], export(cell))];
+                    DecisionTree::Switch(self.find_field(slot.bits.word, slot.bits.shift), cases)
+                });
+                DecisionTree::Fork(branches.collect())
+            }
+            TreeNode::Condition(test) => {
+                DecisionTree::Condition([0, 1, 2, 3].map(|it| export(test + it)).into())
+            }
+        }
+    }
+
+    fn list_writes(&self, forest: &Forest, step: u32) -> Vec<(u32, u32)> {
+        let mut writes = Vec::new();
+        for (word, mut mask, codes) in forest.get_step(step).list_patches() {
+            while mask != 0 {
+                let field = self.find_field(word as u32, mask.trailing_zeros());
+                let bits = self.fields[field as usize].0;
+                writes.push((field, ((codes & bits.get_mask()) >> bits.shift) as u32));
+                mask &= !bits.get_mask();
+            }
+        }
+        writes.sort_unstable();
+        writes
+    }
+}

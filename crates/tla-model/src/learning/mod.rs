@@ -1,0 +1,207 @@
+//! Records the decision trees from which a search on sets derives its rules.
+
+mod export;
+
+use std::collections::VecDeque;
+use std::ops::Range;
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+
+use fleetcheck_model::{DecisionTree, DecisionTrees, Learner, LearningError};
+use rustc_hash::FxHashSet;
+
+use self::export::FieldTable;
+use crate::fault::{Fallible, Fault};
+use crate::memo::Stop;
+use crate::system::System;
+use crate::tasks::TaskRunner;
+
+/// States are explored up to this many steps after the last one that extended a tree.
+const LOOKAHEAD: u32 = 2;
+/// The work of one call beyond its own states, in evaluated nodes and tree traversals.
+const MAX_EXPLORATION_WORK: u64 = 1 << 21;
+const MAX_FOREST_BYTES: usize = 32 << 20;
+
+/// Whether the search on sets has every feature that `system` uses.
+pub fn is_learnable(system: &System) -> bool {
+    system.group.is_trivial()
+        && system.view.is_none()
+        && system.action_constraints.is_empty()
+        && system.temporal.queries.is_empty()
+}
+
+pub struct TreeLearner {
+    /// Without trees.
+    template: TaskRunner,
+    runner: TaskRunner,
+    fields: FieldTable,
+    /// By task, unless its tree has grown since.
+    exported: Vec<Option<Arc<DecisionTree>>>,
+    evaluation_count: u64,
+    traversal_count: u64,
+    steps: Vec<u32>,
+}
+
+impl TreeLearner {
+    /// `runner` has a closed layout, and no trees yet.
+    pub fn new(mut runner: TaskRunner) -> Self {
+        runner.evaluator.reader.reads_single_slots = true;
+        Self {
+            fields: FieldTable::new(&runner.evaluator.reader.inputs.codec),
+            exported: Vec::new(),
+            template: runner.clone(),
+            runner,
+            evaluation_count: 0,
+            traversal_count: 0,
+            steps: Vec::new(),
+        }
+    }
+
+    fn count_work(&self) -> u64 {
+        self.runner.evaluator.step_count + self.traversal_count
+    }
+
+    fn load_state(&mut self, state: &[u64], is_successor: bool) {
+        let words = &mut self.runner.evaluator.reader.inputs.words;
+        words[usize::from(is_successor) * state.len()..][..state.len()].copy_from_slice(state);
+    }
+
+    fn traverse_tree(&mut self, task: usize) -> Result<(), Stop> {
+        let root = self.runner.get_root(task);
+        let reader = &mut self.runner.evaluator.reader;
+        self.steps.clear();
+        self.traversal_count += 1;
+        reader
+            .recorder
+            .forest
+            .traverse(root, &reader.inputs, &mut self.steps)
+    }
+
+    /// Leaves the steps of `task` in `self.steps`.
+    fn run_task(&mut self, task: usize) -> Fallible<()> {
+        let mut result = self.traverse_tree(task);
+        if result == Err(Stop::Unknown) {
+            self.evaluation_count += 1;
+            self.exported.get_mut(task).map(Option::take);
+            // The tree records the outcome.
+            let _ = self.runner.extend_tree(task);
+            result = self.traverse_tree(task);
+        }
+        result.map_err(|stop| match stop {
+            Stop::Fault(fault) => fault,
+            Stop::Unknown => Fault::Stopped,
+        })
+    }
+
+    /// Runs all of `tasks`, and returns the first fault.
+    fn test_predicates(&mut self, tasks: Range<usize>) -> Fallible<()> {
+        let results = tasks.map(|task| self.run_task(task));
+        results.reduce(Result::and).unwrap_or(Ok(()))
+    }
+
+    /// Makes all trees known on `state`. Returns the successors that a search would go on with.
+    fn learn_state(&mut self, state: &[u64]) -> Vec<Vec<u64>> {
+        let (tasks, mut successors) = (self.runner.tasks.clone(), Vec::new());
+        self.load_state(state, false);
+        self.load_state(state, true);
+        let is_safe = self.test_predicates(tasks.invariants.clone()).is_ok();
+        let _ = self.test_predicates(tasks.state_predicates.clone());
+        let _ = self.test_predicates(tasks.constraints.clone());
+        for rule in tasks.rules.clone() {
+            if self.run_task(rule).is_ok() {
+                successors.extend(self.steps.iter().map(|&step| {
+                    let mut successor = state.to_vec();
+                    self.runner
+                        .get_forest()
+                        .get_step(step)
+                        .patch_words(&mut successor);
+                    successor
+                }));
+            }
+        }
+        successors.retain(|successor| {
+            self.load_state(successor, true);
+            let result = self.test_predicates(tasks.constraints.clone());
+            if result == Err(Fault::Refuted) {
+                self.load_state(successor, false);
+                let _ = self.test_predicates(tasks.invariants.clone());
+            }
+            result.is_ok() && is_safe
+        });
+        successors
+    }
+}
+
+impl Learner for TreeLearner {
+    fn list_code_counts(&self) -> Vec<u32> {
+        self.fields.fields.iter().map(|field| field.1).collect()
+    }
+
+    fn learn_states(
+        &mut self,
+        states: &[u64],
+        stop: &Arc<AtomicBool>,
+    ) -> Result<bool, LearningError> {
+        self.runner.evaluator.stop = stop.clone();
+        let word_count = self.runner.evaluator.reader.get_layout().word_count;
+        let (first_count, work_limit) = (
+            self.evaluation_count,
+            self.count_work() + MAX_EXPLORATION_WORK,
+        );
+        let mut pending = VecDeque::from_iter(states.chunks(word_count).map(|it| (it.to_vec(), 0)));
+        let (mut required_count, mut visited) = (pending.len(), FxHashSet::default());
+        while let Some((state, mut lookahead)) = pending.pop_front()
+            && (required_count > 0 || self.count_work() < work_limit)
+        {
+            required_count = required_count.saturating_sub(1);
+            let previous_count = self.evaluation_count;
+            let successors = self.learn_state(&state);
+            if self.runner.evaluator.was_stopped {
+                // A stopped evaluation may have cached its fault.
+                (self.runner, self.exported) = (self.template.clone(), Vec::new());
+                return Err(LearningError::Stopped);
+            }
+            if self.runner.get_forest().count_bytes() > MAX_FOREST_BYTES {
+                return Err(LearningError::TooLarge);
+            }
+            if self.evaluation_count > previous_count {
+                lookahead = LOOKAHEAD;
+            }
+            let new = successors
+                .into_iter()
+                .filter(|it| lookahead > 0 && visited.insert(it.clone()));
+            pending.extend(new.map(|successor| (successor, lookahead - 1)));
+        }
+        Ok(self.evaluation_count > first_count)
+    }
+
+    fn export_trees(&mut self) -> DecisionTrees {
+        let (runner, tasks) = (&self.runner, &self.runner.tasks);
+        let lists = [
+            &tasks.rules,
+            &tasks.invariants,
+            &tasks.state_predicates,
+            &tasks.constraints,
+        ];
+        let [rules, invariants, predicates, constraints] = lists.map(|list| {
+            self.exported
+                .resize(self.exported.len().max(list.end), None);
+            let export_task = |task: usize| {
+                let (inputs, root) = (&runner.evaluator.reader.inputs, runner.get_root(task));
+                let export = || {
+                    self.fields
+                        .export_tree(runner.get_forest(), inputs, root)
+                        .into()
+                };
+                self.exported[task].get_or_insert_with(export).clone()
+            };
+            list.clone().map(export_task).collect()
+        });
+        DecisionTrees {
+            rules,
+            invariants,
+            predicates,
+            constraints,
+        }
+    }
+}

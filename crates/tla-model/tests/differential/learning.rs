@@ -1,0 +1,227 @@
+//! Compares the learned rules of a search on sets with the model's own evaluation.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::ControlFlow;
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+
+use fleetcheck_model::{
+    DecisionTree, DecisionTrees, Expansion, Instance, Learner, LearningError, Model, Outcome,
+};
+use fleetcheck_sets::{Plan, Predicate, SetContext, SetId, SetSpace, SymbolicModel};
+use fleetcheck_tla_model::{LoweringOptions, lower_specification};
+
+use crate::load_specification;
+
+/// Levels are compared until this many states are found.
+const MAX_STATE_COUNT: usize = 2_000;
+
+type States = BTreeSet<Vec<u64>>;
+
+/// Starts without trees, so that everything is learned from sets.
+struct TestLearner {
+    learner: Box<dyn Learner>,
+    is_first_call: bool,
+    /// Plants a fault: a rule ignores its first read, and follows the first case.
+    omits_read: bool,
+}
+
+fn omit_first_read(tree: &DecisionTree) -> DecisionTree {
+    match tree {
+        DecisionTree::Switch(_, cases) => cases[0].1.clone(),
+        _ => tree.clone(),
+    }
+}
+
+impl Learner for TestLearner {
+    fn list_code_counts(&self) -> Vec<u32> {
+        self.learner.list_code_counts()
+    }
+
+    fn learn_states(
+        &mut self,
+        states: &[u64],
+        stop: &Arc<AtomicBool>,
+    ) -> Result<bool, LearningError> {
+        match std::mem::take(&mut self.is_first_call) {
+            true => Ok(false),
+            false => self.learner.learn_states(states, stop),
+        }
+    }
+
+    fn export_trees(&mut self) -> DecisionTrees {
+        let mut trees = self.learner.export_trees();
+        for tree in trees.rules.iter_mut().filter(|_| self.omits_read) {
+            *tree = omit_first_read(tree).into();
+        }
+        trees
+    }
+}
+
+/// What the model's evaluator finds in some states.
+#[derive(Debug, Default, PartialEq)]
+struct Level {
+    violations: States,
+    /// Without those that equal their source.
+    successors: States,
+    rule_counts: Vec<u128>,
+}
+
+fn expand_explicitly(model: &Arc<dyn Model>, states: &States) -> Level {
+    let (mut expander, mut expansion) = (model.clone().create_expander(), Expansion::default());
+    let mut level = Level {
+        rule_counts: vec![0; model.get_description().rules.len()],
+        ..Level::default()
+    };
+    for state in states {
+        expander.expand_states(state, None, &mut expansion, &mut []);
+        if !expansion.failures.is_empty() || expander.check_state(state, &mut []) != Ok(true) {
+            level.violations.insert(state.clone());
+        }
+        for transition in expansion.get_transitions().iter().chain(&expansion.pruned) {
+            level.rule_counts[transition.rule as usize] += 1;
+        }
+        let successors = expansion.get_successors().chunks(state.len());
+        level
+            .successors
+            .extend(successors.filter(|it| it != state).map(<[u64]>::to_vec));
+    }
+    level
+}
+
+struct Sets {
+    context: SetContext,
+    core_mask: Vec<u64>,
+}
+
+impl Sets {
+    fn new(model: &dyn Model, seed: u64, omits_read: bool) -> Option<Self> {
+        let learner = Box::new(TestLearner {
+            learner: model.create_learner()?,
+            is_first_call: true,
+            omits_read,
+        });
+        let symbolic = Arc::new(SymbolicModel::learn_model(model, learner, &Arc::default())?);
+        let plan = Plan::create_random(&symbolic, seed);
+        Some(Self {
+            core_mask: plan.get_core_mask(model.get_description()),
+            context: Arc::new(SetSpace::new(symbolic, &plan, 256 << 20, Arc::default()))
+                .create_context(),
+        })
+    }
+
+    fn create_entries(&mut self, states: &States) -> BTreeMap<Vec<u64>, SetId> {
+        let mut entries = BTreeMap::new();
+        for state in states {
+            let core = state
+                .iter()
+                .zip(&self.core_mask)
+                .map(|(word, mask)| word & mask);
+            let set = entries.entry(core.collect()).or_insert(SetId::EMPTY);
+            let singleton = self.context.create_singleton(state).unwrap();
+            *set = self.context.unite(*set, singleton).unwrap();
+        }
+        entries
+    }
+
+    fn list_states(&mut self, entries: Vec<(Vec<u64>, SetId)>) -> States {
+        let mut states = States::new();
+        for (core, set) in entries {
+            let visit = |state: &[u64]| {
+                states.insert(state.to_vec());
+                ControlFlow::Continue(())
+            };
+            self.context.visit_states(&core, set, visit).unwrap();
+        }
+        states
+    }
+
+    fn expand_states(&mut self, states: &States) -> Level {
+        let (entries, mut violations, mut successors) =
+            (self.create_entries(states), Vec::new(), Vec::new());
+        let predicate = Predicate::Violation {
+            checks_liveness: false,
+            is_expanded: true,
+        };
+        for (core, &set) in &entries {
+            let emit = |core: &[u64], set| successors.push((core.to_vec(), set));
+            self.context.expand_set(core, set, false, emit).unwrap();
+            violations.push((
+                core.clone(),
+                self.context.select_states(core, set, predicate).unwrap(),
+            ));
+        }
+        let entries = Vec::from_iter(entries.iter().map(|(core, &set)| (&core[..], set)));
+        Level {
+            rule_counts: self
+                .context
+                .compute_statistics(&entries, true)
+                .unwrap()
+                .rule_counts,
+            violations: self.list_states(violations),
+            successors: self.list_states(successors),
+        }
+    }
+
+    /// Returns all states that `states` reach, in closure order.
+    fn close_states(&mut self, mut states: States) -> States {
+        loop {
+            let mut entries = Vec::new();
+            for (core, set) in self.create_entries(&states) {
+                let closed = self.context.close_set(&core, set).unwrap();
+                let emit = |core: &[u64], set| entries.push((core.to_vec(), set));
+                self.context.expand_set(&core, closed, true, emit).unwrap();
+                entries.push((core, closed));
+            }
+            let reached = self.list_states(entries);
+            if reached == std::mem::replace(&mut states, reached.clone()) {
+                return reached;
+            }
+        }
+    }
+}
+
+/// Goes on past violations. Returns `None` if `model` has no learned form, and otherwise whether
+/// that agrees with its evaluator in both orders.
+pub fn compare_learned_model(model: &Arc<dyn Model>, seed: u64, omits_read: bool) -> Option<bool> {
+    let (mut sets, description) = (
+        Sets::new(&**model, seed, omits_read)?,
+        model.get_description(),
+    );
+    let start_states = States::from_iter((0..description.start_states.len()).filter_map(|index| {
+        let mut state = vec![0; description.word_count];
+        (model.run_start_state(index, &mut state, &mut []) == Outcome::Fired).then_some(state)
+    }));
+    let (mut visited, mut frontier) = (start_states.clone(), start_states.clone());
+    while !frontier.is_empty() && visited.len() < MAX_STATE_COUNT {
+        let mut level = expand_explicitly(model, &frontier);
+        if sets.expand_states(&frontier) != level {
+            return Some(false);
+        }
+        level
+            .successors
+            .retain(|state| visited.insert(state.clone()));
+        frontier = level.successors;
+    }
+    Some(
+        !frontier.is_empty()
+            || Sets::new(&**model, seed, omits_read)?.close_states(start_states) == visited,
+    )
+}
+
+#[test]
+fn a_planted_missing_read_is_caught() {
+    let module = r"---- MODULE Random ----
+        EXTENDS Naturals
+        VARIABLES x, y
+        Init == x = 0 /\ y = 0
+        Next == (x < 3 /\ x' = x + 1 /\ y' = y) \/ (y < x /\ y' = y + 1 /\ x' = x)
+        ====";
+    let specification = load_specification(module, "INIT Init NEXT Next");
+    let lowered = lower_specification(&specification, &LoweringOptions::default(), &|_| {
+        Instance::default()
+    });
+    let model = lowered.unwrap().get_model();
+    assert_eq!(compare_learned_model(&model, 0, false), Some(true));
+    assert_eq!(compare_learned_model(&model, 0, true), Some(false));
+}

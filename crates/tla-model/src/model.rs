@@ -1,19 +1,22 @@
 //! The engine's view of a specification that runs on memoized evaluation.
 
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use fleetcheck_model::{
-    Description, Expander, Expansion, FailureId, Learner, Model, Outcome, PropertyKind, Transition,
-    add_checksums,
+    Description, Expander, Expansion, FailureId, Learner, MemoryAccount, Model, Outcome,
+    PropertyKind,
 };
 
 use crate::digest::Digest;
 use crate::learning::TreeLearner;
 use crate::machine::Machine;
 
-/// A thread discards its caches when they grow by this many bytes.
-const CACHE_BYTES: usize = 256 << 20;
+/// The limit on the caches of an expander that has no memory account.
+const DEFAULT_CACHE_BYTES: u64 = 32 << 20;
+/// The caches are measured after this many calls, or this many evaluated nodes.
+const CALLS_PER_CHECK: u32 = 1 << 6;
+const STEPS_PER_CHECK: u64 = 1 << 18;
 
 pub struct TlaModel {
     description: Description,
@@ -84,14 +87,8 @@ impl Model for TlaModel {
         expansion.reset(state.len());
         let mut expander = self.lock_expander();
         let machine = expander.get_machine();
-        machine.load_state(state, false);
-        machine.fire_rule(
-            Transition {
-                source: 0,
-                rule: rule as u32,
-            },
-            &mut expansion,
-        );
+        machine.load_states(state);
+        machine.fire_rule(rule, &mut expansion);
         match (
             expansion.failures.first(),
             expansion.get_successors().get(..state.len()),
@@ -125,7 +122,12 @@ pub struct TlaExpander {
     digest: Arc<Digest>,
     /// Copied on first use, since a narrow search leaves most threads idle.
     machine: Option<Machine>,
+    template_bytes: usize,
+    memory: Option<MemoryAccount>,
     call_count: u32,
+    checked_step_count: u64,
+    /// Those of discarded machines.
+    remarks: Vec<String>,
     stop: Arc<AtomicBool>,
 }
 
@@ -135,21 +137,49 @@ impl TlaExpander {
             template: template.clone(),
             digest: digest.clone(),
             machine: None,
+            template_bytes: template.count_bytes(),
+            memory: None,
             call_count: 0,
+            checked_step_count: 0,
+            remarks: Vec::new(),
             stop: template.runner.evaluator.stop.clone(),
         }
+    }
+
+    /// Charges the caches to the run, or discards them if they exceed the thread's share.
+    #[cold]
+    fn limit_caches(&mut self) {
+        let Some(machine) = &self.machine else {
+            return;
+        };
+        let (mut bytes, memory) = (machine.count_bytes(), self.memory.as_ref());
+        let limit = memory.map_or(DEFAULT_CACHE_BYTES, |it| it.budget.get_thread_cache_limit());
+        self.checked_step_count = machine.runner.evaluator.step_count;
+        // After a stop, the caches may hold a partial result.
+        if machine.runner.evaluator.was_stopped
+            || bytes.saturating_sub(self.template_bytes) as u64 > limit
+        {
+            self.remarks = self.take_remarks();
+            (self.machine, bytes) = (None, 0);
+            self.checked_step_count = self.template.runner.evaluator.step_count;
+        }
+        (self.memory.iter_mut()).for_each(|memory| memory.set_bytes(bytes));
     }
 
     /// Values and local codes are valid only until the next call.
     #[inline]
     pub fn get_machine(&mut self) -> &mut Machine {
         self.call_count = self.call_count.wrapping_add(1);
-        if self.call_count.is_multiple_of(1024) {
-            (self.machine).take_if(|machine| {
-                machine.count_bytes() > self.template.count_bytes() + CACHE_BYTES
-            });
+        if let Some(evaluator) = self
+            .machine
+            .as_ref()
+            .map(|machine| &machine.runner.evaluator)
+            && (self.call_count.is_multiple_of(CALLS_PER_CHECK)
+                || evaluator.step_count > self.checked_step_count + STEPS_PER_CHECK
+                || evaluator.was_stopped)
+        {
+            self.limit_caches();
         }
-        (self.machine).take_if(|machine| machine.runner.evaluator.was_stopped);
         self.machine.get_or_insert_with(|| {
             let mut machine = Machine::clone(&self.template);
             machine.runner.evaluator.stop = self.stop.clone();
@@ -166,29 +196,18 @@ impl Expander for TlaExpander {
         expansion: &mut Expansion,
         _covers: &mut [u8],
     ) {
-        let layout = self.template.runner.evaluator.reader.get_layout();
-        let word_count = layout.word_count;
-        let rule_count = self.template.runner.tasks.rules.end;
-        expansion.reset(word_count);
-        for (source, state) in states.chunks_exact(word_count).enumerate() {
-            if self.stop.load(Ordering::Relaxed) {
-                return;
-            }
-            let machine = self.get_machine();
-            machine.load_state(state, false);
-            let rule_set = selected.map(|sets| &sets[source * rule_count.div_ceil(64)..]);
-            for rule in 0..rule_count {
-                if rule_set.is_none_or(|set| set[rule / 64] >> (rule % 64) & 1 != 0) {
-                    machine.fire_rule(
-                        Transition {
-                            source: source as u32,
-                            rule: rule as u32,
-                        },
-                        expansion,
-                    );
-                }
-            }
-        }
+        assert!(selected.is_none(), "only native code has stubborn sets");
+        expansion.reset(
+            self.template
+                .runner
+                .evaluator
+                .reader
+                .get_layout()
+                .word_count,
+        );
+        let machine = self.get_machine();
+        machine.load_states(states);
+        machine.fire_rules(expansion);
     }
 
     fn fire_first_rule(
@@ -200,10 +219,10 @@ impl Expander for TlaExpander {
     ) {
         expansion.reset(state.len());
         let machine = self.get_machine();
-        machine.load_state(state, false);
+        machine.load_states(state);
         for rule in rules {
-            let (first, rule) = (expansion.get_transitions().len(), rule as u32);
-            machine.fire_rule(Transition { source: 0, rule }, expansion);
+            let first = expansion.get_transitions().len();
+            machine.fire_rule(rule, expansion);
             if expansion.has_left_state(state, first) {
                 return;
             }
@@ -214,29 +233,40 @@ impl Expander for TlaExpander {
         (self.stop, self.machine) = (stop, None);
     }
 
+    fn set_memory_account(&mut self, account: MemoryAccount) {
+        self.memory = Some(account);
+    }
+
     fn take_remarks(&mut self) -> Vec<String> {
-        let machine = self.machine.as_mut();
-        machine.map_or(Vec::new(), |it| {
-            std::mem::take(&mut it.runner.evaluator.asymmetries.remarks)
-        })
+        if let Some(machine) = &mut self.machine {
+            (self.remarks).append(&mut machine.runner.evaluator.asymmetries.remarks);
+        }
+        std::mem::take(&mut self.remarks)
     }
 
     fn compute_checksum(&mut self, keys: &[u64]) -> Option<u128> {
-        let (digest, machine) = (self.digest.clone(), self.get_machine());
-        let keys = keys.chunks_exact(machine.get_codec().layout.count_key_words());
-        Some(
-            keys.map(|key| machine.compute_checksum(&digest, key))
-                .fold(0, add_checksums),
-        )
+        // A batch can have as many new values as a whole interval of calls.
+        self.limit_caches();
+        let digest = self.digest.clone();
+        Some(self.get_machine().compute_checksum(&digest, keys))
     }
 
     fn check_state(&mut self, state: &[u64], _covers: &mut [u8]) -> Result<bool, FailureId> {
         let machine = self.get_machine();
-        machine.load_state(state, false);
-        Ok(machine
-            .runner
-            .test_predicates(machine.runner.tasks.invariant_groups.clone())
-            == Ok(true))
+        machine.load_states(state);
+        Ok(machine.check_invariants())
+    }
+
+    fn check_batch(&mut self, states: &[u64]) -> bool {
+        let machine = self.get_machine();
+        machine.load_states(states);
+        machine.check_invariants()
+            && (0..machine.runner.tasks.state_predicates.len()).all(|index| {
+                machine
+                    .test_state_predicate(index)
+                    .iter()
+                    .all(Result::is_ok)
+            })
     }
 
     fn evaluate_property(
@@ -246,13 +276,12 @@ impl Expander for TlaExpander {
         state: &[u64],
     ) -> Result<bool, FailureId> {
         let machine = self.get_machine();
-        machine.load_state(state, false);
-        let task = index
-            + match kind {
-                PropertyKind::Invariant => machine.runner.tasks.invariants.start,
-                _ => machine.runner.tasks.state_predicates.start,
-            };
-        (machine.runner.test_predicates(task..task + 1)).map_err(|fault| fault as FailureId)
+        machine.load_states(state);
+        let result = match kind {
+            PropertyKind::Invariant => machine.test_invariant(index, state),
+            _ => machine.test_state_predicate(index)[0],
+        };
+        result.map_err(|fault| fault as FailureId)
     }
 
     fn label_step(
@@ -262,14 +291,8 @@ impl Expander for TlaExpander {
         labels: &mut [u64],
     ) -> Result<(), FailureId> {
         let machine = self.get_machine();
-        machine.load_state(state, false);
-        machine.load_state(successor, true);
+        machine.load_states(&[state, successor].concat());
         labels.fill(0);
-        for (index, task) in machine.runner.tasks.step_predicates.clone().enumerate() {
-            let is_true = (machine.runner.test_predicates(task..task + 1))
-                .map_err(|fault| fault as FailureId)?;
-            labels[index / 64] |= u64::from(is_true) << (index % 64);
-        }
-        Ok(())
+        (machine.label_step(labels)).map_err(|fault| fault as FailureId)
     }
 }

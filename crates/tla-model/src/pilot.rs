@@ -3,7 +3,7 @@
 //! Only a step that extends a tree can write a new value. So the search returns to the states
 //! around such steps, and follows a new value at once.
 
-use fleetcheck_model::{Expansion, Transition};
+use fleetcheck_model::Expansion;
 use fleetcheck_tla::State;
 use rustc_hash::FxHashSet;
 
@@ -117,18 +117,12 @@ impl Pilot {
     fn expand_state(&mut self, state: &[u64]) -> Option<()> {
         self.expansion_count += 1;
         self.expansion.reset(state.len());
-        self.machine.load_state(state, false);
+        self.machine.load_states(state);
         let first_pending = self.pending.len();
         for rule in self.machine.runner.tasks.rules.clone() {
             let first_step = self.machine.runner.evaluator.step_count;
             let first_word = self.expansion.get_successors().len();
-            self.machine.fire_rule(
-                Transition {
-                    source: 0,
-                    rule: rule as u32,
-                },
-                &mut self.expansion,
-            );
+            self.machine.fire_rule(rule, &mut self.expansion);
             if self.machine.runner.evaluator.step_count != first_step {
                 let successors = self.expansion.get_successors()[first_word..].chunks(state.len());
                 self.pending.extend(successors.map(<[u64]>::to_vec));

@@ -1,5 +1,7 @@
 //! The codes of the values of a slot.
 
+use std::cmp::Ordering;
+
 use rustc_hash::FxHashMap;
 
 use super::bit_stream::Encoding;
@@ -45,6 +47,19 @@ impl Dictionary {
     #[inline]
     pub fn get_encoding(&self, code: u32) -> &[u8] {
         &self.encodings[(code - self.size) as usize]
+    }
+
+    pub fn count_local_codes(&self) -> usize {
+        self.encodings.len()
+    }
+
+    /// A total order that is the same on all threads, unlike that of local codes.
+    #[inline]
+    pub fn compare_codes(&self, left: u32, right: u32) -> Ordering {
+        match left.min(right) >= self.size && left != right {
+            true => self.get_encoding(left).cmp(self.get_encoding(right)),
+            false => left.cmp(&right),
+        }
     }
 
     pub fn count_bytes(&self) -> usize {

@@ -61,9 +61,9 @@ impl TreeLearner {
         self.runner.evaluator.step_count + self.traversal_count
     }
 
-    fn load_state(&mut self, state: &[u64], is_successor: bool) {
+    fn load_state(&mut self, state: &[u64]) {
         let words = &mut self.runner.evaluator.reader.inputs.words;
-        words[usize::from(is_successor) * state.len()..][..state.len()].copy_from_slice(state);
+        words[..state.len()].copy_from_slice(state);
     }
 
     fn traverse_tree(&mut self, task: usize) -> Result<(), Stop> {
@@ -102,8 +102,7 @@ impl TreeLearner {
     /// Makes all trees known on `state`. Returns the successors that a search would go on with.
     fn learn_state(&mut self, state: &[u64]) -> Vec<Vec<u64>> {
         let (tasks, mut successors) = (self.runner.tasks.clone(), Vec::new());
-        self.load_state(state, false);
-        self.load_state(state, true);
+        self.load_state(state);
         let is_safe = self.test_predicates(tasks.invariants.clone()).is_ok();
         let _ = self.test_predicates(tasks.state_predicates.clone());
         let _ = self.test_predicates(tasks.constraints.clone());
@@ -120,10 +119,9 @@ impl TreeLearner {
             }
         }
         successors.retain(|successor| {
-            self.load_state(successor, true);
+            self.load_state(successor);
             let result = self.test_predicates(tasks.constraints.clone());
             if result == Err(Fault::Refuted) {
-                self.load_state(successor, false);
                 let _ = self.test_predicates(tasks.invariants.clone());
             }
             result.is_ok() && is_safe

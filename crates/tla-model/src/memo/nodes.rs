@@ -7,7 +7,7 @@ use super::Inputs;
 use super::edges::DESCRIPTOR_LENGTH;
 use super::step::join_halves;
 use crate::fault::Fault;
-use crate::layout::Bits;
+use crate::layout::{Bits, Codec};
 use crate::value::Value;
 
 /// The cell has not been evaluated yet.
@@ -160,4 +160,46 @@ pub fn answer_query(nodes: &[u32], node: usize, inputs: &Inputs) -> Answer {
             node + 2 + (inputs.compare_slots(slot..nodes[node + 1] as usize)).map_or(2, usize::from)
         }
     })
+}
+
+/// Learns what a traversal reads.
+pub trait Tracer {
+    const IS_ACTIVE: bool;
+
+    /// `mask` restricts the code in `bits`.
+    fn read_bits(&mut self, _bits: Bits, _mask: u32) {}
+
+    /// The traversal reads the dictionary code or local code of `slot`.
+    fn read_slot(&mut self, _slot: usize) {}
+
+    /// The traversal reads whether `element` is comparable with those of the set in `slot`.
+    fn read_comparability(&mut self, _codec: &Codec, _slot: usize, _element: Value) {}
+
+    /// Whether the tracer's owner visits the elements of the set in `slots` itself.
+    fn defers_elements(&self, _slots: std::ops::Range<usize>) -> bool {
+        false
+    }
+}
+
+impl Tracer for () {
+    const IS_ACTIVE: bool = false;
+}
+
+/// Tells `tracer` what [`answer_query`] reads.
+pub fn trace_query(nodes: &[u32], node: usize, inputs: &Inputs, tracer: &mut impl Tracer) {
+    let header = nodes[node];
+    match get_kind(header) {
+        DENSE | CLASSES => tracer.read_bits(unpack_bits(header), u32::MAX),
+        MASKED | SPARSE => tracer.read_bits(unpack_bits(header), nodes[node + 1]),
+        CONTAINS if nodes[node + 2] == 0 => {
+            tracer.read_comparability(&inputs.codec, get_operand(header), Value(nodes[node + 1]));
+        }
+        SLOT | PROJECTION | CONTAINS => tracer.read_slot(get_operand(header)),
+        _ => {
+            for slot in get_operand(header)..nodes[node + 1] as usize {
+                tracer.read_slot(slot);
+                tracer.read_slot(slot + inputs.codec.layout.count_slots());
+            }
+        }
+    }
 }

@@ -98,7 +98,9 @@ impl Recorder {
         let (Ok(()) | Err(Fault::Refuted | Fault::Evaluation)) = result else {
             return result.map(|()| false);
         };
-        let target = self.forest.test_condition(cell, inputs, &mut self.steps);
+        let target = self
+            .forest
+            .test_condition(cell, inputs, &mut self.steps, &mut ());
         let target = target.expect("the tree covers the state that it has learned");
         self.cursor = Some(target);
         if self.find_result(target, inputs).is_some() {

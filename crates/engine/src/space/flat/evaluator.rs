@@ -62,7 +62,7 @@ impl Evaluator {
         visit: Visit,
         findings: &mut Findings,
     ) -> RoundResult {
-        if visit.is_checked {
+        if visit.is_checked && !self.expander.check_batch(states) {
             for state in states.chunks_exact(self.word_count) {
                 self.compiled.check_abort()?;
                 let (conditions, covers) =

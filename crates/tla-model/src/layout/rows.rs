@@ -1,0 +1,183 @@
+//! The working form of states, in which every slot has a code of a fixed width.
+//!
+//! A *row* has the words of the slots, and then an *extension* for each slot whose dictionary has
+//! local codes. A slot's code is the sum of its bits and its extension. Like local codes, rows are
+//! meaningful only on one thread.
+
+use super::{Bits, Codec};
+use crate::fault::{Fallible, Fault};
+use crate::memo::Inputs;
+
+/// An extension gets this many bits more than it needs.
+const SPARE_WIDTH: u32 = 4;
+
+/// Why an operation on rows ended early.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Halt {
+    Fault(Fault),
+    /// A decision tree does not cover the row.
+    Unknown,
+    /// A local code does not fit its extension. The operation can be repeated with wider rows.
+    Narrow,
+}
+
+impl From<Fault> for Halt {
+    fn from(fault: Fault) -> Self {
+        Self::Fault(fault)
+    }
+}
+
+#[derive(Clone, Copy)]
+pub struct RowSlot {
+    pub bits: Bits,
+    pub extension: Bits,
+    pub escape_code: u32,
+    pub dictionary: u32,
+}
+
+impl RowSlot {
+    #[inline]
+    pub fn get_code(&self, row: &[u64]) -> u32 {
+        self.bits.read_code(row) + self.extension.read_code(row)
+    }
+
+    #[inline]
+    pub fn set_code(&self, row: &mut [u64], code: u32) -> Result<(), Halt> {
+        let excess = code.saturating_sub(self.escape_code);
+        let width = self.extension.width;
+        if (code >= self.escape_code) & ((width == 0) | (u64::from(excess) >> width != 0)) {
+            return Err(Halt::Narrow);
+        }
+        self.bits.write_code(row, code - excess);
+        self.extension.write_code(row, excess);
+        Ok(())
+    }
+
+    #[inline]
+    pub fn is_escaped(&self, row: &[u64]) -> bool {
+        self.bits.read_code(row) == self.escape_code
+    }
+
+    /// Sets the bits of the slot in `mask`.
+    #[inline]
+    pub fn add_to_mask(&self, mask: &mut [u64]) {
+        for bits in [self.bits, self.extension] {
+            mask[bits.word as usize] |= bits.get_mask();
+        }
+    }
+}
+
+#[derive(Clone)]
+pub struct RowLayout {
+    /// The slots of one state.
+    pub slots: Vec<RowSlot>,
+    /// The slots that have an extension, in ascending order.
+    pub extended_slots: Vec<u32>,
+    /// For each word of a row before the extensions, its index in a state.
+    pub state_words: Vec<usize>,
+    /// The inverse of `state_words`.
+    pub row_words: Vec<u32>,
+    pub word_count: usize,
+}
+
+impl RowLayout {
+    /// The rows have room for all codes of `codec`.
+    pub fn new(codec: &Codec) -> Self {
+        let layout = &*codec.layout;
+        let is_slot_word = |word: &usize| {
+            layout.permutation_word != Some(*word)
+                && !(layout.segments.iter()).any(|segment| segment.overflow_words.contains(word))
+        };
+        let state_words = Vec::from_iter((0..layout.word_count).filter(is_slot_word));
+        let mut row_words = vec![0; layout.word_count];
+        (state_words.iter().zip(0..)).for_each(|(&word, index)| row_words[word] = index);
+        let (mut bit_index, mut extended_slots) = (64 * state_words.len() as u32, Vec::new());
+        let mut slots = Vec::new();
+        for (slot, index) in layout.slots[..layout.count_slots()].iter().zip(0..) {
+            let mut extension = Bits::default();
+            if let Some(width) = codec.dictionaries[slot.dictionary]
+                .count_local_codes()
+                .checked_ilog2()
+            {
+                let width = (width + 1 + SPARE_WIDTH).min(u32::BITS);
+                if bit_index % 64 + width > 64 {
+                    bit_index = bit_index.next_multiple_of(64);
+                }
+                let (word, shift) = (bit_index / 64, bit_index % 64);
+                extension = Bits { word, shift, width };
+                bit_index += width;
+                extended_slots.push(index);
+            }
+            slots.push(RowSlot {
+                bits: Bits {
+                    word: row_words[slot.bits.word as usize],
+                    ..slot.bits
+                },
+                extension,
+                escape_code: slot.escape_code,
+                dictionary: slot.dictionary as u32,
+            });
+        }
+        Self {
+            slots,
+            extended_slots,
+            state_words,
+            row_words,
+            word_count: bit_index.div_ceil(64) as usize,
+        }
+    }
+
+    /// Overwrites `row`. The overflow areas of `state` are decoded in `escapes`.
+    #[inline]
+    pub fn write_row(
+        &self,
+        state: &[u64],
+        escapes: &[(u32, u32)],
+        row: &mut [u64],
+    ) -> Result<(), Halt> {
+        for (index, word) in row.iter_mut().enumerate() {
+            *word = self.state_words.get(index).map_or(0, |&word| state[word]);
+        }
+        (escapes.iter()).try_for_each(|&(slot, code)| self.slots[slot as usize].set_code(row, code))
+    }
+
+    /// Writes the slots of `state`, whose overflow areas are 0. `escapes` is a buffer.
+    #[inline]
+    pub fn write_state(
+        &self,
+        codec: &Codec,
+        row: &[u64],
+        escapes: &mut Vec<(u32, u32)>,
+        state: &mut [u64],
+    ) -> Fallible<()> {
+        for (&word, &value) in self.state_words.iter().zip(row) {
+            state[word] = value;
+        }
+        escapes.resize(self.extended_slots.len(), (0, 0));
+        let mut count = 0;
+        for &index in &self.extended_slots {
+            let slot = &self.slots[index as usize];
+            escapes[count] = (index, slot.get_code(row));
+            count += usize::from(slot.is_escaped(row));
+        }
+        match count {
+            0 => Ok(()),
+            _ => codec.encode_escapes(&escapes[..count], state),
+        }
+    }
+
+    /// Makes the first of `rows` the state of `inputs`, and a second one its successor.
+    #[inline]
+    pub fn load_inputs(&self, rows: &[u64], inputs: &mut Inputs) {
+        for (side, row) in rows.chunks_exact(self.word_count).enumerate() {
+            let words = &mut inputs.words[side * self.row_words.len()..];
+            for (&word, &value) in self.state_words.iter().zip(row) {
+                words[word] = value;
+            }
+            let codes = &mut inputs.local_codes[side * self.slots.len()..];
+            for &slot in &self.extended_slots {
+                codes[slot as usize] = self.slots[slot as usize].get_code(row);
+            }
+        }
+    }
+}

@@ -1,0 +1,189 @@
+//! The traversal of decision trees.
+
+use super::edges::{DESCRIPTOR_LENGTH, find_edge};
+use super::forest::{find_first_flag_cell, get_runs};
+use super::nodes::*;
+use super::{Forest, Inputs, Stop};
+use crate::fault::Fault;
+use crate::layout::list_bits;
+use crate::value::Value;
+
+impl Forest {
+    /// Follows the tree in `cell`, and appends the index of each step that it reaches to `steps`.
+    #[inline(always)]
+    pub fn traverse(
+        &mut self,
+        cell: usize,
+        inputs: &Inputs,
+        steps: &mut Vec<u32>,
+    ) -> Result<(), Stop> {
+        self.trace_cell::<_, false>(cell, inputs, steps, &mut ())
+    }
+
+    /// Like `traverse`. With `DEFERS`, `steps` also gets the forks that `tracer` defers.
+    #[inline(always)]
+    pub fn trace_cell<T: Tracer, const DEFERS: bool>(
+        &mut self,
+        mut cell: usize,
+        inputs: &Inputs,
+        steps: &mut Vec<u32>,
+        tracer: &mut T,
+    ) -> Result<(), Stop> {
+        loop {
+            let node = match self.nodes[cell] {
+                EMPTY => return Ok(()),
+                UNKNOWN => return Err(Stop::Unknown),
+                fault @ ..FIRST_NODE => {
+                    return Err(Stop::Fault(Fault::OUTCOMES[(fault - FIRST_FAULT) as usize]));
+                }
+                node => node as usize,
+            };
+            cell = match get_kind(self.nodes[node]) {
+                STEP => {
+                    steps.push(node as u32);
+                    return Ok(());
+                }
+                FORK => return self.trace_fork::<T, DEFERS>(node, inputs, steps, tracer),
+                EACH => return self.trace_elements::<T, DEFERS>(node, inputs, steps, tracer),
+                CONDITION => self.test_condition(node + 1, inputs, steps, tracer)?,
+                _ => {
+                    if T::IS_ACTIVE {
+                        trace_query(&self.nodes, node, inputs, tracer);
+                    }
+                    match answer_query(&self.nodes, node, inputs) {
+                        Answer::Cell(cell) => cell,
+                        Answer::Edge(descriptor, answer) => {
+                            find_edge(&self.nodes, descriptor, answer).ok_or(Stop::Unknown)?
+                        }
+                    }
+                }
+            };
+        }
+    }
+
+    /// Returns the cell that the outcome of the nested tree in `cell` selects.
+    #[inline(never)]
+    pub(super) fn test_condition<T: Tracer>(
+        &mut self,
+        cell: usize,
+        inputs: &Inputs,
+        steps: &mut Vec<u32>,
+        tracer: &mut T,
+    ) -> Result<usize, Stop> {
+        let step_count = steps.len();
+        let result = self.trace_cell::<T, false>(cell, inputs, steps, tracer);
+        let has_step = steps.drain(step_count..).len() > 0;
+        Ok(cell
+            + 1
+            + match result {
+                Err(Stop::Fault(Fault::Refuted)) => 1,
+                Err(Stop::Fault(Fault::Evaluation)) => 2,
+                result => result.map(|()| usize::from(has_step))?,
+            })
+    }
+
+    fn trace_fork<T: Tracer, const DEFERS: bool>(
+        &mut self,
+        node: usize,
+        inputs: &Inputs,
+        steps: &mut Vec<u32>,
+        tracer: &mut T,
+    ) -> Result<(), Stop> {
+        for cell in node + 1..node + 1 + get_operand(self.nodes[node]) {
+            self.trace_cell::<T, DEFERS>(cell, inputs, steps, tracer)?;
+        }
+        Ok(())
+    }
+
+    fn trace_elements<T: Tracer, const DEFERS: bool>(
+        &mut self,
+        node: usize,
+        inputs: &Inputs,
+        steps: &mut Vec<u32>,
+        tracer: &mut T,
+    ) -> Result<(), Stop> {
+        if T::IS_ACTIVE {
+            let shape = &inputs.codec.layout.shapes[get_operand(self.nodes[node])];
+            if DEFERS && tracer.defers_elements(shape.slots.clone()) {
+                steps.push(node as u32);
+                return Ok(());
+            }
+            self.trace_set(node, inputs, tracer);
+        }
+        self.visit_element_cells(node, inputs, |forest, cell| {
+            forest.trace_cell::<T, DEFERS>(cell, inputs, steps, tracer)
+        })
+    }
+
+    /// Tells `tracer` what decides the elements of the fork `node` whose cells are not empty.
+    fn trace_set(&self, node: usize, inputs: &Inputs, tracer: &mut impl Tracer) {
+        let shape = get_operand(self.nodes[node]);
+        tracer.read_slot(inputs.codec.layout.shapes[shape].slots.end - 1);
+        let empty_masks = &self.nodes[node + 1 + DESCRIPTOR_LENGTH..];
+        for (run, empty_mask) in get_runs(inputs, shape).iter().zip(empty_masks) {
+            tracer.read_bits(run.bits, !empty_mask);
+        }
+    }
+
+    /// Appends the cells of the fork `node` over a set that are not empty, up to the first unknown
+    /// element.
+    #[inline]
+    pub fn list_element_cells(
+        &mut self,
+        node: usize,
+        inputs: &Inputs,
+        cells: &mut Vec<u32>,
+        tracer: &mut impl Tracer,
+    ) -> Result<(), Stop> {
+        self.trace_set(node, inputs, tracer);
+        self.visit_element_cells(node, inputs, |forest, cell| {
+            cells.extend((forest.nodes[cell] != EMPTY).then_some(cell as u32));
+            Ok(())
+        })
+    }
+
+    /// Calls `visit` in the order of the elements. It may skip empty cells.
+    #[inline(always)]
+    fn visit_element_cells(
+        &mut self,
+        node: usize,
+        inputs: &Inputs,
+        mut visit: impl FnMut(&mut Self, usize) -> Result<(), Stop>,
+    ) -> Result<(), Stop> {
+        let shape = get_operand(self.nodes[node]);
+        let runs = get_runs(inputs, shape);
+        let first_flag_cell = find_first_flag_cell(node, runs);
+        let others = inputs.get_unflagged_elements(shape).map_err(Stop::Fault)?;
+        let find_cell =
+            |forest: &Self, element: Value| find_edge(&forest.nodes, node + 1, element.0);
+        if runs.is_empty() {
+            for &element in others {
+                visit(self, find_cell(self, element).ok_or(Stop::Unknown)?)?;
+            }
+            return Ok(());
+        }
+        // Only elements with a subtree need to be merged with the flags.
+        let is_relevant =
+            |&other: &Value| find_cell(self, other).is_none_or(|cell| self.nodes[cell] != EMPTY);
+        if others.iter().any(is_relevant) {
+            for (element, flag) in inputs.list_elements(shape).map_err(Stop::Fault)? {
+                let cell = flag.map_or_else(
+                    || find_cell(self, element),
+                    |flag| Some(first_flag_cell + flag),
+                );
+                visit(self, cell.ok_or(Stop::Unknown)?)?;
+            }
+            return Ok(());
+        }
+        for (run, mask_index) in runs.iter().zip(node + 1 + DESCRIPTOR_LENGTH..) {
+            for bit in list_bits(run.bits.read_code(&inputs.words) & !self.nodes[mask_index]) {
+                let cell = first_flag_cell + run.first_index + bit;
+                if self.nodes[cell] == EMPTY {
+                    self.nodes[mask_index] |= 1 << bit;
+                }
+                visit(self, cell)?;
+            }
+        }
+        Ok(())
+    }
+}

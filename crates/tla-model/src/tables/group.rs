@@ -1,0 +1,188 @@
+//! One table in front of some subtrees, and the choice of the subtrees that share one.
+
+use std::ops::Range;
+
+use super::learning::GroupId;
+use super::{Comparability, MaskedTable};
+use crate::layout::{Bits, Codec, RowLayout};
+use crate::memo::Tracer;
+use crate::value::Value;
+
+/// A table is judged after this many misses.
+const MISS_WINDOW: u32 = 1 << 12;
+/// With fewer lookups per miss, or more entries, following the trees is faster.
+const MIN_LOOKUPS_PER_MISS: u64 = 3;
+const MAX_ENTRY_COUNT: usize = 1 << 17;
+/// The elements of a set of more bits get tables of their own.
+const MAX_INLINE_SET_WIDTH: u32 = 8;
+
+/// The value of an entry without items.
+pub const NO_ITEMS: u32 = 1;
+
+/// A subtree of the decision tree of a task.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Root {
+    /// The roots of a list of tasks are evaluated in this order.
+    pub index: u32,
+    pub task: u32,
+    pub cell: usize,
+}
+
+/// A part of the outcome of a task.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub enum Item {
+    /// The task and its effect.
+    Effect(u32, u32),
+    Group(GroupId),
+    Refuted,
+    End,
+}
+
+#[derive(Clone, Default)]
+pub struct Group {
+    /// Its mask covers everything that `roots` have read for its entries.
+    pub table: MaskedTable,
+    pub roots: Vec<Root>,
+    /// The table is not used.
+    pub is_direct: bool,
+    /// Its root is a fork over a set, and its items are the groups of the elements.
+    pub lists_elements: bool,
+    pub lookup_count: u64,
+    /// The part of `lookup_count` that the policies of the trees know.
+    pub reported_count: u64,
+    window_start: u64,
+    miss_count: u32,
+}
+
+impl Group {
+    pub fn new(roots: Vec<Root>, mask: &[u64]) -> Self {
+        Self {
+            table: MaskedTable::new(mask),
+            roots,
+            ..Self::default()
+        }
+    }
+
+    pub fn count_bytes(&self) -> usize {
+        size_of::<Self>() + self.table.count_bytes()
+    }
+
+    pub fn count_miss(&mut self) {
+        self.miss_count += u32::from(!self.is_direct);
+        if self.miss_count == MISS_WINDOW {
+            let lookup_count = self.lookup_count - self.window_start;
+            (self.window_start, self.miss_count) = (self.lookup_count, 0);
+            if lookup_count < MIN_LOOKUPS_PER_MISS * u64::from(MISS_WINDOW)
+                || self.table.count_entries() > MAX_ENTRY_COUNT
+            {
+                (self.is_direct, self.table) = (true, MaskedTable::default());
+            }
+        }
+    }
+
+    /// Starts again with an empty mask.
+    pub fn reset_table(&mut self) {
+        (self.is_direct, self.table) = (false, MaskedTable::default());
+        (self.window_start, self.miss_count) = (self.lookup_count, 0);
+    }
+}
+
+/// The mask of a group, and its expected entries.
+type Estimate = (Vec<u64>, usize);
+
+/// Gives each root of a direct group a new table. Merges each other group with one of the
+/// `max_distance` before it, if their table is expected to have at most `max_entry_count` entries.
+pub fn regroup_roots(
+    groups: Vec<Group>,
+    word_count: usize,
+    max_distance: usize,
+    max_entry_count: usize,
+) -> Vec<Group> {
+    let mut merged: Vec<(Group, Option<Estimate>)> = Vec::new();
+    for group in groups {
+        let (mut mask, count) = (vec![0; word_count], group.table.count_entries());
+        group.table.add_to_mask(&mut mask);
+        if group.is_direct {
+            merged.extend(
+                group
+                    .roots
+                    .iter()
+                    .map(|&root| (Group::new(vec![root], &[]), None)),
+            );
+            continue;
+        }
+        let candidates = merged
+            .iter_mut()
+            .rev()
+            .take(max_distance)
+            .filter_map(|(other, known)| {
+                let (other_mask, other_count) = known.as_ref().filter(|_| count > 0)?;
+                let union = Vec::from_iter(
+                    mask.iter()
+                        .zip(other_mask)
+                        .map(|(left, right)| left | right),
+                );
+                let width: u32 = union.iter().map(|word| word.count_ones()).sum();
+                let is_nested = union == mask || union == *other_mask;
+                let estimate = match is_nested {
+                    true => count.max(*other_count),
+                    false => (count * other_count).min(1 << width.min(31)),
+                };
+                (is_nested || estimate <= max_entry_count).then_some((
+                    estimate - estimate.min(*other_count),
+                    other,
+                    known,
+                    (union, estimate),
+                ))
+            });
+        match candidates.min_by_key(|candidate| candidate.0) {
+            Some((_, other, known, union)) => {
+                let mut roots = [&other.roots[..], &group.roots].concat();
+                roots.sort_unstable();
+                (*other, *known) = (Group::new(roots, &union.0), Some(union));
+            }
+            None => merged.push((group, (count > 0).then_some((mask, count)))),
+        }
+    }
+    merged.into_iter().map(|(group, _)| group).collect()
+}
+
+/// Collects the bits of a row, or of a pair of rows, that a traversal reads.
+pub struct ReadMask<'a> {
+    pub layout: &'a RowLayout,
+    pub mask: &'a mut [u64],
+    pub comparability: &'a mut Comparability,
+}
+
+impl Tracer for ReadMask<'_> {
+    const IS_ACTIVE: bool = true;
+
+    fn read_bits(&mut self, bits: Bits, mask: u32) {
+        let (word, row_words) = (bits.word as usize, &self.layout.row_words);
+        let side = usize::from(word >= row_words.len());
+        let word =
+            side * self.layout.word_count + row_words[word - side * row_words.len()] as usize;
+        self.mask[word] |= u64::from(mask) << bits.shift & bits.get_mask();
+    }
+
+    fn read_slot(&mut self, slot: usize) {
+        let (slots, side) = (
+            &self.layout.slots,
+            usize::from(slot >= self.layout.slots.len()),
+        );
+        slots[slot - side * slots.len()]
+            .add_to_mask(&mut self.mask[side * self.layout.word_count..]);
+    }
+
+    fn read_comparability(&mut self, codec: &Codec, slot: usize, element: Value) {
+        let dictionary = codec.layout.slots[slot].dictionary;
+        if !(self.comparability).assume_comparable(codec, dictionary, element) {
+            self.read_slot(slot);
+        }
+    }
+
+    fn defers_elements(&self, slots: Range<usize>) -> bool {
+        let last = &self.layout.slots[(slots.end - 1) % self.layout.slots.len()];
+        slots.len() as u32 - 1 + last.bits.width + last.extension.width > MAX_INLINE_SET_WIDTH
+    }
+}

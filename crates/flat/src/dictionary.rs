@@ -12,7 +12,7 @@ use arc_swap::ArcSwap;
 use bytemuck::zeroed_slice_box;
 use parking_lot::Mutex;
 
-use crate::hash::{add_linear_hashes, compute_linear_hash, scramble_linear_hash};
+use crate::hash::{add_linear_hashes, compute_linear_hash};
 use crate::prefetch::prefetch_element;
 use crate::specialize_constant;
 
@@ -58,7 +58,7 @@ impl<T: ExactSizeIterator<Item = u64> + Clone> Value for T {}
 /// the order of that hash, in which linear probing into a growing table takes quadratic time.
 #[inline(always)]
 fn compute_slot_hash(linear_hash: u64) -> u64 {
-    scramble_linear_hash(linear_hash ^ 0x2545_f491_4f6c_dd1d)
+    (linear_hash ^ linear_hash >> 32).wrapping_mul(0x2545_f491_4f6c_dd1d)
 }
 
 #[inline(always)]
@@ -198,7 +198,7 @@ impl Dictionary {
         }
     }
 
-    /// The first three passes have no data-dependent branch, and each prefetches for the next.
+    /// Each pass prefetches for the next, and the first three branch only for a rare miss.
     #[inline(never)]
     fn find_values<const LENGTH: usize>(
         &self,
@@ -207,9 +207,23 @@ impl Dictionary {
         totals: &mut [u64],
         scratch: &mut DictionaryScratch,
     ) {
-        let (table, length) = (self.table.load(), self.get_masks::<LENGTH>().len());
+        let table = self.table.load();
         let (slots, values) = (&*table.slots, &*table.values);
         let (id_mask, slot_shift) = (table.id_mask, table.slot_shift);
+        // Copies stay in registers, whereas every store could change what `self` points to.
+        let [mask_copy, key_copy] = [&self.masks, &self.word_keys].map(|words| std::array::from_fn::<_, LENGTH, _>(|index| words[index]));
+        let (masks, keys) = match LENGTH {
+            0 => (&*self.masks, &*self.word_keys),
+            _ => (&mask_copy[..], &key_copy[..]),
+        };
+        let (first, length, slot_mask) = (self.first_word, masks.len(), slots.len() - 1);
+        assert!(first < word_count && first + length <= word_count && slot_mask < slots.len());
+        let list_values = || {
+            states.chunks_exact(word_count).map(|state| {
+                let words = &state[first..first + length];
+                (0..length).map(move |index| words[index] & masks[index])
+            })
+        };
         let DictionaryScratch {
             hashes,
             ids,
@@ -219,12 +233,8 @@ impl Dictionary {
         hashes.resize(row_count, 0);
         ids.resize(row_count, 0);
         missed_rows.resize(row_count, 0);
-        for ((hash, total), state) in hashes
-            .iter_mut()
-            .zip(totals)
-            .zip(states.chunks_exact(word_count))
-        {
-            let linear_hash = self.hash_value::<LENGTH>(state);
+        for ((hash, total), value) in hashes.iter_mut().zip(totals).zip(list_values()) {
+            let linear_hash = compute_linear_hash(value.zip(keys.iter().copied()));
             (*hash, *total) = (
                 compute_slot_hash(linear_hash),
                 add_linear_hashes(*total, linear_hash),
@@ -233,8 +243,7 @@ impl Dictionary {
         }
         for (id, &hash) in ids.iter_mut().zip(&*hashes) {
             let index = (hash >> slot_shift) as usize;
-            let first = slots[index].load(Acquire);
-            let second = slots[(index + 1) & (slots.len() - 1)].load(Acquire);
+            let [first, second] = [index, index + 1].map(|index| slots[index & slot_mask].load(Acquire));
             *id = select_unpredictable((first ^ hash as u32) <= id_mask, first, second) & id_mask;
             prefetch_element(values, *id as usize * length);
             if length > 2 {
@@ -242,13 +251,13 @@ impl Dictionary {
             }
         }
         let (mut missed_count, missed) = (0, &mut missed_rows[..]);
-        for (row, (&id, state)) in ids.iter().zip(states.chunks_exact(word_count)).enumerate() {
-            missed[missed_count] = row as u32;
-            let is_equal = are_equal(
-                &values[id as usize * length..][..length],
-                self.get_value::<LENGTH>(state),
-            );
-            missed_count += usize::from((id == 0) | !is_equal);
+        for (row, (&id, value)) in ids.iter().zip(list_values()).enumerate() {
+            let start = id as usize * length;
+            if id == 0 || !are_equal(&values[start..start + length], value) {
+                std::hint::cold_path();
+                missed[missed_count] = row as u32;
+                missed_count += 1;
+            }
         }
         missed_rows.truncate(missed_count);
         missed_rows.retain(|&row| {

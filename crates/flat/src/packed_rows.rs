@@ -1,92 +1,127 @@
-//! Immutable lists of rows, packed column by column.
+//! Immutable lists of rows, packed.
 //!
-//! A value is stored as its distance from the least of its column, in as few bits as the column
-//! needs. The words are the row count; per column its least value, its width and its bits; and one
-//! word of padding, which lets every access touch two words.
+//! A value is stored without the high bits that its whole column shares. Adjacent columns are
+//! concatenated into *lanes* of at most 64 bits, and a lane takes whole bytes per row.
+//!
+//! The words are the row count; per column the bits that all its values have, and its width; the
+//! bytes of each lane; and one word of padding, which lets every access touch 8 bytes.
 
 use std::ops::Range;
 
-use crate::{Rows, create_mask, get_width};
+use bytemuck::{cast_slice, cast_slice_mut};
 
-const HEADER_LENGTH: usize = 2;
+use crate::{Rows, create_mask, get_width, specialize_constant};
 
-fn get_column_length(row_count: usize, width: u32) -> usize {
-    (row_count * width as usize).div_ceil(64)
+/// The bits that all values of a column have, and the width of what remains of them.
+type ColumnHeader = [u64; 2];
+
+/// Lists the first column, the headers and the bytes per row of each lane.
+fn list_lanes(headers: &[ColumnHeader]) -> impl Iterator<Item = (usize, &[ColumnHeader], usize)> {
+    const MAX_COLUMN_COUNT: usize = 6;
+    let mut end = 0;
+    std::iter::from_fn(move || {
+        let (start, mut width) = (end, 0);
+        while let Some([_, next]) = headers.get(end)
+            && width + next <= 64
+            && end - start < MAX_COLUMN_COUNT
+        {
+            (width, end) = (width + next, end + 1);
+        }
+        (end > start).then(|| (start, &headers[start..end], width.div_ceil(8) as usize))
+    })
+}
+
+/// Returns the number of words after the headers.
+fn count_data_words(headers: &[ColumnHeader], row_count: usize) -> usize {
+    let row_bytes: usize = list_lanes(headers).map(|(_, _, bytes)| bytes).sum();
+    (row_bytes * row_count).div_ceil(8) + 1
+}
+
+/// Returns the position of each column in its lane. That of an empty column may wrap around.
+#[inline(always)]
+fn compute_shifts<const COUNT: usize>(headers: &[ColumnHeader]) -> [u32; COUNT] {
+    let mut end = 0;
+    std::array::from_fn(|column| {
+        let start = end;
+        end += headers[column][1] as u32;
+        start % 64
+    })
+}
+
+fn append_headers<const COUNT: usize>(rows: Rows<&[u64]>, first: usize, words: &mut Vec<u64>) {
+    let (mut common, mut used) = ([u64::MAX; COUNT], [0; COUNT]);
+    for row in rows.words.chunks_exact(rows.stride) {
+        for (column, value) in row[first..first + COUNT].iter().enumerate() {
+            common[column] &= value;
+            used[column] |= value;
+        }
+    }
+    for (common, used) in common.into_iter().zip(used) {
+        words.extend([common, get_width(used & !common).into()]);
+    }
 }
 
 /// Returns `prefix` followed by the packed `rows`.
 pub fn pack_rows(prefix: &[u64], rows: Rows<&[u64]>) -> Box<[u64]> {
-    let row_count = rows.get_row_count();
-    let find_range = |column| {
-        let (low, high) = (rows.iterate_column(column))
-            .fold((u64::MAX, 0), |(low, high), value| {
-                (value.min(low), value.max(high))
-            });
-        (low, get_width(high.saturating_sub(low)))
-    };
-    let ranges: Vec<_> = (0..rows.stride).map(find_range).collect();
-    let lengths = ranges
-        .iter()
-        .map(|range| HEADER_LENGTH + get_column_length(row_count, range.1));
-    let mut words = vec![0; prefix.len() + lengths.sum::<usize>() + 2];
-    words[..prefix.len()].copy_from_slice(prefix);
-    words[prefix.len()] = row_count as u64;
-    let mut start = prefix.len() + 1;
-    for (column, (low, width)) in ranges.into_iter().enumerate() {
-        words[start..][..HEADER_LENGTH].copy_from_slice(&[low, width.into()]);
-        start += HEADER_LENGTH;
-        let (mut position, mut pending) = (64 * start, 0);
-        for value in rows.iterate_column(column) {
-            let shift = position as u32 % 64;
-            pending |= (value - low) << shift;
-            words[position / 64] = pending;
-            let carry = (value - low) >> 1 >> (63 - shift);
-            pending = std::hint::select_unpredictable(shift + width >= 64, carry, pending);
-            position += width as usize;
-        }
-        words[position / 64] = pending;
-        start += get_column_length(row_count, width);
+    let (row_count, mut headers) = (rows.get_row_count(), Vec::with_capacity(2 * rows.stride));
+    for first in (0..rows.stride).step_by(4) {
+        specialize_constant!((rows.stride - first).min(4), COUNT in 1 | 2 | 3 | 4 => {
+            append_headers::<COUNT>(rows, first, &mut headers)
+        });
+    }
+    let start = prefix.len() + 1 + headers.len();
+    let length = start + count_data_words(headers.as_chunks().0, row_count);
+    let mut words = Vec::with_capacity(length);
+    words.extend(prefix.iter().chain(&[row_count as u64]).chain(&headers));
+    words.resize(length, 0);
+    let mut bytes: &mut [u8] = cast_slice_mut(&mut words[start..]);
+    for (first, headers, row_bytes) in list_lanes(headers.as_chunks().0) {
+        specialize_constant!(headers.len(), COUNT in 1 | 2 | 3 | 4 | 5 | 6 => {
+            let shifts = compute_shifts::<COUNT>(headers);
+            let common: [u64; COUNT] = std::array::from_fn(|column| headers[column][0]);
+            for (index, row) in rows.words.chunks_exact(rows.stride).enumerate() {
+                let columns = row[first..first + COUNT].iter().zip(common).zip(shifts);
+                let lane = columns.fold(0, |lane, ((value, common), shift)| lane | (value ^ common) << shift);
+                bytes[index * row_bytes..index * row_bytes + 8].copy_from_slice(&u64::to_le_bytes(lane));
+            }
+        });
+        bytes = &mut bytes[row_count * row_bytes..];
     }
     words.into()
 }
 
 /// Returns the row count of untrusted `packed`, if all its rows can be unpacked.
 pub fn validate_packed_rows(packed: &[u64], stride: usize, max_row_count: usize) -> Option<usize> {
-    let row_count = *packed
-        .first()
-        .filter(|&&count| count <= max_row_count as u64)? as usize;
-    let end = (0..stride).try_fold(1, |start, _| {
-        let width = *packed.get(start + 1).filter(|&&width| width <= 64)?;
-        Some(start + HEADER_LENGTH + get_column_length(row_count, width as u32))
-    })?;
-    (end + 1 == packed.len()).then_some(row_count)
+    let (&row_count, rest) = packed.split_first()?;
+    let (headers, data) = rest.split_at_checked(2 * stride)?;
+    let headers = headers.as_chunks().0;
+    let is_valid = row_count <= max_row_count as u64
+        && headers.iter().all(|&[_, width]| width <= 64)
+        && data.len() == count_data_words(headers, row_count as usize);
+    is_valid.then_some(row_count as usize)
 }
 
 /// Appends the rows with an index in `range` to `rows`. `packed` is a result of [`pack_rows`] for
 /// `stride`, without its prefix.
 pub fn unpack_rows(packed: &[u64], stride: usize, range: Range<usize>, rows: &mut Vec<u64>) {
-    let (first, mut start) = (rows.len(), 1);
-    rows.resize(first + range.len() * stride, 0);
-    for column in 0..stride {
-        let (low, width) = (packed[start], packed[start + 1] as u32);
-        start += HEADER_LENGTH;
-        let (mask, mut position) = (
-            create_mask(width),
-            64 * start + range.start * width as usize,
-        );
-        start += get_column_length(packed[0] as usize, width);
-        let values = rows[first..]
-            .chunks_exact_mut(stride)
-            .map(|row| &mut row[column]);
-        if width == 0 {
-            values.for_each(|value| *value = low);
-            continue;
-        }
-        for value in values {
-            let pair = &packed[position / 64..position / 64 + 2];
-            let bits = (u128::from(pair[1]) << 64 | u128::from(pair[0])) >> (position % 64);
-            *value = low.wrapping_add(bits as u64 & mask);
-            position += width as usize;
-        }
+    let (start, row_count) = (rows.len(), packed[0] as usize);
+    rows.resize(start + range.len() * stride, 0);
+    let (headers, data) = packed[1..].split_at(2 * stride);
+    let mut bytes: &[u8] = cast_slice(data);
+    for (first, headers, row_bytes) in list_lanes(headers.as_chunks().0) {
+        specialize_constant!(headers.len(), COUNT in 1 | 2 | 3 | 4 | 5 | 6 => {
+            let shifts = compute_shifts::<COUNT>(headers);
+            let columns: [_; COUNT] = std::array::from_fn(|column| {
+                let [common, width] = headers[column];
+                (common, shifts[column], create_mask(width as u32))
+            });
+            for (row, index) in rows[start..].chunks_exact_mut(stride).zip(range.clone()) {
+                let lane: u64 = bytemuck::pod_read_unaligned(&bytes[index * row_bytes..index * row_bytes + 8]);
+                for (value, (common, shift, mask)) in row[first..first + COUNT].iter_mut().zip(columns) {
+                    *value = common | lane >> shift & mask;
+                }
+            }
+        });
+        bytes = &bytes[row_count * row_bytes..];
     }
 }

@@ -17,7 +17,18 @@ const MAX_SLOT_COUNT: usize = 15;
 /// In a header: a record of this range went to another array. The other bits count the used slots.
 const OVERFLOW_FLAG: u8 = 0x80;
 /// Lets a vector or a word be loaded from any bucket or slot.
-const PADDING_BYTES: usize = 16;
+const PADDING_BYTES: usize = WINDOW_BYTES;
+/// Holds a bucket of records without a tail, and a word that is loaded after its last slot.
+const WINDOW_BYTES: usize = 136;
+
+/// Returns the slots and the bytes of a bucket. It is one cache line where that wastes little and
+/// leaves it at least 9 slots.
+const fn compute_bucket_size(entry_bytes: usize) -> (usize, usize) {
+    match entry_bytes {
+        4..=7 => ((LINE_BYTES - 1) / entry_bytes, LINE_BYTES),
+        _ => (MAX_SLOT_COUNT, 1 + MAX_SLOT_COUNT * entry_bytes),
+    }
+}
 
 /// Methods take the bytes separately, so that loops keep the geometry in registers.
 #[derive(Clone, Copy)]
@@ -37,12 +48,7 @@ impl Geometry {
         let min_bucket_count = slot_count.div_ceil(MAX_SLOT_COUNT).max(1);
         let range_width = shape.mixer.width.saturating_sub(min_bucket_count.ilog2());
         let remainder_bytes = range_width.saturating_sub(8).div_ceil(8) as usize;
-        let entry_bytes = 1 + remainder_bytes + shape.tail_bytes;
-        // A bucket is one cache line where that wastes little and leaves it at least 9 slots.
-        let (slots_per_bucket, bucket_bytes) = match entry_bytes {
-            4..=7 => ((LINE_BYTES - 1) / entry_bytes, LINE_BYTES),
-            _ => (MAX_SLOT_COUNT, 1 + MAX_SLOT_COUNT * entry_bytes),
-        };
+        let (slots_per_bucket, bucket_bytes) = compute_bucket_size(1 + remainder_bytes + shape.tail_bytes);
         let bucket_count = slot_count.div_ceil(slots_per_bucket).max(1);
         Self {
             shape,
@@ -52,6 +58,14 @@ impl Geometry {
             remainder_bytes,
             bucket_bytes,
         }
+    }
+
+    /// Returns the geometry of records without a tail, with constants that the compiler can propagate.
+    #[inline(always)]
+    pub fn specialize<const REMAINDER: usize>(mut self) -> Self {
+        self.shape.tail_bytes = 0;
+        (self.slots_per_bucket, self.bucket_bytes) = compute_bucket_size(1 + REMAINDER);
+        self
     }
 
     pub fn get_slot_count(self) -> usize {
@@ -164,6 +178,38 @@ impl Geometry {
                 .copy_from_slice(&cast_slice(&record[1..])[..length]);
         }
         true
+    }
+
+    /// Returns whether `record` was new, or `None` if it belongs to the overflow.
+    #[inline(always)]
+    pub fn insert_record<const REMAINDER: usize>(self, bytes: &mut [u8], record: &[u64]) -> Option<bool> {
+        let bucket = self.find_bucket(record[0]);
+        match self.find_slot::<REMAINDER>(bytes, bucket, record) {
+            Some(_) => Some(false),
+            None => (self.push_record::<REMAINDER>(bytes, bucket, record)).then_some(true),
+        }
+    }
+
+    /// Inserts a record without a tail, and returns whether it was new. The only branch is for the
+    /// rare cases that it leaves to the caller: a full bucket, or another record with the same tag.
+    #[inline(always)]
+    pub fn try_insert_hash<const REMAINDER: usize>(self, bytes: &mut [u8], hash: u64) -> Option<bool> {
+        let start = self.find_bucket(hash) * self.bucket_bytes;
+        let window: &mut [u8; WINDOW_BYTES] = (&mut bytes[start..start + WINDOW_BYTES]).try_into().expect("the length is constant");
+        let (header, tags): (_, u8x16) = (window[0], pod_read_unaligned(&window[1..17]));
+        let count = usize::from(header) & MAX_SLOT_COUNT;
+        let matches = tags.simd_eq(u8x16::splat(hash as u8)).to_bitmask();
+        let slot = (matches | 1 << count).trailing_zeros() as usize & MAX_SLOT_COUNT;
+        let (is_new, offset) = (slot == count, self.locate_slot::<REMAINDER>(0, slot));
+        let difference = (load_word(window, offset) ^ hash >> 8) & create_mask(8 * REMAINDER as u32);
+        let is_full = usize::from(header) >= self.slots_per_bucket;
+        if std::hint::select_unpredictable(is_new, u64::from(is_full), difference) != 0 {
+            return None;
+        }
+        // A duplicate overwrites itself.
+        (window[0], window[1 + slot]) = (header + u8::from(is_new), hash as u8);
+        window[offset..offset + REMAINDER].copy_from_slice(&(hash >> 8).to_le_bytes()[..REMAINDER]);
+        Some(is_new)
     }
 
     /// Moves the last record of `bucket` into `slot`.

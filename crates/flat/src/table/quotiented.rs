@@ -9,7 +9,7 @@ const MAX_LOAD_PERCENT: usize = 85;
 /// Below this many records, a set grows by a factor of 3 instead of 1.5.
 const MAX_SMALL_COUNT: usize = 4096;
 /// How many probes ahead a bucket is prefetched.
-const PREFETCH_DISTANCE: usize = 24;
+const PREFETCH_DISTANCE: usize = 32;
 
 pub struct QuotientedSet {
     geometry: Geometry,
@@ -59,26 +59,46 @@ impl QuotientedSet {
     }
 
     /// Leaves in `batch` the rehashed records that belong to the overflow.
-    fn probe_buckets<const REMAINDER: usize, const HAS_TAIL: bool>(
-        &mut self,
-        batch: &mut RecordBatch,
-        new_rows: &mut Vec<u32>,
-    ) {
-        let (mut geometry, bytes) = (self.geometry, &mut self.bytes[self.offset..]);
-        if !HAS_TAIL {
-            geometry.shape.tail_bytes = 0;
+    fn probe_short_records<const REMAINDER: usize>(&mut self, batch: &mut RecordBatch, new_rows: &mut Vec<u32>) {
+        let (geometry, bytes) = (self.geometry.specialize::<REMAINDER>(), &mut self.bytes[self.offset..]);
+        let (hashes, first) = (&mut batch.words[..], new_rows.len());
+        let rows = &mut batch.rows[..hashes.len()];
+        new_rows.resize(first + hashes.len(), 0);
+        let (inserted, mut new_count, mut overflow_count) = (&mut new_rows[first..], 0, 0);
+        for &hash in hashes.iter().take(PREFETCH_DISTANCE) {
+            geometry.prefetch_bucket(bytes, geometry.find_bucket(hash));
         }
+        for index in 0..hashes.len() {
+            if let Some(&hash) = hashes.get(index + PREFETCH_DISTANCE) {
+                geometry.prefetch_bucket(bytes, geometry.find_bucket(hash));
+            }
+            let hash = hashes[index];
+            let is_new = (geometry.try_insert_hash::<REMAINDER>(bytes, hash)).or_else(|| {
+                std::hint::cold_path();
+                geometry.insert_record::<REMAINDER>(bytes, &[hash])
+            });
+            if let Some(is_new) = is_new {
+                inserted[new_count] = rows[index];
+                new_count += usize::from(is_new);
+            } else {
+                (hashes[overflow_count], rows[overflow_count]) = (geometry.shape.mixer.mix_value(!hash), rows[index]);
+                overflow_count += 1;
+            }
+        }
+        new_rows.truncate(first + new_count);
+        batch.words.truncate(overflow_count);
+        batch.rows.truncate(overflow_count);
+    }
+
+    /// The same for records with a tail, whose slot may lie in another cache line than their tag.
+    fn probe_long_records<const REMAINDER: usize>(&mut self, batch: &mut RecordBatch, new_rows: &mut Vec<u32>) {
+        let (geometry, bytes) = (self.geometry, &mut self.bytes[self.offset..]);
         let (length, words, rows) = (
             geometry.shape.get_length(),
             &mut batch.words[..],
             &mut batch.rows[..],
         );
-        let distance = if HAS_TAIL {
-            rows.len()
-        } else {
-            PREFETCH_DISTANCE
-        };
-        for record in words.chunks_exact(length).take(distance) {
+        for record in words.chunks_exact(length) {
             geometry.prefetch_bucket(bytes, geometry.find_bucket(record[0]));
         }
         let find_candidate = |bytes: &[u8], hash| {
@@ -91,21 +111,13 @@ impl QuotientedSet {
                 matches != 0,
             )
         };
-        if HAS_TAIL {
-            for record in words.chunks_exact(length) {
-                let (bucket, slot, _) = find_candidate(bytes, record[0]);
-                prefetch_element(
-                    bytes,
-                    geometry.locate_slot::<REMAINDER>(bucket, slot + 1) - 1,
-                );
-            }
+        for record in words.chunks_exact(length) {
+            let (bucket, slot, _) = find_candidate(bytes, record[0]);
+            prefetch_element(bytes, geometry.locate_slot::<REMAINDER>(bucket, slot + 1) - 1);
         }
         // Whether a record is a duplicate is unpredictable, so this pass drops most without a branch.
         let mut count = 0;
         for index in 0..rows.len() {
-            if let Some(&hash) = words.get(index + PREFETCH_DISTANCE).filter(|_| !HAS_TAIL) {
-                geometry.prefetch_bucket(bytes, geometry.find_bucket(hash));
-            }
             let record = &words[index * length..][..length];
             let (bucket, slot, has_match) = find_candidate(bytes, record[0]);
             let is_duplicate =
@@ -116,14 +128,8 @@ impl QuotientedSet {
         let mut overflow_count = 0;
         for index in 0..count {
             let record = &mut words[index * length..][..length];
-            let bucket = geometry.find_bucket(record[0]);
-            if geometry
-                .find_slot::<REMAINDER>(bytes, bucket, record)
-                .is_some()
-            {
-                continue;
-            } else if geometry.push_record::<REMAINDER>(bytes, bucket, record) {
-                new_rows.push(rows[index]);
+            if let Some(is_new) = geometry.insert_record::<REMAINDER>(bytes, record) {
+                new_rows.extend(is_new.then_some(rows[index]));
             } else {
                 record[0] = geometry.shape.mixer.mix_value(!record[0]);
                 move_record(words, rows, length, index, overflow_count);
@@ -170,9 +176,9 @@ impl RecordSet for QuotientedSet {
         self.reserve_records(batch.rows.len() / 2);
         let previous_count = new_rows.len();
         specialize_remainder!(self, REMAINDER => if self.geometry.shape.tail_bytes == 0 {
-            self.probe_buckets::<REMAINDER, false>(batch, new_rows)
+            self.probe_short_records::<REMAINDER>(batch, new_rows)
         } else {
-            self.probe_buckets::<REMAINDER, true>(batch, new_rows)
+            self.probe_long_records::<REMAINDER>(batch, new_rows)
         });
         if !batch.rows.is_empty() {
             self.get_overflow().insert_records(batch, new_rows);
@@ -186,11 +192,9 @@ impl RecordSet for QuotientedSet {
         self.record_count += records.len() / length;
         let (geometry, bytes) = (self.geometry, &mut self.bytes[self.offset..]);
         let mut overflowing = Vec::new();
-        specialize_remainder!(self, REMAINDER => for record in records.chunks_exact(length) {
-            if !geometry.push_record::<REMAINDER>(bytes, geometry.find_bucket(record[0]), record) {
-                overflowing.push(geometry.shape.mixer.mix_value(!record[0]));
-                overflowing.extend(&record[1..]);
-            }
+        specialize_remainder!(self, REMAINDER => match length {
+            1 => push_records::<REMAINDER>(geometry.specialize::<REMAINDER>(), bytes, records, &mut overflowing),
+            _ => push_records::<REMAINDER>(geometry, bytes, records, &mut overflowing),
         });
         if !overflowing.is_empty() {
             self.get_overflow().append_records(&overflowing);
@@ -241,6 +245,17 @@ impl RecordSet for QuotientedSet {
         self.overflow
             .iter()
             .for_each(|overflow| overflow.write_bytes(bytes));
+    }
+}
+
+/// Appends the rehashed records that find their bucket full to `overflowing`.
+#[inline(always)]
+fn push_records<const REMAINDER: usize>(geometry: Geometry, bytes: &mut [u8], records: &[u64], overflowing: &mut Vec<u64>) {
+    for record in records.chunks_exact(geometry.shape.get_length()) {
+        if !geometry.push_record::<REMAINDER>(bytes, geometry.find_bucket(record[0]), record) {
+            overflowing.push(geometry.shape.mixer.mix_value(!record[0]));
+            overflowing.extend(&record[1..]);
+        }
     }
 }
 

@@ -94,6 +94,37 @@ fn canonicalizes_rows_of_several_words_and_scalarsets() {
     check_layout(3, 3, variables);
 }
 
+/// Too many permutations to list, so the general search is the reference.
+#[test]
+fn canonicalizes_rows_of_large_scalarsets() {
+    let mut random = fastrand::Rng::with_seed(1);
+    for (p_size, q_size, length) in [(17, 1, 0), (14, 9, 1), (20, 2, 4), (18, 3, 12)] {
+        let variables = format!(
+            "a: array [P] of boolean; b: array [Q] of 0..2; p: P; q: Q; fixed: 0..9;
+             c: array [P] of array [0..{length}] of 0..1000000000;"
+        );
+        let fixture = Fixture::new(p_size, q_size, &variables);
+        let group = &fixture.group;
+        let (sorter, general) = (
+            group.create_canonicalizer().unwrap(),
+            group.create_general_canonicalizer(),
+        );
+        for _ in 0..100 {
+            let state = fixture.generate_state(&mut random);
+            let (sorted, expected) = (
+                find_representative(&*sorter, &state),
+                find_representative(&*general, &state),
+            );
+            assert_eq!(find_representative(&*general, &sorted), expected);
+            assert_eq!(sorter.count_orbit(&sorted), general.count_orbit(&expected));
+            for permutation in group.sample_permutations(8) {
+                let image = group.permute_state(&permutation, &state);
+                assert_eq!(find_representative(&*sorter, &image), sorted);
+            }
+        }
+    }
+}
+
 #[test]
 fn canonicalizes_functions() {
     check_layout(5, 1, "next: array [P] of P; flag: array [P] of boolean;");

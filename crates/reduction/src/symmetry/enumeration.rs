@@ -9,8 +9,7 @@ use std::collections::BTreeMap;
 use fleetcheck_model::{Canonicalizer, CompileError};
 use itertools::Itertools;
 
-use super::rows::RowCanonicalizer;
-use super::{Permutation, ScalarsetGroup};
+use super::{Permutation, ScalarsetGroup, rows};
 
 /// With more permutations than this, the general search is about as fast.
 const MAX_PERMUTATION_COUNT: usize = 12;
@@ -21,7 +20,7 @@ const MAX_WORD_COUNT: usize = 32;
 pub(super) struct EnumeratingCanonicalizer {
     /// The identity comes first.
     maps: Vec<LinearMap>,
-    rows: RowCanonicalizer,
+    rows: Box<dyn Canonicalizer>,
 }
 
 struct LinearMap {
@@ -83,7 +82,7 @@ impl EnumeratingCanonicalizer {
         for enumerated in list_choices(&group.action.layout.sizes) {
             let is_sorted = |scalarset| !enumerated.contains(&scalarset);
             let sorted_group = group.create_subgroup(is_sorted);
-            if let Some(rows) = RowCanonicalizer::new(&sorted_group)? {
+            if let Some(rows) = rows::create_canonicalizer(&sorted_group)? {
                 let subgroup = group.create_subgroup(|scalarset| !is_sorted(scalarset));
                 return Ok(Some(Self {
                     maps: (subgroup.list_permutations())
@@ -136,6 +135,9 @@ impl Canonicalizer for EnumeratingCanonicalizer {
             self.rows.canonicalize_state(image);
             image == state
         });
-        self.rows.count_orbit(state) * (self.maps.len() / (1 + automorphisms.count())) as u128
+        let image_count = self.maps.len() / (1 + automorphisms.count());
+        self.rows
+            .count_orbit(state)
+            .saturating_mul(image_count as u128)
     }
 }

@@ -5,6 +5,7 @@
 
 mod enumeration;
 mod family;
+mod large_rows;
 mod partition;
 mod rows;
 mod search;
@@ -20,7 +21,6 @@ use itertools::Itertools;
 
 use enumeration::EnumeratingCanonicalizer;
 use family::FamilySet;
-use rows::RowCanonicalizer;
 use search::SearchCanonicalizer;
 
 /// The product of the symmetric groups of several scalarsets, acting on a model's states and rules.
@@ -174,8 +174,8 @@ impl Symmetry for ScalarsetGroup {
     }
 
     fn create_canonicalizer(&self) -> Result<Box<dyn Canonicalizer>, CompileError> {
-        if let Some(canonicalizer) = RowCanonicalizer::new(self)? {
-            return Ok(Box::new(canonicalizer));
+        if let Some(canonicalizer) = rows::create_canonicalizer(self)? {
+            return Ok(canonicalizer);
         }
         if let Some(canonicalizer) = EnumeratingCanonicalizer::new(self)? {
             return Ok(Box::new(canonicalizer));

@@ -7,37 +7,37 @@ use fleetcheck_codegen::{Column, RowSorter, RowTable};
 use fleetcheck_model::{Canonicalizer, CompileError};
 
 use super::family::{Family, FamilySet};
-use super::{ScalarsetGroup, count_assignments};
+use super::{ScalarsetGroup, count_assignments, large_rows};
 
-pub(super) struct RowCanonicalizer {
+struct RowCanonicalizer {
     sorter: RowSorter,
     /// The orbit size for each result of [`RowSorter::find_ties`].
     orbit_sizes: Vec<u64>,
 }
 
-impl RowCanonicalizer {
-    /// Returns `None` if `group` has a relation or exceeds the limits of [`RowSorter`].
-    pub fn new(group: &ScalarsetGroup) -> Result<Option<Self>, CompileError> {
-        let (action, families) = (&group.action, &group.families);
-        if families.families.iter().any(Family::is_relation) {
-            return Ok(None);
-        }
-        let tables: Vec<RowTable> = (action.layout.sizes.iter().enumerate())
-            .map(|(scalarset, &row_count)| RowTable {
-                row_count,
-                columns: list_columns(families, scalarset),
-            })
-            .collect();
-        if !RowSorter::is_supported(&tables) {
-            return Ok(None);
-        }
-        let count_orbit =
-            |ties: usize| count_assignments(action, |element| ties >> element & 1 != 0) as u64;
-        Ok(Some(Self {
-            sorter: RowSorter::new(&tables)?,
-            orbit_sizes: (0..1 << action.count_elements()).map(count_orbit).collect(),
-        }))
+/// Returns `None` if `group` has a relation, or rows of over a thousand bits.
+pub(super) fn create_canonicalizer(
+    group: &ScalarsetGroup,
+) -> Result<Option<Box<dyn Canonicalizer>>, CompileError> {
+    let (action, families) = (&group.action, &group.families);
+    if families.families.iter().any(Family::is_relation) {
+        return Ok(None);
     }
+    let tables: Vec<RowTable> = (action.layout.sizes.iter().enumerate())
+        .map(|(scalarset, &row_count)| RowTable {
+            row_count,
+            columns: list_columns(families, scalarset),
+        })
+        .collect();
+    if !RowSorter::is_supported(&tables) {
+        return Ok(large_rows::create_canonicalizer(action, tables));
+    }
+    let count_orbit =
+        |ties: usize| count_assignments(action, |element| ties >> element & 1 != 0) as u64;
+    Ok(Some(Box::new(RowCanonicalizer {
+        sorter: RowSorter::new(&tables)?,
+        orbit_sizes: (0..1 << action.count_elements()).map(count_orbit).collect(),
+    })))
 }
 
 fn list_columns(families: &FamilySet, scalarset: usize) -> Vec<Column> {

@@ -43,6 +43,8 @@ pub struct Epochs {
     pub ledger: Vec<LedgerEntry>,
     /// When the previous epoch ended, until the current one closes a new level.
     pub recovering_since: Option<Duration>,
+    /// Whether a failure has caused that, and not only a change of the size.
+    pub has_failed: bool,
     /// Whether the next epoch need not wait for lost members to return.
     pub has_waited_for_members: bool,
     pub outcome: Option<Outcome>,
@@ -66,6 +68,7 @@ impl Epochs {
             survivors: BTreeSet::new(),
             ledger,
             recovering_since: None,
+            has_failed: false,
             has_waited_for_members: false,
             outcome: None,
             link_failures: LinkFailures::default(),
@@ -97,6 +100,7 @@ impl Epochs {
     /// Leaves the run without members.
     pub fn return_to_queue(&mut self) {
         (self.phase, self.recovering_since) = (Phase::Queued, None);
+        self.has_failed = false;
         self.members.clear();
         self.survivors.clear();
     }
@@ -110,6 +114,7 @@ impl Epochs {
             } => (failed_at, restart_at),
             _ => (now, now),
         };
+        self.has_failed = true;
         let restart_at = restart_at.max(now + debounce).min(failed_at + MAX_DEBOUNCE);
         self.phase = Phase::Failed {
             failed_at,

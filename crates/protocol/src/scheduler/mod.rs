@@ -256,7 +256,9 @@ impl Scheduler {
         if let Err(error) = extend_ledger(&mut run.epochs.ledger, &update.ledger) {
             run.epochs.outcome = Some(Outcome::Internal(error));
         }
-        if let Some(since) = (run.epochs.recovering_since).take_if(|_| update.has_new_level) {
+        if let Some(since) = (run.epochs.recovering_since).take_if(|_| update.has_new_level)
+            && std::mem::take(&mut run.epochs.has_failed)
+        {
             let duration = self.context.now - since;
             run.record_event(EventKind::Recovered { duration }, &mut self.context);
         }

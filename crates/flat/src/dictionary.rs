@@ -211,7 +211,8 @@ impl Dictionary {
         let (slots, values) = (&*table.slots, &*table.values);
         let (id_mask, slot_shift) = (table.id_mask, table.slot_shift);
         // Copies stay in registers, whereas every store could change what `self` points to.
-        let [mask_copy, key_copy] = [&self.masks, &self.word_keys].map(|words| std::array::from_fn::<_, LENGTH, _>(|index| words[index]));
+        let [mask_copy, key_copy] = [&self.masks, &self.word_keys]
+            .map(|words| std::array::from_fn::<_, LENGTH, _>(|index| words[index]));
         let (masks, keys) = match LENGTH {
             0 => (&*self.masks, &*self.word_keys),
             _ => (&mask_copy[..], &key_copy[..]),
@@ -243,7 +244,8 @@ impl Dictionary {
         }
         for (id, &hash) in ids.iter_mut().zip(&*hashes) {
             let index = (hash >> slot_shift) as usize;
-            let [first, second] = [index, index + 1].map(|index| slots[index & slot_mask].load(Acquire));
+            let [first, second] =
+                [index, index + 1].map(|index| slots[index & slot_mask].load(Acquire));
             *id = select_unpredictable((first ^ hash as u32) <= id_mask, first, second) & id_mask;
             prefetch_element(values, *id as usize * length);
             if length > 2 {

@@ -7,17 +7,20 @@
 mod codec;
 mod dictionary;
 mod hash;
+mod least_rows;
 mod packed_rows;
 mod partition;
 mod portable;
 mod prefetch;
 mod rows;
 mod sample;
+mod slots;
 mod table;
 mod terms;
 
 pub use codec::Codec;
 pub use dictionary::DictionaryScratch;
+pub use least_rows::LeastRows;
 pub use packed_rows::{pack_rows, unpack_rows};
 pub use partition::propose_codec;
 pub use portable::{read_rows, write_rows};

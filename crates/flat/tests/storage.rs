@@ -1,6 +1,6 @@
 //! Compares each structure with a naive one on seeded random data.
 
-use std::collections::HashSet;
+use std::collections::{BTreeMap, HashSet};
 
 use fastrand::Rng;
 use fleetcheck_flat::*;
@@ -88,8 +88,8 @@ fn table_stores_fewer_bits_than_its_keys_have() {
 fn any_range_of_packed_rows_unpacks() {
     let random = &mut Rng::with_seed(1);
     for _ in 0..2000 {
-        let widths: Vec<_> = (0..random.usize(1..4))
-            .map(|_| random.u32(0..=64))
+        let widths: Vec<_> = (0..random.usize(1..16))
+            .map(|_| random.u32(0..=64) >> random.u8(..4))
             .collect();
         let (row_count, base) = (random.usize(..200), random.u64(..));
         let rows = Vec::from_iter(
@@ -105,6 +105,41 @@ fn any_range_of_packed_rows_unpacks() {
             (packed[0], &unpacked[..]),
             (7, &rows[start * widths.len()..end * widths.len()])
         );
+    }
+}
+
+#[test]
+fn each_open_key_keeps_its_row_with_the_least_rank() {
+    let random = &mut Rng::with_seed(1);
+    for key_count in [3, 50, 5000] {
+        let (mut least_rows, mut expected) = (LeastRows::<2>::default(), BTreeMap::new());
+        for batch in 0..40 {
+            let (mut words, mut new_rows) = (Vec::new(), Vec::new());
+            for index in 0..random.u32(..200) {
+                let key = random.u64(..key_count);
+                let row = [
+                    key % 7,
+                    key << 40,
+                    random.u64(..),
+                    random.u64(..60) + batch,
+                    random.u64(..),
+                ];
+                words.extend(row);
+                // The other keys belong to a closed level.
+                if !key.is_multiple_of(3) {
+                    let least = expected.entry(row[..2].to_vec()).or_insert_with(|| {
+                        new_rows.push(index);
+                        row
+                    });
+                    *least = std::cmp::min_by_key(*least, row, |row| (row[3], row[4]));
+                }
+            }
+            least_rows.merge_rows(Rows::new(&words, 5), &new_rows, 2);
+        }
+        let mut words = least_rows.into_words();
+        let rows = words.as_chunks_mut::<5>().0;
+        rows.sort_unstable();
+        assert_eq!(rows, Vec::from_iter(expected.into_values()));
     }
 }
 

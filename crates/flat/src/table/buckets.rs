@@ -48,7 +48,8 @@ impl Geometry {
         let min_bucket_count = slot_count.div_ceil(MAX_SLOT_COUNT).max(1);
         let range_width = shape.mixer.width.saturating_sub(min_bucket_count.ilog2());
         let remainder_bytes = range_width.saturating_sub(8).div_ceil(8) as usize;
-        let (slots_per_bucket, bucket_bytes) = compute_bucket_size(1 + remainder_bytes + shape.tail_bytes);
+        let (slots_per_bucket, bucket_bytes) =
+            compute_bucket_size(1 + remainder_bytes + shape.tail_bytes);
         let bucket_count = slot_count.div_ceil(slots_per_bucket).max(1);
         Self {
             shape,
@@ -182,7 +183,11 @@ impl Geometry {
 
     /// Returns whether `record` was new, or `None` if it belongs to the overflow.
     #[inline(always)]
-    pub fn insert_record<const REMAINDER: usize>(self, bytes: &mut [u8], record: &[u64]) -> Option<bool> {
+    pub fn insert_record<const REMAINDER: usize>(
+        self,
+        bytes: &mut [u8],
+        record: &[u64],
+    ) -> Option<bool> {
         let bucket = self.find_bucket(record[0]);
         match self.find_slot::<REMAINDER>(bytes, bucket, record) {
             Some(_) => Some(false),
@@ -193,15 +198,22 @@ impl Geometry {
     /// Inserts a record without a tail, and returns whether it was new. The only branch is for the
     /// rare cases that it leaves to the caller: a full bucket, or another record with the same tag.
     #[inline(always)]
-    pub fn try_insert_hash<const REMAINDER: usize>(self, bytes: &mut [u8], hash: u64) -> Option<bool> {
+    pub fn try_insert_hash<const REMAINDER: usize>(
+        self,
+        bytes: &mut [u8],
+        hash: u64,
+    ) -> Option<bool> {
         let start = self.find_bucket(hash) * self.bucket_bytes;
-        let window: &mut [u8; WINDOW_BYTES] = (&mut bytes[start..start + WINDOW_BYTES]).try_into().expect("the length is constant");
+        let window: &mut [u8; WINDOW_BYTES] = (&mut bytes[start..start + WINDOW_BYTES])
+            .try_into()
+            .expect("the length is constant");
         let (header, tags): (_, u8x16) = (window[0], pod_read_unaligned(&window[1..17]));
         let count = usize::from(header) & MAX_SLOT_COUNT;
         let matches = tags.simd_eq(u8x16::splat(hash as u8)).to_bitmask();
         let slot = (matches | 1 << count).trailing_zeros() as usize & MAX_SLOT_COUNT;
         let (is_new, offset) = (slot == count, self.locate_slot::<REMAINDER>(0, slot));
-        let difference = (load_word(window, offset) ^ hash >> 8) & create_mask(8 * REMAINDER as u32);
+        let difference =
+            (load_word(window, offset) ^ hash >> 8) & create_mask(8 * REMAINDER as u32);
         let is_full = usize::from(header) >= self.slots_per_bucket;
         if std::hint::select_unpredictable(is_new, u64::from(is_full), difference) != 0 {
             return None;

@@ -3,17 +3,15 @@
 
 use super::records::{RecordBatch, RecordSet, RecordShape, SCAN_BATCH_WORDS};
 use crate::prefetch::prefetch_element;
+use crate::slots::{HASH_MASK, find_slot, get_home, reserve_slots};
 
 const BLOCK_LENGTH: usize = 256;
 const MAX_LOAD_PERCENT: usize = 75;
-/// The hash bits of a slot. The others are 1 plus the index of its record.
-const HASH_MASK: u64 = u64::MAX << 32;
 
 pub struct IndexedSet {
     length: usize,
     record_count: usize,
     blocks: Vec<Vec<u64>>,
-    /// 0 if empty. The length is a power of 2.
     slots: Vec<u64>,
 }
 
@@ -41,49 +39,22 @@ impl IndexedSet {
         Some(set)
     }
 
-    /// Takes a hash or a slot.
-    #[inline(always)]
-    fn get_home(&self, hash: u64) -> usize {
-        (hash >> (64 - self.slots.len().ilog2())) as usize
-    }
-
     #[inline(always)]
     fn get_record(&self, slot: u64) -> &[u64] {
         let index = slot as u32 as usize - 1;
         &self.blocks[index / BLOCK_LENGTH][index % BLOCK_LENGTH * self.length..][..self.length]
     }
 
-    /// Returns the position of the first slot from the home of `hash` that is empty or `is_match`.
-    #[inline(always)]
-    fn find_slot(&self, hash: u64, is_match: impl Fn(u64) -> bool) -> usize {
-        let mut position = self.get_home(hash);
-        loop {
-            let slot = self.slots[position];
-            if slot == 0 || (slot ^ hash) & HASH_MASK == 0 && is_match(slot) {
-                return position;
-            }
-            position = (position + 1) & (self.slots.len() - 1);
-        }
-    }
-
     #[inline(always)]
     fn find_record(&self, record: &[u64]) -> usize {
-        self.find_slot(record[0], |slot| self.get_record(slot) == record)
+        find_slot(&self.slots, record[0], |slot| {
+            self.get_record(slot) == record
+        })
     }
 
     fn reserve_records(&mut self, additional_count: usize) {
         let slot_count = (self.record_count + additional_count) * 100 / MAX_LOAD_PERCENT + 1;
-        if slot_count > self.slots.len() {
-            assert!(
-                slot_count <= 1 << 32,
-                "a shard needs {slot_count} slots; the limit is 2^32"
-            );
-            let slots = std::mem::replace(&mut self.slots, vec![0; slot_count.next_power_of_two()]);
-            for slot in slots.into_iter().filter(|&slot| slot != 0) {
-                let position = self.find_slot(slot, |_| false);
-                self.slots[position] = slot;
-            }
-        }
+        reserve_slots(&mut self.slots, slot_count);
     }
 
     /// Calls `on_new` with the index in `records` of each that was new.
@@ -91,10 +62,10 @@ impl IndexedSet {
         self.reserve_records(records.len() / self.length);
         let records = records.chunks_exact(self.length);
         (records.clone())
-            .for_each(|record| prefetch_element(&self.slots, self.get_home(record[0])));
+            .for_each(|record| prefetch_element(&self.slots, get_home(&self.slots, record[0])));
         // Candidates are loaded ahead only where the batch is long enough to hide their latency.
         for record in records.clone().filter(|_| records.len() > 2 * BLOCK_LENGTH) {
-            let slot = self.slots[self.find_slot(record[0], |_| true)];
+            let slot = self.slots[find_slot(&self.slots, record[0], |_| true)];
             if slot != 0 {
                 prefetch_element(self.get_record(slot), self.length / 2);
             }
@@ -122,7 +93,7 @@ impl IndexedSet {
             let slot = self.slots[position];
             if slot == 0 {
                 return self.slots[hole] = 0;
-            } else if position.wrapping_sub(self.get_home(slot)) & mask
+            } else if position.wrapping_sub(get_home(&self.slots, slot)) & mask
                 >= position.wrapping_sub(hole) & mask
             {
                 self.slots[std::mem::replace(&mut hole, position)] = slot;

@@ -8,6 +8,8 @@ use crate::specialize_constant;
 const MAX_LOAD_PERCENT: usize = 85;
 /// Below this many records, a set grows by a factor of 3 instead of 1.5.
 const MAX_SMALL_COUNT: usize = 4096;
+/// Below this many, it grows by a factor of 2.
+const MAX_MEDIUM_COUNT: usize = 1 << 19;
 /// How many probes ahead a bucket is prefetched.
 const PREFETCH_DISTANCE: usize = 32;
 
@@ -59,8 +61,15 @@ impl QuotientedSet {
     }
 
     /// Leaves in `batch` the rehashed records that belong to the overflow.
-    fn probe_short_records<const REMAINDER: usize>(&mut self, batch: &mut RecordBatch, new_rows: &mut Vec<u32>) {
-        let (geometry, bytes) = (self.geometry.specialize::<REMAINDER>(), &mut self.bytes[self.offset..]);
+    fn probe_short_records<const REMAINDER: usize>(
+        &mut self,
+        batch: &mut RecordBatch,
+        new_rows: &mut Vec<u32>,
+    ) {
+        let (geometry, bytes) = (
+            self.geometry.specialize::<REMAINDER>(),
+            &mut self.bytes[self.offset..],
+        );
         let (hashes, first) = (&mut batch.words[..], new_rows.len());
         let rows = &mut batch.rows[..hashes.len()];
         new_rows.resize(first + hashes.len(), 0);
@@ -81,7 +90,8 @@ impl QuotientedSet {
                 inserted[new_count] = rows[index];
                 new_count += usize::from(is_new);
             } else {
-                (hashes[overflow_count], rows[overflow_count]) = (geometry.shape.mixer.mix_value(!hash), rows[index]);
+                (hashes[overflow_count], rows[overflow_count]) =
+                    (geometry.shape.mixer.mix_value(!hash), rows[index]);
                 overflow_count += 1;
             }
         }
@@ -91,7 +101,11 @@ impl QuotientedSet {
     }
 
     /// The same for records with a tail, whose slot may lie in another cache line than their tag.
-    fn probe_long_records<const REMAINDER: usize>(&mut self, batch: &mut RecordBatch, new_rows: &mut Vec<u32>) {
+    fn probe_long_records<const REMAINDER: usize>(
+        &mut self,
+        batch: &mut RecordBatch,
+        new_rows: &mut Vec<u32>,
+    ) {
         let (geometry, bytes) = (self.geometry, &mut self.bytes[self.offset..]);
         let (length, words, rows) = (
             geometry.shape.get_length(),
@@ -113,7 +127,10 @@ impl QuotientedSet {
         };
         for record in words.chunks_exact(length) {
             let (bucket, slot, _) = find_candidate(bytes, record[0]);
-            prefetch_element(bytes, geometry.locate_slot::<REMAINDER>(bucket, slot + 1) - 1);
+            prefetch_element(
+                bytes,
+                geometry.locate_slot::<REMAINDER>(bucket, slot + 1) - 1,
+            );
         }
         // Whether a record is a duplicate is unpredictable, so this pass drops most without a branch.
         let mut count = 0;
@@ -150,10 +167,10 @@ impl QuotientedSet {
         let count = self.record_count + additional_count;
         if 100 * count > MAX_LOAD_PERCENT * self.geometry.get_slot_count() {
             // Tables fill at the same rate. A random phase keeps them from growing at the same time.
-            let percent = if count < MAX_SMALL_COUNT {
-                fastrand::usize(200..400)
-            } else {
-                150
+            let percent = match count {
+                ..MAX_SMALL_COUNT => fastrand::usize(200..400),
+                MAX_SMALL_COUNT..MAX_MEDIUM_COUNT => 200,
+                _ => 150,
             };
             let mut larger = Self::new(self.geometry.shape, count * percent / 100);
             self.visit_records(&mut |records| larger.append_records(records));
@@ -250,7 +267,12 @@ impl RecordSet for QuotientedSet {
 
 /// Appends the rehashed records that find their bucket full to `overflowing`.
 #[inline(always)]
-fn push_records<const REMAINDER: usize>(geometry: Geometry, bytes: &mut [u8], records: &[u64], overflowing: &mut Vec<u64>) {
+fn push_records<const REMAINDER: usize>(
+    geometry: Geometry,
+    bytes: &mut [u8],
+    records: &[u64],
+    overflowing: &mut Vec<u64>,
+) {
     for record in records.chunks_exact(geometry.shape.get_length()) {
         if !geometry.push_record::<REMAINDER>(bytes, geometry.find_bucket(record[0]), record) {
             overflowing.push(geometry.shape.mixer.mix_value(!record[0]));

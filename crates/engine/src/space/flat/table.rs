@@ -1,7 +1,6 @@
 //! The visited set of one shard, and its open level.
 
-use fleetcheck_flat::{KeyTable, Rows, TableScratch, pack_rows, unpack_rows};
-use foldhash::HashMap;
+use fleetcheck_flat::{KeyTable, LeastRows, Rows, TableScratch, pack_rows, unpack_rows};
 
 use super::codecs::Codecs;
 use super::converter::Converter;
@@ -22,8 +21,8 @@ struct OpenLevel {
     blocks: Vec<Box<[u64]>>,
     block_bytes: usize,
     entries: Vec<u64>,
-    /// Under a view, the position in `entries` of each key.
-    positions: HashMap<Box<[u64]>, usize>,
+    /// Holds the entries instead, if they have origins.
+    least_entries: LeastRows<ORIGIN_WORD_COUNT>,
 }
 
 impl StateTable {
@@ -41,23 +40,11 @@ impl StateTable {
     }
 
     pub fn get_byte_count(&self) -> usize {
-        let OpenLevel {
-            block_bytes,
-            entries,
-            positions,
-            ..
-        } = &self.open_level;
-        let position_bytes = positions.capacity() * size_of::<(Box<[u64]>, usize)>();
-        let key_bytes = if positions.is_empty() {
-            0
-        } else {
-            size_of_val(&entries[..])
-        };
+        let level = &self.open_level;
         self.keys.get_used_bytes()
-            + block_bytes
-            + 8 * entries.capacity()
-            + position_bytes
-            + key_bytes
+            + level.block_bytes
+            + 8 * level.entries.capacity()
+            + level.least_entries.get_used_bytes()
     }
 
     /// Re-encodes the table if the codec has changed. No shard then has an open level.
@@ -71,7 +58,9 @@ impl StateTable {
             return;
         }
         assert!(
-            self.open_level.entries.is_empty() && self.open_level.blocks.is_empty(),
+            self.open_level.entries.is_empty()
+                && self.open_level.blocks.is_empty()
+                && self.open_level.least_entries.is_empty(),
             "the codec changed during a level"
         );
         let (source, target) = (codecs.get_codec(self.codec_index), codecs.get_current());
@@ -106,22 +95,7 @@ impl StateTable {
         new_rows: &[u32],
         key_length: usize,
     ) {
-        let level = &mut self.open_level;
-        for &row in new_rows {
-            let entry = &entries.words[row as usize * entries.stride..][..entries.stride];
-            level
-                .positions
-                .insert(entry[..key_length].into(), level.entries.len());
-            level.entries.extend(entry);
-        }
-        for entry in entries.words.chunks_exact(entries.stride) {
-            if let Some(&position) = level.positions.get(&entry[..key_length]) {
-                let least = &mut level.entries[position..][..entry.len()];
-                if entry.last_chunk::<ORIGIN_WORD_COUNT>() < least.last_chunk() {
-                    least.copy_from_slice(entry);
-                }
-            }
-        }
+        (self.open_level.least_entries).merge_rows(entries, new_rows, key_length);
     }
 
     /// Returns the entries of the open level, which have `stride` words, and empties it.
@@ -129,8 +103,12 @@ impl StateTable {
         let OpenLevel {
             blocks,
             mut entries,
+            least_entries,
             ..
         } = std::mem::take(&mut self.open_level);
+        if entries.is_empty() {
+            entries = least_entries.into_words();
+        }
         entries.reserve_exact(blocks.iter().map(|block| block[0] as usize * stride).sum());
         for block in blocks {
             unpack_rows(&block, stride, 0..block[0] as usize, &mut entries);

@@ -1,0 +1,96 @@
+//! A list of rows that keeps, for each key, the row with the least rank.
+
+use crate::Rows;
+use crate::hash::hash_words;
+use crate::prefetch::prefetch_element;
+use crate::slots::{HASH_MASK, find_slot, get_home, reserve_slots};
+
+const MIN_SLOT_COUNT: usize = 16;
+
+/// A key is the start of a row. Its *rank* is its last `RANK_LENGTH` words.
+#[derive(Default)]
+pub struct LeastRows<const RANK_LENGTH: usize> {
+    words: Vec<u64>,
+    /// At most half are used.
+    slots: Vec<u64>,
+    /// No row has a greater rank.
+    max_rank: Option<[u64; RANK_LENGTH]>,
+    /// The index and the hash of each row of a batch that is in use.
+    candidates: Vec<(u32, u64)>,
+}
+
+impl<const RANK_LENGTH: usize> LeastRows<RANK_LENGTH> {
+    pub fn get_used_bytes(&self) -> usize {
+        8 * (self.words.capacity() + self.slots.len())
+            + size_of::<(u32, u64)>() * self.candidates.capacity()
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.words.is_empty()
+    }
+
+    pub fn into_words(self) -> Vec<u64> {
+        self.words
+    }
+
+    /// Adds the `rows` with the indexes `new_rows`, whose keys are distinct and absent. Each other
+    /// row replaces the one with its key, if there is one and that has a greater rank.
+    pub fn merge_rows(&mut self, rows: Rows<&[u64]>, new_rows: &[u32], key_length: usize) {
+        let stride = rows.stride;
+        let get_row = |index: u32| &rows.words[index as usize * stride..][..stride];
+        let get_rank = |row: &[u64]| row.last_chunk::<RANK_LENGTH>().copied();
+        let hash_row = |index| {
+            (
+                index,
+                hash_words(get_row(index)[..key_length].iter().copied()),
+            )
+        };
+        let first_index = self.words.len() / stride;
+        reserve_slots(
+            &mut self.slots,
+            (2 * (first_index + new_rows.len())).max(MIN_SLOT_COUNT),
+        );
+        self.select_candidates(new_rows.iter().copied().map(hash_row));
+        rows.gather_rows(new_rows, &mut self.words);
+        for (&(index, hash), number) in self.candidates.iter().zip(first_index as u64 + 1..) {
+            let position = find_slot(&self.slots, hash, |_| false);
+            self.slots[position] = hash & HASH_MASK | number;
+            self.max_rank = self.max_rank.max(get_rank(get_row(index)));
+        }
+        let (max_rank, indexes) = (self.max_rank, 0..rows.get_row_count() as u32);
+        let indexes = indexes.filter(|&index| get_rank(get_row(index)) < max_rank);
+        self.select_candidates(indexes.map(hash_row));
+        let get_start = |slot: u64| (slot as u32 as usize - 1) * stride;
+        self.candidates.retain(|&(_, hash)| {
+            let slot = self.slots[find_slot(&self.slots, hash, |_| true)];
+            if slot != 0 {
+                prefetch_element(&self.words, get_start(slot));
+                prefetch_element(&self.words, get_start(slot) + stride - 1);
+            }
+            slot != 0
+        });
+        for &(index, hash) in &self.candidates {
+            let row = get_row(index);
+            let has_key = |slot| {
+                self.words[get_start(slot)..][..key_length]
+                    .iter()
+                    .eq(&row[..key_length])
+            };
+            let slot = self.slots[find_slot(&self.slots, hash, has_key)];
+            if slot != 0 {
+                let least = &mut self.words[get_start(slot)..][..stride];
+                if get_rank(row) < get_rank(least) {
+                    least.copy_from_slice(row);
+                }
+            }
+        }
+    }
+
+    fn select_candidates(&mut self, candidates: impl Iterator<Item = (u32, u64)>) {
+        let slots = &self.slots;
+        self.candidates.clear();
+        (self.candidates).extend(
+            candidates.inspect(|&(_, hash)| prefetch_element(slots, get_home(slots, hash))),
+        );
+    }
+}

@@ -75,3 +75,24 @@ A further 77,000 tiny runs went at 293 a second. With 100,000 saved runs, the le
 `runs` took 0.08 s, and each log took 640 to 710 MB. A node started in 3.5 s after a kill, which misses the target of a
 constant time. The likely cause is that redb verifies the whole file when it is opened. That check stays, because
 a damaged index could hide a saved run.
+
+## No run waits for a much longer one
+
+Two rules starved runs. A share never shrank below twice its memory, so a spilling run kept every worker, whatever its
+priority. And a guest without a share went to the queue after 3 s until a large run ended, so a check of 2 s on a shared
+core waited behind three long runs.
+
+| Option | Outcome |
+|---|---|
+| The newest guest displaces the oldest | Rejected on paper: in a burst of checks of 4 s, each displaces the one before it, and those wait as before. |
+| Suspend a share for the guest | Rejected on paper: it loses up to a checkpoint interval of a wide run for a check of seconds. |
+| One more slot per worker, by least attained service | Chosen. An incumbent yields only to a run with a quarter of its service, so the work that suspensions lose is geometric. |
+
+The memory floor no longer applies against a higher priority, since the memory pool lets a run spill beside another.
+
+## Reaching a large cluster
+
+A run went from 1 to 16, 256 and 600 workers. Each step waited for a report of member 0, which came every 250 ms, and then
+for the newcomers' compilation. Now the second step is 64 times, reports come every 50 ms in an epoch's first second, and
+the only run of a cluster is compiled ahead: by 16 workers after 50 ms, and by all after 250 ms. The step to 16 stays,
+because it is the only evidence that the search parallelizes. None of this was measured on separate machines.

@@ -106,3 +106,30 @@ With the last rule, in simulated seconds:
 | 40 | yes | 37.3 | 43.4 | 42.9 | 41.6 | 40.0, kept | 44.5 |
 
 The simulated search rebuilds nothing after an eviction, and the simulator has no limit on bandwidth.
+
+## Evicting only when it pays
+
+Four of about thirty fault-free runs on one-core machines evicted a worker as too slow. One of them, after 190 s, paid
+79 s for the eviction and 53 s for the worker's return. The rule looked at 4.5 s, whatever the run. That is less than
+the tail of one long level, or than one stall on a first touch of memory, and the rule knew nothing of the cost. The
+logs of those runs were not available, so the simulator reproduces these two conditions, not the runs.
+
+Now a member accumulates a debt: the time that it wastes, less a tenth of the time. It is evicted when the debt exceeds
+the estimated cost of the eviction by 4 s, and the forecast leaves enough work to repay that cost. As in ski rental,
+a wrong guess about the future then costs at most about as much as the right decision. It also gives the engine time to
+shrink the member's share. The cost grows by a tenth of the elapsed time, so a steady waste below a fifth never evicts.
+
+The first version kept a worker at 10% speed among 6 with stealing: 59.5 s instead of 32.9 s. It credited the worker with
+a sixth of the work, although thieves did most of that. Its share of the CPU time is now used instead.
+
+A worker that returns is admitted if its share of the remaining time exceeds the epoch and two levels. For one worker
+among 600 that is almost never. The constants are estimates from the rebuilds above, not fitted on real machines.
+
+The session timeout went from 2 s plus 3 intervals to 2.5 s plus 2, which is 4.9 s instead of 5.6 s on 600 workers. A
+flat 3.5 s was rejected: after an interval of 1.2 s it would leave a stalled machine only 2 s.
+
+## Waiting for lost workers
+
+A run that had every connected worker ended for good when it ran out of memory, even if a third had been paused for 12 s.
+It now waits up to 5 min while a worker is missing. Any attempt after a loss starts without checkpoints, because those
+would keep the states on the survivors, and shards move only during the exploration.

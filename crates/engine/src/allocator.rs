@@ -43,9 +43,7 @@ mod tests {
     #[test]
     fn the_purge_delay_option_has_its_documented_default() {
         // SAFETY: No test of this process sets an option.
-        assert_eq!(
-            unsafe { libmimalloc_sys::mi_option_get(super::PURGE_DELAY_OPTION) },
-            1000
-        );
+        let delay = unsafe { libmimalloc_sys::mi_option_get(super::PURGE_DELAY_OPTION) };
+        assert_eq!(delay, 1000);
     }
 }

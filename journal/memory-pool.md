@@ -1,0 +1,42 @@
+# Memory: one pool per process, and spilling on many threads
+
+## Problem
+
+Each run compared its limit with the resident size of the whole process, and only when its shards had grown. So
+memory that no shard held was unbounded: one wide TLA+ step reached 2,976 MiB under a limit of 256. Runs share a
+worker, so two static counters exempted a small run that had had a neighbor. The executable's pages counted too, and
+were unmapped to lower the figure.
+
+Spilling failed where it was needed. The producer with `NETWORK_CAPACITY=4` takes 1.9 GiB on 4 threads and 2.2 GB on 32, and
+ended as out of memory under 1,000 MiB. With `NETWORK_CAPACITY=3` it failed under 110 MiB on 4 threads.
+
+## Enforcing the limit
+
+| Option | Outcome |
+|---|---|
+| Charge every allocation through the global allocator | Not built. Batches are allocated by the network and freed by a run, so a thread does not identify the run. An allocation also cannot fail. |
+| Charge everything by hand | It misses whatever nobody thought of, which was the defect. |
+| Charge the large structures, and let a thread measure the rest | Chosen. Evaluations already poll a stop flag for deadlines. |
+
+The monitor reads `/proc/self/statm` at an interval that shrinks with the headroom, down to 2 ms. Uncharged memory is
+attributed to a run only while it is alone. At the limit of the process it stops the newest run, which the scheduler
+repeats with a share. Stopping the largest would let a small run with one huge step end a long one.
+
+The bound is not exact: a container that doubles touches its new memory before any flag is read.
+
+## Spilling
+
+Three things failed on many threads. Each thread loaded a table, with up to three copies, at the same moment. Each buffer
+of 2 KB was transcoded to the portable form and written with its own `open`. And 32 threads' buffers and allocator
+pages alone filled 140 MiB.
+
+Now a thread reserves three times a table's size before it loads it, and the reservations are limited to a third of the
+memory. Inboxes are packed in blocks of up to 128 KiB, in the member's own codec. Threads are limited to one per 12 MiB.
+The three were measured only together, on 4 cores of a shared machine, one run each:
+
+| Case | Without a limit | Limit | With it |
+|---|---|---|---|
+| `NETWORK_CAPACITY=4` | 74 s, 1,929 MiB, 4 threads | 500 MiB | 137 s, 437 MiB, 32 threads |
+| `NETWORK_CAPACITY=3`, 4 threads | 8.1 s, 383 MiB | 100 MiB | 32 s, 104 MiB with the executable |
+
+The spill files fitted in the page cache. A third of the processor time is the kernel's, for copies and page faults.

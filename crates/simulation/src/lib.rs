@@ -6,7 +6,7 @@
 //! | `selection`, `archive` | Choose the next rule, and the state in which a walk begins |
 //! | `batch` | Runs a batch of walks, which is a function of the problem and its index |
 //! | `lasso`, `region` | Find liveness violations on a path |
-//! | `shrink` | Shortens a counterexample |
+//! | `shrink`, `shortcut` | Shorten a counterexample |
 //! | `agreement`, `simulation` | Share the batches between members, as a `Participant` |
 
 mod agreement;
@@ -16,6 +16,7 @@ mod lasso;
 mod problem;
 mod region;
 mod selection;
+mod shortcut;
 mod shrink;
 mod simulation;
 mod statistics;

@@ -10,13 +10,15 @@ use rustc_hash::FxHashMap;
 use crate::lasso::find_lasso;
 use crate::region::find_stranded_goal;
 use crate::selection::list_actions;
+use crate::shortcut::find_shortcut;
 use crate::stepper::{Ending, Stepper};
-use crate::{WalkContext, WalkProblem};
+use crate::{WalkContext, WalkProblem, Walker};
 
-/// The steps that the removals may replay, and the states that a search may store. A model without
-/// native code gets less, because its steps cost more.
+/// The steps that the removals may replay, the states that a search may store, and the steps of further
+/// walks. A model without native code gets the first of each, because its steps cost more.
 const MAX_REPLAYED_STEPS: [usize; 2] = [400_000, 4_000_000];
-const MAX_SEARCHED_STATES: [usize; 2] = [4_000, 100_000];
+const MAX_SEARCHED_STATES: [usize; 2] = [2_000, 50_000];
+const MAX_WALKED_STEPS: [u64; 2] = [2_000, 300_000];
 const MAX_REGION_STATES: usize = 20_000;
 /// The cost of firing every rule in a state, in replayed steps.
 const EXPANSION_COST: usize = 16;
@@ -34,14 +36,12 @@ pub fn shrink_counterexample(
         remaining_steps: MAX_REPLAYED_STEPS[is_native],
     };
     if shrinker.best.states.len() > 1 {
-        shrinker.remove_loops();
-        shrinker.remove_actions();
-        shrinker.remove_steps();
-        if shrinker.find_stranded_prefix() {
-            shrinker.remove_steps();
-        }
-        while shrinker.search_shortcut(MAX_SEARCHED_STATES[is_native]) {
-            shrinker.remove_steps();
+        let mut walk_steps = MAX_WALKED_STEPS[is_native];
+        shrinker.remove_all();
+        while shrinker.search_shortcut(MAX_SEARCHED_STATES[is_native])
+            || shrinker.walk_again(context, &mut walk_steps)
+        {
+            shrinker.remove_all();
         }
     }
     shrinker.stepper.check_stop().map(|()| shrinker.best)
@@ -69,6 +69,45 @@ impl Shrinker {
             self.best = candidate;
         }
         is_real
+    }
+
+    fn remove_all(&mut self) {
+        if self.best.states.len() < 2 {
+            return;
+        }
+        self.remove_loops();
+        self.remove_actions();
+        self.remove_steps();
+        if self.find_stranded_prefix() {
+            self.remove_steps();
+        }
+    }
+
+    /// Takes walks that are shorter than the best counterexample, because the same defect may show in
+    /// another way. Returns whether one has found a violation within `remaining_steps`.
+    fn walk_again(&mut self, context: &WalkContext, remaining_steps: &mut u64) -> bool {
+        let mut problem = WalkProblem::clone(&self.stepper.problem);
+        problem.options.max_depth = self.best.rules.len().saturating_sub(1) as u32;
+        (problem.options.walk_count, problem.reports_overflows) = (None, false);
+        let mut walker = Walker::new(&Arc::new(problem), context);
+        let count_steps =
+            |walker: &Walker| walker.batch.as_ref().map(|it| it.statistics.total_depth);
+        while *remaining_steps > 0 {
+            if walker.batch.is_none() {
+                walker.begin_batch(*remaining_steps);
+            }
+            let previous_count = count_steps(&walker).unwrap_or_default();
+            let Ok(batch) = walker.continue_batch() else {
+                return false;
+            };
+            let step_count = count_steps(&walker).map_or(0, |count| count - previous_count);
+            *remaining_steps = remaining_steps.saturating_sub(step_count + 1);
+            let finding = batch.and_then(|batch| batch.finding);
+            if self.accept_candidate(finding.map(|finding| finding.counterexample)) {
+                return true;
+            }
+        }
+        false
     }
 
     /// Removes the steps between equal states, except in the loop of a lasso.
@@ -212,57 +251,20 @@ impl Shrinker {
         candidate
     }
 
-    /// Searches breadth-first, with only the rules of the best counterexample, from ever later states
-    /// of it. Returns whether that has found a shorter one.
+    /// Searches breadth-first from the start state, and with only the rules of the best counterexample
+    /// also from its middle. Returns whether that has found a shorter one.
     fn search_shortcut(&mut self, max_state_count: usize) -> bool {
-        let mut selected = vec![0; self.actions.len().div_ceil(64)];
+        let mut rules = vec![0; self.actions.len().div_ceil(64)];
         for &rule in &self.best.rules {
-            selected[rule as usize / 64] |= 1 << (rule % 64);
+            rules[rule as usize / 64] |= 1 << (rule % 64);
         }
-        let length = self.best.states.len();
-        [0, length / 2].into_iter().any(|start| {
-            let candidate = self.search_from(start, &selected, max_state_count);
+        let (middle, rules) = (self.best.states.len() / 2, Some(&rules[..]));
+        let searches = [(0, rules), (middle, rules), (0, None)].into_iter();
+        (searches.filter(|_| middle > 0)).any(|(start, rules)| {
+            let candidate =
+                find_shortcut(&mut self.stepper, &self.best, start, rules, max_state_count);
             self.accept_candidate(candidate)
         })
-    }
-
-    fn search_from(
-        &mut self,
-        start: usize,
-        selected: &[u64],
-        max_state_count: usize,
-    ) -> Option<Counterexample> {
-        let (best, stepper) = (&self.best, &mut self.stepper);
-        // Each has its state, the index of its parent, its rule and its depth.
-        let mut nodes = vec![(best.states[start].clone(), 0, 0, start)];
-        let mut visited = rustc_hash::FxHashSet::from_iter([best.states[start].clone()]);
-        let mut index = 0;
-        let (last_index, ending) = 'search: loop {
-            let (state, _, _, depth) = nodes.get(index)?.clone();
-            let is_in_bounds = depth + 1 < best.rules.len() && nodes.len() < max_state_count;
-            (is_in_bounds && stepper.check_stop().is_ok()).then_some(())?;
-            if let Err(ending) = stepper.expand_state(&state, Some(selected)) {
-                break (index, ending);
-            }
-            for (rule, successor) in stepper.list_steps(&state) {
-                if visited.insert(successor.clone()) {
-                    let result = stepper.check_state(&successor);
-                    nodes.push((successor, index, rule, depth + 1));
-                    if let Err(ending) = result {
-                        break 'search (nodes.len() - 1, ending);
-                    }
-                }
-            }
-            index += 1;
-        };
-        let indexes = std::iter::successors(Some(last_index), |&index| Some(nodes[index].1));
-        let indexes = Vec::from_iter(indexes.take_while(|&index| index > 0));
-        let mut path = Ending::from(best.kind).end_path(best, start + 1);
-        for (state, _, rule, _) in indexes.into_iter().rev().map(|index| &nodes[index]) {
-            path.rules.push(*rule);
-            path.states.push(state.clone());
-        }
-        Some(ending.end_path(&path, path.states.len()))
     }
 }
 

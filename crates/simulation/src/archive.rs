@@ -9,6 +9,9 @@ use rustc_hash::FxHashMap;
 const MAX_KEPT_WORDS: usize = 1 << 20;
 /// A wider field is a whole word of packed values, so each of its bytes counts as a part.
 const MAX_PART_WIDTH: u32 = 32;
+/// A part with more values, such as a checksum, no longer prolongs a walk.
+const MAX_NOVEL_VALUES: usize = 1024;
+const TOURNAMENT_SIZE: usize = 3;
 
 #[derive(Clone, Copy)]
 pub struct Node {
@@ -105,7 +108,7 @@ impl Archive {
                             .extend(part_features.is_empty().then_some(part));
                         part_features.push(self.features.len() as u32);
                         self.feature_indexes.insert(key, self.features.len() as u32);
-                        is_new = true;
+                        is_new |= part_features.len() <= MAX_NOVEL_VALUES;
                         self.features.push_mut(Feature {
                             node: 0,
                             depth: u32::MAX,
@@ -130,19 +133,20 @@ impl Archive {
         self.states.truncate(self.kept_count * self.word_count);
     }
 
-    /// Returns a node at or shortly before a rare value.
+    /// Returns a node at or shortly before the newest value of some part, or a rare one.
     pub fn select_node(&mut self, random: &mut Rng) -> Option<u32> {
-        let mut draw_feature = || {
-            let features = &self.parts[*random.choice(&self.changed_parts)? as usize].1;
-            let age = random.usize(..features.len()) >> random.u32(..8);
-            Some(features[features.len() - 1 - age] as usize)
+        let features = &self.parts[*random.choice(&self.changed_parts)? as usize].1;
+        let feature = match random.bool() {
+            true => features.last(),
+            false => (0..TOURNAMENT_SIZE)
+                .flat_map(|_| random.choice(features))
+                .min_by_key(|&&feature| self.features[feature as usize].hit_count),
         };
-        let candidates = [(); 4].map(|()| draw_feature()).into_iter().flatten();
-        let feature = candidates.min_by_key(|&feature| self.features[feature].hit_count)?;
+        let feature = *feature? as usize;
         let feature = &mut self.features[feature];
         feature.hit_count = feature.hit_count.saturating_add(1);
         let mut index = feature.node;
-        for _ in 0..random.u32(..=feature.depth) >> random.u32(..8) {
+        for _ in 0..random.u32(..=feature.depth) >> random.u32(..16) {
             index = self.nodes[index as usize].parent;
         }
         Some(index)

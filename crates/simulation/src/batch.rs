@@ -21,6 +21,8 @@ use crate::{BATCH_WALK_COUNT, WalkContext, WalkProblem, WalkStatistics, WalkStra
 /// A walk ends after this many steps without a new value, times a random power of 2. Each power
 /// gets an equal share of the steps.
 const MIN_IDLE_STEPS: u32 = 32;
+/// The same for a walk that continues an earlier one.
+const MIN_CONTINUED_IDLE_STEPS: u32 = 8;
 /// The liveness checks fire every rule in every state, so only one in so many walks gets them.
 const LASSO_INTERVAL: u64 = 16;
 const REGION_INTERVAL: u64 = 64;
@@ -45,6 +47,8 @@ pub(crate) struct Batch {
     pub statistics: WalkStatistics,
     pub finding: Option<Finding>,
     walk_limit: u64,
+    /// The steps of the walks that continue an earlier one, less those of the others.
+    continued_excess: i64,
     selector: RuleSelector,
     archive: Archive,
 }
@@ -73,6 +77,7 @@ impl Walker {
             index,
             statistics: WalkStatistics::new(description),
             finding: None,
+            continued_excess: 0,
             walk_limit: remaining_count.unwrap_or(u64::MAX).min(BATCH_WALK_COUNT),
             selector: RuleSelector::new(description, Rng::with_seed(seed)),
             archive: Archive::new(description),
@@ -142,15 +147,17 @@ impl Walk<'_> {
     fn run_walk(&mut self) -> Option<Counterexample> {
         let options = self.stepper.problem.options;
         let (random, archive) = (&mut self.batch.selector.random, &mut self.batch.archive);
-        let origin = (random.u8(..8) != 0).then(|| archive.select_node(random));
-        let weight_seed = match origin.flatten() {
+        let origin = (self.batch.continued_excess < 0)
+            .then(|| archive.select_node(random))
+            .flatten();
+        let weight_seed = match origin {
             Some(node) if random.bool() => archive.get_node(node).weight_seed,
             _ => random.u32(..),
         };
         if options.strategy != WalkStrategy::Uniform {
             self.batch.selector.assign_weights(weight_seed);
         }
-        let (mut node, result) = match origin.flatten() {
+        let (mut node, result) = match origin {
             Some(node) => (node, Ok(())),
             None => match self.select_start_state(weight_seed) {
                 Ok(node) => (
@@ -160,13 +167,17 @@ impl Walk<'_> {
                 Err(counterexample) => return Some(counterexample),
             },
         };
+        let first_depth = self.batch.archive.get_node(node).depth;
         let result = result.and_then(|()| self.take_steps(&mut node, weight_seed));
         let Batch {
             archive,
             statistics,
+            continued_excess,
             ..
         } = self.batch;
         let depth = archive.get_node(node).depth;
+        let work = i64::from(depth - first_depth) + 1;
+        *continued_excess += if origin.is_some() { work } else { -work };
         statistics.total_depth += u64::from(depth);
         statistics.max_depth = statistics.max_depth.max(depth);
         if let Err(ending) = result {
@@ -219,8 +230,12 @@ impl Walk<'_> {
             ..
         } = self.batch;
         let is_guided = options.strategy == WalkStrategy::Guided;
-        let idle_limit = MIN_IDLE_STEPS << (selector.random.u32(..) | 1 << 24).trailing_zeros();
         let (mut depth, mut idle_count) = (archive.get_node(*node).depth, 0);
+        let min_idle_steps = match depth {
+            0 => MIN_IDLE_STEPS,
+            _ => MIN_CONTINUED_IDLE_STEPS,
+        };
+        let idle_limit = min_idle_steps << (selector.random.u32(..) | 1 << 24).trailing_zeros();
         while depth < options.max_depth && idle_count < idle_limit && stepper.check_stop().is_ok() {
             let state = archive.get_state(*node);
             let has_candidates = (stepper.expander).list_candidate_rules(state, self.candidates);

@@ -7,7 +7,7 @@ use fleetcheck_model::{DeadlockMode, FailureId, MemoryTracker, Model};
 use serde::{Deserialize, Serialize};
 
 /// The walks that share an archive, and that one thread runs in order.
-pub const BATCH_WALK_COUNT: u64 = 1024;
+pub const BATCH_WALK_COUNT: u64 = 4096;
 pub const DEFAULT_MAX_DEPTH: u32 = 10_000;
 
 /// What a user asks of a simulation.
@@ -39,7 +39,8 @@ impl WalkOptions {
     }
 }
 
-/// The first two find deep defects far later, and serve as the baseline for measurements. See
+/// The first two are baselines for measurements: they miss defects that need a long run of
+/// unlikely steps. See
 /// `journal/simulation.md`.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]
@@ -48,7 +49,7 @@ pub enum WalkStrategy {
     Uniform,
     /// Each walk has its own weights of the actions.
     Weighted,
-    /// Most walks also continue from a state in which an earlier one reached a rare value.
+    /// Half of the steps also continue from a state in which an earlier walk reached a rare value.
     #[default]
     Guided,
 }

@@ -55,15 +55,15 @@ fn walks_without_a_violation_are_saved_and_never_verify() {
     let sandbox = Sandbox::new(format!(
         "{COUNTER} rule \"dead\" count > 7 ==> count := 0; end;"
     ));
-    let result = simulate_model(&sandbox, "--walks 3000 --max-depth 7", 3);
+    let result = simulate_model(&sandbox, "--walks 5000 --max-depth 7", 3);
     assert_eq!(result["verdict"], "incomplete");
     assert_eq!(result["saved"], true);
-    assert_eq!(result["simulation"]["walks"], 3000);
+    assert_eq!(result["simulation"]["walks"], 5000);
     assert_eq!(result["simulation"]["max_depth"], 7);
     assert_eq!(result["rules_never_fired"], json!(["dead"]));
     assert_eq!(result["properties_checked"], json!([]));
     let report = sandbox.run_command("report 1", 0).stdout;
-    assert_contains(&report, "no violation in 3,000 random walks");
+    assert_contains(&report, "no violation in 5,000 random walks");
 
     let result = simulate_model(&sandbox, "--deadline 2s", 3);
     assert_eq!(result["incomplete_reason"], "the deadline passed");
@@ -125,16 +125,28 @@ fn walks_reach_a_deep_defect_and_widen_the_layout() {
     assert_contains(&output.stdout, "not necessarily the shortest");
 }
 
+/// A walk from the start state opens the lock with a probability of 4^-40, whatever its weights are.
+#[test]
+fn walks_continue_from_new_values() {
+    let sandbox = Sandbox::new(
+        "var count: 0 .. 40; startstate count := 0; end; invariant count < 40;
+         ruleset key: 0 .. 3 do rule count := key = count * 7 / 3 % 4 ? count + 1 : 0; end; end;",
+    );
+    let result = simulate_model(&sandbox, "--walks 20000", 1);
+    assert_eq!(result["violation"]["length"], 40);
+    simulate_model(&sandbox, "--walks 20000 --strategy weighted", 3);
+}
+
 #[test]
 fn a_number_of_walks_gives_one_result_on_any_threads_and_workers() {
     let sandbox = Sandbox::new(OUTBOX);
-    let options = format!("{TINY} --walks 9000 --seed 5");
+    let options = format!("{TINY} --walks 20000 --seed 5");
     let expected = simulate_model(&sandbox, &format!("{options} --threads 1"), 3);
     for target in ["--threads 3", "--local-cluster 2 --full-width"] {
         let result = simulate_model(&sandbox, &format!("{options} {target}"), 3);
         assert_same_walks(&result, &expected);
     }
-    let other = simulate_model(&sandbox, &format!("{TINY} --walks 9000 --seed 6"), 3);
+    let other = simulate_model(&sandbox, &format!("{TINY} --walks 20000 --seed 6"), 3);
     assert_ne!(other["rule_coverage"], expected["rule_coverage"]);
 }
 

@@ -44,23 +44,61 @@ function updateNode(node, source) {
     return;
   }
   updateAttributes(node, source);
-  const sourceKeys = new Set([...source.childNodes].map(getNodeKey));
-  for (const child of [...node.childNodes].filter((child) => !sourceKeys.has(getNodeKey(child)))) {
+  /** @type {Map<string, ChildNode[]>} */
+  const oldChildren = new Map();
+  for (const child of node.childNodes) {
+    const key = getNodeKey(child);
+    oldChildren.set(key, [...(oldChildren.get(key) ?? []), child]);
+  }
+  const children = [...source.childNodes].map((child) => {
+    const oldChild = oldChildren.get(getNodeKey(child))?.shift();
+    if (oldChild) {
+      updateNode(oldChild, child);
+    }
+    return oldChild ?? child;
+  });
+  for (const child of [...oldChildren.values()].flat()) {
     child.remove();
   }
-  let current = node.firstChild;
-  for (const child of [...source.childNodes]) {
-    if (current && getNodeKey(current) === getNodeKey(child)) {
-      updateNode(current, child);
-      current = current.nextSibling;
+  arrangeChildren(node, children);
+}
+
+/**
+ * Puts `children` into `parent` in order. The one with the selection stays, since a move clears it.
+ * @param {Element} parent
+ * @param {ChildNode[]} children
+ * @returns {void}
+ */
+function arrangeChildren(parent, children) {
+  const selectedNode = getSelection()?.anchorNode ?? null;
+  let current = parent.firstChild;
+  for (const child of children) {
+    if (child === current || child.contains(selectedNode)) {
+      current = child.nextSibling;
     } else {
-      node.insertBefore(child, current);
+      parent.insertBefore(child, current);
     }
   }
-  while (current) {
-    const next = current.nextSibling;
-    current.remove();
-    current = next;
+}
+
+/**
+ * Runs `update`. If the user has scrolled to the lists, they keep their position on the screen.
+ * @param {() => void} update
+ * @returns {void}
+ */
+function keepListPosition(update) {
+  const lists = document.querySelector("#lists");
+  const top = lists?.getBoundingClientRect().top ?? innerHeight;
+  const isAnchored = scrollY > 0 && top < innerHeight;
+  document.documentElement.style.overflowAnchor = isAnchored ? "none" : "";
+  update();
+  if (lists && isAnchored) {
+    const offset = scrollY + lists.getBoundingClientRect().top - top;
+    // The part below the lists can shrink, which must not limit the offset.
+    document.documentElement.style.minHeight = `${offset + innerHeight}px`;
+    scrollTo(scrollX, offset);
+  } else {
+    document.documentElement.style.minHeight = "";
   }
 }
 
@@ -72,7 +110,7 @@ async function updatePage() {
     .catch(() => null);
   const main = document.querySelector("main");
   if (main && source) {
-    updateNode(main, source);
+    keepListPosition(() => updateNode(main, source));
   }
   document.querySelector("#offline")?.toggleAttribute("hidden", source !== null);
   setTimeout(updatePage, UPDATE_INTERVAL_MS);

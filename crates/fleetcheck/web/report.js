@@ -80,10 +80,8 @@ function handleKey(event) {
   const next = getSelectedIndex() + 1;
   /** @type {Record<string, number | undefined>} */
   const targets = {
-    ArrowUp: previous,
     ArrowLeft: previous,
     k: previous,
-    ArrowDown: next,
     ArrowRight: next,
     j: next,
     Home: 0,
@@ -91,6 +89,10 @@ function handleKey(event) {
   };
   const target = targets[event.key];
   if (target === undefined || event.altKey || event.ctrlKey || event.metaKey) {
+    return;
+  }
+  // Below the schedule, the keys keep their usual meaning.
+  if (findElements("#schedule")[0].getBoundingClientRect().bottom < innerHeight / 2) {
     return;
   }
   event.preventDefault();

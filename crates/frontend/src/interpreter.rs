@@ -2,7 +2,7 @@
 
 use std::hash::Hash;
 
-use crate::{Location, Outline, Value};
+use crate::{Cause, Location, Outline, Value};
 
 /// Names a predicate of a state, or of a step. Its meaning is private to the interpreter.
 pub type ConditionId = usize;
@@ -48,6 +48,21 @@ pub trait Interpreter: Send + Sync {
         arguments: &[Value],
         state: &Self::State,
     ) -> Option<Conjunct>;
+
+    /// Lists the parts of `condition` that make it false on the step from `state` to `next`.
+    fn explain_condition(
+        &self,
+        _condition: ConditionId,
+        _state: &Self::State,
+        _next: &Self::State,
+    ) -> Vec<Cause> {
+        Vec::new()
+    }
+
+    /// Describes the source of a condition of a temporal property, such as `WF_vars(Send(p))`.
+    fn locate_condition(&self, _condition: ConditionId) -> Option<Cause> {
+        None
+    }
 
     /// Returns the value of `Outline::variables[variable]`.
     fn read_variable(&self, state: &Self::State, variable: usize) -> Value;

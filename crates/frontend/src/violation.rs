@@ -45,6 +45,9 @@ pub struct Violation {
     /// The trace violates a temporal property whatever follows it.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_finite_prefix: bool,
+    /// The conjunct, the step of an action or the fairness condition of the property that is false.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub causes: Vec<Cause>,
     /// Why a liveness property is violated.
     #[serde(default)]
     pub explanation: Option<Explanation>,
@@ -89,12 +92,31 @@ pub struct Change {
     pub field: String,
     pub before: String,
     pub after: String,
+    /// How the field changed, if it is a set before and after the step.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub elements: Option<ElementChanges>,
     /// The structured form of `field`.
     #[serde(default)]
     pub path: Vec<Selector>,
     /// The structured form of `after`.
     #[serde(default)]
     pub value: Value,
+}
+
+/// The elements that a step adds to a set and removes from it, as source text.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ElementChanges {
+    pub added: Vec<String>,
+    pub removed: Vec<String>,
+}
+
+/// A part of a property that is false.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Cause {
+    pub description: String,
+    /// The imported file that `line` is in; `None` is the model file.
+    pub file: Option<String>,
+    pub line: u32,
 }
 
 /// What never happens in the loop of a lasso, or in the states that a stranded state leads to.
@@ -123,6 +145,12 @@ pub struct RuleGroup {
     /// The parameters of the first few instances.
     pub instances: Vec<Vec<Binding>>,
     pub instance_count: usize,
+    /// The last step of the trace that disabled one of the instances, other than by running it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub disabling_step: Option<usize>,
+    /// A heuristic selects at most one of the disabled groups.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_likely_cause: bool,
 }
 
 impl Violation {

@@ -72,6 +72,11 @@ impl Client {
         self.is_interrupted = Box::new(is_interrupted);
     }
 
+    /// Asks every node directly, which needs no leader, and lists those that do not answer.
+    pub fn list_silent_addresses(&self) -> Vec<String> {
+        (self.runtime).block_on(self.session.list_silent_addresses(self.timeout))
+    }
+
     /// Creates a run, or returns the run that already has the key of `submission`.
     pub fn submit_run(&mut self, submission: &Submission) -> Result<RunHandle, ClientError> {
         let request = Request::Submit(Arc::new(submission.clone()));

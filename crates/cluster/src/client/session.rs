@@ -5,6 +5,7 @@ use std::io;
 use std::time::Duration;
 
 use futures::StreamExt;
+use futures::future::join_all;
 use futures::stream::FuturesUnordered;
 use rand::seq::SliceRandom;
 use tokio::time::{interval, sleep, timeout};
@@ -89,6 +90,16 @@ impl Session {
             self.detail = Some("the last leader did not complete the request".to_owned());
             sleep(RETRY_DELAY).await;
         }
+    }
+
+    /// Lists the addresses of the nodes that do not answer within `max_wait`.
+    pub async fn list_silent_addresses(&self, max_wait: Duration) -> Vec<String> {
+        let probes = self.addresses.iter().map(async |address| {
+            let probe = probe_node(&self.network, address, self.generation.clone());
+            let has_answered = matches!(timeout(max_wait, probe).await, Ok(Ok(_)));
+            (!has_answered).then(|| address.clone())
+        });
+        join_all(probes).await.into_iter().flatten().collect()
     }
 
     /// Asks a growing number of nodes at once, so that dead and paused ones cost little time.

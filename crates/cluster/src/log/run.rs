@@ -149,6 +149,8 @@ pub struct RunSummary {
     /// The time from the submission to the first epoch, or to now if the run is still queued.
     #[serde(default)]
     pub queued_ms: Option<u64>,
+    #[serde(default)]
+    pub ended_at_ms: Option<u64>,
     /// Distinct states of the result, or else of the complete levels.
     pub states: u128,
 }
@@ -269,6 +271,13 @@ impl Run {
             queue_position: None,
             started_at_ms: self.started_at_ms,
             queued_ms: self.compute_queued_ms(),
+            ended_at_ms: match (&self.ending, &self.outcome) {
+                (Some(ending), _) => Some(ending.time_ms),
+                (None, Some(Outcome::Result(result))) => {
+                    Some(self.submission.submitted_at_ms + (result.elapsed_seconds * 1e3) as u64)
+                }
+                _ => None,
+            },
             states: match &self.outcome {
                 Some(Outcome::Result(result)) => result.states,
                 _ => count_ledger_states(&self.ledger),

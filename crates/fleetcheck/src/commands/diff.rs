@@ -2,7 +2,7 @@
 
 use anyhow::{Result, ensure};
 use clap::Args;
-use fleetcheck_job::{RunResult, Verdict};
+use fleetcheck_job::{PropertyKind, RunResult, Verdict};
 use itertools::{EitherOrBoth, Itertools, chain};
 use serde::Serialize;
 
@@ -10,7 +10,7 @@ use crate::arguments::LogArguments;
 use crate::console::HumanCount;
 use crate::console::print_value;
 use crate::exit::{CommandError, ExitStatus};
-use crate::output::facts::{format_facts, format_reductions};
+use crate::output::facts::{format_facts, format_property, format_reductions};
 use crate::output::text::format_headline;
 use crate::output::values::format_overrides;
 use crate::runner::RunReference;
@@ -93,6 +93,8 @@ fn compare_results(old: &RunResult, new: &RunResult) -> Comparison {
             EitherOrBoth::Both(..) => {}
         }
     }
+    removed.extend(list_properties_only_in(old, new));
+    added.extend(list_properties_only_in(new, old));
     Comparison {
         verdict: Pair::select(old, new, |result| result.verdict),
         states: Pair::select(old, new, |result| result.states),
@@ -107,6 +109,24 @@ fn compare_results(old: &RunResult, new: &RunResult) -> Comparison {
         witnesses_gained: list_covers_hit_only_in(new, old),
         warnings: list_warnings(old, new),
     }
+}
+
+/// Lists the properties that the TLA+ configuration of `result` names, and that of `other` does not.
+fn list_properties_only_in(result: &RunResult, other: &RunResult) -> Vec<String> {
+    let list_properties = |result: &RunResult| {
+        let checked = (result.properties_checked.iter()).map(|it| (it.kind, &it.name));
+        let unchecked = (result.properties_not_checked.iter()).map(|it| (it.kind, &it.name));
+        let properties = chain(checked, unchecked)
+            .filter(|(kind, _)| matches!(kind, PropertyKind::Invariant | PropertyKind::Liveness));
+        properties
+            .map(|(kind, name)| format_property(kind, name))
+            .collect_vec()
+    };
+    let (mut properties, others) = (list_properties(result), list_properties(other));
+    properties.retain(|it| {
+        result.declaration_hashes.contains_key("configuration") && !others.contains(it)
+    });
+    properties
 }
 
 /// Lists the rules of both models that fired in `result` but not in `other`.

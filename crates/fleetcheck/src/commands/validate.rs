@@ -11,6 +11,7 @@ use fleetcheck_job::{
     Candidate, ValidationOptions, ValidationReport, ValidationStatus, validate_log,
 };
 use indicatif::HumanCount;
+use itertools::Itertools;
 
 use crate::arguments::{create_count_parser, parse_assignment};
 use crate::console::print_value;
@@ -123,6 +124,12 @@ fn format_report(report: &ValidationReport, log_name: &str, model_file: &str) ->
         let count = HumanCount(report.ignored_line_count);
         lines.push(format!(
             "Lines ignored because they have no rule, parameters or state: {count}"
+        ));
+    }
+    if !report.ignored_keys.is_empty() {
+        lines.push(format!(
+            "Ignored keys: {:?}",
+            report.ignored_keys.iter().format(", ")
         ));
     }
     if report.is_truncated {

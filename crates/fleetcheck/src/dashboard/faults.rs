@@ -4,8 +4,8 @@
 use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
-use fleetcheck_cluster::NodeId;
 use fleetcheck_cluster::api::{ClusterStatus, MemberStatus};
+use fleetcheck_cluster::{NodeId, RunId};
 use fleetcheck_protocol::status::{Event, EventKind};
 
 const MAX_ENTRY_COUNT: usize = 1000;
@@ -28,11 +28,23 @@ pub struct FaultHistory {
     last_event: Option<(u64, u64)>,
     down_nodes: BTreeSet<NodeId>,
     is_unavailable: bool,
+    /// The runs that have lost a worker or their leader, and have not recovered yet.
+    interrupted_runs: BTreeSet<RunId>,
 }
 
 impl FaultHistory {
     pub fn record_status(&mut self, status: &ClusterStatus, now: Duration) {
         self.is_unavailable = false;
+        if self
+            .last_event
+            .is_some_and(|(term, _)| term < status.leader.term)
+        {
+            let started = status
+                .queue
+                .iter()
+                .filter(|run| run.started_at_ms.is_some());
+            self.interrupted_runs.extend(started.map(|run| run.id));
+        }
         for event in &status.live.events {
             let position = Some((status.leader.term, event.sequence));
             if position > self.last_event {
@@ -53,10 +65,24 @@ impl FaultHistory {
     }
 
     fn record_event(&mut self, event: &Event, leader: NodeId, now: Duration) {
-        let description = match event.kind {
+        let description = match (&event.kind, event.run) {
+            (EventKind::LeaderElected { term }, _) => {
+                format!("node {leader} leads from term {term}")
+            }
+            (EventKind::WorkerEvicted { .. }, run) => {
+                self.interrupted_runs.extend(run);
+                event.to_string()
+            }
             // The list of runs shows how each one ended.
-            EventKind::RunEnded => return,
-            EventKind::LeaderElected { term } => format!("node {leader} leads from term {term}"),
+            (EventKind::RunEnded, run) => {
+                return self.interrupted_runs.retain(|&it| Some(it) != run);
+            }
+            // A healthy run also changes its workers, which is routine.
+            (_, Some(run)) if !self.interrupted_runs.contains(&run) => return,
+            (EventKind::Recovered { .. } | EventKind::EpochAdopted { .. }, Some(run)) => {
+                self.interrupted_runs.remove(&run);
+                event.to_string()
+            }
             _ => event.to_string(),
         };
         let is_fault = matches!(event.kind, EventKind::WorkerEvicted { .. });

@@ -2,8 +2,10 @@
 
 use std::sync::atomic::AtomicU64;
 
+use fleetcheck_cluster::RunId;
 use fleetcheck_cluster::api::ClusterStatus;
 use fleetcheck_protocol::status::{LevelTiming, RunStatus, WorkerState, WorkerStatus};
+use itertools::Itertools;
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::registry::Registry;
@@ -23,7 +25,7 @@ const CLUSTER_METRICS: &[Metric<ClusterStatus>] = &[
 
 #[rustfmt::skip]
 const RUN_METRICS: &[Metric<RunStatus>] = &[
-    ("run_id", "Id of the active or last run", |run| run.run as f64),
+    ("run_id", "Id of an active run, or of the last one", |run| run.run as f64),
     ("run_active", "1 while the run is active", |run| run.is_active.into()),
     ("run_elapsed_seconds", "Time under this leader", |run| run.elapsed.as_secs_f64()),
     ("run_depth", "Last complete level", |run| run.progress.depth.into()),
@@ -55,30 +57,39 @@ const WORKER_METRICS: &[Metric<WorkerStatus>] = &[
 ];
 
 #[rustfmt::skip]
-const LEVEL_METRICS: &[Metric<LevelTiming>] = &[
-    ("level_wall_seconds", "Wall time of a recent level", |level| level.wall_time.as_secs_f64()),
-    ("level_max_compute_seconds", "Computation time of the slowest worker", |level| level.max_compute_time.as_secs_f64()),
-    ("level_mean_compute_seconds", "Mean computation time of the workers", |level| level.mean_compute_time.as_secs_f64()),
-    ("level_batch_bytes", "Bytes that the workers produced for each other", |level| level.batch_bytes as f64),
+const LEVEL_METRICS: &[Metric<(RunId, LevelTiming)>] = &[
+    ("level_wall_seconds", "Wall time of a recent level", |(_, level)| level.wall_time.as_secs_f64()),
+    ("level_max_compute_seconds", "Computation time of the slowest worker", |(_, level)| level.max_compute_time.as_secs_f64()),
+    ("level_mean_compute_seconds", "Mean computation time of the workers", |(_, level)| level.mean_compute_time.as_secs_f64()),
+    ("level_batch_bytes", "Bytes that the workers produced for each other", |(_, level)| level.batch_bytes as f64),
 ];
 
 pub fn format_metrics(status: &ClusterStatus) -> String {
     let mut registry = Registry::with_prefix("fleetcheck");
     let live = &status.live;
     register_gauges(&mut registry, CLUSTER_METRICS, [status], |_| vec![]);
-    register_gauges(&mut registry, RUN_METRICS, &live.run, |_| vec![]);
+    let runs = live.runs.iter().chain(&live.run).unique_by(|run| run.run);
+    register_gauges(&mut registry, RUN_METRICS, runs.clone(), |run| {
+        vec![("run", run.run.to_string())]
+    });
     let get_labels = |worker: &WorkerStatus| vec![("node", worker.node.to_string())];
     register_gauges(&mut registry, CONNECTION_METRICS, &live.workers, get_labels);
     let connected =
         (live.workers.iter()).filter(|worker| worker.state != WorkerState::Disconnected);
     register_gauges(&mut registry, WORKER_METRICS, connected, get_labels);
-    let levels = live.run.as_ref().map_or(&[][..], |run| &run.levels);
-    register_gauges(&mut registry, LEVEL_METRICS, levels, |level| {
-        vec![
-            ("phase", level.phase.clone()),
-            ("depth", level.depth.to_string()),
-        ]
-    });
+    let levels = runs.flat_map(|run| run.levels.iter().map(|level| (run.run, level.clone())));
+    register_gauges(
+        &mut registry,
+        LEVEL_METRICS,
+        &levels.collect_vec(),
+        |(run, level)| {
+            vec![
+                ("run", run.to_string()),
+                ("phase", level.phase.clone()),
+                ("depth", level.depth.to_string()),
+            ]
+        },
+    );
     let mut text = String::new();
     prometheus_client::encoding::text::encode(&mut text, &registry)
         .expect("writing to a string succeeds");

@@ -19,12 +19,13 @@ use axum::middleware::from_fn_with_state;
 use axum::response::{Html, IntoResponse, Response};
 use axum::routing::get;
 use clap::Args;
-use fleetcheck_cluster::RunId;
 use fleetcheck_cluster::client::{Client, ClientError};
 use fleetcheck_cluster::config::ClusterConfig;
+use fleetcheck_cluster::log::RunHandle;
 use fleetcheck_cluster::net::Principal;
 
 use self::monitor::Monitor;
+use self::page::Outage;
 use crate::console::print_stderr;
 use crate::exit::CommandError;
 use crate::files::read_text_file;
@@ -72,7 +73,7 @@ fn start_server(
     access::validate_access(address, token.as_deref())?;
     let mut client = Client::with_principal(config, principal)?;
     client.set_timeout(STATUS_TIMEOUT);
-    let monitor = Arc::new(Mutex::new(Monitor::new(client)));
+    let monitor = Arc::new(Mutex::new(Monitor::new(client, config.nodes.clone())));
     let router = Router::new()
         .route("/", get(serve_page))
         .route("/runs/{id}", get(serve_report))
@@ -126,14 +127,22 @@ async fn serve_page(State(monitor): State<SharedMonitor>, RawQuery(query): RawQu
             Ok(_) => StatusCode::OK,
             Err(_) => StatusCode::SERVICE_UNAVAILABLE,
         };
-        let page = page::render_live_page(monitor, &status, query.as_deref());
+        let outage = status.err().map(|error| Outage {
+            error,
+            silent_nodes: monitor.list_silent_nodes(),
+        });
+        let page = page::render_live_page(monitor, outage.as_ref(), query.as_deref());
         (status_code, Html(page.into_string()))
     };
     use_monitor(monitor, render).await.into_response()
 }
 
-async fn serve_report(State(monitor): State<SharedMonitor>, Path(id): Path<RunId>) -> Response {
-    let fetch = move |monitor: &mut Monitor| monitor.client.wait_for_run(id.into(), Duration::ZERO);
+async fn serve_report(State(monitor): State<SharedMonitor>, Path(id): Path<String>) -> Response {
+    let Ok(handle) = id.parse::<RunHandle>() else {
+        let message = format!("{id:?} is neither the id nor the handle of a run");
+        return (StatusCode::BAD_REQUEST, message).into_response();
+    };
+    let fetch = move |monitor: &mut Monitor| monitor.client.wait_for_run(handle, Duration::ZERO);
     let status = use_monitor(monitor, fetch).await;
     let (status_code, message) = match status.map(|status| status.get_result()) {
         Ok(Ok(result)) => return Html(render_report(&result).into_string()).into_response(),

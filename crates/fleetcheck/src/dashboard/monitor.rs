@@ -1,12 +1,14 @@
 //! What the live page knows: the leader's status, and the history that this process has observed.
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
-use fleetcheck_cluster::RunId;
 use fleetcheck_cluster::api::{ClusterStatus, RunStatus};
 use fleetcheck_cluster::client::{Client, ClientError};
+use fleetcheck_cluster::config::NodeConfig;
 use fleetcheck_cluster::log::{RunPhase, RunSummary};
+use fleetcheck_cluster::{NodeId, RunId};
 use itertools::Itertools;
 
 use super::faults::FaultHistory;
@@ -16,10 +18,12 @@ use crate::progress::ProgressHistory;
 
 /// The most queued runs that are listed, and the most that have ended.
 const LISTED_RUN_COUNT: usize = 30;
+/// The latest submissions among which the runs that ended last are selected.
+const EXAMINED_RUN_COUNT: usize = 2000;
 
 pub struct ListedRun {
     pub summary: RunSummary,
-    /// The options that differ from their defaults, as on the command line.
+    /// The configuration and the options that differ from their defaults, as on the command line.
     pub options: Vec<String>,
     /// The first line of the result or of the error, once the run has ended.
     pub headline: Option<String>,
@@ -28,18 +32,24 @@ pub struct ListedRun {
 pub struct Monitor {
     pub client: Client,
     start_time: Instant,
-    /// Running, queued in their order, and then ended, newest first. They remain while the cluster
-    /// is unavailable.
+    /// Running, queued in their order, and then ended, the last to end first. They remain while
+    /// the cluster is unavailable.
     pub runs: Vec<ListedRun>,
     /// By unfinished run.
     pub progress: BTreeMap<RunId, ProgressHistory>,
     pub faults: FaultHistory,
+    /// The last answer of a leader.
+    pub last_status: Option<ClusterStatus>,
+    /// The nodes of the cluster file, by id.
+    nodes: Vec<NodeConfig>,
 }
 
 impl Monitor {
-    pub fn new(client: Client) -> Self {
+    pub fn new(client: Client, nodes: Vec<NodeConfig>) -> Self {
         Self {
             client,
+            nodes,
+            last_status: None,
             start_time: Instant::now(),
             runs: Vec::new(),
             progress: BTreeMap::new(),
@@ -64,7 +74,21 @@ impl Monitor {
             let history = self.progress.entry(run.run).or_default();
             history.record_progress(&run.progress, now);
         }
+        self.last_status = Some(status.clone());
         Ok(status)
+    }
+
+    /// Lists the nodes that do not answer, each with its id.
+    pub fn list_silent_nodes(&self) -> Vec<(NodeId, NodeConfig)> {
+        let addresses = self.client.list_silent_addresses();
+        let is_member = |id: NodeId| {
+            (self.last_status.as_ref())
+                .is_none_or(|status| status.members.iter().any(|it| it.node_id == id))
+        };
+        let nodes = (0..).zip(self.nodes.iter().cloned());
+        nodes
+            .filter(|(id, node)| addresses.contains(&node.address) && is_member(*id))
+            .collect()
     }
 
     /// Fetches the list of runs. A run itself is fetched only when its phase has changed.
@@ -72,14 +96,15 @@ impl Monitor {
         let is_listed = |run: &&RunSummary| run.queue_position <= Some(LISTED_RUN_COUNT);
         let unfinished = status.queue.iter().filter(is_listed).cloned();
         let unfinished = unfinished.sorted_by_key(|run| run.queue_position);
-        let recent = (self.client).list_runs(status.queue.len() + LISTED_RUN_COUNT)?;
+        let recent = (self.client).list_runs(status.queue.len() + EXAMINED_RUN_COUNT)?;
         // The status may be older than the list, so it decides which runs are unfinished.
         let has_ended = |run: &RunSummary| {
             !matches!(run.phase, RunPhase::Queued | RunPhase::Running)
                 && !is_unfinished(status, run.id)
         };
-        let summaries =
-            unfinished.chain(recent.into_iter().filter(has_ended).take(LISTED_RUN_COUNT));
+        let ended = (recent.into_iter().filter(has_ended))
+            .sorted_by_key(|run| Reverse(run.ended_at_ms.unwrap_or(run.submitted_at_ms)));
+        let summaries = unfinished.chain(ended.take(LISTED_RUN_COUNT));
         let get_key = |run: &RunSummary| (run.id, run.submitted_at_ms, run.phase);
         let list_run = |summary: RunSummary| {
             let known = (self.runs.iter()).find(|run| get_key(&run.summary) == get_key(&summary));
@@ -107,9 +132,14 @@ fn is_unfinished(status: &ClusterStatus, id: RunId) -> bool {
 
 fn describe_run(status: &RunStatus) -> ListedRun {
     let run = &status.run;
+    let spec = &run.submission.spec;
+    let config = spec
+        .config
+        .iter()
+        .map(|file| format!("--config {}", file.name));
     ListedRun {
         summary: status.create_summary(),
-        options: list_changed_options(&run.submission.spec.options),
+        options: config.chain(list_changed_options(&spec.options)).collect(),
         headline: run.outcome.as_ref().map(|_| match run.get_result() {
             Ok(result) => format_headline(&result),
             Err(error) => format!("Error: {error}"),

@@ -9,6 +9,30 @@ use super::values::format_bindings;
 /// The cause of a lasso is usually a rule that is enabled, so few of the disabled ones are shown.
 const MAX_LASSO_DISABLED_COUNT: usize = 8;
 
+/// Lists the false parts of the property, and the rule whose loss probably strands the last state.
+pub fn list_causes(violation: &Violation, model_file: &str) -> Vec<String> {
+    let causes = violation.causes.iter().map(|cause| {
+        let file = cause.file.as_deref().unwrap_or(model_file);
+        format!("{}  {file}:{}", cause.description, cause.line)
+    });
+    let explanation = violation.explanation.as_ref();
+    let lost_rule = (explanation.filter(|it| it.untaken_rules.is_empty()))
+        .and_then(|explanation| {
+            explanation
+                .disabled_rules
+                .iter()
+                .find(|it| it.is_likely_cause)
+        })
+        .map(|group| {
+            let rule = format_group(group, model_file);
+            match group.disabling_step {
+                Some(step) => format!("Likely cause: step {step} disables {}", rule.trim_start()),
+                None => format!("Likely cause: nothing enables {}", rule.trim_start()),
+            }
+        });
+    causes.chain(lost_rule).collect()
+}
+
 /// Formats the loop of `violation`, and the rules that never fire.
 pub fn format_explanation(violation: &Violation, model_file: &str) -> Option<String> {
     let explanation = violation.explanation.as_ref()?;

@@ -141,6 +141,18 @@ fn list_coverage_facts(result: &RunResult) -> Vec<Fact> {
             {
                 &mut undecided
             }
+            PropertyKind::Invariant if has_liveness_part(result, name) => {
+                property = format!("the safety part of property {name:?}");
+                &mut holding
+            }
+            PropertyKind::Deadlock => {
+                property = "no deadlock".to_owned();
+                &mut holding
+            }
+            PropertyKind::Assertion => {
+                property = "no failed assertion or run-time error".to_owned();
+                &mut holding
+            }
             _ if *is_initial_only => {
                 property = format!(
                     "property {name:?}: in the initial states only, since it has no temporal operator"
@@ -173,6 +185,15 @@ fn list_coverage_facts(result: &RunResult) -> Vec<Fact> {
     ]
 }
 
+/// Whether `name` is also a liveness property, as a TLA+ `PROPERTY` with both parts is.
+fn has_liveness_part(result: &RunResult, name: &str) -> bool {
+    let checked = (result.properties_checked.iter()).map(|it| (it.kind, &*it.name));
+    let unchecked = (result.properties_not_checked.iter()).map(|it| (it.kind, &*it.name));
+    checked
+        .chain(unchecked)
+        .contains(&(PropertyKind::Liveness, name))
+}
+
 fn list_fairness(result: &RunResult) -> Vec<String> {
     let mut kinds = result
         .properties_checked
@@ -199,7 +220,7 @@ fn quote_names(names: &[String]) -> Vec<String> {
     names.iter().map(|name| format!("{name:?}")).collect()
 }
 
-fn format_property(kind: PropertyKind, name: &str) -> String {
+pub fn format_property(kind: PropertyKind, name: &str) -> String {
     match kind {
         PropertyKind::Invariant => format!("invariant {name:?}"),
         PropertyKind::Liveness => format!("liveness {name:?}"),

@@ -4,9 +4,9 @@ use fleetcheck_job::{TraceStep, Violation};
 use indexmap::IndexSet;
 use maud::{Markup, html};
 
-use super::explanation::format_explanation;
+use super::explanation::{format_explanation, list_causes};
 use super::text::format_violation;
-use super::trace::{describe_failed_step, describe_loop};
+use super::trace::{describe_failed_step, describe_loop, format_elements};
 use super::values::format_bindings;
 
 /// With more actors than this, lanes would be too narrow, so the timeline is a plain list.
@@ -22,7 +22,7 @@ pub fn render_schedule(violation: &Violation, model_file: &str) -> Markup {
                 output #position {}
                 button #next type="button" { "Next →" }
                 span.muted.wide-only {
-                    "Or use the arrow keys, " kbd { "j" } ", " kbd { "k" } ", "
+                    "Or use " kbd { "←" } ", " kbd { "→" } ", " kbd { "j" } ", " kbd { "k" } ", "
                     kbd { "Home" } " and " kbd { "End" } "."
                 }
             }
@@ -30,6 +30,9 @@ pub fn render_schedule(violation: &Violation, model_file: &str) -> Markup {
             aside {
                 @for (index, step) in violation.trace.iter().enumerate() {
                     article data-source=[locations.get_index_of(&get_location(step))] {
+                        @if index + 1 == violation.trace.len() {
+                            @for cause in list_causes(violation, model_file) { pre.cause { (cause) } }
+                        }
                         (render_step_detail(violation, index))
                         @if index + 1 == violation.trace.len() { (render_outcome(violation, model_file)) }
                     }
@@ -57,7 +60,7 @@ fn render_timeline(violation: &Violation) -> Markup {
     let loop_notes = describe_loop(violation);
     html! {
         div #timeline.lanes[has_lanes] style={ "--column-count:" (actors.len() + 1) } {
-            header { b { "Step" } @for actor in &actors { b { (actor) } } }
+            header { b { "Step" } @for actor in &actors { b title=(actor) { (actor) } } }
             @for (index, step) in trace.iter().enumerate() {
                 @let lane = actors.get_index_of(&*step.actor).filter(|_| index > 0);
                 a.step.repeated[violation.loop_start.is_some_and(|start| index > start)] href={ "#step-" (index) } {
@@ -97,8 +100,12 @@ fn render_step_detail(violation: &Violation, index: usize) -> Markup {
                 div.field {
                     span { (change.field) }
                     span.value {
-                        del { (change.before) } span.arrow { " → " }
-                        ins data-field=(change.field) { (change.after) }
+                        @if let Some(elements) = format_elements(change) {
+                            (elements)
+                        } @else {
+                            del { (change.before) } span.arrow { " → " }
+                        }
+                        ins data-field=(change.field) hidden[change.elements.is_some()] { (change.after) }
                     }
                 }
             }

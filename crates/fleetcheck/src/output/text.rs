@@ -6,7 +6,7 @@ use std::path::Path;
 use fleetcheck_job::{PropertyKind, RunResult, Verdict, Violation};
 use itertools::Itertools;
 
-use super::explanation::format_explanation;
+use super::explanation::{format_explanation, list_causes};
 use super::facts::{format_facts, list_facts};
 use super::trace::format_trace;
 use super::values::format_bindings;
@@ -32,6 +32,8 @@ pub fn format_result(result: &RunResult, source: ScheduleSource) -> String {
     sections.extend(
         traced.map(|violation| format_trace(&violation.trace, Some(violation), &result.model_file)),
     );
+    let causes = traced.map(|violation| list_causes(violation, &result.model_file).join("\n"));
+    sections.extend(causes.filter(|text| !text.is_empty()));
     sections.extend(traced.and_then(|violation| format_explanation(violation, &result.model_file)));
     sections.push(format_facts(&list_facts(result)));
     sections.extend(traced.map(|_| format_replay_commands(result, source)));

@@ -1,6 +1,7 @@
 //! The steps of a schedule as plain text, and the notes on them that the HTML report shares.
 
-use fleetcheck_job::{PropertyKind, TraceStep, Violation};
+use fleetcheck_job::{Change, ElementChanges, PropertyKind, TraceStep, Violation};
+use itertools::Itertools;
 
 use super::values::format_bindings;
 
@@ -38,6 +39,16 @@ pub fn describe_failed_step(violation: &Violation) -> Option<String> {
     })
 }
 
+/// Formats the change of a set as `added {a}, removed {b}`.
+pub fn format_elements(change: &Change) -> Option<String> {
+    let ElementChanges { added, removed } = change.elements.as_ref()?;
+    let parts = [("added", added), ("removed", removed)].into_iter();
+    let mut parts = parts
+        .filter(|(_, elements)| !elements.is_empty())
+        .map(|(verb, elements)| format!("{verb} {{{}}}", elements.join(", ")));
+    Some(parts.join(", "))
+}
+
 /// Formats each step with its rule, parameters, source line and changed fields. The fields of the
 /// start state are left out, because the first change of a field shows its initial value.
 pub fn format_trace(
@@ -60,10 +71,9 @@ pub fn format_trace(
         ));
         if index > 0 {
             lines.extend(step.changes.iter().map(|change| {
-                format!(
-                    "       {}: {} -> {}",
-                    change.field, change.before, change.after
-                )
+                let text = format_elements(change);
+                let text = text.unwrap_or_else(|| format!("{} -> {}", change.before, change.after));
+                format!("       {}: {text}", change.field)
             }));
         }
         let start_note = (loop_notes.iter()).filter(|notes| notes.start_index == index);

@@ -2,7 +2,9 @@
 
 use std::process::Stdio;
 
-use crate::support::{COUNTER, ChildGuard, Sandbox, assert_contains, read_after_marker};
+use crate::support::{
+    COUNTER, ChildGuard, LONG_RUNNING, Sandbox, assert_contains, read_after_marker, wait_until,
+};
 
 pub const CLUSTER: &str = "--cluster cluster/cluster.toml";
 
@@ -55,7 +57,7 @@ fn metrics_show_the_last_run_and_each_worker() {
 
     let (status, metrics) = fetch_url(&format!("{url}metrics"), &[]);
     assert_eq!(status, 200);
-    assert_contains(&metrics, "fleetcheck_run_id{} 1.0\n");
+    assert_contains(&metrics, "fleetcheck_run_id{run=\"1\"} 1.0\n");
     assert_contains(&metrics, "fleetcheck_worker_connected{node=\"4\"} 1.0\n");
 
     assert_eq!(fetch_url(&url, &[]).0, 200);
@@ -68,6 +70,49 @@ fn metrics_show_the_last_run_and_each_worker() {
             .status(),
         405
     );
+}
+
+#[test]
+fn long_runs_have_their_own_metrics_and_are_listed_first_once_they_end() {
+    let sandbox = Sandbox::new(LONG_RUNNING);
+    sandbox.write_file("Small.tla", "---- MODULE Small ----\nASSUME TRUE\n====");
+    sandbox.write_file("Tiny.cfg", "");
+    let (_launcher, url) = start_cluster(&sandbox, "--workers 3");
+    let run = |command: &str| sandbox.run_command(&format!("{command} {CLUSTER}"), 0);
+    let handle = run("submit model.m --json").parse_json()["handle"].take();
+    run("submit model.m --const MULTIPLIER=16807");
+    wait_until(|| {
+        let metrics = fetch_url(&format!("{url}metrics"), &[]).1;
+        (1..=2).all(|id| metrics.contains(&format!("fleetcheck_run_active{{run=\"{id}\"}} 1.0")))
+    });
+    run("cancel 2");
+    for _ in 0..31 {
+        run("check Small.tla --config Tiny.cfg");
+    }
+    run("cancel 1");
+
+    let page = fetch_url(&url, &[]).1;
+    let (ended, events) = page
+        .split_once("Ended runs")
+        .unwrap()
+        .1
+        .split_once("Faults and recovery")
+        .unwrap();
+    let ids = ended
+        .split("id=\"run-")
+        .skip(1)
+        .map(|it| it.split('"').next().unwrap());
+    assert_eq!(ids.take(3).collect::<Vec<_>>(), ["1", "33", "32"]);
+    assert_contains(ended, "--config Tiny.cfg");
+    assert!(
+        !events.contains("recovered") && !events.contains("epoch"),
+        "{events}"
+    );
+
+    let (status, report) = fetch_url(&format!("{url}runs/{}", handle.as_str().unwrap()), &[]);
+    assert_eq!(status, 200);
+    assert_contains(&report, "cancelled");
+    assert_eq!(fetch_url(&format!("{url}runs/1-00000000"), &[]).0, 404);
 }
 
 #[test]

@@ -210,3 +210,22 @@ fn the_trace_of_a_defect_is_accepted_only_by_the_defective_model() {
         "\"receiver handles delivery\" (u = 0)  model.m:",
     );
 }
+
+#[test]
+fn ignored_keys_are_reported_and_misspelled_ones_refused() {
+    let noisy = r#"{"rule": "commit", "time": 3, "stats": {"sent": 1}, "role": "leader"}"#;
+    let report = validate_lines(&[ACQUIRE, noisy], "", 0);
+    assert_eq!(report["ignored_keys"], json!(["role", "stats", "time"]));
+    for (line, expected) in [
+        (r#"{"rule": "commit", "sate": {"epoch": 3}}"#, "state"),
+        (r#"{"rule": "commit", "State": {"epoch": 3}}"#, "state"),
+        (r#"{"rule": "commit", "params": {"w": 1}}"#, "parameters"),
+        (r#"{"rules": "commit"}"#, "rule"),
+    ] {
+        let error = validate_lines(&[ACQUIRE, line], "", 2);
+        assert_contains(
+            error.as_str().unwrap(),
+            &format!("did you mean {expected:?}?"),
+        );
+    }
+}

@@ -131,7 +131,19 @@ pub(crate) fn check_step<'a, I: Interpreter>(
         let create = || create_finding(interpreter, index, PropertyKind::Invariant);
         match result {
             Ok(true) => None,
-            Ok(false) => Some(Ok(create())),
+            Ok(false) => {
+                let mut finding = create();
+                finding.violation.causes = match (&property.form, previous) {
+                    (Form::Step(condition), Some(previous)) => {
+                        interpreter.explain_condition(*condition, previous, state)
+                    }
+                    (Form::Invariant(condition) | Form::Initial(condition), _) => {
+                        interpreter.explain_condition(*condition, state, state)
+                    }
+                    _ => Vec::new(),
+                };
+                Some(Ok(finding))
+            }
             Err(error) if error.is_limit || !property.is_safety() => {
                 Some(error.into_finding(create().violation.parameters))
             }

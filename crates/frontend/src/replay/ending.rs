@@ -9,7 +9,7 @@ use super::checks::{Decided, Finding, create_finding, is_deadlocked};
 use super::explanation::{explain_lasso, explain_region};
 use super::goal::Goal;
 use super::lasso::Lasso;
-use super::path::Step;
+use super::path::{Path, Step};
 use super::region::explore_region;
 use super::walk::{Halt, Walk};
 use super::{RegionAnswer, RegionQuery, ReplayOptions};
@@ -82,11 +82,11 @@ pub(crate) fn check_lasso<I: Interpreter>(
         if let Form::Temporal(formula) = &interpreter.get_properties()[index].form
             && !lasso.evaluate_formula(formula).map_err(describe_error)?[0]
         {
-            violated = Some(index);
+            violated = Some((index, formula));
             break;
         }
     }
-    let Some(index) = violated else {
+    let Some((index, formula)) = violated else {
         return Ok(None);
     };
     let mut finding = create_finding(interpreter, index, PropertyKind::Liveness);
@@ -109,7 +109,10 @@ pub(crate) fn check_lasso<I: Interpreter>(
         )));
     }
     let violation = &mut finding.violation;
-    violation.explanation = Some(explain_lasso(&lasso, &violation.parameters)?);
+    let conditions = lasso.find_false_part(formula).list_conditions().into_iter();
+    let causes = conditions.filter_map(|(condition, _)| interpreter.locate_condition(condition));
+    violation.causes = causes.dedup().collect();
+    violation.explanation = Some(explain_lasso(&lasso, &walk.path, &violation.parameters)?);
     violation.loop_start = Some(loop_start);
     violation.detail = Some(match walk.path.get_length() {
         length if length == loop_start => {
@@ -136,8 +139,7 @@ pub(crate) fn check_goals<I: Interpreter>(
         )
     };
     let properties = properties.iter().copied().filter(has_goal).collect();
-    let state = &walk.path.states[walk.path.get_length()];
-    match find_unreachable_goal(walk.interpreter, state, properties, options)? {
+    match find_unreachable_goal(walk.interpreter, &walk.path, properties, options)? {
         Some(finding) => walk.record_finding(finding),
         None => Ok(()),
     }
@@ -145,11 +147,11 @@ pub(crate) fn check_goals<I: Interpreter>(
 
 fn find_unreachable_goal<I: Interpreter>(
     interpreter: &I,
-    state: &I::State,
+    path: &Path<I::State>,
     properties: Vec<usize>,
     options: &ReplayOptions,
 ) -> Decided<Option<Finding>> {
-    let outline = interpreter.get_outline();
+    let (outline, state) = (interpreter.get_outline(), &path.states[path.get_length()]);
     let region = explore_region(interpreter, state, properties, options.state_limit)?;
     for &index in &region.unmet_goals {
         let mut finding = create_finding(interpreter, index, PropertyKind::Liveness);
@@ -197,6 +199,7 @@ fn find_unreachable_goal<I: Interpreter>(
         let mut explanation = explain_region(
             interpreter,
             region.states.iter(),
+            path,
             &violation.parameters,
             has_fired,
         )?;

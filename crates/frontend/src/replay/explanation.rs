@@ -1,21 +1,27 @@
 //! Explains a liveness violation by the rules that never fire.
 
+use std::collections::HashMap;
+
 use indexmap::IndexMap;
 use itertools::Itertools;
 
 use super::checks::Decided;
 use super::lasso::Lasso;
-use super::path::Step;
+use super::path::{Path, Step};
 use crate::{Binding, Conjunct, Effect, Explanation, Interpreter, RuleGroup};
 
 /// The instances that a [`RuleGroup`] lists.
 const MAX_LISTED_COUNT: usize = 8;
+/// The steps at the end of a path among which the one that disabled an instance is sought.
+const MAX_EXAMINED_STEP_COUNT: usize = 100;
 
-/// Explains why the property with `parameters` is violated in `states`. `is_ever_enabled` holds
+/// Explains why the property with `parameters` is violated in `states`, which `path` leads to.
+/// `is_ever_enabled` holds
 /// for the instances that are known to fire in other states of the same region.
 pub(crate) fn explain_region<'a, I: Interpreter<State: 'a>>(
     interpreter: &I,
     states: impl ExactSizeIterator<Item = &'a I::State> + Clone,
+    path: &Path<I::State>,
     parameters: &[Binding],
     is_ever_enabled: impl Fn(&Step) -> bool,
 ) -> Decided<Explanation> {
@@ -25,13 +31,24 @@ pub(crate) fn explain_region<'a, I: Interpreter<State: 'a>>(
             *is_enabled.entry(step).or_default() |= !matches!(effect, Effect::Disabled);
         })?;
     }
+    let mut disabling_steps = HashMap::<Step, Option<usize>>::new();
+    let length = path.get_length();
+    for index in length.saturating_sub(MAX_EXAMINED_STEP_COUNT)..length {
+        visit_firings(interpreter, &path.states[index], |step, effect| {
+            if !matches!(effect, Effect::Disabled) {
+                let is_taken = step.declaration == path.steps[index + 1].declaration;
+                disabling_steps.insert(step, (!is_taken).then_some(index + 1));
+            }
+        })?;
+    }
     let disabled = (is_enabled.into_iter())
         .filter(|(step, is_enabled)| !is_enabled && !is_ever_enabled(step))
         .map(|(step, _)| {
             let find =
                 |state| interpreter.find_false_conjunct(step.declaration, &step.arguments, state);
             let conjunct = (states.clone().filter_map(find)).max_by_key(|conjunct| conjunct.index);
-            (step, conjunct)
+            let disabling_step = disabling_steps.get(&step).copied().flatten();
+            (step, conjunct, disabling_step)
         });
     Ok(Explanation {
         state_count: states.len(),
@@ -43,6 +60,7 @@ pub(crate) fn explain_region<'a, I: Interpreter<State: 'a>>(
 
 pub(crate) fn explain_lasso<I: Interpreter>(
     lasso: &Lasso<I>,
+    path: &Path<I::State>,
     parameters: &[Binding],
 ) -> Decided<Explanation> {
     let mut is_taken = IndexMap::<Step, bool>::new();
@@ -54,13 +72,14 @@ pub(crate) fn explain_lasso<I: Interpreter>(
             _ => {}
         })?;
     }
-    let untaken =
-        (is_taken.into_iter()).filter_map(|(step, is_taken)| (!is_taken).then_some((step, None)));
+    let untaken = (is_taken.into_iter())
+        .filter_map(|(step, is_taken)| (!is_taken).then_some((step, None, None)));
     Ok(Explanation {
         untaken_rules: group_instances(lasso.interpreter, untaken, parameters),
         ..explain_region(
             lasso.interpreter,
             lasso.get_loop().iter(),
+            path,
             parameters,
             |_| false,
         )?
@@ -93,15 +112,16 @@ fn visit_firings<I: Interpreter>(
 }
 
 /// Groups `instances` by rule and conjunct. Those that share the values of `property_parameters`
-/// come first, and those that bind one of them to another value last.
+/// come first, and those that bind one of them to another value last. Of the first kind, the likely cause
+/// is the group that a step disabled last, or else the one with the most true conjuncts.
 fn group_instances(
     interpreter: &impl Interpreter,
-    instances: impl Iterator<Item = (Step, Option<Conjunct>)>,
+    instances: impl Iterator<Item = (Step, Option<Conjunct>, Option<usize>)>,
     property_parameters: &[Binding],
 ) -> Vec<RuleGroup> {
     let outline = interpreter.get_outline();
     let mut groups = IndexMap::new();
-    for (step, conjunct) in instances {
+    for (step, conjunct, disabling_step) in instances {
         let declaration = &outline.rules[step.declaration];
         let parameters = declaration.bind_parameters(&step.arguments, outline.notation);
         let shared = (parameters.iter().cartesian_product(property_parameters))
@@ -124,11 +144,22 @@ fn group_instances(
                 ..RuleGroup::default()
             }
         });
+        group.disabling_step = group.disabling_step.max(disabling_step);
         group.instance_count += 1;
         if group.instances.len() < MAX_LISTED_COUNT {
             group.instances.push(parameters);
         }
     }
     groups.sort_keys();
+    let first_rank = groups.keys().next().map(|(rank, _)| (rank.0, rank.1));
+    let candidates = groups.iter_mut().rev().filter(|((rank, conjunct), group)| {
+        Some((rank.0, rank.1)) == first_rank
+            && (group.disabling_step.is_some() || *conjunct > Some(0))
+    });
+    if let Some((_, group)) =
+        candidates.max_by_key(|((_, conjunct), group)| (group.disabling_step, *conjunct))
+    {
+        group.is_likely_cause = true;
+    }
     groups.into_values().collect()
 }

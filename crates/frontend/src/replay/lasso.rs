@@ -140,6 +140,18 @@ impl<'a, I: Interpreter> Lasso<'a, I> {
         Ok(result)
     }
 
+    /// Returns the first conjunct of the false `formula` that is false, looking into the last
+    /// operand of a disjunction if that is a conjunction.
+    pub fn find_false_part<'f>(&self, formula: &'f Formula) -> &'f Formula {
+        let is_false = |it: &&Formula| self.evaluate_formula(it).is_ok_and(|holds| !holds[0]);
+        let part = match formula {
+            Formula::And(operands) => operands.iter().find(is_false),
+            Formula::Or(operands) => operands.last().filter(|it| matches!(it, Formula::And(_))),
+            _ => None,
+        };
+        part.map_or(formula, |part| self.find_false_part(part))
+    }
+
     fn evaluate_from(
         &self,
         first: usize,

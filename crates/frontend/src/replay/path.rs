@@ -1,9 +1,12 @@
 //! A path that the interpreter has run, and its trace.
 
+use std::collections::HashSet;
 use std::sync::Arc;
 
 use crate::fields::Shape;
-use crate::{Change, Declaration, Interpreter, Notation, TraceStep, Value, format_path};
+use crate::{
+    Change, Declaration, ElementChanges, Interpreter, Notation, TraceStep, Value, format_path,
+};
 
 /// An instance of a rule, or of a start state.
 #[derive(Clone, PartialEq, Eq, Hash)]
@@ -100,6 +103,7 @@ impl<State> Path<State> {
                     field: format_path(path, outline.notation),
                     before: format_value(before.unwrap_or(&Value::Undefined)),
                     after: format_value(after),
+                    elements: before.and_then(|it| compare_sets(it, after, outline.notation)),
                     path: path.to_vec(),
                     value: after.clone(),
                 });
@@ -109,6 +113,21 @@ impl<State> Path<State> {
         });
         lists.collect()
     }
+}
+
+fn compare_sets(before: &Value, after: &Value, notation: Notation) -> Option<ElementChanges> {
+    let (Value::Set(before), Value::Set(after)) = (before, after) else {
+        return None;
+    };
+    let subtract = |left: &[Value], right: &[Value]| {
+        let right = HashSet::<&Value>::from_iter(right);
+        let elements = left.iter().filter(|element| !right.contains(element));
+        elements.map(|it| it.format_text(notation)).collect()
+    };
+    Some(ElementChanges {
+        added: subtract(after, before),
+        removed: subtract(before, after),
+    })
 }
 
 fn get_actor(declaration: &Declaration, arguments: &[Value], notation: Notation) -> String {

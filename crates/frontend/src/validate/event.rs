@@ -2,23 +2,12 @@
 
 use itertools::Itertools;
 use rustc_hash::FxHashMap;
-use serde::Deserialize;
 
+use super::keys::Line;
 use super::pattern::{Expectation, split_name};
 use super::tape::{Kind, Pattern, Tape};
 use crate::catalog::Catalogs;
 use crate::{Firing, Interpreter, Outline, Selector, Value, format_path};
-
-#[derive(Deserialize)]
-#[serde(expecting = "an object")]
-pub(super) struct Line<'a> {
-    #[serde(borrow)]
-    rule: Option<Tape<'a>>,
-    #[serde(borrow)]
-    parameters: Option<Tape<'a>>,
-    #[serde(borrow)]
-    state: Option<Tape<'a>>,
-}
 
 pub(super) struct Event<'a> {
     /// Whether `actions` are start states, with which a new behaviour begins.
@@ -89,8 +78,33 @@ impl<'m> Names<'m> {
         Ok((*is_start, indexes))
     }
 
+    /// Refuses a key that resembles one which `line` lacks, and that has a value for that one.
+    fn check_similar_keys(&self, line: &Line) -> Result<(), String> {
+        for (key, name, tape) in &line.similar_keys {
+            let value = tape.get_root();
+            let is_variable = |it: Pattern| self.variables.contains_key(split_name(it.get_key()).0);
+            let is_misspelled = match (*name, value.get_kind()) {
+                ("rule", Kind::Text(rule)) => {
+                    line.rule.is_none() && self.find_declarations(rule).is_ok()
+                }
+                ("parameters", Kind::Object) => line.parameters.is_none(),
+                ("state", Kind::Object) => {
+                    line.state.is_none() && value.list_children().any(is_variable)
+                }
+                _ => false,
+            };
+            if is_misspelled {
+                return Err(format!(
+                    "the key {key:?} has no meaning; did you mean {name:?}?"
+                ));
+            }
+        }
+        Ok(())
+    }
+
     /// Returns `None` for a line that says nothing about the model.
     pub fn resolve_line<'a>(&self, line: &'a Line<'a>) -> Result<Option<Event<'a>>, String> {
+        self.check_similar_keys(line)?;
         let (parameters, state) = (
             get_entries("parameters", &line.parameters)?,
             get_entries("state", &line.state)?,

@@ -2,11 +2,13 @@
 
 mod diagnosis;
 mod event;
+mod keys;
 mod lines;
 mod monitor;
 mod pattern;
 mod tape;
 
+use std::collections::BTreeSet;
 use std::io::Read;
 
 use rayon::prelude::*;
@@ -19,6 +21,8 @@ use monitor::Monitor;
 
 /// The fewest lines that are worth a task of their own.
 const CHUNK_LINES: usize = 32;
+/// The most ignored keys that a report lists.
+const MAX_IGNORED_KEY_COUNT: usize = 32;
 
 #[derive(Clone, Debug)]
 pub struct ValidationOptions {
@@ -56,6 +60,8 @@ pub struct ValidationReport {
     pub explained_line_count: u64,
     /// Objects without a rule, parameters or state.
     pub ignored_line_count: u64,
+    /// The first keys other than `rule`, `parameters` and `state`.
+    pub ignored_keys: BTreeSet<String>,
     /// The last line was cut off, and is ignored.
     pub is_truncated: bool,
     /// The most states that were possible at once.
@@ -102,6 +108,7 @@ pub(crate) fn validate_log(
         has_exceeded_max_states: false,
         explained_line_count: 0,
         ignored_line_count: 0,
+        ignored_keys: BTreeSet::new(),
         is_truncated: false,
         max_state_count: 0,
     };
@@ -126,6 +133,14 @@ pub(crate) fn validate_log(
         report.max_state_count = monitor.max_state_count;
         let end = failure.as_ref().map_or(lines.len(), |(index, _)| *index);
         for ((line, event), number) in lines.iter().zip(&resolved).zip(first_number..).take(end) {
+            if let ParsedLine::Object(line) = line {
+                let keys = &mut report.ignored_keys;
+                for key in &line.ignored_keys {
+                    if keys.len() < MAX_IGNORED_KEY_COUNT && !keys.contains(&**key) {
+                        keys.insert(key.to_string());
+                    }
+                }
+            }
             match (line, event) {
                 (_, Err(message)) => return Err(ValidationError::Line(number, message.clone())),
                 (_, Ok(Some(_))) => report.explained_line_count += 1,

@@ -1,5 +1,6 @@
 //! A specification as the language-neutral interface sees it, apart from lowering.
 
+mod causes;
 mod oracle;
 mod outline;
 mod values;

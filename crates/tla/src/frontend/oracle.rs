@@ -1,12 +1,13 @@
 //! The reference interpreter behind the language-neutral interface.
 
 use fleetcheck_frontend::{
-    self as neutral, ConditionId, Conjunct, Effect, EvaluationError, Firing, Form, Formula,
+    self as neutral, Cause, ConditionId, Conjunct, Effect, EvaluationError, Firing, Form, Formula,
     Outline, Property, StopFlag,
 };
 use indexmap::IndexMap;
 use itertools::Itertools;
 
+use super::causes::{describe_condition, describe_false_part};
 use super::outline::get_location;
 use super::{CheckedSpecification, export_value, import_value};
 use crate::{
@@ -296,6 +297,21 @@ impl neutral::Interpreter for TlaOracle<'_> {
             text: self.specification.get_source_line(span),
             location: get_location(self.specification, span),
         })
+    }
+
+    fn explain_condition(&self, condition: ConditionId, state: &State, next: &State) -> Vec<Cause> {
+        let part = (self.interpreter).find_false_part(&self.conditions[condition], state, next);
+        part.map_or(Vec::new(), |part| {
+            describe_false_part(self.specification, &part)
+        })
+    }
+
+    fn locate_condition(&self, condition: ConditionId) -> Option<Cause> {
+        Some(describe_condition(
+            self.specification,
+            &self.interpreter,
+            &self.conditions[condition],
+        ))
     }
 
     fn read_variable(&self, state: &State, variable: usize) -> neutral::Value {

@@ -3,6 +3,7 @@
 
 mod actions;
 mod binders;
+mod causes;
 mod enabled;
 mod environment;
 mod evaluator;
@@ -17,6 +18,7 @@ use std::sync::{Arc, OnceLock};
 
 use itertools::Itertools;
 
+pub use self::causes::FalsePart;
 use self::environment::{Frame, StateView};
 use self::evaluator::{Environment, Evaluator};
 pub use self::steps::{ActionId, ActionLabel};
@@ -85,6 +87,20 @@ impl<'a> Interpreter<'a> {
         self.run_in_states(view_state(current), view_state(next), |environment| {
             expressions::evaluate_bool(predicate, environment)
         })
+    }
+
+    /// Returns the conjunct that makes `formula` false on the step from `current` to `next`.
+    pub fn find_false_part(
+        &self,
+        formula: &Expr,
+        current: &[Value],
+        next: &[Value],
+    ) -> Result<FalsePart> {
+        self.run_in_states(
+            StateView::Complete(current),
+            StateView::Complete(next),
+            |environment| causes::find_false_part(formula, false, environment),
+        )
     }
 
     /// Returns the value of a constant `argument` as text, and else its source text.

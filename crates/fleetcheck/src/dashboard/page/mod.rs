@@ -6,53 +6,56 @@ mod nodes;
 
 use std::time::{Duration, UNIX_EPOCH};
 
-use fleetcheck_cluster::api::ClusterStatus;
+use fleetcheck_cluster::NodeId;
 use fleetcheck_cluster::client::ClientError;
+use fleetcheck_cluster::config::NodeConfig;
 use fleetcheck_cluster::log::RunPhase;
 use itertools::Itertools;
 use maud::{Markup, html};
 
 use self::active_run::render_progress;
-use self::nodes::{render_health, render_nodes};
+use self::nodes::{render_health, render_nodes, render_outage};
 use super::monitor::{ListedRun, Monitor};
 use crate::output::html::{LIVE_ASSETS, render_page};
 use crate::output::values::format_overrides;
 use crate::progress::format_duration;
 
+/// Why no leader answers.
+pub struct Outage {
+    pub error: ClientError,
+    pub silent_nodes: Vec<(NodeId, NodeConfig)>,
+}
+
 /// Renders the page. Links get `query`, which holds the token.
-pub fn render_live_page(
-    monitor: &Monitor,
-    status: &Result<ClusterStatus, ClientError>,
-    query: Option<&str>,
-) -> Markup {
+pub fn render_live_page(monitor: &Monitor, outage: Option<&Outage>, query: Option<&str>) -> Markup {
+    let status = monitor.last_status.as_ref();
     let list_runs = |phase| (monitor.runs.iter()).filter(move |run| run.summary.phase == phase);
     let (running, queued) = (list_runs(RunPhase::Running), list_runs(RunPhase::Queued));
     let ended = monitor.runs.iter().filter(|run| run.headline.is_some());
     let body = html! {
         p #offline.failure hidden { "This page's server does not answer. The figures below are out of date." }
         main {
-            @match status {
-                Ok(status) => {
-                    h1 { (running.clone().count()) " running, " (status.queue.len().saturating_sub(running.clone().count())) " queued" }
-                    (render_health(status))
-                    @for run in running {
-                        section.active id={ "run-" (run.summary.id) } {
-                            h2 { "Run " (run.summary.id) " is running: " (run.summary.model_file) }
-                            (render_submission(run))
-                            (render_progress(run, monitor, &status.live))
-                        }
+            @if let Some(outage) = outage {
+                (render_outage(outage, status.is_some()))
+            } @else if let Some(status) = status {
+                h1 { (running.clone().count()) " running, " (status.queue.len().saturating_sub(running.clone().count())) " queued" }
+                (render_health(status))
+            }
+            @if let Some(status) = status {
+                @for run in running {
+                    section.active.stale[outage.is_some()] id={ "run-" (run.summary.id) } {
+                        h2 { "Run " (run.summary.id) @if outage.is_some() { " was" } @else { " is" } " running: " (run.summary.model_file) }
+                        (render_submission(run))
+                        (render_progress(run, monitor, &status.live))
                     }
                 }
-                Err(error) => { h1.failure { "The cluster is unavailable" } p { (error) } }
             }
             div #lists.columns {
-                div {
-                    (render_runs("queued", "Queued runs", &queued.collect_vec(), query))
-                    (render_runs("ended", "Ended runs", &ended.collect_vec(), query))
-                }
+                (render_runs("queued", "Queued runs", &queued.collect_vec(), query))
+                (render_runs("ended", "Ended runs", &ended.collect_vec(), query))
                 (render_faults(monitor))
             }
-            @if let Ok(status) = status { (render_nodes(status)) }
+            @if let Some(status) = status { (render_nodes(status, outage)) }
         }
     };
     render_page("fleetcheck", &LIVE_ASSETS, &body)
@@ -60,10 +63,11 @@ pub fn render_live_page(
 
 fn render_runs(id: &str, title: &str, runs: &[&ListedRun], query: Option<&str>) -> Markup {
     html! {
-        @if !runs.is_empty() {
-            section id=(id) {
-                h2 { (title) }
-                div.scroll { @for run in runs { (render_run(run, query)) } }
+        section id=(id) {
+            h2 { (title) }
+            div.scroll {
+                @if runs.is_empty() { p.muted { "None." } }
+                @for run in runs { (render_run(run, query)) }
             }
         }
     }

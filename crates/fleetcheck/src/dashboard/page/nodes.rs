@@ -8,6 +8,7 @@ use indicatif::HumanBytes;
 use itertools::Itertools;
 use maud::{Markup, html};
 
+use super::Outage;
 use crate::console::HumanCount;
 use crate::output::html::{format_percent, render_bar};
 
@@ -25,7 +26,21 @@ pub fn render_health(status: &ClusterStatus) -> Markup {
     }
 }
 
-pub fn render_nodes(status: &ClusterStatus) -> Markup {
+/// Renders why the cluster is unavailable, and the names of the nodes that do not answer.
+pub fn render_outage(outage: &Outage, has_status: bool) -> Markup {
+    let mut names = (outage.silent_nodes.iter())
+        .map(|(id, node)| format!("{} {id} at {}", node.role, node.address));
+    html! {
+        h1.failure { "The cluster is unavailable" }
+        p #health {
+            @if !outage.silent_nodes.is_empty() { b.failure { "Down: " (names.join(", ")) "." } " " }
+            @if has_status { "The figures below are the last that a leader reported. " }
+            span.muted { "Cause: " (outage.error) }
+        }
+    }
+}
+
+pub fn render_nodes(status: &ClusterStatus, outage: Option<&Outage>) -> Markup {
     let workers = status.live.workers.iter();
     let workers: HashMap<_, _> = workers.map(|worker| (worker.node, worker)).collect();
     html! {
@@ -34,7 +49,12 @@ pub fn render_nodes(status: &ClusterStatus) -> Markup {
             p.muted { "Load is the share of its run that a worker spent computing instead of waiting." }
             div.nodes {
                 @for member in &status.members {
-                    (render_node(member, workers.get(&member.node_id).copied()))
+                    @if let Some(outage) = outage {
+                        @let is_up = outage.silent_nodes.iter().all(|(id, _)| *id != member.node_id);
+                        (render_node(&MemberStatus { is_up, ..member.clone() }, None))
+                    } @else {
+                        (render_node(member, workers.get(&member.node_id).copied()))
+                    }
                 }
             }
         }

@@ -7,15 +7,15 @@ use super::{Browser, VIEWPORTS};
 use crate::dashboard::{CLUSTER, start_cluster};
 use crate::support::{COUNTER, LONG_RUNNING, Sandbox, assert_contains, wait_until};
 
-/// Makes the list of events short enough to scroll, scrolls it and the page, and selects the
+/// Makes the list of ended runs short enough to scroll, scrolls it and the page, and selects the
 /// headline of run 1.
 const SCROLL_AND_SELECT: &str = "
-    document.styleSheets[0].insertRule('#events .scroll { max-height: 3rem }');
-    document.querySelector('#events .scroll').scrollTop = 10;
+    document.styleSheets[0].insertRule('#ended .scroll { max-height: 3rem }');
+    document.querySelector('#ended .scroll').scrollTop = 10;
     scrollTo(0, 200);
     getSelection().selectAllChildren(document.querySelector('#run-1 .failure'));";
 const GET_SCROLL_AND_SELECTION: &str = "
-    const offsets = [scrollY, document.querySelector('#events .scroll').scrollTop];
+    const offsets = [scrollY, document.querySelector('#ended .scroll').scrollTop];
     return [offsets.every((offset) => offset > 0), String(getSelection())];";
 
 fn kill_node(sandbox: &Sandbox, node_id: usize) {
@@ -108,4 +108,67 @@ fn live_page_keeps_runs_and_faults_through_lost_nodes_and_a_restart() {
     assert_ended_runs(&browser);
     browser.click_element("#run-1 a");
     browser.wait_for_text("#position", "Step 6 of 6");
+}
+
+/// Returns the positions of the lists on the screen, and the selected text.
+const GET_POSITIONS: &str = "
+    const getTop = (id) => Math.round(document.getElementById(id).getBoundingClientRect().top);
+    return [['queued', 'ended', 'events'].map(getTop), String(getSelection())];";
+
+#[test]
+#[ignore = "needs Chromium"]
+fn lists_and_selection_stay_in_place_and_an_outage_names_its_nodes() {
+    let sandbox = Sandbox::new(LONG_RUNNING);
+    sandbox.write_file("counter.m", COUNTER);
+    let (_launcher, url) = start_cluster(&sandbox, "--workers 3");
+    let run = |command: &str| sandbox.run_command(&format!("{command} {CLUSTER}"), 0);
+    let browser = Browser::start();
+    browser.set_viewport((1280, 800));
+    for multiplier in 1..=3 {
+        run(&format!(
+            "submit model.m --const MULTIPLIER=4827{multiplier}"
+        ));
+    }
+    for depth in [98, 99] {
+        run(&format!(
+            "submit model.m --full-width --priority -9 --max-depth {depth}"
+        ));
+    }
+    browser.open_url(&url);
+    browser.wait_for_text("#run-3 [data-fact=rate]", "states per second");
+    browser.wait_for_text("#queued #run-4", "--max-depth 98");
+    let select =
+        "scrollTo(0, 1e6); getSelection().selectAllChildren(document.querySelector(arguments[0]))";
+    browser.run_script(select, "#run-5 b");
+    let expected = browser.run_script(GET_POSITIONS, "");
+    assert_eq!(expected[1], "Run 5: model.m");
+    let assert_unmoved = || {
+        let actual = browser.run_script(GET_POSITIONS, "");
+        // A scroll offset is a whole number of pixels.
+        let is_near = |index: usize| {
+            (actual[0][index].as_i64().unwrap()).abs_diff(expected[0][index].as_i64().unwrap()) <= 2
+        };
+        assert!(
+            (0..3).all(is_near) && actual[1] == expected[1],
+            "{actual} after {expected}"
+        );
+    };
+
+    run("submit model.m --full-width --priority -5 --max-depth 97");
+    run("check counter.m");
+    browser.wait_for_text("#ended #run-7", "Verified");
+    assert_unmoved();
+    run("cancel 4");
+    run("cancel 3");
+    browser.wait_for_text("#ended #run-3", "cancelled");
+    assert_unmoved();
+    browser.save_screenshot("live-page-lists.png");
+
+    (0..2).for_each(|node_id| kill_node(&sandbox, node_id));
+    browser.wait_for_text("h1", "unavailable");
+    assert_contains(&browser.get_text("#health"), "coordinator 1 at 127.");
+    assert_contains(&browser.get_text("#node-0"), "down");
+    assert_contains(&browser.get_text("#run-1"), "was running");
+    browser.run_script("scrollTo(0, 0)", "");
+    browser.save_screenshot("live-page-outage.png");
 }

@@ -1,9 +1,16 @@
 //! The HTML report, opened from a file.
 
-use super::{Browser, VIEWPORTS};
-use crate::support::{COUNTER, DEEP_DEFECT, LASSO, OUTBOX, Sandbox, TINY, assert_contains};
+use serde_json::json;
 
-const ARROW_UP: &str = "\u{e013}";
+use super::{Browser, VIEWPORTS};
+use crate::support::{
+    COUNTER, DEEP_DEFECT, LASSO, OUTBOX, Sandbox, TINY, assert_contains, wait_until,
+};
+
+const MODELS: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../models");
+
+const ARROW_LEFT: &str = "\u{e012}";
+const ARROW_DOWN: &str = "\u{e015}";
 const HOME: &str = "\u{e011}";
 const DETAIL: &str = "article:not([hidden])";
 
@@ -116,7 +123,7 @@ fn report_steps_through_the_schedule_by_keyboard() {
     );
     assert_eq!(browser.get_text(DELIVERY_COUNT), "2");
 
-    browser.press_key(ARROW_UP);
+    browser.press_key(ARROW_LEFT);
     assert_contains(&browser.get_text(DETAIL), "Step 10:");
     assert_eq!(browser.get_text(DELIVERY_COUNT), "1");
     browser.press_key(HOME);
@@ -180,4 +187,73 @@ fn loop_and_explanation_of_a_lasso_are_visible() {
         browser.assert_visible_after_scrolling("#explanation");
         assert_contains(&browser.get_text("#explanation"), "\"server responds\"");
     }
+}
+
+#[test]
+#[ignore = "needs Chromium"]
+fn cause_is_on_the_first_screen() {
+    let (browser, sandbox) = (Browser::start(), Sandbox::new(OUTBOX));
+    let specification = format!("{MODELS}/Outbox.tla --const");
+    for (name, arguments, expected) in [
+        (
+            "stranded",
+            format!("model.m {TINY} --const SCAN_OUTBOX=false"),
+            "enables \"relay loads row\"",
+        ),
+        (
+            "refinement",
+            format!("{specification} FenceCommits=FALSE"),
+            "`applied[u] = 0` is false",
+        ),
+        (
+            "fairness",
+            format!("{specification} ScanOutbox=FALSE"),
+            "`WF_vars(Apply(u))` does not hold",
+        ),
+    ] {
+        sandbox.run_command(&format!("check {arguments} --report report.html"), 1);
+        for viewport @ (width, _) in VIEWPORTS {
+            browser.set_viewport(viewport);
+            open_report(&browser, &sandbox, "");
+            browser.save_screenshot(&format!("report-{name}-{width}.png"));
+            assert_contains(&browser.get_text(".cause"), expected);
+            browser.assert_visible(".cause:first-child");
+        }
+    }
+}
+
+#[test]
+#[ignore = "needs Chromium"]
+fn report_scrolls_wraps_and_prints() {
+    let name = "IncrementTheCounter".repeat(5);
+    let sandbox = Sandbox::new(
+        COUNTER
+            .replace("counter increments", &name)
+            .replace("<= 5", "< 40"),
+    );
+    sandbox.check_model("--const LIMIT=40 --report report.html", 1);
+    let browser = Browser::start();
+    browser.set_viewport(VIEWPORTS[0]);
+    open_report(&browser, &sandbox, "#step-3");
+    browser.assert_visible("[aria-current] .card");
+
+    browser.run_script(
+        "document.querySelector('#facts').scrollIntoView({block: 'end'})",
+        "",
+    );
+    let get_offset = || browser.run_script("return scrollY", "").as_f64();
+    let offset = get_offset();
+    browser.press_key(ARROW_DOWN);
+    wait_until(|| get_offset() > offset);
+    assert_eq!(browser.get_text("#position"), "Step 3 of 40");
+
+    let command = json!({"cmd": "Emulation.setEmulatedMedia", "params": {"media": "print"}});
+    browser.send_command("/goog/cdp/execute", command);
+    let are_in_order = "
+        const boxes = [...document.querySelectorAll(arguments[0])].map((it) => it.getBoundingClientRect());
+        return boxes.every((box, index) => box.height > 0 && box.top >= (boxes[index - 1]?.bottom ?? -Infinity));";
+    assert_eq!(
+        browser.run_script(are_in_order, ".step, article, #facts, #coverage"),
+        true
+    );
 }

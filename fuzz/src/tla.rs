@@ -28,6 +28,7 @@ fn check_specification(input: &[u8]) -> String {
     let input = String::from_utf8_lossy(input);
     let (config, text) = input.split_once('\0').unwrap_or(("", &input));
     let sources = Sources {
+        witness: None,
         file_name: "Model.tla",
         text,
         config: Some(&SourceFile {

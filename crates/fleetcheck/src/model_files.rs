@@ -15,7 +15,7 @@ pub struct ModelArguments {
     /// The Murphi file (.m) or the TLA+ module (.tla)
     #[arg(value_name = "MODEL")]
     pub path: PathBuf,
-    /// The TLC configuration of a TLA+ module [default: MODEL with the extension .cfg]
+    /// The TLC configuration of a TLA+ module [default: MODEL with the extension .cfg, or else its CONFIG section]
     #[arg(long, value_name = "FILE")]
     pub config: Option<PathBuf>,
     /// Also search this directory for TLA+ modules (repeatable)
@@ -27,6 +27,21 @@ fn read_source(path: &Path) -> Result<SourceFile> {
     Ok(SourceFile {
         name: path.display().to_string(),
         text: read_text_file(path)?,
+    })
+}
+
+/// Returns the lines of `file` between `---- CONFIG Name ----` and `====`, at their line numbers.
+fn extract_config(file: &SourceFile) -> Option<SourceFile> {
+    let is_header = |line: &str| {
+        let words = Vec::from_iter(line.trim_matches(['-', ' ', '\t']).split_whitespace());
+        line.trim_start().starts_with("----") && matches!(words[..], ["CONFIG", _])
+    };
+    let start = file.text.lines().position(is_header)? + 1;
+    let lines =
+        (file.text.lines().skip(start)).take_while(|it| !it.trim_start().starts_with("===="));
+    Some(SourceFile {
+        name: file.name.clone(),
+        text: "\n".repeat(start) + &itertools::join(lines, "\n"),
     })
 }
 
@@ -55,18 +70,22 @@ impl ModelArguments {
             return Err(CommandError::Invalid(message).into());
         }
         spec.config = Some(match (&self.config, default_config) {
-            (Some(path), _) => read_source(path)?,
+            (Some(path), _) => {
+                let file = read_source(path)?;
+                extract_config(&file).unwrap_or(file)
+            }
             (None, Some(config)) => config,
             (None, None) => {
                 let path = self.path.with_extension("cfg");
-                ensure!(
-                    path.exists(),
-                    CommandError::Invalid(format!(
-                        "{} does not exist; name the configuration with --config",
-                        path.display()
-                    ))
-                );
-                read_source(&path)?
+                match path.exists() {
+                    true => read_source(&path)?,
+                    false => extract_config(&root).ok_or_else(|| {
+                        let path = path.display();
+                        CommandError::Invalid(format!(
+                            "{path} does not exist; name the configuration with --config"
+                        ))
+                    })?,
+                }
             }
         });
         spec.libraries = Vec::from_iter(self.libraries.iter().map(|it| it.display().to_string()));

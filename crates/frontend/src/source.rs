@@ -8,7 +8,7 @@ use fleetcheck_model::ir::Program;
 use fleetcheck_model::{FailureId, Model, ScalarsetLayout, Symmetry};
 use serde::{Deserialize, Serialize};
 
-use crate::{Oracle, Outline, Value};
+use crate::{Oracle, Outline, Value, Violation};
 
 /// Set to true to end compilation, interpretation and replay early.
 pub type StopFlag = Arc<AtomicBool>;
@@ -31,12 +31,23 @@ pub struct Sources<'a> {
     pub modules: &'a [SourceFile],
     /// The `--const` overrides, as source text.
     pub constants: &'a BTreeMap<String, String>,
+    /// The name after `--witness`, which in TLA+ may be that of any state predicate.
+    pub witness: Option<&'a str>,
 }
 
 /// A complete diagnostic about an invalid or unsupported model.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("{0}")]
 pub struct SourceError(pub String);
+
+/// What a model prints.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PrintedText {
+    /// Each distinct line once, in breadth-first order.
+    pub lines: Vec<String>,
+    /// The number of states that `lines` cover, if those are not all.
+    pub state_count: Option<usize>,
+}
 
 /// A model that was parsed and checked.
 pub trait SourceModel: Send + Sync {
@@ -55,6 +66,21 @@ pub trait SourceModel: Send + Sync {
     /// Maps a label, such as `rule "worker crashes"`, to the text of that declaration without
     /// comments and layout.
     fn normalize_declarations(&self) -> BTreeMap<String, String>;
+
+    /// Whether the model has a condition on the counts of a complete search in level order.
+    fn has_postcondition(&self) -> bool {
+        false
+    }
+
+    /// Returns the violation of that condition, if there is one.
+    fn check_postcondition(
+        &self,
+        _state_count: u128,
+        _level_count: usize,
+        _stop: &StopFlag,
+    ) -> Result<Option<Violation>, SourceError> {
+        Ok(None)
+    }
 
     /// Returns a boxed [`Interpreter`](crate::Interpreter). Once `stop` is set, its evaluations
     /// fail promptly with [`EvaluationError::is_limit`](crate::EvaluationError::is_limit).
@@ -143,6 +169,18 @@ pub trait Encoding: Send + Sync {
     /// the last state of `path`, if the failure itself has no location.
     fn locate_limit(&self, _path: &[Vec<u64>], _stop: &StopFlag) -> Option<SourceError> {
         None
+    }
+
+    /// Returns what the model prints through `max_depth`, and in the last step of `path`. With
+    /// `has_failed`, that step starts in the last state.
+    fn collect_printed_text(
+        &self,
+        _max_depth: usize,
+        _path: &[Vec<u64>],
+        _has_failed: bool,
+        _stop: &StopFlag,
+    ) -> PrintedText {
+        PrintedText::default()
     }
 
     /// Whether `failure` only means that a value lies outside the layout.

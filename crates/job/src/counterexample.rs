@@ -139,7 +139,13 @@ impl<'a> Confirmation<'a> {
     /// Lowering turns a witness cover into the last invariants, or into a failure of its own.
     fn is_witness_hit(&self, kind: ViolationKind) -> bool {
         let model = &self.job.compiled.model;
+        let is_tla = self.job.spec.config.is_some();
         match kind {
+            ViolationKind::Invariant(index) if is_tla => {
+                index as usize + 1 == model.get_description().invariants.len()
+            }
+            // The step may lead to a state that a constraint excludes.
+            ViolationKind::StepFailed(_) if is_tla => true,
             ViolationKind::Invariant(index) => {
                 let declaration = model.get_description().invariants[index as usize]
                     .instance

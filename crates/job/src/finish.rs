@@ -2,8 +2,8 @@
 
 use std::sync::atomic::Ordering::Relaxed;
 
-use fleetcheck_engine::{Counterexample, Summary};
-use fleetcheck_frontend::Notation;
+use fleetcheck_engine::{Counterexample, Summary, ViolationKind};
+use fleetcheck_frontend::{Notation, PrintedText};
 use fleetcheck_model::Instance;
 use itertools::Either::{Left, Right};
 use itertools::Itertools;
@@ -19,7 +19,9 @@ use crate::{
 impl Job {
     /// Creates the result of a finished search. Replays its counterexample with the interpreter.
     pub fn finish(&self, summary: Summary) -> Result<RunResult, JobError> {
-        let has_evaluations = summary.counterexample.is_some() || self.violating_prefix.is_some();
+        let has_evaluations = summary.counterexample.is_some()
+            || self.violating_prefix.is_some()
+            || self.model.get_source().has_postcondition();
         match self.convert_summary(summary) {
             _ if has_evaluations && self.stop.load(Relaxed) => Err(JobError::Stopped),
             result => result,
@@ -55,8 +57,10 @@ impl Job {
                     self.spec.file_name
                 )));
             }
-            let violation = (self.find_missed_cover(&summary.covers_hit))
-                .map(|cover| self.describe_missed_cover(cover));
+            let violation = match self.find_missed_cover(&summary.covers_hit) {
+                Some(cover) => Some(self.describe_missed_cover(&cover)),
+                None => self.check_postcondition(&summary)?,
+            };
             return Ok(self.create_result(summary, violation));
         };
         if let Some(hint) = self.widen_layout(counterexample)? {
@@ -88,14 +92,54 @@ impl Job {
     }
 
     /// Returns the cover instance that makes a finished search a violation because it was never hit.
-    fn find_missed_cover(&self, instances_hit: &[bool]) -> Option<&Instance> {
+    fn find_missed_cover(&self, instances_hit: &[bool]) -> Option<Instance> {
+        // A TLA+ witness is no cover of the lowered model.
+        if let (Some(cover), []) = (self.settings.witness, instances_hit) {
+            let declaration = &self.model.get_outline().covers[cover];
+            return Some(Instance {
+                name: declaration.name.clone(),
+                line: declaration.location.line,
+                ..Instance::default()
+            });
+        }
         let mut instances =
             (self.compiled.model.get_description().covers.iter()).zip(instances_hit);
         let missed = instances.find(|(instance, is_hit)| match self.settings.witness {
             Some(cover) => instance.declaration as usize == cover,
             None => !**is_hit && !self.settings.has_depth_bound,
         });
-        missed.map(|(instance, _)| instance)
+        missed.map(|(instance, _)| instance.clone())
+    }
+
+    /// A search that `--max-depth` has cut off has no counts to check.
+    fn check_postcondition(&self, summary: &Summary) -> Result<Option<Violation>, JobError> {
+        let source = self.model.get_source();
+        if !source.has_postcondition() || summary.reached_depth_bound {
+            return Ok(None);
+        }
+        let level_counts = (summary.level_counts.as_ref()).ok_or_else(|| {
+            JobError::Internal("the search for a postcondition has no levels".to_owned())
+        })?;
+        let state_count = (self.spec.adjustments.orbit_count).unwrap_or(summary.states.count);
+        Ok(source.check_postcondition(state_count, level_counts.len(), &self.stop)?)
+    }
+
+    fn collect_printed_text(&self, summary: &Summary) -> Option<PrintedText> {
+        let (max_depth, path, has_failed) = match &summary.counterexample {
+            Some(it) if !matches!(it.kind, ViolationKind::FairCycle { .. }) => (
+                Some(it.rules.len()),
+                &it.states[..],
+                it.rules.len() == it.states.len(),
+            ),
+            _ => (
+                self.spec.options.max_depth.map(|it| it as usize),
+                &[][..],
+                false,
+            ),
+        };
+        let (encoding, max_depth) = (&self.compiled.encoding, max_depth.unwrap_or(usize::MAX));
+        Some(encoding.collect_printed_text(max_depth, path, has_failed, &self.stop))
+            .filter(|text| *text != PrintedText::default())
     }
 
     fn describe_missed_cover(&self, cover: &Instance) -> Violation {
@@ -151,6 +195,11 @@ impl Job {
             settings.classify_properties(outline, &covers_hit, violation.as_ref());
         let mut common = self.create_incomplete(&[], "");
         self.add_coverage(&mut common, &summary.rule_counts, &covers_hit);
+        common.printed = self.collect_printed_text(&summary);
+        if summary.reached_depth_bound && self.model.get_source().has_postcondition() {
+            (common.warnings)
+                .push("the POSTCONDITION was not checked, because of --max-depth".to_owned());
+        }
         common.bounds.assumptions.extend(summary.remarks);
         common.bounds.safety_only = settings.is_safety_only();
         common.bounds.reached_max_depth = summary.reached_depth_bound;
@@ -194,7 +243,8 @@ impl Job {
 
     /// Returns, for each cover declaration, whether all of its instances are hit.
     pub(crate) fn merge_cover_instances(&self, instances_hit: &[bool]) -> Vec<bool> {
-        let mut covers_hit = vec![true; self.model.get_outline().covers.len()];
+        let mut covers_hit =
+            vec![self.spec.config.is_none(); self.model.get_outline().covers.len()];
         for (instance, is_hit) in
             (self.compiled.model.get_description().covers.iter()).zip(instances_hit)
         {

@@ -13,6 +13,7 @@ fn load_source(spec: &RunSpec, stop: &StopFlag) -> Result<Box<dyn SourceModel>, 
         config: spec.config.as_ref(),
         modules: &spec.modules,
         constants: &spec.constants,
+        witness: spec.options.witness.as_deref(),
     };
     Ok(match spec.config {
         Some(_) => {

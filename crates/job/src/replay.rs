@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use std::sync::atomic::Ordering::Relaxed;
 
 use fleetcheck_frontend::{
-    ReplayOptions, ReplayReport, Schedule, SourceModel, StopFlag, ValidationError,
+    Claim, ReplayOptions, ReplayReport, Schedule, SourceModel, StopFlag, ValidationError,
     ValidationOptions, ValidationReport,
 };
 
@@ -41,6 +41,11 @@ pub fn replay_schedule(
         options: RunOptions {
             deadlock: spec.options.deadlock.or(schedule.deadlock),
             skip_liveness: spec.options.skip_liveness || schedule.skip_liveness,
+            // A TLA+ predicate is a cover only if it is named.
+            witness: match &schedule.violation {
+                Claim::Cover(cover) if spec.config.is_some() => Some(cover.name.clone()),
+                _ => spec.options.witness.clone(),
+            },
             ..spec.options.clone()
         },
         ..spec.clone()

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use fleetcheck_engine::{DeadlockMode, LedgerEntry, SearchOrder, Tally, find_current_levels};
-use fleetcheck_frontend::{Binding, PropertyKind, Violation};
+use fleetcheck_frontend::{Binding, PrintedText, PropertyKind, Violation};
 use serde::{Deserialize, Serialize};
 
 use crate::{Adjustments, CHECKER_VERSION, FORMAT_VERSION, PartialOrderReduction, RunSpec};
@@ -66,7 +66,10 @@ pub struct RunResult {
     /// The `--library` directories.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub libraries: Vec<String>,
-    /// SHA-256 of the model text, in hexadecimal.
+    /// The module and the configuration of a TLA+ specification, each with the SHA-256 of its text.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub source_hashes: Vec<(String, String)>,
+    /// SHA-256 of all source texts, in hexadecimal.
     pub model_hash: String,
     /// The overrides of `const` declarations.
     pub constants: BTreeMap<String, String>,
@@ -85,6 +88,9 @@ pub struct RunResult {
     /// Likely mistakes in the model that did not prevent the check.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub warnings: Vec<String>,
+    /// The output of `Print` and `PrintT`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub printed: Option<PrintedText>,
     pub checker_version: String,
     /// Wall time from submission to result. The caller of `Job::finish` sets it.
     pub elapsed_seconds: f64,
@@ -218,6 +224,7 @@ impl RunResult {
             simulation: None,
             model_file: spec.file_name.clone(),
             libraries: spec.libraries.clone(),
+            source_hashes: spec.compute_source_hashes(),
             model_hash: spec.compute_model_hash(),
             constants: spec.constants.clone(),
             bounds: Bounds {
@@ -237,6 +244,7 @@ impl RunResult {
             covers_never_hit: Vec::new(),
             declaration_hashes: BTreeMap::new(),
             warnings: Vec::new(),
+            printed: None,
             checker_version: CHECKER_VERSION.to_owned(),
             elapsed_seconds: 0.0,
         }

@@ -173,6 +173,19 @@ impl RunSpec {
         std::iter::once(self.model_text.as_str()).chain(others.map(|file| file.text.as_str()))
     }
 
+    /// Returns the names and the SHA-256 hashes of a TLA+ module and of its configuration.
+    pub fn compute_source_hashes(&self) -> Vec<(String, String)> {
+        let files = self.config.iter().flat_map(|config| {
+            [
+                (&self.file_name, &self.model_text),
+                (&config.name, &config.text),
+            ]
+        });
+        files
+            .map(|(name, text)| (name.clone(), hex::encode(Sha256::digest(text))))
+            .collect()
+    }
+
     /// Returns the SHA-256 hash of all source texts, separated by NUL, in hexadecimal.
     pub fn compute_model_hash(&self) -> String {
         hex::encode(Sha256::digest(itertools::join(self.list_texts(), "\0")))

@@ -4,12 +4,12 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use fleetcheck_frontend::{
-    Encoding, Executable, LowerRequest, Lowered, LoweredSymmetry, Oracle, Outline, SourceError,
-    SourceModel, StopFlag, Value,
+    Encoding, Executable, LowerRequest, Lowered, LoweredSymmetry, Oracle, Outline, PrintedText,
+    SourceError, SourceModel, StopFlag, Value, Violation,
 };
 use fleetcheck_model::{FailureId, Instance, multiply_checksums};
 use fleetcheck_tla::frontend::{CheckedSpecification, export_value};
-use fleetcheck_tla::{Diagnostic, ErrorKind};
+use fleetcheck_tla::{Diagnostic, ErrorKind, SearchCounts};
 use fleetcheck_tla_model::{LoweredSpecification, LoweringOptions, lower_specification};
 
 pub(crate) struct TlaSource(pub Arc<CheckedSpecification>);
@@ -25,6 +25,30 @@ impl SourceModel for TlaSource {
 
     fn normalize_declarations(&self) -> BTreeMap<String, String> {
         self.0.normalize_definitions()
+    }
+
+    fn has_postcondition(&self) -> bool {
+        !self.0.specification.postconditions.is_empty()
+    }
+
+    fn check_postcondition(
+        &self,
+        state_count: u128,
+        level_count: usize,
+        stop: &StopFlag,
+    ) -> Result<Option<Violation>, SourceError> {
+        let convert = |count: u128| {
+            i32::try_from(count).map_err(|_| {
+                SourceError(format!(
+                    "the count {count} is too large for a POSTCONDITION"
+                ))
+            })
+        };
+        let counts = SearchCounts {
+            distinct: convert(state_count)?,
+            diameter: convert(level_count as u128)?,
+        };
+        self.0.check_postconditions(counts, stop)
     }
 
     fn create_interpreter(&self, stop: &StopFlag) -> Box<dyn Oracle + '_> {
@@ -122,6 +146,18 @@ impl Encoding for TlaEncoding {
 
     fn compute_digest(&self, checksum: u128) -> u128 {
         multiply_checksums(checksum, self.lowered.get_digest_factor())
+    }
+
+    fn collect_printed_text(
+        &self,
+        max_depth: usize,
+        path: &[Vec<u64>],
+        has_failed: bool,
+        stop: &StopFlag,
+    ) -> PrintedText {
+        let last_states = path[path.len().saturating_sub(2)..].iter();
+        let last_states = Vec::from_iter(last_states.map(|it| self.lowered.decode_state(it)));
+        (self.checked).collect_printed_text(max_depth, (&last_states, has_failed), stop)
     }
 
     fn is_overflow(&self, failure: FailureId) -> bool {

@@ -35,6 +35,7 @@ enum Target {
 
 fn load_text(text: &str) -> MurphiModel {
     let sources = Sources {
+        witness: None,
         file_name: "model.m",
         text,
         config: None,

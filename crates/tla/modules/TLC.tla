@@ -9,7 +9,6 @@ JavaTime == _Unsupported("JavaTime")
 \* Action composition is always available.
 TLCGet(i) ==
   IF _ToString(i) = _ToString("-Dtlc2.tool.impl.Tool.cdot") THEN "true"
-  ELSE IF _ToString(i) = _ToString("level") THEN _Unsupported("TLCGet(\"level\"), which --max-depth replaces,")
   ELSE _Unsupported("TLCGet")
 TLCSet(i, v) == _Unsupported("TLCSet")
 d :> e == _SingletonFunction(d, e)

@@ -8,8 +8,8 @@ use crate::resolve::Formulas;
 use crate::syntax::ast::Name;
 use crate::temporal::{Decomposer, conjoin_formulas};
 use crate::{
-    Behavior, Diagnostic, Expr, Interpreter, Level, Named, Result, Span, Specification, Temporal,
-    Value,
+    Behavior, Builtin, Diagnostic, Expr, ExprKind, Interpreter, Level, Named, Result, Span,
+    Specification, Temporal, Value,
 };
 
 pub fn apply_config(
@@ -49,8 +49,8 @@ pub fn apply_config(
     };
     let interpreter = &Interpreter::with_stop_flag(specification, stop.clone());
     let mut decomposer = Decomposer::new(specification, interpreter);
-    let only_checks_assumptions =
-        specification.variables.is_empty() && config.list_formula_names().next().is_none();
+    let only_checks_assumptions = specification.variables.is_empty()
+        && config.list_formula_names().count() == config.postconditions.len();
     let behavior = match (&config.specification, &config.init, &config.next) {
         (None, None, None) if only_checks_assumptions => None,
         (Some(name), None, None) => {
@@ -103,6 +103,14 @@ pub fn apply_config(
             temporal_properties.push(Named { name, formula });
         }
     }
+    let witness = get_list(config.witness.as_slice(), Level::State)?.pop();
+    invariants.extend(witness.iter().map(|Named { name, formula }| Named {
+        name: name.clone(),
+        formula: Expr::new(
+            ExprKind::Builtin(Builtin::Not, vec![formula.clone()]),
+            formula.span,
+        ),
+    }));
     let symmetry = match get_optional(&config.symmetry, Level::Constant)? {
         Some(formula) => evaluate_symmetry(interpreter, &formula)?,
         None => Vec::new(),
@@ -116,6 +124,8 @@ pub fn apply_config(
         constraints: get_list(&config.constraints, Level::State)?,
         action_constraints: get_list(&config.action_constraints, Level::Action)?,
         symmetry,
+        witness,
+        postconditions: get_list(&config.postconditions, Level::Constant)?,
         view: get_optional(&config.view, Level::State)?,
         alias: get_optional(&config.alias, Level::Action)?,
         check_deadlock: config.check_deadlock.unwrap_or(true),

@@ -22,6 +22,9 @@ pub(crate) struct Config {
     pub symmetry: Option<Name>,
     pub view: Option<Name>,
     pub alias: Option<Name>,
+    pub postconditions: Vec<Name>,
+    /// From `--witness`.
+    pub witness: Option<Name>,
     pub check_deadlock: Option<bool>,
 }
 
@@ -34,12 +37,14 @@ impl Config {
             &self.symmetry,
             &self.view,
             &self.alias,
+            &self.witness,
         ];
         let lists = [
             &self.invariants,
             &self.properties,
             &self.constraints,
             &self.action_constraints,
+            &self.postconditions,
         ];
         single
             .into_iter()
@@ -109,6 +114,7 @@ pub(crate) fn parse_config(text: &str, file: u32, symbols: &mut SymbolTable) -> 
             "PROPERTY" | "PROPERTIES" => config.properties.extend(names),
             "CONSTRAINT" | "CONSTRAINTS" => config.constraints.extend(names),
             "ACTION_CONSTRAINT" | "ACTION_CONSTRAINTS" => config.action_constraints.extend(names),
+            "POSTCONDITION" | "POSTCONDITIONS" => config.postconditions.extend(names),
             "CHECK_DEADLOCK" => match names.as_slice() {
                 [value] if matches!(value.text.as_str(), "TRUE" | "FALSE") => {
                     config.check_deadlock = Some(value.text == "TRUE");

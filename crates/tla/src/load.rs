@@ -14,6 +14,7 @@ use crate::modules::{ModuleFinder, ModuleSet};
 use crate::pluscal::check_translations;
 use crate::resolve::{Formulas, resolve_modules};
 use crate::rewrite::{find_alias, inline_aliases};
+use crate::search_values::{assign_level_variable, check_postconditions, declare_level};
 use crate::source::is_builtin_source;
 use crate::syntax::ast::Name;
 use crate::{Diagnostic, ErrorKind, Result, SourceFile, Span, Specification};
@@ -41,11 +42,12 @@ impl Specification {
 }
 
 /// `constants` maps names to values in the syntax of the configuration, whose entries they replace.
-/// Does not evaluate assumptions.
+/// `witness` names a state predicate. Does not evaluate assumptions.
 pub fn load_specification(
     root: SourceFile,
     config: SourceFile,
     constants: &BTreeMap<String, String>,
+    witness: Option<&str>,
     find_module: &mut ModuleFinder,
     stop: &StopFlag,
 ) -> std::result::Result<Specification, TlaError> {
@@ -53,7 +55,7 @@ pub fn load_specification(
         sources: vec![root, config],
         ..Specification::default()
     };
-    match fill_specification(&mut specification, constants, find_module, stop) {
+    match fill_specification(&mut specification, constants, witness, find_module, stop) {
         Ok(()) => Ok(specification),
         Err(diagnostic) => Err(specification.render_diagnostic(&diagnostic)),
     }
@@ -83,6 +85,7 @@ pub fn load_files(
         read_input(root)?,
         read_input(config)?,
         &BTreeMap::new(),
+        None,
         find_module,
         &StopFlag::default(),
     )
@@ -118,18 +121,45 @@ pub fn collect_imports(
 fn fill_specification(
     specification: &mut Specification,
     constants: &BTreeMap<String, String>,
+    witness: Option<&str>,
     find_module: &mut ModuleFinder,
     stop: &StopFlag,
 ) -> Result<()> {
-    let config = read_config(specification, constants)?;
+    let mut config = read_config(specification, constants)?;
+    config.witness = witness.map(|name| Name {
+        text: name.to_owned(),
+        span: add_option_source(&mut specification.sources, "--witness".to_owned(), name),
+    });
     let module_set = ModuleSet::load(specification, find_module)?;
     specification.name = module_set.root_name.clone();
     let mut formulas = resolve_modules(specification, &module_set, &config)?;
     simplify_definitions(specification, &mut formulas);
+    let has_level = declare_level(specification, &config, &formulas);
+    if has_level {
+        simplify_definitions(specification, &mut formulas);
+    }
     check_levels(specification)?;
     check_translations(specification);
     check_field_names(specification);
-    apply_config(specification, &config, &formulas, stop)
+    apply_config(specification, &config, &formulas, stop)?;
+    if has_level {
+        assign_level_variable(specification)?;
+    }
+    check_postconditions(specification)
+}
+
+/// Adds the value of a command-line option as a source file, and returns its span.
+fn add_option_source(sources: &mut Vec<SourceFile>, name: String, text: &str) -> Span {
+    let (file, end) = (sources.len() as u32, text.len() as u32);
+    sources.push(SourceFile {
+        name,
+        text: text.to_owned(),
+    });
+    Span {
+        file,
+        start: 0,
+        end,
+    }
 }
 
 fn read_config(
@@ -141,17 +171,8 @@ fn read_config(
     } = specification;
     let mut config = parse_config(&sources[1].text, 1, symbols)?;
     for (name, text) in constants {
-        let file = sources.len() as u32;
-        sources.push(SourceFile {
-            name: format!("--const {name}"),
-            text: text.clone(),
-        });
-        let value = parse_constant(text, file, symbols)?;
-        let span = Span {
-            file,
-            start: 0,
-            end: text.len() as u32,
-        };
+        let span = add_option_source(sources, format!("--const {name}"), text);
+        let value = parse_constant(text, span.file, symbols)?;
         config
             .overrides
             .retain(|entry| entry.name.text != *name || entry.module.is_some());

@@ -40,6 +40,10 @@ pub struct Specification {
     pub symmetry: Vec<Value>,
     pub view: Option<Expr>,
     pub alias: Option<Expr>,
+    /// Constant formulas that must hold after a complete search; see [`Self::bind_counts`].
+    pub postconditions: Vec<Named<Expr>>,
+    /// The state predicate of `--witness`. Its negation is the last of `invariants`.
+    pub witness: Option<Named<Expr>>,
     pub check_deadlock: bool,
     /// Likely mistakes that do not prevent a check.
     pub warnings: Vec<String>,
@@ -110,6 +114,11 @@ impl Temporal {
 }
 
 impl Specification {
+    /// The invariants that the configuration names.
+    pub fn get_declared_invariants(&self) -> &[Named<Expr>] {
+        &self.invariants[..self.invariants.len() - usize::from(self.witness.is_some())]
+    }
+
     /// Returns the error for the unsupported conjunct of the `SPECIFICATION` at `span`.
     pub fn refuse_conjunct(&self, span: Span) -> Box<Diagnostic> {
         let text = self.get_source_line(span);

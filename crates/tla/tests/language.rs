@@ -41,6 +41,7 @@ fn load_body(body: &str, config: &str) -> Result<Specification, TlaError> {
         create_file("Main", body),
         config,
         &BTreeMap::new(),
+        None,
         find_module,
         &Default::default(),
     )
@@ -237,7 +238,7 @@ fn an_unsupported_feature_or_a_limit_is_refused_by_name() {
         expect_error(body, "", ErrorKind::Unsupported, &[feature, "Main.tla:3:"]);
     }
     expect_error(
-        "A == 1",
+        "A == TLCGet(1)",
         "POSTCONDITION A",
         ErrorKind::Unsupported,
         &["POSTCONDITION"],

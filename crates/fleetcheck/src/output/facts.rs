@@ -18,7 +18,10 @@ pub type Fact = (&'static str, Vec<String>);
 /// Lists what the text and the HTML report state about `result`.
 pub fn list_facts(result: &RunResult) -> Vec<Fact> {
     let detail = (result.violation.iter()).filter_map(|violation| violation.detail.clone());
-    let model = format!("{} (SHA-256 {:.12})", result.model_file, result.model_hash);
+    let format_file = |name: &str, hash: &str| format!("{name} (SHA-256 {hash:.12})");
+    let mut files = (result.source_hashes.iter()).map(|(name, hash)| format_file(name, hash));
+    let model =
+        (files.next()).unwrap_or_else(|| format_file(&result.model_file, &result.model_hash));
     let defaults = (result.bounds.constants.iter())
         .filter(|constant| !result.constants.contains_key(&constant.name))
         .map(|constant| format!("{}={}", constant.name, constant.value));
@@ -26,6 +29,7 @@ pub fn list_facts(result: &RunResult) -> Vec<Fact> {
         ("detail", detail.collect()),
         ("warnings", result.warnings.clone()),
         ("model", vec![model]),
+        ("configuration", files.collect()),
         ("overrides", join_words(format_overrides(&result.constants))),
         ("other constants", join_words(defaults)),
     ];

@@ -6,7 +6,7 @@ use maud::{Markup, html};
 use super::facts::list_facts;
 use super::html::{REPORT_ASSETS, render_bar, render_facts, render_levels, render_page};
 use super::schedule_viewer::render_schedule;
-use super::text::format_headline;
+use super::text::{format_headline, format_printed_text};
 
 use crate::console::HumanCount;
 
@@ -27,6 +27,7 @@ pub fn render_report(result: &RunResult) -> Markup {
             @if let Some(violation) = traced { (render_schedule(violation, &result.model_file)) }
         }
         section #facts { h2 { "Run" } (render_facts(&list_facts(result))) }
+        @if let Some(text) = format_printed_text(result) { pre #printed { (text) } }
         (render_levels(result.level_counts.as_deref().unwrap_or_default()))
         @if !result.rule_coverage.is_empty() { (render_coverage(result)) }
     };

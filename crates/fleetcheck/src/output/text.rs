@@ -35,9 +35,28 @@ pub fn format_result(result: &RunResult, source: ScheduleSource) -> String {
     let causes = traced.map(|violation| list_causes(violation, &result.model_file).join("\n"));
     sections.extend(causes.filter(|text| !text.is_empty()));
     sections.extend(traced.and_then(|violation| format_explanation(violation, &result.model_file)));
+    sections.extend(format_printed_text(result));
     sections.push(format_facts(&list_facts(result)));
     sections.extend(traced.map(|_| format_replay_commands(result, source)));
     sections.join("\n\n")
+}
+
+/// Formats the output of `Print` and `PrintT`, and says which states it covers.
+pub fn format_printed_text(result: &RunResult) -> Option<String> {
+    let printed = result.printed.as_ref()?;
+    let extent = printed.state_count.map(|count| {
+        let last_step = result.get_schedule().map(|_| " and in the last step");
+        format!(
+            " in the first {} states{}",
+            HumanCount(count as u64),
+            last_step.unwrap_or_default()
+        )
+    });
+    let extent = extent.unwrap_or_default();
+    Some(match &printed.lines[..] {
+        [] => format!("Nothing was printed{extent}."),
+        lines => format!("Printed{extent}:\n  {}", lines.join("\n  ")),
+    })
 }
 
 /// Formats the first line: the verdict with its bounds, or the property with its parameters.

@@ -34,6 +34,7 @@ mod tla_corpus;
 mod tla_interruption;
 mod tla_regressions;
 mod tla_search;
+mod tla_tools;
 mod tla_traces;
 mod tutorial;
 mod validate;

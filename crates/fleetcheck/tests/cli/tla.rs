@@ -20,7 +20,7 @@ IsShort == Len(queue) < 3
 Symmetry == Permutations(Clients)
 Summary == [length |-> Len(queue)]
 NeverShrinks == [][\A client \in Clients : served'[client] >= served[client]]_served
-IsShallow == queue = <<>> \/ TLCGet("level") < 5
+IsShallow == queue = <<>> \/ TLCGet("queue") < 5
 IsNatural == Len(queue) \in [length |-> Nat].length
 IsSecondSmall == queue = <<>> \/ queue[2].size = 1
 Spec == Init /\ [][Next]_<<queue, served>> /\ WF_queue(Serve)

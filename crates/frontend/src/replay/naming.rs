@@ -7,7 +7,7 @@ use fleetcheck_model::Instance;
 use super::checks::{Finding, check_step};
 use crate::catalog::{Catalog, Catalogs};
 use crate::schedule::SCHEDULE_VERSION;
-use crate::{Claim, Effect, Firing, Interpreter, Reference, Schedule, Value};
+use crate::{Claim, Effect, Firing, Form, Interpreter, Reference, Schedule, Value};
 
 /// One step of a search's path. The first is a start state.
 pub struct SearchStep<'a> {
@@ -58,6 +58,7 @@ pub(crate) fn name_path<I: Interpreter>(
             catalogs.get_step_catalog(index),
             previous.as_ref(),
             &step,
+            matches!(target, Target::Cover(_)),
         )
         .ok_or_else(|| format!("no firing has the result of step {index}"))?;
         references.push(reference);
@@ -113,12 +114,14 @@ fn name_instance(catalog: &Catalog, instance: &Instance) -> Reference {
     catalog.create_reference(instance.declaration as usize, texts)
 }
 
-/// Finds the first firing from `previous` that agrees with `step`.
+/// Finds the first firing from `previous` that agrees with `step`. A witness may end in a state
+/// that a constraint excludes.
 fn name_step<I: Interpreter>(
     interpreter: &I,
     catalog: &Catalog,
     previous: Option<&I::State>,
     step: &SearchStep,
+    is_witness: bool,
 ) -> Option<(Reference, Effect<I::State>)> {
     let notation = interpreter.get_outline().notation;
     let source_reference = step
@@ -149,6 +152,8 @@ fn name_step<I: Interpreter>(
                 }
                 None => {
                     step.instance.is_some()
+                        || is_witness
+                            && matches!(&firing.effect, Effect::Pruned(Some(state)) if hits_cover(interpreter, state))
                         || find_failure(interpreter, previous, &firing.effect).is_some()
                 }
             }
@@ -166,6 +171,12 @@ fn name_step<I: Interpreter>(
             reference.choice = describe_choice(interpreter, state, &firings);
         }
         Some((reference, firing.effect))
+    })
+}
+
+fn hits_cover<I: Interpreter>(interpreter: &I, state: &I::State) -> bool {
+    interpreter.get_properties().iter().any(|property| {
+        matches!(property.form, Form::Cover(it) if interpreter.evaluate_condition(it, state, state) == Ok(true))
     })
 }
 

@@ -3,6 +3,7 @@
 use fleetcheck_tla::{Binder, Builtin};
 use smallvec::SmallVec;
 
+use super::handlers::apply_update;
 use super::{Evaluator, calls, membership};
 use crate::code::{Code, Node, NodeKind, Register};
 use crate::fault::{Fallible, Fault, grow_stack, require};
@@ -30,7 +31,7 @@ pub(super) fn apply_function(
         }
         Err(fault) if evaluator.is_recoverable(fault) => {
             let key = evaluator.evaluate(key)?;
-            apply_pointwise(evaluator, function, &[key]).unwrap_or(Err(fault))
+            apply_failed_function(evaluator, function, &[key], fault)
         }
         Err(fault) => Err(fault),
     }
@@ -62,15 +63,48 @@ pub(super) fn apply_keys(
     if !is_kept && let Some(result) = apply_pointwise(evaluator, function, keys) {
         return result;
     }
-    match evaluator.attempt_evaluation(|evaluator| evaluator.evaluate_lazily(function)) {
+    let evaluate_whole = |evaluator: &mut Evaluator| match &function.kind {
+        NodeKind::Call(index, arguments) => {
+            calls::call_for_application(evaluator, *index, arguments)
+        }
+        _ => evaluator.evaluate_lazily(function),
+    };
+    match evaluator.attempt_evaluation(evaluate_whole) {
         Ok(whole) => {
             (keys.iter()).try_fold(whole, |function, &key| read_item(evaluator, function, key))
         }
-        Err(fault) if is_kept && evaluator.is_recoverable(fault) => {
-            apply_pointwise(evaluator, function, keys).unwrap_or(Err(fault))
-        }
-        Err(fault) => Err(fault),
+        Err(fault) => apply_failed_function(evaluator, function, keys, fault),
     }
+}
+
+/// Applies a `function` whose evaluation as a whole has failed with `fault`.
+#[cold]
+fn apply_failed_function(
+    evaluator: &mut Evaluator,
+    function: &Node,
+    keys: &[Value],
+    fault: Fault,
+) -> Fallible<Value> {
+    if !evaluator.is_recoverable(fault) {
+        return Err(fault);
+    }
+    let NodeKind::Except(base, updates) = &function.kind else {
+        return apply_pointwise(evaluator, function, keys).unwrap_or(Err(fault));
+    };
+    // If the base has a value, the fault is one of an update.
+    match evaluator.attempt_evaluation(|evaluator| evaluator.evaluate_lazily(base)) {
+        Ok(_) => return Err(fault),
+        Err(other) if !evaluator.is_recoverable(other) => return Err(other),
+        Err(_) => {}
+    }
+    let mut item = apply_keys(evaluator, base, &keys[..1])?;
+    for update in updates {
+        let key = evaluator.evaluate(&update.path[0])?;
+        if evaluator.get_store().test_equality(key, keys[0])? {
+            item = apply_update(evaluator, item, update, 1)?;
+        }
+    }
+    (keys[1..].iter()).try_fold(item, |function, &key| read_item(evaluator, function, key))
 }
 
 #[inline(never)]

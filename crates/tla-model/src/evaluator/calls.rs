@@ -3,13 +3,13 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 use smallvec::SmallVec;
 
 use super::Evaluator;
 use super::branches::run_branch;
 use crate::code::{Code, Function, Node, NodeKind, Register};
-use crate::fault::{Fallible, Fault, MAX_CALL_DEPTH, grow_stack};
+use crate::fault::{Fallible, Fault, MAX_CALL_DEPTH, grow_stack, require};
 use crate::memo::Stamp;
 use crate::value::Value;
 
@@ -31,6 +31,8 @@ pub(super) struct Calls {
     miss_scores: FxHashMap<usize, i64>,
     /// The arguments of the active calls that are passed by name.
     thunks: Vec<Arc<Thunk>>,
+    /// The active calls that evaluate a whole function for an application.
+    applied_calls: FxHashSet<(usize, Arguments)>,
     /// The results of pure functions.
     results: FxHashMap<(usize, Arguments), Value>,
 }
@@ -188,6 +190,26 @@ pub(super) fn call_function(
         function.is_pure,
         |evaluator, values| call_with_values(evaluator, function, (index, values)),
     )
+}
+
+/// As [`call_function`], for a pure function whose result is applied. An item of the result may
+/// depend on another item, so a call within the same call fails, and is then applied pointwise.
+pub(super) fn call_for_application(
+    evaluator: &mut Evaluator,
+    index: usize,
+    arguments: &[Code],
+) -> Fallible<Value> {
+    let routines = Arc::clone(&evaluator.routines);
+    bind_arguments(evaluator, arguments, true, |evaluator, values| {
+        let key = (index, values);
+        if let Some(&result) = evaluator.calls.results.get(&key) {
+            return Ok(result);
+        }
+        require(evaluator.calls.applied_calls.insert(key.clone()))?;
+        let result = call_with_values(evaluator, &routines.functions[index], key.clone());
+        evaluator.calls.applied_calls.remove(&key);
+        result
+    })
 }
 
 fn call_with_values(

@@ -136,7 +136,7 @@ fn test_change(evaluator: &mut Evaluator, variables: &[usize]) -> Fallible<bool>
     Ok(false)
 }
 
-fn apply_update(
+pub(super) fn apply_update(
     evaluator: &mut Evaluator,
     function: Value,
     update: &Update,

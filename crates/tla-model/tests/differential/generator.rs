@@ -172,6 +172,8 @@ fn list_failing_productions(kind: Type) -> &'static [&'static str] {
             "Quotient[0][$I]",
             "Pair($I, $I).first[$I]",
             "Row[2][$I]",
+            "[Pair($I, 0).first EXCEPT ![$I] = @ + $I][$I]",
+            "Diagonal[2][$I]",
             "Shift(2, count)[$I]",
         ],
         Process => &["Typed"],
@@ -254,6 +256,7 @@ Sum(items) == IF items = <<>> THEN 0 ELSE Head(items) + Sum(Tail(items))
 Twice(argument, Operator(_)) == Operator(Operator(argument))
 Factorial[number \\in Nat] == IF number = 0 THEN 1 ELSE (number * Factorial[number - 1]) % 5
 Pair(left, right) == [first |-> [divisor \\in Nat |-> left \\div divisor], second |-> right]
+Diagonal[row \\in 0..2] == [key \\in 0..2 |-> IF key = 0 THEN row ELSE Diagonal[row][key - 1]]
 Quotient == [offset \\in {0} |-> [divisor \\in 0..2 |-> offset + 2 \\div divisor]]
 Row[index \\in 0..2] == [key \\in 0..2 |-> IF index = 0 THEN count \\div key ELSE Row[index - 1][key]]
 RECURSIVE Get(_, _, _), IsMember(_, _, _), IsPositive(_), Shift(_, _), Assign(_, _, _), Run(_, _)

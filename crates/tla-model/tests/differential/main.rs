@@ -332,8 +332,11 @@ fn compare_specification(specification: &Specification, seed: u64, coverage: &mu
         ..LoweringOptions::default()
     };
     loop {
-        let lowered =
-            lower_specification(specification, &options, &|_| Instance::default()).unwrap();
+        let lowered = match lower_specification(specification, &options, &|_| Instance::default()) {
+            // A value of the wrong type can escape the bound of its variable.
+            Err(error) if error.message.starts_with("a state of more than") => return,
+            result => result.unwrap(),
+        };
         if let Some(is_equal) = learning::compare_learned_model(&lowered.get_model(), seed, false) {
             assert!(is_equal, "the learned rules differ from the evaluator");
             coverage.learned_count += 1;

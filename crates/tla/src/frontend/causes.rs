@@ -4,17 +4,16 @@ use fleetcheck_frontend::Cause;
 use itertools::Itertools;
 
 use super::outline::get_location;
-use crate::{Builtin, Expr, ExprKind, FalsePart, Interpreter, Span, Specification};
+use crate::{
+    Builtin, Expr, ExprKind, FalsePart, Interpreter, Span, Specification, abbreviate_text,
+};
 
 /// Characters of source text that a description quotes.
 const QUOTED_CHARACTERS: usize = 160;
 
 fn quote_source(specification: &Specification, span: Span) -> String {
     let text = specification.get_source_line(span);
-    match text.char_indices().nth(QUOTED_CHARACTERS) {
-        Some((length, _)) => format!("`{} ...`", &text[..length]),
-        None => format!("`{text}`"),
-    }
+    format!("`{}`", abbreviate_text(text, QUOTED_CHARACTERS))
 }
 
 fn create_cause(specification: &Specification, span: Span, description: String) -> Cause {

@@ -3,18 +3,24 @@
 mod causes;
 mod oracle;
 mod outline;
+mod printing;
 mod values;
 
 use std::collections::BTreeMap;
 use std::path::Path;
 
-use fleetcheck_frontend::{Oracle, Outline, SourceError, Sources, StopFlag};
+use fleetcheck_frontend::{
+    Oracle, Outline, PropertyKind, SourceError, Sources, StopFlag, Violation,
+};
 use itertools::Itertools;
 
 pub use self::values::{export_value, import_value};
 use crate::source::is_builtin_source;
 use crate::syntax::lexer::tokenize_text;
-use crate::{ActionId, Diagnostic, Interpreter, Specification, State, Value, load_specification};
+use crate::{
+    ActionId, Diagnostic, Interpreter, Named, SearchCounts, Specification, State, Value,
+    load_specification,
+};
 
 /// A specification with its outline.
 pub struct CheckedSpecification {
@@ -40,8 +46,15 @@ impl CheckedSpecification {
                 .find(|module| has_name(&module.name))
                 .cloned())
         };
-        let specification = load_specification(root, config, sources.constants, find_module, stop)
-            .map_err(|error| SourceError(error.report))?;
+        let specification = load_specification(
+            root,
+            config,
+            sources.constants,
+            sources.witness,
+            find_module,
+            stop,
+        )
+        .map_err(|error| SourceError(error.report))?;
         let interpreter = Interpreter::with_stop_flag(&specification, stop.clone());
         let behavior = specification.behavior.as_ref();
         let actions = behavior.map(|it| Interpreter::list_actions(&specification, &it.next));
@@ -99,6 +112,33 @@ impl CheckedSpecification {
     pub fn check_assumptions(&self, stop: &StopFlag) -> Result<(), SourceError> {
         let interpreter = Interpreter::with_stop_flag(&self.specification, stop.clone());
         (interpreter.check_assumptions()).map_err(|error| self.specification.report_error(&error))
+    }
+
+    /// Returns the first postcondition that does not hold after a search with `counts`.
+    pub fn check_postconditions(
+        &self,
+        counts: SearchCounts,
+        stop: &StopFlag,
+    ) -> Result<Option<Violation>, SourceError> {
+        let specification = &self.specification.bind_counts(counts);
+        let interpreter = Interpreter::with_stop_flag(specification, stop.clone());
+        for Named { name, formula } in &specification.postconditions {
+            let detail = match interpreter.evaluate_predicate(formula, None, None) {
+                Ok(true) => continue,
+                Err(error) if error.is_limit() => return Err(specification.report_error(&error)),
+                result => result.err().map(|error| error.message),
+            };
+            let location = outline::declare_property(specification, name).location;
+            return Ok(Some(Violation {
+                kind: PropertyKind::Assertion,
+                property: format!("the postcondition {name} does not hold"),
+                file: location.file,
+                line: Some(location.line),
+                detail,
+                ..Violation::default()
+            }));
+        }
+        Ok(None)
     }
 
     /// Returns the first error in the initial predicate, or in a property of an initial state.

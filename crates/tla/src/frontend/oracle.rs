@@ -62,10 +62,16 @@ fn list_properties(checked: &CheckedSpecification, conditions: &mut Vec<Expr>) -
             form,
         });
     };
-    for (index, invariant) in specification.invariants.iter().enumerate() {
+    for (index, invariant) in specification.get_declared_invariants().iter().enumerate() {
         add_property(
             index,
             Form::Invariant(add_condition(conditions, invariant.formula.clone())),
+        );
+    }
+    if let Some(witness) = &specification.witness {
+        add_property(
+            0,
+            Form::Cover(add_condition(conditions, witness.formula.clone())),
         );
     }
     let initial = specification

@@ -27,7 +27,7 @@ fn declare_span(specification: &Specification, name: &str, span: Span) -> Declar
 }
 
 /// Declares a formula that the configuration names.
-fn declare_property(specification: &Specification, name: &str) -> Declaration {
+pub fn declare_property(specification: &Specification, name: &str) -> Declaration {
     let short_name = name.rsplit('!').next();
     let definition = specification
         .definitions
@@ -132,7 +132,7 @@ pub fn create_outline(
         false => constraint.name.clone(),
     });
     let mut invariant_names = specification
-        .invariants
+        .get_declared_invariants()
         .iter()
         .map(|it| &it.name)
         .collect_vec();
@@ -180,7 +180,11 @@ pub fn create_outline(
             .iter()
             .map(|it| declare(&it.name))
             .collect(),
-        covers: Vec::new(),
+        covers: specification
+            .witness
+            .iter()
+            .map(|it| declare(&it.name))
+            .collect(),
         default_deadlock: match specification.check_deadlock {
             true => DeadlockMode::Stuck,
             false => DeadlockMode::Off,

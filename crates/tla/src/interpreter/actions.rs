@@ -4,6 +4,7 @@
 use std::sync::Arc;
 
 use super::binders::{evaluate_bounds, visit_bindings};
+use super::enabled::may_have_primes;
 use super::environment::{Assignment, Context, Frame, StateView};
 use super::evaluator::Environment;
 use super::expressions::{
@@ -27,6 +28,11 @@ pub fn solve_formula(
 ) -> Result<bool> {
     let context = environment.context;
     let solve_node = || match &formula.kind {
+        ExprKind::Builtin(Builtin::Or, _) | ExprKind::Binder(Binder::Exists, ..)
+            if context.is_existential && !may_have_primes(formula, environment) =>
+        {
+            Ok(evaluate_bool(formula, environment)? && proceed(context)?)
+        }
         ExprKind::Builtin(builtin, operands) => {
             solve_builtin(formula, *builtin, operands, environment, proceed)
         }

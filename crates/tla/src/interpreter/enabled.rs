@@ -1,9 +1,9 @@
 //! Actions as predicates.
 
 use super::actions::{complete_state, solve_formula};
-use super::environment::{Context, StateView};
+use super::environment::{Context, Referent, StateView, search_local};
 use super::evaluator::Environment;
-use crate::{Expr, Result, State};
+use crate::{Builtin, Expr, ExprKind, Level, Result, State};
 
 /// `operands` are those of `Builtin::Enabled`.
 pub fn is_enabled(operands: &[Expr], environment: Environment) -> Result<bool> {
@@ -16,6 +16,7 @@ pub fn is_enabled(operands: &[Expr], environment: Environment) -> Result<bool> {
         return is_enabled(operands, environment.with_context(&context));
     }
     let context = Context {
+        is_existential: true,
         instance: operands.get(1).map(Expr::get_index),
         ..evaluator.create_context(environment.context.current, StateView::Partial(None))
     };
@@ -37,4 +38,29 @@ pub fn is_step_possible(action: &Expr, environment: Environment) -> Result<bool>
     solve_formula(action, environment.with_context(&context), &mut |_| {
         Ok(true)
     })
+}
+
+/// Whether `expression` has a prime. Returns true where that is not known.
+pub fn may_have_primes(expression: &Expr, environment: Environment) -> bool {
+    use Builtin::{ActionAndChange, ActionOrStutter, Compose, Enabled, Prime, Unchanged};
+    let definitions = &environment.evaluator.specification.definitions;
+    let mut has_primes = match &expression.kind {
+        ExprKind::Builtin(Enabled, _) => return false,
+        ExprKind::Builtin(Prime | Unchanged | ActionOrStutter | ActionAndChange | Compose, _) => {
+            true
+        }
+        ExprKind::Call(id, _) => definitions[*id].level >= Level::Action,
+        // A local without a binder in the scope is bound within the tested expression.
+        ExprKind::Local(local, _) => match search_local(environment.scope, *local) {
+            Some(Referent::Operator(callee)) => {
+                callee.is_recursive
+                    || may_have_primes(callee.body, environment.with_scope(callee.scope))
+            }
+            _ => false,
+        },
+        _ => false,
+    };
+    expression
+        .visit_children(|child| has_primes = has_primes || may_have_primes(child, environment));
+    has_primes
 }

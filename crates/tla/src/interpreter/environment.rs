@@ -99,10 +99,14 @@ impl<'a> Operator<'a> {
     }
 }
 
-pub fn find_local(mut scope: Scope<'_>, local: LocalId) -> Referent<'_> {
+pub fn find_local(scope: Scope<'_>, local: LocalId) -> Referent<'_> {
+    search_local(scope, local).expect("every local has a binder")
+}
+
+pub fn search_local(mut scope: Scope<'_>, local: LocalId) -> Option<Referent<'_>> {
     let find_index = |locals: &[LocalId]| locals.iter().position(|it| *it == local);
     loop {
-        let frame = scope.expect("every local has a binder");
+        let frame = scope?;
         let referent = match &frame.locals {
             Locals::Values(locals, values) => {
                 find_index(locals).map(|it| Referent::Value(&values[it]))
@@ -127,7 +131,7 @@ pub fn find_local(mut scope: Scope<'_>, local: LocalId) -> Referent<'_> {
                 }),
         };
         match referent {
-            Some(referent) => return referent,
+            Some(_) => return referent,
             None => scope = frame.parent,
         }
     }
@@ -177,6 +181,8 @@ pub struct Context<'a> {
     pub id: u64,
     /// The instance of the innermost `ENABLED`.
     pub instance: Option<usize>,
+    /// Only one solution is sought, so a condition without primes short-circuits.
+    pub is_existential: bool,
 }
 
 impl<'a> Context<'a> {
@@ -189,7 +195,7 @@ impl<'a> Context<'a> {
             current: self.next,
             next: StateView::Absent,
             id: self.id | 1,
-            instance: self.instance,
+            ..*self
         }
     }
 

@@ -20,7 +20,8 @@ const STACK_CHECK_INTERVAL: usize = 16;
 
 pub struct Evaluator<'a> {
     pub specification: &'a Specification,
-    interpreter: &'a Interpreter<'a>,
+    pub interpreter: &'a Interpreter<'a>,
+    pub step_count: Cell<u64>,
     depth: Cell<usize>,
     last_id: Cell<u64>,
     /// Grows whenever a value depends on a partial state.
@@ -41,6 +42,7 @@ impl<'a> Evaluator<'a> {
             specification: interpreter.specification,
             interpreter,
             depth: Cell::new(0),
+            step_count: Cell::new(0),
             last_id: Cell::new(0),
             partial_read_count: Cell::new(0),
         }
@@ -59,6 +61,7 @@ impl<'a> Evaluator<'a> {
             next,
             id,
             instance: None,
+            is_existential: false,
         }
     }
 
@@ -74,6 +77,7 @@ impl<'a> Evaluator<'a> {
             return Err(Diagnostic::create(ErrorKind::Exhausted, span, "stopped"));
         }
         self.depth.set(depth + 1);
+        self.step_count.update(|count| count + 1);
         let result = match depth % STACK_CHECK_INTERVAL {
             0 => grow_stack(body),
             _ => body(),

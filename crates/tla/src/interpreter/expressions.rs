@@ -11,7 +11,7 @@ use super::environment::{Frame, Operator, Referent, find_local};
 use super::evaluator::Environment;
 use super::functions::apply_lazily;
 use super::sets::{contains_all, contains_value, is_finite_set, select_elements};
-use super::text::{format_expression, format_message};
+use super::text::{evaluate_message, format_expression, print_message};
 use crate::{
     Builtin, Diagnostic, ErrorKind, Expr, ExprKind, Result, Symbol, Update, Value, apply_builtin,
     find_element, list_combinations, test_equality,
@@ -143,7 +143,7 @@ fn evaluate_fields(
     Ok((keys, pairs.into_iter().map(|(_, value)| value).collect()))
 }
 
-fn apply_update(
+pub fn apply_update(
     old_value: Value,
     path: &[Expr],
     update: &Update,
@@ -253,20 +253,17 @@ fn evaluate_builtin(
                 });
         }
         (Builtin::Assert, [condition, message]) => {
-            let (holds, message) = (test(condition)?, format_message(message, environment)?);
+            let (holds, message) = (test(condition)?, evaluate_message(message, environment)?);
             if !holds {
                 let (kind, message) = (
                     ErrorKind::AssertionFailed,
-                    format!("assertion failed: {message}"),
+                    format!("assertion failed: {}", message.abbreviate()),
                 );
                 return Err(Diagnostic::create(kind, None, message));
             }
             true
         }
-        (Builtin::Print, [message, value]) => {
-            format_message(message, environment)?;
-            return get_value(value);
-        }
+        (Builtin::Print, [message, value]) => return print_message(message, value, environment),
         (Builtin::ToString, [operand]) => {
             let symbols = &environment.evaluator.specification.symbols;
             return Ok(Value::String(

@@ -3,10 +3,12 @@
 use std::slice;
 
 use super::evaluator::Environment;
-use super::expressions::{evaluate, test_all};
+use super::expressions::{apply_update, evaluate, test_all};
 use super::sets::{contains_value, enter_selection, evaluate_at};
 use crate::operators::report_missing_key;
-use crate::{Binder, Bound, Builtin, Diagnostic, ErrorKind, Expr, ExprKind, Result, Value};
+use crate::{
+    Binder, Bound, Builtin, Diagnostic, ErrorKind, Expr, ExprKind, Result, Value, test_equality,
+};
 
 /// Receives the expression that an application selects, and the keys that remain to be applied.
 pub type ItemVisitor<'a, T> = &'a mut dyn FnMut(&Expr, &[Value], Environment) -> Result<T>;
@@ -16,27 +18,39 @@ pub fn apply_lazily(function: &Expr, keys: &[Value], environment: Environment) -
     if keys.is_empty() {
         return evaluate(function, environment);
     }
-    let evaluate_whole = || evaluate(function, environment);
-    let apply_keys = |whole: Value| {
-        keys.iter()
-            .try_fold(whole, |function, key| match function.apply_function(key) {
-                Some(item) => Ok(item.clone()),
-                None => Err(report_missing_key(key, function.expect_domain()?)),
-            })
-    };
     let apply_pointwise = || {
         (environment.evaluator).run_nested(function.span, || {
             enter_item(function, keys, environment, &mut apply_lazily).transpose()
         })
     };
-    if !is_cached(function, environment) {
-        return apply_pointwise()?.map_or_else(|| apply_keys(evaluate_whole()?), Ok);
+    let is_cached = is_cached(function, environment);
+    if !is_cached && let Some(item) = apply_pointwise()? {
+        return Ok(item);
     }
-    match evaluate_whole() {
-        Ok(whole) => apply_keys(whole),
-        Err(error) if error.kind == ErrorKind::Exhausted => Err(error),
-        Err(error) => apply_pointwise()?.ok_or(error),
+    match (evaluate(function, environment), &function.kind) {
+        (Ok(whole), _) => apply_keys(whole, keys),
+        (Err(error), _) if error.kind == ErrorKind::Exhausted => Err(error),
+        // If the base has a value, the error is one of an update.
+        (Err(_), ExprKind::Except(base, updates)) if evaluate(base, environment).is_err() => {
+            let mut item = apply_lazily(base, &keys[..1], environment)?;
+            for update in updates {
+                if test_equality(&evaluate(&update.path[0], environment)?, &keys[0])? {
+                    item = apply_update(item, &update.path[1..], update, environment)?;
+                }
+            }
+            apply_keys(item, &keys[1..])
+        }
+        (Err(error), _) => apply_pointwise()?.ok_or(error),
     }
+}
+
+fn apply_keys(function: Value, keys: &[Value]) -> Result<Value> {
+    keys.iter().try_fold(function, |function, key| {
+        match function.apply_function(key) {
+            Some(item) => Ok(item.clone()),
+            None => Err(report_missing_key(key, function.expect_domain()?)),
+        }
+    })
 }
 
 /// Whether the whole value of `function` is kept for further applications.

@@ -14,8 +14,9 @@ mod steps;
 mod text;
 
 use std::sync::atomic::AtomicBool;
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
 
+use indexmap::IndexSet;
 use itertools::Itertools;
 
 pub use self::causes::FalsePart;
@@ -29,6 +30,8 @@ pub struct Interpreter<'a> {
     /// The value of each constant definition without parameters, once it is known.
     constants: Vec<OnceLock<Value>>,
     stop: Arc<AtomicBool>,
+    /// If given, records what is printed.
+    output: Option<Mutex<text::Output>>,
 }
 
 fn view_state(state: Option<&[Value]>) -> StateView<'_> {
@@ -46,7 +49,41 @@ impl<'a> Interpreter<'a> {
             specification,
             constants: vec![OnceLock::new(); specification.definitions.len()],
             stop,
+            output: None,
         }
+    }
+
+    /// Makes the interpreter record the distinct lines of `Print`, and count its steps.
+    pub fn record_output(self) -> Self {
+        Self {
+            output: Some(Mutex::default()),
+            ..self
+        }
+    }
+
+    fn lock_output(&self) -> Option<MutexGuard<'_, text::Output>> {
+        Some(
+            self.output
+                .as_ref()?
+                .lock()
+                .expect("printing does not panic"),
+        )
+    }
+
+    pub fn take_output(&self) -> IndexSet<String> {
+        (self
+            .lock_output()
+            .map(|mut it| std::mem::take(&mut it.lines)))
+        .unwrap_or_default()
+    }
+
+    pub fn is_output_full(&self) -> bool {
+        self.lock_output().is_some_and(|it| it.is_full())
+    }
+
+    /// Returns the number of expressions that were evaluated since [`Self::record_output`].
+    pub fn count_steps(&self) -> u64 {
+        self.lock_output().map_or(0, |it| it.step_count)
     }
 
     fn run_in_states<T>(
@@ -56,11 +93,15 @@ impl<'a> Interpreter<'a> {
         body: impl FnOnce(Environment) -> T,
     ) -> T {
         let evaluator = &Evaluator::new(self);
-        body(Environment {
+        let result = body(Environment {
             evaluator,
             scope: None,
             context: &evaluator.create_context(current, next),
-        })
+        });
+        if let Some(mut output) = self.lock_output() {
+            output.step_count += evaluator.step_count.get();
+        }
+        result
     }
 
     /// `bindings` gives a value to each free local of `expression`.

@@ -1,11 +1,28 @@
 //! `ToString`, and the messages of `Print` and `Assert`.
 
+use indexmap::IndexSet;
 use itertools::Itertools;
 
 use super::evaluator::Environment;
 use super::expressions::evaluate;
 use super::sets::enter_selection;
-use crate::{Builtin, ErrorKind, Expr, ExprKind, Result, format_interval};
+use crate::source::is_builtin_source;
+use crate::{Builtin, ErrorKind, Expr, ExprKind, Result, Value, abbreviate_text, format_interval};
+
+const MAX_LINE_COUNT: usize = 200;
+const MAX_LINE_CHARACTERS: usize = 2000;
+
+#[derive(Default)]
+pub struct Output {
+    pub lines: IndexSet<String>,
+    pub step_count: u64,
+}
+
+impl Output {
+    pub fn is_full(&self) -> bool {
+        self.lines.len() >= MAX_LINE_COUNT
+    }
+}
 
 /// As in TLC, a set that is written as `a..b` or as `DOMAIN` of a sequence is shown as an interval.
 pub fn format_expression(expression: &Expr, environment: Environment) -> Result<String> {
@@ -27,11 +44,37 @@ pub fn format_expression(expression: &Expr, environment: Environment) -> Result<
     }
 }
 
-/// Returns the value of `message` as text, or the reason if it uses an unsupported feature.
-pub fn format_message(message: &Expr, environment: Environment) -> Result<String> {
+/// Returns the value of `message`, or the reason as a string if it uses an unsupported feature.
+pub fn evaluate_message(message: &Expr, environment: Environment) -> Result<Value> {
     match evaluate(message, environment) {
-        Ok(value) => Ok(value.abbreviate()),
-        Err(error) if error.kind == ErrorKind::Unsupported => Ok(format!("({error})")),
-        Err(error) => Err(error),
+        Err(error) if error.kind == ErrorKind::Unsupported => {
+            let symbols = &environment.evaluator.specification.symbols;
+            Ok(Value::String(symbols.get_symbol(&error.message)))
+        }
+        result => result,
     }
+}
+
+/// Evaluates `Print(message, value)`. The value of `PrintT` is not shown.
+pub fn print_message(message: &Expr, value: &Expr, environment: Environment) -> Result<Value> {
+    let (message, result) = (
+        evaluate_message(message, environment)?,
+        evaluate(value, environment)?,
+    );
+    let evaluator = environment.evaluator;
+    if let Some(mut output) = evaluator
+        .interpreter
+        .lock_output()
+        .filter(|it| !it.is_full())
+    {
+        let line =
+            match is_builtin_source(&evaluator.specification.sources[value.span.file as usize]) {
+                true => message.to_string(),
+                false => format!("{message}  {result}"),
+            };
+        output
+            .lines
+            .insert(abbreviate_text(line, MAX_LINE_CHARACTERS));
+    }
+    Ok(result)
 }

@@ -7,14 +7,18 @@ use crate::{Builtin, Diagnostic, Result, Value};
 /// Characters of a value that an error message shows.
 const VALUE_CHARACTERS: usize = 120;
 
+/// Cuts `text` after `max_length` characters.
+pub fn abbreviate_text(text: String, max_length: usize) -> String {
+    match text.char_indices().nth(max_length) {
+        Some((length, _)) => format!("{}...", &text[..length]),
+        None => text,
+    }
+}
+
 impl Value {
     /// The value as text for an error message.
     pub fn abbreviate(&self) -> String {
-        let text = self.to_string();
-        match text.char_indices().nth(VALUE_CHARACTERS) {
-            Some((length, _)) => format!("{}...", &text[..length]),
-            None => text,
-        }
+        abbreviate_text(self.to_string(), VALUE_CHARACTERS)
     }
 
     #[cold]

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use itertools::Itertools;
 
 pub use self::comparison::*;
-pub use self::conversions::format_interval;
+pub use self::conversions::{abbreviate_text, format_interval};
 use self::sequences::{apply_sequence_operator, apply_string_operator};
 use crate::{Builtin, Diagnostic, Result, SET_SIZE_LIMIT, SymbolTable, Value};
 

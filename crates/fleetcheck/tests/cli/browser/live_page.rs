@@ -129,19 +129,20 @@ fn lists_and_selection_stay_in_place_and_an_outage_names_its_nodes() {
             "submit model.m --const MULTIPLIER=4827{multiplier}"
         ));
     }
-    for depth in [98, 99] {
+    // The workers cannot take all of these.
+    for depth in 84..100 {
         run(&format!(
             "submit model.m --full-width --priority -9 --max-depth {depth}"
         ));
     }
     browser.open_url(&url);
-    browser.wait_for_text("#run-3 [data-fact=rate]", "states per second");
-    browser.wait_for_text("#queued #run-4", "--max-depth 98");
+    browser.wait_for_text(".active [data-fact=rate]", "states per second");
+    browser.wait_for_text("#queued #run-19", "--max-depth 99");
     let select =
         "scrollTo(0, 1e6); getSelection().selectAllChildren(document.querySelector(arguments[0]))";
-    browser.run_script(select, "#run-5 b");
+    browser.run_script(select, "#run-19 b");
     let expected = browser.run_script(GET_POSITIONS, "");
-    assert_eq!(expected[1], "Run 5: model.m");
+    assert_eq!(expected[1], "Run 19: model.m");
     let assert_unmoved = || {
         let actual = browser.run_script(GET_POSITIONS, "");
         // A scroll offset is a whole number of pixels.
@@ -154,13 +155,13 @@ fn lists_and_selection_stay_in_place_and_an_outage_names_its_nodes() {
         );
     };
 
-    run("submit model.m --full-width --priority -5 --max-depth 97");
+    run("submit model.m --full-width --priority -5 --max-depth 83");
     run("check counter.m");
-    browser.wait_for_text("#ended #run-7", "Verified");
+    browser.wait_for_text("#ended #run-21", "Verified");
     assert_unmoved();
-    run("cancel 4");
-    run("cancel 3");
-    browser.wait_for_text("#ended #run-3", "cancelled");
+    run("cancel 18");
+    run("cancel 1");
+    browser.wait_for_text("#ended #run-1", "cancelled");
     assert_unmoved();
     browser.save_screenshot("live-page-lists.png");
 
@@ -168,7 +169,7 @@ fn lists_and_selection_stay_in_place_and_an_outage_names_its_nodes() {
     browser.wait_for_text("h1", "unavailable");
     assert_contains(&browser.get_text("#health"), "coordinator 1 at 127.");
     assert_contains(&browser.get_text("#node-0"), "down");
-    assert_contains(&browser.get_text("#run-1"), "was running");
+    assert_contains(&browser.get_text(".active"), "was running");
     browser.run_script("scrollTo(0, 0)", "");
     browser.save_screenshot("live-page-outage.png");
 }

@@ -1,0 +1,232 @@
+//! The values of `TLCGet` that do not depend on TLC's run: the level of a state, and the counts of a
+//! finished search.
+
+use std::collections::HashSet;
+
+use crate::config::Config;
+use crate::limits::grow_stack;
+use crate::resolve::Formulas;
+use crate::source::is_builtin_source;
+use crate::{
+    Binder, Builtin, DefinitionId, Diagnostic, Expr, ExprKind, Level, Result, Specification, Value,
+};
+
+/// The counts of a finished search, as TLC defines them.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct SearchCounts {
+    pub distinct: i32,
+    pub diameter: i32,
+}
+
+impl Specification {
+    fn find_builtin_definitions(&self, name: &str) -> Vec<DefinitionId> {
+        let is_match = |id: &DefinitionId| {
+            let definition = &self.definitions[*id];
+            definition.name == name
+                && is_builtin_source(&self.sources[definition.span.file as usize])
+        };
+        (0..self.definitions.len()).filter(is_match).collect()
+    }
+
+    /// Returns a node that satisfies `predicate` in `roots` or in the definitions that they use. It
+    /// does not look into the messages of `Print` and `Assert`.
+    pub fn find_used_node<'a>(
+        &'a self,
+        roots: impl IntoIterator<Item = &'a Expr>,
+        predicate: impl Fn(&Expr) -> bool,
+    ) -> Option<&'a Expr> {
+        let print_ids = self.find_builtin_definitions("PrintT");
+        let (mut pending, mut entered) = (Vec::from_iter(roots), HashSet::new());
+        while let Some(node) = pending.pop() {
+            match &node.kind {
+                _ if predicate(node) => return Some(node),
+                ExprKind::Builtin(Builtin::Assert, operands) => pending.push(&operands[0]),
+                ExprKind::Builtin(Builtin::Print, operands) => pending.push(&operands[1]),
+                kind => {
+                    if let ExprKind::Call(id, _) = kind {
+                        pending.extend(entered.insert(*id).then(|| &self.definitions[*id].body));
+                    }
+                    if !matches!(kind, ExprKind::Call(id, _) if print_ids.contains(id)) {
+                        node.visit_children(|child| pending.push(child));
+                    }
+                }
+            }
+        }
+        None
+    }
+
+    /// Replaces each node of the definitions for which `replace` returns another.
+    fn replace_nodes(&mut self, replace: &impl Fn(&Expr) -> Option<ExprKind>) {
+        fn visit(node: &mut Expr, replace: &impl Fn(&Expr) -> Option<ExprKind>) {
+            match replace(node) {
+                Some(kind) => node.kind = kind,
+                None => grow_stack(|| node.visit_children_mut(|child| visit(child, replace))),
+            }
+        }
+        self.definitions
+            .iter_mut()
+            .for_each(|it| visit(&mut it.body, replace));
+    }
+
+    /// Returns a copy in which `TLCGet` gives `counts`, for the postconditions.
+    pub fn bind_counts(&self, counts: SearchCounts) -> Self {
+        let (ids, mut result) = (self.find_builtin_definitions("TLCGet"), self.clone());
+        result.replace_nodes(&|node| {
+            let key = match &node.kind {
+                ExprKind::Builtin(Builtin::Apply, operands)
+                    if get_key(&operands[0], &ids) == Some("stats") =>
+                {
+                    get_string(&operands[1])
+                }
+                _ => get_key(node, &ids),
+            };
+            Some(ExprKind::Constant(Value::Int(match key? {
+                "distinct" => counts.distinct,
+                "diameter" => counts.diameter,
+                "queue" => 0,
+                _ => return None,
+            })))
+        });
+        result
+    }
+}
+
+fn get_string(node: &Expr) -> Option<&str> {
+    match &node.kind {
+        ExprKind::Constant(Value::String(text)) => Some(text.as_str()),
+        _ => None,
+    }
+}
+
+/// Returns the argument of `node`, if that is a call of one of `ids` with a string.
+fn get_key<'a>(node: &'a Expr, ids: &[DefinitionId]) -> Option<&'a str> {
+    match &node.kind {
+        ExprKind::Call(id, arguments) if ids.contains(id) => get_string(&arguments[0]),
+        _ => None,
+    }
+}
+
+/// Refuses a postcondition that needs more than [`SearchCounts`], before the search takes its time.
+pub(crate) fn check_postconditions(specification: &Specification) -> Result<()> {
+    if specification.postconditions.is_empty() {
+        return Ok(());
+    }
+    let bound = specification.bind_counts(SearchCounts::default());
+    let is_unsupported =
+        |node: &Expr| matches!(node.kind, ExprKind::Builtin(Builtin::Unsupported, _));
+    for postcondition in &bound.postconditions {
+        if bound
+            .find_used_node([&postcondition.formula], is_unsupported)
+            .is_some()
+        {
+            let feature = "a POSTCONDITION that uses more of TLC's run than the counts \"distinct\", \"diameter\" and \"queue\"";
+            return Err(Diagnostic::unsupported(postcondition.formula.span, feature));
+        }
+    }
+    Ok(())
+}
+
+/// Turns `TLCGet("level")` into a new last variable, if the search uses it. Returns whether it does.
+pub(crate) fn declare_level(
+    specification: &mut Specification,
+    config: &Config,
+    formulas: &Formulas,
+) -> bool {
+    let ids = specification.find_builtin_definitions("TLCGet");
+    let is_level = |node: &Expr| get_key(node, &ids) == Some("level");
+    let is_composition = |node: &Expr| matches!(node.kind, ExprKind::Builtin(Builtin::Compose, _));
+    let list_roots = || {
+        let names = config.list_formula_names().map(|name| &name.text);
+        let ignored = config.alias.iter().chain(&config.postconditions);
+        let is_searched = move |name: &&String| !ignored.clone().any(|it| it.text == **name);
+        names.filter(is_searched).map(|name| &formulas[name])
+    };
+    // A composition would count as two steps.
+    if specification
+        .find_used_node(list_roots(), is_level)
+        .is_none()
+        || specification
+            .find_used_node(list_roots(), is_composition)
+            .is_some()
+    {
+        return false;
+    }
+    let variable = specification.variables.len();
+    specification.variables.push("TLCGet(\"level\")".to_owned());
+    specification.replace_nodes(&|node| is_level(node).then_some(ExprKind::Variable(variable)));
+    true
+}
+
+/// Makes the variable of [`declare_level`] count the steps, and hides it in the view. The search
+/// keeps the first state of each view in breadth-first order, so its level is that of TLC.
+pub(crate) fn assign_level_variable(specification: &mut Specification) -> Result<()> {
+    let Some(mut behavior) = specification.behavior.take() else {
+        return Ok(());
+    };
+    let (variable, span) = (specification.variables.len() - 1, behavior.next.span);
+    let is_level = |node: &Expr| node.kind == ExprKind::Variable(variable);
+    if let Some(node) = specification.find_used_node([&behavior.init], is_level) {
+        return Err(Diagnostic::unsupported(
+            node.span,
+            "TLCGet(\"level\") in the initial predicate",
+        ));
+    }
+    let create = |builtin, operands| Expr::new(ExprKind::Builtin(builtin, operands), span);
+    let create_variable = |index| Expr::new(ExprKind::Variable(index), span);
+    let (level, one) = (create_variable(variable), Expr::create_index(1, span));
+    let next_level = create(Builtin::Add, vec![level.clone(), one.clone()]);
+    let increment = create(
+        Builtin::Equal,
+        vec![create(Builtin::Prime, vec![level.clone()]), next_level],
+    );
+    let start = create(Builtin::Equal, vec![level, one]);
+    behavior.init = Expr::new(
+        ExprKind::Builtin(Builtin::And, vec![start, behavior.init.clone()]),
+        behavior.init.span,
+    );
+    add_conjunct(
+        specification,
+        &mut behavior.next,
+        &increment,
+        &mut HashSet::new(),
+    );
+    specification.behavior = Some(behavior);
+    let variables = (0..variable).map(create_variable).collect();
+    specification
+        .view
+        .get_or_insert(create(Builtin::Tuple, variables));
+    Ok(())
+}
+
+/// Adds `conjunct` to each step of `action`, so that the steps keep their names.
+fn add_conjunct(
+    specification: &mut Specification,
+    action: &mut Expr,
+    conjunct: &Expr,
+    entered: &mut HashSet<DefinitionId>,
+) {
+    match &mut action.kind {
+        ExprKind::Builtin(builtin @ (Builtin::Or | Builtin::And), operands) => {
+            if *builtin == Builtin::And && operands.len() > 1 {
+                return operands.insert(0, conjunct.clone());
+            }
+            for operand in operands {
+                add_conjunct(specification, operand, conjunct, entered);
+            }
+        }
+        ExprKind::Binder(Binder::Exists, _, body) | ExprKind::Let(_, body) => {
+            add_conjunct(specification, body, conjunct, entered);
+        }
+        &mut ExprKind::Call(id, _)
+            if specification.definitions[id].level >= Level::Action
+                && !specification.definitions[id].is_recursive =>
+        {
+            if entered.insert(id) {
+                let mut body = specification.definitions[id].body.clone();
+                grow_stack(|| add_conjunct(specification, &mut body, conjunct, entered));
+                specification.definitions[id].body = body;
+            }
+        }
+        _ => action.kind = ExprKind::Builtin(Builtin::And, vec![conjunct.clone(), action.clone()]),
+    }
+}

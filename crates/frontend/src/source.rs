@@ -97,6 +97,8 @@ pub struct LowerRequest {
     pub witness: Option<usize>,
     pub checks_liveness: bool,
     pub uses_symmetry: bool,
+    /// The model is for random walks, which need no sets and soon meet values that no sample has.
+    pub is_simulated: bool,
     /// Names from [`LoweredSymmetry::Scalarsets`] that must not be permuted, each with the reason.
     pub rejected_scalarsets: BTreeMap<String, String>,
     /// The last result of [`Encoding::widen_layout`] in this run.

@@ -40,6 +40,7 @@ pub fn compile_model(
         witness: settings.witness,
         checks_liveness: settings.checks_liveness(),
         uses_symmetry: settings.symmetry_off_reason.is_none(),
+        is_simulated: spec.options.simulation.is_some(),
         layout_hint: spec.adjustments.layout_hint.clone(),
         ..LowerRequest::default()
     };

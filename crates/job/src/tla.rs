@@ -62,6 +62,7 @@ impl SourceModel for TlaSource {
             checks_liveness: request.checks_liveness,
             uses_symmetry: request.uses_symmetry,
             layout_hint: request.layout_hint.clone().unwrap_or_default(),
+            skips_pilot: request.is_simulated,
             stop: stop.clone(),
             ..LoweringOptions::default()
         };

@@ -176,7 +176,7 @@ impl Times {
             .iter()
             .any(|it| it.enabled.is_none() || it.taken.is_none())
         {
-            stepper.expand_state(state, None)?;
+            stepper.expand_state(state)?;
         }
         let rules = Vec::from_iter(stepper.iterate_steps(state).map(|step| step.0 as usize));
         for (index, constraint) in stepper.get_description().fairness.iter().enumerate() {

@@ -24,7 +24,7 @@ pub fn find_stranded_goal(
         if goals.is_empty() || visited.len() > max_state_count {
             return None;
         }
-        stepper.expand_state(&state, None).ok()?;
+        stepper.expand_state(&state).ok()?;
         let successors = stepper.list_steps(&state).into_iter().map(|step| step.1);
         pending.extend(successors.filter(|successor| visited.insert(successor.clone())));
     }

@@ -13,12 +13,12 @@ struct Node {
     depth: usize,
 }
 
-/// Searches from state `start` of `path`, with the rule set `rules` or with all rules.
+/// Searches from state `start` of `path`, along the rules for which `is_followed` holds.
 pub fn find_shortcut(
     stepper: &mut Stepper,
     path: &Counterexample,
     start: usize,
-    rules: Option<&[u64]>,
+    is_followed: impl Fn(u32) -> bool,
     max_state_count: usize,
 ) -> Option<Counterexample> {
     let root = Node {
@@ -34,11 +34,11 @@ pub fn find_shortcut(
         let depth = node.depth + 1;
         let is_in_bounds = depth < path.rules.len() && nodes.len() < max_state_count;
         (is_in_bounds && stepper.check_stop().is_ok()).then_some(())?;
-        if let Err(ending) = stepper.expand_state(state, rules) {
+        if let Err(ending) = stepper.expand_state(state) {
             break (parent, ending);
         }
         for (rule, successor) in stepper.list_steps(state) {
-            if !nodes.contains_key(&successor) {
+            if is_followed(rule) && !nodes.contains_key(&successor) {
                 let result = stepper.check_state(&successor);
                 let node = Node {
                     parent,

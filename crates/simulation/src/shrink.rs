@@ -230,7 +230,7 @@ impl Shrinker {
         let result = result.and_then(|()| {
             let state = &path.states[path.rules.len()];
             if best.kind == ViolationKind::Deadlock {
-                stepper.expand_state(state, None)?;
+                stepper.expand_state(state)?;
                 stepper.check_deadlock(state)?;
             }
             Ok(())
@@ -254,15 +254,14 @@ impl Shrinker {
     /// Searches breadth-first from the start state, and with only the rules of the best counterexample
     /// also from its middle. Returns whether that has found a shorter one.
     fn search_shortcut(&mut self, max_state_count: usize) -> bool {
-        let mut rules = vec![0; self.actions.len().div_ceil(64)];
-        for &rule in &self.best.rules {
-            rules[rule as usize / 64] |= 1 << (rule % 64);
-        }
-        let (middle, rules) = (self.best.states.len() / 2, Some(&rules[..]));
-        let searches = [(0, rules), (middle, rules), (0, None)].into_iter();
-        (searches.filter(|_| middle > 0)).any(|(start, rules)| {
-            let candidate =
-                find_shortcut(&mut self.stepper, &self.best, start, rules, max_state_count);
+        let mut is_used = vec![false; self.actions.len()];
+        (self.best.rules.iter()).for_each(|&rule| is_used[rule as usize] = true);
+        let middle = self.best.states.len() / 2;
+        let searches = [(0, false), (middle, false), (0, true)].into_iter();
+        (searches.filter(|_| middle > 0)).any(|(start, has_all_rules)| {
+            let is_followed = |rule: u32| has_all_rules || is_used[rule as usize];
+            let (stepper, path) = (&mut self.stepper, &self.best);
+            let candidate = find_shortcut(stepper, path, start, is_followed, max_state_count);
             self.accept_candidate(candidate)
         })
     }

@@ -114,10 +114,10 @@ impl Stepper {
         self.find_failure()
     }
 
-    /// Fires the rule set `selected`, or every rule.
-    pub fn expand_state(&mut self, state: &[u64], selected: Option<&[u64]>) -> Result<(), Ending> {
+    /// Fires every rule.
+    pub fn expand_state(&mut self, state: &[u64]) -> Result<(), Ending> {
         self.expansion_count += 1;
-        (self.expander).expand_states(state, selected, &mut self.expansion, &mut self.covers);
+        (self.expander).expand_states(state, None, &mut self.expansion, &mut self.covers);
         self.find_failure()
     }
 

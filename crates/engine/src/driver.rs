@@ -270,7 +270,7 @@ impl Driver {
         let is_timed = is_urgent || !checkpointer.interval.is_zero();
         let deadline = is_timed.then(|| Instant::now() + MAX_CHECKPOINT_TIME);
         if self.strategy == self.search.ledger.strategy
-            && let Some(shards) = executor.save_shards(deadline)
+            && let Some(shards) = executor.save_shards(&self.search.ledger.key, deadline)
         {
             self.has_unsaved_levels = deadline.is_some_and(|deadline| Instant::now() >= deadline);
             let ledger = self.search.ledger.clone();

@@ -14,6 +14,8 @@ pub enum Hook {
     CollectGarbage,
     /// Gives the flat space new, random dictionaries before each level.
     RandomCodecs,
+    /// Samples the flat space whenever it has doubled, and moves it to each new key.
+    ChangeKeys,
     /// Makes most levels of a random plan overrun.
     InterruptLevels,
     /// Plants a fault: a garbage collection ignores the visited sets and the histories.

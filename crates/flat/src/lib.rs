@@ -4,10 +4,12 @@
 //! of a run of fields in a dictionary. A [`KeyTable`] is a set of keys, and [`pack_rows`] stores a list
 //! of them. Every operation works on a batch, so that its cache misses overlap.
 
+mod agreed;
 mod codec;
 mod dictionary;
 mod hash;
 mod least_rows;
+mod ownership;
 mod packed_rows;
 mod partition;
 mod portable;
@@ -18,9 +20,11 @@ mod slots;
 mod table;
 mod terms;
 
+pub use agreed::{AgreedParts, NewValues, WireCodec};
 pub use codec::Codec;
 pub use dictionary::DictionaryScratch;
 pub use least_rows::LeastRows;
+pub use ownership::{KeyBits, StepSample};
 pub use packed_rows::{pack_rows, unpack_rows};
 pub use partition::propose_codec;
 pub use portable::{read_rows, write_rows};

@@ -9,7 +9,7 @@ use crate::packed_rows::validate_packed_rows;
 use crate::{Rows, get_width, pack_rows, unpack_rows};
 
 /// Bounds the memory that a few malformed bytes can claim.
-const MAX_WORD_COUNT: usize = 1 << 27;
+pub(crate) const MAX_WORD_COUNT: usize = 1 << 27;
 
 pub fn write_rows(rows: Rows<&[u64]>, bytes: &mut Vec<u8>) {
     let (mut lists, mut words) = (Vec::new(), rows.words.to_vec());

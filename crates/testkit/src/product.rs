@@ -36,6 +36,7 @@ pub fn draw_hooks(random: &mut fastrand::Rng) -> TestHooks {
         Hook::SkewedHash,
         Hook::CollectGarbage,
         Hook::RandomCodecs,
+        Hook::ChangeKeys,
         Hook::SampleEveryBatch,
     ];
     TestHooks {

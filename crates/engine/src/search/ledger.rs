@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
+use super::distribution::OwnershipKey;
 use super::findings::{Candidate, Findings, Statistics};
 use super::numbering::Numbering;
 use super::report::LevelReport;
@@ -58,6 +59,8 @@ pub struct Ledger {
     pub liveness: fleetcheck_liveness::Progress,
     /// The number of members that the search uses; 0 while it has a single shard.
     pub width: usize,
+    /// Selects the shard of a state in the flat space.
+    pub key: OwnershipKey,
     /// The duration of the levels.
     pub elapsed_micros: u64,
 }

@@ -3,8 +3,10 @@
 use std::cmp::max_by_key;
 use std::ops::{AddAssign, SubAssign};
 
+use fleetcheck_flat::NewValues;
 use serde::{Deserialize, Serialize};
 
+use super::distribution::DistributionProposal;
 use super::findings::{Findings, keep_least};
 use super::ledger::{Ledger, Level};
 use super::load::{Effort, Load};
@@ -81,6 +83,8 @@ pub struct Report {
     pub received: Traffic,
     /// The members that have asked to hand over their shards.
     pub leaving_members: Vec<u32>,
+    /// The values of parts that were sent without an id.
+    pub new_values: NewValues,
     pub result: StepResult,
 }
 
@@ -95,6 +99,8 @@ pub enum StepResult {
     Level(LevelReport),
     Rank(RankReport),
     Plan(PlanReport),
+    Sample(Vec<Vec<u8>>),
+    Distribution(DistributionProposal),
     Survey(SurveyReport),
     Audit(AuditReport),
     Liveness(fleetcheck_liveness::Report),
@@ -108,6 +114,7 @@ impl Report {
         use StepResult::*;
         self.interruption = self.interruption.max(other.interruption);
         self.leaving_members.extend(other.leaving_members);
+        self.new_values.merge(other.new_values);
         self.sent += other.sent;
         self.received += other.received;
         match (&mut self.result, other.result) {
@@ -117,6 +124,10 @@ impl Report {
             (Level(result), Level(other)) => result.merge(other),
             (Rank(result), Rank(other)) => result.merge(other),
             (Plan(result), Plan(other)) => result.merge(other),
+            (Sample(result), Sample(other)) => {
+                result.extend(other);
+                result.sort_unstable();
+            }
             (Survey(result), Survey(other)) => result.merge(other),
             (Audit(result), Audit(other)) => result.merge(other),
             (Liveness(result), Liveness(other)) => result.merge(other),
@@ -135,7 +146,9 @@ impl Report {
 pub struct InventoryReport {
     pub ledger: Ledger,
     pub planning: Box<PlanningSchedule>,
-    /// The shards of the ledger's strategy.
+    /// The greatest generation of agreed ids.
+    pub wire_generation: u32,
+    /// The shards of the ledger's strategy and key.
     pub shards: Vec<Assignment>,
     /// Each member with its capacity and its program's fingerprint.
     pub members: Vec<(u32, Capacity, u64)>,
@@ -145,10 +158,13 @@ impl InventoryReport {
     fn merge(&mut self, mut other: Self) {
         self.members.append(&mut other.members);
         *self.planning = self.planning.select_latest(*other.planning);
-        if self.ledger.strategy < other.ledger.strategy {
+        self.wire_generation = self.wire_generation.max(other.wire_generation);
+        let get_placement = |ledger: &Ledger| (ledger.strategy.clone(), ledger.key.clone());
+        let order = get_placement(&self.ledger).cmp(&get_placement(&other.ledger));
+        if order.is_lt() {
             self.shards.clear();
         }
-        if self.ledger.strategy <= other.ledger.strategy {
+        if order.is_le() {
             self.shards.append(&mut other.shards);
         }
         let get_rank = |ledger: &Ledger| {
@@ -158,7 +174,7 @@ impl InventoryReport {
                 ledger.width,
                 ledger.elapsed_micros,
             );
-            (ledger.strategy.clone(), progress)
+            (get_placement(ledger), progress)
         };
         self.ledger = max_by_key(std::mem::take(&mut self.ledger), other.ledger, get_rank);
     }

@@ -24,6 +24,15 @@ pub enum Step {
     Plan {
         next: LevelStep,
     },
+    /// Report a sample of the last closed level. The search then takes `width`, if there is one.
+    Sample {
+        width: Option<usize>,
+    },
+    /// One member proposes a distribution of the flat space from the `samples` of all.
+    Distribute {
+        width: Option<usize>,
+        samples: Samples,
+    },
     /// Report shards as pieces of about this many entries.
     Survey {
         piece_size: u64,
@@ -44,6 +53,16 @@ pub enum Step {
     Finished(Box<Summary>),
 }
 
+/// The encoded entries of each member.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Samples(pub Vec<Vec<u8>>);
+
+impl std::fmt::Debug for Samples {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter) -> std::fmt::Result {
+        write!(formatter, "{} samples", self.0.len())
+    }
+}
+
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct LevelStep {
     pub level: u32,
@@ -54,8 +73,16 @@ pub struct LevelStep {
 }
 
 impl Step {
-    /// Whether the round consumes what earlier ones sent. A planning round keeps that for the next
-    /// one, and the others discard it.
+    /// Whether the round leaves what earlier ones sent to the next one.
+    pub fn keeps_traffic(&self) -> bool {
+        matches!(
+            self,
+            Self::Plan { .. } | Self::Sample { .. } | Self::Distribute { .. }
+        )
+    }
+
+    /// Whether the round consumes what earlier ones sent. One that neither keeps nor consumes that
+    /// discards it.
     pub fn consumes_traffic(&self) -> bool {
         matches!(
             self,
@@ -68,7 +95,7 @@ impl Step {
         match self {
             Self::Level(step) | Self::Rank { next: step, .. } if step.is_replay => "rebuilding",
             Self::Inventory | Self::Seed | Self::Level(_) | Self::Rank { .. } => "exploring",
-            Self::Plan { .. } => "planning",
+            Self::Plan { .. } | Self::Sample { .. } | Self::Distribute { .. } => "planning",
             Self::Survey { .. } | Self::Transfer | Self::Install => "rebalancing",
             Self::Audit | Self::Finished(_) => "auditing",
             Self::Liveness(check) if check.is_constructing_counterexample() => "counterexample",

@@ -17,7 +17,9 @@ const MIN_SHARED_LEVEL_MICROS: u64 = 2000;
 const MIN_WIDENING_MICROS: u64 = 20_000;
 /// Each widening moves all entries, so there are few of them.
 const WIDENING_FACTOR: usize = 16;
-/// After a long level, the search takes enough members to leave each this much of it.
+/// Every member takes part in a barrier anyway, so a level with this many entries for each uses all.
+const MIN_ENTRIES_PER_MEMBER: u64 = 256;
+/// After another long level, the search takes enough members to leave each this much of it.
 const MIN_MEMBER_MICROS: u64 = 5_000;
 /// A barrier between members takes at least this long, and the part for each of them.
 const BARRIER_MICROS: u64 = 2000;
@@ -94,6 +96,12 @@ fn select_width(observation: Observation) -> usize {
             entry_count >= MIN_WIDE_LEVEL
                 || is_divisible && level_micros >= MIN_SHARED_LEVEL_MICROS,
         ),
+        Storage::Flat
+            if level_micros >= MIN_WIDENING_MICROS
+                && entry_count >= MIN_ENTRIES_PER_MEMBER * observation.member_count =>
+        {
+            usize::MAX
+        }
         Storage::Flat if is_divisible && level_micros >= MIN_WIDENING_MICROS => {
             wider.max((observation.total_level_micros / MIN_MEMBER_MICROS) as usize)
         }
@@ -239,6 +247,7 @@ mod tests {
             ("a short level", observe_level(1, 100_000, 10_000), 1),
             ("a longer one", observe_level(1, 100_000, 30_000), 16),
             ("a very long one", observe_level(1, 100_000, 2_000_000), 400),
+            ("entries for every member", observe_level(1, 200_000, 30_000), usize::MAX),
             ("levels are narrow again", observe_level(16, 100, 300), 0),
             ("one member suffices again", observe_level(16, 5000, 500), 1),
             ("but they do not fit on one", fill_memory(observe_level(16, 100, 300)), 16),

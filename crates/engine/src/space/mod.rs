@@ -11,12 +11,14 @@ pub mod layered;
 
 use std::ops::Range;
 
+use fleetcheck_flat::{KeyBits, NewValues};
 use fleetcheck_liveness::NodeSpace;
 
 pub use compiled::CompiledProblem;
 
 use crate::Tally;
 use crate::error::RoundResult;
+use crate::search::distribution::{DistributionProposal, WireAgreement};
 use crate::search::findings::Findings;
 use crate::search::report::AuditReport;
 
@@ -58,7 +60,7 @@ pub trait StateSpace: Send + Sync + Sized + 'static {
     /// Returns the weight of one orbit in [`Findings`].
     fn get_weight_divisor(&self) -> u128;
 
-    /// Overwrites `hashes` with a uniform hash of each entry's core, the same on every member.
+    /// Overwrites `hashes` with the hash that places each entry's core, the same on every member.
     fn hash_cores(&self, context: &mut Self::Context, entries: &[u64], hashes: &mut Vec<u64>);
     /// Returns the entry that stands for the concrete `state`.
     fn create_entry(&self, context: &mut Self::Context, state: &[u64]) -> RoundResult<Vec<u64>>;
@@ -184,6 +186,40 @@ pub trait StateSpace: Send + Sync + Sized + 'static {
         bytes: &[u8],
         entries: &mut Vec<u64>,
     ) -> RoundResult;
+    /// Like `encode_entries`, in any order, for the members of this epoch.
+    fn encode_messages(
+        &self,
+        context: &mut Self::Context,
+        entries: &[u64],
+        bytes: &mut Vec<u8>,
+    ) -> RoundResult {
+        self.encode_entries(context, entries, bytes)
+    }
+    /// Like `decode_entries`, for the result of `encode_messages`.
+    fn decode_messages(
+        &self,
+        context: &mut Self::Context,
+        bytes: &[u8],
+        entries: &mut Vec<u64>,
+    ) -> RoundResult {
+        self.decode_entries(context, bytes, entries)
+    }
+    /// Returns the values for which `encode_messages` has lacked an id since the last call.
+    fn take_new_values(&self, _context: &mut Self::Context) -> NewValues {
+        NewValues::default()
+    }
+    /// Makes the hashes of cores follow `key`, and messages use the ids of `agreement`.
+    fn adopt_distribution(&self, _key: &KeyBits, _agreement: &WireAgreement) {}
+    /// Derives a distribution over `member_count` members from the encoded `samples` of a level.
+    fn propose_distribution(
+        &self,
+        _context: &mut Self::Context,
+        _samples: &[Vec<u8>],
+        _member_count: usize,
+    ) -> RoundResult<DistributionProposal> {
+        Ok(DistributionProposal::default())
+    }
+
     /// Returns a form of `table`, which has no open level, that this member can decode. It keeps
     /// the indexes of `find_core`.
     fn encode_table(

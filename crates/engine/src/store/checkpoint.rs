@@ -36,6 +36,14 @@ pub struct Manifest {
     pub shards: Vec<SavedShard>,
 }
 
+impl Manifest {
+    /// Iterates over the segments that hold states.
+    fn iterate_segment_names(&self) -> impl Iterator<Item = String> {
+        let shards = self.shards.iter().filter(|shard| shard.total.count > 0);
+        shards.map(|shard| format_segment_name(&shard.range, self.ledger.key.sequence))
+    }
+}
+
 pub struct Checkpointer {
     directory: Arc<RunDirectory>,
     fingerprint: u64,
@@ -65,9 +73,8 @@ impl Checkpointer {
     pub fn read_manifest(&self) -> Option<Manifest> {
         let bytes = self.create_manifest_view().read_record(&mut 0).ok();
         let manifest = bytes.and_then(|bytes| postcard::from_bytes::<Manifest>(&bytes).ok());
-        let shards = manifest.iter().flat_map(|manifest| &manifest.shards);
-        let names =
-            foldhash::HashSet::from_iter(shards.map(|shard| format_segment_name(&shard.range)));
+        let names = manifest.iter().flat_map(Manifest::iterate_segment_names);
+        let names = foldhash::HashSet::from_iter(names);
         (self.directory).remove_files(|name| name != MANIFEST_NAME && !names.contains(name));
         manifest
     }
@@ -92,13 +99,11 @@ impl Checkpointer {
         let is_cancelled = Arc::clone(&self.is_cancelled);
         let is_urgent = is_urgent || self.interval.is_zero();
         let mut write_files = move || -> io::Result<()> {
-            for shard in
-                (manifest.shards.iter()).filter(|shard| !is_urgent && shard.total.count > 0)
-            {
+            for name in manifest.iterate_segment_names().filter(|_| !is_urgent) {
                 if is_cancelled.load(Relaxed) {
                     return Ok(());
                 }
-                RecordFile::new(&directory, &format_segment_name(&shard.range), 0).synchronize()?;
+                RecordFile::new(&directory, &name, 0).synchronize()?;
             }
             let final_path = file.path.clone();
             file.path.set_extension("new");

@@ -60,14 +60,15 @@ impl Storage {
         SenderLog::new(self.create_temporary_file("sent").filter(|_| is_enabled))
     }
 
-    /// `identity` is that of the strategy. A segment of another one reads as corrupt.
+    /// `identity` is that of the strategy and the key. A segment of another one reads as corrupt.
     pub fn create_shard<S: StateSpace>(
         &self,
         space: &Arc<S>,
         range: Range<u64>,
+        key_sequence: u32,
         identity: u64,
     ) -> Arc<OwnedShard<S>> {
-        let name = format_segment_name(&range);
+        let name = format_segment_name(&range, key_sequence);
         let segment =
             (self.directory.as_ref()).map(|directory| RecordFile::new(directory, &name, identity));
         let create_file =
@@ -86,6 +87,6 @@ impl Storage {
     }
 }
 
-fn format_segment_name(range: &Range<u64>) -> String {
-    format!("{:012x}-{:012x}.segment", range.start, range.end)
+fn format_segment_name(Range { start, end }: &Range<u64>, key_sequence: u32) -> String {
+    format!("{start:012x}-{end:012x}-{key_sequence}.segment")
 }

@@ -77,6 +77,13 @@ impl SenderLog {
         }
     }
 
+    /// Empties the log, whose ranges have lost their meaning.
+    pub fn forget_levels(&self) {
+        let state = &mut *self.0.lock();
+        state.levels.clear();
+        state.file.iter_mut().for_each(RecordFile::remove);
+    }
+
     /// Deletes the log for good.
     pub fn discard_levels(&self) {
         *self.0.lock() = State::default();

@@ -5,6 +5,7 @@ use std::time::Instant;
 
 use super::stealing::ChunkQueue;
 use crate::search::Search;
+use crate::search::distribution::OwnershipKey;
 use crate::search::report::Report;
 use crate::store::batch_store::RoundBatches;
 use crate::store::checkpoint::SavedShard;
@@ -29,8 +30,13 @@ pub trait Executor: Send {
     fn complete_levels(&mut self, level_count: u32);
     /// Returns the states that this member stores, which are concrete in the layered space.
     fn count_stored_states(&self) -> u128;
-    /// Writes segments until `deadline`. Returns `None` if no new manifest should describe them.
-    fn save_shards(&mut self, deadline: Option<Instant>) -> Option<Vec<SavedShard>>;
+    /// Writes segments until `deadline`. Returns `None` if no new manifest with `key` should describe
+    /// them.
+    fn save_shards(
+        &mut self,
+        key: &OwnershipKey,
+        deadline: Option<Instant>,
+    ) -> Option<Vec<SavedShard>>;
     /// Empties the shards and deletes their files.
     fn clear_shards(&mut self);
 }

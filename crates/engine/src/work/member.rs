@@ -18,6 +18,7 @@ use super::threads::Threads;
 use super::{level, persistence};
 use crate::alone::NoPeers;
 use crate::error::{Interruption, RoundError, RoundResult, describe_error};
+use crate::search::distribution::OwnershipKey;
 use crate::search::findings::Findings;
 use crate::search::load::{Effort, Load};
 use crate::search::placement::Capacity;
@@ -101,6 +102,7 @@ impl<S: StateSpace> ShardExecutor<S> {
         for state in self.threads.iterate_states() {
             report.sent += std::mem::take(&mut state.router.sent);
             report.received += std::mem::take(&mut state.router.received);
+            (report.new_values).merge(self.shards.space.take_new_values(&mut state.context));
             if result.is_err() {
                 Findings::default().drain_from(&mut state.findings);
             }
@@ -142,6 +144,7 @@ impl<S: StateSpace> ShardExecutor<S> {
 
     fn dispatch_step(&mut self, input: RoundInput) -> RoundResult<StepResult> {
         let (step, start) = (&input.search.step, Instant::now());
+        (self.shards.space).adopt_distribution(&input.search.ledger.key.bits, &input.search.wire);
         if let Step::Liveness(check) = step {
             return self.run_liveness_round(input, &check.operations);
         }
@@ -204,6 +207,7 @@ impl<S: StateSpace> ShardExecutor<S> {
     ) {
         let entry_count = report.levels.iter().map(|level| level.0.entry_count).sum();
         let micros = start.elapsed().as_micros() as u64;
+        tracing::trace!(step.level, entry_count, micros, "explored a level");
         if !step.is_replay && !step.is_stealing {
             self.effort.entry_count += entry_count;
             self.effort.micros += micros;
@@ -230,7 +234,9 @@ impl<S: StateSpace> ShardExecutor<S> {
 
     fn take_inventory(&mut self, input: RoundInput) -> RoundResult<InventoryReport> {
         let saved_shards = std::mem::take(&mut self.saved_shards);
+        let key = &input.search.ledger.key;
         if !saved_shards.is_empty() {
+            self.shards.key = key.clone();
             let ranges = saved_shards.iter().map(|saved| saved.range.clone());
             self.shards.owned = ranges
                 .map(|range| self.shards.create_shard(range))
@@ -257,7 +263,8 @@ impl<S: StateSpace> ShardExecutor<S> {
         Ok(InventoryReport {
             ledger: input.search.ledger.clone(),
             planning: input.search.planning.into(),
-            shards: self.shards.list_assignments(input.member),
+            wire_generation: input.search.wire.generation,
+            shards: self.shards.list_assignments(input.member, key),
             members: vec![(input.member, self.capacity, fingerprint)],
         })
     }
@@ -268,8 +275,14 @@ impl<S: StateSpace> ShardExecutor<S> {
         let is_new_map = !Arc::ptr_eq(&search.map, &self.shards.map);
         if is_new_map {
             self.effort = Effort::default();
-            self.shards.apply_map(&search.map, input.member);
-        } else if search.step.consumes_traffic() || search.in_flight.count == 0 {
+            if self.shards.key != search.ledger.key {
+                self.log.forget_levels();
+            }
+            (self.shards).apply_map(&search.map, &search.ledger.key, input.member);
+        } else if search.step.consumes_traffic()
+            || search.step.keeps_traffic()
+            || search.in_flight.count == 0
+        {
             return Ok(());
         }
         if !matches!(search.step, Step::Transfer) {
@@ -317,9 +330,13 @@ impl<S: StateSpace> Executor for ShardExecutor<S> {
         self.shards.measure_shards().1
     }
 
-    fn save_shards(&mut self, deadline: Option<Instant>) -> Option<Vec<SavedShard>> {
+    fn save_shards(
+        &mut self,
+        key: &OwnershipKey,
+        deadline: Option<Instant>,
+    ) -> Option<Vec<SavedShard>> {
         // A checkpoint that has not been loaded yet is better than the empty shards.
-        if !self.saved_shards.is_empty() {
+        if !self.saved_shards.is_empty() || self.shards.key != *key {
             return None;
         }
         let result = self.open_round(None, None, |round| {

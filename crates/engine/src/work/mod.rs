@@ -4,6 +4,7 @@
 mod audit;
 pub mod executor;
 mod level;
+mod level_sample;
 mod liveness;
 pub mod member;
 mod owned_shards;

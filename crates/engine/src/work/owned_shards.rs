@@ -5,8 +5,10 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use foldhash::HashMap;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::Hook;
+use crate::search::distribution::OwnershipKey;
 use crate::search::shard_map::{Assignment, ShardMap};
 use crate::space::StateSpace;
 use crate::store::{OwnedShard, Storage};
@@ -16,6 +18,8 @@ pub struct OwnedShards<S: StateSpace> {
     pub storage: Storage,
     /// Identifies the strategy in segments.
     identity: u64,
+    /// The key of the shards in `owned`.
+    pub key: OwnershipKey,
     pub map: Arc<ShardMap>,
     /// The index of this member in `map`.
     pub member: u32,
@@ -33,6 +37,7 @@ impl<S: StateSpace> OwnedShards<S> {
             space,
             storage,
             identity,
+            key: OwnershipKey::default(),
             map: Arc::default(),
             member: 0,
             has_liveness_graph: false.into(),
@@ -42,11 +47,15 @@ impl<S: StateSpace> OwnedShards<S> {
     }
 
     pub fn create_shard(&self, range: Range<u64>) -> Arc<OwnedShard<S>> {
-        self.storage.create_shard(&self.space, range, self.identity)
+        let key = postcard::to_stdvec(&self.key).expect("a key is serializable");
+        let identity = xxh3_64_with_seed(&key, self.identity);
+        (self.storage).create_shard(&self.space, range, self.key.sequence, identity)
     }
 
-    pub fn list_assignments(&self, owner: u32) -> Vec<Assignment> {
-        let assignments = self.owned.iter().map(|shard| Assignment {
+    /// Lists the shards, if they have `key`.
+    pub fn list_assignments(&self, owner: u32, key: &OwnershipKey) -> Vec<Assignment> {
+        let shards = self.owned.iter().filter(|_| self.key == *key);
+        let assignments = shards.map(|shard| Assignment {
             range: shard.range.clone(),
             owner,
             level_count: shard.level_count.load(Relaxed),
@@ -55,8 +64,12 @@ impl<S: StateSpace> OwnedShards<S> {
     }
 
     /// Keeps the shards that `map` gives to `member` unchanged, creates its others empty, and
-    /// retires the rest.
-    pub fn apply_map(&mut self, map: &Arc<ShardMap>, member: u32) {
+    /// retires the rest. Another `key` retires all.
+    pub fn apply_map(&mut self, map: &Arc<ShardMap>, key: &OwnershipKey, member: u32) {
+        if self.key != *key {
+            self.key = key.clone();
+            self.retired.append(&mut self.owned);
+        }
         let previous = self.owned.drain(..);
         let mut previous = HashMap::from_iter(previous.map(|shard| (shard.range.clone(), shard)));
         (self.map, self.member) = (Arc::clone(map), member);

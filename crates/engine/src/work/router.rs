@@ -21,7 +21,7 @@ const LOCAL_WORDS: usize = 1 << 16;
 const LOCAL_FLUSH_WORDS: (usize, usize) = (256, 4096);
 /// Likewise for other members.
 const REMOTE_WORDS: usize = 1 << 18;
-const REMOTE_FLUSH_WORDS: (usize, usize) = (512, 1 << 15);
+const REMOTE_FLUSH_WORDS: (usize, usize) = (4096, 1 << 15);
 /// A thread waits for a shard's lock only once its buffer is this many times too full.
 const MAX_OVERFLOW_FACTOR: usize = 4;
 

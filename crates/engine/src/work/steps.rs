@@ -3,7 +3,7 @@
 use super::executor::RoundInput;
 use super::ranking::LevelNumbers;
 use super::round::Round;
-use super::{audit, level, transfer};
+use super::{audit, level, level_sample, transfer};
 use crate::error::RoundResult;
 use crate::search::load::Effort;
 use crate::search::report::{StepResult, SurveyReport};
@@ -30,6 +30,22 @@ pub fn run_step<S: StateSpace>(
         Step::Rank { next, phase } => {
             StepResult::Rank(numbers.run_phase(round, input, *next, phase)?)
         }
+        Step::Sample { .. } => {
+            let sample = level_sample::sample_level(round, &input.search.ledger)?;
+            StepResult::Sample(vec![sample])
+        }
+        Step::Distribute { .. } if input.search.map.shards[0].owner != input.member => {
+            StepResult::None
+        }
+        Step::Distribute { width, samples } => {
+            let context = &mut round.threads.get_first_state(space).context;
+            let member_count = input.search.count_owners(*width);
+            StepResult::Distribution(space.propose_distribution(
+                context,
+                &samples.0,
+                member_count,
+            )?)
+        }
         Step::Survey { piece_size } => StepResult::Survey(SurveyReport {
             pieces: round.visit_shards(|state, shard| {
                 transfer::survey_shard(&mut state.context, shard, *piece_size, destinations)
@@ -37,9 +53,7 @@ pub fn run_step<S: StateSpace>(
             efforts: vec![(input.member, effort)],
         }),
         Step::Transfer => {
-            round.run_tasks(&destinations.shards.retired, |state, shard| {
-                transfer::redistribute_shard(state, shard, destinations)
-            })?;
+            transfer::redistribute_shards(round)?;
             StepResult::None
         }
         Step::Install => {

@@ -2,6 +2,7 @@
 
 use std::sync::atomic::Ordering::Relaxed;
 
+use super::round::Round;
 use super::router::Destinations;
 use super::threads::ThreadState;
 use crate::error::RoundResult;
@@ -61,27 +62,30 @@ pub fn survey_shard<S: StateSpace>(
     Ok(pieces)
 }
 
-/// Sends every level of a shard that the map no longer has, and empties the shard.
-pub fn redistribute_shard<S: StateSpace>(
-    ThreadState {
-        context, router, ..
-    }: &mut ThreadState<S>,
-    shard: &OwnedShard<S>,
-    destinations: &Destinations<S>,
-) -> RoundResult {
-    let (states, mut entries) = (shard.states.lock(), Vec::new());
-    for index in 0..states.history.get_chunk_count() {
-        destinations.space.get_compiled().check_abort()?;
-        (states.history.get_chunk(index)).read_entries(
-            destinations.space,
-            context,
-            &mut entries,
-        )?;
-        let channel = Channel::Transfers(states.history.get_header(index).level);
-        router.send_messages(channel, &entries, false, context, destinations)?;
+/// Sends every level of the shards that the map no longer has, and empties them.
+pub fn redistribute_shards<S: StateSpace>(round: &mut Round<S>) -> RoundResult {
+    let (destinations, mut chunks) = (round.destinations, Vec::new());
+    for shard in &destinations.shards.retired {
+        let mut states = shard.states.lock();
+        states.discard_table();
+        let (history, indexes) = (&states.history, 0..states.history.get_chunk_count());
+        chunks.extend(
+            indexes.map(|index| (history.get_chunk_level(index), history.get_chunk(index))),
+        );
     }
-    drop(states);
-    shard.clear();
+    // A change of level flushes every buffer, so all shards go through the levels together.
+    chunks.sort_by_key(|(level, _)| *level);
+    round.run_tasks(&chunks, |state, (level, chunk)| {
+        let (context, mut entries) = (&mut state.context, Vec::new());
+        chunk.read_entries(destinations.space, context, &mut entries)?;
+        let channel = Channel::Transfers(*level);
+        (state.router).send_messages(channel, &entries, false, context, destinations)
+    })?;
+    destinations
+        .shards
+        .retired
+        .iter()
+        .for_each(|shard| shard.clear());
     Ok(())
 }
 

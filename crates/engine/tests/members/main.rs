@@ -4,6 +4,7 @@
 //! and every kind of file, and check how much work a recovery repeats.
 
 mod disk_tests;
+mod distribution_tests;
 mod flat_tests;
 mod loss_tests;
 mod placement_tests;

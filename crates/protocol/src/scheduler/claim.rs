@@ -8,9 +8,8 @@ use crate::status::LevelTiming;
 
 /// A run that keeps its members busy for this long asks for more.
 const GROWTH_INTERVAL: Duration = Duration::from_millis(250);
-pub const FIRST_GROWTH_FACTOR: usize = 16;
-/// Each growth costs an epoch, so a run that keeps several members busy takes a larger step.
-const GROWTH_FACTOR: usize = 64;
+/// Each growth costs an epoch, so the steps are large.
+pub const GROWTH_FACTOR: usize = 64;
 /// Members are busy if they compute for this share of the time.
 const MIN_BUSY_SHARE: f64 = 0.5;
 /// After `LONG_EPOCH`, the cost of one more epoch is negligible, and this share is enough.
@@ -113,12 +112,7 @@ impl Claim {
             || is_measured && mean_compute_time.div_duration_f64(wall_time) >= min_busy_share;
         if is_busy || is_short_of_memory {
             self.class = self.class.max(Class::Large);
-            let factor = if member_count == 1 {
-                FIRST_GROWTH_FACTOR
-            } else {
-                GROWTH_FACTOR
-            };
-            self.demand = self.demand.max(member_count * factor);
+            self.demand = self.demand.max(member_count * GROWTH_FACTOR);
         }
         if is_measured {
             self.restart_window(now);

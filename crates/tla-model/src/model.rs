@@ -13,7 +13,9 @@ use crate::learning::TreeLearner;
 use crate::machine::Machine;
 
 /// The limit on the caches of an expander that has no memory account.
-const DEFAULT_CACHE_BYTES: u64 = 32 << 20;
+const DEFAULT_CACHE_BYTES: u64 = 64 << 20;
+/// With less, a thread would spend its time on copying the template.
+const MIN_CACHE_BYTES: u64 = 2 << 20;
 /// The caches are measured after this many calls, or this many evaluated nodes.
 const CALLS_PER_CHECK: u32 = 1 << 6;
 const STEPS_PER_CHECK: u64 = 1 << 18;
@@ -137,7 +139,7 @@ impl TlaExpander {
             template: template.clone(),
             digest: digest.clone(),
             machine: None,
-            template_bytes: template.count_bytes(),
+            template_bytes: 2 * template.count_bytes(),
             memory: None,
             call_count: 0,
             checked_step_count: 0,
@@ -146,18 +148,19 @@ impl TlaExpander {
         }
     }
 
-    /// Charges the caches to the run, or discards them if they exceed the thread's share.
+    /// Charges the caches to the run, or discards them if they exceed the thread's share. Their
+    /// vectors and tables may have twice the capacity that they use.
     #[cold]
     fn limit_caches(&mut self) {
         let Some(machine) = &self.machine else {
             return;
         };
-        let (mut bytes, memory) = (machine.count_bytes(), self.memory.as_ref());
+        let (mut bytes, memory) = (2 * machine.count_bytes(), self.memory.as_ref());
         let limit = memory.map_or(DEFAULT_CACHE_BYTES, |it| it.budget.get_thread_cache_limit());
         self.checked_step_count = machine.runner.evaluator.step_count;
         // After a stop, the caches may hold a partial result.
         if machine.runner.evaluator.was_stopped
-            || bytes.saturating_sub(self.template_bytes) as u64 > limit
+            || bytes.saturating_sub(self.template_bytes) as u64 > limit.max(MIN_CACHE_BYTES)
         {
             self.remarks = self.take_remarks();
             (self.machine, bytes) = (None, 0);

@@ -14,6 +14,8 @@ use crate::system::System;
 use crate::value::Value;
 
 const MAX_WALK_LENGTH: usize = 160;
+/// Every thread copies the values of the sample, so walks end when those take this much memory.
+const MAX_SAMPLE_BYTES: usize = 6 << 20;
 /// The work for one successor besides evaluation, in evaluated nodes.
 const SUCCESSOR_STEP_COUNT: u64 = 16;
 
@@ -38,6 +40,7 @@ pub struct Sampler<'a> {
     frontier: Vec<usize>,
     pub expansion_count: usize,
     random: fastrand::Rng,
+    byte_limit: usize,
 }
 
 /// Returns the successors of `state` as tuples, up to a fault if there is one. An initial predicate
@@ -127,6 +130,7 @@ impl<'a> Sampler<'a> {
             frontier: Vec::new(),
             expansion_count: 0,
             random: fastrand::Rng::with_seed(0),
+            byte_limit: 0,
         };
         sampler.roots = (initial_states.iter())
             .filter_map(|&state| sampler.add_state(state))
@@ -138,7 +142,13 @@ impl<'a> Sampler<'a> {
                 sampler.expand_state(index, true);
             }
         }
+        sampler.byte_limit =
+            sampler.evaluator.count_bytes() + (MAX_SAMPLE_BYTES << witnesses.len().min(2));
         sampler
+    }
+
+    pub fn is_full(&self) -> bool {
+        self.evaluator.count_bytes() > self.byte_limit
     }
 
     /// Where the view fails, `state` gets the derived values of the first state, if there is one.
@@ -212,7 +222,10 @@ impl<'a> Sampler<'a> {
     }
 
     fn run_walks(&mut self, step_count: u64) -> bool {
-        while self.evaluator.step_count < step_count && self.evaluator.check_stop().is_ok() {
+        while self.evaluator.step_count < step_count
+            && !self.is_full()
+            && self.evaluator.check_stop().is_ok()
+        {
             let Some(unexpanded) = self.pop_frontier() else {
                 return true;
             };
@@ -230,7 +243,7 @@ impl<'a> Sampler<'a> {
     fn run_walk(&mut self, mut index: usize, step_count: u64) {
         let mut weights = FxHashMap::default();
         for _ in 0..MAX_WALK_LENGTH >> self.random.u32(0..4) {
-            if self.evaluator.step_count >= step_count {
+            if self.evaluator.step_count >= step_count || self.is_full() {
                 return;
             }
             if self.states[index].successors.is_none() {

@@ -9,7 +9,7 @@ use fleetcheck_tla::{
 
 use crate::code::{Closure, Code, NodeKind};
 use crate::compiler::Compiler;
-use crate::compiler::nodes::{create_builtin, remove_caches};
+use crate::compiler::nodes::{create_builtin, create_node, remove_caches};
 use crate::evaluator::Evaluator;
 use crate::handlers::split_handlers;
 use crate::symmetry::Asymmetries;
@@ -79,7 +79,10 @@ pub fn compile_system(
         rules: Vec::new(),
         invariants: compile_formulas(&mut compiler, &specification.invariants)?,
         initial_properties: compile_formulas(&mut compiler, &specification.initial_properties)?,
-        action_properties: compile_formulas(&mut compiler, &specification.action_properties)?,
+        action_properties: (compile_formulas(&mut compiler, &specification.action_properties)?
+            .iter())
+        .map(test_narrow_action_first)
+        .collect(),
         constraints: compile_formulas(&mut compiler, &specification.constraints)?,
         action_constraints: compile_formulas(&mut compiler, &specification.action_constraints)?,
         view: view
@@ -143,6 +146,35 @@ fn compile_formulas<'a>(
     (formulas.iter())
         .map(|named| compiler.compile_formula(&named.formula))
         .collect()
+}
+
+/// Rewrites each conjunct `[A]_v` of `property` in which `A` reads few of the variables of `v`. The
+/// test of `v` would make a rule read every variable that it writes.
+fn test_narrow_action_first(property: &Code) -> Code {
+    match &property.kind {
+        NodeKind::Builtin(Builtin::And, conjuncts) => create_builtin(
+            Builtin::And,
+            conjuncts
+                .iter()
+                .map(test_narrow_action_first)
+                .collect::<Vec<_>>(),
+        ),
+        NodeKind::Builtin(Builtin::Or, operands)
+            if let [stutter, action, subscript] = &operands[..]
+                && let (NodeKind::Attempt(_), NodeKind::Unchanged(variables)) =
+                    (&stutter.kind, &subscript.kind)
+                && 3 * action.facts.variable_mask.count_ones() as usize <= variables.len() =>
+        {
+            create_builtin(
+                Builtin::Or,
+                [
+                    create_node(NodeKind::Attempt(action.clone())),
+                    property.clone(),
+                ],
+            )
+        }
+        _ => property.clone(),
+    }
 }
 
 fn split_view(view: &Code, variable_count: usize) -> View {

@@ -49,6 +49,13 @@ impl Dictionary {
         &self.encodings[(code - self.size) as usize]
     }
 
+    /// Reads the encodings of local `codes`, so that their cache misses overlap.
+    #[inline]
+    pub fn preload_encodings(&self, codes: impl Iterator<Item = u32>) {
+        let lengths = codes.map(|code| self.encodings[(code - self.size) as usize].len());
+        std::hint::black_box(lengths.sum::<usize>());
+    }
+
     pub fn count_local_codes(&self) -> usize {
         self.encodings.len()
     }

@@ -4,8 +4,9 @@
 //! local codes. A slot's code is the sum of its bits and its extension. Like local codes, rows are
 //! meaningful only on one thread.
 
+use super::codec::write_escape;
 use super::{Bits, Codec};
-use crate::fault::{Fallible, Fault};
+use crate::fault::Fault;
 use crate::memo::Inputs;
 
 /// An extension gets this many bits more than it needs.
@@ -65,6 +66,15 @@ impl RowSlot {
             mask[bits.word as usize] |= bits.get_mask();
         }
     }
+}
+
+/// The buffers for writing the overflow areas of a batch, slot by slot.
+#[derive(Clone, Default)]
+pub struct EscapeWriter {
+    /// Per row, the bytes that are written.
+    lengths: Vec<u32>,
+    /// Each row in which the current slot is escaped, with its code.
+    escapes: Vec<(u32, u32)>,
 }
 
 #[derive(Clone)]
@@ -141,29 +151,61 @@ impl RowLayout {
         (escapes.iter()).try_for_each(|&(slot, code)| self.slots[slot as usize].set_code(row, code))
     }
 
-    /// Writes the slots of `state`, whose overflow areas are 0. `escapes` is a buffer.
-    #[inline]
-    pub fn write_state(
+    /// Writes `rows` to `states`, whose overflow areas are 0. Returns the rows that do not fit those,
+    /// in ascending order.
+    pub fn write_states(
         &self,
         codec: &Codec,
-        row: &[u64],
-        escapes: &mut Vec<(u32, u32)>,
-        state: &mut [u64],
-    ) -> Fallible<()> {
-        for (&word, &value) in self.state_words.iter().zip(row) {
-            state[word] = value;
+        rows: &[u64],
+        writer: &mut EscapeWriter,
+        states: &mut [u64],
+    ) -> Vec<usize> {
+        let (length, mut overflows) = (codec.layout.word_count, Vec::new());
+        let rows = rows.chunks_exact(self.word_count);
+        for (index, &word) in self.state_words.iter().enumerate() {
+            (states.chunks_exact_mut(length).zip(rows.clone()))
+                .for_each(|(state, row)| state[word] = row[index]);
         }
-        escapes.resize(self.extended_slots.len(), (0, 0));
-        let mut count = 0;
-        for &index in &self.extended_slots {
-            let slot = &self.slots[index as usize];
-            escapes[count] = (index, slot.get_code(row));
-            count += usize::from(slot.is_escaped(row));
+        let EscapeWriter { lengths, escapes } = writer;
+        let mut slots = self
+            .extended_slots
+            .iter()
+            .map(|&slot| slot as usize)
+            .peekable();
+        for segment in codec
+            .layout
+            .segments
+            .iter()
+            .filter(|_| !self.extended_slots.is_empty())
+        {
+            lengths.clear();
+            lengths.resize(rows.len(), 0);
+            escapes.resize(rows.len(), (0, 0));
+            while let Some(slot) = slots.next_if(|&slot| slot < segment.slots.end) {
+                let (slot, mut count) = (self.slots[slot], 0);
+                for (row, index) in rows.clone().zip(0..) {
+                    escapes[count] = (index, slot.get_code(row));
+                    count += usize::from(slot.is_escaped(row));
+                }
+                let dictionary = &codec.dictionaries[slot.dictionary as usize];
+                dictionary.preload_encodings(escapes[..count].iter().map(|escape| escape.1));
+                for &(row, code) in &escapes[..count] {
+                    let (row, area) = (row as usize, segment.overflow_words.clone());
+                    let bytes: &mut [u8] =
+                        bytemuck::cast_slice_mut(&mut states[row * length..][area]);
+                    match write_escape(
+                        &mut bytes[lengths[row] as usize..],
+                        dictionary.get_encoding(code),
+                    ) {
+                        Some(length) => lengths[row] += length as u32,
+                        None => overflows.push(row),
+                    }
+                }
+            }
         }
-        match count {
-            0 => Ok(()),
-            _ => codec.encode_escapes(&escapes[..count], state),
-        }
+        overflows.sort_unstable();
+        overflows.dedup();
+        overflows
     }
 
     /// Makes the first of `rows` the state of `inputs`, and a second one its successor.

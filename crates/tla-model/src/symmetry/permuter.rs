@@ -2,10 +2,9 @@
 
 use std::sync::Arc;
 
-use rustc_hash::FxHashMap;
-
 use super::maps::PermutationMaps;
 use crate::layout::{Codec, Halt, RowLayout};
+use crate::tables::MaskedTable;
 use crate::value::functions::permute_value;
 
 const UNKNOWN_IMAGE: u32 = u32::MAX;
@@ -17,8 +16,13 @@ pub struct Permuter {
     /// Per permutation that has been used, the images at [`PermutationMaps::image_starts`].
     images: Vec<Vec<u32>>,
     image_count: usize,
-    /// By permutation, dictionary and local code.
-    local_images: FxHashMap<(u32, u32, u32), u32>,
+    /// From a permutation and the result of [`create_key`] to the image of a local code, plus 1.
+    local_images: MaskedTable,
+}
+
+#[inline]
+fn create_key(dictionary: u32, code: u32) -> [u64; 1] {
+    [u64::from(dictionary) << 32 | u64::from(code)]
 }
 
 #[cold]
@@ -40,13 +44,13 @@ impl Permuter {
         Self {
             images: vec![Vec::new(); maps.list.len()],
             image_count: 0,
-            local_images: FxHashMap::default(),
+            local_images: MaskedTable::new(&[u64::MAX]),
             maps: maps.into(),
         }
     }
 
     pub fn count_bytes(&self) -> usize {
-        4 * self.image_count + 17 * self.local_images.capacity()
+        4 * self.image_count + self.local_images.count_bytes()
     }
 
     #[inline]
@@ -66,12 +70,17 @@ impl Permuter {
         code: u32,
     ) -> u32 {
         if code >= codec.dictionaries[dictionary as usize].size {
-            let entry = self
+            let key = create_key(dictionary, code);
+            if let Some(image) = self
                 .local_images
-                .entry((permutation as u32, dictionary, code));
-            return *entry.or_insert_with(|| {
-                compute_image(&self.maps, codec, permutation, dictionary, code)
-            });
+                .find_value(permutation as u32, &key)
+                .checked_sub(1)
+            {
+                return image;
+            }
+            let image = compute_image(&self.maps, codec, permutation, dictionary, code);
+            (self.local_images).insert_value(permutation as u32, &key, image + 1);
+            return image;
         }
         let Some(start) = self.maps.image_starts[dictionary as usize] else {
             return code;
@@ -84,9 +93,43 @@ impl Permuter {
         *image
     }
 
+    /// Applies to each of `rows` its entry of `permutations`.
+    pub fn permute_rows(
+        &mut self,
+        layout: &RowLayout,
+        codec: &mut Codec,
+        permutations: &[u32],
+        rows: &mut [u64],
+    ) -> Result<(), Halt> {
+        // The cache misses overlap if the entries are read first.
+        for slot in layout
+            .extended_slots
+            .iter()
+            .map(|&slot| &layout.slots[slot as usize])
+        {
+            let mut sum = 0;
+            for (row, &permutation) in rows.chunks_exact(layout.word_count).zip(permutations) {
+                let is_used = slot.is_escaped(row) & (permutation != 0);
+                let key = create_key(slot.dictionary, slot.get_code(row) * u32::from(is_used));
+                sum ^= self
+                    .local_images
+                    .guess_value(permutation * u32::from(is_used), &key);
+            }
+            std::hint::black_box(sum);
+        }
+        let mut source = smallvec::SmallVec::<[u64; 16]>::from_elem(0, layout.word_count);
+        for (row, &permutation) in rows.chunks_exact_mut(layout.word_count).zip(permutations) {
+            if permutation != 0 {
+                source.copy_from_slice(row);
+                self.permute_row((layout, codec), permutation as usize, &source, row)?;
+            }
+        }
+        Ok(())
+    }
+
     /// Overwrites `image`.
-    #[inline]
-    pub fn permute_row(
+    #[inline(always)]
+    fn permute_row(
         &mut self,
         (layout, codec): (&RowLayout, &mut Codec),
         permutation: usize,

@@ -3,13 +3,12 @@
 use std::ops::Range;
 
 use super::learning::GroupId;
+use super::planted::PlantedFault;
 use super::{Comparability, MaskedTable};
 use crate::layout::{Bits, Codec, RowLayout};
 use crate::memo::Tracer;
 use crate::value::Value;
 
-/// A table is judged after this many misses.
-const MISS_WINDOW: u32 = 1 << 12;
 /// With fewer lookups per miss, or more entries, following the trees is faster.
 const MIN_LOOKUPS_PER_MISS: u64 = 3;
 const MAX_ENTRY_COUNT: usize = 1 << 17;
@@ -51,7 +50,7 @@ pub struct Group {
     /// The part of `lookup_count` that the policies of the trees know.
     pub reported_count: u64,
     window_start: u64,
-    miss_count: u32,
+    miss_count: u64,
 }
 
 impl Group {
@@ -67,12 +66,13 @@ impl Group {
         size_of::<Self>() + self.table.count_bytes()
     }
 
-    pub fn count_miss(&mut self) {
-        self.miss_count += u32::from(!self.is_direct);
-        if self.miss_count == MISS_WINDOW {
+    /// The table is judged after `miss_window` misses.
+    pub fn count_miss(&mut self, miss_window: u64) {
+        self.miss_count += u64::from(!self.is_direct);
+        if self.miss_count == miss_window {
             let lookup_count = self.lookup_count - self.window_start;
             (self.window_start, self.miss_count) = (self.lookup_count, 0);
-            if lookup_count < MIN_LOOKUPS_PER_MISS * u64::from(MISS_WINDOW)
+            if lookup_count < MIN_LOOKUPS_PER_MISS * miss_window
                 || self.table.count_entries() > MAX_ENTRY_COUNT
             {
                 (self.is_direct, self.table) = (true, MaskedTable::default());
@@ -166,6 +166,9 @@ impl Tracer for ReadMask<'_> {
     }
 
     fn read_slot(&mut self, slot: usize) {
+        if PlantedFault::MissingRead.is_planted() {
+            return;
+        }
         let (slots, side) = (
             &self.layout.slots,
             usize::from(slot >= self.layout.slots.len()),

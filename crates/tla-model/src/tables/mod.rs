@@ -11,6 +11,7 @@ mod comparability;
 mod effects;
 mod group;
 mod learning;
+pub mod planted;
 mod table;
 
 use std::ops::Range;

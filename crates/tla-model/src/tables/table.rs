@@ -4,8 +4,8 @@ use super::Batch;
 
 const MULTIPLIER: u64 = 0x9e37_79b9_7f4a_7c15;
 const MIN_CAPACITY: usize = 8;
-/// A smaller table is at most a quarter full, and a larger one half.
-const MAX_SPARSE_CAPACITY: usize = 1 << 12;
+/// Up to each capacity, the buckets per entry. Most lookups should end in their first bucket.
+const LOAD_DIVISORS: [(usize, usize); 3] = [(1 << 11, 8), (1 << 14, 4), (usize::MAX, 2)];
 
 #[derive(Clone)]
 pub struct MaskedTable {
@@ -82,13 +82,23 @@ impl MaskedTable {
 
     /// Overwrites `values` with the result of `guess_value` for each row and the tag 0.
     pub fn guess_values(&self, batch: Batch, values: &mut Vec<u32>) {
-        let rows = batch.words.chunks_exact(batch.stride);
-        values.clear();
+        values.resize(batch.count_rows(), 0);
         match self.parts[..] {
-            [a] => values.extend(rows.map(|row| self.guess_with_parts(&[a], 0, row))),
-            [a, b] => values.extend(rows.map(|row| self.guess_with_parts(&[a, b], 0, row))),
-            [a, b, c] => values.extend(rows.map(|row| self.guess_with_parts(&[a, b, c], 0, row))),
-            _ => values.extend(rows.map(|row| self.guess_value(0, row))),
+            [a] => self.guess_batch(&[a], batch, values),
+            [a, b] => self.guess_batch(&[a, b], batch, values),
+            [a, b, c] => self.guess_batch(&[a, b, c], batch, values),
+            [a, b, c, d] => self.guess_batch(&[a, b, c, d], batch, values),
+            _ => self.guess_batch(&self.parts, batch, values),
+        }
+    }
+
+    #[inline(always)]
+    fn guess_batch(&self, parts: &[(usize, u64)], batch: Batch, values: &mut [u32]) {
+        for (value, row) in values
+            .iter_mut()
+            .zip(batch.words.chunks_exact(batch.stride))
+        {
+            *value = self.guess_with_parts(parts, 0, row);
         }
     }
 
@@ -138,7 +148,8 @@ impl MaskedTable {
     /// `value` is not 0, and there is no entry for `tag` and `row`.
     pub fn insert_value(&mut self, tag: u32, row: &[u64], value: u32) {
         let capacity = 1 << (u64::BITS - self.shift);
-        if self.entry_count * if capacity < MAX_SPARSE_CAPACITY { 4 } else { 2 } >= capacity {
+        let load = LOAD_DIVISORS.iter().find(|load| capacity <= load.0);
+        if load.is_some_and(|load| self.entry_count * load.1 >= capacity) {
             let old =
                 std::mem::replace(self, Self::with_capacity(self.parts.clone(), 2 * capacity));
             let buckets = old.buckets.chunks_exact(old.parts.len() + 1);

@@ -2,6 +2,7 @@
 
 mod generator;
 mod learning;
+mod tables;
 
 use std::cell::RefCell;
 use std::collections::{BTreeSet, HashSet};
@@ -341,6 +342,10 @@ fn compare_specification(specification: &Specification, seed: u64, coverage: &mu
             assert!(is_equal, "the learned rules differ from the evaluator");
             coverage.learned_count += 1;
         }
+        assert!(
+            tables::compare_tables(&lowered.get_model(), STATE_COUNT),
+            "the tables differ from the evaluator"
+        );
         match reference.compare_model(&lowered, lowered.get_model()) {
             Ok(()) => return,
             Err(state) => options.layout_hint = lowered.widen_layout(&state),

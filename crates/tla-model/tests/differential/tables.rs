@@ -1,0 +1,124 @@
+//! Compares an expander whose tables grow over a search with new ones, which have no entries.
+
+use std::collections::{HashSet, VecDeque};
+use std::sync::Arc;
+
+use fleetcheck_model::{Expander, Expansion, FailureId, Instance, Model, Outcome};
+use fleetcheck_tla_model::{LoweringOptions, PLANTED_FAULT, PlantedFault, lower_specification};
+use itertools::Itertools;
+
+use crate::load_specification;
+
+const MAX_BATCH_LENGTH: usize = 40;
+
+#[derive(Debug, Default, PartialEq)]
+struct Firings {
+    /// Each with its rule.
+    successors: Vec<(u32, Vec<u64>)>,
+    pruned_rules: Vec<u32>,
+    failures: Vec<(u32, FailureId)>,
+}
+
+fn expand_batch(
+    model: &dyn Model,
+    expander: &mut dyn Expander,
+    states: &[Vec<u64>],
+) -> Vec<Firings> {
+    let (description, mut expansion) = (model.get_description(), Expansion::default());
+    expander.expand_states(&states.concat(), None, &mut expansion, &mut []);
+    let mut lists = states.iter().map(|_| Firings::default()).collect_vec();
+    let successors = expansion.get_successors().chunks(description.word_count);
+    for (step, successor) in expansion.get_transitions().iter().zip(successors) {
+        (lists[step.source as usize].successors).push((step.rule, successor.to_vec()));
+    }
+    for step in expansion.pruned.iter().sorted() {
+        lists[step.source as usize].pruned_rules.push(step.rule);
+    }
+    for (step, failure) in expansion.failures.iter().sorted() {
+        (lists[step.source as usize].failures).push((step.rule, *failure));
+    }
+    if description.key_word_count.is_none() {
+        lists.iter_mut().for_each(|list| list.successors.sort());
+    }
+    lists
+}
+
+/// Returns whether the expanders agree on the first `state_count` states of a search.
+pub fn compare_tables(model: &Arc<dyn Model>, state_count: usize) -> bool {
+    let description = model.get_description();
+    let start_states = (0..description.start_states.len()).filter_map(|index| {
+        let mut state = vec![0; description.word_count];
+        (model.run_start_state(index, &mut state, &mut []) == Outcome::Fired).then_some(state)
+    });
+    let (mut pending, mut known) = (VecDeque::from_iter(start_states), HashSet::new());
+    let (mut expander, mut random) = (model.clone().create_expander(), fastrand::Rng::with_seed(0));
+    let mut expanded_count = 0;
+    while !pending.is_empty() && expanded_count < state_count {
+        let length = random.usize(1..=MAX_BATCH_LENGTH).min(pending.len());
+        let (states, mut are_all_safe) = (pending.drain(..length).collect_vec(), true);
+        expanded_count += length;
+        let is_batch_safe = expander.check_batch(&states.concat());
+        for (state, actual) in states
+            .chunks(1)
+            .zip(expand_batch(&**model, &mut *expander, &states))
+        {
+            let mut new_expander = model.clone().create_expander();
+            are_all_safe &= new_expander.check_batch(&state[0]);
+            if expand_batch(&**model, &mut *new_expander, state)[0] != actual {
+                return false;
+            }
+            let successors = actual
+                .successors
+                .into_iter()
+                .map(|(_, successor)| successor);
+            pending.extend(successors.filter(|successor| known.insert(successor.clone())));
+        }
+        if is_batch_safe != are_all_safe {
+            return false;
+        }
+    }
+    true
+}
+
+/// The sample is so small that most values get local codes, and rows widen several times.
+fn compare_messages(config: &str, miss_window: Option<u64>) -> bool {
+    let config = format!("CONSTANT P = {{a, b, c}} INIT Init {config}");
+    let options = LoweringOptions {
+        uses_symmetry: true,
+        sampling_steps: Some(if config.contains(MIXED) { 50 } else { 3_000 }),
+        miss_window,
+        ..LoweringOptions::default()
+    };
+    let specification = load_specification(include_str!("Messages.tla"), &config);
+    let lowered = lower_specification(&specification, &options, &|_| Instance::default());
+    compare_tables(&lowered.unwrap().get_model(), 2_000)
+}
+
+const BOUNDED: &str = "NEXT Next INVARIANT Invariant CONSTRAINT Bound";
+/// Some messages are incomparable with later ones.
+const MIXED: &str = "NEXT MixedNext";
+
+#[test]
+fn tables_agree_with_evaluation_on_message_sets() {
+    let reduced = format!("{BOUNDED} SYMMETRY Symmetry VIEW View ACTION_CONSTRAINT StepBound");
+    for config in [BOUNDED, MIXED, &reduced] {
+        for miss_window in [None, Some(16)] {
+            assert!(
+                compare_messages(config, miss_window),
+                "{config}, {miss_window:?}"
+            );
+        }
+    }
+}
+
+#[test]
+fn a_planted_stale_entry_and_a_planted_missing_read_are_caught() {
+    for (fault, config) in [
+        (PlantedFault::StaleEntry, MIXED),
+        (PlantedFault::MissingRead, BOUNDED),
+    ] {
+        PLANTED_FAULT.set(Some(fault));
+        assert!(!compare_messages(config, None), "{fault:?}");
+    }
+    PLANTED_FAULT.set(None);
+}

@@ -236,6 +236,12 @@ impl ActiveRun {
         let deadline = failed_at.max(context.quorum_changed_at) + 3 * timeouts.session;
         let is_quiet = now >= restart_at.max(context.registry.changed_at + timeouts.debounce);
         let has_stable_quorum = now >= context.quorum_changed_at + timeouts.heartbeat_interval;
+        // The timeouts of workers that fell silent together expire up to an interval apart.
+        let is_overdue = |worker: &WorkerId| {
+            let silent_time = now - context.registry.entries[&worker.node].last_received_at;
+            silent_time + 2 * timeouts.heartbeat_interval > timeouts.session
+        };
+        let is_quiet = is_quiet && !self.epochs.survivors.iter().any(is_overdue);
         let is_ready = has_most_members && is_quiet && has_stable_quorum;
         if !(is_ready || now >= deadline || self.epochs.has_waited_for_members) {
             return;

@@ -33,6 +33,14 @@ fn create_crash(host: usize) -> Fault {
     }
 }
 
+/// Unlike a crashed host, it resets no connection.
+fn create_silent_loss(host: usize) -> Fault {
+    Fault::Pause {
+        host,
+        duration: 3600 * SECOND,
+    }
+}
+
 fn create_start(host: usize) -> Fault {
     Fault::Start {
         host,
@@ -142,6 +150,28 @@ fn a_worker_that_returns_joins_only_if_it_adds_more_than_it_costs() {
 }
 
 #[test]
+fn workers_that_fall_silent_together_cost_one_epoch() {
+    // Restarts give the heartbeats different phases.
+    let restarts = [
+        (SECOND * 11 / 10, 1),
+        (SECOND * 13 / 10, 2),
+        (SECOND * 15 / 10, 3),
+    ];
+    let restarts = (restarts.into_iter())
+        .flat_map(|(time, host)| [(time, create_crash(host)), (time, create_start(host))]);
+    let world = World::run_scenario(Scenario {
+        unit_time: SECOND / 100,
+        faults: restarts
+            .chain([1, 2, 3].map(|host| (20 * SECOND, create_silent_loss(host))))
+            .collect(),
+        ..Scenario::new(9, create_workload(9, 0.1))
+    });
+    let mut epoch_times = world.list_epoch_times();
+    epoch_times.retain(|&time| time > 20 * SECOND);
+    assert_eq!((epoch_times.len(), world.list_evictions().len()), (1, 6));
+}
+
+#[test]
 fn stalls_of_some_seconds_evict_nobody() {
     let stalls = (0..3).flat_map(|index| {
         [
@@ -177,7 +207,7 @@ fn a_silent_loss_among_600_workers_costs_about_five_seconds() {
     let world = run_workload(
         600,
         SyntheticWorkload::new(12, 60_000),
-        [(5, create_crash(77))],
+        [(5, create_silent_loss(77))],
     );
     assert_eq!(world.list_evictions().len(), 1);
     assert!(world.list_epoch_times()[1] < 10 * SECOND + SECOND / 5);

@@ -28,7 +28,7 @@ mod store;
 mod strategies;
 mod work;
 
-pub use allocator::configure_process;
+pub use allocator::{Allocator, configure_process};
 pub use alone::run_alone;
 pub use engine::Engine;
 pub use error::catch_panic;

@@ -19,6 +19,9 @@ const MEASUREMENT_INTERVALS: (Duration, Duration) =
     (Duration::from_millis(2), Duration::from_millis(200));
 /// Free memory is returned to the system above this percentage of a limit.
 const RELEASE_PERCENT: u64 = 80;
+/// It is also returned once it may exceed this share of the charged memory, and a minimum.
+const RETAINED_DIVISOR: u64 = 4;
+const MIN_RETAINED_BYTES: u64 = 32 << 20;
 /// The time that a stopped run has to free its memory, before another run is stopped.
 const STOP_TIMEOUT: Duration = Duration::from_secs(2);
 /// Huge pages blur a limit below this.
@@ -137,8 +140,11 @@ impl MemoryPool {
             )
         };
         let (mut process, mut usages) = list_usages(measure_anonymous_bytes());
-        let is_released = (usages.iter())
-            .any(|&(bytes, limit)| bytes > compute_usable_bytes(limit) / 100 * RELEASE_PERCENT);
+        let known_bytes = leases[0].uncharged_bytes.load(Relaxed);
+        let max_free_bytes = MIN_RETAINED_BYTES + process.charged_bytes / RETAINED_DIVISOR;
+        let is_released = process.get_uncharged_bytes() > known_bytes + max_free_bytes
+            || (usages.iter())
+                .any(|&(bytes, limit)| bytes > compute_usable_bytes(limit) / 100 * RELEASE_PERCENT);
         if is_released {
             (process, usages) = list_usages(self.release_memory());
         }

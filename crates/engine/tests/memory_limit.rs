@@ -5,7 +5,7 @@ use fleetcheck_engine::{DeadlockMode, Engine, MemoryPool, Resources, run_alone};
 use fleetcheck_job::{RunSpec, prepare};
 
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: fleetcheck_engine::Allocator = fleetcheck_engine::Allocator;
 
 const MEMORY_LIMIT: u64 = 96 << 20;
 

@@ -19,7 +19,7 @@ use std::process::ExitCode;
 use clap::Parser;
 
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: fleetcheck_engine::Allocator = fleetcheck_engine::Allocator;
 
 fn main() -> ExitCode {
     fleetcheck_engine::configure_process();

@@ -221,11 +221,44 @@ fn the_model_of_the_protocol_is_verified_and_each_defect_is_found() {
 fn memory_of_an_earlier_run_does_not_count_against_the_next_limit() {
     let sandbox = Sandbox::new(OUTBOX);
     let cluster = TestCluster::start(&sandbox, 2);
-    let medium = "--const PROCESS_COUNT=2 --const DOCUMENT_COUNT=2 --symmetry off";
-    let large_run = cluster.submit_run(medium);
-    let limited_run = cluster.submit_run(&format!("{SMALL} --memory-limit 96MiB"));
-    assert_eq!(cluster.wait_for_result(large_run, 0)["states"], 39_531_570);
+    sandbox.write_file("wide.m", WIDE);
+    let large_run = cluster.submit_model("wide.m --const STEP_LIMIT=4 --space flat --deadlock off");
+    cluster.wait_for_result(large_run, 0);
+    let get_peak = |&node: &usize| read_status_bytes(cluster.nodes[node].pid, "VmHWM:");
+    assert!(cluster.workers.iter().map(get_peak).max() > Some(64 << 20));
+    let limited_run = cluster.submit_run(&format!("{SMALL} --memory-limit 64MiB"));
     assert_eq!(cluster.wait_for_result(limited_run, 0)["states"], 4_661_656);
+}
+
+/// Returns the size with `label` in the kernel's status of a process.
+fn read_status_bytes(pid: u32, label: &str) -> u64 {
+    let status = std::fs::read_to_string(format!("/proc/{pid}/status")).unwrap();
+    let mut words = status.split_whitespace().skip_while(|&word| word != label);
+    1024 * words.nth(1).unwrap().parse::<u64>().unwrap()
+}
+
+#[test]
+fn one_evaluation_cannot_take_a_worker_past_its_memory_limit() {
+    let sandbox = Sandbox::new(COUNTER);
+    let module = "---- MODULE Wide ----
+        EXTENDS Integers, FiniteSets
+        VARIABLE x
+        Init == x = 0
+        Next == x' = Cardinality({[a |-> a + x, b |-> {b, a + x}] : a \\in 1..2000, b \\in 1..2000})
+        ====";
+    sandbox.write_file("Wide.tla", module);
+    sandbox.write_file("Wide.cfg", "INIT Init NEXT Next");
+    let cluster = TestCluster::start(&sandbox, 1);
+    let run = cluster.submit_model("Wide.tla --memory-limit 128MiB");
+    let result = cluster.wait_for_result(run, 3);
+    assert_contains(
+        result["incomplete_reason"].as_str().unwrap(),
+        "out of memory",
+    );
+    let read_bytes = |label| read_status_bytes(cluster.nodes[cluster.workers[0]].pid, label);
+    let peak_bytes = read_bytes("VmHWM:") - read_bytes("RssFile:");
+    assert!(peak_bytes < 160 << 20, "peak_bytes is {peak_bytes}");
+    assert_eq!(cluster.run_command("check model.m", 0)["states"], 4);
 }
 
 /// The executable's pages alone would take two thirds of this limit.

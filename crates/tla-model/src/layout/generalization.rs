@@ -178,6 +178,10 @@ impl Generalizer<'_> {
                     .collect(),
                 false => self.list_subsets(&keys, max_length)?,
             };
+            // The lists below repeat the items for every key, so they can be far larger than the samples.
+            if (items.len() as f64).powi(max_length as i32) > self.max_count as f64 {
+                return None;
+            }
             let repeat_items = |domain| {
                 (
                     domain,

@@ -25,8 +25,10 @@ pub struct CompiledProblem {
     pub memory: Arc<dyn MemoryTracker>,
     /// The same problem, as the liveness check takes it.
     pub liveness: fleetcheck_liveness::Problem,
-    /// Built when it is first needed. The inner `None` is a model that does not suit sets.
-    symbolic_model: Mutex<Option<Option<Arc<SymbolicModel>>>>,
+    /// The states that this member's sets have gained in the running round, which no level holds yet.
+    pub round_state_count: Mutex<u128>,
+    /// Built when it is first needed. The error says why the model does not suit sets.
+    symbolic_model: Mutex<Option<Result<Arc<SymbolicModel>, &'static str>>>,
 }
 
 impl CompiledProblem {
@@ -52,7 +54,7 @@ impl CompiledProblem {
                 stop: Arc::clone(&stop.flag),
                 weakens_fairness: problem.hooks.contains(Hook::WeakenFairness),
             },
-            symbolic_model: Mutex::default(),
+round_state_count: Mutex::default(), symbolic_model: Mutex::default(),
             canonicalizer,
             fingerprint: compute_fingerprint(&problem, identity),
             problem,
@@ -64,11 +66,19 @@ impl CompiledProblem {
     pub fn get_symbolic_model(&self) -> Result<Option<Arc<SymbolicModel>>, EngineError> {
         let cached = &mut *self.symbolic_model.lock();
         if cached.is_none() {
-            let model = self.problem.create_symbolic_model(&self.stop.flag).ok();
+            let model = self.problem.create_symbolic_model(&self.stop.flag);
             self.check_abort()?;
             *cached = Some(model.map(Arc::new));
         }
-        Ok(cached.clone().flatten())
+        Ok(cached.clone().and_then(Result::ok))
+    }
+
+    /// Returns why the model cannot run on sets, if that is known.
+    pub fn find_set_obstacle(&self) -> Option<&'static str> {
+        match self.problem.may_use_sets() {
+            true => self.symbolic_model.lock().clone()?.err(),
+            false => self.problem.create_symbolic_model(&self.stop.flag).err(),
+        }
     }
 
     #[inline]

@@ -124,6 +124,11 @@ pub trait StateSpace: Send + Sync + Sized + 'static {
         table: &mut Self::Table,
         entries: &[u64],
     ) -> RoundResult;
+    /// Does part of the work of [`Self::close_level`]. Returns false if garbage should be collected
+    /// before the rest.
+    fn prepare_level(&self, _: &mut Self::Context, _: &mut Self::Table) -> RoundResult<bool> {
+        Ok(true)
+    }
     /// Closes the open level and returns its entries. If it `is_complete`, it is a level that was
     /// closed before, so closure order adds nothing to it. An error invalidates `table`.
     fn close_level(
@@ -239,6 +244,10 @@ pub trait StateSpace: Send + Sync + Sized + 'static {
     /// Returns the memory that belongs to no table and cannot be spilled.
     fn get_shared_bytes(&self) -> usize {
         0
+    }
+    /// Whether tasks should be small, because garbage is collected only between them.
+    fn is_short_of_memory(&self) -> bool {
+        false
     }
     fn should_collect_garbage(&self) -> bool {
         false

@@ -109,6 +109,11 @@ impl<S: StateSpace> Shard<S> {
         self.open_count
     }
 
+    /// See [`StateSpace::prepare_level`].
+    pub fn prepare_level(&mut self, context: &mut S::Context) -> RoundResult<bool> {
+        (self.table.as_mut()).map_or(Ok(true), |table| self.space.prepare_level(context, table))
+    }
+
     /// Makes the open level `level` of the history, and returns it with its entries. See
     /// [`StateSpace::close_level`] for `is_complete`.
     pub fn close_level(

@@ -3,6 +3,8 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
+use parking_lot::Mutex;
+
 use super::ranking::LevelNumbers;
 use super::round::Round;
 use super::router::Destinations;
@@ -25,23 +27,28 @@ use crate::store::sender_log::Replay;
 const MAX_NARROW_ENTRIES: u64 = 1 << 14;
 const MAX_NARROW_TIME: std::time::Duration = std::time::Duration::from_millis(20);
 
-/// Inserts what waits in the inbox of `shard`, and closes `level`. Returns it with its entries.
+/// Inserts what waits in the inbox of `shard`, and closes `level`. Returns it with its entries. If it
+/// `may_pause`, it returns `None` when garbage should be collected first.
 fn close_level<S: StateSpace>(
     state: &mut ThreadState<S>,
     space: &S,
     shard: &OwnedShard<S>,
     level: u32,
-) -> RoundResult<(Level, Vec<u64>)> {
+    may_pause: bool,
+) -> RoundResult<Option<(Level, Vec<u64>)>> {
     let (mut states, mut inbox) = (shard.states.lock(), shard.inbox.lock());
     let (context, _workspace) = (&mut state.context, states.reserve_workspace());
     while let Some(entries) = inbox.pop_buffer(space, context, Channel::Successors(level))? {
         space.get_compiled().check_abort()?;
         states.insert_entries(context, &entries)?;
     }
+    if may_pause && !states.prepare_level(context)? {
+        return Ok(None);
+    }
     state.router.received.count += states.get_open_count();
     let closed = states.close_level(context, level, false)?;
     states.spill_if_over_budget(context)?;
-    Ok(closed)
+    Ok(Some(closed))
 }
 
 /// Lets the space change the form of entries, unless a shard still holds some.
@@ -168,13 +175,14 @@ fn replay_level<S: StateSpace>(round: &mut Round<S>, level: u32) -> RoundResult<
 
 /// Closes `level` in the shards that do not hold it yet.
 pub fn close_shards<S: StateSpace>(round: &mut Round<S>, level: u32) -> RoundResult {
-    let space = round.destinations.space;
-    round.visit_shards(
-        |state, shard| match shard.level_count.load(Relaxed) > level {
-            true => Ok(()),
-            false => close_level(state, space, shard, level).map(drop),
-        },
-    )
+    let (space, shards) = (round.destinations.space, round.destinations.shards.owned.iter());
+    let pending = Mutex::new(Vec::from_iter(shards.rev().filter(|shard| shard.level_count.load(Relaxed) <= level)));
+    let shard_count = pending.lock().len();
+    (round.threads).run_until_idle(shard_count, round.destinations, |state| {
+        let shard = pending.lock().pop()?;
+        let result = (space.get_compiled().check_abort().map_err(Into::into)).and_then(|()| close_level(state, space, shard, level, true));
+        Some(result.map(|closed| pending.lock().extend(closed.is_none().then_some(shard))))
+    })
 }
 
 /// Expands the closed level of `step` on all threads. If members steal, they share its entries
@@ -262,7 +270,7 @@ pub fn explore_narrow_levels<S: StateSpace>(
     let start = std::time::Instant::now();
     loop {
         let previous_count = state.router.received.count;
-        let (mut inserted, mut entries) = close_level(state, space, shard, step.level)?;
+        let (mut inserted, mut entries) = close_level(state, space, shard, step.level, false)?.expect("it does not pause");
         if report.levels.is_empty() && !entries.is_empty() {
             let (context, entry_count) = (&mut state.context, inserted.entry_count as usize);
             let packed = space.pack_entries(context, &std::mem::take(&mut entries));

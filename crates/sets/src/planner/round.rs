@@ -17,6 +17,7 @@ use super::affinity::Affinities;
 use super::candidates::Generator;
 use super::contest::hold_contest;
 use super::core_split::split_core;
+use super::path::create_path;
 use super::probe::Probe;
 use super::sample::Sample;
 use super::trial::{Measurement, Submodel, TrialSetup, find_best_rate};
@@ -33,6 +34,8 @@ const MIN_SUBMODEL_COUNT: usize = 3;
 const BYTES_PER_WORK: u64 = 12;
 /// The core of a probe is the prefix for this many threads. It spreads the probe over the top layers.
 const PROBE_THREAD_COUNT: usize = 2;
+/// A path may take this many times the work of another submodel.
+const PATH_WORK_FACTOR: f64 = 3.0;
 const MAX_PROBE_COUNT: usize = 8;
 const LARGE_SUBMODEL_FACTOR: f64 = 3.0;
 const MAX_COMPARED_RATIO: u64 = 4;
@@ -40,7 +43,7 @@ const MAX_COMPARED_RATIO: u64 = 4;
 pub type Trials = Vec<(Submodel, Measurement)>;
 
 pub struct Round<'a> {
-    setup: TrialSetup<'a>,
+    pub setup: TrialSetup<'a>,
     description: &'a Description,
     start_states: Vec<Vec<u64>>,
     pub sample: Sample,
@@ -80,7 +83,7 @@ impl<'a> Round<'a> {
             setup: TrialSetup {
                 model,
                 memory_limit: memory_limit / rayon::current_num_threads() as u64,
-                stop,
+stop, key: Vec::new(),
             },
             affinities: Affinities::new(model, &sample),
             declarations: (0..model.rules.len())
@@ -116,7 +119,7 @@ impl<'a> Round<'a> {
         let trials = indexes.into_par_iter().filter_map(|index| {
             let random = &mut fastrand::Rng::with_seed(seed ^ index as u64);
             let mut steps = self.sample.iterate_steps(index % 3 == 2, random).peekable();
-            let start_states = vec![steps.peek()?.0.clone()];
+            let start_state = steps.peek()?.0.clone();
             let mut rules = steps.map(|step| step.1).unique().collect_vec();
             // Alternatives come last, so that the submodel reaches further.
             let mut seen = FxHashSet::default();
@@ -127,16 +130,18 @@ impl<'a> Round<'a> {
                     .map(|write| write.0);
                 !seen.insert((self.declarations[rule], written.collect_vec()))
             });
-            self.setup.create_submodel(
-                plan,
-                &Submodel {
-                    start_states,
-                    rules,
-                },
-                target_work,
-            )
+            (self.setup).create_submodel(plan, (&start_state, &rules), target_work)
         });
-        trials.collect()
+        let mode: u32 = std::env::var("MODE").map_or(2, |m| m.parse().unwrap());
+        let pw: f64 = std::env::var("PW").map_or(PATH_WORK_FACTOR, |m| m.parse().unwrap());
+        let path_count = if self.setup.key.is_empty() { 0 } else { (f64::from(mode) * factor) as u64 };
+        let paths = (0..path_count).into_par_iter().filter_map(|index| {
+            let states = self.sample.get_walk(seed.wrapping_add(index)).iter().map(|step| &step.0);
+            let path = create_path(self.setup.model, &self.setup.key, states);
+            path.first()?;
+            self.setup.create_path_submodel(plan, path, (pw * target_work as f64) as u64)
+        });
+        trials.chain(paths).collect()
     }
 
     /// Returns the best rate of `plan` on submodels that are larger than those of a contest of

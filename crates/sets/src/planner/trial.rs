@@ -8,8 +8,7 @@
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 
-use itertools::Itertools;
-
+use super::path::search_path;
 use super::round::WORK_PER_SECOND;
 use crate::operations::action::{apply_action, create_set};
 use crate::operations::counting::count_states;
@@ -17,7 +16,7 @@ use crate::operations::events::get_subset_events;
 use crate::operations::saturation::saturate_set;
 use crate::operations::{Local, Scope};
 use crate::term::TermId;
-use crate::{Plan, SetId, SetResult, SetSpace, SymbolicModel};
+use crate::{Plan, SetResult, SetSpace, SymbolicModel};
 
 /// Counting the orbits of a larger group can cost far more than the search, so trials include it.
 const MAX_CHEAP_GROUP_ORDER: u128 = 24;
@@ -27,11 +26,14 @@ pub struct TrialSetup<'a> {
     pub model: &'a Arc<SymbolicModel>,
     pub memory_limit: u64,
     pub stop: &'a Arc<AtomicBool>,
+    /// The fields that every plan gets as its core. Empty if the model has no key.
+    pub key: Vec<u32>,
 }
 
-pub struct Submodel {
-    pub start_states: Vec<Vec<u64>>,
-    pub rules: Vec<usize>,
+pub enum Submodel {
+    Rules { start_state: Vec<u64>, rules: Vec<usize> },
+    /// See [`super::path`].
+    Path(Vec<Vec<u64>>),
 }
 
 /// What the search of a submodel took.
@@ -50,63 +52,69 @@ pub fn find_best_rate<'a>(measurements: impl IntoIterator<Item = &'a Measurement
 }
 
 impl TrialSetup<'_> {
-    /// Searches `submodel` under `plan`. Returns `None` if that takes more than `work_limit`.
-    pub fn run_trial(
-        &self,
-        plan: &Plan,
-        submodel: &Submodel,
-        work_limit: u64,
-    ) -> Option<Measurement> {
+    /// Calls `search` on new sets under `plan` with the key.
+    fn run_search<T>(&self, plan: &Plan, work_limit: u64, search: impl FnOnce(&mut Scope) -> SetResult<T>) -> Option<T> {
         let (model, stop) = (Arc::clone(self.model), Arc::clone(self.stop));
-        let tables = &SetSpace::create_tables(model, plan, self.memory_limit, stop, 1);
-        let scope = &mut Scope {
-            tables,
-            local: &mut Local::default(),
-        };
-        scope.local.work_limit = Some(work_limit);
-        let events = get_subset_events(scope, &submodel.rules);
-        let search_states = |scope: &mut Scope| -> SetResult<SetId> {
-            let states = submodel
-                .start_states
-                .iter()
-                .map(Vec::as_slice)
-                .collect_vec();
-            let states = create_set(scope, &states, 0)?;
-            let states = saturate_set(scope, events, states)?;
-            if self.model.get_group_order() > MAX_CHEAP_GROUP_ORDER {
-                for class in &self.model.classes {
-                    apply_action(scope, tables.import_term(class.is_fixed), states, 0)?;
-                }
-            }
-            Ok(states)
-        };
-        let states = search_states(scope).ok()?;
-        let work = scope.local.get_work().max(1);
-        scope.local.work_limit = None;
-        let state_count = count_states(scope, TermId::TRUE, states, 0).ok()?;
+        let plan = plan.move_to_key(&model, &self.key);
+        let tables = &SetSpace::create_tables(model, &plan, self.memory_limit, stop, 1);
+        let local = &mut Local::default();
+        local.work_limit = Some(work_limit);
+        search(&mut Scope { tables, local }).ok()
+    }
+
+    /// Searches `submodel` under `plan`. Returns `None` if that takes more than `work_limit`.
+    pub fn run_trial(&self, plan: &Plan, submodel: &Submodel, work_limit: u64) -> Option<Measurement> {
+        let (work, state_count) = self.run_search(plan, work_limit, |scope| match submodel {
+            Submodel::Rules { start_state, rules } => self.search_rules(scope, start_state, rules),
+            Submodel::Path(path) => search_path(scope, path, &mut 0).map(|()| (scope.local.get_work(), 0)),
+        })?;
         Some(Measurement {
-            work,
-            rate: state_count as f64 / work as f64 * WORK_PER_SECOND,
+            work: work.max(1),
+            rate: state_count as f64 / work.max(1) as f64 * WORK_PER_SECOND,
             is_cut_off: false,
         })
     }
 
-    /// Returns `candidate` with as many of its first rules as take about `target_work` under `plan`.
+    /// Returns the work of the search, and the states that it finds.
+    fn search_rules(&self, scope: &mut Scope, start_state: &[u64], rules: &[usize]) -> SetResult<(u64, u128)> {
+        let events = get_subset_events(scope, rules);
+        let states = create_set(scope, &[start_state], 0)?;
+        let states = saturate_set(scope, events, states)?;
+        if self.model.get_group_order() > MAX_CHEAP_GROUP_ORDER {
+            for class in &self.model.classes {
+                apply_action(scope, scope.tables.import_term(class.is_fixed), states, 0)?;
+            }
+        }
+        let work = scope.local.get_work();
+        scope.local.work_limit = None;
+        Ok((work, count_states(scope, TermId::TRUE, states, 0)?))
+    }
+
+    /// Returns as much of `path` as takes at most `max_work` under `plan`.
+    pub fn create_path_submodel(&self, plan: &Plan, mut path: Vec<Vec<u64>>, max_work: u64) -> Option<(Submodel, Measurement)> {
+        let mut core_count = 0;
+        self.run_search(plan, max_work, |scope| search_path(scope, &path, &mut core_count));
+        path.truncate(core_count);
+        let submodel = (core_count > 0).then_some(Submodel::Path(path))?;
+        let measurement = self.run_trial(plan, &submodel, 2 * max_work)?;
+        Some((submodel, measurement))
+    }
+
+    /// Returns a submodel with as many of the first `rules` as take about `target_work` under `plan`.
     ///
     /// If one rule makes the work jump past that, it is included, because it may show a flaw of `plan`.
     pub fn create_submodel(
         &self,
         plan: &Plan,
-        candidate: &Submodel,
+        (start_state, rules): (&[u64], &[usize]),
         target_work: u64,
     ) -> Option<(Submodel, Measurement)> {
-        let create_prefix = |rule_count: usize| Submodel {
-            start_states: candidate.start_states.clone(),
-            rules: candidate.rules[..rule_count].to_vec(),
+        let create_prefix = |rule_count: usize| Submodel::Rules { start_state: start_state.to_vec(),
+            rules: rules[..rule_count].to_vec(),
         };
         // The first `fitting` rules take at most twice `target_work`, and the first `excessive` more.
         let (mut fitting, mut excessive, mut last) = (0, None, None::<Measurement>);
-        while fitting < candidate.rules.len() && last.is_none_or(|last| 2 * last.work < target_work)
+        while fitting < rules.len() && last.is_none_or(|last| 2 * last.work < target_work)
         {
             if excessive == Some(fitting + 1) {
                 let (submodel, work) = (create_prefix(fitting + 1), 4 * target_work);
@@ -121,7 +129,7 @@ impl TrialSetup<'_> {
             let is_small = last.is_none_or(|last| 16 * last.work < target_work);
             let rule_count = match excessive {
                 Some(excessive) => fitting.midpoint(excessive),
-                None => (candidate.rules.len())
+                None => rules.len()
                     .min(fitting + 2 + fitting / if is_small { 2 } else { 5 }),
             };
             match self.run_trial(plan, &create_prefix(rule_count), 2 * target_work) {

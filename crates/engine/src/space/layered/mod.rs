@@ -114,7 +114,7 @@ impl StateSpace for LayeredSpace {
     type Nodes = LayeredNodes;
 
     const MIN_TASK_LENGTH: usize = 1;
-    const MAX_TASK_LENGTH: usize = 256;
+    const MAX_TASK_LENGTH: usize = 64;
 
     fn get_compiled(&self) -> &CompiledProblem {
         &self.compiled
@@ -262,16 +262,28 @@ impl StateSpace for LayeredSpace {
         Ok(table.insert_entries(&mut context.sets, entries)?)
     }
 
+    fn prepare_level(&self, context: &mut Context, table: &mut CoreTable) -> RoundResult<bool> {
+        while self.order == SearchOrder::Closure && table.close_next_core(&mut context.sets)? {
+            if self.sets.should_collect_garbage() {
+                return Ok(false);
+            }
+        }
+        Ok(true)
+    }
+
     fn close_level(
         &self,
         context: &mut Context,
         table: &mut CoreTable,
         is_complete: bool,
     ) -> RoundResult<Vec<u64>> {
-        Ok(table.close_level(
-            &mut context.sets,
-            self.order == SearchOrder::Closure && !is_complete,
-        )?)
+        let sets = &mut context.sets;
+        let entries = table.close_level(sets, self.order == SearchOrder::Closure && !is_complete)?;
+        for (_, set) in self.iterate_entries(&entries).filter(|_| !is_complete) {
+            let (count, mut total) = (sets.count_states(set)?, self.compiled.round_state_count.lock());
+            *total = total.saturating_add(count);
+        }
+        Ok(entries)
     }
 
     fn discard_open_level(&self, _: &mut Context, table: &mut CoreTable) {
@@ -362,6 +374,14 @@ impl StateSpace for LayeredSpace {
 
     fn get_set(&self, entry: &[u64]) -> SetId {
         split_entry(entry).1
+    }
+
+    fn get_shared_bytes(&self) -> usize {
+        self.sets.get_used_bytes() as usize
+    }
+
+    fn is_short_of_memory(&self) -> bool {
+        self.sets.has_collected_garbage()
     }
 
     fn should_collect_garbage(&self) -> bool {

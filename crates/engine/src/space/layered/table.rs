@@ -41,6 +41,8 @@ pub struct CoreTable {
     indexes: HashTable<u32>,
     /// The cores that have arrivals.
     open_indexes: Vec<u32>,
+    /// The first of them whose arrivals are closed already, and include the visited set.
+    closed_count: usize,
 }
 
 impl CoreTable {
@@ -49,7 +51,7 @@ impl CoreTable {
             entry_length,
             entries: Vec::new(),
             indexes: HashTable::new(),
-            open_indexes: Vec::new(),
+            open_indexes: Vec::new(), closed_count: 0,
         }
     }
 
@@ -102,6 +104,7 @@ impl CoreTable {
     }
 
     pub fn insert_entries(&mut self, sets: &mut SetContext, entries: &[u64]) -> SetResult<()> {
+        self.closed_count = 0;
         for (core, set) in entries.chunks_exact(self.entry_length).map(split_entry) {
             let index = match self.find_core(core) {
                 Some((index, _)) => index,
@@ -121,21 +124,33 @@ impl CoreTable {
         Ok(())
     }
 
+    /// Closes the arrivals of the next open core under the steps within it. Returns false if none is left.
+    pub fn close_next_core(&mut self, sets: &mut SetContext) -> SetResult<bool> {
+        let Some(&index) = self.open_indexes.get(self.closed_count) else {
+            return Ok(false);
+        };
+        let [visited, arrivals] = self.get_sets(index);
+        let mut union = sets.unite(visited, arrivals)?;
+        if union != visited {
+            union = sets.close_set(self.get_core(index), union)?;
+        }
+        self.store_sets(index, [visited, union]);
+        self.closed_count += 1;
+        Ok(true)
+    }
+
     /// Returns the new states. With `is_closure` they include all that steps within a core reach.
     pub fn close_level(&mut self, sets: &mut SetContext, is_closure: bool) -> SetResult<Vec<u64>> {
+        while is_closure && self.close_next_core(sets)? {}
         let mut entries = Vec::new();
+        self.closed_count = 0;
         for index in std::mem::take(&mut self.open_indexes) {
-            let [visited, arrivals] = self.get_sets(index);
-            let mut union = sets.unite(visited, arrivals)?;
+            let [visited, mut union] = self.get_sets(index);
+            if !is_closure {
+                union = sets.unite(visited, union)?;
+            }
             if union != visited {
-                if is_closure {
-                    union = sets.close_set(self.get_core(index), union)?;
-                }
-                push_entry(
-                    &mut entries,
-                    self.get_core(index),
-                    sets.subtract(union, visited)?,
-                );
+                push_entry(&mut entries, self.get_core(index), sets.subtract(union, visited)?);
             }
             self.store_sets(index, [union, SetId::EMPTY]);
         }
@@ -143,6 +158,7 @@ impl CoreTable {
     }
 
     pub fn discard_open_level(&mut self) {
+        self.closed_count = 0;
         for index in std::mem::take(&mut self.open_indexes) {
             self.store_sets(index, [self.get_sets(index)[0], SetId::EMPTY]);
         }

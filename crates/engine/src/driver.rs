@@ -289,6 +289,7 @@ impl Driver {
             .as_ref()
             .filter(|_| self.strategy == ledger.strategy);
         let stored_count = executor.map_or(0, |executor| executor.count_stored_states());
+        *self.compiled.round_orbit_count.lock() = 0;
         *self.progress.lock() = Progress {
             owned_state_count: ledger.scale_stored_count(stored_count),
             is_handed_over: self.search.is_dispensable(self.member),

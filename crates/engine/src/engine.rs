@@ -195,7 +195,13 @@ impl Participant for Engine {
 
     fn get_progress(&self) -> Progress {
         let progress = self.progress.lock().clone();
+        // A round in closure order can take most of a run.
+        let round_state_count = match progress.is_replaying || progress.has_levels {
+            true => 0,
+            false => *self.compiled.round_orbit_count.lock(),
+        };
         Progress {
+            state_count: progress.state_count.saturating_add(round_state_count),
             is_handed_over: progress.is_handed_over && self.is_leaving.load(Relaxed),
             memory_bytes: measure_anonymous_bytes(),
             disk_bytes: (self.directory.as_ref()).map_or(0, |directory| directory.get_used_bytes()),

@@ -10,7 +10,7 @@
 use fleetcheck_model::{CompileError, FailureId};
 use serde::{Deserialize, Serialize};
 
-use crate::{LedgerEntry, LedgerUpdate, Tally};
+use crate::{LedgerEntry, LedgerUpdate, Space, Tally};
 
 /// Why a state is the end of a counterexample.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -44,6 +44,17 @@ pub struct Counterexample {
     pub states: Vec<Vec<u64>>,
 }
 
+/// How a search runs. It depends on timing, and no result depends on it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Execution {
+    pub space: Space,
+    pub workers_used: usize,
+    pub workers_available: usize,
+    pub planning_ms: u64,
+    /// Why it does not use sets, or more workers.
+    pub causes: Vec<String>,
+}
+
 /// The result of a finished search.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Summary {
@@ -71,6 +82,7 @@ pub struct Summary {
     pub member_states: Vec<u128>,
     /// Chunks that a member expanded for another.
     pub stolen_chunk_count: u64,
+    pub execution: Option<Execution>,
 }
 
 /// A snapshot of one member's view of the search.
@@ -86,6 +98,7 @@ pub struct Progress {
     /// The search has found a violation or a witness, but has not returned it yet.
     pub has_counterexample: bool,
     pub has_symmetry: bool,
+    pub execution: Option<Box<Execution>>,
     /// The search is in level order.
     pub has_levels: bool,
     /// The last complete level of the whole search, which is a round in closure order.

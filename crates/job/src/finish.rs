@@ -226,6 +226,7 @@ impl Job {
             ),
             worker_states: summary.member_states,
             stolen_chunks: summary.stolen_chunk_count,
+            execution: summary.execution,
             violation,
             properties_checked,
             properties_not_checked,

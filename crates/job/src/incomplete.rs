@@ -69,6 +69,7 @@ fn add_progress(
     }
     result.transitions =
         (progress.transition_count).filter(|_| has_states && result.states == progress.state_count);
+    result.execution = progress.execution.as_deref().cloned();
     result.has_unconfirmed_violation = progress.has_counterexample;
     let open_reason =
         match has_states && !progress.has_counterexample && result.states <= progress.state_count {

@@ -2,7 +2,9 @@
 
 use std::collections::BTreeMap;
 
-use fleetcheck_engine::{DeadlockMode, LedgerEntry, SearchOrder, Tally, find_current_levels};
+use fleetcheck_engine::{
+    DeadlockMode, Execution, LedgerEntry, SearchOrder, Tally, find_current_levels,
+};
 use fleetcheck_frontend::{Binding, PrintedText, PropertyKind, Violation};
 use serde::{Deserialize, Serialize};
 
@@ -58,6 +60,9 @@ pub struct RunResult {
     pub worker_states: Vec<u128>,
     /// Chunks that a worker expanded for another.
     pub stolen_chunks: u64,
+    /// The state space and the workers that the search used.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub execution: Option<Execution>,
     pub violation: Option<Violation>,
     /// Present if random walks gave this result.
     #[serde(default, skip_serializing_if = "Option::is_none")]
@@ -220,6 +225,7 @@ impl RunResult {
             state_digest: format_digest(checksum),
             worker_states: Vec::new(),
             stolen_chunks: 0,
+            execution: None,
             violation: None,
             simulation: None,
             model_file: spec.file_name.clone(),

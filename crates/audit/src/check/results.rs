@@ -9,13 +9,14 @@ use crate::history::{Request, RunId, get_run_id};
 use crate::workload::References;
 
 /// Fields that may differ between two runs of one workload. Every other field must be equal.
-const RUN_SPECIFIC_FIELDS: [&str; 7] = [
+const RUN_SPECIFIC_FIELDS: [&str; 8] = [
     "submitter",
     "queued_ms",
     "run_id",
     "model_file",
     "worker_states",
     "stolen_chunks",
+    "execution",
     "elapsed_seconds",
 ];
 

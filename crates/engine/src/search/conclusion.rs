@@ -119,6 +119,7 @@ impl Conclusion {
             lacks_fair_behaviour: ledger.liveness.lacks_fair_behaviour(&compiled.liveness),
             member_states: self.apportion_states(ledger, member_count),
             stolen_chunk_count: 0,
+            execution: None,
         })
     }
 

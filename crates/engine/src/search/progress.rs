@@ -1,6 +1,7 @@
 //! What a search that has not ended has established.
 
 use super::Search;
+use super::cost::describe_execution;
 use super::forecast::estimate_remaining_entries;
 use super::step::Step;
 use crate::space::CompiledProblem;
@@ -51,6 +52,7 @@ pub fn describe_progress(search: &Search, compiled: &CompiledProblem) -> Progres
         is_safety_complete,
         has_counterexample: has_counterexample(search, compiled),
         has_symmetry: compiled.problem.symmetry.is_some(),
+        execution: Some(describe_execution(search, compiled).into()),
         has_levels,
         depth: ledger.get_level_count().saturating_sub(1),
         state_count: ledger

@@ -25,8 +25,8 @@ pub struct CompiledProblem {
     pub memory: Arc<dyn MemoryTracker>,
     /// The same problem, as the liveness check takes it.
     pub liveness: fleetcheck_liveness::Problem,
-    /// The states that this member's sets have gained in the running round, which no level holds yet.
-    pub round_state_count: Mutex<u128>,
+    /// At least the orbits that this member's sets have gained in the running round, which no level holds yet.
+    pub round_orbit_count: Mutex<u128>,
     /// Built when it is first needed. The error says why the model does not suit sets.
     symbolic_model: Mutex<Option<Result<Arc<SymbolicModel>, &'static str>>>,
 }
@@ -54,7 +54,8 @@ impl CompiledProblem {
                 stop: Arc::clone(&stop.flag),
                 weakens_fairness: problem.hooks.contains(Hook::WeakenFairness),
             },
-round_state_count: Mutex::default(), symbolic_model: Mutex::default(),
+            round_orbit_count: Mutex::default(),
+            symbolic_model: Mutex::default(),
             canonicalizer,
             fingerprint: compute_fingerprint(&problem, identity),
             problem,

@@ -175,12 +175,20 @@ fn replay_level<S: StateSpace>(round: &mut Round<S>, level: u32) -> RoundResult<
 
 /// Closes `level` in the shards that do not hold it yet.
 pub fn close_shards<S: StateSpace>(round: &mut Round<S>, level: u32) -> RoundResult {
-    let (space, shards) = (round.destinations.space, round.destinations.shards.owned.iter());
-    let pending = Mutex::new(Vec::from_iter(shards.rev().filter(|shard| shard.level_count.load(Relaxed) <= level)));
+    let (space, shards) = (
+        round.destinations.space,
+        round.destinations.shards.owned.iter(),
+    );
+    let pending = Mutex::new(Vec::from_iter(
+        shards
+            .rev()
+            .filter(|shard| shard.level_count.load(Relaxed) <= level),
+    ));
     let shard_count = pending.lock().len();
     (round.threads).run_until_idle(shard_count, round.destinations, |state| {
         let shard = pending.lock().pop()?;
-        let result = (space.get_compiled().check_abort().map_err(Into::into)).and_then(|()| close_level(state, space, shard, level, true));
+        let result = (space.get_compiled().check_abort().map_err(Into::into))
+            .and_then(|()| close_level(state, space, shard, level, true));
         Some(result.map(|closed| pending.lock().extend(closed.is_none().then_some(shard))))
     })
 }
@@ -270,7 +278,8 @@ pub fn explore_narrow_levels<S: StateSpace>(
     let start = std::time::Instant::now();
     loop {
         let previous_count = state.router.received.count;
-        let (mut inserted, mut entries) = close_level(state, space, shard, step.level, false)?.expect("it does not pause");
+        let (mut inserted, mut entries) =
+            close_level(state, space, shard, step.level, false)?.expect("it does not pause");
         if report.levels.is_empty() && !entries.is_empty() {
             let (context, entry_count) = (&mut state.context, inserted.entry_count as usize);
             let packed = space.pack_entries(context, &std::mem::take(&mut entries));

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use fleetcheck_cluster::NodeId;
 use fleetcheck_cluster::log::Run;
-use fleetcheck_engine::Progress;
+use fleetcheck_engine::{Execution, Progress, Space};
 use fleetcheck_job::escape_controls;
 use fleetcheck_protocol::status::{LiveStatus, WorkerState};
 use indicatif::{HumanBytes, ProgressBar, ProgressStyle};
@@ -160,6 +160,18 @@ pub fn format_finding(progress: &Progress) -> Option<String> {
     }
 }
 
+/// Formats the state space, and the workers unless there is only one.
+pub fn format_execution(execution: &Execution) -> String {
+    let space = match execution.space {
+        Space::Flat => "state by state",
+        Space::Sets => "on sets",
+    };
+    match (execution.workers_used, execution.workers_available) {
+        (_, 1) => space.to_owned(),
+        (used, available) => format!("{space}, {used} of {available} workers"),
+    }
+}
+
 /// Formats the phase of a search and how far it is.
 pub fn format_extent(progress: &Progress) -> String {
     let finding = format_finding(progress).map_or_else(String::new, |text| format!(", {text}"));
@@ -177,8 +189,11 @@ pub fn format_extent(progress: &Progress) -> String {
         "round"
     };
     let (depth, states) = (progress.depth, HumanCount(progress.state_count));
+    let execution = (progress.execution.as_ref()).map_or_else(String::new, |execution| {
+        format!(" ({})", format_execution(execution))
+    });
     format!(
-        "{}: {unit} {depth}, {states} distinct{finding}",
+        "{}: {unit} {depth}, {states} distinct{finding}{execution}",
         progress.phase
     )
 }
@@ -198,6 +213,9 @@ pub fn format_forecast(progress: &Progress, history: &ProgressHistory) -> Option
                 format!("{low} to {high} to explore the rest")
             }
             (None, Some(_)) => "slower than estimated".to_owned(),
+            (None, None) if !progress.has_levels => {
+                "no forecast, since rounds on sets are too uneven".to_owned()
+            }
             (None, None) => "still growing".to_owned(),
         },
     )

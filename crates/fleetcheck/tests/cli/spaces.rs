@@ -1,6 +1,10 @@
 //! The choice between the flat space and sets.
 
-use crate::support::{COUNTER, LASSO, Sandbox, assert_contains};
+use std::process::Stdio;
+
+use rustix::process::{Pid, Signal, kill_process};
+
+use crate::support::{COUNTER, LASSO, LONG_RUNNING, Output, Sandbox, assert_contains};
 
 #[test]
 fn forced_sets_that_cannot_run_are_refused_with_the_reason() {
@@ -11,4 +15,29 @@ fn forced_sets_that_cannot_run_are_refused_with_the_reason() {
         let command = format!("check model.m --space sets {options}");
         assert_contains(&Sandbox::new(model).run_command(&command, 2).stderr, reason);
     }
+}
+
+#[test]
+fn a_result_names_its_space_and_its_workers() {
+    let sandbox = Sandbox::new(LASSO);
+    for space in ["flat", "sets"] {
+        let result = sandbox.check_model(&format!("--space {space} --local-cluster 2"), 1);
+        assert_eq!(result["execution"]["space"], space);
+        assert_eq!(result["execution"]["workers_used"], 1);
+    }
+    let output = sandbox.run_command("check model.m --space sets", 1);
+    assert_contains(&output.stdout, "on sets");
+}
+
+#[test]
+fn a_stopped_search_says_why_it_is_slow() {
+    let sandbox = Sandbox::new(LONG_RUNNING);
+    sandbox.set_breakpoint("flat/exploring", 18);
+    let mut command = sandbox.create_command("check model.m");
+    let mut child = command.stdout(Stdio::piped()).spawn().unwrap();
+    sandbox.wait_for_hits(1, || child.try_wait().unwrap().is_some());
+    kill_process(Pid::from_child(&child), Signal::INT).unwrap();
+    let output = Output::from(child.wait_with_output().unwrap());
+    assert_contains(&output.stdout, "state by state");
+    assert_contains(&output.stdout, "sets cannot run: the model has");
 }

@@ -32,6 +32,7 @@ impl World {
         let summary = Summary {
             member_states: Vec::new(),
             stolen_chunk_count: 0,
+            execution: None,
             ..decode_message(bytes).unwrap()
         };
         if summary != *expected {

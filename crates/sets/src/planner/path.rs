@@ -16,8 +16,16 @@ use crate::{RuleSelection, SetId, SetResult, SymbolicModel};
 const ALL_RULES: Source = Source::Rules(RuleSelection::All);
 
 /// Returns the first of `states` for each value of `key`.
-pub fn create_path<'a>(model: &SymbolicModel, key: &[u32], states: impl Iterator<Item = &'a Vec<u64>>) -> Vec<Vec<u64>> {
-    let read_key = |state: &&Vec<u64>| key.iter().map(|&field| model.fields[field as usize].get_code(state)).collect_vec();
+pub fn create_path<'a>(
+    model: &SymbolicModel,
+    key: &[u32],
+    states: impl Iterator<Item = &'a Vec<u64>>,
+) -> Vec<Vec<u64>> {
+    let read_key = |state: &&Vec<u64>| {
+        key.iter()
+            .map(|&field| model.fields[field as usize].get_code(state))
+            .collect_vec()
+    };
     states.unique_by(read_key).cloned().collect()
 }
 

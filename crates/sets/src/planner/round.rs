@@ -34,6 +34,7 @@ const MIN_SUBMODEL_COUNT: usize = 3;
 const BYTES_PER_WORK: u64 = 12;
 /// The core of a probe is the prefix for this many threads. It spreads the probe over the top layers.
 const PROBE_THREAD_COUNT: usize = 2;
+const MIN_PATH_COUNT: f64 = 2.0;
 /// A path may take this many times the work of another submodel.
 const PATH_WORK_FACTOR: f64 = 3.0;
 const MAX_PROBE_COUNT: usize = 8;
@@ -83,7 +84,8 @@ impl<'a> Round<'a> {
             setup: TrialSetup {
                 model,
                 memory_limit: memory_limit / rayon::current_num_threads() as u64,
-stop, key: Vec::new(),
+                stop,
+                key: Vec::new(),
             },
             affinities: Affinities::new(model, &sample),
             declarations: (0..model.rules.len())
@@ -132,14 +134,24 @@ stop, key: Vec::new(),
             });
             (self.setup).create_submodel(plan, (&start_state, &rules), target_work)
         });
-        let mode: u32 = std::env::var("MODE").map_or(2, |m| m.parse().unwrap());
-        let pw: f64 = std::env::var("PW").map_or(PATH_WORK_FACTOR, |m| m.parse().unwrap());
-        let path_count = if self.setup.key.is_empty() { 0 } else { (f64::from(mode) * factor) as u64 };
+        let path_count = if self.setup.key.is_empty() {
+            0
+        } else {
+            (MIN_PATH_COUNT * factor) as u64
+        };
         let paths = (0..path_count).into_par_iter().filter_map(|index| {
-            let states = self.sample.get_walk(seed.wrapping_add(index)).iter().map(|step| &step.0);
+            let states = self
+                .sample
+                .get_walk(seed.wrapping_add(index))
+                .iter()
+                .map(|step| &step.0);
             let path = create_path(self.setup.model, &self.setup.key, states);
             path.first()?;
-            self.setup.create_path_submodel(plan, path, (pw * target_work as f64) as u64)
+            self.setup.create_path_submodel(
+                plan,
+                path,
+                (PATH_WORK_FACTOR * target_work as f64) as u64,
+            )
         });
         trials.chain(paths).collect()
     }

@@ -31,7 +31,10 @@ pub struct TrialSetup<'a> {
 }
 
 pub enum Submodel {
-    Rules { start_state: Vec<u64>, rules: Vec<usize> },
+    Rules {
+        start_state: Vec<u64>,
+        rules: Vec<usize>,
+    },
     /// See [`super::path`].
     Path(Vec<Vec<u64>>),
 }
@@ -53,7 +56,12 @@ pub fn find_best_rate<'a>(measurements: impl IntoIterator<Item = &'a Measurement
 
 impl TrialSetup<'_> {
     /// Calls `search` on new sets under `plan` with the key.
-    fn run_search<T>(&self, plan: &Plan, work_limit: u64, search: impl FnOnce(&mut Scope) -> SetResult<T>) -> Option<T> {
+    fn run_search<T>(
+        &self,
+        plan: &Plan,
+        work_limit: u64,
+        search: impl FnOnce(&mut Scope) -> SetResult<T>,
+    ) -> Option<T> {
         let (model, stop) = (Arc::clone(self.model), Arc::clone(self.stop));
         let plan = plan.move_to_key(&model, &self.key);
         let tables = &SetSpace::create_tables(model, &plan, self.memory_limit, stop, 1);
@@ -63,10 +71,17 @@ impl TrialSetup<'_> {
     }
 
     /// Searches `submodel` under `plan`. Returns `None` if that takes more than `work_limit`.
-    pub fn run_trial(&self, plan: &Plan, submodel: &Submodel, work_limit: u64) -> Option<Measurement> {
+    pub fn run_trial(
+        &self,
+        plan: &Plan,
+        submodel: &Submodel,
+        work_limit: u64,
+    ) -> Option<Measurement> {
         let (work, state_count) = self.run_search(plan, work_limit, |scope| match submodel {
             Submodel::Rules { start_state, rules } => self.search_rules(scope, start_state, rules),
-            Submodel::Path(path) => search_path(scope, path, &mut 0).map(|()| (scope.local.get_work(), 0)),
+            Submodel::Path(path) => {
+                search_path(scope, path, &mut 0).map(|()| (scope.local.get_work(), 0))
+            }
         })?;
         Some(Measurement {
             work: work.max(1),
@@ -76,7 +91,12 @@ impl TrialSetup<'_> {
     }
 
     /// Returns the work of the search, and the states that it finds.
-    fn search_rules(&self, scope: &mut Scope, start_state: &[u64], rules: &[usize]) -> SetResult<(u64, u128)> {
+    fn search_rules(
+        &self,
+        scope: &mut Scope,
+        start_state: &[u64],
+        rules: &[usize],
+    ) -> SetResult<(u64, u128)> {
         let events = get_subset_events(scope, rules);
         let states = create_set(scope, &[start_state], 0)?;
         let states = saturate_set(scope, events, states)?;
@@ -91,9 +111,16 @@ impl TrialSetup<'_> {
     }
 
     /// Returns as much of `path` as takes at most `max_work` under `plan`.
-    pub fn create_path_submodel(&self, plan: &Plan, mut path: Vec<Vec<u64>>, max_work: u64) -> Option<(Submodel, Measurement)> {
+    pub fn create_path_submodel(
+        &self,
+        plan: &Plan,
+        mut path: Vec<Vec<u64>>,
+        max_work: u64,
+    ) -> Option<(Submodel, Measurement)> {
         let mut core_count = 0;
-        self.run_search(plan, max_work, |scope| search_path(scope, &path, &mut core_count));
+        self.run_search(plan, max_work, |scope| {
+            search_path(scope, &path, &mut core_count)
+        });
         path.truncate(core_count);
         let submodel = (core_count > 0).then_some(Submodel::Path(path))?;
         let measurement = self.run_trial(plan, &submodel, 2 * max_work)?;
@@ -109,13 +136,13 @@ impl TrialSetup<'_> {
         (start_state, rules): (&[u64], &[usize]),
         target_work: u64,
     ) -> Option<(Submodel, Measurement)> {
-        let create_prefix = |rule_count: usize| Submodel::Rules { start_state: start_state.to_vec(),
+        let create_prefix = |rule_count: usize| Submodel::Rules {
+            start_state: start_state.to_vec(),
             rules: rules[..rule_count].to_vec(),
         };
         // The first `fitting` rules take at most twice `target_work`, and the first `excessive` more.
         let (mut fitting, mut excessive, mut last) = (0, None, None::<Measurement>);
-        while fitting < rules.len() && last.is_none_or(|last| 2 * last.work < target_work)
-        {
+        while fitting < rules.len() && last.is_none_or(|last| 2 * last.work < target_work) {
             if excessive == Some(fitting + 1) {
                 let (submodel, work) = (create_prefix(fitting + 1), 4 * target_work);
                 let cut_off = last.map(|last| Measurement {
@@ -129,7 +156,8 @@ impl TrialSetup<'_> {
             let is_small = last.is_none_or(|last| 16 * last.work < target_work);
             let rule_count = match excessive {
                 Some(excessive) => fitting.midpoint(excessive),
-                None => rules.len()
+                None => rules
+                    .len()
                     .min(fitting + 2 + fitting / if is_small { 2 } else { 5 }),
             };
             match self.run_trial(plan, &create_prefix(rule_count), 2 * target_work) {

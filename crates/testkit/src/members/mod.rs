@@ -59,6 +59,7 @@ pub fn assert_same_result(actual: &Summary, expected: &Summary) {
     let expected = Summary {
         member_states: actual.member_states.clone(),
         stolen_chunk_count: actual.stolen_chunk_count,
+        execution: actual.execution.clone(),
         ..expected.clone()
     };
     assert_eq!(*actual, expected);

@@ -278,10 +278,14 @@ impl StateSpace for LayeredSpace {
         is_complete: bool,
     ) -> RoundResult<Vec<u64>> {
         let sets = &mut context.sets;
-        let entries = table.close_level(sets, self.order == SearchOrder::Closure && !is_complete)?;
+        let entries =
+            table.close_level(sets, self.order == SearchOrder::Closure && !is_complete)?;
         for (_, set) in self.iterate_entries(&entries).filter(|_| !is_complete) {
-            let (count, mut total) = (sets.count_states(set)?, self.compiled.round_state_count.lock());
-            *total = total.saturating_add(count);
+            let (count, mut total) = (
+                sets.count_states(set)?,
+                self.compiled.round_orbit_count.lock(),
+            );
+            *total = total.saturating_add(count / self.group_order);
         }
         Ok(entries)
     }

@@ -51,7 +51,8 @@ impl CoreTable {
             entry_length,
             entries: Vec::new(),
             indexes: HashTable::new(),
-            open_indexes: Vec::new(), closed_count: 0,
+            open_indexes: Vec::new(),
+            closed_count: 0,
         }
     }
 
@@ -150,7 +151,11 @@ impl CoreTable {
                 union = sets.unite(visited, union)?;
             }
             if union != visited {
-                push_entry(&mut entries, self.get_core(index), sets.subtract(union, visited)?);
+                push_entry(
+                    &mut entries,
+                    self.get_core(index),
+                    sets.subtract(union, visited)?,
+                );
             }
             self.store_sets(index, [union, SetId::EMPTY]);
         }

@@ -32,7 +32,8 @@ pub enum ViolationKind {
     },
 }
 
-/// A concrete path from a start state; it is valid without any reduction.
+/// A concrete path from a start state; it is valid without any reduction. For
+/// `Description::overflow_failure`, it may have only its last state.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Counterexample {
     pub kind: ViolationKind,

@@ -8,7 +8,7 @@ use fleetcheck_model::{Model, Oracle, StubbornSets, Symmetry};
 use fleetcheck_sets::SymbolicModel;
 use serde::{Deserialize, Serialize};
 
-use crate::{MemoryLease, TestHooks};
+use crate::{MemoryLease, TestHooks, ViolationKind};
 
 pub use fleetcheck_model::DeadlockMode;
 
@@ -63,6 +63,12 @@ pub struct Problem {
 }
 
 impl Problem {
+    /// Whether a violation of `kind` only means that the model needs a wider layout.
+    pub(crate) fn is_overflow(&self, kind: ViolationKind) -> bool {
+        let failure = self.model.get_description().overflow_failure;
+        failure.map(ViolationKind::StepFailed) == Some(kind)
+    }
+
     /// Whether a search on sets is possible, as far as that is known without translating the model.
     pub(crate) fn may_use_sets(&self) -> bool {
         !matches!(self.reduction, Reduction::Stubborn(_))

@@ -45,6 +45,8 @@ pub struct Description {
     pub covers: Vec<Instance>,
     /// Run-time failures, indexed by [`FailureId`](crate::FailureId).
     pub failures: Vec<Failure>,
+    /// The failure of a step whose successor has no encoding. It needs no schedule, only its state.
+    pub overflow_failure: Option<crate::FailureId>,
 }
 
 impl Description {

@@ -1,187 +1,134 @@
-//! Looks for the values that sampling has missed, by a deterministic search on decision trees.
-//!
-//! Only a step that extends a tree can write a new value. So the search returns to the states
-//! around such steps, and follows a new value at once.
+//! Looks for the values that sampling has missed, by a search for [novel](crate::novelty) states.
 
-use fleetcheck_model::Expansion;
+use fleetcheck_model::{Expander, Expansion};
 use fleetcheck_tla::State;
 use rustc_hash::FxHashSet;
 
 use crate::fault::Fault;
 use crate::layout::{Codec, ShapeKind};
-use crate::machine::Machine;
+use crate::model::TlaExpander;
+use crate::novelty::Frontier;
 use crate::value::{Value, export_value};
 
-/// The pilot ends after this many expansions without a value that the layout lacks.
-const QUIET_EXPANSION_COUNT: usize = 1 << 15;
-const MAX_EXPANSION_COUNT: usize = 1 << 16;
-/// In evaluated nodes.
-const MAX_STEP_COUNT: u64 = 1 << 22;
-const MAX_WALK_LENGTH: usize = 64;
-const MAX_FINDING_COUNT: usize = 1 << 12;
+const BATCH_LENGTH: usize = 32;
+/// Bound on the encoded size of the findings.
+const MAX_FINDING_WORDS: usize = 1 << 16;
+/// The search runs for this fraction of its budget, and this many times as long as its last finding took.
+const QUIET_FACTOR: usize = 8;
+/// A set that gains more records than this after that fraction will keep gaining some.
+const MAX_LATE_RECORD_COUNT: usize = 3;
 
+#[derive(Default)]
 pub struct Findings {
     /// Together they have every value that was met, and that the layout lacks.
     pub states: Vec<State>,
-    /// A successor has such a value, or did not fit the layout at all.
-    pub has_escape: bool,
+    /// The budget has ended soon after a finding, or some successors did not fit the layout at all.
+    pub is_partial: bool,
 }
 
-struct Pilot {
-    machine: Machine,
-    random: fastrand::Rng,
-    expansion: Expansion,
-    /// The values and elements that the layout lacks, each with the dictionary of its slot.
-    known_values: FxHashSet<(usize, Value)>,
-    findings: Findings,
-    /// The states at which walks begin.
-    corpus: Vec<Vec<u64>>,
-    /// Those of them that had a new value first.
-    novel_states: Vec<Vec<u64>>,
-    /// The successors of steps that extended a tree.
-    pending: Vec<Vec<u64>>,
-    expansion_count: usize,
-    last_finding_time: usize,
+/// What the layout lacks, each with the dictionary of its slot.
+#[derive(Default)]
+struct LateValues {
+    values: FxHashSet<(usize, Value)>,
+    /// How many of them are functions that are elements of sets, such as messages.
+    record_count: usize,
 }
 
-/// Returns `None` if new values keep appearing, or if the search meets a violation. `effort`
-/// multiplies the budgets.
-pub fn find_values(machine: Machine, seeds: Vec<Vec<u64>>, effort: usize) -> Option<Findings> {
-    let mut pilot = Pilot {
-        machine,
-        random: fastrand::Rng::with_seed(0),
-        expansion: Expansion::default(),
-        known_values: FxHashSet::default(),
-        findings: Findings {
-            states: Vec::new(),
-            has_escape: false,
-        },
-        corpus: seeds.clone(),
-        novel_states: seeds,
-        pending: Vec::new(),
-        expansion_count: 0,
-        last_finding_time: 0,
-    };
-    let evaluator = &mut pilot.machine.runner.evaluator;
-    evaluator.step_limit = evaluator.step_count + MAX_STEP_COUNT * effort as u64;
-    let is_complete = pilot.search_values(effort).is_some();
+/// Expands about `budget` states at most. Returns `None` if a step fails, or if new values keep
+/// appearing.
+pub fn find_values(
+    expander: &mut TlaExpander,
+    seeds: &[Vec<u64>],
+    budget: usize,
+) -> Option<Findings> {
+    let codec = expander.get_machine().get_codec();
+    let (mut frontier, word_count) = (Frontier::new(&codec.layout), codec.layout.word_count);
+    for seed in seeds {
+        frontier.push_state(codec, seed, true);
+    }
+    let (mut findings, mut late) = (Findings::default(), LateValues::default());
+    let (mut states, mut expansion) = (Vec::new(), Expansion::default());
+    let (mut time, mut last_finding_time) = (0, 0);
+    while time < budget.min(budget / QUIET_FACTOR + QUIET_FACTOR * last_finding_time)
+        && let state_count @ 1.. = frontier.pop_states(BATCH_LENGTH, &mut states)
+    {
+        time += state_count;
+        expander.expand_states(&states, None, &mut expansion, &mut []);
+        for &(_, failure) in &expansion.failures {
+            (failure == Fault::Overflow as u32).then_some(())?;
+            findings.is_partial = true;
+        }
+        let (machine, mut source) = (expander.get_machine(), None);
+        let successors = expansion.get_successors().chunks(word_count);
+        for (successor, transition) in successors.zip(expansion.get_transitions()) {
+            if source.replace(transition.source) != Some(transition.source) {
+                let state = &states[transition.source as usize * word_count..][..word_count];
+                frontier.set_source(machine.get_codec(), state);
+            }
+            if frontier.push_state(machine.get_codec(), successor, false) {
+                let values = machine.decode_state(successor);
+                let codec = machine.get_codec();
+                if late.add_state(codec, &values) {
+                    findings.states.push(
+                        values
+                            .iter()
+                            .map(|&it| export_value(&codec.store, it))
+                            .collect(),
+                    );
+                    last_finding_time = time;
+                }
+            }
+        }
+        if time < budget / QUIET_FACTOR {
+            late.record_count = 0;
+        }
+        if findings.states.len() * word_count > MAX_FINDING_WORDS
+            || late.record_count > MAX_LATE_RECORD_COUNT
+        {
+            return None;
+        }
+    }
+    findings.is_partial |= time >= budget && 2 * last_finding_time > time;
     tracing::debug!(
-        is_complete,
-        pilot.expansion_count,
-        pilot.last_finding_time,
-        pilot.findings.has_escape,
-        value_count = pilot.known_values.len(),
-        corpus_size = pilot.corpus.len(),
+        time,
+        last_finding_time,
+        value_count = late.values.len(),
+        findings.is_partial,
         "ran a pilot"
     );
-    is_complete.then_some(pilot.findings)
+    Some(findings)
 }
 
-impl Pilot {
-    fn search_values(&mut self, effort: usize) -> Option<()> {
-        while self.expansion_count
-            < (MAX_EXPANSION_COUNT * effort)
-                .min(self.last_finding_time + QUIET_EXPANSION_COUNT * effort)
-        {
-            match self.pending.pop() {
-                Some(state) => self.expand_state(&state)?,
-                None => self.run_walk()?,
-            }
-            if self.findings.states.len() > MAX_FINDING_COUNT * effort {
-                return None;
-            }
-        }
-        Some(())
+impl LateValues {
+    /// Returns whether the variables with `values` add something.
+    fn add_state(&mut self, codec: &Codec, values: &[Value]) -> bool {
+        let known_count = self.values.len();
+        (codec.layout.roots.iter().zip(values))
+            .for_each(|(&shape, &value)| self.add_value(codec, shape, value));
+        self.values.len() > known_count
     }
 
-    /// Each walk weights the rules differently, so that some avoid those that end a protocol early.
-    fn run_walk(&mut self) -> Option<()> {
-        let states = [&self.corpus, &self.novel_states][self.random.usize(..2)];
-        let mut state = self.random.choice(states)?.clone();
-        let rules = self.machine.runner.tasks.rules.clone();
-        let weights = Vec::from_iter(rules.map(|_| 1u64 << (20 + self.random.u32(0..5))));
-        for _ in 0..MAX_WALK_LENGTH >> self.random.u32(0..4) {
-            self.expand_state(&state)?;
-            let successors = self.expansion.get_successors().chunks(state.len());
-            let steps = successors
-                .zip(self.expansion.get_transitions())
-                .filter(|step| step.0 != state);
-            match steps.max_by_key(|step| self.random.u64(..weights[step.1.rule as usize])) {
-                Some((successor, _)) => state.copy_from_slice(successor),
-                None => break,
+    fn add_value(&mut self, codec: &Codec, shape: usize, value: Value) {
+        let (shape, store) = (&codec.layout.shapes[shape], &codec.store);
+        let get_dictionary = || codec.layout.slots[shape.slots.end - 1].dictionary;
+        match &shape.kind {
+            ShapeKind::Function { children, .. } => (children.iter().zip(store.get_items(value)))
+                .for_each(|(&child, &item)| self.add_value(codec, child, item)),
+            ShapeKind::Set { universe, .. } if *universe != Value::EMPTY_SET => {
+                for &element in store.get_items(value) {
+                    let is_new = store.find_element(*universe, element).is_none()
+                        && self.values.insert((get_dictionary(), element));
+                    self.record_count += usize::from(is_new && store.get_domain(element).is_ok());
+                }
             }
-        }
-        Some(())
-    }
-
-    fn expand_state(&mut self, state: &[u64]) -> Option<()> {
-        self.expansion_count += 1;
-        self.expansion.reset(state.len());
-        self.machine.load_states(state);
-        let first_pending = self.pending.len();
-        for rule in self.machine.runner.tasks.rules.clone() {
-            let first_step = self.machine.runner.evaluator.step_count;
-            let first_word = self.expansion.get_successors().len();
-            self.machine.fire_rule(rule, &mut self.expansion);
-            if self.machine.runner.evaluator.step_count != first_step {
-                let successors = self.expansion.get_successors()[first_word..].chunks(state.len());
-                self.pending.extend(successors.map(<[u64]>::to_vec));
-            }
-        }
-        for &(_, failure) in &self.expansion.failures {
-            (failure == Fault::Overflow as u32).then_some(())?;
-            self.findings.has_escape = true;
-        }
-        for index in first_pending..self.pending.len() {
-            let successor = self.pending[index].clone();
-            self.record_values(&successor);
-            self.corpus.push(successor);
-        }
-        Some(())
-    }
-
-    fn record_values(&mut self, state: &[u64]) {
-        let values = self.machine.decode_state(state);
-        let (codec, known_count) = (&*self.machine.get_codec(), self.known_values.len());
-        for (&shape, &value) in codec.layout.roots.iter().zip(&values) {
-            collect_values(codec, shape, value, &mut self.known_values);
-        }
-        if self.known_values.len() > known_count {
-            self.last_finding_time = self.expansion_count;
-            self.findings.has_escape = true;
-            self.novel_states.push(state.to_vec());
-            let state = values
-                .iter()
-                .map(|&value| export_value(&codec.store, value));
-            self.findings.states.push(state.collect());
-        }
-    }
-}
-
-fn collect_values(
-    codec: &Codec,
-    shape: usize,
-    value: Value,
-    values: &mut FxHashSet<(usize, Value)>,
-) {
-    let shape = &codec.layout.shapes[shape];
-    let get_dictionary = || codec.layout.slots[shape.slots.end - 1].dictionary;
-    match &shape.kind {
-        ShapeKind::Function { children, .. } => (children.iter().zip(codec.store.get_items(value)))
-            .for_each(|(&child, &item)| collect_values(codec, child, item, values)),
-        ShapeKind::Set { universe, .. } if *universe != Value::EMPTY_SET => {
-            let elements = codec.store.get_items(value).iter();
-            let unflagged =
-                elements.filter(|&&it| codec.store.find_element(*universe, it).is_none());
-            values.extend(unflagged.map(|&it| (get_dictionary(), it)));
-        }
-        _ => {
-            let dictionary = &codec.dictionaries[get_dictionary()];
-            if dictionary
-                .find_code(value)
-                .is_none_or(|code| code >= dictionary.size)
-            {
-                values.insert((get_dictionary(), value));
+            _ => {
+                let dictionary = &codec.dictionaries[get_dictionary()];
+                if dictionary
+                    .find_code(value)
+                    .is_none_or(|code| code >= dictionary.size)
+                {
+                    self.values.insert((get_dictionary(), value));
+                }
             }
         }
     }

@@ -53,6 +53,14 @@ impl Conclusion {
         ledger: &Ledger,
         compiled: &CompiledProblem,
     ) -> Result<Continuation, EngineError> {
+        if compiled.problem.is_overflow(violation.kind) {
+            return Ok(Continuation::Finished(Some(Counterexample {
+                kind: violation.kind,
+                start_state: 0,
+                rules: Vec::new(),
+                states: vec![violation.state],
+            })));
+        }
         if ledger.strategy.order == SearchOrder::Closure {
             return Ok(Continuation::NeedsLevels);
         }

@@ -27,13 +27,15 @@ pub enum Source {
     Disjuncts(Predicate),
 }
 
-/// The actions of a source by the layer in which they begin.
+/// The actions of a source that begin in one layer or lower. Versions of a learned model share the
+/// tables below the lowest action in which they differ, and so the memos of those layers.
+#[derive(PartialEq, Eq, Hash)]
 struct SourceTable {
-    source: Source,
-    version_number: u32,
-    /// No layer past the last one with an action has an entry.
-    layers: Vec<Vec<TermId>>,
-    is_always_true: bool,
+    keeps_conditions: bool,
+    /// Those that begin in the layer itself.
+    actions: Box<[TermId]>,
+    /// The table of the next layer. `None` if this table has no action at all.
+    lower: Option<u32>,
 }
 
 pub struct Events {
@@ -92,31 +94,8 @@ impl EventStore {
         import_term(&model.terms, terms, &mut self.imported.lock(), term)
     }
 
-    /// Returns the event set of the top layer. `list_actions` is called once per source and
-    /// version number.
-    fn get_top_events(
-        &self,
-        terms: &Terms,
-        key: (Source, u32),
-        list_actions: impl FnOnce() -> Vec<TermId>,
-    ) -> u32 {
-        let create_table = || Self::create_table(terms, key, list_actions());
-        let has_key = |table: &SourceTable| (table.source, table.version_number) == key;
-        let table = self.tables.intern_value(key, has_key, create_table);
-        let is_always_true = self.tables.get_value(table).is_always_true;
-        self.intern_events(
-            terms,
-            table,
-            0,
-            is_always_true.then_some(TermId::TRUE).as_slice(),
-        )
-    }
-
-    fn create_table(
-        terms: &Terms,
-        (source, version_number): (Source, u32),
-        mut actions: Vec<TermId>,
-    ) -> SourceTable {
+    /// Returns the event set of the top layer.
+    fn create_top_events(&self, terms: &Terms, source: Source, mut actions: Vec<TermId>) -> u32 {
         actions.sort_unstable();
         actions.dedup();
         let mut layers: Vec<Vec<TermId>> = Vec::new();
@@ -127,24 +106,37 @@ impl EventStore {
                 layers[layer].push(action);
             }
         }
-        SourceTable {
-            source,
-            version_number,
-            layers,
-            is_always_true: actions.contains(&TermId::TRUE),
-        }
+        let intern_table = |lower, actions: &[TermId]| {
+            let keeps_conditions = matches!(source, Source::Disjuncts(_));
+            let create_table = || SourceTable {
+                keeps_conditions,
+                actions: actions.into(),
+                lower,
+            };
+            let key = create_table();
+            self.tables
+                .intern_value(&key, |table| *table == key, create_table)
+        };
+        let table = (layers.iter()).rfold(intern_table(None, &[]), |lower, actions| {
+            intern_table(Some(lower), actions)
+        });
+        let is_always_true = actions.contains(&TermId::TRUE);
+        self.intern_events(
+            terms,
+            table,
+            0,
+            is_always_true.then_some(TermId::TRUE).as_slice(),
+        )
     }
 
     fn list_actions<'a>(
         &'a self,
         table: u32,
-        layer: usize,
         residuals: &'a [TermId],
     ) -> impl Iterator<Item = TermId> {
-        let beginning = self.tables.get_value(table).layers.get(layer);
         residuals
             .iter()
-            .chain(beginning.into_iter().flatten())
+            .chain(&self.tables.get_value(table).actions)
             .copied()
     }
 
@@ -153,7 +145,7 @@ impl EventStore {
         let create_events = || {
             self.heap_bytes
                 .fetch_add(size_of_val(residuals) as u64, Relaxed);
-            let supports = (self.list_actions(table, layer, residuals))
+            let supports = (self.list_actions(table, residuals))
                 .map(|action| terms.get_support(action))
                 .filter(|support| usize::from(support.layer) == layer);
             Events {
@@ -163,8 +155,7 @@ impl EventStore {
                 mask: supports.fold(0, |mask, support| {
                     mask | support.read_mask | support.write_mask
                 }),
-                is_empty: residuals.is_empty()
-                    && layer >= self.tables.get_value(table).layers.len(),
+                is_empty: residuals.is_empty() && self.tables.get_value(table).lower.is_none(),
                 is_always_true: residuals.last() == Some(&TermId::TRUE),
             }
         };
@@ -236,7 +227,7 @@ pub fn get_top_events(scope: &mut Scope, source: Source) -> u32 {
         return events;
     }
     let (tables @ Tables { memos, .. }, model) = (scope.tables, scope.get_model());
-    let list_actions = || match source {
+    let actions = match source {
         Source::Rules(selection) => list_rule_actions(tables, model.select_rules(selection)),
         Source::Disjuncts(predicate) => {
             let mut actions = Vec::new();
@@ -246,24 +237,18 @@ pub fn get_top_events(scope: &mut Scope, source: Source) -> u32 {
             actions
         }
     };
-    let key = (source, model.get_version_number());
-    let events = memos.events.get_top_events(&memos.terms, key, list_actions);
+    let events = memos
+        .events
+        .create_top_events(&memos.terms, source, actions);
     scope.local.top_events.insert(source, events);
     events
 }
 
-/// Makes `rules` all the rules of a space that has no event set yet, and returns their event set.
+/// Returns the event set of only `rules`.
 pub fn get_subset_events(scope: &Scope, rules: &[usize]) -> u32 {
     let tables @ Tables { model, memos, .. } = scope.tables;
-    let list_actions = || list_rule_actions(tables, rules.iter().map(|&rule| &model.rules[rule]));
-    (memos.events).get_top_events(
-        &memos.terms,
-        (
-            Source::Rules(RuleSelection::All),
-            model.get_version_number(),
-        ),
-        list_actions,
-    )
+    let actions = list_rule_actions(tables, rules.iter().map(|&rule| &model.rules[rule]));
+    (memos.events).create_top_events(&memos.terms, Source::Rules(RuleSelection::All), actions)
 }
 
 #[inline(always)]
@@ -303,9 +288,13 @@ fn create_dispatch(scope: &mut Scope, id: u32, label: u32) -> Dispatch {
         ref residuals,
         ..
     } = *store.get_events(id);
-    let keeps_conditions = matches!(store.tables.get_value(table).source, Source::Disjuncts(_));
+    let SourceTable {
+        keeps_conditions,
+        lower: lower_table,
+        ..
+    } = *store.tables.get_value(table);
     let (mut lower, mut changes) = (Vec::with_capacity(residuals.len()), Vec::new());
-    for action in store.list_actions(table, layer, residuals) {
+    for action in store.list_actions(table, residuals) {
         scope.add_work(1);
         let mut step = get_step(scope, action, layer, label);
         if step.residual == TermId::FALSE {
@@ -334,7 +323,7 @@ fn create_dispatch(scope: &mut Scope, id: u32, label: u32) -> Dispatch {
         .fetch_add(size_of_val(&*changes) as u64, Relaxed);
     Dispatch {
         key: create_key(id, label),
-        lower: store.intern_events(terms, table, layer + 1, &lower),
+        lower: store.intern_events(terms, lower_table.unwrap_or(table), layer + 1, &lower),
         changes: changes.into(),
     }
 }

@@ -166,7 +166,7 @@ fn list_candidates(tables: &Tables) -> Vec<Candidate> {
     let mut fields = Vec::from_iter((0..model.fields.len() as u32).filter(|&field| {
         count_codes(field) <= MAX_CODE_COUNT
             && model
-                .get_cycle_classes()
+                .estimate_cycle_classes()
                 .is_frozen(&model.fields[field as usize])
     }));
     fields.sort_by_key(|&field| count_codes(field));

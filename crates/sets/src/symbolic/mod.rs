@@ -26,6 +26,9 @@ use crate::term::{TermId, Terms};
 /// Operations on terms recurse as deep as terms nest, and as deep as there are layers.
 const MAX_TERM_DEPTH: u32 = 8192;
 const MAX_FIELD_COUNT: usize = 4096;
+/// The greatest code of a field that has cycle classes, and of one that has estimated ones.
+const MAX_CLASSIFIED_CODE: u32 = (1 << 20) - 1;
+const MAX_ESTIMATED_CODE: u32 = 63;
 
 /// Some of a model's rules.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -148,7 +151,22 @@ impl SymbolicModel {
 
     /// The result depends only on the program.
     pub fn get_cycle_classes(&self) -> &CycleClasses {
-        self.cycle_classes.get_or_init(|| CycleClasses::new(self))
+        // A later version of a learned model may close any cycle.
+        let max_code = if self.version.is_some() {
+            0
+        } else {
+            MAX_CLASSIFIED_CODE
+        };
+        self.cycle_classes
+            .get_or_init(|| CycleClasses::new(self, max_code))
+    }
+
+    /// The same for a heuristic: the classes of a learned model are those of its known steps.
+    pub(crate) fn estimate_cycle_classes(&self) -> &CycleClasses {
+        let Some(version) = &self.version else {
+            return self.get_cycle_classes();
+        };
+        (version.cycle_classes).get_or_init(|| CycleClasses::new(self, MAX_ESTIMATED_CODE))
     }
 
     pub(crate) fn select_rules(&self, selection: RuleSelection) -> Vec<&RuleTerms> {

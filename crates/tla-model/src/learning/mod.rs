@@ -2,23 +2,22 @@
 
 mod export;
 
-use std::collections::VecDeque;
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 
 use fleetcheck_model::{DecisionTree, DecisionTrees, Learner, LearningError};
-use rustc_hash::FxHashSet;
 
 use self::export::FieldTable;
 use crate::fault::{Fallible, Fault};
 use crate::memo::Stop;
+use crate::novelty::Frontier;
 use crate::system::System;
 use crate::tasks::TaskRunner;
 
-/// States are explored up to this many steps after the last one that extended a tree.
-const LOOKAHEAD: u32 = 2;
-/// The work of one call beyond its own states, in evaluated nodes and tree traversals.
+/// A call explores other states than its own until this many in a row teach nothing, or until it
+/// has done this much work, in evaluated nodes and tree traversals.
+const QUIET_STATE_COUNT: usize = 1 << 11;
 const MAX_EXPLORATION_WORK: u64 = 1 << 21;
 const MAX_FOREST_BYTES: usize = 32 << 20;
 
@@ -27,7 +26,7 @@ pub fn is_learnable(system: &System) -> bool {
     system.group.is_trivial()
         && system.view.is_none()
         && system.action_constraints.is_empty()
-        && system.temporal.queries.is_empty()
+        && system.temporal.step_predicates.is_empty()
 }
 
 pub struct TreeLearner {
@@ -40,6 +39,7 @@ pub struct TreeLearner {
     evaluation_count: u64,
     traversal_count: u64,
     steps: Vec<u32>,
+    frontier: Frontier,
 }
 
 impl TreeLearner {
@@ -49,6 +49,7 @@ impl TreeLearner {
         Self {
             fields: FieldTable::new(&runner.evaluator.reader.inputs.codec),
             exported: Vec::new(),
+            frontier: Frontier::new(runner.evaluator.reader.get_layout()),
             template: runner.clone(),
             runner,
             evaluation_count: 0,
@@ -128,6 +129,29 @@ impl TreeLearner {
         });
         successors
     }
+
+    /// Learns `state`, and adds its successors to the frontier. Returns whether a tree has grown.
+    fn explore_state(&mut self, state: &[u64]) -> Result<bool, LearningError> {
+        let previous_count = self.evaluation_count;
+        let successors = self.learn_state(state);
+        if self.runner.evaluator.was_stopped {
+            // A stopped evaluation may have cached its fault.
+            (self.runner, self.exported) = (self.template.clone(), Vec::new());
+            return Err(LearningError::Stopped);
+        }
+        if self.runner.get_forest().count_bytes() > MAX_FOREST_BYTES {
+            return Err(LearningError::TooLarge);
+        }
+        let (codec, has_grown) = (
+            &mut self.runner.evaluator.reader.inputs.codec,
+            self.evaluation_count > previous_count,
+        );
+        self.frontier.set_source(codec, state);
+        for successor in successors {
+            self.frontier.push_state(codec, &successor, has_grown);
+        }
+        Ok(has_grown)
+    }
 }
 
 impl Learner for TreeLearner {
@@ -142,35 +166,24 @@ impl Learner for TreeLearner {
     ) -> Result<bool, LearningError> {
         self.runner.evaluator.stop = stop.clone();
         let word_count = self.runner.evaluator.reader.get_layout().word_count;
-        let (first_count, work_limit) = (
-            self.evaluation_count,
-            self.count_work() + MAX_EXPLORATION_WORK,
-        );
-        let mut pending = VecDeque::from_iter(states.chunks(word_count).map(|it| (it.to_vec(), 0)));
-        let (mut required_count, mut visited) = (pending.len(), FxHashSet::default());
-        while let Some((state, mut lookahead)) = pending.pop_front()
-            && (required_count > 0 || self.count_work() < work_limit)
-        {
-            required_count = required_count.saturating_sub(1);
-            let previous_count = self.evaluation_count;
-            let successors = self.learn_state(&state);
-            if self.runner.evaluator.was_stopped {
-                // A stopped evaluation may have cached its fault.
-                (self.runner, self.exported) = (self.template.clone(), Vec::new());
-                return Err(LearningError::Stopped);
-            }
-            if self.runner.get_forest().count_bytes() > MAX_FOREST_BYTES {
-                return Err(LearningError::TooLarge);
-            }
-            if self.evaluation_count > previous_count {
-                lookahead = LOOKAHEAD;
-            }
-            let new = successors
-                .into_iter()
-                .filter(|it| lookahead > 0 && visited.insert(it.clone()));
-            pending.extend(new.map(|successor| (successor, lookahead - 1)));
+        let work_limit = self.count_work() + MAX_EXPLORATION_WORK;
+        let mut has_grown = false;
+        for state in states.chunks(word_count) {
+            has_grown |= self.explore_state(state)?;
         }
-        Ok(self.evaluation_count > first_count)
+        let (mut state, mut quiet_count) = (Vec::new(), 0);
+        while has_grown
+            && quiet_count < QUIET_STATE_COUNT
+            && self.count_work() < work_limit
+            && self.frontier.pop_states(1, &mut state) > 0
+        {
+            quiet_count = if self.explore_state(&state)? {
+                0
+            } else {
+                quiet_count + 1
+            };
+        }
+        Ok(has_grown)
     }
 
     fn export_trees(&mut self) -> DecisionTrees {

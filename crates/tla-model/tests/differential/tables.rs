@@ -87,6 +87,7 @@ fn compare_messages(config: &str, miss_window: Option<u64>) -> bool {
         uses_symmetry: true,
         sampling_steps: Some(if config.contains(MIXED) { 50 } else { 3_000 }),
         miss_window,
+        skips_pilot: true,
         ..LoweringOptions::default()
     };
     let specification = load_specification(include_str!("Messages.tla"), &config);

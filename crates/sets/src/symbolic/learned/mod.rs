@@ -5,6 +5,7 @@
 
 mod rules;
 mod trees;
+mod updates;
 
 use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, OnceLock};
@@ -14,7 +15,7 @@ use itertools::Itertools;
 use parking_lot::{Mutex, MutexGuard, RwLock};
 
 use self::rules::{LearnedTerms, TreeCache};
-use super::{ConjugacyClass, MAX_FIELD_COUNT, MAX_TERM_DEPTH, SymbolicModel};
+use super::{ConjugacyClass, CycleClasses, MAX_FIELD_COUNT, MAX_TERM_DEPTH, SymbolicModel};
 use crate::term::{Position, Shape, TermId, Terms};
 use crate::{SetError, SetResult};
 
@@ -22,7 +23,6 @@ use crate::{SetError, SetResult};
 const MAX_START_STATE_COUNT: usize = 64;
 
 /// What distinguishes the versions of a learned model, besides their rules and properties.
-#[derive(Default)]
 pub struct Version {
     pub number: u32,
     pub unknown: Vec<TermId>,
@@ -30,6 +30,7 @@ pub struct Version {
     pub rule_indexes: Vec<usize>,
     /// Every step of this version, and of the earlier ones, is a step of the model.
     pub is_sound: bool,
+    pub cycle_classes: OnceLock<CycleClasses>,
 }
 
 /// Creates the versions after the first, which owns it.
@@ -103,6 +104,7 @@ impl Learning {
                 is_sound: trees.constraints.is_empty()
                     && rules.iter().all(|rule| rule.fails == TermId::FALSE),
                 rule_indexes,
+                cycle_classes: OnceLock::new(),
             }),
             rules,
             invariants: learned.invariants,

@@ -7,6 +7,7 @@ use itertools::Itertools;
 use rustc_hash::FxHashMap;
 
 use super::trees::{Alternative, Outcomes, TreeTranslator};
+use super::updates::simplify_updates;
 use crate::symbolic::commands::{ConditionTerms, RuleTerms};
 use crate::symbolic::execution::disjoin_all;
 use crate::term::{TermId, Terms};
@@ -27,7 +28,6 @@ pub struct LearnedTerms {
 impl LearnedTerms {
     pub fn new(terms: &Terms, trees: &DecisionTrees, cache: &mut TreeCache) -> Self {
         let (mut result, old_cache) = (Self::default(), std::mem::take(cache));
-        let translator = TreeTranslator { terms, writes: &[] };
         let lists = [
             &trees.rules,
             &trees.invariants,
@@ -38,7 +38,7 @@ impl LearnedTerms {
             let translate = |tree: &Arc<DecisionTree>| {
                 let key = Arc::as_ptr(tree).addr();
                 let outcomes = (old_cache.get(&key)).map_or_else(
-                    || translator.translate_tree(tree).into(),
+                    || translate_tree(terms, tree).into(),
                     |entry| entry.1.clone(),
                 );
                 cache.insert(key, (tree.clone(), outcomes.clone()));
@@ -103,6 +103,12 @@ impl LearnedTerms {
         let is_kept = terms.negate_term(terms.disjoin_terms(is_excluded, constraints.is_unknown));
         RuleTerms::new(terms, *guard, fails, is_kept, writes.clone())
     }
+}
+
+fn translate_tree(terms: &Terms, tree: &DecisionTree) -> Outcomes {
+    let mut outcomes = TreeTranslator { terms, writes: &[] }.translate_tree(tree);
+    simplify_updates(terms, tree, &mut outcomes.alternatives);
+    outcomes
 }
 
 fn create_failure(terms: &Terms, outcomes: &Outcomes) -> TermId {

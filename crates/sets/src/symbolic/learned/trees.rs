@@ -202,7 +202,7 @@ fn merge_cases(
 
 /// Lists the first code and the term of each run of codes with one term. `entries` ascend. The
 /// codes without an entry have the term `default`, or any term without one.
-fn list_runs(
+pub fn list_runs(
     entries: impl Iterator<Item = (u32, TermId)>,
     default: Option<TermId>,
     max_code: u32,
@@ -226,16 +226,15 @@ fn list_runs(
     runs
 }
 
-/// Returns a binary search for `value` among `runs`.
-fn create_table(terms: &Terms, value: TermId, runs: &[(u32, TermId)]) -> TermId {
-    if let [(_, term)] = runs {
-        return *term;
-    }
-    let (lower, upper) = runs.split_at(runs.len() / 2);
-    let is_lower = terms.create_binary(Operator::Less, value, TermId::from_code(upper[0].0));
+/// Returns a binary search for `value` among `runs`. It splits at the code with the most trailing
+/// zeros, so that a new run changes only the terms on its own path.
+pub fn create_table(terms: &Terms, value: TermId, runs: &[(u32, TermId)]) -> TermId {
+    let Some(split) = (1..runs.len()).max_by_key(|&index| runs[index].0.trailing_zeros()) else {
+        return runs[0].1;
+    };
     terms.create_select(
-        is_lower,
-        create_table(terms, value, lower),
-        create_table(terms, value, upper),
+        terms.create_binary(Operator::Less, value, TermId::from_code(runs[split].0)),
+        create_table(terms, value, &runs[..split]),
+        create_table(terms, value, &runs[split..]),
     )
 }

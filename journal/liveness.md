@@ -53,12 +53,38 @@ They come from breadth-first searches through the same graph, not from a new sea
 `typical` spends 0.04 s on its path. Every choice is the least state, and the greatest fixpoint does not depend on the order of
 the turns, so the cost-driven schedule cannot change a lasso.
 
-Under symmetry the graph holds concrete states. A cycle of orbits would need a permutation on each edge to tell which instances
-it takes. The layered space is concrete anyway, and the flat space expands each orbit, so the counts stay those of safety.
+A cycle of orbits would need a permutation on each edge to tell which instances it takes. The layered space is concrete
+anyway. The flat space used to expand each orbit, which took over 150 s and 1.4 GB for 1,360 orbits of 2^29 states. Now such a run
+starts again without symmetry, as TLA+ does, and reports the counts of its first search: 0.1 s. Restarting always would have been
+simpler, but repeats the search of the outbox, which is on sets.
+
+## Fewer rounds
+
+Each operation of the fairness fixpoint was a round, about 1,000 for `typical`. Linking now reports whether a cyclic edge leads to
+another member. If none does, each member runs the whole fixpoint in one round, and if there is no cyclic edge, core by core. A round also
+runs a list of operations, and the states are no longer redistributed first. With a key as its core, `typical` takes 17 liveness rounds on 4
+workers. Gathering the cores by their cycle classes would give this without a key, but puts a model without classes on one member; not built.
+
+## Deep flat graphs
+
+Emerson-Lei needs as many passes as the graph is deep: CoffeeCan with 1,000 beans took over 70 s. Tarjan's algorithm gives the same
+greatest fixpoint if each component keeps the set of obligations that it can reach. It takes 0.7 s there, and it finishes slow closures too.
+
+It is sequential, and bound by cache misses: 5.9 s on the 3 million random states of `mixing_liveness`. So sweeps
+run until they have cost what a decomposition would, and the first decomposition gives up when its stack has 65,536 nodes. That took the
+whole run from 11.7 s to 8.2 s (164760f: 10.5 s; one loaded thread, one run each).
+
+## Spilling
+
+On 6 workers of 120 MiB, `mixing_liveness` ran out of memory after the loss of two. A state cost about 150 bytes, most of them replicas
+and subscriptions. Now a register is one bit per node, and the index holds no states: only reachable states are looked up, so a 32-bit tag
+is exact if the rare equal tags go to a map. States, edges and subscriptions are immutable arrays, which go to disk if memory is scarce
+when they are created. A state that no query leaves gets no edges. With 0, 2, 3 and 4 workers killed, the run took 8.5, 14.6, 14.5 and 20.6 s.
 
 ## Limits
 
-- The flat graph cannot spill. `producer` peaked at 3.7 GB with liveness and 0.4 GB without.
+- A flat graph keeps 12 bytes a state in memory, and a path search 8 more. A spilled graph uses only sweeps.
+- A flat graph on several members still needs a round per operation and per change of member along a path.
 - A lost member takes its part of the running property's fixpoint with it, so that property is repeated, even if only its lasso
   was missing. Decided properties are not.
 - A core is one task, so a plan with few cores uses few threads.

@@ -87,7 +87,7 @@ impl Problem {
             let learn_model = |learner| SymbolicModel::learn_model(&*self.model, learner, stop);
             return self.model.create_learner().and_then(learn_model).ok_or(
                 "the specification has a SYMMETRY, VIEW or ACTION_CONSTRAINT, a temporal formula \
-                 on steps, variables with too many values, or fewer than 2 or over 4,096 fields",
+                 on steps, too many values or initial states, or fewer than 2 or over 4,096 fields",
             );
         };
         let scalarsets = self.symmetry.as_ref().map(|group| group.get_layout());

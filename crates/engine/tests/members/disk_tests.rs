@@ -219,8 +219,20 @@ fn damaged_spill_files_are_recomputed() {
 }
 
 #[test]
+fn a_damaged_file_of_the_liveness_graph_is_recomputed() {
+    let problem = create_spilling_problem();
+    for damage in &DAMAGES[..3] {
+        let mut cluster = Cluster::new(&problem, 2);
+        cluster.run_until(|cluster| cluster.count_rounds("liveness") == 1);
+        damage_files(&cluster, "liveness", *damage);
+        cluster.expect_result(&search_alone(&problem));
+        assert!(cluster.count_rounds("rebuilding") > 0);
+        assert_eq!(cluster.list_files(0, "liveness").len(), 0);
+    }
+}
+
+#[test]
 fn a_wiped_directory_in_any_phase_is_recomputed() {
-    // The liveness check reads files only in its first round, so the trace is that of an invariant.
     for (phase, property) in [
         ("auditing", FAILING_LIVENESS),
         ("liveness", FAILING_LIVENESS),

@@ -130,3 +130,52 @@ fn every_fairness_case_has_the_verdict_of_tlc() {
         }
     }
 }
+
+/// The 1,360 orbits have 2^29 states, which a graph of single states cannot hold.
+#[test]
+fn leadsto_with_large_orbits_fits_in_little_memory() {
+    let sandbox = Sandbox::new(
+        "type P: scalarset(14); var done: boolean; z: array [P] of 0..3;
+         startstate done := false; for i: P do z[i] := 0; end; end;
+         ruleset i: P do rule z[i] := (z[i] + 1) % 4; end; end;
+         fair rule !done ==> done := true; end;
+         liveness true leadsto done;",
+    );
+    let result = sandbox.check_model("--memory-limit 256MiB --threads 2", 0);
+    assert_eq!(
+        [&result["states"], &result["concrete_states"]],
+        [1360, 1 << 29]
+    );
+    assert_eq!(result["reductions"]["symmetry"], true);
+}
+
+/// The exit codes are TLC's verdicts, except for the properties 16 to 19, which it refuses.
+#[test]
+fn nested_temporal_properties_have_the_verdicts_of_tlc() {
+    const EXIT_CODES: [&str; 4] = [
+        "101111001110110100101000",
+        "101110001100010100100000",
+        "101100001000010000000000",
+        "001100000000000000000000",
+    ];
+    let sandbox = Sandbox::new("");
+    sandbox.write_file(
+        "Nested.tla",
+        include_str!("../fixtures/tla-regressions/Nested.tla"),
+    );
+    for (specification, row) in EXIT_CODES.iter().enumerate() {
+        for (property, exit_code) in row.bytes().enumerate() {
+            let config = format!("SPECIFICATION Spec{specification} PROPERTY Property{property}");
+            sandbox.write_file("Nested.cfg", config);
+            // Steps between members matter where the property reads steps.
+            let options = match (specification, property) {
+                (0, 14 | 18) | (3, 15) => "--local-cluster 2 --full-width",
+                _ => "--threads 1",
+            };
+            sandbox.run_command(
+                &format!("check Nested.tla {options}"),
+                (exit_code - b'0').into(),
+            );
+        }
+    }
+}

@@ -71,6 +71,16 @@ fn deadline_ends_an_endless_evaluation_at_every_site() {
 }
 
 #[test]
+fn endless_step_predicate_stays_within_the_memory_limit() {
+    let command = format!(
+        "check {FIXTURES}/Endless.tla --const 'Site=\"liveness\"' --deadline 3s --threads 1 \
+         --memory-limit 256MiB"
+    );
+    let output = Sandbox::new("").run_command(&command, 3);
+    assert_contains(&output.stdout, "Incomplete: the deadline passed");
+}
+
+#[test]
 fn signal_ends_an_endless_invariant() {
     let sandbox = Sandbox::new("");
     let command = format!("check {FIXTURES}/Endless.tla --const 'Site=\"invariant\"'");

@@ -93,6 +93,7 @@ impl Check {
         problem: &Problem,
     ) -> Result {
         let mut operation = self.operations.pop().expect("a round has an operation");
+        tracing::trace!(progress.decided_count, ?operation, "finished a round");
         if let Operation::Close { is_first, .. } | Operation::Trim { is_first, .. } = &mut operation
             && has_traffic
             && report.has_states

@@ -5,21 +5,17 @@
 //! a weak one, it is removed. If it misses a strong one, the states in which that is due are
 //! removed, and the rest is decomposed again. The result equals that of Emerson and Lei.
 
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+
 use fleetcheck_model::{FairnessKind, Obligation, StateCondition};
 
 use super::Round;
 use super::block::{Edge, select_edges};
-use super::graph::Graph;
 use super::obligations::ObligationTable;
 use super::threads::Threads;
 use crate::operation::{Register, Steps};
 use crate::space::Column;
 use crate::{NodeSpace, Result};
-
-/// The decomposition costs about this many visits of a sweep per node.
-const VISITS_PER_NODE: usize = 3;
-/// The marks, and the stacks in a typical graph.
-const BYTES_PER_NODE: usize = 12;
 
 /// A mark is one of these, or 1 plus a position in the stack.
 const UNVISITED: u32 = 0;
@@ -27,29 +23,13 @@ const REMOVED: u32 = u32::MAX;
 /// Is added to the id of the set of obligations that a surviving node can meet.
 const SURVIVED: u32 = 1 << 31;
 
-/// Returns the value of [`Threads::count_visits`] at which sweeps on `thread_count` threads will
-/// have taken as long as a decomposition of the nodes in `register`.
-pub fn get_visit_limit<S: NodeSpace>(
-    threads: &mut Threads<S>,
-    graph: &Graph<S>,
-    register: Register,
-    thread_count: usize,
-) -> usize {
-    if !S::IS_FLAT {
-        return usize::MAX;
-    }
-    let node_count = graph
-        .get_column(register)
-        .iterate_nodes(0..graph.get_own_count())
-        .count();
-    threads.count_visits() + thread_count * (VISITS_PER_NODE * node_count + graph.node_count / 8)
-}
-
-/// Runs the fairness fixpoint. Returns `false`, and changes nothing, if memory is scarce.
+/// Runs the fairness fixpoint. Returns `false`, and changes nothing, if memory is scarce or the
+/// stack exceeds `stack_limit`.
 pub fn remove_unfair_states<S: NodeSpace>(
     threads: &mut Threads<S>,
     round: Round<S>,
     steps: &Steps,
+    stack_limit: usize,
     obligations: &[Obligation],
 ) -> Result<bool> {
     let (graph, empty) = (round.graph, S::Set::default());
@@ -58,6 +38,7 @@ pub fn remove_unfair_states<S: NodeSpace>(
         round,
         Register::Region,
         steps,
+        stack_limit,
         obligations,
         |node, has_survived| {
             let region = if has_survived {
@@ -70,12 +51,13 @@ pub fn remove_unfair_states<S: NodeSpace>(
     )
 }
 
-/// Finishes a closure, as the fixpoint of an obligation that only the closed nodes meet. Returns
-/// `false`, and changes nothing, if memory is scarce.
+/// Finishes a closure, as the fixpoint of an obligation that only the closed nodes meet. It
+/// can fail like [`remove_unfair_states`].
 pub fn close_states<S: NodeSpace>(
     threads: &mut Threads<S>,
     round: Round<S>,
     steps: &Steps,
+    stack_limit: usize,
 ) -> Result<bool> {
     let obligation = Obligation {
         kind: FairnessKind::Weak,
@@ -87,6 +69,7 @@ pub fn close_states<S: NodeSpace>(
         round,
         Register::Open,
         steps,
+        stack_limit,
         &[obligation],
         |node, has_survived| {
             if has_survived {
@@ -104,6 +87,7 @@ fn decompose_graph<S: NodeSpace>(
     round: Round<S>,
     register: Register,
     steps: &Steps,
+    stack_limit: usize,
     obligations: &[Obligation],
     finish: impl Fn(u32, bool) + Sync,
 ) -> Result<bool> {
@@ -114,12 +98,16 @@ fn decompose_graph<S: NodeSpace>(
             .get_resident()
             .and(block.edges.get()?.get_resident())
     });
-    let (Some(edges), byte_count) = (
-        edges.collect::<Option<Vec<_>>>(),
-        graph.node_count * BYTES_PER_NODE,
-    ) else {
+    let Some(edges) = edges.collect::<Option<Vec<_>>>() else {
         return Ok(false);
     };
+    // Vectors grow by doubling.
+    let stack_bytes =
+        2 * (size_of::<Frame>() + size_of::<u32>()) * stack_limit.min(graph.node_count);
+    let (byte_count, is_complete) = (
+        graph.node_count * size_of::<u32>() + stack_bytes,
+        AtomicBool::new(false),
+    );
     if !round.host.try_reserve_memory(byte_count) {
         return Ok(false);
     }
@@ -129,6 +117,7 @@ fn decompose_graph<S: NodeSpace>(
             edges: &edges,
             block_shift: graph.block_shift,
             marks: vec![REMOVED; graph.node_count],
+            stack_limit,
             stack: Vec::new(),
             frames: Vec::new(),
         };
@@ -147,16 +136,17 @@ fn decompose_graph<S: NodeSpace>(
             .for_each(|node| search.marks[node as usize] = UNVISITED);
         // Most edges lead to later nodes, so this order keeps the search shallow.
         for root in (0..graph.get_own_count()).rev() {
-            if search.marks[root as usize] == UNVISITED {
-                search.visit_root(root)?;
+            if search.marks[root as usize] == UNVISITED && !search.visit_root(root)? {
+                return Ok(());
             }
         }
+        is_complete.store(true, Relaxed);
         iterate_nodes(0..graph.get_own_count())
             .for_each(|node| finish(node, search.marks[node as usize] != REMOVED));
         Ok(())
     })?;
     round.host.release_memory(byte_count);
-    Ok(true)
+    Ok(is_complete.into_inner())
 }
 
 struct Frame {
@@ -174,6 +164,7 @@ struct Decomposition<'a, 'r, S: NodeSpace> {
     marks: Vec<u32>,
     /// The visited nodes whose component is not complete.
     stack: Vec<u32>,
+    stack_limit: usize,
     frames: Vec<Frame>,
 }
 
@@ -199,7 +190,8 @@ impl<'a, S: NodeSpace> Decomposition<'a, '_, S> {
         }
     }
 
-    fn visit_root(&mut self, root: u32) -> Result {
+    /// Returns `false` if the stack exceeds its limit.
+    fn visit_root(&mut self, root: u32) -> Result<bool> {
         let (first_frame, mut frame) = (self.frames.len(), self.enter_node(root));
         'nodes: loop {
             self.table.round.space.get_problem().check_stop()?;
@@ -212,6 +204,7 @@ impl<'a, S: NodeSpace> Decomposition<'a, '_, S> {
                 match self.marks[edge.get_target() as usize] {
                     SURVIVED.. => {}
                     _ if !self.table.is_followed(edge)? => {}
+                    UNVISITED if self.stack.len() >= self.stack_limit => return Ok(false),
                     UNVISITED => {
                         let child = self.enter_node(edge.get_target());
                         self.frames.push(std::mem::replace(&mut frame, child));
@@ -225,7 +218,7 @@ impl<'a, S: NodeSpace> Decomposition<'a, '_, S> {
                 self.decide_component(least_mark as usize - 1)?;
             }
             if self.frames.len() == first_frame {
-                return Ok(());
+                return Ok(true);
             }
             frame = self.frames.pop().expect("the frame has a parent");
             frame.least_mark = frame.least_mark.min(least_mark);
@@ -255,7 +248,8 @@ impl<'a, S: NodeSpace> Decomposition<'a, '_, S> {
                 (unfair_nodes.into_iter()).for_each(|node| self.marks[node as usize] = REMOVED);
                 for node in nodes {
                     if self.marks[node as usize] == UNVISITED {
-                        self.visit_root(node)?;
+                        let is_complete = self.visit_root(node)?;
+                        assert!(is_complete, "the stack has held all of these nodes");
                     }
                 }
                 return Ok(());

@@ -3,6 +3,7 @@
 use parking_lot::Mutex;
 
 use super::block::BlockView;
+use super::budget::SweepBudget;
 use super::graph::Graph;
 use super::node::{Visitor, is_empty};
 use super::threads::{Threads, Worker};
@@ -51,21 +52,16 @@ pub fn solve_query<S: NodeSpace>(
         return solve_nodes(threads, environment.open_round(graph), &solver);
     }
     // The turns are parallel, but there may be as many as the graph is deep.
-    threads.visit_limit = components::get_visit_limit(
-        threads,
-        graph,
-        Register::Region,
-        threads.get_thread_count() - 1,
-    );
+    let mut budget = SweepBudget::new(threads, graph, Register::Region, false);
     let (obligations, steps) = (problem.list_obligations(query), get_cyclic_steps(query));
     while let Some(operation) = solver.operation.take() {
         let round = environment.open_round(graph);
-        if threads.count_visits() >= threads.visit_limit {
-            threads.visit_limit = usize::MAX;
-            if components::remove_unfair_states(threads, round, &steps, &obligations)? {
-                break;
-            }
+        if let Some(stack_limit) = budget.start_attempt(threads.count_visits())
+            && components::remove_unfair_states(threads, round, &steps, stack_limit, &obligations)?
+        {
+            break;
         }
+        threads.visit_limit = budget.visit_limit;
         solver.advance(
             &operation,
             &run_operation(threads, environment, graph, &operation)?,

@@ -1,6 +1,7 @@
 //! The operations that pass over the region or the open states.
 
 use super::block::BlockView;
+use super::budget::SweepBudget;
 use super::components;
 use super::graph::Graph;
 use super::node::Visitor;
@@ -102,14 +103,13 @@ pub fn run_sweeps<S: NodeSpace>(
 ) -> Result {
     let register = get_active_register(operation);
     let mut min_version = if is_first { 0 } else { graph.version };
-    let visit_limit =
-        components::get_visit_limit(threads, graph, register, threads.get_thread_count());
+    let mut budget = SweepBudget::new(threads, graph, register, true);
     for sweep in 0_u32.. {
         graph.version += 1;
         let (round, is_ascending) = (environment.open_round(graph), sweep % 3 == 2);
         if let Operation::Close { steps, .. } = operation
-            && threads.count_visits() > visit_limit
-            && components::close_states(threads, round, steps)?
+            && let Some(stack_limit) = budget.start_attempt(threads.count_visits())
+            && components::close_states(threads, round, steps, stack_limit)?
         {
             break;
         }

@@ -39,6 +39,8 @@ pub struct Evaluator {
     /// The number of evaluated nodes, a deterministic measure of time.
     pub step_count: u64,
     pub step_limit: u64,
+    /// The same for the number of cells of the decision trees.
+    pub cell_limit: usize,
     pub asymmetries: Asymmetries,
     next_poll: u64,
     routines: Arc<Routines>,
@@ -76,6 +78,7 @@ impl Evaluator {
             primed: vec![Value::NONE; routines.variable_count],
             step_count: 0,
             step_limit: u64::MAX,
+            cell_limit: usize::MAX,
             asymmetries: Asymmetries::default(),
             next_poll: 0,
             registers: vec![(Value::NONE, Stamp::default()); routines.register_count],
@@ -132,9 +135,11 @@ impl Evaluator {
         Ok(())
     }
 
-    /// Fails if the stop flag is set or the step limit is exceeded.
+    /// Fails if the stop flag is set or a limit is exceeded.
     pub fn check_stop(&mut self) -> Fallible<()> {
-        if self.step_count > self.step_limit {
+        if self.step_count > self.step_limit
+            || self.reader.recorder.forest.count_cells() > self.cell_limit
+        {
             return Err(Fault::Stopped);
         }
         self.check_stop_flag()

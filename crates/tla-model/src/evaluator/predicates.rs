@@ -52,6 +52,7 @@ pub fn check_predicate(evaluator: &mut Evaluator, node: &Node, expected: bool) -
             let (register, set) = &bounds[0];
             let set = evaluator.evaluate_lazily(set)?;
             run_element_branches(evaluator, set, &mut |evaluator, element| {
+                evaluator.count_step()?;
                 evaluator.bind_register(*register, element, |evaluator| {
                     check_predicate(evaluator, body, expected)
                 })

@@ -1,0 +1,64 @@
+//! Decides when a flat fixpoint changes from parallel sweeps to a sequential decomposition.
+//!
+//! Sweeps are slow on a deep graph, and the decomposition on a large component without locality,
+//! where each step is a cache miss. So the first attempt ends at a large component, and the sweeps
+//! then get much more time.
+
+use super::graph::Graph;
+use super::threads::Threads;
+use crate::NodeSpace;
+use crate::operation::Register;
+use crate::space::Column;
+
+/// With locality, the decomposition costs about this many visits of a sweep per node.
+const VISITS_PER_NODE: usize = 3;
+/// Without locality it costs this many times as much.
+const SECOND_ATTEMPT_FACTOR: usize = 10;
+/// Bound on the nodes of incomplete components in the first attempt.
+const FIRST_STACK_LIMIT: usize = 1 << 16;
+
+pub struct SweepBudget {
+    /// The value of [`Threads::count_visits`] at which the next attempt is due.
+    pub visit_limit: usize,
+    /// The visits between the first attempt and the second, until the first.
+    second_budget: Option<usize>,
+}
+
+impl SweepBudget {
+    /// The fixpoint works on the nodes in `register`. If it `starts_with_sweeps`, one thread tries
+    /// them too.
+    pub fn new<S: NodeSpace>(
+        threads: &mut Threads<S>,
+        graph: &Graph<S>,
+        register: Register,
+        starts_with_sweeps: bool,
+    ) -> Self {
+        if !S::IS_FLAT {
+            return Self {
+                visit_limit: usize::MAX,
+                second_budget: None,
+            };
+        }
+        let node_count = graph
+            .get_column(register)
+            .iterate_nodes(0..graph.get_own_count())
+            .count();
+        let (cost, thread_count) = (
+            VISITS_PER_NODE * node_count + graph.node_count / 8,
+            threads.get_thread_count(),
+        );
+        Self {
+            visit_limit: threads.count_visits()
+                + (thread_count - usize::from(!starts_with_sweeps)) * cost,
+            second_budget: Some(SECOND_ATTEMPT_FACTOR * thread_count * cost),
+        }
+    }
+
+    /// Returns the bound on the stack, if an attempt is due after `visit_count` visits.
+    pub fn start_attempt(&mut self, visit_count: usize) -> Option<usize> {
+        (visit_count >= self.visit_limit).then_some(())?;
+        let budget = self.second_budget.take();
+        self.visit_limit = budget.map_or(usize::MAX, |budget| visit_count + budget);
+        Some(budget.map_or(usize::MAX, |_| FIRST_STACK_LIMIT))
+    }
+}

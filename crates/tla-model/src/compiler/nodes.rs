@@ -8,7 +8,7 @@ use crate::code::{Code, Facts, Node, NodeKind, Register, Routines};
 use crate::evaluator::select_handler;
 use crate::value::Value;
 
-fn list_operands(kind: &NodeKind) -> Vec<&Code> {
+pub fn list_operands(kind: &NodeKind) -> Vec<&Code> {
     match kind {
         NodeKind::Constant(_)
         | NodeKind::Local(_)

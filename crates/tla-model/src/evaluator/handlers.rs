@@ -3,6 +3,7 @@
 use fleetcheck_tla::Builtin;
 
 use super::application::apply_function;
+use super::summaries::{is_summary, read_summary};
 use super::{Evaluator, binders, builtins, calls};
 use crate::code::{Handler, Node, NodeKind, Update};
 use crate::fault::{Fallible, Fault, grow_stack, require};
@@ -43,14 +44,13 @@ pub fn select_handler(kind: &NodeKind) -> Handler {
         Cached(..) => create_handler!(evaluator, Cached(cell, body) => {
             evaluator.cells[*cell].unwrap_or_else(|| fill_cell(evaluator, *cell, body))
         }),
+        Deferred(_, body) if is_summary(body) => {
+            create_handler!(evaluator, Deferred(register, body) => {
+                evaluate_once(evaluator, *register, |evaluator| read_summary(evaluator, *register, body))
+            })
+        }
         Deferred(..) => create_handler!(evaluator, Deferred(register, body) => {
-            let (value, stamp) = evaluator.registers[*register];
-            if evaluator.reader.recorder.is_active(stamp) {
-                return Ok(value);
-            }
-            let value = evaluator.evaluate_lazily(body)?;
-            evaluator.registers[*register] = (value, evaluator.reader.recorder.get_branch_stamp());
-            Ok(value)
+            evaluate_once(evaluator, *register, |evaluator| evaluator.evaluate_lazily(body))
         }),
         Scope(..) | Action(..) | Case(..) => |evaluator, node| {
             let body = evaluator
@@ -168,4 +168,20 @@ pub(super) fn apply_update(
         depth + 1,
     )?;
     Ok(evaluator.reader.replace_item(function, domain, index, item))
+}
+
+/// Returns the value in `register` if that is valid, and otherwise stores that of `evaluate` there.
+#[inline(always)]
+fn evaluate_once(
+    evaluator: &mut Evaluator,
+    register: usize,
+    evaluate: impl FnOnce(&mut Evaluator) -> Fallible<Value>,
+) -> Fallible<Value> {
+    let (value, stamp) = evaluator.registers[register];
+    if evaluator.reader.recorder.is_active(stamp) {
+        return Ok(value);
+    }
+    let value = evaluate(evaluator)?;
+    evaluator.registers[register] = (value, evaluator.reader.recorder.get_branch_stamp());
+    Ok(value)
 }

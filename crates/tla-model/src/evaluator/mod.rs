@@ -10,6 +10,7 @@ mod guards;
 mod handlers;
 mod membership;
 pub mod predicates;
+mod summaries;
 mod text;
 
 pub use handlers::select_handler;
@@ -106,6 +107,7 @@ impl Evaluator {
         let dictionary_bytes: usize = codec.dictionaries.iter().map(Dictionary::count_bytes).sum();
         codec.store.count_bytes()
             + dictionary_bytes
+            + self.reader.inputs.count_summary_bytes()
             + self.reader.recorder.forest.count_bytes()
             + self.calls.count_bytes()
     }

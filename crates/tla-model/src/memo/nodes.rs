@@ -18,7 +18,7 @@ pub const EMPTY: u32 = 1;
 pub const FIRST_FAULT: u32 = 2;
 pub const FIRST_NODE: u32 = FIRST_FAULT + Fault::OUTCOMES.len() as u32;
 
-// The kinds of nodes, in the lowest bits of the header. The first eight are queries.
+// The kinds of nodes, in the lowest bits of the header. The first eight are queries, and the last.
 pub const DENSE: u32 = 0;
 pub const CLASSES: u32 = 1;
 const MASKED: u32 = 2;
@@ -26,7 +26,7 @@ const SPARSE: u32 = 3;
 pub const SLOT: u32 = 4;
 const CONTAINS: u32 = 5;
 const UNCHANGED: u32 = 6;
-const PROJECTION: u32 = 7;
+pub const PROJECTION: u32 = 7;
 /// One cell per branch.
 pub const FORK: u32 = 8;
 /// A fork over a set or a domain: a table for the elements without a flag, then per run a mask of
@@ -36,6 +36,7 @@ pub const EACH: u32 = 9;
 /// It *hits* if it reaches a step or [`Fault::Refuted`].
 pub const CONDITION: u32 = 10;
 pub const STEP: u32 = 11;
+const SUMMARY: u32 = 12;
 
 /// Wider codes select their cell through a table.
 pub const MAX_DENSE_WIDTH: u32 = 5;
@@ -56,6 +57,8 @@ pub enum Query {
     Comparable(usize, Value),
     /// The result of [`Inputs::project_slot`].
     Projection(usize, Value),
+    /// The result of [`Inputs::get_summary`].
+    Summary(usize, usize),
     /// The result of [`Inputs::compare_slots`], from one slot up to another.
     Unchanged(usize, usize),
 }
@@ -118,6 +121,10 @@ impl Query {
             Self::Projection(slot, key) => {
                 create(&[create_header(PROJECTION, slot), key.0], DESCRIPTOR_LENGTH)
             }
+            Self::Summary(slot, register) => create(
+                &[create_header(SUMMARY, slot), register as u32],
+                DESCRIPTOR_LENGTH,
+            ),
             Self::Unchanged(start, end) => {
                 create(&[create_header(UNCHANGED, start), end as u32], 3)
             }
@@ -151,6 +158,12 @@ pub fn answer_query(nodes: &[u32], node: usize, inputs: &Inputs) -> Answer {
         PROJECTION => {
             let answer = inputs.project_slot(slot, Value(nodes[node + 1]));
             return Answer::Edge(node + 2, answer.map_or(Value::NONE.0 - 1, |item| item.0));
+        }
+        SUMMARY => {
+            return Answer::Edge(
+                node + 2,
+                inputs.get_summary(slot, nodes[node + 1] as usize).0,
+            );
         }
         CONTAINS => {
             let answer = inputs.test_element(slot, Value(nodes[node + 1]));
@@ -194,7 +207,7 @@ pub fn trace_query(nodes: &[u32], node: usize, inputs: &Inputs, tracer: &mut imp
         CONTAINS if nodes[node + 2] == 0 => {
             tracer.read_comparability(&inputs.codec, get_operand(header), Value(nodes[node + 1]));
         }
-        SLOT | PROJECTION | CONTAINS => tracer.read_slot(get_operand(header)),
+        SLOT | PROJECTION | CONTAINS | SUMMARY => tracer.read_slot(get_operand(header)),
         _ => {
             for slot in get_operand(header)..nodes[node + 1] as usize {
                 tracer.read_slot(slot);

@@ -126,7 +126,7 @@ impl Forest {
     }
 
     /// Appends the cells of the fork `node` over a set that are not empty, up to the first unknown
-    /// element.
+    /// element. For the domain of a function, these are the cells after the reads of its items.
     #[inline]
     pub fn list_element_cells(
         &mut self,
@@ -136,10 +136,30 @@ impl Forest {
         tracer: &mut impl Tracer,
     ) -> Result<(), Stop> {
         self.trace_set(node, inputs, tracer);
+        let slot = inputs.codec.layout.shapes[get_operand(self.nodes[node])]
+            .slots
+            .end
+            - 1;
         self.visit_element_cells(node, inputs, |forest, cell| {
+            let cell = forest
+                .follow_slot(cell, slot, inputs)
+                .ok_or(Stop::Unknown)?;
             cells.extend((forest.nodes[cell] != EMPTY).then_some(cell as u32));
             Ok(())
         })
+    }
+
+    /// Follows the queries from `cell` on that read a part of `slot`. Returns the first other cell.
+    #[inline]
+    fn follow_slot(&self, mut cell: usize, slot: usize, inputs: &Inputs) -> Option<usize> {
+        while let node @ FIRST_NODE.. = self.nodes[cell]
+            && self.nodes[node as usize] == create_header(PROJECTION, slot)
+            && let Answer::Edge(descriptor, answer) =
+                answer_query(&self.nodes, node as usize, inputs)
+        {
+            cell = find_edge(&self.nodes, descriptor, answer)?;
+        }
+        Some(cell)
     }
 
     /// Calls `visit` in the order of the elements. It may skip empty cells.

@@ -69,7 +69,7 @@ impl Group {
     /// The table is judged after `miss_window` misses.
     pub fn count_miss(&mut self, miss_window: u64) {
         self.miss_count += u64::from(!self.is_direct);
-        if self.miss_count == miss_window {
+        if self.miss_count >= miss_window || self.table.count_entries() > MAX_ENTRY_COUNT {
             let lookup_count = self.lookup_count - self.window_start;
             (self.window_start, self.miss_count) = (self.lookup_count, 0);
             if lookup_count < MIN_LOOKUPS_PER_MISS * miss_window

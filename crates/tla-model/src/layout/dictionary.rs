@@ -1,11 +1,13 @@
 //! The codes of the values of a slot.
 
 use std::cmp::Ordering;
+use std::hash::BuildHasher;
 
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxBuildHasher, FxHashMap};
 
 use super::bit_stream::Encoding;
 use super::format::Formats;
+use crate::tables::MaskedTable;
 use crate::value::{Store, Value};
 
 /// The codes below `size` are part of the layout. The others are local to one thread: they cache
@@ -18,7 +20,8 @@ pub struct Dictionary {
     codes: FxHashMap<Value, u32>,
     /// By local code, from `size`.
     encodings: Vec<Encoding>,
-    encoding_codes: FxHashMap<Encoding, u32>,
+    /// From the hash of an encoding to its code, plus 1. The tag counts the encodings with that hash.
+    encoding_codes: MaskedTable,
 }
 
 impl Dictionary {
@@ -29,7 +32,7 @@ impl Dictionary {
             codes: values.iter().copied().zip(0..).collect(),
             values,
             encodings: Vec::new(),
-            encoding_codes: FxHashMap::default(),
+            encoding_codes: MaskedTable::new(&[u64::MAX]),
         }
     }
 
@@ -70,12 +73,33 @@ impl Dictionary {
     }
 
     pub fn count_bytes(&self) -> usize {
-        self.encodings.len() * 128
+        self.encodings.len() * 96
     }
 
     /// Returns the code of a value that has none yet.
     pub(super) fn add_value(&mut self, formats: &Formats, store: &Store, value: Value) -> u32 {
         self.add_entry(value, formats.encode_value(store, self.format, value))
+    }
+
+    /// Returns the local code of an encoding, or else the first free tag of its hash.
+    #[inline]
+    fn find_encoding(&self, bytes: &[u8]) -> Result<u32, u32> {
+        let (hash, mut tag) = (FxBuildHasher.hash_one(bytes), 0);
+        loop {
+            let code = (self.encoding_codes.find_value(tag, &[hash]).checked_sub(1)).ok_or(tag)?;
+            if self.get_encoding(code) == bytes {
+                return Ok(code);
+            }
+            tag += 1;
+        }
+    }
+
+    /// Reads what `intern_bytes` will probably read, without a branch on it.
+    #[inline]
+    pub(super) fn preload_bytes(&self, bytes: &[u8]) -> usize {
+        let value = (self.encoding_codes).guess_value(0, &[FxBuildHasher.hash_one(bytes)]);
+        let index = value.saturating_sub(self.size + 1) as usize;
+        self.encodings.get(index).map_or(0, Encoding::capacity)
     }
 
     /// Returns the local code of an encoding.
@@ -86,9 +110,9 @@ impl Dictionary {
         store: &mut Store,
         bytes: &[u8],
     ) -> u32 {
-        match self.encoding_codes.get(bytes) {
-            Some(&code) => code,
-            None => self.add_entry(
+        match self.find_encoding(bytes) {
+            Ok(code) => code,
+            Err(_) => self.add_entry(
                 formats.decode_value(store, self.format, bytes),
                 bytes.into(),
             ),
@@ -99,8 +123,11 @@ impl Dictionary {
         let code = self.values.len() as u32;
         self.values.push(value);
         self.codes.insert(value, code);
-        self.encodings.push(encoding.clone());
-        self.encoding_codes.insert(encoding, code);
+        let tag = self
+            .find_encoding(&encoding)
+            .expect_err("the encoding is new");
+        (self.encoding_codes).insert_value(tag, &[FxBuildHasher.hash_one(&encoding[..])], code + 1);
+        self.encodings.push(encoding);
         code
     }
 }

@@ -11,7 +11,7 @@ use crate::value::Value;
 
 /// With fewer lookups per miss, or more entries, following the trees is faster.
 const MIN_LOOKUPS_PER_MISS: u64 = 3;
-const MAX_ENTRY_COUNT: usize = 1 << 17;
+const MAX_ENTRY_COUNT: usize = 1 << 16;
 /// The elements of a set of more bits get tables of their own.
 const MAX_INLINE_SET_WIDTH: u32 = 8;
 

@@ -72,6 +72,35 @@ fn table_agrees_with_a_hash_set_while_it_grows_widens_and_shrinks() {
 }
 
 #[test]
+fn a_table_of_dense_keys_takes_one_bit_per_possible_key_until_it_widens() {
+    let (mut table, scratch) = (KeyTable::new(vec![20], 0), &mut TableScratch::default());
+    let mut keys = Vec::from_iter((0..1 << 20).step_by(3));
+    for batch in keys.chunks(1000) {
+        let words = batch.repeat(2);
+        let new_rows = table.insert_keys(Rows::new(&words, 1), [0].into_iter(), scratch);
+        assert_eq!(new_rows.len(), batch.len());
+    }
+    assert_eq!(table.get_used_bytes(), 1 << 17);
+    let removed = [keys.pop().unwrap()];
+    assert_eq!(
+        [(); 2].map(|()| table.remove_keys(Rows::new(&removed, 1), scratch)),
+        [true, false]
+    );
+    let mut bytes = Vec::new();
+    table.write_bytes(&mut bytes);
+    let mut table = KeyTable::read_bytes(1, &bytes).unwrap();
+    keys.push(1 << 40);
+    assert_eq!(
+        table.insert_keys(Rows::new(&[3, 1 << 40], 1), [0].into_iter(), scratch),
+        [1]
+    );
+    let mut visited = Vec::new();
+    table.visit_keys(|batch| visited.extend_from_slice(batch.words));
+    visited.sort_unstable();
+    assert_eq!((table.get_key_count(), visited), (keys.len(), keys));
+}
+
+#[test]
 fn table_stores_fewer_bits_than_its_keys_have() {
     let (mut table, scratch) = (KeyTable::new(vec![32], 0), &mut TableScratch::default());
     for batch in Vec::from_iter((0..1 << 20).map(|key| key << 12)).chunks(1024) {

@@ -4,11 +4,13 @@
 //! *hash*, and any others its *tail*. Together they are a *record*.
 
 mod buckets;
+mod dense;
 mod indexed;
 mod layout;
 mod quotiented;
 mod records;
 
+use self::dense::DenseSet;
 use self::indexed::IndexedSet;
 use self::layout::KeyLayout;
 use self::quotiented::QuotientedSet;
@@ -21,6 +23,7 @@ const MAX_QUOTIENTED_TAIL_BYTES: usize = 16;
 pub struct KeyTable {
     layout: KeyLayout,
     records: Box<dyn RecordSet>,
+    is_dense: bool,
 }
 
 #[derive(Default)]
@@ -33,8 +36,11 @@ impl KeyTable {
     /// Creates a table whose columns have `widths` bits. They widen on demand.
     pub fn new(widths: Vec<u32>, capacity: usize) -> Self {
         let layout = KeyLayout::new(widths);
+        let is_dense = DenseSet::is_suitable(layout.get_shape(), capacity);
         Self {
+            is_dense,
             records: match layout.get_shape() {
+                shape if is_dense => Box::new(DenseSet::new(shape)),
                 shape if shape.tail_bytes > MAX_QUOTIENTED_TAIL_BYTES => {
                     Box::new(IndexedSet::new(shape, capacity))
                 }
@@ -61,9 +67,16 @@ impl KeyTable {
         width_hints: impl Iterator<Item = u32>,
         scratch: &'a mut TableScratch,
     ) -> &'a [u32] {
-        if !self.layout.encode_keys(keys, &mut scratch.batch.words) {
+        let should_be_dense = DenseSet::is_suitable(self.layout.get_shape(), self.get_key_count());
+        if should_be_dense && !self.is_dense
+            || !self.layout.encode_keys(keys, &mut scratch.batch.words)
+        {
             let widths = self.layout.widen_columns(keys, width_hints);
-            let mut wider = Self::new(widths, self.get_key_count() * 5 / 4);
+            // All tables widen together. A random phase keeps them from growing together too.
+            let mut wider = Self::new(
+                widths,
+                self.get_key_count() * fastrand::usize(105..155) / 100,
+            );
             self.visit_keys(|keys| {
                 wider.layout.encode_keys(keys, &mut scratch.batch.words);
                 wider.records.append_records(&scratch.batch.words);
@@ -95,6 +108,7 @@ impl KeyTable {
     /// Appends a copy of the table's memory.
     pub fn write_bytes(&self, bytes: &mut Vec<u8>) {
         bytes.extend(self.layout.get_widths().iter().map(|&width| width as u8));
+        bytes.push(self.is_dense.into());
         self.records.write_bytes(bytes);
     }
 
@@ -102,8 +116,11 @@ impl KeyTable {
     pub fn read_bytes(column_count: usize, bytes: &[u8]) -> Option<Self> {
         let (widths, rest) = bytes.split_at_checked(column_count)?;
         let layout = KeyLayout::new(widths.iter().map(|&width| width.into()).collect());
+        let (is_dense, rest) = rest.split_first().map(|(&flag, rest)| (flag != 0, rest))?;
         Some(Self {
+            is_dense,
             records: match layout.get_shape() {
+                shape if is_dense => Box::new(DenseSet::read_bytes(shape, rest)?),
                 shape if shape.tail_bytes > MAX_QUOTIENTED_TAIL_BYTES => {
                     Box::new(IndexedSet::read_bytes(shape, rest)?)
                 }

@@ -8,8 +8,6 @@ use crate::specialize_constant;
 const MAX_LOAD_PERCENT: usize = 85;
 /// Below this many records, a set grows by a factor of 3 instead of 1.5.
 const MAX_SMALL_COUNT: usize = 4096;
-/// Below this many, it grows by a factor of 2.
-const MAX_MEDIUM_COUNT: usize = 1 << 19;
 /// How many probes ahead a bucket is prefetched.
 const PREFETCH_DISTANCE: usize = 32;
 
@@ -169,7 +167,6 @@ impl QuotientedSet {
             // Tables fill at the same rate. A random phase keeps them from growing at the same time.
             let percent = match count {
                 ..MAX_SMALL_COUNT => fastrand::usize(200..400),
-                MAX_SMALL_COUNT..MAX_MEDIUM_COUNT => 200,
                 _ => 150,
             };
             let mut larger = Self::new(self.geometry.shape, count * percent / 100);

@@ -128,7 +128,8 @@ impl Iterator for RuleSelector {
         action.open_count -= 1;
         let last = action.open_count as usize;
         if last > 0 {
-            rules.swap(self.random.usize(..=last), last);
+            let index = (u64::from(self.random.u32(..)) * rules.len() as u64) >> 32;
+            rules.swap(index as usize, last);
         }
         Some(rules[last] as usize)
     }

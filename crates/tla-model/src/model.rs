@@ -223,12 +223,10 @@ impl Expander for TlaExpander {
         expansion.reset(state.len());
         let machine = self.get_machine();
         machine.load_states(state);
-        for rule in rules {
-            let first = expansion.get_transitions().len();
-            machine.fire_rule(rule, expansion);
-            if expansion.has_left_state(state, first) {
-                return;
-            }
+        let mut first = 0;
+        while machine.fire_enabled_rule(rules, expansion) && !expansion.has_left_state(state, first)
+        {
+            first = expansion.get_transitions().len();
         }
     }
 

@@ -64,7 +64,7 @@ pub struct TableContext<'a> {
 
 impl TableContext<'_> {
     #[inline]
-    fn load_inputs(&mut self, row: &[u64]) {
+    pub fn load_inputs(&mut self, row: &[u64]) {
         (self.layout).load_inputs(row, &mut self.runner.evaluator.reader.inputs);
     }
 
@@ -77,6 +77,17 @@ impl TableContext<'_> {
         firings: &mut Vec<Firing>,
     ) -> Result<(), Halt> {
         self.load_inputs(batch.get_row(row));
+        self.run_loaded_task(task, row, firings)
+    }
+
+    /// As [`Self::run_task`], after [`Self::load_inputs`] of `row`.
+    #[inline(always)]
+    pub fn run_loaded_task(
+        &mut self,
+        task: u32,
+        row: u32,
+        firings: &mut Vec<Firing>,
+    ) -> Result<(), Halt> {
         let mut steps = std::mem::take(&mut self.effects.steps);
         if let Err(fault) = self.runner.run_task(task as usize, &mut steps) {
             steps.clear();

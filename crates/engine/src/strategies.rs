@@ -17,6 +17,8 @@ use crate::work::executor::Executor;
 use crate::work::member::ShardExecutor;
 use crate::{EngineError, Resources, Strategy};
 
+const KEY_HEADROOM: usize = 2;
+
 pub struct Strategies {
     compiled: Arc<CompiledProblem>,
     capacity: Capacity,
@@ -64,8 +66,9 @@ impl Strategies {
                 EngineError::Internal("the agreed plan does not fit the model".into())
             })?;
         tracing::debug!(?plan, "starting a layered search");
-        // The cores, their histories and the buffers have the rest.
-        let memory_limit = storage.budget.get_available_bytes() / 2;
+        // The cores, their histories and the buffers have the rest. A key has few cores.
+        let share = if plan.has_key() { 4 } else { 3 };
+        let memory_limit = storage.budget.get_available_bytes() / 6 * share;
         let memory_limit =
             (self.compiled.problem.hooks.get_set_memory_limit()).unwrap_or(memory_limit);
         let space = LayeredSpace::new(&self.compiled, &model, &plan, strategy.order, memory_limit);
@@ -109,7 +112,8 @@ impl Strategies {
         });
         let capacities = search.balancer.capacities.iter();
         let thread_counts = capacities.map(|member| member.thread_count as usize);
-        let (task, total_thread_count) = (search.planning.task, thread_counts.clone().sum());
+        let (task, total_thread_count) =
+            (search.planning.task, thread_counts.clone().sum::<usize>());
         let request = PlanRequest {
             incumbent: decode_plan(&ledger.strategy),
             seconds: task.seconds,
@@ -118,7 +122,12 @@ impl Strategies {
             min_trial_rate: task.min_trial_rate,
             memory_limit: self.storage.budget.get_available_bytes() / 4,
             thread_count: self.capacity.thread_count as usize,
-            key_thread_count: total_thread_count,
+            // A run may get more members after it has planned. Smaller cores leave less garbage.
+            key_thread_count: total_thread_count
+                * match search.balancer.capacities.len() > 1 || search.planning.shortage_count > 0 {
+                    true => KEY_HEADROOM,
+                    false => 1,
+                },
             prefix_thread_count: match problem.full_width || search.planning.shortage_count > 0 {
                 true => total_thread_count,
                 false => thread_counts.max().unwrap_or(1),

@@ -130,6 +130,7 @@ impl PlanningSchedule {
         let thread_counts = capacities
             .iter()
             .map(|member| f64::from(member.thread_count));
+        let [previous, last] = ledger.levels.last_chunk().copied().unwrap_or_default();
         let observation = Observation {
             event,
             forced_space: problem.tuning.space,
@@ -146,8 +147,9 @@ impl PlanningSchedule {
             current: self.strategy.current,
             earlier: self.strategy.milestones[0],
             planned_seconds: self.strategy.planned_seconds,
-            is_growing: (ledger.levels.last())
-                .is_some_and(|last| last.tally.count > ledger.total.count / 5),
+            has_key: decode_plan(&ledger.strategy).is_some_and(|plan| plan.has_key()),
+            entry_growth: last.entry_count as f64 / previous.entry_count as f64,
+            last_level_share: last.tally.count as f64 / ledger.total.count as f64,
             flat: self.flat,
             max_set_state_count: self.max_set_state_count,
             probe_rate: self.probe_rate,

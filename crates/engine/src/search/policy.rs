@@ -12,6 +12,10 @@ const FIRST_BUDGET_SECONDS: f64 = 0.15;
 /// All rounds together get that first budget and this share of the run, which stays under a tenth of
 /// any run of 5 s.
 const PLANNING_SHARE: f64 = 0.07;
+/// A flat search has turned down a plan already, so it gets less.
+const FLAT_PLANNING_SHARE: f64 = 0.04;
+/// A shorter round rarely finds a plan that repays a restart of sets.
+const MIN_REPLANNING_SECONDS: f64 = 0.3;
 const MAX_BUDGET_SECONDS: f64 = 40.0;
 /// The age of a search grows by this factor between two planning rounds.
 const PLANNING_INTERVAL_FACTOR: f64 = 4.0;
@@ -85,14 +89,17 @@ pub struct Observation {
     pub forced_space: Option<Space>,
     pub fleet: Fleet,
     pub is_on_sets: bool,
+    pub has_key: bool,
     /// The order that a search on sets has, or would have.
     pub is_level_order: bool,
     pub current: Position,
     /// The same search at no more than half of its age, and at its last planning round.
     pub earlier: Position,
     pub planned_seconds: Option<f64>,
-    /// Its last level was large, so most of it probably remains.
-    pub is_growing: bool,
+    /// The entries of its last level divided by those of the level before, and the last level's
+    /// share of its states.
+    pub entry_growth: f64,
+    pub last_level_share: f64,
     /// The flat search that has come furthest, which may be the current one.
     pub flat: Position,
     /// The most states that a search on sets has found, and the probe rate of the latest plan.
@@ -184,6 +191,21 @@ impl Observation {
         }
     }
 
+    /// Returns a low estimate of the time that sets still need, as a multiple of their age, unless it
+    /// is too short to repay a restart. The rounds of a key follow a bell curve in their cores, and
+    /// find most states after its peak.
+    fn estimate_remainder(&self) -> Option<f64> {
+        match self.entry_growth {
+            _ if self.event == Event::LevelOverran => Some(2.0),
+            _ if !self.has_key || self.is_level_order => {
+                (self.last_level_share > 0.2).then_some(1.0)
+            }
+            2.5.. => Some(8.0),
+            1.7.. => Some(3.0),
+            _ => None,
+        }
+    }
+
     fn can_flat_space_hold_states(&self) -> bool {
         self.forced_space.is_none()
             && self.max_set_state_count <= MAX_SPILL_FACTOR * self.fleet.total_memory_limit
@@ -244,12 +266,17 @@ fn is_lagging(observation: &Observation) -> bool {
 
 fn schedule_planning(observation: &Observation) -> Option<PlanningTask> {
     let first_budget = FIRST_BUDGET_SECONDS * (2.0 / observation.fleet.max_thread_count).max(1.0);
-    let allowance = FIRST_BUDGET_SECONDS + PLANNING_SHARE * observation.run_seconds
-        - observation.planning_seconds;
     let age = observation.current.seconds;
-    let may_gain = !observation.is_on_sets
-        || observation.is_growing
-        || observation.event == Event::LevelOverran;
+    let (share, remainder, min_budget) = match observation.is_on_sets {
+        true => (
+            PLANNING_SHARE,
+            observation.estimate_remainder(),
+            MIN_REPLANNING_SECONDS,
+        ),
+        false => (FLAT_PLANNING_SHARE, Some(0.0), FIRST_BUDGET_SECONDS),
+    };
+    let allowance = FIRST_BUDGET_SECONDS + share * (observation.run_seconds + remainder? * age)
+        - observation.planning_seconds;
     let seconds = match observation.planned_seconds {
         None if !observation.is_on_sets && observation.requires_sets() => {
             first_budget * f64::from(1 + observation.shortage_count)
@@ -258,8 +285,7 @@ fn schedule_planning(observation: &Observation) -> Option<PlanningTask> {
             Some(first_budget).filter(|_| age > FIRST_PLANNING_SECONDS)?
         }
         previous
-            if may_gain
-                && allowance >= FIRST_BUDGET_SECONDS
+            if allowance >= min_budget
                 && age > PLANNING_INTERVAL_FACTOR * previous.unwrap_or(YOUNG_SECONDS / 2.0) =>
         {
             allowance.min(MAX_BUDGET_SECONDS)

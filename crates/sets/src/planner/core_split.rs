@@ -14,10 +14,9 @@ use crate::{Plan, SymbolicModel};
 /// Walks see few values, so a prefix for more threads can have billions of them.
 const MAX_PREFIX_THREAD_COUNT: usize = 32;
 /// A search waits for about this many mean slices, one after another.
-const SERIAL_SLICE_COUNT: f64 = 4.0;
-/// A key must make at least this many members this much faster than one.
+const SERIAL_SLICE_COUNT: f64 = 8.0;
+/// A key must make at least this many members faster than one.
 const MIN_KEY_MEMBER_COUNT: usize = 16;
-const MIN_KEY_SPEEDUP: f64 = 1.5;
 
 /// Returns the fields of the key that suits `thread_count` threads, if one divides the work well.
 pub fn select_key(probe: &mut Probe, thread_count: usize) -> Option<Vec<u32>> {
@@ -27,7 +26,7 @@ pub fn select_key(probe: &mut Probe, thread_count: usize) -> Option<Vec<u32>> {
     let member_count = thread_count.max(MIN_KEY_MEMBER_COUNT);
     let steps = probe.rank_key_fields(0.1 / SERIAL_SLICE_COUNT / member_count as f64);
     tracing::debug!(?steps, "ranked the fields of a key");
-    (steps.iter()).find(|step| MIN_KEY_SPEEDUP * estimate_time(step, member_count) < 1.0)?;
+    (steps.iter()).find(|step| estimate_time(step, member_count) < 1.0)?;
     let times = steps.iter().map(|step| estimate_time(step, thread_count));
     let last = times.position_min_by(f64::total_cmp)?;
     Some(steps[..=last].iter().map(|step| step.field).collect())

@@ -76,6 +76,11 @@ fn the_space_follows_observed_progress() {
         observe_sets(64.0, 1.0, [4e5, 1e6]),
         observe_sets(64.0, 20.0, [1e9, 1e10]),
     );
+    let keyed = Observation {
+        has_key: true,
+        last_level_share: 0.5,
+        ..fast
+    };
     let overran = Observation {
         event: Event::LevelOverran,
         ..slow
@@ -115,7 +120,9 @@ fn the_space_follows_observed_progress() {
         ("sets that accelerate", observe_sets(64.0, 1.0, [1e5, 1e6]), Continue),
         ("a long closure with a slow probe", overran, ReturnToFlat),
         ("a long closure with a fast probe", Observation { probe_rate: 1e9, ..overran }, Continue),
-        ("fast sets that still grow", Observation { is_growing: true, ..fast }, PLAN),
+        ("fast sets that still grow", Observation { last_level_share: 0.5, ..fast }, PLAN),
+        ("a key whose rounds grow", Observation { entry_growth: 2.0, ..keyed }, PLAN),
+        ("a key past its widest round", Observation { entry_growth: 0.5, ..keyed }, Continue),
         ("fast sets near their end", fast, Continue),
         ("the first shortage", full, ReplacePlan),
         ("its planning round", Observation { needs_plan: true, ..observe_flat(1.0, 0.0, 0.0) }, PLAN),

@@ -185,12 +185,16 @@ pub fn create_map(
     problem: &Problem,
 ) -> ShardMap {
     let (ledger, balancer) = (&mut search.ledger, &mut search.balancer);
+    let start_state_count = problem.model.get_description().start_states.len() as u64;
     // A few cores already keep several threads busy, and a shard has one thread at a time.
     let min_width = match ledger.strategy.plan {
         _ if problem.full_width => usize::MAX,
         Some(_) if search.planning.shortage_count > 0 => usize::MAX,
         Some(_) => 1,
-        None => 0,
+        // A change of the width repeats the last level, here that of all start states.
+        None => usize::from(
+            start_state_count >= MIN_WIDE_LEVEL.max(get_widening_threshold(&problem.tuning)),
+        ),
     };
     ledger.width = ledger.width.max(min_width);
     let best_member = (0..balancer.capacities.len())

@@ -5,6 +5,8 @@ use super::arrangement::{Arrangement, draw_block};
 use crate::term::MAX_LAYER_WIDTH;
 use crate::{Plan, SymbolicModel};
 
+const WIDE_FIELD_BITS: u32 = 7;
+
 /// More fields than this get no more moves in the search for an order.
 const MAX_EFFORT_FIELD_COUNT: usize = 256;
 
@@ -113,10 +115,24 @@ impl Generator<'_> {
         self.fit_layers(&layers)
     }
 
+    /// Trials of a learned model meet few of the codes of a wide field, so they miss that the labels
+    /// of two such fields multiply.
+    fn separate_wide_fields<'b>(&self, layer: &'b [u32]) -> Vec<&'b [u32]> {
+        let is_wide = |&field: &u32| {
+            self.model.version.is_some()
+                && self.model.fields[field as usize].width >= WIDE_FIELD_BITS
+        };
+        let mut has_wide_field = layer.first().is_some_and(is_wide);
+        let parts = layer
+            .chunk_by(|_, next| !(is_wide(next) && std::mem::replace(&mut has_wide_field, true)));
+        parts.collect()
+    }
+
     /// Drops the empty layers, and splits those that are too wide.
     fn fit_layers(&self, layers: &[Vec<u32>]) -> Plan {
         let layers = layers
             .iter()
+            .flat_map(|layer| self.separate_wide_fields(layer))
             .flat_map(|layer| Plan::group_fields(self.model, layer, MAX_LAYER_WIDTH));
         Plan {
             layers: layers.collect(),

@@ -35,7 +35,7 @@ impl FieldTable {
     }
 
     /// A slot of the successor has the field of the same slot of the state.
-    fn find_field(&self, word: u32, shift: u32) -> u32 {
+    pub fn find_field(&self, word: u32, shift: u32) -> u32 {
         self.indexes[&(word % self.word_count, shift)]
     }
 
@@ -90,4 +90,15 @@ impl FieldTable {
         writes.sort_unstable();
         writes
     }
+}
+
+/// Makes the exits of `tree` unknown, except those of the tests of conditions.
+pub fn hide_exits(tree: &mut DecisionTree) {
+    grow_stack(|| match tree {
+        DecisionTree::Exit(_) => *tree = DecisionTree::Unknown,
+        DecisionTree::Switch(_, cases) => cases.iter_mut().for_each(|case| hide_exits(&mut case.1)),
+        DecisionTree::Fork(branches) => branches.iter_mut().for_each(hide_exits),
+        DecisionTree::Condition(parts) => parts[1..].iter_mut().for_each(hide_exits),
+        _ => {}
+    });
 }

@@ -1,6 +1,7 @@
 //! Records the decision trees from which a search on sets derives its rules.
 
 mod export;
+mod speculation;
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -8,7 +9,8 @@ use std::sync::atomic::AtomicBool;
 
 use fleetcheck_model::{DecisionTree, DecisionTrees, Learner, LearningError};
 
-use self::export::FieldTable;
+use self::export::{FieldTable, hide_exits};
+use self::speculation::Speculator;
 use crate::fault::{Fallible, Fault};
 use crate::memo::Stop;
 use crate::novelty::Frontier;
@@ -19,6 +21,8 @@ use crate::tasks::TaskRunner;
 /// has done this much work, in evaluated nodes and tree traversals.
 const QUIET_STATE_COUNT: usize = 1 << 11;
 const MAX_EXPLORATION_WORK: u64 = 1 << 21;
+/// The trees of a model that needs more versions than this are completed by speculation.
+const MAX_PLAIN_EXPORT_COUNT: usize = 2;
 const MAX_FOREST_BYTES: usize = 32 << 20;
 
 /// Whether the search on sets has every feature that `system` uses.
@@ -36,23 +40,34 @@ pub struct TreeLearner {
     fields: FieldTable,
     /// By task, unless its tree has grown since.
     exported: Vec<Option<Arc<DecisionTree>>>,
-    evaluation_count: u64,
+    growth_count: u64,
     traversal_count: u64,
     steps: Vec<u32>,
     frontier: Frontier,
+    speculator: Option<Speculator>,
+    /// By rule. Until it fails in a state that was no speculation, its exits count as unknown.
+    has_failed: Vec<bool>,
+    export_count: usize,
 }
 
 impl TreeLearner {
     /// `runner` has a closed layout, and no trees yet.
     pub fn new(mut runner: TaskRunner) -> Self {
         runner.evaluator.reader.reads_single_slots = true;
+        let (fields, rule_count) = (
+            FieldTable::new(&runner.evaluator.reader.inputs.codec),
+            runner.tasks.rules.end,
+        );
         Self {
-            fields: FieldTable::new(&runner.evaluator.reader.inputs.codec),
+            speculator: Some(Speculator::new(fields.fields.len(), rule_count)),
+            has_failed: vec![false; rule_count],
+            export_count: 0,
+            fields,
             exported: Vec::new(),
             frontier: Frontier::new(runner.evaluator.reader.get_layout()),
             template: runner.clone(),
             runner,
-            evaluation_count: 0,
+            growth_count: 0,
             traversal_count: 0,
             steps: Vec::new(),
         }
@@ -78,12 +93,41 @@ impl TreeLearner {
             .traverse(root, &reader.inputs, &mut self.steps)
     }
 
+    fn mark_grown(&mut self, task: usize) {
+        self.growth_count += 1;
+        self.exported.get_mut(task).map(Option::take);
+    }
+
+    fn discard_trees(&mut self) {
+        (self.runner, self.exported) = (self.template.clone(), Vec::new());
+    }
+
+    /// Completes the trees of the rules that have grown since their export. Returns false if the
+    /// trees had to be discarded.
+    fn speculate(&mut self) -> bool {
+        let mut rules = self
+            .runner
+            .tasks
+            .rules
+            .clone()
+            .filter(|&rule| !matches!(self.exported.get(rule), Some(Some(_))));
+        let result = (self.speculator.as_mut()).map(|speculator| {
+            rules
+                .try_for_each(|rule| speculator.complete_tree(&mut self.runner, &self.fields, rule))
+        });
+        if let Some(Err(_)) = result {
+            self.speculator = None;
+            self.discard_trees();
+            return false;
+        }
+        true
+    }
+
     /// Leaves the steps of `task` in `self.steps`.
     fn run_task(&mut self, task: usize) -> Fallible<()> {
         let mut result = self.traverse_tree(task);
         if result == Err(Stop::Unknown) {
-            self.evaluation_count += 1;
-            self.exported.get_mut(task).map(Option::take);
+            self.mark_grown(task);
             // The tree records the outcome.
             let _ = self.runner.extend_tree(task);
             result = self.traverse_tree(task);
@@ -117,6 +161,8 @@ impl TreeLearner {
                         .patch_words(&mut successor);
                     successor
                 }));
+            } else if !std::mem::replace(&mut self.has_failed[rule], true) {
+                self.mark_grown(rule);
             }
         }
         successors.retain(|successor| {
@@ -132,11 +178,11 @@ impl TreeLearner {
 
     /// Learns `state`, and adds its successors to the frontier. Returns whether a tree has grown.
     fn explore_state(&mut self, state: &[u64]) -> Result<bool, LearningError> {
-        let previous_count = self.evaluation_count;
+        let previous_count = self.growth_count;
         let successors = self.learn_state(state);
         if self.runner.evaluator.was_stopped {
             // A stopped evaluation may have cached its fault.
-            (self.runner, self.exported) = (self.template.clone(), Vec::new());
+            self.discard_trees();
             return Err(LearningError::Stopped);
         }
         if self.runner.get_forest().count_bytes() > MAX_FOREST_BYTES {
@@ -144,8 +190,11 @@ impl TreeLearner {
         }
         let (codec, has_grown) = (
             &mut self.runner.evaluator.reader.inputs.codec,
-            self.evaluation_count > previous_count,
+            self.growth_count > previous_count,
         );
+        if let Some(speculator) = self.speculator.as_mut().filter(|_| has_grown) {
+            speculator.add_state(&self.fields, state);
+        }
         self.frontier.set_source(codec, state);
         for successor in successors {
             self.frontier.push_state(codec, &successor, has_grown);
@@ -183,10 +232,14 @@ impl Learner for TreeLearner {
                 quiet_count + 1
             };
         }
+        if has_grown && self.export_count >= MAX_PLAIN_EXPORT_COUNT && !self.speculate() {
+            self.learn_states(states, stop)?;
+        }
         Ok(has_grown)
     }
 
     fn export_trees(&mut self) -> DecisionTrees {
+        self.export_count += 1;
         let (runner, tasks) = (&self.runner, &self.runner.tasks);
         let lists = [
             &tasks.rules,
@@ -200,9 +253,11 @@ impl Learner for TreeLearner {
             let export_task = |task: usize| {
                 let (inputs, root) = (&runner.evaluator.reader.inputs, runner.get_root(task));
                 let export = || {
-                    self.fields
-                        .export_tree(runner.get_forest(), inputs, root)
-                        .into()
+                    let mut tree = self.fields.export_tree(runner.get_forest(), inputs, root);
+                    if self.has_failed.get(task) == Some(&false) {
+                        hide_exits(&mut tree);
+                    }
+                    tree.into()
                 };
                 self.exported[task].get_or_insert_with(export).clone()
             };

@@ -1,0 +1,183 @@
+//! Evaluates the rules on other combinations of the codes that have occurred.
+//!
+//! That makes guards regular, and saves most versions of a model. A combination may be unreachable,
+//! which is harmless: a tree is exact on any state.
+
+use std::collections::BTreeSet;
+
+use itertools::Itertools;
+
+use super::export::FieldTable;
+use crate::fault::grow_stack;
+use crate::memo::{Stop, TreeNode};
+use crate::tasks::TaskRunner;
+
+/// The work on one rule in a whole search, and on one evaluation, in evaluated nodes and visited cells.
+const MAX_RULE_WORK: u64 = 1 << 22;
+const MAX_EVALUATION_WORK: u64 = 1 << 18;
+/// The evaluations of all rules in a whole search.
+const MAX_EVALUATION_COUNT: usize = 1 << 16;
+
+pub struct Speculator {
+    /// By field.
+    reached_codes: Vec<BTreeSet<u32>>,
+    /// By rule.
+    works: Vec<u64>,
+    evaluation_count: usize,
+}
+
+/// An evaluation was cut off, so the caches of the evaluator may hold a partial result.
+pub struct CutOff;
+
+struct Walk<'a> {
+    speculator: &'a mut Speculator,
+    runner: &'a mut TaskRunner,
+    fields: &'a FieldTable,
+    rule: usize,
+    /// The fields that the current path has read, each with the codes that it allows.
+    path: Vec<(usize, Vec<u32>)>,
+}
+
+impl Speculator {
+    pub fn new(field_count: usize, rule_count: usize) -> Self {
+        Self {
+            reached_codes: vec![BTreeSet::default(); field_count],
+            works: vec![0; rule_count],
+            evaluation_count: 0,
+        }
+    }
+
+    pub fn add_state(&mut self, fields: &FieldTable, state: &[u64]) {
+        for (codes, (bits, _)) in self.reached_codes.iter_mut().zip(&fields.fields) {
+            codes.insert(bits.read_code(state));
+        }
+    }
+
+    /// Extends the tree of `rule` from the loaded state, which it overwrites.
+    pub fn complete_tree(
+        &mut self,
+        runner: &mut TaskRunner,
+        fields: &FieldTable,
+        rule: usize,
+    ) -> Result<(), CutOff> {
+        let root = runner.get_root(rule);
+        Walk {
+            speculator: self,
+            runner,
+            fields,
+            rule,
+            path: Vec::new(),
+        }
+        .visit_cell(root)
+    }
+}
+
+impl Walk<'_> {
+    fn is_exhausted(&self) -> bool {
+        self.speculator.works[self.rule] > MAX_RULE_WORK
+            || self.speculator.evaluation_count > MAX_EVALUATION_COUNT
+    }
+
+    /// Behind a condition or a failing branch, the loaded state may not reach the current cell.
+    fn evaluate_rule(&mut self) -> Result<(), CutOff> {
+        let root = self.runner.get_root(self.rule);
+        let evaluator = &mut self.runner.evaluator;
+        let (first_step, reader) = (evaluator.step_count, &mut evaluator.reader);
+        self.speculator.works[self.rule] += self.path.len() as u64;
+        if reader
+            .recorder
+            .forest
+            .traverse(root, &reader.inputs, &mut Vec::new())
+            != Err(Stop::Unknown)
+        {
+            return Ok(());
+        }
+        evaluator.step_limit = first_step + MAX_EVALUATION_WORK;
+        // The tree records the outcome.
+        let _ = self.runner.extend_tree(self.rule);
+        let evaluator = &mut self.runner.evaluator;
+        let result = evaluator.check_stop().map_err(|_| CutOff);
+        evaluator.step_limit = u64::MAX;
+        self.speculator.works[self.rule] += evaluator.step_count - first_step;
+        self.speculator.evaluation_count += 1;
+        result
+    }
+
+    fn visit_cell(&mut self, cell: usize) -> Result<(), CutOff> {
+        self.speculator.works[self.rule] += 1;
+        if self.is_exhausted() {
+            return Ok(());
+        }
+        let describe_cell = |runner: &TaskRunner| {
+            runner
+                .get_forest()
+                .describe_cell(cell, &runner.evaluator.reader.inputs)
+        };
+        if let TreeNode::Unknown = describe_cell(self.runner) {
+            self.evaluate_rule()?;
+        }
+        grow_stack(|| match describe_cell(self.runner) {
+            TreeNode::Query(node, bits) => {
+                self.visit_query(node, self.fields.find_field(bits.word, bits.shift) as usize)
+            }
+            TreeNode::Fork(mut cells) => cells.try_for_each(|cell| self.visit_cell(cell)),
+            TreeNode::Condition(test) => {
+                (test..test + 3).try_for_each(|cell| self.visit_cell(cell))
+            }
+            TreeNode::Each(shape, first_cell) => {
+                let layout = self.runner.evaluator.reader.inputs.codec.layout.clone();
+                let slots = &layout.shapes[shape].slots;
+                (layout.slots[slots.start..slots.end - 1]
+                    .iter()
+                    .zip(first_cell..))
+                .try_for_each(|(slot, cell)| {
+                    let field = self.fields.find_field(slot.bits.word, slot.bits.shift) as usize;
+                    match self.list_codes(field).contains(&1) {
+                        true => self.visit_case(field, vec![1], cell),
+                        false => Ok(()),
+                    }
+                })
+            }
+            _ => Ok(()),
+        })
+    }
+
+    fn list_codes(&self, field: usize) -> Vec<u32> {
+        match self.path.iter().rfind(|read| read.0 == field) {
+            Some((_, codes)) => codes.clone(),
+            None => self.speculator.reached_codes[field]
+                .iter()
+                .copied()
+                .collect(),
+        }
+    }
+
+    fn write_code(&mut self, field: usize, code: u32) {
+        self.fields.fields[field]
+            .0
+            .write_code(&mut self.runner.evaluator.reader.inputs.words, code);
+    }
+
+    fn visit_query(&mut self, node: usize, field: usize) -> Result<(), CutOff> {
+        let codes = self.list_codes(field);
+        let forest = &mut self.runner.evaluator.reader.recorder.forest;
+        let cells = codes
+            .into_iter()
+            .map(|code| (forest.ensure_code_cell(node, code), code))
+            .sorted_unstable()
+            .collect_vec();
+        cells
+            .chunk_by(|left, right| left.0 == right.0)
+            .try_for_each(|group| {
+                self.visit_case(field, group.iter().map(|it| it.1).collect(), group[0].0)
+            })
+    }
+
+    fn visit_case(&mut self, field: usize, codes: Vec<u32>, cell: usize) -> Result<(), CutOff> {
+        self.write_code(field, codes[0]);
+        self.path.push((field, codes));
+        self.visit_cell(cell)?;
+        self.path.pop();
+        Ok(())
+    }
+}

@@ -84,6 +84,7 @@ impl FaultInjector<'_, '_> {
                 if is_reached(&status) {
                     return Ok(status);
                 }
+                self.release_held_node()?;
             }
             thread::sleep(POLL_INTERVAL);
         }
@@ -95,16 +96,14 @@ impl FaultInjector<'_, '_> {
     }
 
     /// Pauses the owner of the most states, for which every round waits, and returns the status then.
-    fn get_status_of_paused_run(&self, status: &Status) -> Result<Status> {
+    /// It stays paused until the first fault has been injected.
+    fn get_status_of_paused_run(&mut self, status: &Status) -> Result<Status> {
         let followers =
             (self.cluster.list_members().into_iter()).filter(|&node| !status.is_leader(node));
-        let owner =
-            Vec::from_iter(followers.max_by_key(|&node| status.get_owned_state_count(node)));
-        self.cluster.signal_nodes(&owner, Signal::STOP)?;
+        self.held_node = followers.max_by_key(|&node| status.get_owned_state_count(node));
+        (self.cluster).signal_nodes(self.held_node.as_slice(), Signal::STOP)?;
         thread::sleep(POLL_INTERVAL);
-        let status = self.cluster.get_status();
-        self.cluster.signal_nodes(&owner, Signal::CONT)?;
-        status
+        self.cluster.get_status()
     }
 
     /// In half of the calls, returns as soon as a client receives a new saved result, unless the
@@ -123,7 +122,8 @@ impl FaultInjector<'_, '_> {
     fn fail_third(&mut self, excluded_faults: &[Fault]) -> Result<()> {
         let status = self.wait_for_progress()?;
         let victims = self.select_victims(&status);
-        self.fail_nodes(&victims, excluded_faults, &status)
+        self.fail_nodes(&victims, excluded_faults, &status)?;
+        self.release_held_node()
     }
 
     /// Injects one random fault into each of `victims`.

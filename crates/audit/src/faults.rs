@@ -61,6 +61,8 @@ pub struct FaultInjector<'a, 'b> {
     pub cluster: &'a mut Cluster<'b>,
     pub session: &'a Session<'a>,
     pub rng: Rng,
+    /// The node that is paused to keep a run in its phase.
+    pub held_node: Option<usize>,
     slow_nodes: Vec<usize>,
     full_disks: Vec<FullDisk>,
 }
@@ -71,6 +73,7 @@ impl<'a, 'b> FaultInjector<'a, 'b> {
             cluster,
             session,
             rng,
+            held_node: None,
             slow_nodes: Vec::new(),
             full_disks: Vec::new(),
         }
@@ -104,7 +107,16 @@ impl<'a, 'b> FaultInjector<'a, 'b> {
         nodes
     }
 
-    pub fn record_fault(&self, kind: &str, nodes: &[usize], status: &Status) -> Result<()> {
+    pub fn release_held_node(&mut self) -> Result<()> {
+        (self.cluster).signal_nodes(self.held_node.take().as_slice(), Signal::CONT)
+    }
+
+    /// Records a fault that is in effect, and lets a held run go on.
+    pub fn record_fault(&mut self, kind: &str, nodes: &[usize], status: &Status) -> Result<()> {
+        let pauses_nodes = matches!(kind, "Pause" | "RemoveQuorum");
+        self.held_node
+            .take_if(|node| pauses_nodes && nodes.contains(node));
+        self.release_held_node()?;
         let is_leader = matches!(*nodes, [node] if status.is_leader(node));
         self.cluster.recorder.record_event(Event::Fault {
             kind: format!("{kind}{}", if is_leader { "Leader" } else { "" }),

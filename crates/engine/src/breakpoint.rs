@@ -2,17 +2,23 @@
 //! with the feature `planted-faults`.
 //!
 //! `FLEETCHECK_BREAKPOINT_DIR` names a directory. Its file `breakpoint` holds a step's name, such as
-//! `sets/exploring`, and a minimum level. A member that has computed such a step and sent its batches
-//! writes the level to `hit-PID`. It withholds its report until `breakpoint` changes.
+//! `sets/exploring`, or `exploring` for either space, and a minimum level. The rounds of a liveness step
+//! count as its levels. A member that has computed such a step and sent its batches writes the level
+//! to `hit-PID`. It withholds its report until `breakpoint` changes.
 
 use std::path::PathBuf;
 use std::time::Duration;
+
+use parking_lot::Mutex;
 
 use crate::EngineError;
 use crate::error::describe_error;
 use crate::search::Search;
 use crate::search::step::Step;
 use crate::space::CompiledProblem;
+
+/// The name of the last step of this process, and how many steps in a row had it.
+static LAST_STEP: Mutex<(String, u32)> = Mutex::new((String::new(), 0));
 
 /// Returns the space and the phase, in which the liveness check has three parts.
 fn get_step_name(search: &Search, compiled: &CompiledProblem) -> String {
@@ -34,6 +40,15 @@ pub fn wait_at_breakpoint(search: &Search, compiled: &CompiledProblem) -> Result
     let Some(directory) = std::env::var_os("FLEETCHECK_BREAKPOINT_DIR").map(PathBuf::from) else {
         return Ok(());
     };
+    let step_name = get_step_name(search, compiled);
+    let round = {
+        let last = &mut *LAST_STEP.lock();
+        *last = (
+            step_name.clone(),
+            if last.0 == step_name { last.1 + 1 } else { 0 },
+        );
+        last.1
+    };
     let read_breakpoint = || std::fs::read_to_string(directory.join("breakpoint")).ok();
     let breakpoint = read_breakpoint();
     let Some((name, min_level)) = breakpoint.as_ref().and_then(|text| text.split_once(' ')) else {
@@ -41,9 +56,10 @@ pub fn wait_at_breakpoint(search: &Search, compiled: &CompiledProblem) -> Result
     };
     let level = match search.step {
         Step::Level(step) => step.level,
+        Step::Liveness(_) => round,
         _ => search.ledger.get_level_count(),
     };
-    if name != get_step_name(search, compiled) || !min_level.parse().is_ok_and(|min| level >= min) {
+    if !step_name.ends_with(name) || !min_level.parse().is_ok_and(|min| level >= min) {
         return Ok(());
     }
     let hit_path = directory.join(format!("hit-{}", std::process::id()));

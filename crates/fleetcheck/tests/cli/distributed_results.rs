@@ -1,12 +1,14 @@
 //! Results on a cluster that distributed checkers are reported to have got wrong.
 
 use crate::local_cluster::{TestCluster, assert_same_result, list_worker_states};
-use crate::support::{COUNTER, OUTBOX, SMALL, Sandbox, assert_contains, remove_leadsto};
+use crate::support::{
+    COUNTER, OUTBOX, SMALL, Sandbox, assert_contains, remove_leadsto, wait_until,
+};
 
 /// tlaplus/tlaplus#22, #1113, #1444 and commit 078405c22: a resumed run skipped liveness, failed to
 /// load its checkpoint, depended on the worker count, or resumed from an inconsistent cut.
 #[test]
-fn a_run_that_is_killed_while_it_writes_checkpoints_resumes_on_fewer_workers() {
+fn a_run_that_is_killed_between_checkpoints_resumes_on_fewer_workers() {
     for space in ["flat", "sets"] {
         let sandbox = Sandbox::new(remove_leadsto(OUTBOX));
         let options = format!(
@@ -19,10 +21,17 @@ fn a_run_that_is_killed_while_it_writes_checkpoints_resumes_on_fewer_workers() {
         let run = cluster.submit_run(&options);
         cluster.wait_for_hits(4);
         (0..7).for_each(|node| cluster.kill_node(node));
-        // Only a level that a checkpoint holds is rebuilt: without one, it would be explored.
-        sandbox.set_breakpoint(&format!("{space}/rebuilding"), 13);
+        sandbox.set_breakpoint(&format!("{space}/rebuilding"), 0);
         (0..6).for_each(|node| cluster.restart_node(node));
-        cluster.wait_for_hits(3);
+        assert!(cluster.wait_for_hits(3).values().all(|&level| level == 0));
+        // Only level 0 has been rebuilt, so the survivors have loaded these states.
+        let levels = &expected["level_counts"].as_array().unwrap()[..14];
+        let saved_count: u64 = levels.iter().map(|count| count.as_u64().unwrap()).sum();
+        wait_until(|| {
+            let workers = cluster.get_status().live.workers.into_iter();
+            let owned_count: u128 = workers.map(|worker| worker.metrics.owned_state_count).sum();
+            2 * owned_count >= saved_count.into()
+        });
         sandbox.remove_breakpoint();
         let result = cluster.wait_for_result(run, 1);
         assert_same_result(&result, &expected);

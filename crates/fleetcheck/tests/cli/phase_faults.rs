@@ -81,8 +81,8 @@ fn killing_workers_during_the_liveness_phase_keeps_the_schedule() {
     let arguments = format!("model.m {SMALL} --const SCAN_OUTBOX=false");
     for space in ["flat", "sets"] {
         let faults: [Fault; 2] = [
-            ("liveness-graph", 0, &[0, 3]),
-            ("goal-fixpoint", 0, &[7, 11, 15]),
+            ("liveness-graph", 0, &[1, 5, 9, 14]),
+            ("goal-fixpoint", 2, &[0, 3, 7, 11, 15]),
         ];
         let sandbox = Sandbox::new(remove_leadsto(OUTBOX));
         check_faults(&sandbox, (&arguments, 1), space, 16, &faults);
@@ -98,8 +98,8 @@ fn killing_workers_during_the_fixpoint_and_the_lasso_keeps_the_schedule() {
         let sandbox =
             Sandbox::new(OUTBOX.replace("strong fair rule \"receiver", "fair rule \"receiver"));
         let faults: [Fault; 2] = [
-            ("fairness-fixpoint", 0, &[15, 0, 3, 7, 11]),
-            ("counterexample", 0, &[14, 1, 5, 9]),
+            ("fairness-fixpoint", 1, &[15, 0, 3, 7, 11]),
+            ("counterexample", 3, &[14, 1, 5, 9]),
         ];
         let result = check_faults(&sandbox, (arguments, 1), space, 16, &faults);
         assert!(result["violation"]["loop_start"].is_u64());
@@ -118,36 +118,43 @@ fn killing_a_worker_during_a_fixpoint_that_holds_changes_nothing() {
 #[test]
 fn killing_workers_of_a_search_with_stubborn_sets_keeps_verified_liveness() {
     let arguments = format!("model.m {TINY} --por stubborn");
-    let faults: [Fault; 2] = [("exploring", 10, &[3]), ("goal-fixpoint", 0, &[0])];
+    let faults: [Fault; 2] = [("exploring", 10, &[3]), ("goal-fixpoint", 2, &[0])];
     let sandbox = Sandbox::new(remove_leadsto(OUTBOX));
     let result = check_faults(&sandbox, (&arguments, 0), "flat", 4, &faults);
     assert_eq!(result["reductions"]["por"], "stubborn");
 }
 
-/// No option selects the space, the order or the width, and the model has `leadsto`.
+/// No option selects the space, the order or the width, and both models have `leadsto`.
 #[test]
 fn killing_the_busy_worker_in_the_default_configuration_changes_nothing() {
-    let sandbox = Sandbox::new(OUTBOX);
-    let constants = "--const PROCESS_COUNT=2 --const DOCUMENT_COUNT=2";
-    let expected = sandbox.check_model(constants, 0);
-    let cluster = TestCluster::start(&sandbox, 6);
-    sandbox.set_breakpoint("sets/exploring", 0);
-    let run = cluster.run_command(&format!("submit model.m {constants}"), 0)["run_id"].as_u64();
-    for next_step in ["sets/fairness-fixpoint", "none"] {
-        let hits = cluster.wait_for_hits(1);
-        let victim = (cluster.nodes.iter()).position(|node| hits.contains_key(&node.pid));
-        cluster.signal_node(victim.unwrap(), Signal::KILL);
-        sandbox.set_breakpoint(next_step, 0);
-    }
-    let result = cluster.wait_for_result(run.unwrap(), 0);
-    for field in [
-        "saved",
-        "states",
-        "transitions",
-        "state_digest",
-        "properties_checked",
+    let tla = format!("{OUTBOX_TLA} --const MaxFaults=3");
+    for (arguments, space, level) in [
+        ("model.m --const PROCESS_COUNT=2", "sets/", 3),
+        (&tla, "", 1),
     ] {
-        assert_eq!(result[field], expected[field], "{field}");
+        let sandbox = Sandbox::new(OUTBOX);
+        let expected = sandbox
+            .run_command(&format!("check {arguments} --json"), 0)
+            .parse_json();
+        let cluster = TestCluster::start(&sandbox, 6);
+        sandbox.set_breakpoint(&format!("{space}exploring"), level);
+        let run = cluster.run_command(&format!("submit {arguments}"), 0)["run_id"].as_u64();
+        for next_step in ["fairness-fixpoint", "none"] {
+            let hits = cluster.wait_for_hits(1);
+            let victim = (cluster.nodes.iter()).position(|node| hits.contains_key(&node.pid));
+            cluster.signal_node(victim.unwrap(), Signal::KILL);
+            sandbox.set_breakpoint(&format!("{space}{next_step}"), 0);
+        }
+        let result = cluster.wait_for_result(run.unwrap(), 0);
+        for field in [
+            "saved",
+            "states",
+            "transitions",
+            "state_digest",
+            "properties_checked",
+        ] {
+            assert_eq!(result[field], expected[field], "{field}");
+        }
+        assert_eq!(cluster.list_evictions().len(), 2);
     }
-    assert_eq!(cluster.list_evictions().len(), 2);
 }

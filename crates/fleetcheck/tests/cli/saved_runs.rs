@@ -8,6 +8,8 @@ use serde_json::json;
 
 use crate::support::{COUNTER, OUTBOX, Output, SMALL, Sandbox, assert_contains};
 
+const EVERY_LEVEL: &str = "--tuning checkpoint_interval_ms=0";
+
 fn count_entries(directory: &Path) -> usize {
     std::fs::read_dir(directory).map_or(0, Iterator::count)
 }
@@ -91,30 +93,41 @@ fn interrupted_run_is_incomplete_and_resumes() {
     let tla = concat!(env!("CARGO_MANIFEST_DIR"), "/../../models/Outbox.tla");
     for model in [&murphi, tla] {
         for space in ["flat", "sets"] {
-            interrupt_and_resume(&format!("{model} --threads 2"), space, 1);
+            let arguments = format!("{model} --threads 2 --search levels --space {space}");
+            interrupt_and_resume(&arguments, (space, 10), 1);
         }
     }
+    interrupt_and_resume("model.m --symmetry off --threads 2", ("sets", 5), 1);
 }
 
 #[test]
 fn interrupted_local_cluster_resumes_on_the_same_nodes() {
-    let arguments = format!(
-        "model.m {SMALL} --local-cluster 2 --threads 1 --full-width --tuning checkpoint_interval_ms=0"
-    );
-    for space in ["flat", "sets"] {
-        let [interrupted, resumed] = interrupt_and_resume(&arguments, space, 2).map(|nodes| {
-            let nodes: Vec<LaunchedNode> = serde_json::from_str(&nodes.unwrap()).unwrap();
-            Vec::from_iter(nodes.into_iter().map(|node| node.address))
-        });
+    // Workers save no checkpoint when they are interrupted, so only periodic ones can be resumed.
+    let levels = format!("{SMALL} {EVERY_LEVEL} --search levels --full-width --space");
+    for (options, step, member_count) in [
+        (format!("{levels} flat"), ("flat", 10), 2),
+        (format!("{levels} sets"), ("sets", 10), 2),
+        (format!("--symmetry off {EVERY_LEVEL}"), ("sets", 5), 1),
+        ("--symmetry off".into(), ("sets", 5), 1),
+    ] {
+        let arguments = format!("model.m --local-cluster 2 --threads 1 {options}");
+        let [interrupted, resumed] =
+            interrupt_and_resume(&arguments, step, member_count).map(|nodes| {
+                let nodes: Vec<LaunchedNode> = serde_json::from_str(&nodes.unwrap()).unwrap();
+                Vec::from_iter(nodes.into_iter().map(|node| node.address))
+            });
         assert_eq!(interrupted, resumed);
     }
 }
 
-/// Interrupts a check in a late level, and requires that the next one begins near that level.
+/// Interrupts a check from `level` of `space` on, and requires that the next one begins near that level.
 /// Returns the content of `nodes.json`, if any, after each of the two commands.
-fn interrupt_and_resume(arguments: &str, space: &str, member_count: usize) -> [Option<String>; 2] {
-    let command =
-        format!("check {arguments} --json --skip-liveness --search levels --space {space}");
+fn interrupt_and_resume(
+    arguments: &str,
+    (space, level): (&str, u32),
+    member_count: usize,
+) -> [Option<String>; 2] {
+    let command = format!("check {arguments} --json --skip-liveness");
     let expected = Sandbox::new(OUTBOX).run_command(&command, 0).parse_json();
     let sandbox = Sandbox::new(OUTBOX);
     let read_nodes = || std::fs::read_to_string(sandbox.get_path("data/nodes.json")).ok();
@@ -131,7 +144,7 @@ fn interrupt_and_resume(arguments: &str, space: &str, member_count: usize) -> [O
         (child, hits.into_values().min().unwrap())
     };
 
-    let (child, interrupted_level) = start_check("exploring", 10);
+    let (child, interrupted_level) = start_check("exploring", level);
     let process_id = rustix::process::Pid::from_child(&child);
     rustix::process::kill_process(process_id, rustix::process::Signal::INT).unwrap();
     let output = Output::from(child.wait_with_output().unwrap());
@@ -142,13 +155,18 @@ fn interrupt_and_resume(arguments: &str, space: &str, member_count: usize) -> [O
     assert_eq!(count_entries(&segments), 1);
     let interrupted_nodes = read_nodes();
 
-    let (child, resumed_level) = start_check("rebuilding", 0);
-    assert!(
-        resumed_level + 2 >= interrupted_level,
-        "{command}: resumed at {resumed_level}"
-    );
-    sandbox.remove_breakpoint();
-    let output = Output::from(child.wait_with_output().unwrap());
+    let output = if arguments.contains("--local-cluster") && !arguments.contains(EVERY_LEVEL) {
+        sandbox.remove_breakpoint();
+        sandbox.run_command(&command, 0)
+    } else {
+        let (child, resumed_level) = start_check("rebuilding", 0);
+        assert!(
+            resumed_level + 2 >= interrupted_level,
+            "{command}: resumed at {resumed_level}"
+        );
+        sandbox.remove_breakpoint();
+        Output::from(child.wait_with_output().unwrap())
+    };
     assert_eq!(output.exit_code, 0, "{output:?}");
     for field in ["states", "level_counts", "state_digest"] {
         assert_eq!(output.parse_json()[field], expected[field], "{field}");

@@ -57,16 +57,15 @@ them is growth. From submodels of 60,000 units to 400,000, in millions of states
 | Replicated log | 0.7 to 3.7 | 1.5 to 5.4 |
 | `producer` | 0.3 | 0.6 |
 
-So a plan must measure 8 times the flat rate, on large submodels if the small ones fall short. On an overloaded machine the first 15 ms of the flat search
-were so slow that `producer` ran on sets for 150 s, so the flat rate now has a floor. A failed probe is repeated as the flat search goes on.
-Giving up a plan because the search lags was wrong too: an unfinished round has no states, and `four-updates` went back to the flat
-space after it had found 36 billion. A lagging plan is now given up only if its submodels are slow as well.
+So a plan had to measure 8 times the flat rate, on large submodels if the small ones fell short. On an overloaded machine the first 15 ms of the flat search
+were so slow that `producer` ran on sets for 150 s, so the flat rate has a floor. Giving up a plan as soon as the search lags was wrong too: an
+unfinished round has no states, and `four-updates` went back to the flat space after it had found 36 billion. [The policy](space-policy.md) now decides this.
 
 `producer` has no usable plan: six hand-made orders all took over 20 s, because a sorted insertion has a residual for every content of the network.
 
 ## Size of the core
 
-The core is the shortest prefix with enough distinct values in the sample. On one thread, asking for 3 values instead of 15 took FLASH from 10 to 38M
+Without a [key](set-keys.md), the core is the shortest prefix with enough distinct values in the sample. On one thread, asking for 3 values instead of 15 took FLASH from 10 to 38M
 (six runs, with checks) to 6 to 17M, and left `typical` within its noise.
 
 ## Edits
@@ -93,4 +92,3 @@ Because of the bad runs, the first contest on one thread was then doubled, so la
 
 - A new plan restarts the search. Converting the visited sets would need the level exchanges that made sifting slow. A restart needs a
   gain of 1.5 on submodels that no contest has seen, and rounds are four times as far apart each time, so at most the time so far is lost.
-- Contests ignore how well a core divides the work among members.

@@ -1,0 +1,43 @@
+# The key of a search on sets
+
+## Problem
+
+The core was a prefix of the order, whose length grew with the threads. For 600 threads `four-updates` had 5.2 billion cores, and 64 members did 12 to 17 times
+the work of one, since a prefix does not determine the nodes below it. A simulation showed that about ten fields which no cycle changes divide the diagram far better.
+
+## Choosing it
+
+Work is in millions of units on simulated members, each with its own nodes. *Critical* sums the busiest member's work over the rounds.
+
+| `typical`, four orders | Members | Work | Critical | Rounds |
+|---|--:|--:|--:|--:|
+| Prefix for 32 threads | 1 | 27 to 47 | | 12 to 31 |
+| Key from a probe of 50 ms | 1 | 31 to 55 | | 10 to 12 |
+| Key from a probe of 400 ms | 1 | 25 to 45 | | 10 to 11 |
+| Key from a probe of 50 ms | 64 | 78 to 125 | 2.6 to 4.0 | 10 to 13 |
+| Key from a probe of 400 ms | 64 | 72 to 131 | 2.2 to 4.0 | 11 to 12 |
+
+On `three-updates` and 64 members, short probes gave a critical 33 and 43, and long ones 28 and 35. The simulation had searched for a second, chosen a key and
+restarted. A short probe is nearly as good, and a key costs one member little, so every plan starts with its key. Ranking takes 7 to 27 ms, on plain lists of edges
+with bit-sliced counters.
+
+- Seeding the probe with 16 states of random walks, so that late fields vary, changed nothing: critical 4.4 to 8.3 against 3.1 to 9.1.
+- On 64 real machines the slowest member took 6 times the mean. Keys for 8 times the threads cut the longest visits from 1.1 to 4.7 to 0.8 to 1.9, but raised the work
+  by about half and left the critical work alone. Keys are now chosen between the two.
+
+## Judging an order
+
+Among 20 winners of contests on `typical`, which need 17 to 81, the gain on submodels did not predict the total. The work of the first three rounds did little better. The work
+of a *path*, which is the cores that one walk visits, ranked them well at 0.1 to 0.3, and found one of the two outliers. On a second model it ranked less well, and on `fifo`
+not at all. Contests now include paths. On one thread that gains about 5% (geometric mean of 12 to 16 plans on three models: 30.3 to 28.8, 50.2 to 47.6, 140 to 134), which is
+within the noise; few challengers fit in such a contest. Its effect on the choice among members was not measured.
+
+## Memory
+
+`stretch` ran out of 96 MiB with 10 MB of live nodes: garbage was collected only between shards. A closure now pauses between cores, and the audit
+takes one shard at a time once garbage has been collected.
+
+## Not done
+
+- An idle member does not take over a queued core. The simulation promised 1.3 times.
+- Without a key, spare members do not race other plans beyond their probes.

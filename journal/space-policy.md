@@ -1,0 +1,59 @@
+# Flat or sets, and how wide
+
+## Problem
+
+Trials on submodels, the wall clock and 45 constants in three files chose the space, and neither that choice nor a widening was undone in time. A replicated
+log that suits only the flat space moved to sets and did not finish. A model with 100,000 narrow levels widened after one slow round, and then paid for
+32 shards in every level. All figures are from four cores of a shared machine, where equal runs differ by 1.5 times.
+
+## What shows that sets will win
+
+A *probe* is the real search on sets, cut short: a closure returns what it has found after 200,000 units of work. Millions of states a second on one
+thread, as the range of three plans, without symmetry:
+
+| Model | Flat | Probe of 50 ms | Probe of 300 ms | Better space |
+|---|--:|--:|--:|---|
+| `typical` | 0.5 | 4 to 170 | 280 to 600 | Sets |
+| `fifo` | 0.5 | 0.5 to 2 | 13 to 43 | Sets |
+| Chain replication | 0.7 | 0.2 to 1.1 | 4 to 11 | Sets |
+| FLASH, 2 nodes | 1.1 | 92 to 130 | 52 to 94 | Sets |
+| Replicated log | 0.3 | 0.09 to 0.14 | 0.3 to 0.5 | Flat |
+| `producer` | 0.3 | 0.02 to 0.09 | 0.05 to 0.1 | Flat |
+| Deep counters | 1.5 | 0.01 to 0.04 | 0.01 to 0.03 | Flat |
+
+The first design let the probe alone decide. But after 50 ms it cannot tell `fifo` from the log, and 300 ms is more than many runs take. So there are two ways to sets:
+
+- A flat search under 0.3 s has little to lose, and moves on good trials. Their rate is now states per unit of work, which no load changes. Over 400 levels
+  they do not count, since walks are shorter.
+- An older search keeps its states until a probe beats it.
+
+Suspending the flat search while the engine runs sets would have needed two ledgers and two sets of shards. The probe gives the same evidence without them.
+
+Sets are given up when the flat search would have been ahead, now and by their trend at 8 times their age. The trend keeps the outbox, whose rate grows
+a hundredfold in its first 300 ms. A first round also races one probe per thread, because orders of `hot-counters` either finish in a probe or find 400,000 states a second.
+
+Seconds on four threads, one run of 164760f and three of the first version of the policy:
+
+| Model | Before | After |
+|---|--:|--:|
+| Replicated log | 4.2, on sets | 3.7, 3.7, 3.9, all flat |
+| Deep pipeline | 18.5, widened | 2.0, 2.9, 3.3 |
+| Deep counters | 25.9, widened | 5.1, 7.2, 25.7 |
+
+The last run widened when a table grew, which stalled one round for a second. One round of a deep search now counts for at most an eighth of a move.
+
+## Width
+
+Moving costs time per entry and per level: 77,000 levels took 8 s and 1.1 GB to spread over 32 shards. So a search moves, in either direction, only after
+it has lost that much time at its width. The memory rule counted 512 bytes for a state of 13; it now reads the charged bytes.
+
+## Planning again
+
+Wrong guess: a large last level means that most of a search remains. With a key, most states come after the widest round. On 64 machines `three-updates`
+restarted in round 11 of 13, and lost 8 s. The growth of the *cores* per round now estimates what remains, and the budget counts that too, so a large run
+plans early and for longer. On a smaller instance, four plans from rounds of 2 s had a critical path of 2.4M to 5.6M units on 64 members, and four of 0.3 s 3.1M to 9.1M.
+
+## Not done
+
+- Idle members do not plan in the background, so a planning round still stops all of them, within its budget.
+- A probe can overrate a plan for a deep model, whose cost grows with the depth. The run then loses up to about a second before it returns to the flat space.

@@ -18,6 +18,8 @@ use crate::work::member::ShardExecutor;
 use crate::{EngineError, Resources, Strategy};
 
 const KEY_HEADROOM: usize = 2;
+/// A deeper search has a long counter, for which the analysis of cycles takes up to a second.
+const MAX_KEYED_DEPTH: u32 = 400;
 
 pub struct Strategies {
     compiled: Arc<CompiledProblem>,
@@ -114,6 +116,12 @@ impl Strategies {
         let thread_counts = capacities.map(|member| member.thread_count as usize);
         let (task, total_thread_count) =
             (search.planning.task, thread_counts.clone().sum::<usize>());
+        // A run may get more members after it has planned. Smaller cores leave less garbage.
+        let headroom =
+            match search.balancer.capacities.len() > 1 || search.planning.shortage_count > 0 {
+                true => KEY_HEADROOM,
+                false => 1,
+            };
         let request = PlanRequest {
             incumbent: decode_plan(&ledger.strategy),
             seconds: task.seconds,
@@ -122,12 +130,8 @@ impl Strategies {
             min_trial_rate: task.min_trial_rate,
             memory_limit: self.storage.budget.get_available_bytes() / 4,
             thread_count: self.capacity.thread_count as usize,
-            // A run may get more members after it has planned. Smaller cores leave less garbage.
-            key_thread_count: total_thread_count
-                * match search.balancer.capacities.len() > 1 || search.planning.shortage_count > 0 {
-                    true => KEY_HEADROOM,
-                    false => 1,
-                },
+            key_thread_count: (ledger.get_level_count() < MAX_KEYED_DEPTH)
+                .then_some(total_thread_count * headroom),
             prefix_thread_count: match problem.full_width || search.planning.shortage_count > 0 {
                 true => total_thread_count,
                 false => thread_counts.max().unwrap_or(1),

@@ -52,7 +52,7 @@ fn create_request(min_rate: f64) -> PlanRequest {
         min_trial_rate: min_rate,
         memory_limit: 1 << 30,
         thread_count: 2,
-        key_thread_count: 64,
+        key_thread_count: Some(64),
         prefix_thread_count: 1,
         ..PlanRequest::default()
     }

@@ -19,7 +19,8 @@ const SERIAL_SLICE_COUNT: f64 = 8.0;
 const MIN_KEY_MEMBER_COUNT: usize = 16;
 
 /// Returns the fields of the key that suits `thread_count` threads, if one divides the work well.
-pub fn select_key(probe: &mut Probe, thread_count: usize) -> Option<Vec<u32>> {
+pub fn select_key(probe: &mut Probe, thread_count: Option<usize>) -> Option<Vec<u32>> {
+    let thread_count = thread_count?;
     let estimate_time = |step: &KeyStep, count: usize| {
         step.duplication / count as f64 + SERIAL_SLICE_COUNT * step.slice_share
     };

@@ -32,6 +32,19 @@ pub trait Interpreter: Send + Sync {
         state: Option<&Self::State>,
     ) -> Vec<Firing<Self::State>>;
 
+    /// As [`Self::fire_declaration`], for exactly the instances whose arguments `is_selected` accepts.
+    fn fire_instances(
+        &self,
+        declaration: usize,
+        selection: &[Option<usize>],
+        is_selected: &dyn Fn(&[Value]) -> bool,
+        state: Option<&Self::State>,
+    ) -> Vec<Firing<Self::State>> {
+        let mut firings = self.fire_declaration(declaration, selection, state);
+        firings.retain(|firing| is_selected(&firing.arguments));
+        firings
+    }
+
     /// Evaluates `condition` on the step from `state` to `next`. A state predicate ignores `next`.
     fn evaluate_condition(
         &self,

@@ -209,16 +209,19 @@ impl Event<'_> {
     ) {
         let notation = interpreter.get_outline().notation;
         for action in &self.actions {
-            for firing in
-                interpreter.fire_declaration(action.declaration, &action.selection, source)
-            {
-                let has_arguments = action.parameters.iter().all(|&(position, pattern)| {
-                    (firing.arguments.get(position))
+            let has_arguments = |arguments: &[Value]| {
+                action.parameters.iter().all(|&(position, pattern)| {
+                    (arguments.get(position))
                         .is_none_or(|argument| pattern.matches_value(argument, notation))
-                });
-                if has_arguments {
-                    visit(action.declaration, firing);
-                }
+                })
+            };
+            for firing in interpreter.fire_instances(
+                action.declaration,
+                &action.selection,
+                &has_arguments,
+                source,
+            ) {
+                visit(action.declaration, firing);
             }
         }
     }

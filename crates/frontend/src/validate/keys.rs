@@ -6,7 +6,7 @@ use std::fmt::{self, Formatter};
 use serde::de::{Error, IgnoredAny, MapAccess, Visitor};
 use serde::{Deserialize, Deserializer};
 
-use super::tape::Tape;
+use super::tape::{Key, Tape};
 
 /// Each key that has a meaning, with the greatest edit distance of a misspelling of it.
 const KEYS: [(&str, usize); 3] = [("rule", 1), ("parameters", 4), ("state", 2)];
@@ -20,9 +20,6 @@ pub(super) struct Line<'a> {
     /// An ignored key, the key that it resembles, and its value.
     pub similar_keys: Vec<(Cow<'a, str>, &'static str, Tape<'a>)>,
 }
-
-#[derive(Deserialize)]
-struct Key<'a>(#[serde(borrow)] Cow<'a, str>);
 
 fn find_similar_key(key: &str) -> Option<&'static str> {
     let mut keys = KEYS.into_iter();

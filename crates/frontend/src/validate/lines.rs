@@ -2,11 +2,13 @@
 
 use std::io::{self, BufRead, BufReader, Read};
 
+use memchr::memchr;
+
 use super::keys::Line;
 
 const MAX_LINE_BYTES: usize = 16 << 20;
-const BUFFER_BYTES: usize = 1 << 20;
-const MAX_BATCH_LINES: usize = 2_048;
+const BUFFER_BYTES: usize = 4 << 20;
+const MAX_BATCH_LINES: usize = 4_096;
 
 pub(super) struct LineReader<R> {
     reader: BufReader<R>,
@@ -39,7 +41,7 @@ impl<R: Read> LineReader<R> {
         self.bytes.clear();
         let mut ranges = Vec::new();
         while ranges.is_empty()
-            || (ranges.len() < MAX_BATCH_LINES && self.reader.buffer().contains(&b'\n'))
+            || (ranges.len() < MAX_BATCH_LINES && memchr(b'\n', self.reader.buffer()).is_some())
         {
             let start = self.bytes.len();
             if (self.reader.by_ref().take(MAX_LINE_BYTES as u64))

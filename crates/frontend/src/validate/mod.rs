@@ -1,5 +1,6 @@
 //! Checks that the log of a real system is a behaviour of a model.
 
+mod batch;
 mod diagnosis;
 mod event;
 mod keys;
@@ -15,12 +16,13 @@ use rayon::prelude::*;
 use serde::Serialize;
 
 use crate::{Binding, Interpreter};
+use batch::{Batch, create_chunks};
 use event::Names;
-use lines::{LineReader, ParsedLine, parse_line};
+use lines::{LineReader, ParsedLine};
 use monitor::Monitor;
 
 /// The fewest lines that are worth a task of their own.
-const CHUNK_LINES: usize = 32;
+const CHUNK_LINES: usize = 64;
 /// The most ignored keys that a report lists.
 const MAX_IGNORED_KEY_COUNT: usize = 32;
 
@@ -114,25 +116,21 @@ pub(crate) fn validate_log(
     };
     let mut reader = LineReader::new(log);
     while let Some((first_number, texts)) = reader.read_batch()? {
-        let lines: Vec<_> = texts
-            .into_par_iter()
-            .with_min_len(CHUNK_LINES)
-            .map(parse_line)
-            .collect();
-        let resolved: Vec<_> = (lines.par_iter().with_min_len(CHUNK_LINES))
-            .map(|line| match line {
-                ParsedLine::Object(line) => names.resolve_line(line),
-                ParsedLine::Malformed(message) => Err(message.clone()),
-                ParsedLine::Blank | ParsedLine::Truncated => Ok(None),
-            })
-            .collect();
-        let valid_lines = resolved.iter().map_while(|event| event.as_ref().ok());
-        let events =
-            (valid_lines.enumerate()).filter_map(|(index, event)| Some((index, event.as_ref()?)));
-        let failure = monitor.apply_events(&events.collect::<Vec<_>>()).err();
+        let lines = create_chunks(texts.len());
+        let batch = Batch {
+            names: &names,
+            texts: &texts,
+            lines: &lines,
+            events: create_chunks(texts.len()),
+        };
+        // The interpreter needs the stack of the calling thread.
+        let failure = rayon::in_place_scope(|scope| {
+            scope.spawn(|_| batch.resolve_chunks());
+            monitor.apply_events(batch.list_events()).err()
+        });
         report.max_state_count = monitor.max_state_count;
-        let end = failure.as_ref().map_or(lines.len(), |(index, _)| *index);
-        for ((line, event), number) in lines.iter().zip(&resolved).zip(first_number..).take(end) {
+        let end = failure.as_ref().map_or(texts.len(), |(index, _)| *index);
+        for ((line, event), number) in batch.list_lines().zip(first_number..).take(end) {
             if let ParsedLine::Object(line) = line {
                 let keys = &mut report.ignored_keys;
                 for key in &line.ignored_keys {
@@ -158,6 +156,8 @@ pub(crate) fn validate_log(
             (report.line, report.candidates) = (Some(first_number + index as u64), candidates);
             return Ok(report);
         }
+        batch.events.into_par_iter().for_each(drop);
+        lines.into_par_iter().for_each(drop);
     }
     match report.explained_line_count {
         0 => Err(ValidationError::NoEvent),

@@ -2,10 +2,12 @@
 
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 
 use indexmap::IndexMap;
 use indexmap::map::Entry;
-use rayon::prelude::*;
 use rustc_hash::FxBuildHasher;
 
 use super::diagnosis::list_candidates;
@@ -60,9 +62,9 @@ impl<'a, I: Interpreter> Monitor<'a, I> {
 
     /// Advances by `events`, each of which has an index. If no state explains one, returns its
     /// index and why each candidate fails.
-    pub fn apply_events(
+    pub fn apply_events<'e, 'line: 'e>(
         &mut self,
-        events: &[(usize, &Event)],
+        events: impl Iterator<Item = (usize, &'e Event<'line>)> + Clone,
     ) -> Result<(), (usize, Vec<Candidate>)> {
         let interpreter = self.interpreter;
         let fits_event =
@@ -70,23 +72,41 @@ impl<'a, I: Interpreter> Monitor<'a, I> {
         if self.unlogged_rules.is_empty() {
             // An only successor is assumed to fit its line, and all are compared in parallel.
             let snapshot = (self.states.clone(), self.losses.clone());
-            let mut assumed = Vec::new();
-            let has_advanced = events.iter().all(|&(_, event)| {
-                self.advance(event, |state| {
-                    assumed.extend(event.has_fields().then(|| (event, state.clone())));
-                    true
-                });
-                !self.states.is_empty()
+            let (mut events, has_mismatch) = (events.clone().peekable(), AtomicBool::new(false));
+            // This thread frees the states, which keeps their memory in its own cache.
+            let mut chunks = Vec::new();
+            let has_advanced = rayon::in_place_scope(|scope| {
+                while events.peek().is_some() {
+                    let mut assumed = Vec::with_capacity(CHUNK_LINES);
+                    for (_, event) in events.by_ref().take(CHUNK_LINES) {
+                        self.advance(event, |state| {
+                            assumed.extend(event.has_fields().then(|| (event, state.clone())));
+                            true
+                        });
+                        if self.states.is_empty() {
+                            return false;
+                        }
+                    }
+                    let (assumed, has_mismatch) = (Arc::new(assumed), &has_mismatch);
+                    chunks.push(assumed.clone());
+                    scope.spawn(move |_| {
+                        if !assumed
+                            .iter()
+                            .all(|(event, state)| fits_event(event, state))
+                        {
+                            has_mismatch.store(true, Relaxed);
+                        }
+                    });
+                    chunks.retain(|chunk| Arc::strong_count(chunk) > 1);
+                }
+                true
             });
-            if has_advanced
-                && (assumed.into_par_iter().with_min_len(CHUNK_LINES))
-                    .all(|(event, state)| fits_event(event, &state))
-            {
+            if has_advanced && !has_mismatch.into_inner() {
                 return Ok(());
             }
             (self.states, self.losses) = snapshot;
         }
-        for &(index, event) in events {
+        for (index, event) in events {
             let sources = self.advance(event, |state| fits_event(event, state));
             if self.states.is_empty() {
                 return Err((index, list_candidates(interpreter, event, sources.keys())));

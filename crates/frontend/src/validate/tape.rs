@@ -84,7 +84,7 @@ impl<'de: 'a, 'a> Deserialize<'de> for Tape<'a> {
 struct Writer<'t, 'de>(&'t mut Vec<Node<'de>>);
 
 #[derive(Deserialize)]
-struct Key<'a>(#[serde(borrow)] Cow<'a, str>);
+pub(super) struct Key<'a>(#[serde(borrow)] pub Cow<'a, str>);
 
 impl<'t, 'de> Writer<'t, 'de> {
     fn append_node(nodes: &'t mut Vec<Node<'de>>, key: Cow<'de, str>) -> Self {

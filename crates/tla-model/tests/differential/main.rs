@@ -109,6 +109,14 @@ impl Reference<'_> {
         Some((kept, has_pruned))
     }
 
+    fn has_fairness_error(&self, state: &State, successors: &[State]) -> bool {
+        let conditions = &self.specification.behavior.as_ref().unwrap().fairness;
+        (conditions.iter().cartesian_product(successors)).any(|(it, next)| {
+            self.evaluate_formula(&it.action, state, Some(next))
+                .is_none()
+        })
+    }
+
     fn compare_properties(
         &self,
         model: &dyn Model,
@@ -204,12 +212,11 @@ impl Reference<'_> {
                     None => continue,
                 },
             };
-            assert_eq!(
-                Some(actual),
-                self.evaluate_formula(&source.action, states[0], Some(states[1])),
-                "{} on {states:?}",
-                source.name
-            );
+            let expected = self.evaluate_formula(&source.action, states[0], Some(states[1]));
+            // An action that the model runs is not tested on the steps of other actions.
+            if expected.is_some() || condition.taken.is_some() {
+                assert_eq!(Some(actual), expected, "{} on {states:?}", source.name);
+            }
         }
     }
 
@@ -248,7 +255,10 @@ impl Reference<'_> {
             {
                 return Err(encoded);
             }
-            let expected = self.expand_state(&state);
+            // The model may evaluate a fair action as a part of a step.
+            let expected = self.expand_state(&state).filter(|(successors, _)| {
+                expansion.failures.is_empty() || !self.has_fairness_error(&state, successors)
+            });
             assert_eq!(
                 expansion.failures.is_empty(),
                 expected.is_some(),

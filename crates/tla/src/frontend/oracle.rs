@@ -6,6 +6,7 @@ use fleetcheck_frontend::{
 };
 use indexmap::IndexMap;
 use itertools::Itertools;
+use rustc_hash::FxBuildHasher;
 
 use super::causes::{describe_condition, describe_false_part};
 use super::outline::get_location;
@@ -168,12 +169,14 @@ impl<'a> TlaOracle<'a> {
     fn list_outcomes(
         &self,
         declaration: usize,
+        is_selected: &dyn Fn(&[Value]) -> bool,
         state: Option<&[Value]>,
     ) -> Vec<(Vec<Value>, Result<Vec<State>>)> {
         if let (Some(state), Some(behavior)) = (state, &self.specification.behavior) {
             return self.interpreter.fire_action(
                 &behavior.next,
                 self.checked.actions[declaration],
+                is_selected,
                 state,
             );
         }
@@ -205,7 +208,8 @@ impl<'a> TlaOracle<'a> {
             }));
         };
         let declaration_count = state.map_or(1, |_| self.checked.actions.len());
-        let outcomes = (0..declaration_count).flat_map(|it| self.list_outcomes(it, state));
+        let outcomes =
+            (0..declaration_count).flat_map(|it| self.list_outcomes(it, &|_| true, state));
         let (successors, failures): (Vec<_>, Vec<_>) =
             outcomes.map(|(_, it)| it).partition_result();
         for successor in successors.iter().flatten().map(Vec::as_slice).chain(state) {
@@ -237,25 +241,40 @@ impl neutral::Interpreter for TlaOracle<'_> {
     fn fire_declaration(
         &self,
         declaration: usize,
-        _: &[Option<usize>],
+        selection: &[Option<usize>],
         state: Option<&State>,
     ) -> Vec<Firing<State>> {
+        self.fire_instances(declaration, selection, &|_| true, state)
+    }
+
+    fn fire_instances(
+        &self,
+        declaration: usize,
+        _: &[Option<usize>],
+        is_selected: &dyn Fn(&[neutral::Value]) -> bool,
+        state: Option<&State>,
+    ) -> Vec<Firing<State>> {
+        let is_selected =
+            |arguments: &[Value]| is_selected(&arguments.iter().map(export_value).collect_vec());
         let state = state.map(Vec::as_slice);
-        let mut instances = IndexMap::<_, Vec<Result<State>>>::new();
-        for (arguments, outcome) in self.list_outcomes(declaration, state) {
+        let mut instances = IndexMap::<_, Vec<Result<State>>, FxBuildHasher>::default();
+        for (arguments, outcome) in self.list_outcomes(declaration, &is_selected, state) {
             instances
                 .entry(arguments)
                 .or_default()
                 .extend([outcome].into_iter().flatten_ok());
         }
         let mut firings = Vec::new();
-        for (arguments, results) in instances {
+        for (arguments, mut results) in instances {
             let arguments: std::sync::Arc<[_]> = arguments.iter().map(export_value).collect();
             let disabled = results.is_empty().then_some(Effect::Disabled);
-            let results = results
-                .into_iter()
-                .unique_by(|it| it.as_ref().ok().cloned());
-            let effects = results.map(|result| {
+            if results.len() > 1 {
+                results = (results
+                    .into_iter()
+                    .unique_by(|it| it.as_ref().ok().cloned()))
+                .collect();
+            }
+            let effects = results.into_iter().map(|result| {
                 let effect =
                     result.and_then(|successor| match self.is_admitted(state, &successor)? {
                         true => Ok(Effect::Fired(successor)),

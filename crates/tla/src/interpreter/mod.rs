@@ -29,6 +29,8 @@ pub struct Interpreter<'a> {
     specification: &'a Specification,
     /// The value of each constant definition without parameters, once it is known.
     constants: Vec<OnceLock<Value>>,
+    /// The actions of each definition, once they are known.
+    actions: Vec<OnceLock<Vec<ActionId>>>,
     stop: Arc<AtomicBool>,
     /// If given, records what is printed.
     output: Option<Mutex<text::Output>>,
@@ -48,6 +50,7 @@ impl<'a> Interpreter<'a> {
         Self {
             specification,
             constants: vec![OnceLock::new(); specification.definitions.len()],
+            actions: vec![OnceLock::new(); specification.definitions.len()],
             stop,
             output: None,
         }
@@ -213,11 +216,12 @@ impl<'a> Interpreter<'a> {
         steps::list_actions(specification, next, None)
     }
 
-    /// Returns the successors of each instance of one action of `next`, or its failure.
+    /// Returns the successors of each selected instance of one action of `next`, or its failure.
     pub fn fire_action(
         &self,
         next: &Expr,
         action: ActionId,
+        is_selected: &dyn Fn(&[Value]) -> bool,
         state: &[Value],
     ) -> Vec<(Vec<Value>, Result<Vec<State>>)> {
         let mut outcomes = Vec::new();
@@ -226,6 +230,9 @@ impl<'a> Interpreter<'a> {
             Some(action),
             state,
             &mut |label, formula, environment| {
+                if !is_selected(&label.arguments) {
+                    return Ok(false);
+                }
                 let mut successors = Vec::new();
                 let result = steps::visit_solutions(formula, environment, &mut |successor| {
                     successors.push(successor);

@@ -5,6 +5,7 @@
 
 use std::slice;
 
+use super::Interpreter;
 use super::actions::{complete_state, solve_conjuncts, solve_formula};
 use super::binders::{evaluate_bounds, visit_bindings};
 use super::evaluator::Environment;
@@ -69,6 +70,28 @@ pub fn list_actions(
     actions.into_iter().collect()
 }
 
+/// Whether `formula`, which belongs to `action`, has a step of `expected`.
+fn has_action(
+    interpreter: &Interpreter,
+    formula: &Expr,
+    action: ActionId,
+    expected: ActionId,
+) -> bool {
+    let specification = interpreter.specification;
+    match (split_formula(specification, formula, action), &formula.kind) {
+        (None, _) => action == expected,
+        (Some((body, callee)), ExprKind::Call(id, _)) => {
+            let list = || list_actions(specification, &body[0], callee);
+            interpreter.actions[*id]
+                .get_or_init(list)
+                .contains(&expected)
+        }
+        (Some((parts, _)), _) => parts
+            .iter()
+            .any(|it| has_action(interpreter, it, action, expected)),
+    }
+}
+
 /// Receives a whole step's formula with its label. Returns true to stop.
 pub type StepVisitor<'a> = &'a mut dyn FnMut(&ActionLabel, &Expr, Environment) -> Result<bool>;
 
@@ -81,8 +104,8 @@ pub fn visit_steps(
     visit: StepVisitor,
 ) -> Result<bool> {
     let specification = environment.evaluator.specification;
-    if selection.is_some_and(|it| !list_actions(specification, formula, label.action).contains(&it))
-    {
+    let interpreter = environment.evaluator.interpreter;
+    if selection.is_some_and(|it| !has_action(interpreter, formula, label.action, it)) {
         return Ok(false);
     }
     let Some((parts, action)) = split_formula(specification, formula, label.action) else {

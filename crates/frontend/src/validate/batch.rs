@@ -1,0 +1,74 @@
+//! The lines of a batch, which other threads parse ahead of the one that applies them.
+
+use std::sync::OnceLock;
+
+use rayon::prelude::*;
+
+use super::CHUNK_LINES;
+use super::event::{Event, Names};
+use super::lines::{ParsedLine, parse_line};
+
+/// `None` for a line that says nothing about the model.
+type Resolved<'a> = Result<Option<Event<'a>>, String>;
+
+/// One list per chunk of lines. The first thread that needs a list computes it.
+pub(super) type Chunks<T> = Vec<OnceLock<Vec<T>>>;
+
+pub(super) fn create_chunks<T>(line_count: usize) -> Chunks<T> {
+    (0..line_count.div_ceil(CHUNK_LINES))
+        .map(|_| OnceLock::new())
+        .collect()
+}
+
+pub(super) struct Batch<'a, 'text> {
+    pub names: &'a Names<'a>,
+    pub texts: &'a [&'text [u8]],
+    pub lines: &'a Chunks<ParsedLine<'text>>,
+    pub events: Chunks<Resolved<'a>>,
+}
+
+impl<'a, 'text> Batch<'a, 'text> {
+    fn resolve_chunk(&self, index: usize) -> (&'a [ParsedLine<'text>], &[Resolved<'a>]) {
+        let texts = self
+            .texts
+            .iter()
+            .skip(index * CHUNK_LINES)
+            .take(CHUNK_LINES);
+        let lines = self.lines[index].get_or_init(|| texts.map(|text| parse_line(text)).collect());
+        let resolve_line = |line: &'a ParsedLine<'text>| match line {
+            ParsedLine::Object(line) => self.names.resolve_line(line),
+            ParsedLine::Malformed(message) => Err(message.clone()),
+            ParsedLine::Blank | ParsedLine::Truncated => Ok(None),
+        };
+        (
+            lines,
+            self.events[index].get_or_init(|| lines.iter().map(resolve_line).collect()),
+        )
+    }
+
+    /// Resolves all chunks on the threads of the pool, roughly in order.
+    pub fn resolve_chunks(&self) {
+        (0..self.lines.len())
+            .par_bridge()
+            .for_each(|index| _ = self.resolve_chunk(index));
+    }
+
+    pub fn list_lines(
+        &self,
+    ) -> impl Iterator<Item = (&'a ParsedLine<'text>, &Resolved<'a>)> + Clone {
+        (0..self.lines.len()).flat_map(|index| {
+            let (lines, events) = self.resolve_chunk(index);
+            lines.iter().zip(events)
+        })
+    }
+
+    /// Lists the events before the first invalid line, each with the index of its line.
+    pub fn list_events(&self) -> impl Iterator<Item = (usize, &Event<'a>)> + Clone {
+        let events = self
+            .list_lines()
+            .map_while(|(_, event)| event.as_ref().ok());
+        events
+            .enumerate()
+            .filter_map(|(index, event)| Some((index, event.as_ref()?)))
+    }
+}

@@ -36,3 +36,17 @@ A tree per line cost 48 µs of processor time per line on one thread, mostly in 
 in one array of nodes it costs 21 to 30 µs, and 7 to 11 µs for lines that hold only the changed fields. These figures come from a
 machine with two to three runnable threads per core, on which more threads gained nothing; the sequential thread's share
 was 7 µs per full line. Batches of 16 MiB instead of 1 MiB changed nothing but the memory.
+
+## Overlapping the stages
+
+Parsing, running and comparing were three phases of each batch, so 4 cores were 2.3 busy. Lines a second for 100,000 whole
+states of the outbox models, on 4 cores of a loaded machine, three runs each:
+
+| Version | Murphi, 1.8 kB a line | TLA+, 0.4 kB a line |
+|---|---|---|
+| Phases | 64,000 to 77,000 | 24,000 |
+| Parsing overlaps the interpreter; TLA+ runs only the logged instance, and caches the actions of each definition | 62,000 to 67,000 | 52,000 to 60,000 |
+| Comparing overlaps too, the interpreter's thread frees its own states, and batches have 4 MiB | 128,000 to 162,000 | 71,000 to 102,000 |
+
+Overlapping one stage alone gained nothing for Murphi, against the guess: the threads still slept at two barriers per MiB.
+TLA+ is now bound by the interpreter, which is sequential because each step needs the state before it.

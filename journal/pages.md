@@ -39,3 +39,14 @@ The parser is a PEG, which has no error recovery. Instead of error productions i
 repeated on edited tokens: a known mistake (`and`, `set of`, a keyword as a name) is reported only if its repair
 lets the parser pass the error, so a model that uses `set` or `and` as a name is never misdiagnosed. Any other error skips
 to the next rule, property or function. The attempts share a budget of 2^21 tokens, which bounds the time for a large file.
+
+## The cause of a violation
+
+A stranded update lists about 20 rules that never fire again. The first guess was to mark the rule that a step disabled
+last. In the outbox model no step does: the row arrives after its author has crashed. So among the rules that share the
+property's parameters, the fallback is the one with the most true conjuncts. It is a heuristic, and is called "likely".
+
+For a TLA+ refinement, the abstract step with the most true conjuncts is shown, with its first false one.
+
+The browser's scroll anchoring did not hold the live page's lists, which the active runs above them push down. The lists
+now have a fixed height, and the script restores their position after each update.

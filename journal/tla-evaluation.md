@@ -1,0 +1,58 @@
+# Errors and laziness in TLA+ evaluation
+
+## Problem
+
+Fifteen small specifications gave another result than TLC: five were verified although TLC fails, and the others had
+false violations, internal errors, wrong counts or exponential time. Three causes explain most: the two evaluators
+each had their own idea of a type error, a function was evaluated on its whole domain, and the arguments of a recursive
+operator were passed by value.
+
+## What TLC does
+
+About 180 expressions were evaluated with TLC's REPL. Its errors depend on how a value is represented: `1 \in {1, "a"}`
+is true and `1 \in {"a", 1}` fails; `"a" \in Nat \cup {"a"}` is true and `1 \in Nat \cup {"a"}` fails. A checker with
+one normal form cannot copy that, so the rule became: a result where the language defines one, and otherwise an error.
+
+## Incomparable values
+
+| Option | Outcome |
+|---|---|
+| Mixed sets exist, and fail where TLC would sort them | Needs a flag on every value and its parents, and a check in every operator. Not built. |
+| **The elements of a set are pairwise comparable** | One check where a set is built. In sorted order only neighbours need comparing, apart from untyped model values between them. A literal is special-cased on the right of `\in`. |
+
+The cost is a false error for a mixed set that TLC never sorts, as in `{1, "a"} # {}`. Two of TLC's regression models do that on purpose.
+
+A set in a state is flags and a remainder, and a union reads neither. Reading them to compare would have multiplied the
+decision trees. So the layout guarantees that the flagged elements are comparable with each other and with the
+remainder; a state that breaks this widens the layout. Only an element without a flag needs a query.
+
+## Partial functions
+
+| Option | Outcome |
+|---|---|
+| A failed item becomes a poisoned value | Every operator that does not force its operand would differ from the interpreter. Not built. |
+| Memoize whole rows of a recursive function | Polynomial, but still evaluates items that TLC never does. Not built. |
+| **Apply a list of keys to an expression** | Descends through applications, constructors, records and calls. A cached value is tried whole first, which is only a speed-up. |
+
+Trying the whole value first was wrong for a row that refers to itself: it recursed to the depth limit. TLC's `test45`
+found that. A call inside the same call now goes pointwise.
+
+An argument of a recursive operator whose evaluation fails becomes a thunk with a copy of the registers. That one
+mechanism passes partial functions, infinite sets, primed variables and actions, and costs nothing otherwise.
+
+## Evidence
+
+- Three in five random specifications now have wrong types, failing expressions and recursion. 1,500 of them found one
+  disagreement, in disjuncts under `ENABLED`.
+- Of 1,000 random ill-typed expressions, 969 agreed with TLC. TLC fails on 14 that compare a model value or update an
+  empty sequence, which the language defines. It gives a value for 17 that are errors or refused here: 14 are
+  meaningless, such as `{} \cup "a"`, or sets that it leaves unsorted, and 3 ask whether an infinite set is finite.
+
+## Print
+
+The search evaluates an expression once per distinct input, and native code is built from combinations of inputs that
+are not all reachable, so printing from the search would repeat nothing and invent lines. The interpreter therefore
+repeats the start of the search, and the last step of a violation, where `P \/ Print(x, FALSE)` prints.
+
+`TLCGet("level")` needed no engine support: it is a variable that a view hides, and the search already keeps the first
+state of each view.

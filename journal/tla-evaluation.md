@@ -47,6 +47,7 @@ mechanism passes partial functions, infinite sets, primed variables and actions,
 - Of 1,000 random ill-typed expressions, 969 agreed with TLC. TLC fails on 14 that compare a model value or update an
   empty sequence, which the language defines. It gives a value for 17 that are errors or refused here: 14 are
   meaningless, such as `{} \cup "a"`, or sets that it leaves unsorted, and 3 ask whether an infinite set is finite.
+- Of 90 random ill-typed specifications, searched to level 3, 87 had TLC's verdict. The other three update an empty sequence.
 
 ## Print
 

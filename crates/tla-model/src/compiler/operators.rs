@@ -194,7 +194,8 @@ fn compile_call<'a>(
         let keys = bounds
             .iter()
             .map(|bound| create_node(NodeKind::Local(bound.0)));
-        let call = create_node(NodeKind::Call(function, keys.collect()));
+        let call = NodeKind::Call(function, keys.collect());
+        let call = finish_node(&mut compiler.routines, call, usize::MAX, facts);
         let kind = NodeKind::Binder(Binder::Function, bounds, call);
         return Ok(finish_node(
             &mut compiler.routines,

@@ -129,20 +129,20 @@ fn lists_and_selection_stay_in_place_and_an_outage_names_its_nodes() {
             "submit model.m --const MULTIPLIER=4827{multiplier}"
         ));
     }
-    // The workers cannot take all of these.
-    for depth in 84..100 {
-        run(&format!(
-            "submit model.m --full-width --priority -9 --max-depth {depth}"
-        ));
-    }
+    run("check counter.m");
+    run("check counter.m --const LIMIT=4");
     browser.open_url(&url);
     browser.wait_for_text(".active [data-fact=rate]", "states per second");
-    browser.wait_for_text("#queued #run-19", "--max-depth 99");
-    let select =
-        "scrollTo(0, 1e6); getSelection().selectAllChildren(document.querySelector(arguments[0]))";
-    browser.run_script(select, "#run-19 b");
+    browser.wait_for_text("#ended #run-5", "Verified");
+    // The next update has to restore the order of the selected row and of the other one.
+    let select_and_reorder = "
+        const row = document.querySelector('#run-5');
+        row.before(row.nextSibling);
+        scrollTo(0, 1e6);
+        getSelection().selectAllChildren(row.querySelector('b'));";
+    browser.run_script(select_and_reorder, "");
     let expected = browser.run_script(GET_POSITIONS, "");
-    assert_eq!(expected[1], "Run 19: model.m");
+    assert_eq!(expected[1], "Run 5: counter.m");
     let assert_unmoved = || {
         let actual = browser.run_script(GET_POSITIONS, "");
         // A scroll offset is a whole number of pixels.
@@ -155,17 +155,17 @@ fn lists_and_selection_stay_in_place_and_an_outage_names_its_nodes() {
         );
     };
 
-    run("submit model.m --full-width --priority -5 --max-depth 83");
-    run("check counter.m");
-    browser.wait_for_text("#ended #run-21", "Verified");
+    run("submit model.m");
+    run("check counter.m --const LIMIT=2");
+    browser.wait_for_text("#ended #run-7", "Verified");
     assert_unmoved();
-    run("cancel 18");
     run("cancel 1");
-    browser.wait_for_text("#ended #run-1", "cancelled");
+    run("cancel 2");
+    browser.wait_for_text("#ended #run-2", "cancelled");
     assert_unmoved();
     browser.save_screenshot("live-page-lists.png");
 
-    (0..2).for_each(|node_id| kill_node(&sandbox, node_id));
+    (0..4).for_each(|node_id| kill_node(&sandbox, node_id));
     browser.wait_for_text("h1", "unavailable");
     assert_contains(&browser.get_text("#health"), "coordinator 1 at 127.");
     assert_contains(&browser.get_text("#node-0"), "down");

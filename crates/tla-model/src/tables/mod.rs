@@ -113,6 +113,7 @@ pub struct TaskTables {
     /// The rows in which the tables do not decide the current group.
     undecided_rows: Vec<u32>,
     values: Vec<u32>,
+    keys: Vec<u64>,
 }
 
 /// What the tasks of some tables are.
@@ -131,6 +132,7 @@ impl TaskTables {
             reached: Default::default(),
             undecided_rows: Vec::new(),
             values: Vec::new(),
+            keys: Vec::new(),
         }
     }
 
@@ -234,7 +236,9 @@ impl TaskTables {
         let ([reached, previous], groups) = (&mut self.reached, &mut self.groups);
         reached.clear();
         self.undecided_rows.clear();
-        groups[id].table.guess_values(batch, &mut self.values);
+        groups[id]
+            .table
+            .guess_values(batch, &mut self.values, &mut self.keys);
         // Most rows have no items. Their lookups count evenly, because misses are judged by them.
         let (mut count, mut next_row) = (0, 0);
         previous.resize(self.values.len(), (0, Item::End));

@@ -1,18 +1,78 @@
 //! A hash table whose key is the bits of a row under a mask.
 
+use smallvec::SmallVec;
+
 use super::Batch;
 
 const MULTIPLIER: u64 = 0x9e37_79b9_7f4a_7c15;
 const MIN_CAPACITY: usize = 8;
 /// Up to each capacity, the buckets per entry. Most lookups should end in their first bucket.
-const LOAD_DIVISORS: [(usize, usize); 3] = [(1 << 11, 8), (1 << 14, 4), (usize::MAX, 2)];
+const LOAD_DIVISORS: [(usize, usize); 3] = [(1 << 9, 8), (1 << 12, 4), (usize::MAX, 2)];
+
+/// Some bits of a row that belong to the key.
+#[derive(Clone, Copy)]
+struct Part {
+    mask: u64,
+    word: u32,
+    /// In a folded key, it moves the bits to where no other part has any.
+    rotation: u32,
+}
+
+impl Part {
+    #[inline(always)]
+    fn read_bits(self, row: &[u64]) -> u64 {
+        (row[self.word as usize] & self.mask).rotate_left(self.rotation)
+    }
+}
+
+#[inline(always)]
+fn fold_key(parts: &[Part], row: &[u64]) -> u64 {
+    parts.iter().fold(0, |key, part| key | part.read_bits(row))
+}
+
+/// Returns parts that put the bits of `mask` into one word, if it finds any.
+fn fold_mask(mask: &[u64]) -> Option<Vec<Part>> {
+    if mask.iter().map(|word| word.count_ones()).sum::<u32>() > u64::BITS {
+        return None;
+    }
+    let (mut parts, mut used_bits) = (Vec::new(), 0);
+    let mut pending = Vec::from_iter(mask.iter().copied().zip(0..).filter(|it| it.0 != 0));
+    pending.sort_by_key(|it| it.0.count_ones());
+    while let Some((mask, word)) = pending.pop() {
+        if let Some(rotation) = (0..u64::BITS).find(|&it| mask.rotate_left(it) & used_bits == 0) {
+            used_bits |= mask.rotate_left(rotation);
+            parts.push(Part {
+                mask,
+                word,
+                rotation,
+            });
+            continue;
+        }
+        let middle = (mask.trailing_zeros() + mask.ilog2()).div_ceil(2);
+        let high_bits = Some(mask >> middle << middle).filter(|&bits| bits != mask)?;
+        pending.extend([(high_bits, word), (mask ^ high_bits, word)]);
+    }
+    Some(parts)
+}
+
+#[inline(always)]
+fn hash_words(tag: u32, words: impl Iterator<Item = u64>) -> u64 {
+    let mix = |hash: u64, word: u64| {
+        let product = u128::from(hash ^ word) * u128::from(MULTIPLIER);
+        product as u64 ^ (product >> 64) as u64
+    };
+    words
+        .fold(u64::from(tag).wrapping_mul(MULTIPLIER), mix)
+        .wrapping_mul(MULTIPLIER)
+}
 
 #[derive(Clone)]
 pub struct MaskedTable {
-    /// The index and the mask of each word that the key has bits of.
-    parts: Vec<(usize, u64)>,
-    /// Per bucket: the tag and the value in one word, which is 0 if the bucket is free, and then the
-    /// masked words.
+    parts: Vec<Part>,
+    /// A key is *folded* into one word if it fits, which saves cache misses. Otherwise it has one
+    /// word per part.
+    key_length: usize,
+    /// Per bucket: the tag and the value in one word, which is 0 if the bucket is free, and the key.
     buckets: Vec<u64>,
     /// Turns a hash into the index of a bucket.
     shift: u32,
@@ -25,25 +85,35 @@ impl Default for MaskedTable {
     }
 }
 
-#[inline(always)]
-fn hash_words(tag: u32, words: impl Iterator<Item = u64>) -> u64 {
-    let mix = |hash: u64, word: u64| (hash.rotate_left(29) ^ word).wrapping_mul(MULTIPLIER);
-    words.fold(u64::from(tag).wrapping_mul(MULTIPLIER), mix)
-}
-
 impl MaskedTable {
     pub fn new(mask: &[u64]) -> Self {
-        let parts = mask.iter().copied().enumerate().filter(|part| part.1 != 0);
-        Self::with_capacity(parts.collect(), MIN_CAPACITY)
+        let (key_length, parts) = fold_mask(mask).map_or_else(
+            || {
+                let words = mask.iter().zip(0..).filter(|it| *it.0 != 0);
+                let parts = Vec::from_iter(words.map(|(&mask, word)| Part {
+                    mask,
+                    word,
+                    rotation: 0,
+                }));
+                (parts.len(), parts)
+            },
+            |parts| (1, parts),
+        );
+        let mut table = Self {
+            parts,
+            key_length,
+            buckets: Vec::new(),
+            shift: 0,
+            entry_count: 0,
+        };
+        table.clear();
+        table
     }
 
-    fn with_capacity(parts: Vec<(usize, u64)>, capacity: usize) -> Self {
-        Self {
-            buckets: vec![0; capacity * (parts.len() + 1)],
-            shift: u64::BITS - capacity.ilog2(),
-            entry_count: 0,
-            parts,
-        }
+    /// Removes all entries, and returns the old buckets.
+    fn replace_buckets(&mut self, capacity: usize) -> Vec<u64> {
+        (self.shift, self.entry_count) = (u64::BITS - capacity.ilog2(), 0);
+        std::mem::replace(&mut self.buckets, vec![0; capacity * (self.key_length + 1)])
     }
 
     pub fn count_entries(&self) -> usize {
@@ -56,19 +126,19 @@ impl MaskedTable {
 
     /// Removes the entries, and keeps the mask.
     pub fn clear(&mut self) {
-        *self = Self::with_capacity(std::mem::take(&mut self.parts), MIN_CAPACITY);
+        self.replace_buckets(MIN_CAPACITY);
     }
 
     /// Sets the bits of the table's mask in `mask`.
     pub fn add_to_mask(&self, mask: &mut [u64]) {
-        (self.parts.iter()).for_each(|&(word, bits)| mask[word] |= bits);
+        (self.parts.iter()).for_each(|part| mask[part.word as usize] |= part.mask);
     }
 
     /// Adds `mask` to the table's. If that changes it, all entries are removed.
     pub fn extend_mask(&mut self, mask: &mut [u64]) {
         self.add_to_mask(mask);
-        let parts = mask.iter().copied().enumerate().filter(|part| part.1 != 0);
-        if parts.ne(self.parts.iter().copied()) {
+        let width: u32 = self.parts.iter().map(|part| part.mask.count_ones()).sum();
+        if mask.iter().map(|word| word.count_ones()).sum::<u32>() > width {
             *self = Self::new(mask);
         }
     }
@@ -77,55 +147,45 @@ impl MaskedTable {
     /// on loaded data, so the cache misses of consecutive calls overlap.
     #[inline(always)]
     pub fn guess_value(&self, tag: u32, row: &[u64]) -> u32 {
-        self.guess_with_parts(&self.parts, tag, row)
+        match self.key_length {
+            1 => self.guess_key(tag, [fold_key(&self.parts, row)].into_iter()),
+            _ => self.guess_key(tag, self.parts.iter().map(|part| part.read_bits(row))),
+        }
     }
 
     /// Overwrites `values` with the result of `guess_value` for each row and the tag 0.
-    pub fn guess_values(&self, batch: Batch, values: &mut Vec<u32>) {
-        values.resize(batch.count_rows(), 0);
-        match self.parts[..] {
-            [a] => self.guess_batch(&[a], batch, values),
-            [a, b] => self.guess_batch(&[a, b], batch, values),
-            [a, b, c] => self.guess_batch(&[a, b, c], batch, values),
-            [a, b, c, d] => self.guess_batch(&[a, b, c, d], batch, values),
-            _ => self.guess_batch(&self.parts, batch, values),
+    pub fn guess_values(&self, batch: Batch, values: &mut Vec<u32>, keys: &mut Vec<u64>) {
+        let rows = batch.words.chunks_exact(batch.stride);
+        values.clear();
+        if self.key_length != 1 {
+            return values.extend(rows.map(|row| self.guess_value(0, row)));
         }
+        // The shorter the loop that reads the buckets, the more of its misses overlap.
+        keys.clear();
+        keys.resize(rows.len(), 0);
+        for &part in &self.parts {
+            (keys.iter_mut().zip(rows.clone())).for_each(|(key, row)| *key |= part.read_bits(row));
+        }
+        values.extend(keys.iter().map(|&key| self.guess_key(0, [key].into_iter())));
     }
 
     #[inline(always)]
-    fn guess_batch(&self, parts: &[(usize, u64)], batch: Batch, values: &mut [u32]) {
-        for (value, row) in values
-            .iter_mut()
-            .zip(batch.words.chunks_exact(batch.stride))
-        {
-            *value = self.guess_with_parts(parts, 0, row);
-        }
-    }
-
-    #[inline(always)]
-    fn guess_with_parts(&self, parts: &[(usize, u64)], tag: u32, row: &[u64]) -> u32 {
-        let (header, is_match) =
-            self.read_bucket(parts, self.find_bucket(parts, tag, row), tag, row);
+    fn guess_key(&self, tag: u32, key: impl ExactSizeIterator<Item = u64> + Clone) -> u32 {
+        let index = (hash_words(tag, key.clone()) >> self.shift) as usize;
+        let (header, is_match) = self.read_bucket(index, tag, key);
         std::hint::select_unpredictable(is_match, header as u32, 0)
     }
 
-    #[inline(always)]
-    fn find_bucket(&self, parts: &[(usize, u64)], tag: u32, row: &[u64]) -> usize {
-        (hash_words(tag, parts.iter().map(|&(word, mask)| row[word] & mask)) >> self.shift) as usize
-    }
-
-    /// Returns the first word of a bucket, and whether it has the key of `tag` and `row`.
+    /// Returns the first word of a bucket, and whether it has `tag` and `key`.
     #[inline(always)]
     fn read_bucket(
         &self,
-        parts: &[(usize, u64)],
         index: usize,
         tag: u32,
-        row: &[u64],
+        key: impl ExactSizeIterator<Item = u64>,
     ) -> (u64, bool) {
-        let bucket = &self.buckets[index * (parts.len() + 1)..][..parts.len() + 1];
-        let differences =
-            (parts.iter().zip(&bucket[1..])).map(|(&(word, mask), key)| row[word] & mask ^ key);
+        let bucket = &self.buckets[index * (key.len() + 1)..][..key.len() + 1];
+        let differences = key.zip(&bucket[1..]).map(|(left, right)| left ^ right);
         let tag_difference = bucket[0] >> 32 ^ u64::from(tag);
         (
             bucket[0],
@@ -136,9 +196,17 @@ impl MaskedTable {
     /// Returns 0 if there is no entry for `tag` and `row`.
     #[inline]
     pub fn find_value(&self, tag: u32, row: &[u64]) -> u32 {
-        let mut index = self.find_bucket(&self.parts, tag, row);
+        match self.key_length {
+            1 => self.find_key(tag, [fold_key(&self.parts, row)].into_iter()),
+            _ => self.find_key(tag, self.parts.iter().map(|part| part.read_bits(row))),
+        }
+    }
+
+    #[inline(always)]
+    fn find_key(&self, tag: u32, key: impl ExactSizeIterator<Item = u64> + Clone) -> u32 {
+        let mut index = (hash_words(tag, key.clone()) >> self.shift) as usize;
         loop {
-            match self.read_bucket(&self.parts, index, tag, row) {
+            match self.read_bucket(index, tag, key.clone()) {
                 (header, true) | (header @ 0, _) => return header as u32,
                 _ => index = (index + 1) & usize::MAX >> self.shift,
             }
@@ -150,25 +218,26 @@ impl MaskedTable {
         let capacity = 1 << (u64::BITS - self.shift);
         let load = LOAD_DIVISORS.iter().find(|load| capacity <= load.0);
         if load.is_some_and(|load| self.entry_count * load.1 >= capacity) {
-            let old =
-                std::mem::replace(self, Self::with_capacity(self.parts.clone(), 2 * capacity));
-            let buckets = old.buckets.chunks_exact(old.parts.len() + 1);
+            let buckets = self.replace_buckets(2 * capacity);
+            let buckets = buckets.chunks_exact(self.key_length + 1);
             (buckets.filter(|bucket| bucket[0] != 0)).for_each(|bucket| self.insert_bucket(bucket));
         }
-        let key = self.parts.iter().map(|&(word, mask)| row[word] & mask);
-        let bucket = [u64::from(tag) << 32 | u64::from(value)]
-            .into_iter()
-            .chain(key);
-        self.insert_bucket(&smallvec::SmallVec::<[u64; 8]>::from_iter(bucket));
+        let mut bucket =
+            SmallVec::<[u64; 8]>::from_slice(&[u64::from(tag) << 32 | u64::from(value)]);
+        match self.key_length {
+            1 => bucket.push(fold_key(&self.parts, row)),
+            _ => bucket.extend(self.parts.iter().map(|part| part.read_bits(row))),
+        }
+        self.insert_bucket(&bucket);
     }
 
     fn insert_bucket(&mut self, bucket: &[u64]) {
         let hash = hash_words((bucket[0] >> 32) as u32, bucket[1..].iter().copied());
-        let mut start = (hash >> self.shift) as usize * bucket.len();
-        while self.buckets[start] != 0 {
-            start = (start + bucket.len()) % self.buckets.len();
+        let mut index = (hash >> self.shift) as usize;
+        while self.buckets[index * bucket.len()] != 0 {
+            index = (index + 1) & usize::MAX >> self.shift;
         }
-        self.buckets[start..][..bucket.len()].copy_from_slice(bucket);
+        self.buckets[index * bucket.len()..][..bucket.len()].copy_from_slice(bucket);
         self.entry_count += 1;
     }
 }

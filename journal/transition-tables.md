@@ -1,0 +1,54 @@
+# Transition tables for TLA+
+
+## The problem
+
+Real specifications have a few thousand distinct rule evaluations, yet Neon took 14 µs per state. The time went into
+following decision trees again (1,200 nodes per state), into the full invariants on the 9 of 16 successors that a constraint
+excludes, and into trying every permutation of a symmetry.
+
+Times below are processor seconds of single runs on one thread. The machine was shared by eight builds, so equal runs differed by up
+to 1.5 times, and a load that missed the 1 MiB L2 cache took 180 ns. They show large effects only.
+
+## What was tried
+
+| Change, each on top of the one before | Neon reconfig | Kafka | Notebook, medium |
+|---|---|---|---|
+| Trees alone (164760f) | 20.9 | 16.2 | 12.1 |
+| Tables, one state at a time, with canonical forms by cosets | 9.3 | 17.7 | 21.6 |
+| One table at a time over a batch; equal effects and item lists shared | 8.7 | 11.6 | 14.3 to 20.3 |
+| Assumed comparability | | | 9.9 |
+| Escapes and permutations by batch, folded keys, and a faster open level in the engine | 5.6 to 6.1 | 7.9 | |
+
+**Rows.** A prototype gave every slot a wide id. A row instead keeps the words of the state and adds an extension per slot that has
+escaped, so the evaluator and the trees did not change, and a state without escapes needs no conversion. When a local code does not fit,
+the tables are dropped and the batch is repeated. They refill from the trees.
+
+**The wrong guess was that a lookup costs 5 ns.** Each batch of the engine evicts the tables from the L2 cache, so a lookup costs what its
+cache miss costs, and one state at a time they came one after the other. The first version also skipped the conjuncts whose mask a step had
+not touched. That was removed: such a lookup hits the bucket of the source state, which is cached anyway. Now every stage first reads
+the first bucket of all rows without a branch. Folding a key of three or four words into one made buckets 16 bytes instead of 40, and took
+Neon's static model with two entries from 24.5 to 19.9 s. On Kafka, whose tables are tiny, it changed nothing.
+
+**Message sets.** With the set in its key, a handler has one entry per set. So a fork over a large set ends an entry: one table lists the
+elements, and each element has its own. That was not enough. Every `msgs \cup {m}` tests whether `m` is comparable with the elements, which
+put the set back into the key of each sending rule: 50,000 entries instead of 300. The tables now keep the union of all elements of a
+dictionary, and skip the read while those are pairwise comparable. `[][A]_vars` did the same through its test of `vars`, and Notebook's
+refinement took 23.7 s against 9.9 without it. With a narrow `A` tested first, both cost the same.
+
+**Symmetry.** Storing each patch under every permutation still costs the order of the group per successor. The permutations that
+give the least image of some orbits of slots are a coset, and few cosets occur. So tables from coset to coset replace the search, and
+their result also gives the orbit size for the digest. Notebook with 144 permutations took 26 s; the trees alone had found 1.1 of its 2.7
+million states after 83 s.
+
+**Summaries.** CCF's `CommitSeqNum` scans the whole history, so trees branched on all of it. A definition that scans one slot is
+now one query. `NotLinearizable` then found 825,000 states in 33 s instead of 176,000.
+
+## What failed
+
+CCF's benchmark gains nothing: 30 to 33 s against 27 to 31. Its ledger has over 280,000 values, so a table on it is used a few times per entry.
+Letting the tables of elements try as long as those of rules made it 37 s. A slot per position of a sequence should remove the cause,
+and was not built.
+
+Neon's static model with three entries has 46 MB of tables per thread, and was only 1.5 times as fast in its first 15 s. It still takes
+about 60 bytes per state. Describing the real slots to the engine's compression, instead of whole words, took the model with two entries from
+262 to 208 MB.

@@ -85,6 +85,7 @@ when they are created. A state that no query leaves gets no edges. With 0, 2, 3 
 
 - A flat graph keeps 12 bytes a state in memory, and a path search 8 more. A spilled graph uses only sweeps.
 - A flat graph on several members still needs a round per operation and per change of member along a path.
+- Learned relations have no cycle classes, so their fixpoint follows every step. `wave-large` with liveness took 39 s against 9 s for safety.
 - A lost member takes its part of the running property's fixpoint with it, so that property is repeated, even if only its lasso
   was missing. Decided properties are not.
 - A core is one task, so a plan with few cores uses few threads.

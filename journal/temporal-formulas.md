@@ -21,8 +21,9 @@ Writing `<>[]` and `[]<>` as conditions on the loop alone did not remove the las
 3,000. `WF` and `SF` in a premise would double the count each; they are merged into one obligation.
 
 Three tests cover this: formulas against their patterns on random lassos, random stages against the reference's
-components, and a table of TLC's verdicts. In a separate comparison with TLC on 50 random specifications with 8 properties each,
-129 verified properties and a sample of the 243 violations agreed; TLC refused the rest, mostly as tautologies.
+components, and a table of TLC's verdicts. In a separate comparison with TLC on 80 random specifications with 8 properties each,
+209 verified properties and a sample of the 389 violations agreed; TLC refused the rest or timed out. The flat space and sets gave equal
+counts and schedules for 1,072 more.
 
 ## Finite prefixes
 

@@ -10,6 +10,7 @@ mod guards;
 mod handlers;
 mod membership;
 pub mod predicates;
+mod set_operators;
 mod summaries;
 mod text;
 

@@ -2,6 +2,7 @@
 
 mod generator;
 mod learning;
+mod productions;
 mod tables;
 
 use std::cell::RefCell;

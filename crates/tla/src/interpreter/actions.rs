@@ -8,10 +8,10 @@ use super::enabled::may_have_primes;
 use super::environment::{Assignment, Context, Frame, StateView};
 use super::evaluator::Environment;
 use super::expressions::{
-    evaluate, evaluate_bool, evaluate_set, is_unchanged, select_arm, select_branch, test_all,
-    test_any,
+    evaluate, evaluate_bool, evaluate_set, select_arm, select_branch, test_all, test_any,
 };
 use super::functions::{apply_lazily, enter_item};
+use super::unchanged::{can_change, solve_unchanged};
 use crate::{
     Binder, Bound, Builtin, Diagnostic, ErrorKind, Expr, ExprKind, Level, Result, State, Value,
     VariableId,
@@ -277,7 +277,7 @@ fn find_unassigned(expression: &Expr, environment: Environment) -> Result<Option
     }
 }
 
-fn assign_variable(
+pub fn assign_variable(
     variable: VariableId,
     value: Value,
     environment: Environment,
@@ -297,63 +297,6 @@ fn assign_variable(
         _ => context.current = StateView::Partial(Some(&assignment)),
     }
     proceed(&context)
-}
-
-fn solve_unchanged(
-    expression: &Expr,
-    environment: Environment,
-    proceed: Continuation,
-) -> Result<bool> {
-    let context = environment.context;
-    match &expression.kind {
-        _ if let Some(variable) = environment.find_next_variable(expression)
-            && context.next.is_unassigned(variable) =>
-        {
-            assign_variable(
-                variable,
-                evaluate(expression, environment)?,
-                environment,
-                proceed,
-            )
-        }
-        ExprKind::Builtin(Builtin::Tuple, elements) => {
-            solve_all_unchanged(elements, environment, proceed)
-        }
-        _ => environment
-            .enter_body(expression, |body, inner| {
-                solve_unchanged(body, inner, proceed)
-            })
-            .unwrap_or_else(|| Ok(is_unchanged(expression, environment)? && proceed(context)?)),
-    }
-}
-
-fn solve_all_unchanged(
-    elements: &[Expr],
-    environment: Environment,
-    proceed: Continuation,
-) -> Result<bool> {
-    let Some((first, rest)) = elements.split_first() else {
-        return proceed(environment.context);
-    };
-    environment.evaluator.run_nested(first.span, || {
-        solve_unchanged(first, environment, &mut |context| {
-            solve_all_unchanged(rest, environment.with_context(context), proceed)
-        })
-    })
-}
-
-/// Whether `subscript` changes. Under `ENABLED`, a variable that the action leaves open can.
-fn can_change(subscript: &Expr, environment: Environment) -> Result<bool> {
-    let next = environment.context.next;
-    match &subscript.kind {
-        ExprKind::Variable(variable) if next.is_unassigned(*variable) => Ok(true),
-        ExprKind::Builtin(Builtin::Tuple, elements) => {
-            test_any(elements, |it| can_change(it, environment))
-        }
-        _ => environment
-            .enter_body(subscript, can_change)
-            .unwrap_or_else(|| Ok(!is_unchanged(subscript, environment)?)),
-    }
 }
 
 /// Returns the state that was constructed. Fails if a variable is unassigned.

@@ -12,6 +12,7 @@ mod functions;
 mod sets;
 mod steps;
 mod text;
+mod unchanged;
 
 use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock};

@@ -1,0 +1,92 @@
+//! The operators on sets that need not enumerate an operand.
+
+use fleetcheck_tla::Builtin;
+
+use super::membership::{open_element, test_membership};
+use super::{Evaluator, binders};
+use crate::code::{Code, Node, NodeKind};
+use crate::compiler::nodes::remove_caches;
+use crate::fault::{Fallible, Fault};
+use crate::lazy;
+use crate::value::{Kind, Value, sets};
+
+pub(super) fn test_finiteness(evaluator: &mut Evaluator, set: &Node) -> Fallible<bool> {
+    let set = evaluator.resolve_node(set, |node| node.is_symbolic)?;
+    let operands: &[Code] = match &set.kind {
+        NodeKind::Builtin(
+            Builtin::Nat | Builtin::Int | Builtin::StringSet | Builtin::AnySet,
+            _,
+        ) => return Ok(false),
+        NodeKind::Builtin(Builtin::SeqSet, operands) => {
+            return Ok(test_finiteness(evaluator, &operands[0])?
+                && evaluator.evaluate(&operands[0])? == Value::EMPTY_SET);
+        }
+        NodeKind::Builtin(Builtin::PowerSet | Builtin::Union | Builtin::FunctionSet, operands)
+        | NodeKind::Product(_, operands) => operands,
+        _ => {
+            let set = evaluator.evaluate_lazily(set)?;
+            return Ok(
+                open_element(evaluator, set, Kind::Set)?.ok_or(Fault::Evaluation)? != Value::NONE,
+            );
+        }
+    };
+    for operand in operands {
+        if !test_finiteness(evaluator, operand)? {
+            return Ok(false);
+        }
+    }
+    Ok(true)
+}
+
+/// Evaluates a union, an intersection or a difference.
+pub(super) fn combine_sets(
+    evaluator: &mut Evaluator,
+    builtin: Builtin,
+    operands: &[Code],
+) -> Fallible<Value> {
+    let (mut left, mut right) = (&operands[0], &operands[1]);
+    if builtin == Builtin::Intersection
+        && left.is_symbolic
+        && !(right.is_symbolic && is_enumerable(left))
+    {
+        (left, right) = (right, left);
+    }
+    let mut left = evaluator.evaluate_lazily(left)?;
+    let left_part = lazy::sets::find_set_part(&evaluator.reader, left);
+    if builtin != Builtin::Union && right.is_symbolic {
+        return binders::filter_elements(evaluator, left, &|evaluator, element| {
+            Ok(test_membership(evaluator, element, right)? == (builtin == Builtin::Intersection))
+        });
+    }
+    let mut right = evaluator.evaluate_lazily(right)?;
+    if builtin != Builtin::Difference && left_part.is_none() {
+        (left, right) = (right, left);
+    }
+    let reader = &mut evaluator.reader;
+    if builtin != Builtin::Intersection
+        && let Some(part) = lazy::sets::find_set_part(reader, left)
+    {
+        let operand = reader.force_value(right)?;
+        if lazy::sets::are_comparable(reader, part, operand)? {
+            return lazy::sets::update_part(reader, part, operand, builtin == Builtin::Union);
+        }
+    }
+    let (left, right) = (reader.force_value(left)?, reader.force_value(right)?);
+    match builtin {
+        Builtin::Union => sets::unite_sets(reader.get_store(), right, left),
+        _ => sets::restrict_set(
+            reader.get_store(),
+            left,
+            right,
+            builtin == Builtin::Intersection,
+        ),
+    }
+}
+
+fn is_enumerable(set: &Code) -> bool {
+    use Builtin::{AnySet, Difference, Int, Nat, SeqSet, StringSet};
+    !matches!(
+        remove_caches(set).kind,
+        NodeKind::Builtin(Nat | Int | StringSet | AnySet | SeqSet | Difference, _)
+    )
+}

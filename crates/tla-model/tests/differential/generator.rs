@@ -137,13 +137,17 @@ impl Generator {
     }
 }
 
+pub fn get_error_percentage(seed: u64) -> u8 {
+    [0, 3, 10, 25, 0][seed as usize % 5]
+}
+
 /// Returns a module named `Random`, and its configuration. It also defines the action `Fair`.
 pub fn generate_specification(seed: u64) -> (String, String) {
     let mut generator = Generator {
         random: fastrand::Rng::with_seed(seed),
         locals: Vec::new(),
         local_count: 0,
-        error_percentage: [0, 3, 10, 25, 0][seed as usize % 5],
+        error_percentage: get_error_percentage(seed),
     };
     let mut module = PRELUDE.to_owned();
     let init = VARIABLES

@@ -194,6 +194,7 @@ impl Reference<'_> {
         states: [&State; 2],
     ) {
         let (conditions, mut labels) = (&model.get_description().fairness, [0]);
+        // The liveness graph has no edge for a stuttering step, so such a step has no labels.
         if conditions.is_empty()
             || states[0] == states[1]
             || expander
@@ -326,6 +327,7 @@ impl Reference<'_> {
 #[derive(Debug, Default)]
 struct Coverage {
     widening_count: usize,
+    refused_count: usize,
     learned_count: usize,
 }
 
@@ -346,7 +348,10 @@ fn compare_specification(specification: &Specification, seed: u64, coverage: &mu
     loop {
         let lowered = match lower_specification(specification, &options, &|_| Instance::default()) {
             // A value of the wrong type can escape the bound of its variable.
-            Err(error) if error.message.starts_with("a state of more than") => return,
+            Err(error) if error.is_limit() && generator::get_error_percentage(seed) > 0 => {
+                coverage.refused_count += 1;
+                return;
+            }
             result => result.unwrap(),
         };
         if let Some(is_equal) = learning::compare_learned_model(&lowered.get_model(), seed, false) {
@@ -367,6 +372,7 @@ fn compare_specification(specification: &Specification, seed: u64, coverage: &mu
 
 fn compare_random_specifications(seeds: std::ops::Range<u64>) {
     let mut coverage = Coverage::default();
+    let max_refused_count = (seeds.end - seeds.start) as usize / 500;
     let failing_seeds = seeds.filter(|&seed| {
         let (module, config) = generator::generate_specification(seed);
         let specification = load_specification(&module, &config);
@@ -381,6 +387,7 @@ fn compare_random_specifications(seeds: std::ops::Range<u64>) {
     });
     assert_eq!(failing_seeds.collect_vec(), [0; 0]);
     println!("{coverage:?}");
+    assert!(coverage.refused_count <= max_refused_count, "{coverage:?}");
     assert!(
         coverage.widening_count > 0 && coverage.learned_count > 0,
         "{coverage:?}"

@@ -30,7 +30,7 @@ Wrong guesses about the layout:
 - A layout that was nearly saturated was then tried as closed. The exactly-once model overflowed twice, and took about four
   times as long as with an open layout. Now 65,536 steps of fast walks on the open layout must first find nothing new.
 - Every saturated layout was first closed. That risks a restart and gains little without native code, so a layout is
-  now closed only if sampling was exhaustive, or if the specification becomes IR.
+  now closed only if sampling was exhaustive, or if sets can use it.
 
 ## Evaluation
 
@@ -39,8 +39,8 @@ state, no better than the other checker. So there is one evaluator, which reads 
 node of a decision tree. A state that gives the same answers needs no evaluation. Disjuncts and quantifiers fork the
 tree, and conditions nest, so that their paths add up instead of multiplying.
 
-The IR comes from the same trees: for a closed layout, every unknown path is evaluated on a synthetic state. No operator
-is implemented twice. TwoPhase with 16 resource managers, 2.8 x 10^12 states, then takes 0.3 s in the set search. Expansion of
+IR first came from the same trees, until [learned rules](learned-relations.md) replaced it: for a closed layout, every unknown
+path was evaluated on a synthetic state. No operator is implemented twice. TwoPhase with 16 resource managers, 2.8 x 10^12 states, then takes 0.3 s in the set search. Expansion of
 Hermes took 1.3 s from trees and 0.16 s as native code.
 
 Trees fail where one slot has nearly as many values as there are states. The steps, each by itself:

@@ -65,5 +65,9 @@ pub trait Learner: Send {
         stop: &Arc<AtomicBool>,
     ) -> Result<bool, LearningError>;
 
+    /// Also evaluates the rules on other combinations of the codes that have occurred. That is slow,
+    /// but saves later calls. The trees may lose what they knew.
+    fn complete_trees(&mut self) {}
+
     fn export_trees(&mut self) -> DecisionTrees;
 }

@@ -17,6 +17,8 @@ const MAX_FINDING_WORDS: usize = 1 << 16;
 const QUIET_FACTOR: usize = 8;
 /// A set that gains more records than this after that fraction will keep gaining some.
 const MAX_LATE_RECORD_COUNT: usize = 3;
+/// Values that are more frequent than this until the end cannot be predicted.
+const MIN_EXPANSIONS_PER_VALUE: usize = 256;
 
 #[derive(Default)]
 pub struct Findings {
@@ -88,7 +90,11 @@ pub fn find_values(
             return None;
         }
     }
-    findings.is_partial |= time >= budget && 2 * last_finding_time > time;
+    let is_still_finding = 2 * last_finding_time > time;
+    if is_still_finding && late.values.len() * MIN_EXPANSIONS_PER_VALUE > time {
+        return None;
+    }
+    findings.is_partial |= is_still_finding && time >= budget;
     tracing::debug!(
         time,
         last_finding_time,

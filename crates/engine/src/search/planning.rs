@@ -14,6 +14,9 @@ use super::report::Merge;
 use crate::error::Interruption;
 use crate::{EngineError, Hook, Problem, Reduction, SearchOrder, Strategy};
 
+/// The flat search finds this many states before the rules of a model are learned.
+const MIN_LEARNING_STATE_COUNT: u128 = 50_000;
+
 /// A level on sets is interrupted for a decision once it has taken this many times as long as the
 /// levels before it, and at least the minimum. Its memos make the repetition cheap.
 const OVERRUN_FACTOR: u64 = 6;
@@ -188,7 +191,13 @@ impl PlanningSchedule {
         capacities: &[Capacity],
         problem: &Problem,
     ) -> Decision {
-        if !problem.may_use_sets() {
+        // Learning the rules takes longer than a small search.
+        let is_small = problem.model.has_learner()
+            && problem.tuning.space.is_none()
+            && problem.hooks.get_random_plans().is_none()
+            && ledger.strategy.sequence == 0
+            && ledger.total.count < MIN_LEARNING_STATE_COUNT;
+        if !problem.may_use_sets() || is_small {
             return Decision::Continue;
         }
         let event = match std::mem::take(&mut self.strategy.has_overrun) {

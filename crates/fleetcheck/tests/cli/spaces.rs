@@ -41,3 +41,28 @@ fn a_stopped_search_says_why_it_is_slow() {
     assert_contains(&output.stdout, "state by state");
     assert_contains(&output.stdout, "sets cannot run: the model has");
 }
+
+/// No pilot reaches the one state that sets `phase`, which then needs a wider layout.
+#[test]
+fn learned_sets_widen_their_layout_for_a_late_value() {
+    let sandbox = Sandbox::new("");
+    sandbox.write_file(
+        "Late.tla",
+        r#"---- MODULE Late ----
+EXTENDS Naturals
+VARIABLES count, phase
+Init == count = [p \in 1..9 |-> 0] /\ phase = "counting"
+Next == \/ \E p \in 1..9 : count[p] < 9 /\ count' = [count EXCEPT ![p] = @ + 1] /\ UNCHANGED phase
+        \/ (\A p \in 1..9 : count[p] = (4 * p) % 10) /\ phase' = "matched" /\ UNCHANGED count
+====
+"#,
+    );
+    sandbox.write_file("Late.cfg", "INIT Init NEXT Next CHECK_DEADLOCK FALSE");
+    let matched_count: u64 = (1..=9).map(|process| 10 - 4 * process % 10).product();
+    for options in ["", "--local-cluster 3"] {
+        let command = format!("check Late.tla --json {options}");
+        let result = sandbox.run_command(&command, 0).parse_json();
+        assert_eq!(result["states"], 1_000_000_000 + matched_count);
+        assert_eq!(result["execution"]["space"], "sets");
+    }
+}

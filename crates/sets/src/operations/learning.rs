@@ -1,14 +1,19 @@
 //! Extends a learned model until it is exact on a set.
 
+use std::time::Instant;
+
 use super::Scope;
 use super::cores::get_lower_events;
 use super::events::Source;
 use super::saturation::saturate_set;
 use super::selection::select_states;
+use crate::symbolic::Session;
 use crate::{Predicate, RuleSelection, SetId, SetResult};
 
 /// Unknown states are drawn in batches of this many, until a batch teaches nothing.
 const WITNESS_COUNT: usize = 64;
+/// Converts the time of learning, so that the work limit of a probe covers it.
+const WORK_PER_SECOND: f64 = 5e5;
 
 /// Makes the thread's version of the model exact on the states of `set` under the core with
 /// `labels`.
@@ -23,7 +28,7 @@ fn extend_model(scope: &mut Scope, labels: &[u32], set: SetId) -> SetResult<bool
     let Some(learning) = &scope.tables.model.learning else {
         return Ok(true);
     };
-    let mut was_exact = true;
+    let (mut was_exact, is_probe) = (true, scope.local.work_limit.is_some());
     loop {
         let events = get_lower_events(scope, Source::Disjuncts(Predicate::Unknown), labels);
         let unknown = select_states(scope, events, set, false)?;
@@ -35,11 +40,19 @@ fn extend_model(scope: &mut Scope, labels: &[u32], set: SetId) -> SetResult<bool
         if adopt_latest_version(scope) {
             continue;
         }
+        let start = Instant::now();
         let mut random = fastrand::Rng::with_seed(scope.local.get_work());
-        while {
+        let mut learn_batch = |session: &mut Session| {
             let states = draw_states(scope, labels, unknown, &mut random);
-            session.learn_states(&states, &scope.tables.stop)?
-        } {}
+            session.learn_states(&states, &scope.tables.stop)
+        };
+        learn_batch(&mut session)?;
+        // A probe cannot afford more.
+        if !is_probe {
+            while learn_batch(&mut session)? {}
+            session.complete_trees();
+            learn_batch(&mut session)?;
+        }
         let previous = scope.get_model();
         learning.publish_version(&mut session, &previous)?;
         adopt_latest_version(scope);
@@ -48,6 +61,8 @@ fn extend_model(scope: &mut Scope, labels: &[u32], set: SetId) -> SetResult<bool
             previous.list_disjuncts(Predicate::Unknown),
             "the learner regards states as known that its trees do not cover"
         );
+        scope.add_work((start.elapsed().as_secs_f64() * WORK_PER_SECOND) as usize);
+        scope.poll_limits()?;
     }
 }
 

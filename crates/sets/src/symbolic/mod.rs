@@ -17,6 +17,7 @@ use fleetcheck_model::{Field, PropertyKind, ScalarsetLayout, StateChecksum};
 pub use self::commands::RuleTerms;
 use self::commands::{ConditionTerms, Translator};
 pub use self::cycles::CycleClasses;
+pub use self::learned::Session;
 use self::learned::{Learning, Version};
 use self::slices::Slices;
 pub use self::slices::list_slices;

@@ -21,8 +21,6 @@ use crate::tasks::TaskRunner;
 /// has done this much work, in evaluated nodes and tree traversals.
 const QUIET_STATE_COUNT: usize = 1 << 11;
 const MAX_EXPLORATION_WORK: u64 = 1 << 21;
-/// The trees of a model that needs more versions than this are completed by speculation.
-const MAX_PLAIN_EXPORT_COUNT: usize = 2;
 const MAX_FOREST_BYTES: usize = 32 << 20;
 
 /// Whether the search on sets has every feature that `system` uses.
@@ -47,7 +45,6 @@ pub struct TreeLearner {
     speculator: Option<Speculator>,
     /// By rule. Until it fails in a state that was no speculation, its exits count as unknown.
     has_failed: Vec<bool>,
-    export_count: usize,
 }
 
 impl TreeLearner {
@@ -61,7 +58,6 @@ impl TreeLearner {
         Self {
             speculator: Some(Speculator::new(fields.fields.len(), rule_count)),
             has_failed: vec![false; rule_count],
-            export_count: 0,
             fields,
             exported: Vec::new(),
             frontier: Frontier::new(runner.evaluator.reader.get_layout()),
@@ -100,27 +96,6 @@ impl TreeLearner {
 
     fn discard_trees(&mut self) {
         (self.runner, self.exported) = (self.template.clone(), Vec::new());
-    }
-
-    /// Completes the trees of the rules that have grown since their export. Returns false if the
-    /// trees had to be discarded.
-    fn speculate(&mut self) -> bool {
-        let mut rules = self
-            .runner
-            .tasks
-            .rules
-            .clone()
-            .filter(|&rule| !matches!(self.exported.get(rule), Some(Some(_))));
-        let result = (self.speculator.as_mut()).map(|speculator| {
-            rules
-                .try_for_each(|rule| speculator.complete_tree(&mut self.runner, &self.fields, rule))
-        });
-        if let Some(Err(_)) = result {
-            self.speculator = None;
-            self.discard_trees();
-            return false;
-        }
-        true
     }
 
     /// Leaves the steps of `task` in `self.steps`.
@@ -232,14 +207,28 @@ impl Learner for TreeLearner {
                 quiet_count + 1
             };
         }
-        if has_grown && self.export_count >= MAX_PLAIN_EXPORT_COUNT && !self.speculate() {
-            self.learn_states(states, stop)?;
-        }
         Ok(has_grown)
     }
 
+    /// Completes only the rules that have grown since their export.
+    fn complete_trees(&mut self) {
+        let mut rules = self
+            .runner
+            .tasks
+            .rules
+            .clone()
+            .filter(|&rule| !matches!(self.exported.get(rule), Some(Some(_))));
+        let result = (self.speculator.as_mut()).map(|speculator| {
+            rules
+                .try_for_each(|rule| speculator.complete_tree(&mut self.runner, &self.fields, rule))
+        });
+        if let Some(Err(_)) = result {
+            self.speculator = None;
+            self.discard_trees();
+        }
+    }
+
     fn export_trees(&mut self) -> DecisionTrees {
-        self.export_count += 1;
         let (runner, tasks) = (&self.runner, &self.runner.tasks);
         let lists = [
             &tasks.rules,

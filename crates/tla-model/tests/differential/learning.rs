@@ -49,6 +49,10 @@ impl Learner for TestLearner {
         }
     }
 
+    fn complete_trees(&mut self) {
+        self.learner.complete_trees();
+    }
+
     fn export_trees(&mut self) -> DecisionTrees {
         let mut trees = self.learner.export_trees();
         for tree in trees.rules.iter_mut().filter(|_| self.omits_read) {

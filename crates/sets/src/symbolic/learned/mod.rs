@@ -21,6 +21,9 @@ use crate::{SetError, SetResult};
 
 /// The first version is learned from at most this many start states.
 const MAX_START_STATE_COUNT: usize = 64;
+/// Bounds on the nodes and cases that are translated for the first version, and for a later one.
+const MAX_FIRST_TRANSLATION_WORK: usize = 1 << 20;
+const MAX_TRANSLATION_WORK: usize = 1 << 25;
 
 /// What distinguishes the versions of a learned model, besides their rules and properties.
 pub struct Version {
@@ -56,6 +59,10 @@ impl From<LearningError> for SetError {
 }
 
 impl Session {
+    pub fn complete_trees(&mut self) {
+        self.learner.complete_trees();
+    }
+
     pub fn learn_states(&mut self, states: &[u64], stop: &Arc<AtomicBool>) -> SetResult<bool> {
         Ok(self.learner.learn_states(states, stop)?)
     }
@@ -76,7 +83,9 @@ impl Learning {
         session: &mut Session,
         previous: &SymbolicModel,
     ) -> SetResult<()> {
-        let model = self.create_version(session, previous);
+        let model = self
+            .create_version(session, previous, MAX_TRANSLATION_WORK)
+            .ok_or(SetError::OutOfMemory)?;
         if model.compute_term_depth() > MAX_TERM_DEPTH {
             return Err(SetError::OutOfMemory);
         }
@@ -84,9 +93,14 @@ impl Learning {
         Ok(())
     }
 
-    fn create_version(&self, session: &mut Session, previous: &SymbolicModel) -> SymbolicModel {
+    fn create_version(
+        &self,
+        session: &mut Session,
+        previous: &SymbolicModel,
+        max_work: usize,
+    ) -> Option<SymbolicModel> {
         let trees = session.learner.export_trees();
-        let learned = LearnedTerms::new(&previous.terms, &trees, &mut session.cache);
+        let learned = LearnedTerms::new(&previous.terms, &trees, &mut session.cache, max_work)?;
         let (rule_count, term_count) = (learned.rules.len(), previous.terms.count_terms());
         tracing::debug!(rule_count, term_count, "learned a version of the model");
         let (rule_indexes, rules): (Vec<_>, Vec<_>) = learned.rules.into_iter().unzip();
@@ -96,7 +110,7 @@ impl Learning {
                 .positions(|rule| rules.contains(rule))
                 .collect()
         };
-        SymbolicModel {
+        Some(SymbolicModel {
             fairness_rules: self.fairness_rules.iter().map(list_alternatives).collect(),
             version: Some(Version {
                 number: previous.get_version_number() + 1,
@@ -115,7 +129,7 @@ impl Learning {
                 previous.word_count,
                 previous.checksum.clone(),
             )
-        }
+        })
     }
 }
 
@@ -190,7 +204,11 @@ impl SymbolicModel {
                 .map(|it| it.rules.clone())
                 .collect(),
         };
-        let mut first = learning.create_version(&mut learning.lock_session(), &empty);
+        let mut first = learning.create_version(
+            &mut learning.lock_session(),
+            &empty,
+            MAX_FIRST_TRANSLATION_WORK,
+        )?;
         first.learning = Some(learning);
         (first.compute_term_depth() <= MAX_TERM_DEPTH).then_some(first)
     }

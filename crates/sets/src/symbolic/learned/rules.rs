@@ -1,5 +1,6 @@
 //! The terms of the rules and properties of one version of the trees.
 
+use std::cell::Cell;
 use std::sync::Arc;
 
 use fleetcheck_model::{DecisionTree, DecisionTrees, Exit};
@@ -26,7 +27,14 @@ pub struct LearnedTerms {
 }
 
 impl LearnedTerms {
-    pub fn new(terms: &Terms, trees: &DecisionTrees, cache: &mut TreeCache) -> Self {
+    /// Returns `None`, and leaves `cache` empty, if that takes `max_work`.
+    pub fn new(
+        terms: &Terms,
+        trees: &DecisionTrees,
+        cache: &mut TreeCache,
+        max_work: usize,
+    ) -> Option<Self> {
+        let budget = &Cell::new(max_work);
         let (mut result, old_cache) = (Self::default(), std::mem::take(cache));
         let lists = [
             &trees.rules,
@@ -38,7 +46,7 @@ impl LearnedTerms {
             let translate = |tree: &Arc<DecisionTree>| {
                 let key = Arc::as_ptr(tree).addr();
                 let outcomes = (old_cache.get(&key)).map_or_else(
-                    || translate_tree(terms, tree).into(),
+                    || translate_tree(terms, tree, budget).into(),
                     |entry| entry.1.clone(),
                 );
                 cache.insert(key, (tree.clone(), outcomes.clone()));
@@ -64,12 +72,17 @@ impl LearnedTerms {
             for alternative in
                 alternatives.chain(&disabled[..outcomes.alternatives.is_empty().into()])
             {
-                let terms = result.create_rule(terms, trees, alternative, outcomes.has_exit(terms));
+                let terms =
+                    result.create_rule(terms, trees, alternative, outcomes.has_exit(terms), budget);
+                if budget.get() == 0 {
+                    cache.clear();
+                    return None;
+                }
                 result.rules.push((rule, terms));
             }
         }
         result.unknown.retain(|&term| term != TermId::FALSE);
-        result
+        (budget.get() > 0).then_some(result)
     }
 
     fn create_rule(
@@ -78,8 +91,13 @@ impl LearnedTerms {
         trees: &DecisionTrees,
         Alternative { guard, writes }: &Alternative,
         rule_fails: TermId,
+        budget: &Cell<usize>,
     ) -> RuleTerms {
-        let translator = TreeTranslator { terms, writes };
+        let translator = TreeTranslator {
+            terms,
+            writes,
+            budget,
+        };
         let mut conjuncts = Vec::new();
         for constraint in &trees.constraints {
             list_affected_conjuncts(constraint, writes, &mut conjuncts);
@@ -105,8 +123,13 @@ impl LearnedTerms {
     }
 }
 
-fn translate_tree(terms: &Terms, tree: &DecisionTree) -> Outcomes {
-    let mut outcomes = TreeTranslator { terms, writes: &[] }.translate_tree(tree);
+fn translate_tree(terms: &Terms, tree: &DecisionTree, budget: &Cell<usize>) -> Outcomes {
+    let mut outcomes = TreeTranslator {
+        terms,
+        writes: &[],
+        budget,
+    }
+    .translate_tree(tree);
     simplify_updates(terms, tree, &mut outcomes.alternatives);
     outcomes
 }

@@ -1,5 +1,6 @@
 //! Turns decision trees into terms.
 
+use std::cell::Cell;
 use std::collections::BTreeMap;
 
 use fleetcheck_model::ir::Operator;
@@ -43,12 +44,21 @@ impl Outcomes {
 pub struct TreeTranslator<'a> {
     pub terms: &'a Terms,
     pub writes: &'a [(u32, TermId)],
+    /// The nodes and cases that may still be translated. At 0, the results are meaningless.
+    pub budget: &'a Cell<usize>,
 }
 
 impl TreeTranslator<'_> {
+    /// Returns whether some of the budget is left.
+    fn charge_work(&self, work: usize) -> bool {
+        self.budget.update(|budget| budget.saturating_sub(work));
+        self.budget.get() > 0
+    }
+
     pub fn translate_tree(&self, tree: &DecisionTree) -> Outcomes {
         let mut outcomes = Outcomes::EMPTY;
         match tree {
+            _ if !self.charge_work(1) => {}
             DecisionTree::Empty => {}
             DecisionTree::Unknown => outcomes.is_unknown = TermId::TRUE,
             DecisionTree::Exit(exit) => outcomes.exits[*exit as usize] = TermId::TRUE,
@@ -108,6 +118,9 @@ impl TreeTranslator<'_> {
             .collect_vec();
         let max_code = terms.get_position(field).max_code;
         merge_cases(&outcomes, |case_terms, default| {
+            if !self.charge_work(case_terms.iter().map(|it| cases[it.0].0.len()).sum()) {
+                return TermId::FALSE;
+            }
             let codes = case_terms
                 .iter()
                 .flat_map(|&(case, term)| cases[case].0.iter().map(move |&code| (code, term)));

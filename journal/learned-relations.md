@@ -1,0 +1,70 @@
+# TLA+ on sets, through learned rules
+
+## Problem
+
+A specification reached the search on sets only as IR, made by completing every decision tree over all codes of a closed
+layout. One late value, a tree of over 65,536 nodes or many start states kept it flat. Wave with 294 million states took
+156 s, and its Murphi port 1 s. Yet its rules need only 3,515 evaluations on the reachable states.
+
+Times below are single runs on 4 threads of a shared machine, where equal runs differed by up to 2 times.
+
+## Rules are learned, codes are not
+
+A tree is exact wherever it is known, so it is a cache: members need not agree on it, and recovery ignores it. The code
+of a value is different, because it occurs in cores, batches, files and checksums. These ways to assign codes during a
+search were considered, and not built:
+
+| Option | Why not |
+|---|---|
+| Agree on new codes between rounds | The ledger and every replayed level would depend on them. |
+| Codes local to a member | Every label, core and reported state needs a translation, and every field spare bits. |
+| A first search that only learns | It doubles the time, on one machine. |
+| Compile TLA+ symbolically to IR | A third evaluator. |
+
+So the dictionaries are fixed before the search, and a missing value restarts it. A code that never occurs costs nothing
+on sets, since no rule is evaluated on it. That allows generous predictions.
+
+## Finding the values
+
+| Pilot | Last new value of `Wave_huge`, and of ReplicaEngine, in expansions |
+|---|---|
+| Random walks from the states that extended a tree | 1,088,000 and 723,000, and still finding |
+| Breadth-first, keeping states with a new pair of atoms | Exhausted after 3,733 and 1,186, with no late value found |
+| The rarest pair first, after recombining the samples | 148,000 and 150,000 |
+
+The last row counts only values that recombination did not predict, so it shows both changes together. Late values are
+mostly new combinations of early parts: a sequence of known messages, or a known record under another key. A pilot costs
+about 5 µs per expansion, so it stops early, and both models usually restart once. An overflow in closure order was first
+traced in level order like a violation, which `Wave_huge` did not finish in 10 s. It now restarts at once.
+
+A set of message records keeps gaining elements. Notebook on a closed layout restarted twice and took over 20 s instead
+of 4, so such a pilot gives up and the layout stays open. Notebook is therefore not searched on sets.
+
+## Versions
+
+Each step was measured on `Wave_large`, on top of the one before.
+
+| Step | Versions | Seconds |
+|---|---|---|
+| Witnesses, and two steps of lookahead | 120 | 5.6 |
+| Versions share the event sets of their lower layers | 85 to 150 | 4.7 to 9.3 |
+| A search for novel states instead of the lookahead | 40 to 100 | 4.8 to 8.3 |
+| Speculation on all combinations of the codes that have occurred | 9 to 13 | 2.5 to 3.6 |
+
+I expected the lost memos to dominate, and they did not. Of 8.5 to 19 s of processor time, evaluation took 0.2 s, the
+translation of trees 3 to 4 s under a lock, and the test for unknown states 3 to 5 s. More lookahead gained nothing. Tables
+that split at aligned codes, so that residuals are canonical, showed no gain and have more nodes. Speculation won because
+evaluation is so cheap. Its failures would make every version unsound for a resumed closure, so they count as unknown until
+a real state fails.
+
+Learning made small models slower: 0.1 s became over 8 s where translation exploded. So translation has a budget, a probe does
+not speculate, and nothing is learned before the flat search has 50,000 states. Charging a probe the full time of learning
+made it fail, and kept Wave and Hermes flat.
+
+The planner put two counters of 1,000 values into one layer, because its trials met few of their codes, and the search did
+not end in 20 s. Wide fields of a learned model now get separate layers, and it takes 0.8 s.
+
+## Left
+
+Wave's partial functions are single fields of 12 bits, which the Murphi port splits by key. Saturation therefore takes about
+four times as long. Splitting functions by key and sequences by position would also make most late values disappear.

@@ -48,6 +48,8 @@ mechanism passes partial functions, infinite sets, primed variables and actions,
   empty sequence, which the language defines. It gives a value for 17 that are errors or refused here: 14 are
   meaningless, such as `{} \cup "a"`, or sets that it leaves unsorted, and 3 ask whether an infinite set is finite.
 - Of 90 random ill-typed specifications, searched to level 3, 87 had TLC's verdict. The other three update an empty sequence.
+- Of 580 of TLC's regression models that it finishes in 10 s, 446 agree, 119 are refused and one is too slow. TLC declines 6
+  that are checked here. In the other 8 TLC is wrong: 3 collisions of strings, and 5 liveness checks under a symmetry.
 
 ## Print
 

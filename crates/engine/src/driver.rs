@@ -253,7 +253,9 @@ impl Driver {
         }
         // The last levels are saved during liveness, which can take longer than the exploration.
         let is_consistent = level_count.is_some() || matches!(self.search.step, Step::Liveness(_));
-        let is_due = (self.checkpointer.as_ref()).is_some_and(Checkpointer::is_due);
+        let is_shared = level_count.is_some() && self.search.map.get_sole_owner().is_none();
+        let shared_time = is_shared.then(|| Duration::from_micros(ledger.elapsed_micros));
+        let is_due = (self.checkpointer.as_ref()).is_some_and(|it| it.is_due(shared_time));
         if is_consistent && is_due && self.has_unsaved_levels {
             self.save_checkpoint(false);
         }

@@ -145,9 +145,9 @@ impl Participant for Engine {
 
     fn run_round(&self, outbox: &dyn Outbox) -> Result<(), EngineError> {
         let driver = &mut *self.driver.lock();
-        let batches = match driver.search.step.keeps_traffic() {
-            true => Vec::new(),
-            false => self.batches.take_batches_before(driver.round),
+        let batches = match driver.search.step {
+            Step::Plan { .. } => Vec::new(),
+            _ => self.batches.take_batches_before(driver.round),
         };
         let result = driver.run_round(outbox, &batches);
         self.chunks.mark_complete();

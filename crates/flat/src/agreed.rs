@@ -13,7 +13,9 @@ use crate::codec::split_at_words;
 use crate::hash::hash_words;
 use crate::packed_rows::validate_packed_rows;
 use crate::portable::MAX_WORD_COUNT;
-use crate::{Rows, create_mask, pack_rows, read_rows, unpack_rows, write_rows};
+use crate::{
+    Rows, create_mask, pack_rows, read_rows, specialize_constant, unpack_rows, write_rows,
+};
 
 /// The values of all parts take at most this many words, since every member receives and holds them.
 const MAX_VALUE_WORDS: usize = 1 << 18;
@@ -24,6 +26,7 @@ const SAMPLE_DIVISOR: usize = 12;
 /// Ids are used if they take at most this share of the self-contained form of a batch.
 const MAX_SIZE_RATIO: f64 = 0.9;
 const TYPICAL_BATCH_LENGTH: usize = 512;
+const NO_ID: u64 = u64::MAX;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 struct Part {
@@ -44,13 +47,50 @@ impl Part {
     }
 
     #[inline(always)]
-    fn select_words<'a>(&'a self, row: &'a [u64]) -> impl Iterator<Item = u64> + Clone + 'a {
+    fn select_words<'a>(&'a self, row: &'a [u64]) -> impl Iterator<Item = u64> + 'a {
         (row[self.first_word..].iter().zip(&self.masks)).map(|(word, mask)| word & mask)
     }
 
     #[inline(always)]
     fn get_value(&self, id: u32) -> &[u64] {
         &self.values[id as usize * self.masks.len()..][..self.masks.len()]
+    }
+
+    /// Writes the id of the value of each of `rows`, or `NO_ID`.
+    fn find_ids<'a>(
+        &self,
+        ids: &HashTable<u32>,
+        rows: Rows<&[u64]>,
+        targets: impl Iterator<Item = &'a mut u64>,
+    ) {
+        specialize_constant!(self.masks.len(), LENGTH in 1 | 2 | 3 | 4 | 5 | 6 => {
+            let length = if LENGTH == 0 { self.masks.len() } else { LENGTH };
+            let masks = &self.masks[..length];
+            for (row, target) in rows.words.chunks_exact(rows.stride).zip(targets) {
+                let words = &row[self.first_word..][..length];
+                let get_word = |index: usize| words[index] & masks[index];
+                let is_equal = |&id: &u32| {
+                    let value = &self.values[id as usize * length..][..length];
+                    (0..length).fold(0, |bits, index| bits | value[index] ^ get_word(index)) == 0
+                };
+                let id = ids.find(hash_value((0..length).map(get_word)), is_equal);
+                *target = id.map_or(NO_ID, |&id| id.into());
+            }
+        });
+    }
+
+    /// Adds the value of each of `ids` to its row. Returns `None` if an id has none.
+    fn resolve_ids(&self, ids: impl Iterator<Item = u64>, rows: Rows<&mut [u64]>) -> Option<()> {
+        let value_count = self.count_values() as u64;
+        specialize_constant!(self.masks.len(), LENGTH in 1 | 2 | 3 | 4 | 5 | 6 => {
+            let length = if LENGTH == 0 { self.masks.len() } else { LENGTH };
+            for (row, id) in rows.words.chunks_exact_mut(rows.stride).zip(ids) {
+                let value = (id < value_count).then(|| &self.values[id as usize * length..][..length])?;
+                let words = &mut row[self.first_word..][..length];
+                (0..length).for_each(|index| words[index] |= value[index]);
+            }
+        });
+        Some(())
     }
 
     fn count_values(&self) -> usize {
@@ -202,32 +242,32 @@ impl WireCodec {
             return write_rows(rows, bytes);
         }
         let stride = self.get_coded_stride(rows.stride);
-        let mut coded = Vec::with_capacity(rows.get_row_count() * stride);
-        let (mut others, is_full) = (
-            Vec::new(),
-            self.agreed.count_value_words() >= MAX_VALUE_WORDS,
-        );
-        for row in rows.words.chunks_exact(rows.stride) {
-            let start = coded.len();
-            for (index, (part, ids)) in parts.iter().zip(&self.ids).enumerate() {
-                let value = part.select_words(row);
-                let is_equal = |&id: &u32| {
-                    let pairs = part.get_value(id).iter().zip(value.clone());
-                    pairs.fold(0, |difference, (left, right)| difference | left ^ right) == 0
-                };
-                match ids.find(hash_value(value.clone()), is_equal) {
-                    Some(&id) => coded.push(id.into()),
-                    None if is_full || new_values.0.len() >= MAX_NEW_VALUE_COUNT => break,
-                    None => _ = new_values.0.insert((index as u32, value.collect())),
+        let mut coded = vec![0; rows.get_row_count() * stride];
+        for (index, (part, ids)) in parts.iter().zip(&self.ids).enumerate() {
+            let targets = coded.chunks_exact_mut(stride).map(|row| &mut row[index]);
+            part.find_ids(ids, rows, targets);
+        }
+        let (mut others, mut length) = (Vec::new(), 0);
+        let is_full = self.agreed.count_value_words() >= MAX_VALUE_WORDS;
+        for (position, row) in rows.words.chunks_exact(rows.stride).enumerate() {
+            let coded_row = &mut coded[position * stride..][..stride];
+            let Some(index) = coded_row[..parts.len()].iter().position(|&id| id == NO_ID) else {
+                (coded_row[parts.len()..].iter_mut().zip(&row[*word_count..]))
+                    .for_each(|(target, word)| *target = *word);
+                if length < position * stride {
+                    coded.copy_within(position * stride..(position + 1) * stride, length);
+                }
+                length += stride;
+                continue;
+            };
+            others.extend(row);
+            for index in (index..parts.len()).filter(|&index| coded_row[index] == NO_ID) {
+                if !is_full && new_values.0.len() < MAX_NEW_VALUE_COUNT {
+                    (new_values.0).insert((index as u32, parts[index].select_words(row).collect()));
                 }
             }
-            if coded.len() == start + parts.len() {
-                coded.extend(&row[*word_count..]);
-            } else {
-                coded.truncate(start);
-                others.extend(row);
-            }
         }
+        coded.truncate(length);
         let packed = pack_rows(&[], Rows::new(&coded, stride));
         bytes.extend((packed.len() as u32).to_le_bytes());
         bytes.extend(bytemuck::cast_slice(&packed));
@@ -250,13 +290,15 @@ impl WireCodec {
         let row_count = validate_packed_rows(&packed, coded_stride, max_row_count)?;
         unpack_rows(&packed, coded_stride, 0..row_count, &mut coded);
         let mut rows = vec![0; row_count * stride];
-        for (row, coded) in (rows.chunks_exact_mut(stride)).zip(coded.chunks_exact(coded_stride)) {
-            for ((part, ids), &id) in parts.iter().zip(&self.ids).zip(coded) {
-                let value = (id < ids.len() as u64).then(|| part.get_value(id as u32))?;
-                (row[part.first_word..].iter_mut().zip(value))
-                    .for_each(|(word, bits)| *word |= bits);
-            }
-            row[*word_count..].copy_from_slice(&coded[parts.len()..]);
+        let coded = Rows::new(&coded[..], coded_stride);
+        for (index, part) in parts.iter().enumerate() {
+            part.resolve_ids(coded.iterate_column(index), Rows::new(&mut rows, stride))?;
+        }
+        for offset in 0..stride - word_count {
+            (rows
+                .chunks_exact_mut(stride)
+                .zip(coded.iterate_column(parts.len() + offset)))
+            .for_each(|(row, word)| row[word_count + offset] = word);
         }
         if !others.is_empty() {
             rows.extend(read_rows(others, stride)?);

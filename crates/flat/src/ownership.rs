@@ -14,7 +14,7 @@ const MAX_LOAD_DEVIATION: f64 = 0.1;
 /// The fullest member of a level is about this many deviations above the mean.
 const FULLEST_MEMBER_DEVIATIONS: f64 = 2.5;
 /// The cost of a successor that leaves its member, relative to the local cost of a state.
-const CROSSING_COST: f64 = 0.4;
+const CROSSING_COST: f64 = 0.8;
 /// The low bits of a hash stay those of the whole state, so that a shard can split within one key.
 const STATE_HASH_WIDTH: u32 = 40;
 

@@ -4,20 +4,31 @@ use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 
-use super::forecast::estimate_remaining_entries;
+use super::forecast::estimate_growth;
 use super::ledger::Ledger;
 use super::load::{Effort, Load};
 use super::placement::{Capacity, compute_weights};
+use super::step::SurveyStep;
 use crate::Tuning;
 
 const DEFAULT_REBALANCE_THRESHOLD: u64 = 500_000;
 const MAX_EXCESS_PERCENTAGE: u64 = 12;
+/// A member's entries may exceed its share while the search holds less than this part of the memory.
+const MEMORY_DIVISOR: u64 = 8;
 /// Speed raises a member's share by at most this. Together with `MAX_EXCESS_PERCENTAGE`, the
-/// fullest member then stays within 1.25 times its share by capacity.
+/// fullest member then stays within 1.25 times its share by capacity. A larger bonus turned the fast
+/// members into stragglers; see `journal/flat-scale-out.md`.
 const MAX_SPEED_BONUS: f64 = 1.1;
-/// Shards are resized once the others have waited this long for the slowest member, and for a
-/// quarter of their own time.
-const MIN_STRAGGLER_DELAY_MICROS: u64 = 500_000;
+/// The members' speeds are known once the average one has explored for this long.
+const MIN_TIMED_MICROS: u64 = 400_000;
+/// The share of its time for which the average member waits however the shards are sized.
+const UNAVOIDABLE_WAIT_SHARE: f64 = 0.35;
+/// Resizing shards costs this share of exploring all stored entries.
+const RESIZING_COST: f64 = 0.3;
+/// Speeds are noisy, so shards are resized again only once the search has grown by this factor, or for
+/// this gain.
+const RESIZING_GROWTH_FACTOR: u64 = 5;
+const URGENT_RESIZING_GAIN: f64 = 0.3;
 /// Cores differ in cost so much that fewer than these per member say nothing about its speed.
 const MIN_TIMED_CORE_COUNT: u64 = 10_000;
 /// A stolen entry crosses the network twice. That pays only if expanding it costs more.
@@ -36,16 +47,8 @@ pub struct Balancer {
     pub used_count: u64,
     /// The search must grow by a quarter between two attempts to rebalance.
     entries_at_last_attempt: u64,
-    sizing: Sizing,
-}
-
-/// What the weights are based on. Speeds are applied at most once in an epoch.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-enum Sizing {
-    #[default]
-    Capacity,
-    AwaitingSpeeds,
-    Speed,
+    /// The next survey sizes the shards by the members' speeds.
+    has_straggler: bool,
 }
 
 impl Balancer {
@@ -87,7 +90,6 @@ impl Balancer {
         }
         self.weights = compute_weights(&capacities);
         self.total_weight = self.weights.iter().sum();
-        self.sizing = Sizing::Capacity;
         capacities
     }
 
@@ -116,50 +118,86 @@ impl Balancer {
         }
     }
 
-    /// Returns the size of the pieces into which shards should be cut, if they should move now.
-    pub fn request_pieces(&mut self, load: Load, ledger: &Ledger, tuning: &Tuning) -> Option<u64> {
-        let total = ledger.entry_count;
-        if self.sizing == Sizing::Capacity
-            && !tuning.ignore_speeds
-            && (ledger.strategy.plan.is_none() || total > MIN_TIMED_CORE_COUNT * self.used_count)
-            && self.has_straggler(load)
-            && is_mostly_unexplored(ledger)
-        {
-            self.sizing = Sizing::AwaitingSpeeds;
+    /// Returns the survey of a move of shards, if they should move now.
+    pub fn request_survey(
+        &mut self,
+        load: Load,
+        ledger: &Ledger,
+        tuning: &Tuning,
+    ) -> Option<SurveyStep> {
+        let (total, is_flat) = (ledger.entry_count, ledger.strategy.plan.is_none());
+        if total <= self.entries_at_last_attempt + self.entries_at_last_attempt / 4 {
+            return None;
         }
-        let threshold = tuning
-            .rebalance_threshold
-            .unwrap_or(DEFAULT_REBALANCE_THRESHOLD);
-        let is_uneven = load.excess_percentage > MAX_EXCESS_PERCENTAGE && load.excess > threshold
+        let used = || {
+            self.capacities
+                .iter()
+                .zip(&self.weights)
+                .filter(|(_, weight)| **weight > 0)
+        };
+        let memory_limit: u64 = used().map(|(used, _)| used.memory_limit).sum();
+        let thread_count: u64 = used().map(|(used, _)| u64::from(used.thread_count)).sum();
+        let is_memory_scarce = tuning.rebalance_threshold.is_some()
+            || load.stored_bytes > memory_limit / MEMORY_DIVISOR;
+        let gain = self.estimate_resizing_gain(load);
+        let has_straggler = !tuning.ignore_speeds
+            && (is_flat || total > MIN_TIMED_CORE_COUNT * self.used_count)
+            && gain * estimate_growth(ledger) > RESIZING_COST
+            && (gain > URGENT_RESIZING_GAIN
+                || total > RESIZING_GROWTH_FACTOR * self.entries_at_last_attempt);
+        let threshold = (tuning.rebalance_threshold).unwrap_or(DEFAULT_REBALANCE_THRESHOLD);
+        let is_overfull = load.excess_percentage > MAX_EXCESS_PERCENTAGE && load.excess > threshold;
+        let is_uneven = is_overfull && is_memory_scarce
             || load.shortfall > threshold / 8
             || load.oversized_shard / 4 > threshold;
         // Members that join this late would cost more than they save, and no member fills up.
-        let get_size = |level: usize| ledger.levels[level].entry_count;
-        let is_nearly_finished = tuning.rebalance_threshold.is_none()
-            && estimate_remaining_entries(ledger.levels.len(), get_size)
-                .is_some_and(|count| count < total / 8);
-        let is_uneven = is_uneven && !is_nearly_finished;
-        let may_retry = total > self.entries_at_last_attempt + self.entries_at_last_attempt / 4;
-        (is_uneven && may_retry || self.sizing == Sizing::AwaitingSpeeds).then(|| {
-            self.entries_at_last_attempt = total;
-            let members = self.capacities.iter().zip(&self.weights);
-            let used = members.filter(|(_, weight)| **weight > 0);
-            let thread_count: u64 = used.map(|(used, _)| u64::from(used.thread_count)).sum();
-            (total / (12 * thread_count)).max(1)
+        let is_nearly_finished =
+            tuning.rebalance_threshold.is_none() && estimate_growth(ledger) < 0.125;
+        if !has_straggler && (!is_uneven || is_nearly_finished) {
+            return None;
+        }
+        self.entries_at_last_attempt = total;
+        self.has_straggler = has_straggler;
+        // The newest levels predict the work of a shard better than all do.
+        let first_level = match is_flat && !is_memory_scarce {
+            true => ledger.levels.len() - 1,
+            false => 0,
+        };
+        let entry_count: u64 = (ledger.levels[first_level..].iter())
+            .map(|level| level.entry_count)
+            .sum();
+        let piece_count = if first_level > 0 { 6 } else { 12 } * thread_count;
+        Some(SurveyStep {
+            piece_size: (entry_count / piece_count).max(1),
+            first_level: first_level as u32,
+            closes_next_level: is_flat,
         })
     }
 
-    fn has_straggler(&self, load: Load) -> bool {
-        let mean_micros = load.total_effort_micros / self.used_count;
-        load.max_effort_micros > mean_micros + (mean_micros / 4).max(MIN_STRAGGLER_DELAY_MICROS)
+    /// Returns the share of the time that shards in proportion to the members' speeds would save.
+    fn estimate_resizing_gain(&self, load: Load) -> f64 {
+        match load.total_effort_micros / self.used_count {
+            ..MIN_TIMED_MICROS => 0.0,
+            mean_micros => {
+                1.0 - mean_micros as f64 / load.max_effort_micros as f64 - UNAVOIDABLE_WAIT_SHARE
+            }
+        }
     }
 
     /// Scales the weights by the members' speeds, if a straggler caused the survey.
     pub fn apply_speeds(&mut self, efforts: &[(u32, Effort)]) {
-        if self.sizing != Sizing::AwaitingSpeeds {
+        if !std::mem::take(&mut self.has_straggler) {
             return;
         }
-        self.sizing = Sizing::Speed;
+        let used = (self.capacities.iter().zip(&self.weights)).map(|(&capacity, &weight)| {
+            if weight > 0 {
+                capacity
+            } else {
+                Capacity::default()
+            }
+        });
+        self.weights = compute_weights(&Vec::from_iter(used));
+        self.total_weight = self.weights.iter().sum();
         // A member that explored too little to be timed counts as fast.
         let mut speeds = vec![f64::INFINITY; self.weights.len()];
         for &(member, effort) in efforts {
@@ -188,23 +226,13 @@ impl Balancer {
 
     /// Decides from the previous level, which had `entry_count` entries, whether to steal.
     pub fn should_steal(&self, load: Load, entry_count: u64, tuning: &Tuning) -> bool {
-        let mean_micros = load.total_busy_micros / self.used_count;
+        let mean_micros = load.total_unshared_micros / self.used_count;
         let is_profitable = 1000 * load.total_busy_micros
             > MIN_STEALING_NANOS_PER_ENTRY * entry_count
-            && load.max_busy_micros > mean_micros + (mean_micros / 2).max(MIN_STEALING_GAIN_MICROS);
+            && load.max_unshared_micros
+                > mean_micros + (mean_micros / 3).max(MIN_STEALING_GAIN_MICROS);
         self.used_count > 1 && tuning.stealing.unwrap_or(is_profitable)
     }
-}
-
-/// Estimates whether over twice as many states remain as are stored. Only then does a move pay,
-/// since it costs about two expansions per state. Level sizes tend to follow a bell curve, whose
-/// growth rate at its first third is 0.4 times the last level's share of the states.
-fn is_mostly_unexplored(ledger: &Ledger) -> bool {
-    let [.., previous, last] = ledger.levels[..] else {
-        return false;
-    };
-    let growth_rate = 1.0 - previous.entry_count as f64 / last.entry_count as f64;
-    growth_rate > 0.4 * last.entry_count as f64 / ledger.entry_count as f64
 }
 
 #[cfg(test)]
@@ -237,7 +265,7 @@ mod tests {
             ..Load::default()
         };
         if balancer
-            .request_pieces(load, &ledger, &Tuning::default())
+            .request_survey(load, &ledger, &Tuning::default())
             .is_some()
         {
             let efforts = micros.map(|micros| Effort {
@@ -264,13 +292,14 @@ mod tests {
 
     #[test]
     fn fast_members_get_at_most_the_bonus() {
-        let shares = compute_shares(&[1.0, 4.0, 1.0, 4.0], &[10, 20, 40]);
+        let shares = compute_shares(&[1.0, 9.0, 1.0, 9.0], &[10, 20, 40]);
         assert_eq!(shares, [1.1, 0.9, 1.1, 0.9]);
     }
 
     #[test]
     fn shares_stay_in_a_short_or_nearly_finished_search() {
-        assert_eq!(compute_shares(&[0.1, 0.4], &[10, 20, 40]), [1.0, 1.0]);
-        assert_eq!(compute_shares(&[1.0, 4.0], &[10, 40, 41]), [1.0, 1.0]);
+        assert_eq!(compute_shares(&[0.05, 0.2], &[10, 20, 40]), [1.0, 1.0]);
+        let bell_curve = [1, 10, 40, 90, 120, 90, 40, 10];
+        assert_eq!(compute_shares(&[1.0, 4.0], &bell_curve), [1.0, 1.0]);
     }
 }

@@ -4,20 +4,18 @@
 use fleetcheck_flat::{AgreedParts, KeyBits};
 use serde::{Deserialize, Serialize};
 
-use super::forecast::estimate_remaining_entries;
+use super::forecast::estimate_growth;
 use super::ledger::Ledger;
 use crate::{Hook, Problem};
 
 /// The first sample of a search that has not widened is taken at this many entries per member.
-const MIN_ENTRIES_PER_MEMBER: u64 = 10_000;
+const MIN_ENTRIES_PER_MEMBER: u64 = 15_000;
 /// The next is taken when the search has grown by this factor.
-const SAMPLING_GROWTH_FACTOR: u64 = 4;
+const SAMPLING_GROWTH_FACTOR: u64 = 3;
 /// Moving an entry costs this share of exploring it.
-const MOVE_COST: f64 = 0.6;
-/// A search whose levels show no end is expected to grow by this multiple of its entries.
-const EXPECTED_GROWTH: u64 = 4;
+const MOVE_COST: f64 = 0.8;
 
-/// Shards of different keys have nothing in common. An epoch adopts the greatest key.
+/// Shards of different keys have nothing in common.
 #[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct OwnershipKey {
     /// The number of earlier keys of the strategy.
@@ -44,12 +42,7 @@ pub struct DistributionProposal {
 impl DistributionProposal {
     /// Whether the key saves more in the rest of the search than moving every entry costs.
     pub fn is_worth_moving(&self, ledger: &Ledger, problem: &Problem) -> bool {
-        let get_size = |level: usize| ledger.levels[level].entry_count;
-        let remaining_count = estimate_remaining_entries(ledger.levels.len(), get_size)
-            .unwrap_or(EXPECTED_GROWTH * ledger.entry_count);
-        // A move repeats the last level.
-        let cost = MOVE_COST * ledger.entry_count as f64 + get_size(ledger.levels.len() - 1) as f64;
-        self.gain * remaining_count as f64 > cost || problem.hooks.contains(Hook::ChangeKeys)
+        self.gain * estimate_growth(ledger) > MOVE_COST || problem.hooks.contains(Hook::ChangeKeys)
     }
 }
 
@@ -81,11 +74,12 @@ impl WireAgreement {
         ledger.strategy.plan.is_none() && member_count > 1 && ledger.entry_count > min_count
     }
 
-    pub fn replace_parts(&mut self, parts: AgreedParts, ledger: &Ledger) {
-        *self = Self {
-            generation: self.generation + 1,
-            parts,
-            sampled_entry_count: ledger.entry_count,
-        };
+    /// Adopts the `parts` of a sample of `ledger`, unless the search `is_moving` and has parts: only
+    /// those have the values of the earlier levels.
+    pub fn record_sample(&mut self, parts: AgreedParts, ledger: &Ledger, is_moving: bool) {
+        self.sampled_entry_count = ledger.entry_count;
+        if !is_moving || self.parts == AgreedParts::default() {
+            (self.generation, self.parts) = (self.generation + 1, parts);
+        }
     }
 }

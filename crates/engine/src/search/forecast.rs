@@ -3,6 +3,8 @@
 //! The sizes of the levels tend to follow a bell curve, so this fits a parabola to the logarithms
 //! of the most recent ones and sums its continuation.
 
+use super::ledger::Ledger;
+
 /// The fit uses three windows, which together hold the last quarter of the levels.
 const WINDOWS_PER_SEARCH: usize = 12;
 /// While the levels grow, there is an estimate only if their peak is at most this share of the
@@ -12,6 +14,28 @@ const MAX_PEAK_DISTANCE: f64 = 0.15;
 const MAX_SAMPLE_COUNT: usize = 16;
 /// A continuation that has not ended after this many windows gives no estimate.
 const MAX_WINDOW_COUNT: usize = 100;
+/// A search whose levels show no end is expected to grow by this power of the ratio of its last two
+/// levels, up to the maximum.
+const GROWTH_EXPONENT: i32 = 8;
+const MAX_GROWTH: f64 = 40.0;
+
+/// Returns the entries that remain, as a multiple of those of `ledger`. While the levels show no end,
+/// it continues their growth: a bell curve has most of its area ahead for as long as it is steep.
+pub fn estimate_growth(ledger: &Ledger) -> f64 {
+    let get_size = |level: usize| ledger.levels[level].entry_count;
+    let total = ledger.entry_count.max(1) as f64;
+    match (
+        estimate_remaining_entries(ledger.levels.len(), get_size),
+        &ledger.levels[..],
+    ) {
+        (Some(count), _) => count as f64 / total,
+        (None, [.., previous, last]) => {
+            let ratio = last.entry_count as f64 / previous.entry_count as f64;
+            ratio.powi(GROWTH_EXPONENT).clamp(1.0, MAX_GROWTH)
+        }
+        (None, _) => MAX_GROWTH,
+    }
+}
 
 /// `get_size` returns the entries of a level below `level_count`. Returns `None` while the levels
 /// show no end.

@@ -16,7 +16,10 @@ pub struct Load {
     pub stored_bytes: u64,
     pub max_busy_micros: u64,
     pub total_busy_micros: u64,
-    /// The same over all new levels under the current map. Noise in single levels cancels here.
+    /// The same if no entry had been stolen, by estimate.
+    pub max_unshared_micros: u64,
+    pub total_unshared_micros: u64,
+    /// The latter over all new levels under the current map. Noise in single levels cancels here.
     pub max_effort_micros: u64,
     pub total_effort_micros: u64,
 }
@@ -37,6 +40,8 @@ impl Load {
         self.max_busy_micros = self.max_busy_micros.max(other.max_busy_micros);
         self.stored_bytes += other.stored_bytes;
         self.total_busy_micros += other.total_busy_micros;
+        self.max_unshared_micros = self.max_unshared_micros.max(other.max_unshared_micros);
+        self.total_unshared_micros += other.total_unshared_micros;
         self.max_effort_micros = self.max_effort_micros.max(other.max_effort_micros);
         self.total_effort_micros += other.total_effort_micros;
     }

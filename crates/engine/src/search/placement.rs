@@ -41,7 +41,7 @@ pub fn compute_weights(capacities: &[Capacity]) -> Vec<u64> {
 /// Returns how many shards a member gets. More shards balance threads and make spilling finer;
 /// fewer keep the map of a large cluster small, and the buffers between threads few and full.
 fn count_member_shards(capacity: Capacity, member_count: usize) -> u64 {
-    let minimum = if member_count <= 64 { 64 } else { 1 };
+    let minimum = if member_count <= 64 { 64 } else { 16 };
     let maximum = (MAX_SHARD_COUNT / 4 / member_count).max(1) as u64;
     (SHARDS_PER_THREAD * u64::from(capacity.thread_count))
         .max(minimum)

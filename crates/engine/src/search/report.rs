@@ -1,12 +1,13 @@
 //! What members report about a round. Merging is associative and commutative.
 
 use std::cmp::max_by_key;
+use std::collections::BTreeMap;
 use std::ops::{AddAssign, SubAssign};
 
 use fleetcheck_flat::NewValues;
 use serde::{Deserialize, Serialize};
 
-use super::distribution::DistributionProposal;
+use super::distribution::{DistributionProposal, OwnershipKey};
 use super::findings::{Findings, keep_least};
 use super::ledger::{Ledger, Level};
 use super::load::{Effort, Load};
@@ -148,24 +149,39 @@ pub struct InventoryReport {
     pub planning: Box<PlanningSchedule>,
     /// The greatest generation of agreed ids.
     pub wire_generation: u32,
-    /// The shards of the ledger's strategy and key.
-    pub shards: Vec<Assignment>,
+    /// The shards of the ledger's strategy, by their key.
+    pub shards: BTreeMap<OwnershipKey, Vec<Assignment>>,
     /// Each member with its capacity and its program's fingerprint.
     pub members: Vec<(u32, Capacity, u64)>,
 }
 
 impl InventoryReport {
+    /// Returns the shards of the key under which the most survives, and gives the ledger that key.
+    pub fn select_shards(&mut self) -> Vec<Assignment> {
+        let measure_shard = |Assignment {
+                                 range, level_count, ..
+                             }: &Assignment| {
+            u128::from(range.end - range.start) * u128::from(*level_count).pow(2)
+        };
+        let candidates = std::mem::take(&mut self.shards).into_iter();
+        let (key, shards) = candidates
+            .max_by_key(|(_, shards)| shards.iter().map(measure_shard).sum::<u128>())
+            .unwrap_or_default();
+        self.ledger.key = key;
+        shards
+    }
+
     fn merge(&mut self, mut other: Self) {
         self.members.append(&mut other.members);
         *self.planning = self.planning.select_latest(*other.planning);
         self.wire_generation = self.wire_generation.max(other.wire_generation);
-        let get_placement = |ledger: &Ledger| (ledger.strategy.clone(), ledger.key.clone());
-        let order = get_placement(&self.ledger).cmp(&get_placement(&other.ledger));
-        if order.is_lt() {
+        if self.ledger.strategy < other.ledger.strategy {
             self.shards.clear();
         }
-        if order.is_le() {
-            self.shards.append(&mut other.shards);
+        if self.ledger.strategy <= other.ledger.strategy {
+            for (key, shards) in other.shards {
+                self.shards.entry(key).or_default().extend(shards);
+            }
         }
         let get_rank = |ledger: &Ledger| {
             let progress = (
@@ -174,7 +190,7 @@ impl InventoryReport {
                 ledger.width,
                 ledger.elapsed_micros,
             );
-            (get_placement(ledger), progress)
+            (ledger.strategy.clone(), progress, ledger.key.clone())
         };
         self.ledger = max_by_key(std::mem::take(&mut self.ledger), other.ledger, get_rank);
     }

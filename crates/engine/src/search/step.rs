@@ -24,7 +24,8 @@ pub enum Step {
     Plan {
         next: LevelStep,
     },
-    /// Report a sample of the last closed level. The search then takes `width`, if there is one.
+    /// Close the next level, and report a sample of the last one. The search then takes `width`, if
+    /// there is one.
     Sample {
         width: Option<usize>,
     },
@@ -33,10 +34,7 @@ pub enum Step {
         width: Option<usize>,
         samples: Samples,
     },
-    /// Report shards as pieces of about this many entries.
-    Survey {
-        piece_size: u64,
-    },
+    Survey(SurveyStep),
     /// Send the entries of the shards that the new map splits or moves.
     Transfer,
     /// Insert the transferred entries.
@@ -51,6 +49,14 @@ pub enum Step {
         target: Vec<u64>,
     },
     Finished(Box<Summary>),
+}
+
+/// Report shards as pieces of about `piece_size` entries of the levels from `first_level` on.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct SurveyStep {
+    pub piece_size: u64,
+    pub first_level: u32,
+    pub closes_next_level: bool,
 }
 
 /// The encoded entries of each member.
@@ -73,21 +79,22 @@ pub struct LevelStep {
 }
 
 impl Step {
-    /// Whether the round leaves what earlier ones sent to the next one.
-    pub fn keeps_traffic(&self) -> bool {
-        matches!(
-            self,
-            Self::Plan { .. } | Self::Sample { .. } | Self::Distribute { .. }
-        )
+    /// Whether the round closes the next level without expanding it, so that a move of shards can take
+    /// that level along and repeats nothing.
+    pub fn closes_next_level(&self) -> bool {
+        match self {
+            Self::Survey(survey) => survey.closes_next_level,
+            step => matches!(step, Self::Sample { .. }),
+        }
     }
 
-    /// Whether the round consumes what earlier ones sent. One that neither keeps nor consumes that
-    /// discards it.
+    /// Whether the round consumes what earlier ones sent. A planning round keeps that for the next
+    /// one, and the others discard it.
     pub fn consumes_traffic(&self) -> bool {
         matches!(
             self,
             Self::Level(_) | Self::Rank { .. } | Self::Install | Self::Liveness(_)
-        )
+        ) || self.closes_next_level()
     }
 
     /// Returns the name of the phase in progress reports.
@@ -96,7 +103,7 @@ impl Step {
             Self::Level(step) | Self::Rank { next: step, .. } if step.is_replay => "rebuilding",
             Self::Inventory | Self::Seed | Self::Level(_) | Self::Rank { .. } => "exploring",
             Self::Plan { .. } | Self::Sample { .. } | Self::Distribute { .. } => "planning",
-            Self::Survey { .. } | Self::Transfer | Self::Install => "rebalancing",
+            Self::Survey(_) | Self::Transfer | Self::Install => "rebalancing",
             Self::Audit | Self::Finished(_) => "auditing",
             Self::Liveness(check) if check.is_constructing_counterexample() => "counterexample",
             Self::Liveness(_) => "liveness",

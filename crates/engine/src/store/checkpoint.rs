@@ -49,6 +49,7 @@ pub struct Checkpointer {
     fingerprint: u64,
     pub interval: Duration,
     last_start: Instant,
+    last_shared_time: Duration,
     writer: Option<JoinHandle<()>>,
     is_cancelled: Arc<AtomicBool>,
 }
@@ -60,6 +61,7 @@ impl Checkpointer {
             fingerprint,
             interval: Duration::from_millis(interval_ms.unwrap_or(DEFAULT_INTERVAL_MS)),
             last_start: Instant::now(),
+            last_shared_time: Duration::ZERO,
             writer: None,
             is_cancelled: Arc::default(),
         }
@@ -85,9 +87,20 @@ impl Checkpointer {
         (self.directory).remove_files(|name| name == MANIFEST_NAME || name.ends_with(".segment"));
     }
 
-    pub fn is_due(&self) -> bool {
-        self.last_start.elapsed() >= self.interval
-            && self.writer.as_ref().is_none_or(JoinHandle::is_finished)
+    /// The members of a search that is `shared_time` old save in the same round, so that they wait for
+    /// each other only once.
+    pub fn is_due(&self, shared_time: Option<Duration>) -> bool {
+        let count_intervals =
+            |time: Duration| time.as_micros().checked_div(self.interval.as_micros());
+        let has_elapsed = match shared_time.and_then(count_intervals) {
+            // That time does not count barriers and rebuilt levels.
+            Some(count) => {
+                Some(count) != count_intervals(self.last_shared_time)
+                    || self.last_start.elapsed() / 2 >= self.interval
+            }
+            None => self.last_start.elapsed() >= self.interval,
+        };
+        has_elapsed && self.writer.as_ref().is_none_or(JoinHandle::is_finished)
     }
 
     /// Writes `manifest` once its segments are durable. If it `is_urgent`, it is written at once:
@@ -95,6 +108,7 @@ impl Checkpointer {
     pub fn write_manifest(&mut self, manifest: Manifest, is_urgent: bool) {
         self.cancel_writer();
         self.last_start = Instant::now();
+        self.last_shared_time = Duration::from_micros(manifest.ledger.elapsed_micros);
         let (directory, mut file) = (Arc::clone(&self.directory), self.create_manifest_view());
         let is_cancelled = Arc::clone(&self.is_cancelled);
         let is_urgent = is_urgent || self.interval.is_zero();

@@ -2,7 +2,8 @@
 //!
 //! Recovery reads the successors of lost shards from it instead of generating them again. A level
 //! of the log *covers* the hash ranges that the sender owned then: it holds all their successors
-//! outside those ranges. Whatever is not covered or not readable is re-expanded, so the log is
+//! outside those ranges, or the chunk from which a thief generated them. Such a chunk is a batch to the
+//! sender itself. Whatever is not covered or not readable is re-expanded, so the log is
 //! never needed. `journal/recovery.md` has its cost and gain.
 
 use std::collections::BTreeMap;
@@ -155,7 +156,7 @@ impl Replay {
             let (receiver, batch): (u32, &[u8]);
             ((receiver, batch), rest) =
                 postcard::take_from_bytes(rest).map_err(io::Error::other)?;
-            if self.receivers.contains(&receiver) {
+            if self.receivers.contains(&receiver) || receiver == self.logged.sender {
                 batches.push(batch.to_vec());
             }
         }

@@ -19,6 +19,7 @@ use crate::search::step::LevelStep;
 use crate::search::width::get_widening_threshold;
 use crate::space::{StateSpace, Visit};
 use crate::store::OwnedShard;
+use crate::store::history::ChunkSlice;
 use crate::store::inbox::Channel;
 use crate::store::sender_log::Replay;
 
@@ -142,34 +143,36 @@ pub fn expand_stolen_chunks<S: StateSpace>(
     })
 }
 
-/// Sends what the log holds of `level`. Returns the replay if it was complete.
-fn replay_level<S: StateSpace>(round: &mut Round<S>, level: u32) -> RoundResult<Option<Replay>> {
-    let destinations = round.destinations;
-    let Some(replay) = destinations
-        .log
-        .plan_replay(level, &destinations.shards.map)
-    else {
+/// Sends what the log holds of the level of `step`. Returns the replay if it was complete.
+fn replay_level<S: StateSpace>(
+    round: &mut Round<S>,
+    step: LevelStep,
+) -> RoundResult<Option<Replay>> {
+    let (destinations, space) = (round.destinations, round.destinations.space);
+    let replay = (destinations.log).plan_replay(step.level, &destinations.shards.map);
+    // A level that is new to the ledger must be checked, even if this member has logged it.
+    let Some(replay) = replay.filter(|_| step.is_replay) else {
         return Ok(None);
     };
     let is_damaged = AtomicBool::new(false);
     // Re-expansion repeats the successors that were read before the damage, which is harmless.
-    round.run_tasks(
-        replay.get_offsets(),
-        |ThreadState {
-             context, router, ..
-         },
-         &offset| {
-            let batches = replay.read_batches(offset);
-            is_damaged.fetch_or(batches.is_err(), Relaxed);
-            let mut entries = Vec::new();
-            for batch in batches.unwrap_or_default() {
-                let channel =
-                    wire::decode_batch(destinations.space, context, &batch, &mut entries)?;
-                router.send_messages(channel, &entries, false, context, destinations)?;
+    round.run_tasks(replay.get_offsets(), |state, &offset| {
+        let batches = replay.read_batches(offset);
+        is_damaged.fetch_or(batches.is_err(), Relaxed);
+        let mut entries = Vec::new();
+        for batch in batches.unwrap_or_default() {
+            let context = &mut state.context;
+            match wire::decode_batch(space, context, &batch, &mut entries)? {
+                channel if channel == Channel::Successors(step.level) => {
+                    expand_entries(state, &entries, step, destinations)?;
+                }
+                channel => {
+                    (state.router).send_messages(channel, &entries, false, context, destinations)?
+                }
             }
-            Ok(())
-        },
-    )?;
+        }
+        Ok(())
+    })?;
     Ok((!is_damaged.into_inner()).then_some(replay))
 }
 
@@ -202,9 +205,9 @@ pub fn explore_level<S: StateSpace>(
     queue: &ChunkQueue,
 ) -> RoundResult<LevelReport> {
     let destinations = round.destinations;
-    let (space, shards, level) = (destinations.space, destinations.shards, step.level);
+    let (shards, level) = (destinations.shards, step.level);
     update_encoding(destinations, level);
-    let replay = replay_level(round, level)?;
+    let replay = replay_level(round, step)?;
     let (mut inserted, mut expanded, mut chunks) = (Level::default(), Tally::default(), Vec::new());
     for shard in &shards.owned {
         let history = &shard.states.lock().history;
@@ -218,42 +221,54 @@ pub fn explore_level<S: StateSpace>(
     }
     inserted.entry_count = chunks.iter().map(|chunk| chunk.range.len() as u64).sum();
 
-    let sends_every_successor = !step.is_stealing
-        && replay.is_none()
-        && (shards.map.shards.iter()).all(|shard| shard.level_count <= level + 1);
+    let sends_every_successor =
+        replay.is_none() && (shards.map.shards.iter()).all(|shard| shard.level_count <= level + 1);
     if sends_every_successor && shards.map.get_sole_owner().is_none() {
         destinations.log.open_level(&shards.map, shards.member);
     }
-    let result = round.run_tasks(&round.split_chunks(chunks), |state, slice| {
-        let mut entries = Vec::new();
-        slice.read_entries(space, &mut state.context, &mut entries)?;
+    let result = expand_chunks(round, chunks, step, numbers, queue);
+    let stolen_chunks = queue.take_stolen_chunks();
+    for chunk in stolen_chunks.iter().flatten() {
+        destinations.log.append_batch(shards.member as usize, chunk);
+    }
+    (destinations.log).close_level(level, result.is_ok() && stolen_chunks.is_some());
+    expanded += result?;
+    Ok(create_report(round, inserted, expanded))
+}
+
+/// Expands `chunks`, except those that thieves take from `queue` meanwhile. Returns their tally.
+fn expand_chunks<S: StateSpace>(
+    round: &mut Round<S>,
+    chunks: Vec<ChunkSlice>,
+    step: LevelStep,
+    numbers: &LevelNumbers,
+    queue: &ChunkQueue,
+) -> RoundResult<Tally> {
+    let (destinations, space) = (round.destinations, round.destinations.space);
+    let slices = Vec::from_iter(round.split_chunks(chunks).into_iter().enumerate());
+    let offered_count = match step.is_stealing {
+        true => queue.count_offered_chunks(slices.len()),
+        false => 0,
+    };
+    let mut expanded = round.run_tasks(&slices, |state, (index, slice)| {
+        let (context, mut entries) = (&mut state.context, Vec::new());
+        slice.read_entries(space, context, &mut entries)?;
         numbers.number_entries(space, &mut entries)?;
-        if !step.is_stealing || !queue.has_room() {
+        if *index >= offered_count || !queue.has_room() {
             return expand_entries(state, &entries, step, destinations);
         }
-        let channel = Channel::Successors(level);
-        queue.push_chunk(wire::encode_batch(
-            space,
-            &mut state.context,
-            channel,
-            &entries,
-        )?);
+        let channel = Channel::Successors(step.level);
+        queue.push_chunk(wire::encode_batch(space, context, channel, &entries)?);
         Ok(Tally::default())
-    });
-    destinations.log.close_level(level, result.is_ok());
-    expanded += result?;
+    })?;
     if step.is_stealing {
         queue.mark_complete();
         expanded += (round.threads).run_until_idle(usize::MAX, destinations, |state| {
-            Some(expand_encoded_chunk(
-                state,
-                &queue.pop_chunk()?,
-                step,
-                destinations,
-            ))
+            let chunk = queue.pop_chunk()?;
+            Some(expand_encoded_chunk(state, &chunk, step, destinations))
         })?;
     }
-    Ok(create_report(round, inserted, expanded))
+    Ok(expanded)
 }
 
 /// Runs new levels from `step` on, on the only shard and the calling thread, until one is wide,

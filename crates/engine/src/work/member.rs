@@ -33,6 +33,8 @@ use crate::{EngineError, Strategy, catch_panic};
 
 /// After this many recoveries from unreadable files, a member ends the run.
 const MAX_DATA_LOSS_COUNT: u32 = 8;
+/// A member whose entries were stolen would have taken at most this many times as long without that.
+const MAX_UNSHARED_RATIO: f64 = 3.0;
 
 pub struct ShardExecutor<S: StateSpace> {
     shards: OwnedShards<S>,
@@ -208,9 +210,16 @@ impl<S: StateSpace> ShardExecutor<S> {
         let entry_count = report.levels.iter().map(|level| level.0.entry_count).sum();
         let micros = start.elapsed().as_micros() as u64;
         tracing::trace!(step.level, entry_count, micros, "explored a level");
-        if !step.is_replay && !step.is_stealing {
+        let unshared_micros = match (step.is_stealing, &report.levels[..]) {
+            (true, [(inserted, expanded)]) => {
+                let ratio = inserted.tally.count as f64 / expanded.count as f64;
+                (micros as f64 * ratio.min(MAX_UNSHARED_RATIO)) as u64
+            }
+            _ => micros,
+        };
+        if !step.is_replay {
             self.effort.entry_count += entry_count;
-            self.effort.micros += micros;
+            self.effort.micros += unshared_micros;
         }
         let (sizes, total) = (
             self.shards.measure_shards().0,
@@ -221,6 +230,8 @@ impl<S: StateSpace> ShardExecutor<S> {
             stored_bytes: self.shards.storage.budget.lease.get_charged_bytes(),
             max_busy_micros: micros,
             total_busy_micros: micros,
+            max_unshared_micros: unshared_micros,
+            total_unshared_micros: unshared_micros,
             max_effort_micros: self.effort.micros,
             total_effort_micros: self.effort.micros,
             ..(input.search.balancer).measure_load(
@@ -234,9 +245,8 @@ impl<S: StateSpace> ShardExecutor<S> {
 
     fn take_inventory(&mut self, input: RoundInput) -> RoundResult<InventoryReport> {
         let saved_shards = std::mem::take(&mut self.saved_shards);
-        let key = &input.search.ledger.key;
         if !saved_shards.is_empty() {
-            self.shards.key = key.clone();
+            self.shards.key = input.search.ledger.key.clone();
             let ranges = saved_shards.iter().map(|saved| saved.range.clone());
             self.shards.owned = ranges
                 .map(|range| self.shards.create_shard(range))
@@ -264,7 +274,11 @@ impl<S: StateSpace> ShardExecutor<S> {
             ledger: input.search.ledger.clone(),
             planning: input.search.planning.into(),
             wire_generation: input.search.wire.generation,
-            shards: self.shards.list_assignments(input.member, key),
+            shards: [(
+                self.shards.key.clone(),
+                self.shards.list_assignments(input.member),
+            )]
+            .into(),
             members: vec![(input.member, self.capacity, fingerprint)],
         })
     }
@@ -279,10 +293,7 @@ impl<S: StateSpace> ShardExecutor<S> {
                 self.log.forget_levels();
             }
             (self.shards).apply_map(&search.map, &search.ledger.key, input.member);
-        } else if search.step.consumes_traffic()
-            || search.step.keeps_traffic()
-            || search.in_flight.count == 0
-        {
+        } else if search.step.consumes_traffic() || search.in_flight.count == 0 {
             return Ok(());
         }
         if !matches!(search.step, Step::Transfer) {
@@ -294,7 +305,7 @@ impl<S: StateSpace> ShardExecutor<S> {
                 let mut states = shard.states.lock();
                 let _workspace = states.reserve_workspace();
                 states.discard_open_level(&mut state.context);
-                if is_new_map {
+                if is_new_map && !search.holds_next_level {
                     states.roll_back(&mut state.context, shard.level_count.load(Relaxed))?;
                 }
                 states.spill_if_over_budget(&mut state.context)

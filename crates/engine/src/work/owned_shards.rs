@@ -52,10 +52,8 @@ impl<S: StateSpace> OwnedShards<S> {
         (self.storage).create_shard(&self.space, range, self.key.sequence, identity)
     }
 
-    /// Lists the shards, if they have `key`.
-    pub fn list_assignments(&self, owner: u32, key: &OwnershipKey) -> Vec<Assignment> {
-        let shards = self.owned.iter().filter(|_| self.key == *key);
-        let assignments = shards.map(|shard| Assignment {
+    pub fn list_assignments(&self, owner: u32) -> Vec<Assignment> {
+        let assignments = self.owned.iter().map(|shard| Assignment {
             range: shard.range.clone(),
             owner,
             level_count: shard.level_count.load(Relaxed),

@@ -12,12 +12,21 @@ const STOLEN_DIVISOR: usize = 8;
 const MAX_STOLEN_BYTES: usize = 256 << 10;
 /// The queue takes no more chunks once it holds this share of the memory limit.
 const MEMORY_DIVISOR: u64 = 16;
+/// Offering a chunk costs its encoding. A member offers this share of a level, and twice the share that
+/// thieves took of the last one.
+const MIN_OFFERED_SHARE: f64 = 0.25;
 
 #[derive(Default)]
 struct Queue {
     chunks: Vec<Vec<u8>>,
     /// The size of the chunks that were pushed in this round.
     pushed_bytes: u64,
+    /// Copies of the stolen chunks, for the sender log.
+    stolen_chunks: Vec<Vec<u8>>,
+    /// The chunks of the level, and those that thieves have taken.
+    chunk_count: usize,
+    stolen_count: usize,
+    last_stolen_share: f64,
     round: u64,
     /// Every chunk of the round has been pushed.
     is_complete: bool,
@@ -43,10 +52,26 @@ impl ChunkQueue {
         self.queue.lock().pushed_bytes < self.byte_limit
     }
 
+    /// Returns how many of the `chunk_count` chunks of this round should be pushed.
+    pub fn count_offered_chunks(&self, chunk_count: usize) -> usize {
+        let queue = &mut *self.queue.lock();
+        queue.chunk_count = chunk_count;
+        match self.is_for_thieves_only {
+            true => chunk_count,
+            false => (chunk_count as f64 * (MIN_OFFERED_SHARE + 2.0 * queue.last_stolen_share))
+                .ceil() as usize,
+        }
+    }
+
     /// Empties the queue. Thieves are told to wait until it is complete.
     pub fn open_round(&self, round: u64) {
-        *self.queue.lock() = Queue {
+        let queue = &mut *self.queue.lock();
+        *queue = Queue {
             round,
+            last_stolen_share: match queue.chunk_count {
+                0 => queue.last_stolen_share,
+                chunk_count => queue.stolen_count as f64 / chunk_count as f64,
+            },
             ..Queue::default()
         };
     }
@@ -85,6 +110,15 @@ impl ChunkQueue {
             byte_count += chunk.as_ref().map_or(0, Vec::len);
             stolen.extend(chunk);
         }
-        StealReply::Chunk(postcard::to_stdvec(&stolen).expect("bytes are serializable"))
+        queue.stolen_count += stolen.len();
+        let reply = postcard::to_stdvec(&stolen).expect("bytes are serializable");
+        queue.stolen_chunks.append(&mut stolen);
+        StealReply::Chunk(reply)
+    }
+
+    /// Returns the chunks that thieves have taken, unless they can still take more.
+    pub fn take_stolen_chunks(&self) -> Option<Vec<Vec<u8>>> {
+        let queue = &mut *self.queue.lock();
+        (queue.chunks.is_empty()).then(|| std::mem::take(&mut queue.stolen_chunks))
     }
 }

@@ -17,6 +17,9 @@ pub fn run_step<S: StateSpace>(
     numbers: &mut LevelNumbers,
 ) -> RoundResult<StepResult> {
     let (destinations, space) = (round.destinations, round.destinations.space);
+    if input.search.step.closes_next_level() {
+        level::close_shards(round, input.search.ledger.get_level_count())?;
+    }
     Ok(match &input.search.step {
         Step::Seed => StepResult::Seed(round.send_start_states()?),
         Step::Level(step) if input.search.ledger.width == 0 && !step.is_replay => {
@@ -46,9 +49,9 @@ pub fn run_step<S: StateSpace>(
                 member_count,
             )?)
         }
-        Step::Survey { piece_size } => StepResult::Survey(SurveyReport {
+        Step::Survey(survey) => StepResult::Survey(SurveyReport {
             pieces: round.visit_shards(|state, shard| {
-                transfer::survey_shard(&mut state.context, shard, *piece_size, destinations)
+                transfer::survey_shard(&mut state.context, shard, *survey, destinations)
             })?,
             efforts: vec![(input.member, effort)],
         }),

@@ -8,6 +8,7 @@ use super::threads::ThreadState;
 use crate::error::RoundResult;
 use crate::search::placement::Piece;
 use crate::search::shard_map::Assignment;
+use crate::search::step::SurveyStep;
 use crate::space::StateSpace;
 use crate::store::OwnedShard;
 use crate::store::inbox::Channel;
@@ -15,19 +16,25 @@ use crate::store::inbox::Channel;
 /// A shard is cut by the placements of at most about this many of its entries.
 const MAX_SAMPLE_COUNT: u64 = 1 << 16;
 
-/// Returns a shard as pieces of about `piece_size` entries. A core is never cut.
+/// Returns a shard as pieces. A core is never cut.
 pub fn survey_shard<S: StateSpace>(
     context: &mut S::Context,
     shard: &OwnedShard<S>,
-    piece_size: u64,
+    SurveyStep {
+        piece_size,
+        first_level,
+        ..
+    }: SurveyStep,
     destinations: &Destinations<S>,
 ) -> RoundResult<Vec<Piece>> {
     let (space, history) = (destinations.space, &shard.states.lock().history);
-    let mut remaining_count = history.get_entry_count();
+    let indexes = history.count_chunks_below(first_level)..history.get_chunk_count();
+    let get_entry_count = |index| u64::from(history.get_header(index).entry_count);
+    let mut remaining_count: u64 = indexes.clone().map(get_entry_count).sum();
     let stride = remaining_count.div_ceil(MAX_SAMPLE_COUNT);
     let (mut placements, mut entries, mut position) = (Vec::new(), Vec::new(), 0..);
     let mut hashes = Vec::new();
-    for index in (0..history.get_chunk_count()).filter(|_| remaining_count > 2 * piece_size) {
+    for index in indexes.filter(|_| remaining_count > 2 * piece_size) {
         space.get_compiled().check_abort()?;
         history
             .get_chunk(index)

@@ -2,7 +2,7 @@
 
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
-use fleetcheck_engine::{EngineError, Hook, Outbox, Problem, Tuning};
+use fleetcheck_engine::{EngineError, Hook, Outbox, Participant, Problem, Tuning};
 use fleetcheck_testkit::members::models::create_problem;
 use fleetcheck_testkit::members::{Cluster, assert_same_result, search_alone};
 
@@ -88,4 +88,21 @@ fn a_state_of_80_bytes_costs_a_few_bytes_of_traffic() {
     assert!(cluster.count_rounds("planning") > 0);
     let bytes_per_state = byte_count.into_inner() as f64 / summary.states.count as f64;
     assert!(bytes_per_state < 6.0, "{bytes_per_state}");
+}
+
+#[test]
+fn a_returning_member_with_a_newer_key_discards_no_progress() {
+    let problem = create_changing_problem("");
+    let mut cluster = Cluster::new(&problem, 4);
+    cluster.run_until(|cluster| cluster.count_levels() >= 4 && cluster.get_phase() == "planning");
+    cluster.run_round().unwrap();
+    // Only one member learns the proposal.
+    let report = cluster.compute_round().unwrap();
+    cluster.members[3].engine.advance_round(&report).unwrap();
+    let returning = cluster.remove_member(3);
+    cluster.run_until(|cluster| cluster.count_levels() >= 13 && cluster.get_phase() == "exploring");
+    cluster.members.push(returning);
+    cluster.begin_epoch();
+    cluster.expect_result(&search_alone(&problem));
+    assert_eq!(cluster.count_rounds("rebuilding"), 1);
 }

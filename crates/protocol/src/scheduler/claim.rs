@@ -3,18 +3,31 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use fleetcheck_engine::Progress;
+
 use crate::message::WorkerId;
 use crate::status::LevelTiming;
 
 /// A run that keeps its members busy for this long asks for more.
 const GROWTH_INTERVAL: Duration = Duration::from_millis(250);
-/// Each growth costs an epoch, so the steps are large.
-pub const GROWTH_FACTOR: usize = 64;
+const FIRST_GROWTH_FACTOR: usize = 16;
+/// Each growth costs an epoch, so a run that keeps several members busy takes a larger step, and so
+/// does one with this many entries queued.
+const GROWTH_FACTOR: usize = 64;
+const MIN_WIDE_QUEUE_LENGTH: u64 = 16_000;
 /// Members are busy if they compute for this share of the time.
 const MIN_BUSY_SHARE: f64 = 0.5;
 /// After `LONG_EPOCH`, the cost of one more epoch is negligible, and this share is enough.
 const MIN_BUSY_SHARE_OF_LONG_EPOCH: f64 = 0.2;
 const LONG_EPOCH: Duration = Duration::from_secs(5);
+
+/// Returns the workers that a run asks for when its `member_count` members are busy.
+pub fn select_demand(member_count: usize, progress: &Progress) -> usize {
+    match member_count == 1 && progress.queued_count < MIN_WIDE_QUEUE_LENGTH {
+        true => FIRST_GROWTH_FACTOR,
+        false => member_count * GROWTH_FACTOR,
+    }
+}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Class {
@@ -91,6 +104,7 @@ impl Claim {
     pub fn update_demand(
         &mut self,
         member_count: usize,
+        progress: &Progress,
         epoch_age: Duration,
         is_short_of_memory: bool,
         now: Duration,
@@ -112,7 +126,7 @@ impl Claim {
             || is_measured && mean_compute_time.div_duration_f64(wall_time) >= min_busy_share;
         if is_busy || is_short_of_memory {
             self.class = self.class.max(Class::Large);
-            self.demand = self.demand.max(member_count * GROWTH_FACTOR);
+            self.demand = self.demand.max(select_demand(member_count, progress));
         }
         if is_measured {
             self.restart_window(now);

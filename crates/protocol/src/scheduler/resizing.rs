@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use super::claim::{Class, GROWTH_FACTOR};
+use super::claim::{Class, select_demand};
 use super::context::Context;
 use super::epochs::Phase;
 use super::run::Runs;
@@ -34,7 +34,7 @@ pub fn prepare_idle_workers(runs: &mut Runs, context: &mut Context) {
     };
     let mut workers = context.registry.list_candidates(context.now);
     if run.claim.class == Class::Small {
-        workers.truncate(GROWTH_FACTOR);
+        workers.truncate(select_demand(1, &run.status.progress));
     }
     workers.retain(|worker| !run.holders.contains(worker));
     for worker in workers.into_iter().take(MAX_INVITATIONS_PER_TICK) {

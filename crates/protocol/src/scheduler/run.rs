@@ -268,7 +268,13 @@ impl ActiveRun {
         let epoch_age = now - self.epochs.started_at;
         let is_full = |&worker: &WorkerId| context.registry.compute_memory_use(worker) > 0.5;
         let is_short_of_memory = self.claim.has_share && self.epochs.members.iter().any(is_full);
-        (self.claim).update_demand(member_count, epoch_age, is_short_of_memory, now);
+        (self.claim).update_demand(
+            member_count,
+            &self.status.progress,
+            epoch_age,
+            is_short_of_memory,
+            now,
+        );
         let newcomers = &self.claim.workers - &self.epochs.survivors;
         (newcomers.iter()).for_each(|&worker| self.invite_worker(worker, context));
         if self.epochs.recovering_since.is_some() {

@@ -120,6 +120,7 @@ impl EngineWorkload {
         (
             Summary {
                 member_states: Vec::new(),
+                execution: None,
                 ..summary
             },
             round_count,

@@ -135,7 +135,10 @@ fn sample_steps(
             }
             successor_count += 1;
         }
-        if successor_count >= MAX_SUCCESSOR_COUNT || start.elapsed() >= MAX_EXPANSION_TIME {
+        let is_timed = !space.compiled.problem.tuning.ignore_speeds;
+        if successor_count >= MAX_SUCCESSOR_COUNT
+            || is_timed && start.elapsed() >= MAX_EXPANSION_TIME
+        {
             break;
         }
     }

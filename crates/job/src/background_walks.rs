@@ -16,6 +16,7 @@ use crate::{Job, JobError, MODEL_STACK_BYTES};
 const START_DELAY: Duration = Duration::from_secs(2);
 /// The walks get this share of the time of a member's threads, unless the search does not use it.
 const TIME_SHARE: f64 = 0.05;
+const LOWEST_PRIORITY: i32 = 19;
 const SLICE: Duration = Duration::from_millis(10);
 /// With less memory, a second model and its caches could exhaust what the search needs.
 const MIN_MEMORY_LIMIT: u64 = 512 << 20;
@@ -34,6 +35,7 @@ struct Shared {
     stop: StopFlag,
     /// Selects the seed, so that members take different walks.
     member: AtomicU64,
+    has_peers: AtomicBool,
     is_member_idle: AtomicBool,
     spent_micros: AtomicU64,
     announcement: OnceLock<WalkProgress>,
@@ -52,6 +54,7 @@ impl BackgroundWalks {
             start_time: Instant::now(),
             stop,
             member: AtomicU64::new(0),
+            has_peers: AtomicBool::new(false),
             is_member_idle: AtomicBool::new(false),
             spent_micros: AtomicU64::new(0),
             announcement: OnceLock::new(),
@@ -67,7 +70,8 @@ impl BackgroundWalks {
         walks
     }
 
-    pub fn set_member(&self, member: usize) {
+    pub fn set_member(&self, member: usize, member_count: usize) {
+        self.0.has_peers.store(member_count > 1, Relaxed);
         self.0.member.store(member as u64, Relaxed);
     }
 
@@ -113,6 +117,12 @@ fn run_after_delay(shared: &Weak<Shared>) {
 
 impl Shared {
     fn find_violation(&self) -> Result<(), JobError> {
+        // A member that is late delays all others, so the walks take the time at the barriers.
+        if self.has_peers.load(Relaxed)
+            && let Err(error) = rustix::process::nice(LOWEST_PRIORITY)
+        {
+            tracing::warn!(%error, "cannot lower the priority of the random walks");
+        }
         let description = self.job.compiled.model.get_description();
         let max_depth = (self.job.spec.options.max_depth.unwrap_or(u32::MAX))
             .min(DEFAULT_MAX_DEPTH.min((MAX_WALK_WORDS / description.word_count) as u32));

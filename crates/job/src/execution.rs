@@ -135,7 +135,8 @@ impl Participant for Execution {
     ) -> Result<(), EngineError> {
         self.member.store(member, Relaxed);
         self.is_announced.store(false, Relaxed);
-        self.get_walks().inspect(|walks| walks.set_member(member));
+        self.get_walks()
+            .inspect(|walks| walks.set_member(member, member_count));
         (self.get_participant()).begin_epoch(member, member_count, committed)
     }
 

@@ -164,7 +164,12 @@ impl RunSpec {
 
     /// Whether both specifications are equal except for their adjustments.
     pub fn is_same_request(&self, other: &Self) -> bool {
-        *self == other.replace_adjustments(self.adjustments.clone())
+        let mut other = other.replace_adjustments(self.adjustments.clone());
+        // The default of a stored run may have another name.
+        if other.options.select_reduction() == self.options.select_reduction() {
+            other.options.por = self.options.por;
+        }
+        *self == other
     }
 
     /// Lists the texts of the model file, the configuration and the modules.

@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::archive::{Archive, Node};
 use crate::lasso::find_lasso;
-use crate::region::find_stranded_goal;
+use crate::region::{find_failing_goal, find_stranded_goal};
 use crate::selection::RuleSelector;
 use crate::stepper::{Ending, Stepper};
 use crate::{BATCH_WALK_COUNT, WalkContext, WalkProblem, WalkStatistics, WalkStrategy};
@@ -26,6 +26,8 @@ const MIN_CONTINUED_IDLE_STEPS: u32 = 8;
 /// The liveness checks fire every rule in every state, so only one in so many walks gets them.
 const LASSO_INTERVAL: u64 = 16;
 const REGION_INTERVAL: u64 = 64;
+/// A walk would rarely select the one of so many successors that violates an invariant.
+const MIN_CHECKED_SUCCESSORS: usize = 32;
 const MAX_REGION_STATES: usize = 256;
 
 /// The first violation of a batch.
@@ -245,6 +247,9 @@ impl Walk<'_> {
             for transition in expansion.get_transitions().iter().chain(&expansion.pruned) {
                 statistics.rules_fired[transition.rule as usize] = true;
             }
+            if expansion.get_transitions().len() >= MIN_CHECKED_SUCCESSORS {
+                stepper.select_violating_step(state);
+            }
             let salt = selector.random.u64(..);
             let get_rank = |step: (u32, &[u64])| FxBuildHasher.hash_one((salt, step.1));
             let select_step =
@@ -277,6 +282,7 @@ impl Walk<'_> {
         let has_region_check = walk_index.is_multiple_of(REGION_INTERVAL);
         (has_region_check.then(|| find_stranded_goal(self.stepper, &path, MAX_REGION_STATES)))
             .flatten()
+            .or_else(|| find_failing_goal(self.stepper, &path))
             .or_else(|| find_lasso(self.stepper, &path))
     }
 }

@@ -44,10 +44,12 @@ pub fn find_lasso(stepper: &mut Stepper, path: &Counterexample) -> Option<Counte
         if matches.is_empty() || stepper.check_stop().is_err() {
             break;
         }
-        if let Some(previous) = index.checked_sub(1) {
-            times.record_step(stepper, &path.states[previous], state, index)?;
-        }
-        if let Err(ending) = times.record_state(stepper, state, index + 1) {
+        let step_result = index.checked_sub(1).map_or(Ok(()), |previous| {
+            times.record_step(stepper, &path.states[previous], state, index)
+        });
+        if let Err(ending) =
+            step_result.and_then(|()| times.record_state(stepper, state, index + 1))
+        {
             return Some(ending.end_path(path, index + 1));
         }
         let starts = occurrences.entry(state).or_default();
@@ -192,17 +194,18 @@ impl Times {
         Ok(())
     }
 
-    /// Follows [`Self::record_state`] of `state`. Returns `None` if a step predicate fails.
+    /// Follows [`Self::record_state`] of `state`.
     fn record_step(
         &mut self,
         stepper: &mut Stepper,
         state: &[u64],
         successor: &[u64],
         time: usize,
-    ) -> Option<()> {
+    ) -> Result<(), Ending> {
         let mut labels = vec![0; self.labels.len().div_ceil(64)];
         if !labels.is_empty() {
-            (stepper.expander.label_step(state, successor, &mut labels)).ok()?;
+            (stepper.expander.label_step(state, successor, &mut labels))
+                .map_err(|failure| Ending::from(ViolationKind::PropertyFailed(failure)))?;
         }
         for (id, last_time) in self.labels.iter_mut().enumerate() {
             if labels[id / 64] >> (id % 64) & 1 != 0 {
@@ -220,7 +223,7 @@ impl Times {
                 self.taken[index] = time;
             }
         }
-        Some(())
+        Ok(())
     }
 
     /// Evaluates `condition` in the current state, which is at `index`.

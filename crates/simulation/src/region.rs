@@ -31,3 +31,20 @@ pub fn find_stranded_goal(
     let ending = Ending::from(ViolationKind::Liveness(goals[0] as u32));
     Some(ending.end_path(path, path.states.len()))
 }
+
+/// Returns the shortest prefix of `path` at whose end the evaluation of a goal fails.
+pub fn find_failing_goal(stepper: &mut Stepper, path: &Counterexample) -> Option<Counterexample> {
+    let goal_count = stepper.get_description().liveness.len();
+    path.states
+        .iter()
+        .zip(1..)
+        .find_map(|(state, state_count)| {
+            let test_goal =
+                |goal| (stepper.test_condition(PropertyKind::Liveness, goal, state)).err();
+            Some(
+                (0..goal_count)
+                    .find_map(test_goal)?
+                    .end_path(path, state_count),
+            )
+        })
+}

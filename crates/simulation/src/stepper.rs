@@ -5,7 +5,8 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use fleetcheck_engine::{Counterexample, EngineError, ViolationKind};
 use fleetcheck_model::{
-    DeadlockMode, Description, Expander, Expansion, FailureId, MemoryAccount, PropertyKind,
+    DeadlockMode, Description, Expander, Expansion, FailureId, MemoryAccount, Outcome,
+    PropertyKind, Transition,
 };
 
 use crate::{WalkContext, WalkProblem};
@@ -146,6 +147,19 @@ impl Stepper {
         let mut steps = Vec::from_iter(steps.map(|(rule, successor)| (rule, successor.to_vec())));
         steps.sort_unstable();
         steps
+    }
+
+    /// Removes all steps of the last firings but the least whose successor violates a property, if
+    /// there is one.
+    pub fn select_violating_step(&mut self, state: &[u64]) {
+        let mut steps = self.list_steps(state).into_iter();
+        if let Some((rule, successor)) = steps.find(|step| self.check_state(&step.1).is_err()) {
+            self.expansion.reset(state.len());
+            (self.expansion).record_firing(Transition { source: 0, rule }, |output| {
+                output.copy_from_slice(&successor);
+                Outcome::Fired
+            });
+        }
     }
 
     /// Fails if `state`, in which every rule has just been fired, is a deadlock.

@@ -98,12 +98,8 @@ fn a_cluster_keeps_its_runs_and_finishes_the_unfinished_ones() {
         sandbox.get_path("counter.m"),
     )
     .unwrap();
-    // The key still names its run, whose default reduction was another.
-    let refusal = cluster.run_command("submit counter.m --key first-7", 2);
-    assert!(
-        refusal["error"].as_str().unwrap().contains("other options"),
-        "{refusal}"
-    );
+    let receipt = cluster.run_command("submit counter.m --key first-7", 0);
+    assert_eq!(receipt["run_id"], 7);
     assert_eq!(cluster.run_command("check counter.m", 0)["run_id"], 32);
 }
 

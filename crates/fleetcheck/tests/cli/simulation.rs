@@ -88,6 +88,11 @@ fn each_kind_of_violation_has_a_short_schedule_that_replays() {
         (format!("{with_reset} liveness x < 6;"), "liveness", 6),
         (LASSO.to_owned(), "liveness", 3),
         (
+            format!("{with_reset} liveness x / (x - 1) >= 0;"),
+            "assertion",
+            1,
+        ),
+        (
             "var x: 0 .. 1; startstate x := 1; x := x + 1; end;".to_owned(),
             "assertion",
             0,
@@ -123,6 +128,20 @@ fn walks_reach_a_deep_defect_and_widen_the_layout() {
     let output = sandbox.run_command("simulate Deep.tla --walks 100000", 1);
     assert_contains(&output.stdout, "\"IsShort\" fails after 321 steps");
     assert_contains(&output.stdout, "not necessarily the shortest");
+}
+
+#[test]
+fn one_walk_checks_all_of_many_successors_and_the_actions_of_temporal_properties() {
+    let fixtures = concat!(
+        env!("CARGO_MANIFEST_DIR"),
+        "/tests/fixtures/tla-regressions"
+    );
+    let command = format!("simulate {fixtures}/many_successors.tla --walks 1");
+    let output = Sandbox::new("").run_command(&command, 1);
+    assert_contains(&output.stdout, "\"Inv\" fails after 1 step");
+    let command = format!("simulate {fixtures}/step_predicate_error.tla --walks 1");
+    let output = Sandbox::new("").run_command(&command, 1);
+    assert_contains(&output.stdout, "the divisor 0 is not positive");
 }
 
 /// A walk from the start state opens the lock with a probability of 4^-40, whatever its weights are.

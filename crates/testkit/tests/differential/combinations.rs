@@ -91,8 +91,13 @@ pub fn check_combinations(
         count_result(graph, &result, statistics);
         if options.por != PartialOrderReduction::Stubborn && !result.reductions.symmetry {
             let output = match result.violation.and_then(|violation| violation.schedule) {
-                // A shared job labels every deadlock as stuttering.
-                Some(schedule) => schedule.replace("\"stuttering\": false", "\"stuttering\": true"),
+                // A shared job states its own options, and labels every deadlock as stuttering.
+                Some(text) => {
+                    let mut schedule =
+                        fleetcheck_job::Schedule::parse_json(text.as_bytes()).unwrap();
+                    (schedule.deadlock, schedule.skip_liveness) = (None, false);
+                    (schedule.to_json()).replace("\"stuttering\": false", "\"stuttering\": true")
+                }
                 None => result.state_digest,
             };
             let key = format!(

@@ -62,6 +62,12 @@ impl Group {
         }
     }
 
+    /// Lists the task of each root.
+    #[inline]
+    pub fn list_tasks(&self) -> impl Iterator<Item = u32> + Clone {
+        self.roots.iter().map(|root| root.task)
+    }
+
     pub fn count_bytes(&self) -> usize {
         size_of::<Self>() + self.table.count_bytes()
     }

@@ -28,6 +28,9 @@ use crate::tasks::TaskRunner;
 use group::{Item, NO_ITEMS};
 use learning::{GroupId, Groups};
 
+/// For fewer rows, the trees of actions are faster than their tables.
+const MIN_BATCH_LENGTH: usize = 3;
+
 /// One step of a task in one row of a batch, or the fault of the task.
 #[derive(Clone, Copy)]
 pub struct Firing {
@@ -68,19 +71,22 @@ impl TableContext<'_> {
         (self.layout).load_inputs(row, &mut self.runner.evaluator.reader.inputs);
     }
 
-    /// Adds the firings of `task` in one row of `batch`, without any table.
-    pub fn run_task(
+    /// Adds the firings of `tasks` in `rows` of `batch`, without any table.
+    fn run_tasks(
         &mut self,
-        task: u32,
+        tasks: impl Iterator<Item = u32> + Clone,
         batch: Batch,
-        row: u32,
+        rows: impl Iterator<Item = u32>,
         firings: &mut Vec<Firing>,
     ) -> Result<(), Halt> {
-        self.load_inputs(batch.get_row(row));
-        self.run_loaded_task(task, row, firings)
+        for row in rows {
+            self.load_inputs(batch.get_row(row));
+            (tasks.clone()).try_for_each(|task| self.run_loaded_task(task, row, firings))?;
+        }
+        Ok(())
     }
 
-    /// As [`Self::run_task`], after [`Self::load_inputs`] of `row`.
+    /// Adds the firings of `task`, after [`Self::load_inputs`] of `row`.
     #[inline(always)]
     pub fn run_loaded_task(
         &mut self,
@@ -151,7 +157,21 @@ impl TaskTables {
         batch: Batch,
         firings: &mut Vec<Firing>,
     ) -> Result<(), Halt> {
+        let rows = 0..batch.count_rows() as u32;
+        if rows.len() < MIN_BATCH_LENGTH {
+            let tasks = self.groups.tasks.clone().map(|task| task as u32);
+            return context.run_tasks(tasks, batch, rows, firings);
+        }
         for group in self.groups.begin_batch(context.runner, batch) {
+            if self.groups[group].is_direct {
+                context.run_tasks(
+                    self.groups[group].list_tasks(),
+                    batch,
+                    rows.clone(),
+                    firings,
+                )?;
+                continue;
+            }
             self.follow_group(group, context, batch)?;
             for &(row, item) in &self.reached[0] {
                 match item {
@@ -178,11 +198,8 @@ impl TaskTables {
                 .extract_if(firings.len() - count.., is_undecided)
                 .for_each(drop);
             (self.groups).report_lookups(group, self.undecided_rows.len(), context.runner);
-            for &row in &self.undecided_rows {
-                for root in &self.groups[group].roots {
-                    context.run_task(root.task, batch, row, firings)?;
-                }
-            }
+            let rows = self.undecided_rows.iter().copied();
+            context.run_tasks(self.groups[group].list_tasks(), batch, rows, firings)?;
         }
         Ok(())
     }

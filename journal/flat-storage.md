@@ -125,3 +125,39 @@ With `NETWORK_CAPACITY=2`, limits from 16 to 2,000 nodes for branch-free code ma
 
 Builds with `lto = "off"` mislead here: they do not inline the iterators of the inner loops, which then take
 about 15% of the profile. The table uses thin LTO, as releases do.
+
+### Tighter loops
+
+A stand-alone search loop with a timer per stage compared two builds at once on one core of a busy machine. Differences
+under 10% are noise.
+
+| Change | Effect on its stage |
+|---|---|
+| Dictionary lookups with masks and keys in registers, and a cheaper slot hash | Encoding: 26% less on the producer, 17% on the log. The compiler had reloaded them after every store. Kept |
+| The same in one pass, with a branch instead of prefetches | 28% and 75% more. The lookups miss the cache even in dictionaries of 4,000 entries |
+| One branch-free pass that probes and inserts | Insertion: about 20% less on the pipeline, nothing on the producer, which stalls on its prefetches. Kept |
+| One bit per possible key, once that is at most 8 bytes per stored key | Insertion on the pipeline: 208 to 74 ns. Kept. It needs dense keys in one shard |
+| Rows packed in byte-aligned lanes instead of by column | About 15% less, for up to 7 bits per lane. Kept |
+| A cache of 8,192 or 65,536 recent successors | It drops 12 to 14% of them, and costs more than it saves |
+| Levels sorted by a dictionary id | At most 7% in all, before the cost of sorting |
+| Shards chosen by the first word instead of the whole state | 13% less in all |
+| Buffers of 8,192 instead of 1,024 words per shard | 3% less in all |
+| Tables that double instead of growing by half | No measurable gain. Widening had also given all tables one load, so they doubled together: 560 MB instead of 360. Growth stays at 1.5, and widening draws a phase |
+| `x86-64-v3` | Nothing |
+
+Whole processes on a quiet machine with 32 cores, default options with `--skip-liveness --deadlock off`, medians and ranges of three
+alternating runs. The later build also has all other changes of that time, among them random walks beside the search and
+placement by a key.
+
+| Seconds | Threads | 164760f | With these changes |
+|---|---|---|---|
+| Producer | 1 | 24.2 (23.3-28.1) | 19.9 (19.9-20.4) |
+| | 8 | 3.06 (2.93-3.65) | 3.47 (3.17-3.77) |
+| | 32 | 1.44 (1.44-1.76) | 1.86 (1.82-2.34) |
+| Producer, `NETWORK_CAPACITY=4` | 32 | 11.8 (9.9-12.5) | 12.4 (10.7-16.8) |
+| Replicated log | 1 | 9.89 (8.70-12.5) | 8.18 (3.87-8.72) |
+| | 32 | 1.10 (1.09-4.10) | 1.64 (1.26-1.80) |
+| Deep pipeline | 1 | 1.97 (1.87-1.97) | 1.50 (1.43-1.87) |
+| | 32 | 2.14 (1.76-2.32) | 2.19 (2.11-2.63) |
+
+The producer remains 1.25 to 1.5 times slower than in b8ecdee, and the gains do not show on many threads.

@@ -22,7 +22,12 @@ The monitor reads `/proc/self/statm` at an interval that shrinks with the headro
 attributed to a run only while it is alone. At the limit of the process it stops the newest run, which the scheduler
 repeats with a share. Stopping the largest would let a small run with one huge step end a long one.
 
-The bound is not exact: a container that doubles touches its new memory before any flag is read.
+Code that does not poll can still pass the limit. A vector that doubled took one evaluation to 443 MB under 256 MiB, so the
+allocator now unmaps a large block while it copies it: 254 MB. The clone of the sampler's evaluator after one huge step
+still reached 330 MB.
+
+mimalloc's purge delay went from 1 s to 10 s, which made the producer 5% faster on one thread for 3% more memory. The
+monitor returns free memory earlier once it exceeds a quarter of the charged memory.
 
 ## Spilling
 
@@ -40,3 +45,10 @@ The three were measured only together, on 4 cores of a shared machine, one run e
 | `NETWORK_CAPACITY=3`, 4 threads | 8.1 s, 383 MiB | 100 MiB | 32 s, 104 MiB with the executable |
 
 The spill files fitted in the page cache. A third of the processor time is the kernel's, for copies and page faults.
+
+Those 32 threads took turns on 4 cores, which hid a failure. On 32 cores the same case ended as out of memory in three of
+three runs, after 11 to 29 million states. On 4 cores the process spiked by 110 MiB whenever the shards closed a level. The
+likely causes are that all threads then do so at once, with buffers that the reservation left out, and that the planner took a
+quarter of the memory on top. So a reservation now includes up to 4 MiB of buffers, shards are loaded one at a time while the
+process is above 85% of its limit, a run may use the margin for 200 ms, and the planner gets a quarter of what is free.
+**That was measured only on 4 cores again.**

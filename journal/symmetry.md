@@ -77,3 +77,10 @@ One thread, three runs each, CPU seconds, outbox with liveness.
 The orbit counts equal the published ones: 95,468 and 801,635 for the outbox model, 23,636 for the MCS
 lock, 163,298 for Peterson and 852 for German. The four other corpus models with such a count use
 union or multiset types, which the language does not support.
+
+## Large scalarsets
+
+Above 16 values the sorting network did not apply, and the general search spent half of its time testing groups of equal
+rows for automorphisms. Without a relation equal rows are always interchangeable, so an insertion sort suffices. With 24
+counters of six values, 237,510 orbits, one thread took 1.9 s, against 7.9 s before and 8.7 to 10.0 s in b8ecdee, on a busy machine.
+A larger sorting network was not tried: it grows faster than linearly, and a successor is nearly sorted already.

@@ -18,10 +18,13 @@ const MAX_GROWTH_RATE: f64 = 16e9;
 const MEASUREMENT_INTERVALS: (Duration, Duration) =
     (Duration::from_millis(2), Duration::from_millis(200));
 /// Free memory is returned to the system above this percentage of a limit.
-const RELEASE_PERCENT: u64 = 80;
-/// It is also returned once it may exceed this share of the charged memory, and a minimum.
+const RELEASE_PERCENT: u64 = 85;
+/// Far below the limit, it is returned once it may exceed this share of the charged memory, and a minimum.
 const RETAINED_DIVISOR: u64 = 4;
 const MIN_RETAINED_BYTES: u64 = 32 << 20;
+/// A process whose memory is largely charged may pass into the margin for this long, in which its
+/// threads finish and spill the shards that they have loaded.
+const OVERDRAFT_TIMEOUT: Duration = Duration::from_millis(200);
 /// The time that a stopped run has to free its memory, before another run is stopped.
 const STOP_TIMEOUT: Duration = Duration::from_secs(2);
 /// Huge pages blur a limit below this.
@@ -38,6 +41,9 @@ pub struct MemoryPool {
     leases: Mutex<Vec<Weak<MemoryLease>>>,
     /// The number of times that free memory was returned to the system.
     release_count: AtomicU64,
+    /// Whether the process was near a limit even after it had returned its free memory.
+    is_congested: AtomicBool,
+    within_limits_at: Mutex<Instant>,
     monitor: OnceLock<std::thread::Thread>,
 }
 
@@ -67,6 +73,8 @@ impl MemoryPool {
             limit,
             leases: Mutex::default(),
             release_count: AtomicU64::new(0),
+            is_congested: AtomicBool::new(false),
+            within_limits_at: Mutex::new(Instant::now()),
             monitor: OnceLock::new(),
         })
     }
@@ -142,19 +150,32 @@ impl MemoryPool {
         let (mut process, mut usages) = list_usages(measure_anonymous_bytes());
         let known_bytes = leases[0].uncharged_bytes.load(Relaxed);
         let max_free_bytes = MIN_RETAINED_BYTES + process.charged_bytes / RETAINED_DIVISOR;
-        let is_released = process.get_uncharged_bytes() > known_bytes + max_free_bytes
-            || (usages.iter())
-                .any(|&(bytes, limit)| bytes > compute_usable_bytes(limit) / 100 * RELEASE_PERCENT);
+        let is_above = |usages: &[(u64, u64)], percent| {
+            (usages.iter())
+                .any(|&(bytes, limit)| bytes > compute_usable_bytes(limit) / 100 * percent)
+        };
+        let is_released = is_above(&usages, RELEASE_PERCENT)
+            || !is_above(&usages, 50)
+                && process.get_uncharged_bytes() > known_bytes + max_free_bytes;
         if is_released {
+            // A release takes milliseconds, in which many threads could use up the rest.
+            (self.is_congested).store(is_above(&usages, RELEASE_PERCENT), Relaxed);
             (process, usages) = list_usages(self.release_memory());
         }
+        (self.is_congested).store(is_above(&usages, RELEASE_PERCENT), Relaxed);
+        let within_limits_at = &mut *self.within_limits_at.lock();
+        if !is_above(&usages, 100) {
+            *within_limits_at = Instant::now();
+        }
+        let may_overdraw = within_limits_at.elapsed() < OVERDRAFT_TIMEOUT
+            && 3 * process.charged_bytes > process.bytes;
         (leases.iter()).for_each(|lease| lease.update_share(process, is_released));
         let is_stopping = (leases.iter().filter_map(|lease| lease.exhaustion.get()))
             .any(|(time, _)| time.elapsed() < STOP_TIMEOUT);
         let mut headroom = u64::MAX;
         for (index, (bytes, limit)) in usages.into_iter().enumerate() {
             headroom = headroom.min(compute_usable_bytes(limit).saturating_sub(bytes));
-            if bytes > compute_usable_bytes(limit) {
+            if bytes > compute_usable_bytes(limit) && !(may_overdraw && bytes <= limit) {
                 // For the limit of the process, the newest run has the least work to lose.
                 let is_running = |lease: &&Arc<MemoryLease>| lease.exhaustion.get().is_none();
                 let newest = leases.iter().rfind(is_running).filter(|_| !is_stopping);
@@ -250,6 +271,10 @@ impl MemoryLease {
             self.has_huge_pages.store(true, Relaxed);
             allow_huge_pages(true);
         }
+    }
+
+    pub(crate) fn is_congested(&self) -> bool {
+        (self.pool.as_ref()).is_some_and(|pool| pool.is_congested.load(Relaxed))
     }
 
     pub(crate) fn release_thread_memory(&self) {

@@ -128,7 +128,9 @@ impl Strategies {
             shared_seed: ledger.elapsed_micros ^ search.planning.planning_seconds.to_bits(),
             min_probe_rate: task.min_probe_rate,
             min_trial_rate: task.min_trial_rate,
-            memory_limit: self.storage.budget.get_available_bytes() / 4,
+            // Trials are not charged, so they must fit beside the shards.
+            memory_limit: (self.storage.budget.get_free_bytes() / 4)
+                .max(self.storage.budget.get_available_bytes() / 16),
             thread_count: self.capacity.thread_count as usize,
             key_thread_count: (ledger.get_level_count() < MAX_KEYED_DEPTH)
                 .then_some(total_thread_count * headroom),

@@ -16,6 +16,9 @@ const MAX_GRANULE_BYTES: u64 = 16 << 10;
 const MIN_HUGE_PAGE_USAGE: u64 = 1 << 20;
 /// The shards that threads work on at one time may need this share of the available memory.
 const WORKSPACE_DIVISOR: u64 = 3;
+/// The buffers that unpack, encode and write a level add this multiple to a small workspace.
+const BUFFER_FACTOR: u64 = 3;
+const MAX_BUFFER_BYTES: u64 = 4 << 20;
 const CACHE_DIVISOR: u64 = 4;
 
 /// What must move to disk. Each level includes those before it.
@@ -71,6 +74,11 @@ impl MemoryBudget {
         self.lease.get_available_bytes()
     }
 
+    /// Returns the available bytes that no account holds.
+    pub fn get_free_bytes(&self) -> u64 {
+        (self.get_available_bytes()).saturating_sub(self.lease.get_charged_bytes())
+    }
+
     /// Returns the bytes that shards and inboxes divide among themselves.
     pub fn get_spill_threshold(&self) -> u64 {
         (self.spill_threshold).unwrap_or_else(|| self.get_available_bytes())
@@ -91,22 +99,26 @@ impl MemoryBudget {
             (self.expected_workspace_bytes.load(Relaxed)).min(threshold / WORKSPACE_DIVISOR);
         match (100 * (self.lease.get_charged_bytes() + workspace_bytes)).checked_div(threshold) {
             _ if !self.can_spill => Pressure::None,
-            Some(0..55) => Pressure::None,
-            Some(55..65) => Pressure::History,
-            Some(65..75) => Pressure::Tables,
-            Some(75..) | None => Pressure::Inboxes,
+            Some(0..50) => Pressure::None,
+            Some(50..58) => Pressure::History,
+            Some(58..66) => Pressure::Tables,
+            Some(66..) | None => Pressure::Inboxes,
         }
     }
 
     /// Waits until `bytes` fit beside the workspaces of other threads. The caller must not wait for
     /// another thread while it holds the result.
     pub fn reserve_workspace(self: &Arc<Self>, mut bytes: u64) -> Option<Workspace> {
+        bytes += (BUFFER_FACTOR * bytes).min(MAX_BUFFER_BYTES);
         bytes = bytes >> self.granule_shift << self.granule_shift;
         let expected_bytes = bytes * self.thread_count;
         if self.expected_workspace_bytes.load(Relaxed) != expected_bytes {
             self.expected_workspace_bytes.store(expected_bytes, Relaxed);
         }
-        let get_limit = || self.get_available_bytes() / WORKSPACE_DIVISOR;
+        let get_limit = || match self.lease.is_congested() {
+            true => 0,
+            false => self.get_available_bytes() / WORKSPACE_DIVISOR,
+        };
         if expected_bytes <= get_limit() {
             return None;
         }

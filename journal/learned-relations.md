@@ -59,7 +59,8 @@ a real state fails.
 
 Learning made small models slower: 0.1 s became over 8 s where translation exploded. So translation has a budget, a probe does
 not speculate, and nothing is learned before the flat search has 50,000 states. Charging a probe the full time of learning
-made it fail, and kept Wave and Hermes flat.
+made it fail, and kept Wave and Hermes flat, so that time is not in its rate either. Mid-sized models that do not suit sets
+still pay for pilots and planning: on one thread Slush takes 1.6 s instead of 0.5, and the B-tree 3.4 instead of 1.4.
 
 The planner put two counters of 1,000 values into one layer, because its trials met few of their codes, and the search did
 not end in 20 s. Wide fields of a learned model now get separate layers, and it takes 0.8 s.

@@ -61,6 +61,7 @@ fn extend_model(scope: &mut Scope, labels: &[u32], set: SetId) -> SetResult<bool
             previous.list_disjuncts(Predicate::Unknown),
             "the learner regards states as known that its trees do not cover"
         );
+        scope.local.learning_time += start.elapsed();
         scope.add_work((start.elapsed().as_secs_f64() * WORK_PER_SECOND) as usize);
         scope.poll_limits()?;
     }

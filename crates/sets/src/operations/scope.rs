@@ -105,6 +105,7 @@ pub struct Local {
     pub top_events: FxHashMap<Source, u32>,
     /// The version of a learned model that replaces the first one.
     pub version: Option<Arc<SymbolicModel>>,
+    pub learning_time: std::time::Duration,
     span: Span,
     work: u64,
     next_poll: u64,

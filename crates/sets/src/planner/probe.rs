@@ -70,7 +70,10 @@ impl Probe {
             self.has_failed = self.visit_core(core).is_err();
         }
         self.context.limit_work(None);
-        self.elapsed += start.elapsed();
+        // Most of the learning comes early, and the search does not repeat it.
+        self.elapsed += start
+            .elapsed()
+            .saturating_sub(self.context.take_learning_time());
     }
 
     pub fn is_complete(&self) -> bool {

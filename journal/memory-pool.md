@@ -51,4 +51,4 @@ three runs, after 11 to 29 million states. On 4 cores the process spiked by 110 
 likely causes are that all threads then do so at once, with buffers that the reservation left out, and that the planner took a
 quarter of the memory on top. So a reservation now includes up to 4 MiB of buffers, shards are loaded one at a time while the
 process is above 85% of its limit, a run may use the margin for 200 ms, and the planner gets a quarter of what is free.
-**That was measured only on 4 cores again.**
+**That was measured only on 4 cores again:** 168 s and 459 MiB, while a compiler shared them.

@@ -33,7 +33,7 @@ Neon's static model with two entries from 24.5 to 19.9 s. On Kafka, whose tables
 elements, and each element has its own. That was not enough. Every `msgs \cup {m}` tests whether `m` is comparable with the elements, which
 put the set back into the key of each sending rule: 50,000 entries instead of 300. The tables now keep the union of all elements of a
 dictionary, and skip the read while those are pairwise comparable. `[][A]_vars` did the same through its test of `vars`, and Notebook's
-refinement took 23.7 s against 9.9 without it. With a narrow `A` tested first, both cost the same.
+refinement took 23.7 s against 9.9 without it. With a narrow `A` tested first, it costs about a quarter more.
 
 **Symmetry.** Storing each patch under every permutation still costs the order of the group per successor. The permutations that
 give the least image of some orbits of slots are a coset, and few cosets occur. So tables from coset to coset replace the search, and
@@ -43,9 +43,16 @@ million states after 83 s.
 **Summaries.** CCF's `CommitSeqNum` scans the whole history, so trees branched on all of it. A definition that scans one slot is
 now one query. `NotLinearizable` then found 825,000 states in 33 s instead of 176,000.
 
+Side by side at the end, three runs each:
+
+| | Neon reconfig | Kafka | Notebook, medium | Notebook, refinement |
+|---|---|---|---|---|
+| 164760f | 17.3 to 21.6 | 11.6 to 14.6 | 8.7 to 11.7 | 19.5 to 24.3 |
+| Tables | 5.9 to 8.3 | 5.3 to 10.3 | 7.8 to 9.1 | 8.6 to 12.0 |
+
 ## What failed
 
-CCF's benchmark gains nothing: 30 to 33 s against 27 to 31. Its ledger has over 280,000 values, so a table on it is used a few times per entry.
+CCF's benchmark is up to a fifth slower: 30 to 33 s against 25 to 31. Its ledger has over 280,000 values, so a table on it is used a few times per entry.
 Letting the tables of elements try as long as those of rules made it 37 s. A slot per position of a sequence should remove the cause,
 and was not built.
 

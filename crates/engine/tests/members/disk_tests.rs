@@ -227,7 +227,10 @@ fn a_damaged_file_of_the_liveness_graph_is_recomputed() {
         damage_files(&cluster, "liveness", *damage);
         cluster.expect_result(&search_alone(&problem));
         assert!(cluster.count_rounds("rebuilding") > 0);
-        assert_eq!(cluster.list_files(0, "liveness").len(), 0);
+        // A member keeps its graph until its engine is dropped.
+        let paths = cluster.list_files(0, "liveness");
+        cluster.members.clear();
+        assert_eq!(Vec::from_iter(paths.iter().map(|it| it.exists())), [false]);
     }
 }
 

@@ -25,6 +25,17 @@ with bit-sliced counters.
 - On 64 real machines the slowest member took 6 times the mean. Keys for 8 times the threads cut the longest visits from 1.1 to 4.7 to 0.8 to 1.9, but raised the work
   by about half and left the critical work alone. Keys are now chosen between the two.
 
+Seconds of three alternating runs on one quiet machine with 32 cores:
+
+| Case | 164760f | With keys |
+|---|---|---|
+| `typical`, default options | 2.0, 2.0, 2.9 | 0.9, 0.9, 1.5 |
+| `typical`, safety | 0.5, 0.6, 0.7 | 0.5, 0.6, 0.8 |
+| `three-updates` | 2.6, 3.2, 6.3 | 1.8, 2.6, 3.8 |
+| `four-updates` | 27.7, twice over 30 | 11.7, twice over 30 |
+
+The first row includes changes to the liveness check. The order, not the key, decides the last one.
+
 ## Judging an order
 
 Among 20 winners of contests on `typical`, which need 17 to 81, the gain on submodels did not predict the total. The work of the first three rounds did little better. The work

@@ -47,6 +47,14 @@ The last run widened when a table grew, which stalled one round for a second. On
 Moving costs time per entry and per level: 77,000 levels took 8 s and 1.1 GB to spread over 32 shards. So a search moves, in either direction, only after
 it has lost that much time at its width. The memory rule counted 512 bytes for a state of 13; it now reads the charged bytes.
 
+Widening at a third of the memory then moved the deep counters at level 55,000 of a run with 1 GiB, which ran out of memory. A deep, narrow search now
+widens only at two thirds, or if its levels take 1 ms on average.
+
+## On 32 threads
+
+The first version still tried sets on the replicated log in two runs of three, and on the deep pipeline in all three. It gave them up, but the log took 1.3, 1.8 and
+1.8 s against 1.1, 1.1 and 2.6 s before. Plans without a key now need a margin that grows with the threads, and probes of deep models one of 6. Neither was measured there.
+
 ## Planning again
 
 Wrong guess: a large last level means that most of a search remains. With a key, most states come after the widest round. On 64 machines `three-updates`

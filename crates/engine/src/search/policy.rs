@@ -34,6 +34,8 @@ const MAX_TRIAL_DEPTH: u32 = 400;
 /// A probe must be this much faster than the flat search, and a running plan this much slower.
 const PROBE_MARGIN: f64 = 2.0;
 const LAG_MARGIN: f64 = 1.5;
+/// Sets of a deep model slow down as its counter grows, so a probe overrates them about this much.
+const DEEP_PROBE_MARGIN: f64 = 3.0;
 /// A plan that lags is kept if its trend overtakes the flat search by this multiple of its age.
 const TREND_HORIZON: f64 = 8.0;
 /// Level order on sets costs this many times more than trials and probes, which are in closure order.
@@ -226,9 +228,21 @@ impl Observation {
         };
         // Each plan that was given up has had a good probe too.
         let caution = f64::from(1 + self.lag_count + self.shortage_count).powi(2);
+        let depth_margin = if self.flat.level_count < MAX_TRIAL_DEPTH {
+            1.0
+        } else {
+            DEEP_PROBE_MARGIN
+        };
+        // Without a key, sets gain less from threads than the flat search does.
+        let thread_margin = if has_key {
+            1.0
+        } else {
+            (self.fleet.max_thread_count.sqrt() / 2.0).max(1.0)
+        };
+        let margin = self.get_order_cost() * thread_margin;
         (
-            self.get_order_cost() * caution * probe_rate,
-            self.get_order_cost() * trial_rate,
+            margin * caution * depth_margin * probe_rate,
+            margin * trial_rate,
         )
     }
 }

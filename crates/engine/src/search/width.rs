@@ -65,6 +65,7 @@ struct Observation {
     level_micros: u64,
     total_level_micros: u64,
     search_micros: u64,
+    level_count: u64,
 }
 
 /// Returns the width that suits the last level, whatever the move would cost.
@@ -91,6 +92,16 @@ fn select_width(observation: Observation) -> usize {
             usize::MAX
         }
         Storage::SetsWithKey | Storage::SetsWithoutKey => width,
+        // Moving a deep search costs memory for each of its levels, and its levels gain nothing.
+        Storage::Flat
+            if width == 0
+                && entry_count < MIN_WIDE_LEVEL
+                && observation.level_count > MAX_SHALLOW_LEVEL_COUNT as u64 =>
+        {
+            let is_slow =
+                observation.search_micros / observation.level_count >= MIN_SHARED_LEVEL_MICROS / 2;
+            usize::from(is_slow && is_divisible || stored_bytes > 2 * capacity)
+        }
         Storage::Flat if stored_bytes / used_count > capacity => wider,
         Storage::Flat if width == 0 => usize::from(
             entry_count >= MIN_WIDE_LEVEL
@@ -147,6 +158,7 @@ pub fn request_width(
         level_micros: load.max_busy_micros / level_count.max(1),
         total_level_micros: load.total_busy_micros / level_count.max(1),
         search_micros: ledger.elapsed_micros,
+        level_count: ledger.levels.len() as u64,
     };
     let selected = select_width(observation);
     let move_micros = ledger.entry_count * MOVE_NANOS_PER_ENTRY / 1000 / balancer.used_count
@@ -241,6 +253,11 @@ mod tests {
             storage: Storage::SetsWithKey,
             ..observe_level(1, 50, 100_000)
         };
+        let deep = Observation {
+            level_count: 50_000,
+            search_micros: 3_000_000,
+            ..observe_level(0, 100, 10_000)
+        };
         #[rustfmt::skip]
         let cases = [
             ("narrow levels", observe_level(0, 2500, 600), 0),
@@ -248,6 +265,10 @@ mod tests {
             ("expensive states", observe_level(0, 100, 5000), 1),
             ("a single expensive state", observe_level(0, 1, 5000), 0),
             ("one shard fills the memory", fill_memory(observe_level(0, 100, 20)), 1),
+            ("a slow round of a deep search", deep, 0),
+            ("a deep search in half of the memory", fill_memory(deep), 0),
+            ("a deep search that must spill", Observation { stored_bytes: 3 << 30, ..deep }, 1),
+            ("a deep search that is slow throughout", Observation { level_count: 1000, ..deep }, 1),
             ("a short level", observe_level(1, 100_000, 10_000), 1),
             ("a longer one", observe_level(1, 100_000, 30_000), 16),
             ("a very long one", observe_level(1, 100_000, 2_000_000), 400),

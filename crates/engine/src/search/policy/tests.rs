@@ -110,6 +110,7 @@ fn the_space_follows_observed_progress() {
         ("a young search trusts trials", propose_plan(young, 1e5, 1e8), AdoptPlan),
         ("but not mediocre ones", propose_plan(young, 1e5, 5e6), Continue),
         ("nor those of a deep model", propose_plan(deep, 1e5, 1e8), Continue),
+        ("nor, without a key, on many threads", propose_plan(Observation { fleet: Fleet { max_thread_count: 32.0, ..young.fleet }, ..young }, 1e5, 2e7), Continue),
         ("nor twice", propose_plan(Observation { lag_count: 1, ..young }, 1e5, 1e8), Continue),
         ("an old search keeps its work", propose_plan(old, 2e7, 1e10), Continue),
         ("unless a probe beats it", propose_plan(old, 1e8, 0.0), AdoptPlan),

@@ -65,7 +65,21 @@ still pay for pilots and planning: on one thread Slush takes 1.6 s instead of 0.
 The planner put two counters of 1,000 values into one layer, because its trials met few of their codes, and the search did
 not end in 20 s. Wide fields of a learned model now get separate layers, and it takes 0.8 s.
 
+## Result
+
+Whole process, default options, three alternating runs on 32 cores against commit `164760f`, in seconds:
+
+| Case | Before | After |
+|---|---|---|
+| ReplicaEngine, one thread | 13.2, 13.5, over 15 | 1.5, 2.1, 2.1 |
+| Counters, `Limit=100` | over 1.5 | 0.2, 0.3, 0.4 |
+| `Wave_large` | not run | 3.8, 5.9, 6.0; its Murphi port takes 0.6 to 1.1 |
+| `Wave_huge` | not run | over 20 |
+
 ## Left
+
+Wave is slower on 32 threads than on 4, where one run of `Wave_huge` took 13.9 s. The cause has not been profiled. Versions are
+made under one lock, and more threads ask for more of them.
 
 Wave's partial functions are single fields of 12 bits, which the Murphi port splits by key. Saturation therefore takes about
 four times as long. Splitting functions by key and sequences by position would also make most late values disappear.

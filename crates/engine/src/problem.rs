@@ -115,7 +115,7 @@ pub struct Tuning {
     /// then re-expands all surviving states, so it suits only very slow disks. See
     /// `journal/recovery.md`.
     pub no_sender_log: bool,
-    /// Never resize shards by the measured speed of their members. A simulation needs this to be
+    /// Never size shards, batches or samples by measured speeds. A simulation needs this to be
     /// deterministic. See `journal/balancing.md`.
     pub ignore_speeds: bool,
     /// Milliseconds between checkpoints; 10,000 by default. With 0, every level is saved before

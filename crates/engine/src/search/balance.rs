@@ -21,8 +21,10 @@ const MEMORY_DIVISOR: u64 = 8;
 const MAX_SPEED_BONUS: f64 = 1.1;
 /// The members' speeds are known once the average one has explored for this long.
 const MIN_TIMED_MICROS: u64 = 400_000;
-/// The share of its time for which the average member waits however the shards are sized.
-const UNAVOIDABLE_WAIT_SHARE: f64 = 0.35;
+/// The share of its time for which the average member waits however the shards are sized, and
+/// its increase with each doubling of the members: the slowest of many is slower by chance alone.
+const UNAVOIDABLE_WAIT_SHARE: f64 = 0.2;
+const WAIT_SHARE_PER_DOUBLING: f64 = 0.04;
 /// Resizing shards costs this share of exploring all stored entries.
 const RESIZING_COST: f64 = 0.3;
 /// Speeds are noisy, so shards are resized again only once the search has grown by this factor, or for
@@ -179,7 +181,9 @@ impl Balancer {
         match load.total_effort_micros / self.used_count {
             ..MIN_TIMED_MICROS => 0.0,
             mean_micros => {
-                1.0 - mean_micros as f64 / load.max_effort_micros as f64 - UNAVOIDABLE_WAIT_SHARE
+                1.0 - mean_micros as f64 / load.max_effort_micros as f64
+                    - UNAVOIDABLE_WAIT_SHARE
+                    - WAIT_SHARE_PER_DOUBLING * f64::from(self.used_count.ilog2())
             }
         }
     }

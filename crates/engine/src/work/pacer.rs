@@ -42,7 +42,9 @@ impl Pacer {
             let now = Instant::now();
             let time = now - std::mem::replace(&mut start, now);
             self.busy_time += time;
-            match time {
+            // The length of a batch decides the order of its successors, and so their tags.
+            let is_timed = !space.get_compiled().problem.tuning.ignore_speeds;
+            match if is_timed { time } else { Duration::ZERO } {
                 time if time > 2 * TARGET_BATCH_TIME => self.length = self.length.div_ceil(4),
                 time if time < TARGET_BATCH_TIME && batch.len() == full_length => {
                     self.length = MAX_BATCH_LENGTH.min(2 * self.length);

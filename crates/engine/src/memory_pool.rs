@@ -237,6 +237,13 @@ impl MemoryLease {
         }
     }
 
+    /// Stops a run outside any pool once its charged bytes exceed `limit`.
+    pub(crate) fn enforce_unmonitored_limit(&self) {
+        if self.pool.is_none() && self.get_charged_bytes() > self.limit {
+            self.stop_run(self.limit);
+        }
+    }
+
     pub(crate) fn get_charged_bytes(&self) -> u64 {
         self.charged_bytes.load(Relaxed)
     }

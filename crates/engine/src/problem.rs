@@ -138,7 +138,8 @@ pub struct Resources {
     pub thread_count: usize,
     /// Bound on the memory of the run, in bytes.
     pub memory_limit: u64,
-    /// The run's lease for `memory_limit`. Without one, the process is not measured.
+    /// The run's lease for `memory_limit`. Without one, the process is not measured, and only
+    /// the memory that the run charges counts against the limit.
     pub memory_lease: Option<Arc<MemoryLease>>,
     /// Bound on the size of the files in `directory`, in bytes. `None` selects half of the space
     /// that is free when the search begins.

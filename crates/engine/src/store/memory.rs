@@ -149,6 +149,7 @@ impl MemoryTracker for MemoryBudget {
             if charged_bytes * self.thread_count > MIN_HUGE_PAGE_USAGE {
                 self.lease.request_huge_pages();
             }
+            self.lease.enforce_unmonitored_limit();
         }
     }
 

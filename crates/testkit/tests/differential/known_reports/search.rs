@@ -24,7 +24,10 @@ fn thread_counts_change_no_result() {
                 ..create_plain_options()
             };
             options.tuning.widening_threshold = Some(16);
-            run_product(&text, &options).unwrap()
+            let mut result = run_product(&text, &options).unwrap();
+            // `execution` reports the worker count and the planning time, which are not results.
+            result.execution = None;
+            result
         });
         assert_eq!(
             (results[0].states, results[0].depth),

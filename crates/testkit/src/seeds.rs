@@ -49,6 +49,18 @@ fn read_variable(name: &str) -> Option<u64> {
     )
 }
 
+/// Calls `handle_item` for each of `items`, on threads outside the rayon pool: a rayon worker that
+/// waits inside the product would steal further items, and nest their runs without bound.
+pub fn run_in_parallel<T>(items: impl Iterator<Item = T> + Send, handle_item: impl Fn(T) + Sync) {
+    let items = Mutex::new(items);
+    let take_item = || items.lock().expect("no holder panics").next();
+    std::thread::scope(|scope| {
+        for _ in 0..rayon::current_num_threads() {
+            scope.spawn(|| std::iter::from_fn(take_item).for_each(&handle_item));
+        }
+    });
+}
+
 /// Runs `check` in parallel on `FLEETCHECK_SEED_COUNT` seeds (by default `default_count`) from
 /// `FLEETCHECK_FIRST_SEED` (by default 0), and panics with the seeds on which it panicked.
 /// `RAYON_NUM_THREADS` limits the threads.
@@ -56,23 +68,11 @@ pub fn check_seeds(default_count: u64, check: impl Fn(u64, &Statistics) + Sync) 
     let first_seed = read_variable("FLEETCHECK_FIRST_SEED").unwrap_or(0);
     let seed_count = read_variable("FLEETCHECK_SEED_COUNT").unwrap_or(default_count);
     let statistics = Statistics::default();
-    let (seeds, failed_seeds) = (
-        Mutex::new(first_seed..first_seed + seed_count),
-        Mutex::new(Vec::new()),
-    );
-    let take_seed = || seeds.lock().expect("no holder panics").next();
-    let run_worker = || {
-        while let Some(seed) = take_seed() {
-            if catch_unwind(AssertUnwindSafe(|| check(seed, &statistics))).is_err() {
-                eprintln!("seed {seed} failed");
-                failed_seeds.lock().expect("no holder panics").push(seed);
-            }
-        }
-    };
-    // Not on the rayon pool: a replay that waits there would steal further seeds, without bound.
-    std::thread::scope(|scope| {
-        for _ in 0..rayon::current_num_threads() {
-            scope.spawn(run_worker);
+    let failed_seeds = Mutex::new(Vec::new());
+    run_in_parallel(first_seed..first_seed + seed_count, |seed| {
+        if catch_unwind(AssertUnwindSafe(|| check(seed, &statistics))).is_err() {
+            eprintln!("seed {seed} failed");
+            failed_seeds.lock().expect("no holder panics").push(seed);
         }
     });
     let failed_seeds = failed_seeds.into_inner().expect("no holder panics");

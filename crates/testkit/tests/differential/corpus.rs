@@ -2,14 +2,15 @@
 
 use std::collections::HashMap;
 use std::path::Path;
+use std::sync::Mutex;
 
 use fleetcheck_engine::DeadlockMode;
 use fleetcheck_job::{
     JobError, PartialOrderReduction, PropertyKind, RunOptions, RunResult, Verdict,
 };
-use rayon::prelude::*;
 
 use fleetcheck_testkit::product::{create_plain_options, run_product};
+use fleetcheck_testkit::seeds::run_in_parallel;
 
 /// The models on which `docs/language.md` documents another verdict than Rumur's.
 const VERDICT_DIFFERENCES: [(&str, &str); 3] = [
@@ -117,10 +118,12 @@ fn every_result_that_rumur_measured_agrees() {
         .filter_map(|(row, details)| (details["origin"] == "rumur").then_some(row))
         .collect();
     assert!(!rows.is_empty());
-    let problems: Vec<_> = rows
-        .par_iter()
-        .flat_map_iter(|row| compare_model(&corpus, row))
-        .collect();
+    let problems = Mutex::new(Vec::new());
+    run_in_parallel(rows.iter(), |row| {
+        let model_problems = compare_model(&corpus, row);
+        problems.lock().unwrap().extend(model_problems);
+    });
+    let problems = problems.into_inner().unwrap();
     println!("compared {} models", rows.len());
     assert!(problems.is_empty(), "{}", problems.join("\n"));
 }

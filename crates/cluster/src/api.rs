@@ -74,11 +74,21 @@ pub struct RunStatus {
 impl RunStatus {
     /// See [`Run::get_result`].
     pub fn get_result(&self) -> Result<RunResult, JobError> {
+        self.create_result(false)
+    }
+
+    /// Returns the result for a caller that ends the run together with its cluster, and saves the
+    /// verdict in another log. The verdict may be a violation of random walks.
+    pub fn get_final_result(&self) -> Result<RunResult, JobError> {
+        self.create_result(true)
+    }
+
+    fn create_result(&self, has_ended: bool) -> Result<RunResult, JobError> {
         Ok(RunResult {
             queue_position: self.create_summary().queue_position,
             ..match self.run.outcome {
                 Some(_) => self.run.get_result()?,
-                None => (self.run).create_result(self.live.get_progress(self.run.id))?,
+                None => (self.run).create_result(self.live.get_progress(self.run.id), has_ended)?,
             }
         })
     }

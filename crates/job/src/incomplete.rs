@@ -32,12 +32,14 @@ impl Job {
 
 impl RunResult {
     /// Creates the result of a search in other processes that has reached `progress`. It parses the
-    /// model, and has only the fields of [`Self::create_incomplete`] if that fails.
+    /// model, and has only the fields of [`Self::create_incomplete`] if that fails. A violation of
+    /// random walks is the verdict only if `has_ended`, since a run that continues may replace it.
     pub fn describe_remote_search(
         spec: &RunSpec,
         levels: &[LedgerEntry],
         progress: Option<&Progress>,
         reason: &str,
+        has_ended: bool,
     ) -> Self {
         let mut result = Self::create_incomplete(spec, levels, reason);
         if let Ok((model, settings)) = parse_spec(spec, &StopFlag::default()) {
@@ -48,11 +50,12 @@ impl RunResult {
             add_progress(&mut result, &model, &settings, progress);
         }
         let walks = progress.and_then(|progress| progress.walks.as_ref());
-        result.adopt_walks(
-            walks
-                .map(|it| &it.result)
-                .or(spec.adjustments.announcement.as_ref()),
-        )
+        let (json, has_violation) = match (walks, &spec.adjustments.announcement) {
+            (Some(walks), _) => (Some(&walks.result), walks.violation.is_some()),
+            (None, announcement) => (announcement.as_ref(), announcement.is_some()),
+        };
+        result.has_unconfirmed_violation |= has_violation;
+        result.adopt_walks(json.filter(|_| has_ended || !has_violation))
     }
 }
 

@@ -202,11 +202,17 @@ impl Run {
     /// Returns the saved result. Without one, returns an incomplete result that is not saved.
     pub fn get_result(&self) -> Result<RunResult, JobError> {
         let ending = self.ending.as_ref();
-        self.create_result(ending.and_then(|ending| ending.progress.as_deref()))
+        let progress = ending.and_then(|ending| ending.progress.as_deref());
+        self.create_result(progress, self.outcome.is_some())
     }
 
-    /// As [`Self::get_result`], for a search that has reached `progress`.
-    pub(crate) fn create_result(&self, progress: Option<&Progress>) -> Result<RunResult, JobError> {
+    /// As [`Self::get_result`], for a search that has reached `progress`. Unless `has_ended`, a
+    /// violation of random walks is no verdict.
+    pub(crate) fn create_result(
+        &self,
+        progress: Option<&Progress>,
+        has_ended: bool,
+    ) -> Result<RunResult, JobError> {
         let Submission {
             spec,
             submitted_at_ms,
@@ -219,7 +225,7 @@ impl Run {
             None => RunResult::create_incomplete(spec, &self.ledger, reason),
             Some(end_ms) => RunResult {
                 elapsed_seconds: end_ms.saturating_sub(*submitted_at_ms) as f64 / 1e3,
-                ..RunResult::describe_remote_search(spec, &self.ledger, progress, reason)
+                ..RunResult::describe_remote_search(spec, &self.ledger, progress, reason, has_ended)
             },
         };
         let mut result = match &self.outcome {

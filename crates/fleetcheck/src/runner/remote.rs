@@ -72,7 +72,10 @@ impl RunFollower<'_> {
             }
         }
         match run {
-            Some(run) => create_result(&run, reason),
+            Some(run) if matches!(self, Self::Local(_)) && !stop.will_resume() => {
+                Ok(add_stop_reason(run.get_final_result()?, reason))
+            }
+            Some(run) => Ok(add_stop_reason(run.get_result()?, reason)),
             None => Ok(create_incomplete(reason.unwrap_or_default())),
         }
     }
@@ -84,7 +87,7 @@ impl RunFollower<'_> {
         stop: &StopCondition,
     ) -> Result<RunResult> {
         match self.follow_run(handle, stop)? {
-            (Some(run), reason) => create_result(&run, reason),
+            (Some(run), reason) => Ok(add_stop_reason(run.get_result()?, reason)),
             (None, reason) => Err(CommandError::Incomplete(reason.unwrap_or_default()).into()),
         }
     }
@@ -178,14 +181,13 @@ fn print_continuation(handle: RunHandle, file: &Path) {
     ));
 }
 
-fn create_result(status: &RunStatus, stop_reason: Option<String>) -> Result<RunResult> {
-    let result = status.get_result()?;
+fn add_stop_reason(result: RunResult, stop_reason: Option<String>) -> RunResult {
     let stop_reason = stop_reason.map(|reason| match result.queue_position {
         Some(position) => format!("{reason} while the run was queued at position {position}"),
         None => reason,
     });
-    Ok(RunResult {
+    RunResult {
         incomplete_reason: (result.incomplete_reason.clone()).map(|it| stop_reason.unwrap_or(it)),
         ..result
-    })
+    }
 }

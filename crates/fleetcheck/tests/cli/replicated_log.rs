@@ -80,14 +80,24 @@ pub fn copy_log(cluster: &TestCluster, node: usize) -> Vec<u8> {
 
 #[test]
 fn a_run_survives_the_loss_of_every_coordinator() {
+    // A closure may end before level 10.
+    for (order, min_level) in [("closure", 2), ("levels", 10)] {
+        check_loss_of_every_coordinator(order, min_level);
+    }
+}
+
+fn check_loss_of_every_coordinator(order: &str, min_level: u32) {
     let sandbox = Sandbox::new(OUTBOX);
-    let options = "--const UPDATE_COUNT=1 --symmetry off";
+    let options = &format!("--const UPDATE_COUNT=1 --symmetry off --search {order}");
     let expected = sandbox.check_model(options, 0);
     let mut cluster = TestCluster::start(&sandbox, 6);
+    sandbox.set_breakpoint("exploring", min_level);
     let run = cluster.submit_run(options);
-    cluster.step_run_until(8, |run| run.progress.depth >= 10);
+    cluster.wait_for_hits(6);
+    // The workers withhold their reports, so the run stays unfinished until they are released.
+    assert_eq!(cluster.run_command("runs", 0)[0]["phase"], "running");
     (0..3).for_each(|node| cluster.kill_node(node));
-    cluster.signal_node(8, Signal::CONT);
+    sandbox.remove_breakpoint();
     let result = cluster.wait_for_result(run, 0);
     assert_same_result(&result, &expected);
     assert!(cluster.get_status().leader.node_id >= 3);

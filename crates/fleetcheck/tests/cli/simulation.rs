@@ -262,6 +262,10 @@ fn a_cancelled_check_on_a_cluster_saves_the_violation_of_a_walk() {
         let status = Output::from(sandbox.create_command(&command).output().unwrap());
         (status.stdout).contains("a random walk shows that invariant \"counter does not wrap\"")
     });
+    let unsaved = cluster.run_command(&format!("wait {run} --timeout 1s"), 3);
+    assert_eq!(unsaved["verdict"], "incomplete");
+    assert_eq!(unsaved["saved"], false);
+    assert_eq!(unsaved["has_unconfirmed_violation"], true);
     cluster.cancel_run(run);
     let result = cluster.wait_for_result(run, 1);
     assert_eq!(result["saved"], true);

@@ -20,6 +20,8 @@ use crate::{EngineError, Resources, Strategy};
 const KEY_HEADROOM: usize = 2;
 /// A deeper search has a long counter, for which the analysis of cycles takes up to a second.
 const MAX_KEYED_DEPTH: u32 = 400;
+/// Each thread of the planner has uncharged memory, so it needs this much of the free memory.
+const FREE_BYTES_PER_PLANNER_THREAD: u64 = 64 << 20;
 
 pub struct Strategies {
     compiled: Arc<CompiledProblem>,
@@ -122,6 +124,8 @@ impl Strategies {
                 true => KEY_HEADROOM,
                 false => 1,
             };
+        let free_bytes = self.storage.budget.get_free_bytes();
+        let max_thread_count = (free_bytes / FREE_BYTES_PER_PLANNER_THREAD).max(1);
         let request = PlanRequest {
             incumbent: decode_plan(&ledger.strategy),
             seconds: task.seconds,
@@ -129,9 +133,8 @@ impl Strategies {
             min_probe_rate: task.min_probe_rate,
             min_trial_rate: task.min_trial_rate,
             // Trials are not charged, so they must fit beside the shards.
-            memory_limit: (self.storage.budget.get_free_bytes() / 4)
-                .max(self.storage.budget.get_available_bytes() / 16),
-            thread_count: self.capacity.thread_count as usize,
+            memory_limit: (free_bytes / 4).max(self.storage.budget.get_available_bytes() / 16),
+            thread_count: u64::from(self.capacity.thread_count).min(max_thread_count) as usize,
             key_thread_count: (ledger.get_level_count() < MAX_KEYED_DEPTH)
                 .then_some(total_thread_count * headroom),
             prefix_thread_count: match problem.full_width || search.planning.shortage_count > 0 {

@@ -50,10 +50,13 @@ Side by side at the end, three runs each:
 | 164760f | 17.3 to 21.6 | 11.6 to 14.6 | 8.7 to 11.7 | 19.5 to 24.3 |
 | Tables | 5.9 to 8.3 | 5.3 to 10.3 | 7.8 to 9.1 | 8.6 to 12.0 |
 
+**Warm-up.** A short search does not repay its tables, so each thread follows the trees for its first 16,384 rows. In a trial with 20,000
+rows (best of three), Zen with two nodes went from 0.39 to 0.19 s and LeastCircularSubstring from 0.16 to 0.10 s; 164760f took 0.27 and 0.10 s.
+
 ## What failed
 
 CCF's benchmark is up to a fifth slower: 30 to 33 s against 25 to 31. Its ledger has over 280,000 values, so a table on it is used a few times per entry.
-Letting the tables of elements try as long as those of rules made it 37 s. A slot per position of a sequence should remove the cause,
+Letting the tables of elements try as long as those of rules made it 37 s. Returning to the trees sooner took 36 s, and trees alone 34 s, beside 26 s with the tables. A slot per position of a sequence should remove the cause,
 and was not built.
 
 Neon's static model with three entries has 46 MB of tables per thread, and was only 1.5 times as fast in its first 15 s. It still takes

@@ -12,6 +12,9 @@ use fleetcheck_tla::frontend::{CheckedSpecification, export_value};
 use fleetcheck_tla::{Diagnostic, ErrorKind, SearchCounts};
 use fleetcheck_tla_model::{LoweredSpecification, LoweringOptions, lower_specification};
 
+/// See [`LoweringOptions::warmup_row_count`], and `journal/transition-tables.md` for the measurements.
+const WARMUP_ROW_COUNT: u64 = 1 << 14;
+
 pub(crate) struct TlaSource(pub Arc<CheckedSpecification>);
 
 impl SourceModel for TlaSource {
@@ -62,6 +65,7 @@ impl SourceModel for TlaSource {
             checks_liveness: request.checks_liveness,
             uses_symmetry: request.uses_symmetry,
             layout_hint: request.layout_hint.clone().unwrap_or_default(),
+            warmup_row_count: WARMUP_ROW_COUNT,
             skips_pilot: request.is_simulated,
             stop: stop.clone(),
             ..LoweringOptions::default()

@@ -120,6 +120,8 @@ pub struct TaskTables {
     undecided_rows: Vec<u32>,
     values: Vec<u32>,
     keys: Vec<u64>,
+    /// The rows of all batches so far.
+    row_count: u64,
 }
 
 /// What the tasks of some tables are.
@@ -139,6 +141,7 @@ impl TaskTables {
             undecided_rows: Vec::new(),
             values: Vec::new(),
             keys: Vec::new(),
+            row_count: 0,
         }
     }
 
@@ -150,6 +153,12 @@ impl TaskTables {
         self.groups.count_bytes()
     }
 
+    /// Counts the rows of `batch`. Returns whether it belongs to the warm-up, which uses no tables.
+    fn count_warmup_rows(&mut self, context: &TableContext, batch: Batch) -> bool {
+        self.row_count += batch.count_rows() as u64;
+        self.row_count < context.runner.warmup_row_count
+    }
+
     /// Adds the firings of all tasks in `batch` to `firings`.
     pub fn collect_firings(
         &mut self,
@@ -158,7 +167,7 @@ impl TaskTables {
         firings: &mut Vec<Firing>,
     ) -> Result<(), Halt> {
         let rows = 0..batch.count_rows() as u32;
-        if rows.len() < MIN_BATCH_LENGTH {
+        if self.count_warmup_rows(context, batch) || rows.len() < MIN_BATCH_LENGTH {
             let tasks = self.groups.tasks.clone().map(|task| task as u32);
             return context.run_tasks(tasks, batch, rows, firings);
         }
@@ -212,6 +221,12 @@ impl TaskTables {
         results: &mut Vec<Fallible<bool>>,
     ) {
         results.clear();
+        if self.count_warmup_rows(context, batch) {
+            return results.extend((0..batch.count_rows() as u32).map(|row| {
+                context.load_inputs(batch.get_row(row));
+                context.runner.test_predicates(self.groups.tasks.clone())
+            }));
+        }
         results.resize(batch.count_rows(), Ok(true));
         let (mut true_tasks, mut exact_rows) = (FxHashSet::default(), FxHashSet::default());
         for group in self.groups.begin_batch(context.runner, batch) {

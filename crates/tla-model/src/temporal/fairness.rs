@@ -6,6 +6,7 @@ use std::sync::Arc;
 use fleetcheck_model::{Fairness, FairnessKind, Instance, QueryKind};
 use fleetcheck_tla::{Binder, Builtin, ExprKind, Result};
 use itertools::Itertools;
+use rustc_hash::FxHashMap;
 
 use super::signature::SignatureWriter;
 use super::{TemporalChecks, add_predicate};
@@ -105,10 +106,12 @@ impl TemporalChecks {
     ) {
         let actions = std::mem::take(&mut self.fair_actions);
         let mut writer = SignatureWriter::default();
-        let signatures = (0..rules.len()).filter(|_| !actions.is_empty());
-        let rules_by_signature = signatures
-            .filter_map(|rule| Some((writer.write_closure(&rules[rule].action)?, rule)))
-            .into_group_map();
+        let mut rules_by_signature = FxHashMap::<_, Vec<usize>>::default();
+        for rule in (0..rules.len()).filter(|_| !actions.is_empty()) {
+            if let Some(signature) = writer.write_closure(&rules[rule].action) {
+                rules_by_signature.entry(signature).or_default().push(rule);
+            }
+        }
         // Then every path can be continued fairly, if the constraints are ignored.
         let mut is_machine_closed = !self.has_assumptions;
         let mut comparisons = Vec::new();

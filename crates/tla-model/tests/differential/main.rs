@@ -343,6 +343,7 @@ fn compare_specification(specification: &Specification, seed: u64, coverage: &mu
         // A small sample leaves most values to the overflow area.
         sampling_steps: Some([200, 5_000, 300_000][seed as usize % 3]),
         miss_window: [None, Some(4)][seed as usize % 2],
+        warmup_row_count: if seed % 7 == 6 { 24 } else { 0 },
         ..LoweringOptions::default()
     };
     loop {

@@ -112,8 +112,24 @@ pub fn adjust_shares(runs: &mut Runs, context: &mut Context) {
                 .for_each(|&worker| run.release_standby(worker, context));
         }
     }
-    let unserved = targets.iter().filter(|(_, target)| *target == 0);
-    rotate_long_guests(runs, unserved.map(|(id, _)| *id).collect(), &loads, context);
+    let unserved = list_unserved_runs(runs, &targets);
+    rotate_long_guests(runs, unserved, &loads, context);
+}
+
+/// Returns the runs of `targets` that get no share. A run that is not computing is left out while
+/// an earlier one of its submitter and priority waits for its share, so that they start in order.
+fn list_unserved_runs(runs: &Runs, targets: &[(RunId, usize)]) -> Vec<RunId> {
+    let (mut unserved, mut waiting_groups) = (Vec::new(), BTreeSet::new());
+    for &(id, target) in targets {
+        let run = &runs[&id];
+        let group = (&run.record.submitter, run.record.options.priority);
+        if target == 0 && (run.is_computing() || !waiting_groups.contains(&group)) {
+            unserved.push(id);
+        } else if target > 0 && !run.is_computing() && run.epochs.outcome.is_none() {
+            waiting_groups.insert(group);
+        }
+    }
+    unserved
 }
 
 fn count_share(run: &ActiveRun) -> usize {

@@ -209,3 +209,26 @@ fn faults_change_the_result_of_no_concurrent_run() {
     });
     statistics.assert_cases_occur(&["join", "adopted epoch", "suspension", "connection closed"]);
 }
+
+#[test]
+fn large_runs_of_one_submitter_start_in_order() {
+    // They arrive before the first run may lose workers, and only some of them will get a share.
+    let others = (0..6).map(|_| {
+        let mut run = create_run(SECOND, "nightly", create_workload(1.0));
+        run.options.min_workers = 1;
+        run
+    });
+    let world = World::run_scenario(Scenario {
+        other_runs: others.collect(),
+        ..Scenario::new(4, create_workload(20.0))
+    });
+    let get_start_time = |run| {
+        let mut events = world.scheduler_events.iter();
+        let start = events.find(|(_, event)| {
+            event.run == Some(run) && matches!(event.kind, EventKind::EpochStarted { .. })
+        });
+        start.unwrap().0
+    };
+    let start_times = Vec::from_iter((2..8).map(get_start_time));
+    assert!(start_times.is_sorted(), "{start_times:?}");
+}

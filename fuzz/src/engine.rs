@@ -10,8 +10,6 @@ use fleetcheck_testkit::members::{Cluster, assert_same_result, search_alone};
 
 use crate::{Target, describe_acceptance};
 
-/// A bound on the rounds that precede a fault. The search has more.
-const ROUND_COUNT: u8 = 28;
 const SAVED_LEVEL_COUNT: usize = 6;
 
 /// A replaced batch stops the search or changes nothing. An input is a byte that selects the
@@ -70,11 +68,17 @@ static PROBLEMS: LazyLock<[Problem; 2]> = LazyLock::new(|| {
     })
 });
 static EXPECTED: LazyLock<Summary> = LazyLock::new(|| search_alone(&PROBLEMS[0]));
+/// The rounds of the search before its last one.
+static ROUND_COUNT: LazyLock<usize> = LazyLock::new(|| {
+    let mut cluster = Cluster::new(&PROBLEMS[0], 2);
+    cluster.expect_result(&EXPECTED);
+    cluster.phases.len() - 1
+});
 
 /// Returns a search after the rounds that `selector` selects.
 fn start_search(selector: u8) -> Cluster {
     let mut cluster = Cluster::new(&PROBLEMS[usize::from(selector % 2)], 2);
-    cluster.run_until(|cluster| cluster.phases.len() == usize::from(selector / 2 % ROUND_COUNT));
+    cluster.run_until(|cluster| cluster.phases.len() == usize::from(selector / 2) % *ROUND_COUNT);
     cluster
 }
 

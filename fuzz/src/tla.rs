@@ -29,10 +29,10 @@ fn check_specification(input: &[u8]) -> String {
     let (config, text) = input.split_once('\0').unwrap_or(("", &input));
     let sources = Sources {
         witness: None,
-        file_name: "Model.tla",
+        file_name: "Dialect.tla",
         text,
         config: Some(&SourceFile {
-            name: "Model.cfg".to_owned(),
+            name: "Dialect.cfg".to_owned(),
             text: config.to_owned(),
         }),
         modules: &[],

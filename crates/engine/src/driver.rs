@@ -203,6 +203,16 @@ impl Driver {
         self.report.merge(executor.run_chunk(input, chunk)?)
     }
 
+    pub fn insert_early_batches(&mut self, batches: &[Vec<u8>]) -> Result<(), EngineError> {
+        match (&mut self.executor, batches) {
+            (_, []) => Ok(()),
+            (Some(executor), _) => executor.insert_early_batches(batches),
+            (None, _) => Err(EngineError::Internal(
+                "a member without shards received entries".into(),
+            )),
+        }
+    }
+
     /// Drops the shards and the checkpoint, which the search no longer uses.
     fn discard_shards(&mut self) {
         (self.checkpointer.iter_mut()).for_each(Checkpointer::remove_checkpoint);

@@ -22,7 +22,7 @@ const MAX_VALUE_WORDS: usize = 1 << 18;
 /// A round agrees on at most this many values.
 const MAX_NEW_VALUE_COUNT: usize = 4096;
 /// A part ends before it has more distinct values than this share of a sample.
-const SAMPLE_DIVISOR: usize = 12;
+const SAMPLE_DIVISOR: usize = 24;
 /// Ids are used if they take at most this share of the self-contained form of a batch.
 const MAX_SIZE_RATIO: f64 = 0.9;
 const TYPICAL_BATCH_LENGTH: usize = 512;
@@ -111,6 +111,11 @@ pub struct AgreedParts {
 pub struct NewValues(BTreeSet<(u32, Vec<u64>)>);
 
 impl NewValues {
+    /// Whether there were probably more values than a round agrees on.
+    pub fn is_full(&self) -> bool {
+        self.0.len() >= MAX_NEW_VALUE_COUNT
+    }
+
     pub fn merge(&mut self, mut other: Self) {
         self.0.append(&mut other.0);
         while self.0.len() > MAX_NEW_VALUE_COUNT {
@@ -158,6 +163,11 @@ impl AgreedParts {
                 part.values.extend(value);
             }
         }
+    }
+
+    /// Whether new values get no ids.
+    pub fn is_full(&self) -> bool {
+        self.count_value_words() >= MAX_VALUE_WORDS
     }
 
     fn count_value_words(&self) -> usize {
@@ -248,7 +258,7 @@ impl WireCodec {
             part.find_ids(ids, rows, targets);
         }
         let (mut others, mut length) = (Vec::new(), 0);
-        let is_full = self.agreed.count_value_words() >= MAX_VALUE_WORDS;
+        let is_full = self.agreed.is_full();
         for (position, row) in rows.words.chunks_exact(rows.stride).enumerate() {
             let coded_row = &mut coded[position * stride..][..stride];
             let Some(index) = coded_row[..parts.len()].iter().position(|&id| id == NO_ID) else {

@@ -157,6 +157,10 @@ impl Participant for Execution {
         self.get_participant().deliver_batch(round, batch)
     }
 
+    fn insert_early_batches(&self) -> Result<bool, EngineError> {
+        self.get_participant().insert_early_batches()
+    }
+
     fn is_stealing_enabled(&self) -> bool {
         self.get_participant().is_stealing_enabled()
     }

@@ -20,7 +20,9 @@ const MEMORY_DIVISOR: u64 = 8;
 /// members into stragglers; see `journal/flat-scale-out.md`.
 const MAX_SPEED_BONUS: f64 = 1.1;
 /// The members' speeds are known once the average one has explored for this long.
-const MIN_TIMED_MICROS: u64 = 400_000;
+const MIN_TIMED_MICROS: u64 = 60_000;
+/// Shards move for the speeds alone only once the slowest has explored for this long.
+const MIN_STRAGGLER_MICROS: u64 = 400_000;
 /// The share of its time for which the average member waits however the shards are sized, and
 /// its increase with each doubling of the members: the slowest of many is slower by chance alone.
 const UNAVOIDABLE_WAIT_SHARE: f64 = 0.2;
@@ -36,6 +38,8 @@ const MIN_TIMED_CORE_COUNT: u64 = 10_000;
 /// A stolen entry crosses the network twice. That pays only if expanding it costs more.
 const MIN_STEALING_NANOS_PER_ENTRY: u64 = 1000;
 const MIN_STEALING_GAIN_MICROS: u64 = 20_000;
+/// In a shorter level, the round trips of the thieves take longer than the work.
+const MIN_STEALING_LEVEL_MICROS: u64 = 20_000;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Balancer {
@@ -51,6 +55,11 @@ pub struct Balancer {
     entries_at_last_attempt: u64,
     /// The next survey sizes the shards by the members' speeds.
     has_straggler: bool,
+    /// Those of the last survey or sample, until they are adopted.
+    efforts: Vec<(u32, Effort)>,
+    /// Per member, its share by speed divided by its share by capacity; empty while unknown.
+    speed_factors: Vec<f64>,
+    pub fastest_member: u32,
 }
 
 impl Balancer {
@@ -90,9 +99,24 @@ impl Balancer {
             capacities[member] = self.capacities[member];
             self.used_count += 1;
         }
-        self.weights = compute_weights(&capacities);
-        self.total_weight = self.weights.iter().sum();
+        self.set_weights(&capacities);
         capacities
+    }
+
+    fn set_weights(&mut self, used_capacities: &[Capacity]) {
+        self.weights = compute_weights(used_capacities);
+        for (weight, factor) in self.weights.iter_mut().zip(&self.speed_factors) {
+            *weight = (*weight as f64 * factor).ceil() as u64;
+        }
+        self.total_weight = self.weights.iter().sum();
+    }
+
+    fn list_used_capacities(&self) -> Vec<Capacity> {
+        let members = self.capacities.iter().zip(&self.weights);
+        Vec::from_iter(members.map(|(&capacity, &weight)| match weight {
+            0 => Capacity::default(),
+            _ => capacity,
+        }))
     }
 
     /// Compares a member's shards with its share of the `total` entries of the closed levels. The
@@ -180,6 +204,7 @@ impl Balancer {
     fn estimate_resizing_gain(&self, load: Load) -> f64 {
         match load.total_effort_micros / self.used_count {
             ..MIN_TIMED_MICROS => 0.0,
+            _ if load.max_effort_micros < MIN_STRAGGLER_MICROS => 0.0,
             mean_micros => {
                 1.0 - mean_micros as f64 / load.max_effort_micros as f64
                     - UNAVOIDABLE_WAIT_SHARE
@@ -188,44 +213,54 @@ impl Balancer {
         }
     }
 
+    pub fn record_efforts(&mut self, efforts: Vec<(u32, Effort)>) {
+        let get_rank = |(member, effort): &(u32, Effort)| {
+            ((effort.entry_count << 16) / effort.micros.max(1), *member)
+        };
+        self.fastest_member = efforts.iter().map(get_rank).max().map_or(0, |rank| rank.1);
+        self.efforts = efforts;
+    }
+
     /// Scales the weights by the members' speeds, if a straggler caused the survey.
-    pub fn apply_speeds(&mut self, efforts: &[(u32, Effort)]) {
-        if !std::mem::take(&mut self.has_straggler) {
+    pub fn resize_shares(&mut self, tuning: &Tuning) {
+        if std::mem::take(&mut self.has_straggler) {
+            self.adopt_speeds(tuning);
+            self.set_weights(&self.list_used_capacities());
+        }
+    }
+
+    /// Lets the next weights follow the recorded efforts, if those are long enough.
+    pub fn adopt_speeds(&mut self, tuning: &Tuning) {
+        let efforts = std::mem::take(&mut self.efforts);
+        let total_micros: u64 = efforts.iter().map(|(_, effort)| effort.micros).sum();
+        if tuning.ignore_speeds || total_micros < MIN_TIMED_MICROS * self.used_count {
             return;
         }
-        let used = (self.capacities.iter().zip(&self.weights)).map(|(&capacity, &weight)| {
-            if weight > 0 {
-                capacity
-            } else {
-                Capacity::default()
-            }
-        });
-        self.weights = compute_weights(&Vec::from_iter(used));
-        self.total_weight = self.weights.iter().sum();
+        let weights = compute_weights(&self.list_used_capacities());
         // A member that explored too little to be timed counts as fast.
-        let mut speeds = vec![f64::INFINITY; self.weights.len()];
-        for &(member, effort) in efforts {
+        let mut speeds = vec![f64::INFINITY; weights.len()];
+        for (member, effort) in efforts {
             if effort.entry_count > 0 {
                 speeds[member as usize] = effort.entry_count as f64 / effort.micros as f64;
             }
         }
         // The fastest come first, so that what exceeds their bonus goes to the slower ones.
-        let mut members = Vec::from_iter(self.weights.iter_mut().zip(&speeds));
-        members.retain(|(weight, _)| **weight > 0);
-        members.sort_by(|left, right| {
-            (right.1 / *right.0 as f64).total_cmp(&(left.1 / *left.0 as f64))
+        let mut members = Vec::from_iter((0..weights.len()).filter(|&member| weights[member] > 0));
+        let get_relative_speed = |member: usize| speeds[member] / weights[member] as f64;
+        members.sort_by(|&left, &right| {
+            get_relative_speed(right).total_cmp(&get_relative_speed(left))
         });
-        let mut remaining_weight = self.total_weight as f64;
-        for index in 0..members.len() {
-            let remaining_speed: f64 = members[index..].iter().map(|member| member.1).sum();
-            let (weight, speed) = &mut members[index];
+        let mut remaining_weight = weights.iter().sum::<u64>() as f64;
+        self.speed_factors = vec![1.0; weights.len()];
+        for (index, &member) in members.iter().enumerate() {
+            let remaining_speed: f64 = members[index..].iter().map(|&other| speeds[other]).sum();
+            let weight = weights[member] as f64;
             // `min` ignores the NaN of an infinite speed.
-            let scaled = (remaining_weight * **speed / remaining_speed)
-                .min(MAX_SPEED_BONUS * **weight as f64);
+            let scaled =
+                (remaining_weight * speeds[member] / remaining_speed).min(MAX_SPEED_BONUS * weight);
             remaining_weight -= scaled;
-            **weight = (scaled as u64).max(1);
+            self.speed_factors[member] = scaled.max(1.0) / weight;
         }
-        self.total_weight = self.weights.iter().sum();
     }
 
     /// Decides from the previous level, which had `entry_count` entries, whether to steal.
@@ -233,6 +268,7 @@ impl Balancer {
         let mean_micros = load.total_unshared_micros / self.used_count;
         let is_profitable = 1000 * load.total_busy_micros
             > MIN_STEALING_NANOS_PER_ENTRY * entry_count
+            && mean_micros > MIN_STEALING_LEVEL_MICROS
             && load.max_unshared_micros
                 > mean_micros + (mean_micros / 3).max(MIN_STEALING_GAIN_MICROS);
         self.used_count > 1 && tuning.stealing.unwrap_or(is_profitable)
@@ -276,7 +312,8 @@ mod tests {
                 entry_count: 1000,
                 micros,
             });
-            balancer.apply_speeds(&Vec::from_iter((0..).zip(efforts)));
+            balancer.record_efforts(Vec::from_iter((0..).zip(efforts)));
+            balancer.resize_shares(&Tuning::default());
         }
         let mean = balancer.total_weight as f64 / seconds.len() as f64;
         let shares = balancer

@@ -1,7 +1,7 @@
 //! How the flat space is spread over the members: the key that selects the owner of a state, and the
 //! ids with which states travel. Both come from a sample, and change the cost but never a result.
 
-use fleetcheck_flat::{AgreedParts, KeyBits};
+use fleetcheck_flat::{AgreedParts, KeyBits, NewValues};
 use serde::{Deserialize, Serialize};
 
 use super::forecast::estimate_growth;
@@ -9,11 +9,17 @@ use super::ledger::Ledger;
 use crate::{Hook, Problem};
 
 /// The first sample of a search that has not widened is taken at this many entries per member.
-const MIN_ENTRIES_PER_MEMBER: u64 = 15_000;
+const MIN_ENTRIES_PER_MEMBER: u64 = 30_000;
 /// The next is taken when the search has grown by this factor.
-const SAMPLING_GROWTH_FACTOR: u64 = 3;
+const SAMPLING_GROWTH_FACTOR: u64 = 6;
 /// Moving an entry costs this share of exploring it.
 const MOVE_COST: f64 = 0.8;
+/// A key seems this much better on the sample that it was chosen for, and a move has fixed costs.
+const MIN_GAIN: f64 = 0.1;
+/// A later key rarely saves more than this share of the time.
+const MAX_EXPECTED_GAIN: f64 = 0.25;
+/// New parts repay their agreement if the rest of the search is this large, relative to the ledger.
+const MIN_GROWTH_FOR_PARTS: f64 = 0.5;
 
 /// Shards of different keys have nothing in common.
 #[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -42,7 +48,8 @@ pub struct DistributionProposal {
 impl DistributionProposal {
     /// Whether the key saves more in the rest of the search than moving every entry costs.
     pub fn is_worth_moving(&self, ledger: &Ledger, problem: &Problem) -> bool {
-        self.gain * estimate_growth(ledger) > MOVE_COST || problem.hooks.contains(Hook::ChangeKeys)
+        (self.gain - MIN_GAIN) * estimate_growth(ledger) > MOVE_COST
+            || problem.hooks.contains(Hook::ChangeKeys)
     }
 }
 
@@ -54,6 +61,8 @@ pub struct WireAgreement {
     pub parts: AgreedParts,
     /// The entries of the search at the last sample.
     sampled_entry_count: u64,
+    /// The last level had more new values than a round agrees on.
+    has_missing_values: bool,
 }
 
 impl WireAgreement {
@@ -71,14 +80,33 @@ impl WireAgreement {
             false => (SAMPLING_GROWTH_FACTOR * self.sampled_entry_count)
                 .max(MIN_ENTRIES_PER_MEMBER * member_count),
         };
-        ledger.strategy.plan.is_none() && member_count > 1 && ledger.entry_count > min_count
+        let growth = estimate_growth(ledger);
+        let can_pay = (MAX_EXPECTED_GAIN - MIN_GAIN) * growth > MOVE_COST
+            || self.needs_parts() && growth > MIN_GROWTH_FOR_PARTS
+            || problem.hooks.contains(Hook::ChangeKeys);
+        ledger.strategy.plan.is_none()
+            && member_count > 1
+            && ledger.entry_count > min_count
+            && can_pay
+    }
+
+    fn needs_parts(&self) -> bool {
+        self.has_missing_values || self.parts.is_full() || self.parts == AgreedParts::default()
+    }
+
+    /// Gives ids to the `new_values` of a round, which `is_level` or moves shards.
+    pub fn add_values(&mut self, new_values: NewValues, is_level: bool) {
+        if is_level {
+            self.has_missing_values = new_values.is_full();
+        }
+        self.parts.add_values(new_values);
     }
 
     /// Adopts the `parts` of a sample of `ledger`, unless the search `is_moving` and has parts: only
     /// those have the values of the earlier levels.
     pub fn record_sample(&mut self, parts: AgreedParts, ledger: &Ledger, is_moving: bool) {
         self.sampled_entry_count = ledger.entry_count;
-        if !is_moving || self.parts == AgreedParts::default() {
+        if !is_moving && self.needs_parts() || self.parts == AgreedParts::default() {
             (self.generation, self.parts) = (self.generation + 1, parts);
         }
     }

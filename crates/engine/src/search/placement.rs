@@ -54,7 +54,11 @@ fn scale(value: u64, numerator: u64, denominator: u64) -> u64 {
 
 /// Keeps the surviving shards that hold the most levels without overlapping. The rest of the hash
 /// space becomes empty shards of the members that own less than their share.
-pub fn assign_shards(mut survivors: Vec<Assignment>, capacities: &[Capacity]) -> ShardMap {
+pub fn assign_shards(
+    mut survivors: Vec<Assignment>,
+    capacities: &[Capacity],
+    weights: &[u64],
+) -> ShardMap {
     survivors.sort_by_key(|shard| (Reverse(shard.level_count), shard.owner, shard.range.start));
     survivors.truncate(MAX_SHARD_COUNT / 3);
     let mut kept = BTreeMap::<u64, Assignment>::new();
@@ -65,7 +69,6 @@ pub fn assign_shards(mut survivors: Vec<Assignment>, capacities: &[Capacity]) ->
         }
     }
     let mut shards = Vec::from_iter(kept.into_values());
-    let weights = compute_weights(capacities);
     let total_weight = weights.iter().sum();
     let targets = Vec::from_iter(
         weights
@@ -159,12 +162,16 @@ mod tests {
             thread_count: 1,
             memory_limit: 1 << 30,
         };
-        let mut map = assign_shards(Vec::new(), &[capacity; 600]);
+        let mut map = assign_shards(Vec::new(), &[capacity; 600], &[1; 600]);
         for member_count in [599, 400, 24, 23, 1] {
             let mut survivors = map.shards.clone();
             survivors.retain(|shard| shard.owner < member_count);
             survivors.iter_mut().for_each(|shard| shard.level_count = 1);
-            map = assign_shards(survivors.clone(), &vec![capacity; member_count as usize]);
+            map = assign_shards(
+                survivors.clone(),
+                &vec![capacity; member_count as usize],
+                &vec![1; member_count as usize],
+            );
             assert!(survivors.iter().all(|shard| {
                 map.shards[map.find_shard(shard.range.start)] == *shard
                     && map.shards[map.find_shard(shard.range.end - 1)] == *shard

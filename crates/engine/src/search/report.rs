@@ -100,7 +100,6 @@ pub enum StepResult {
     Level(LevelReport),
     Rank(RankReport),
     Plan(PlanReport),
-    Sample(Vec<Vec<u8>>),
     Distribution(DistributionProposal),
     Survey(SurveyReport),
     Audit(AuditReport),
@@ -125,10 +124,6 @@ impl Report {
             (Level(result), Level(other)) => result.merge(other),
             (Rank(result), Rank(other)) => result.merge(other),
             (Plan(result), Plan(other)) => result.merge(other),
-            (Sample(result), Sample(other)) => {
-                result.extend(other);
-                result.sort_unstable();
-            }
             (Survey(result), Survey(other)) => result.merge(other),
             (Audit(result), Audit(other)) => result.merge(other),
             (Liveness(result), Liveness(other)) => result.merge(other),

@@ -24,15 +24,15 @@ pub enum Step {
     Plan {
         next: LevelStep,
     },
-    /// Close the next level, and report a sample of the last one. The search then takes `width`, if
+    /// Close the next level, and send a sample of the last one to one member. The search then takes `width`, if
     /// there is one.
     Sample {
         width: Option<usize>,
     },
-    /// One member proposes a distribution of the flat space from the `samples` of all.
+    /// One member proposes a distribution of the flat space from the samples of all.
     Distribute {
+        proposer: u32,
         width: Option<usize>,
-        samples: Samples,
     },
     Survey(SurveyStep),
     /// Send the entries of the shards that the new map splits or moves.
@@ -59,16 +59,6 @@ pub struct SurveyStep {
     pub closes_next_level: bool,
 }
 
-/// The encoded entries of each member.
-#[derive(Clone, Serialize, Deserialize)]
-pub struct Samples(pub Vec<Vec<u8>>);
-
-impl std::fmt::Debug for Samples {
-    fn fmt(&self, formatter: &mut std::fmt::Formatter) -> std::fmt::Result {
-        write!(formatter, "{} samples", self.0.len())
-    }
-}
-
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct LevelStep {
     pub level: u32,
@@ -93,7 +83,11 @@ impl Step {
     pub fn consumes_traffic(&self) -> bool {
         matches!(
             self,
-            Self::Level(_) | Self::Rank { .. } | Self::Install | Self::Liveness(_)
+            Self::Level(_)
+                | Self::Rank { .. }
+                | Self::Distribute { .. }
+                | Self::Install
+                | Self::Liveness(_)
         ) || self.closes_next_level()
     }
 

@@ -224,7 +224,8 @@ pub fn create_map(
     }
     let mut owners = BTreeSet::from_iter(survivors.iter().map(|shard| shard.owner as usize));
     owners.extend(owners.is_empty().then_some(best_member));
-    placement::assign_shards(survivors, &balancer.select_members(ledger.width, owners))
+    let capacities = balancer.select_members(ledger.width, owners);
+    placement::assign_shards(survivors, &capacities, &balancer.weights)
 }
 
 #[cfg(test)]

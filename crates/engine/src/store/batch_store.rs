@@ -15,6 +15,9 @@ use super::memory::{MemoryAccount, Pressure, describe_spill_error};
 use super::record_file::RecordFile;
 use crate::EngineError;
 
+/// Inserting this much takes a few milliseconds, by which it can delay a stolen chunk.
+const MAX_EARLY_BYTES: usize = 64 << 10;
+
 /// The batches that were sent in one round.
 pub struct RoundBatches {
     resident: Mutex<(Vec<Vec<u8>>, MemoryAccount)>,
@@ -131,6 +134,21 @@ impl BatchStore {
             {}
         }
         Ok(())
+    }
+
+    /// Removes and returns some batches of the open `round`, and whether it has more. It returns none
+    /// under memory pressure, since their shards may be on disk.
+    pub fn take_early_batches(&self, round: u64) -> (Vec<Vec<u8>>, bool) {
+        let source = self.rounds.lock().get(&round).cloned();
+        let source = source.filter(|_| self.storage.budget.get_pressure() < Pressure::Tables);
+        let (mut batches, mut byte_count) = (Vec::new(), 0);
+        while byte_count < MAX_EARLY_BYTES
+            && let Some(batch) = source.as_ref().and_then(|it| it.pop_resident_batch())
+        {
+            byte_count += batch.len();
+            batches.push(batch);
+        }
+        (batches, byte_count >= MAX_EARLY_BYTES)
     }
 
     /// Removes and returns the batches of the rounds before `round`.

@@ -26,6 +26,8 @@ pub struct RoundInput<'a> {
 pub trait Executor: Send {
     fn run_step(&mut self, input: RoundInput) -> Result<Report, EngineError>;
     fn run_chunk(&mut self, input: RoundInput, chunk: &[u8]) -> Result<Report, EngineError>;
+    /// Inserts `batches` of the open round. The report of the next step counts them as received.
+    fn insert_early_batches(&mut self, batches: &[Vec<u8>]) -> Result<(), EngineError>;
     /// Records that every shard holds the levels below `level_count`.
     fn complete_levels(&mut self, level_count: u32);
     /// Returns the states that this member stores, which are concrete in the layered space.

@@ -246,15 +246,11 @@ fn expand_chunks<S: StateSpace>(
 ) -> RoundResult<Tally> {
     let (destinations, space) = (round.destinations, round.destinations.space);
     let slices = Vec::from_iter(round.split_chunks(chunks).into_iter().enumerate());
-    let offered_count = match step.is_stealing {
-        true => queue.count_offered_chunks(slices.len()),
-        false => 0,
-    };
     let mut expanded = round.run_tasks(&slices, |state, (index, slice)| {
         let (context, mut entries) = (&mut state.context, Vec::new());
         slice.read_entries(space, context, &mut entries)?;
         numbers.number_entries(space, &mut entries)?;
-        if *index >= offered_count || !queue.has_room() {
+        if !step.is_stealing || !queue.needs_chunk(slices.len() - index - 1) {
             return expand_entries(state, &entries, step, destinations);
         }
         let channel = Channel::Successors(step.level);

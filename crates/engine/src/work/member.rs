@@ -48,6 +48,8 @@ pub struct ShardExecutor<S: StateSpace> {
     numbers: LevelNumbers,
     shared_memory: MemoryAccount,
     effort: Effort,
+    /// Of the batches that were inserted before the step that consumes them.
+    early_report: Report,
     data_loss_count: u32,
 }
 
@@ -70,6 +72,7 @@ impl<S: StateSpace> ShardExecutor<S> {
             threads: Threads::new(capacity.thread_count as usize),
             shared_memory: MemoryAccount::new(&storage.budget),
             effort: Effort::default(),
+            early_report: Report::default(),
             data_loss_count: 0,
         }
     }
@@ -317,7 +320,27 @@ impl<S: StateSpace> ShardExecutor<S> {
 impl<S: StateSpace> Executor for ShardExecutor<S> {
     fn run_step(&mut self, input: RoundInput) -> Result<Report, EngineError> {
         let result = self.dispatch_step(input);
-        self.create_report(result)
+        let (mut report, early_report) = (
+            self.create_report(result)?,
+            std::mem::take(&mut self.early_report),
+        );
+        if !matches!(input.search.step, Step::Inventory) {
+            report.merge(early_report)?;
+        }
+        Ok(report)
+    }
+
+    fn insert_early_batches(&mut self, batches: &[Vec<u8>]) -> Result<(), EngineError> {
+        let start = Instant::now();
+        let result = self.open_round(None, None, |round| {
+            let destinations = round.destinations;
+            round.run_tasks(batches, |state, batch| {
+                state.insert_batch(batch, destinations)
+            })
+        });
+        self.effort.micros += start.elapsed().as_micros() as u64;
+        let report = self.create_report(result.map(|()| StepResult::None))?;
+        self.early_report.merge(report)
     }
 
     fn run_chunk(&mut self, input: RoundInput, chunk: &[u8]) -> Result<Report, EngineError> {

@@ -77,16 +77,8 @@ impl<S: StateSpace> Round<'_, S> {
         let destinations = self.destinations;
         for batches in batches {
             self.run_tasks(&vec![(); batches.count_batches()], |state, ()| {
-                let (Some(batch), mut entries) = (batches.pop_batch()?, Vec::new()) else {
-                    return Ok(());
-                };
-                let ThreadState {
-                    context, router, ..
-                } = state;
-                router.received += wire::tally_batch(&batch);
-                let channel =
-                    wire::decode_batch(destinations.space, context, &batch, &mut entries)?;
-                router.send_messages(channel, &entries, true, context, destinations)
+                (batches.pop_batch()?)
+                    .map_or(Ok(()), |batch| state.insert_batch(&batch, destinations))
             })?;
         }
         Ok(())

@@ -208,6 +208,18 @@ impl Router {
         self.flush_full_buffers(context, destinations)
     }
 
+    /// Sends `bytes`, which hold no entries, to another `member`.
+    pub fn send_opaque_batch<S: StateSpace>(
+        &mut self,
+        member: u32,
+        bytes: Vec<u8>,
+        destinations: &Destinations<S>,
+    ) -> RoundResult {
+        let batch = wire::compress_batch(destinations.space, bytes);
+        self.sent += wire::tally_opaque_batch(&batch);
+        Ok(destinations.outbox.send_batch(member as usize, batch)?)
+    }
+
     #[inline]
     pub fn flush_full_buffers<S: StateSpace>(
         &mut self,

@@ -12,9 +12,8 @@ const STOLEN_DIVISOR: usize = 8;
 const MAX_STOLEN_BYTES: usize = 256 << 10;
 /// The queue takes no more chunks once it holds this share of the memory limit.
 const MEMORY_DIVISOR: u64 = 16;
-/// Offering a chunk costs its encoding. A member offers this share of a level, and twice the share that
-/// thieves took of the last one.
-const MIN_OFFERED_SHARE: f64 = 0.25;
+/// Each request of a thief raises the number of chunks that wait in the queue by this.
+const STOCK_PER_REQUEST: usize = 2;
 
 #[derive(Default)]
 struct Queue {
@@ -23,10 +22,7 @@ struct Queue {
     pushed_bytes: u64,
     /// Copies of the stolen chunks, for the sender log.
     stolen_chunks: Vec<Vec<u8>>,
-    /// The chunks of the level, and those that thieves have taken.
-    chunk_count: usize,
-    stolen_count: usize,
-    last_stolen_share: f64,
+    request_count: usize,
     round: u64,
     /// Every chunk of the round has been pushed.
     is_complete: bool,
@@ -47,31 +43,19 @@ impl ChunkQueue {
         }
     }
 
-    /// Whether another chunk may be pushed. Otherwise its owner expands it at once.
-    pub fn has_room(&self) -> bool {
-        self.queue.lock().pushed_bytes < self.byte_limit
-    }
-
-    /// Returns how many of the `chunk_count` chunks of this round should be pushed.
-    pub fn count_offered_chunks(&self, chunk_count: usize) -> usize {
-        let queue = &mut *self.queue.lock();
-        queue.chunk_count = chunk_count;
-        match self.is_for_thieves_only {
-            true => chunk_count,
-            false => (chunk_count as f64 * (MIN_OFFERED_SHARE + 2.0 * queue.last_stolen_share))
-                .ceil() as usize,
-        }
+    /// Whether the owner should push its next chunk, after which `remaining_count` follow. Otherwise it
+    /// expands the chunk at once. A pushed chunk costs its encoding, so the stock follows the demand.
+    pub fn needs_chunk(&self, remaining_count: usize) -> bool {
+        let queue = self.queue.lock();
+        let stock_limit = (STOCK_PER_REQUEST * queue.request_count + 1).min(4 * remaining_count);
+        queue.pushed_bytes < self.byte_limit
+            && (self.is_for_thieves_only || queue.chunks.len() < stock_limit)
     }
 
     /// Empties the queue. Thieves are told to wait until it is complete.
     pub fn open_round(&self, round: u64) {
-        let queue = &mut *self.queue.lock();
-        *queue = Queue {
+        *self.queue.lock() = Queue {
             round,
-            last_stolen_share: match queue.chunk_count {
-                0 => queue.last_stolen_share,
-                chunk_count => queue.stolen_count as f64 / chunk_count as f64,
-            },
             ..Queue::default()
         };
     }
@@ -96,6 +80,7 @@ impl ChunkQueue {
     /// The reply holds a list of chunks.
     pub fn steal_chunks(&self, round: u64) -> StealReply {
         let queue = &mut *self.queue.lock();
+        queue.request_count += usize::from(round == queue.round);
         if round > queue.round
             || round == queue.round && !queue.is_complete && queue.chunks.is_empty()
         {
@@ -110,7 +95,6 @@ impl ChunkQueue {
             byte_count += chunk.as_ref().map_or(0, Vec::len);
             stolen.extend(chunk);
         }
-        queue.stolen_count += stolen.len();
         let reply = postcard::to_stdvec(&stolen).expect("bytes are serializable");
         queue.stolen_chunks.append(&mut stolen);
         StealReply::Chunk(reply)

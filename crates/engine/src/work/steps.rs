@@ -34,20 +34,25 @@ pub fn run_step<S: StateSpace>(
             StepResult::Rank(numbers.run_phase(round, input, *next, phase)?)
         }
         Step::Sample { .. } => {
-            let sample = level_sample::sample_level(round, &input.search.ledger)?;
-            StepResult::Sample(vec![sample])
+            let proposer = input.search.select_proposer(&space.get_compiled().problem);
+            if proposer != input.member {
+                let sample = level_sample::sample_level(round, &input.search.ledger)?;
+                let router = &mut round.threads.get_first_state(space).router;
+                router.send_opaque_batch(proposer, sample, destinations)?;
+            }
+            StepResult::Survey(SurveyReport {
+                pieces: Vec::new(),
+                efforts: vec![(input.member, effort)],
+            })
         }
-        Step::Distribute { .. } if input.search.map.shards[0].owner != input.member => {
-            StepResult::None
-        }
-        Step::Distribute { width, samples } => {
+        Step::Distribute { proposer, .. } if *proposer != input.member => StepResult::None,
+        Step::Distribute { width, .. } => {
+            let mut samples = round.receive_opaque_batches(input.batches)?;
+            samples.push(level_sample::sample_level(round, &input.search.ledger)?);
+            samples.sort_unstable();
             let context = &mut round.threads.get_first_state(space).context;
             let member_count = input.search.count_owners(*width);
-            StepResult::Distribution(space.propose_distribution(
-                context,
-                &samples.0,
-                member_count,
-            )?)
+            StepResult::Distribution(space.propose_distribution(context, &samples, member_count)?)
         }
         Step::Survey(survey) => StepResult::Survey(SurveyReport {
             pieces: round.visit_shards(|state, shard| {

@@ -10,6 +10,7 @@ use rayon::{Scope, ThreadPool, ThreadPoolBuilder};
 use super::pacer::Pacer;
 use super::router::{Destinations, Router};
 use super::sampler::Sampler;
+use super::wire;
 use crate::error::{RoundError, RoundResult};
 use crate::search::findings::Findings;
 use crate::search::report::Merge;
@@ -42,6 +43,15 @@ impl<S: StateSpace> ThreadState<S> {
             task_count: 0,
             findings: Findings::new(space.get_compiled().get_description()),
         }
+    }
+
+    /// Passes the messages of another member's `batch` to their shards.
+    pub fn insert_batch(&mut self, batch: &[u8], destinations: &Destinations<S>) -> RoundResult {
+        let (context, mut entries) = (&mut self.context, Vec::new());
+        self.router.received += wire::tally_batch(batch);
+        let channel = wire::decode_batch(destinations.space, context, batch, &mut entries)?;
+        self.router
+            .send_messages(channel, &entries, true, context, destinations)
     }
 }
 

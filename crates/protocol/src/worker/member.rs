@@ -47,6 +47,8 @@ pub struct Member {
     steal_requests: Vec<(usize, u64)>,
     /// Rounds for which this member has started `run_round`.
     started_round_count: u64,
+    /// Batches have been delivered that the engine may not have inserted.
+    has_early_batches: bool,
     round_batch_bytes: u64,
     reported_compute_time: Duration,
     last_round_cost: RoundCost,
@@ -83,6 +85,7 @@ impl Member {
             drained_round_counts: vec![0; neighbors.len()],
             steal_requests: Vec::new(),
             started_round_count: 0,
+            has_early_batches: false,
             round_batch_bytes: 0,
             reported_compute_time: effects.metrics.compute_time,
             last_round_cost: RoundCost::default(),
@@ -93,6 +96,10 @@ impl Member {
 
     /// Returns the next call into the engine. No step may be running.
     pub fn take_step(&mut self, effects: &mut Effects) -> Option<Step> {
+        if !self.has_urgent_step() && self.can_insert_batches() {
+            self.has_early_batches = false;
+            return Some(Step::InsertEarlyBatches);
+        }
         if let Some(thief) = &mut self.thief {
             if let Some(chunk) = thief.take_chunk() {
                 effects.metrics.stolen_chunk_count += 1;
@@ -109,6 +116,16 @@ impl Member {
     }
 
     pub fn has_step(&self) -> bool {
+        self.has_urgent_step() || self.can_insert_batches()
+    }
+
+    /// Whether the member waits for others, and can spend that time on the batches that have arrived.
+    fn can_insert_batches(&self) -> bool {
+        self.has_early_batches
+            && (self.thief.is_some() || self.barrier.get_pending_stage().is_some())
+    }
+
+    fn has_urgent_step(&self) -> bool {
         self.next_step.is_some() || self.thief.as_ref().is_some_and(Thief::is_ready)
     }
 
@@ -123,6 +140,7 @@ impl Member {
                 self.has_begun = true;
                 self.next_step = Some(Step::RunRound);
             }
+            StepResult::BatchesInserted { has_more } => self.has_early_batches |= has_more,
             StepResult::Idle => self.start_stealing(),
             StepResult::Report(report) => self.enter_barrier(report, effects.metrics.compute_time),
             StepResult::Advanced(advance, progress) => {
@@ -234,7 +252,10 @@ impl Member {
             });
         }
         for link in 0..self.neighbors.len() {
-            while let Some(items) = self.router.take_packet(link) {
+            while let Some(items) = self
+                .router
+                .take_packet(link, self.barrier.get_pending_stage().is_some())
+            {
                 self.send_items(link, items, effects);
             }
         }
@@ -259,6 +280,7 @@ impl Member {
                 check_destination(batch.destination as usize, &self.assignment)?;
                 if let Some(batch) = self.router.receive_batch(link, batch) {
                     participant.deliver_batch(batch.round, batch.data.into_vec())?;
+                    self.has_early_batches = true;
                 }
             }
             Item::Marker(marker) => {

@@ -14,6 +14,10 @@ use crate::message::{Batch, Item, Marker};
 const WINDOW_PACKETS: u64 = 4;
 /// Packets per link that a stage may queue before it applies backpressure.
 const QUEUE_PACKETS: u64 = 2;
+/// What is still queued when the last member enters a barrier delays all, so a packet leaves at this
+/// size, and at the smaller one while its sender only waits.
+const FLUSH_BYTES: u64 = 56 << 10;
+const IDLE_FLUSH_BYTES: u64 = 16 << 10;
 
 struct Channel {
     neighbor: Neighbor,
@@ -129,11 +133,17 @@ impl Router {
         }
     }
 
-    /// Removes the next packet of `link`, if it is full or a marker waits, and credit allows.
-    pub fn take_packet(&mut self, link: usize) -> Option<Vec<Item>> {
+    /// Removes the next packet of `link`, if it is long enough or a marker waits, and credit allows.
+    pub fn take_packet(&mut self, link: usize, is_idle: bool) -> Option<Vec<Item>> {
         let is_window_full = self.is_window_full(link);
         let channel = &mut self.channels[link];
-        let is_due = channel.queued_marker_count > 0 || channel.queued_bytes >= self.packet_bytes;
+        let is_due = channel.queued_marker_count > 0
+            || channel.queued_bytes
+                >= self.packet_bytes.min(if is_idle {
+                    IDLE_FLUSH_BYTES
+                } else {
+                    FLUSH_BYTES
+                });
         if !is_due || is_window_full {
             return None;
         }

@@ -42,6 +42,7 @@ pub(super) enum Step {
     },
     RunRound,
     RunChunk(Vec<u8>),
+    InsertEarlyBatches,
     TakeReport,
     AdvanceRound {
         merged_report: Vec<u8>,
@@ -54,6 +55,9 @@ pub(super) enum StepResult {
     EpochBegun,
     /// The member has no work left, and may steal.
     Idle,
+    BatchesInserted {
+        has_more: bool,
+    },
     Report(Vec<u8>),
     Advanced(Advance, Option<Progress>),
     Encoded(Outcome),
@@ -160,6 +164,9 @@ fn execute_step(
             participant.run_chunk(&chunk, outbox)?;
             StepResult::Idle
         }
+        Step::InsertEarlyBatches => StepResult::BatchesInserted {
+            has_more: participant.insert_early_batches()?,
+        },
         Step::TakeReport => StepResult::Report(participant.take_report()),
         Step::AdvanceRound {
             merged_report,

@@ -64,17 +64,10 @@ pub fn propose_distribution(
     fastrand::Rng::with_seed(0).shuffle(&mut shuffled);
     let (entries, mut states) = (shuffled.concat(), Vec::new());
     space.unpack_cores(context, &entries, &mut states);
-    let mut tags = space.rule_tags.as_ref().map(|_| {
+    let tags = space.rule_tags.as_ref().map(|_| {
         let tags = space.view_entries(&entries);
         Vec::from_iter(tags.iterate_column(length - 1).map(|tag| tag as u32))
     });
-
-    let level_states = states.clone();
-    advance_states(
-        space,
-        &mut context.evaluator,
-        (&mut states, tags.as_deref_mut()),
-    );
 
     let description = space.compiled.get_description();
     let key_word_count = description.key_word_count.unwrap_or(space.word_count);
@@ -91,7 +84,7 @@ pub fn propose_distribution(
 
     // Successors have the values that the next level needs.
     let (raw_codec, converter) = (space.codecs.get_codec(0), &mut context.converter);
-    converter.encode_states(raw_codec, &[successors, level_states].concat());
+    converter.encode_states(raw_codec, &[successors, states].concat());
     let rows = Rows::new(
         &converter.entries[..],
         converter.get_entry_length(raw_codec),
@@ -111,43 +104,6 @@ pub fn propose_distribution(
         gain: 1.0 - cost / current_cost,
         parts,
     })
-}
-
-/// Lets `states` take some random steps, so that they resemble those of later levels. No two meet.
-fn advance_states(
-    space: &FlatSpace,
-    evaluator: &mut Evaluator,
-    (states, mut tags): (&mut [u64], Option<&mut [u32]>),
-) {
-    let (word_count, mut random) = (space.word_count, fastrand::Rng::with_seed(0));
-    let hash_state = |state: &[u64]| xxhash_rust::xxh3::xxh3_64(bytemuck::cast_slice(state));
-    let mut visited = foldhash::HashSet::from_iter(states.chunks_exact(word_count).map(hash_state));
-    let mut order = Vec::new();
-    for _ in 0..12 {
-        for (batch_index, batch) in states.chunks_mut(64 * word_count).enumerate() {
-            evaluator.fire_rules(batch, false, None);
-            let expansion = &mut evaluator.expansion;
-            (space.compiled).canonicalize_states(expansion.get_successors_mut());
-            order.clear();
-            order.extend(0..expansion.get_transitions().len());
-            random.shuffle(&mut order);
-            let mut moved = 0u64;
-            for &index in &order {
-                let transition = &expansion.get_transitions()[index];
-                let (source, target) = (
-                    transition.source as usize,
-                    &expansion.get_successors()[index * word_count..][..word_count],
-                );
-                if moved >> source & 1 == 0 && visited.insert(hash_state(target)) {
-                    moved |= 1 << source;
-                    batch[source * word_count..][..word_count].copy_from_slice(target);
-                    if let Some((tags, rule_tags)) = tags.as_mut().zip(space.rule_tags.as_ref()) {
-                        tags[64 * batch_index + source] = rule_tags[transition.rule as usize];
-                    }
-                }
-            }
-        }
-    }
 }
 
 /// Adds the steps from a prefix of `states` to `steps`, and returns some of the successors.

@@ -97,18 +97,21 @@ impl<F: FnOnce(&mut Vec<u8>) + Send> Outbox for EditingOutbox<'_, F> {
     }
 }
 
-fn compute_edited_round(cluster: &Cluster, edit: impl FnOnce(&mut Vec<u8>) + Send) -> Vec<u8> {
+fn compute_edited_round(
+    cluster: &Cluster,
+    edit: impl FnOnce(&mut Vec<u8>) + Send,
+) -> Result<Vec<u8>, EngineError> {
     let edit_batch = Mutex::new(Some(edit));
     let outbox = EditingOutbox {
         cluster,
         edit_batch,
     };
-    cluster.compute_round_through(&outbox).unwrap()
+    cluster.compute_round_through(&outbox)
 }
 
 fn generate_batch(seed: u64) -> Vec<u8> {
     let mut input = vec![seed as u8];
-    compute_edited_round(&start_search(seed as u8), |batch| input.extend(&*batch));
+    compute_edited_round(&start_search(seed as u8), |batch| input.extend(&*batch)).unwrap();
     input
 }
 
@@ -116,8 +119,10 @@ fn check_batch(input: &[u8]) -> String {
     let (&selector, replacement) = input.split_first().unwrap_or((&0, &[]));
     let mut cluster = start_search(selector);
     let report = compute_edited_round(&cluster, |batch| *batch = replacement.to_vec());
-    assert_eq!(cluster.close_round(&report).unwrap(), None);
-    let result = cluster.finish_search();
+    let result = report.and_then(|report| {
+        assert_eq!(cluster.close_round(&report).unwrap(), None);
+        cluster.finish_search()
+    });
     match &result {
         Ok(summary) => assert_same_result(summary, &EXPECTED),
         Err(error) => assert!(matches!(error, EngineError::Internal(_)), "{error}"),

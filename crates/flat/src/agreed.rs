@@ -6,27 +6,28 @@
 use std::collections::BTreeSet;
 use std::ops::Range;
 
-use hashbrown::HashTable;
 use serde::{Deserialize, Serialize};
 
 use crate::codec::split_at_words;
-use crate::hash::hash_words;
+use crate::dictionary::{Dictionary, DictionaryScratch};
+use crate::hash::create_word_keys;
 use crate::packed_rows::validate_packed_rows;
 use crate::portable::MAX_WORD_COUNT;
-use crate::{
-    Rows, create_mask, pack_rows, read_rows, specialize_constant, unpack_rows, write_rows,
-};
+use crate::{Rows, create_mask, pack_rows, read_rows, unpack_rows, write_rows};
 
 /// The values of all parts take at most this many words, since every member receives and holds them.
 const MAX_VALUE_WORDS: usize = 1 << 18;
 /// A round agrees on at most this many values.
 const MAX_NEW_VALUE_COUNT: usize = 4096;
-/// A part ends before it has more distinct values than this share of a sample.
-const SAMPLE_DIVISOR: usize = 24;
+/// A part ends before it has more distinct values than this share of a sample. Smaller parts need fewer
+/// agreements, so the first divisor that makes batches smaller wins.
+const SAMPLE_DIVISORS: [usize; 2] = [24, 12];
 /// Ids are used if they take at most this share of the self-contained form of a batch.
 const MAX_SIZE_RATIO: f64 = 0.9;
 const TYPICAL_BATCH_LENGTH: usize = 512;
-const NO_ID: u64 = u64::MAX;
+/// The ids of this many rows are looked up together, while the rows are in the first cache.
+const BLOCK_LENGTH: usize = 128;
+const NO_ID: u64 = 0;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 struct Part {
@@ -49,48 +50,6 @@ impl Part {
     #[inline(always)]
     fn select_words<'a>(&'a self, row: &'a [u64]) -> impl Iterator<Item = u64> + 'a {
         (row[self.first_word..].iter().zip(&self.masks)).map(|(word, mask)| word & mask)
-    }
-
-    #[inline(always)]
-    fn get_value(&self, id: u32) -> &[u64] {
-        &self.values[id as usize * self.masks.len()..][..self.masks.len()]
-    }
-
-    /// Writes the id of the value of each of `rows`, or `NO_ID`.
-    fn find_ids<'a>(
-        &self,
-        ids: &HashTable<u32>,
-        rows: Rows<&[u64]>,
-        targets: impl Iterator<Item = &'a mut u64>,
-    ) {
-        specialize_constant!(self.masks.len(), LENGTH in 1 | 2 | 3 | 4 | 5 | 6 => {
-            let length = if LENGTH == 0 { self.masks.len() } else { LENGTH };
-            let masks = &self.masks[..length];
-            for (row, target) in rows.words.chunks_exact(rows.stride).zip(targets) {
-                let words = &row[self.first_word..][..length];
-                let get_word = |index: usize| words[index] & masks[index];
-                let is_equal = |&id: &u32| {
-                    let value = &self.values[id as usize * length..][..length];
-                    (0..length).fold(0, |bits, index| bits | value[index] ^ get_word(index)) == 0
-                };
-                let id = ids.find(hash_value((0..length).map(get_word)), is_equal);
-                *target = id.map_or(NO_ID, |&id| id.into());
-            }
-        });
-    }
-
-    /// Adds the value of each of `ids` to its row. Returns `None` if an id has none.
-    fn resolve_ids(&self, ids: impl Iterator<Item = u64>, rows: Rows<&mut [u64]>) -> Option<()> {
-        let value_count = self.count_values() as u64;
-        specialize_constant!(self.masks.len(), LENGTH in 1 | 2 | 3 | 4 | 5 | 6 => {
-            let length = if LENGTH == 0 { self.masks.len() } else { LENGTH };
-            for (row, id) in rows.words.chunks_exact_mut(rows.stride).zip(ids) {
-                let value = (id < value_count).then(|| &self.values[id as usize * length..][..length])?;
-                let words = &mut row[self.first_word..][..length];
-                (0..length).for_each(|index| words[index] |= value[index]);
-            }
-        });
-        Some(())
     }
 
     fn count_values(&self) -> usize {
@@ -128,13 +87,21 @@ impl AgreedParts {
     /// Cuts the first `word_count` words of `sample` into parts, which get the values of the sample.
     /// Returns no parts if the self-contained form is about as small.
     pub fn from_sample(sample: Rows<&[u64]>, word_count: usize) -> Self {
-        let parts = cut_parts(sample, word_count).into_iter().map(|bits| {
-            let mut part = Part::new(bits);
-            let rows = sample.words.chunks_exact(sample.stride);
-            let values = rows.map(|row| Vec::from_iter(part.select_words(row)));
-            part.values = BTreeSet::from_iter(values).into_iter().flatten().collect();
-            part
-        });
+        let mut divisors = SAMPLE_DIVISORS.into_iter();
+        (divisors.find_map(|divisor| Self::cut_sample(sample, word_count, divisor)))
+            .unwrap_or_default()
+    }
+
+    fn cut_sample(sample: Rows<&[u64]>, word_count: usize, divisor: usize) -> Option<Self> {
+        let parts = cut_parts(sample, word_count, divisor)
+            .into_iter()
+            .map(|bits| {
+                let mut part = Part::new(bits);
+                let rows = sample.words.chunks_exact(sample.stride);
+                let values = rows.map(|row| Vec::from_iter(part.select_words(row)));
+                part.values = BTreeSet::from_iter(values).into_iter().flatten().collect();
+                part
+            });
         let mut codec = WireCodec::default();
         codec.add_values(&Self {
             word_count,
@@ -145,10 +112,7 @@ impl AgreedParts {
         let (mut with_ids, mut without_ids) = (Vec::new(), Vec::new());
         codec.write_rows(batch, &mut with_ids, &mut NewValues::default());
         write_rows(batch, &mut without_ids);
-        match with_ids.len() as f64 <= MAX_SIZE_RATIO * without_ids.len() as f64 {
-            true => codec.agreed,
-            false => Self::default(),
-        }
+        (with_ids.len() as f64 <= MAX_SIZE_RATIO * without_ids.len() as f64).then_some(codec.agreed)
     }
 
     /// Gives ids to `new_values`, as far as there is room.
@@ -180,8 +144,8 @@ impl AgreedParts {
 }
 
 /// Returns consecutive ranges of bits, each as long as its distinct values in `sample` allow.
-fn cut_parts(sample: Rows<&[u64]>, word_count: usize) -> Vec<Range<usize>> {
-    let max_class_count = (sample.get_row_count() / SAMPLE_DIVISOR).max(2);
+fn cut_parts(sample: Rows<&[u64]>, word_count: usize, divisor: usize) -> Vec<Range<usize>> {
+    let max_class_count = (sample.get_row_count() / divisor).max(2);
     // Rows have the same class if they agree in the bits of the open part.
     let (mut classes, mut class_count) = (vec![0; sample.get_row_count()], 1);
     let (mut parts, mut start, mut refined) = (Vec::new(), 0, Vec::new());
@@ -211,33 +175,47 @@ fn cut_parts(sample: Rows<&[u64]>, word_count: usize) -> Vec<Range<usize>> {
     parts
 }
 
-/// One member's copy of [`AgreedParts`], with an index from values to ids.
+/// One member's copy of [`AgreedParts`]. All members insert the same values in the same order, so their
+/// dictionaries give the same ids.
 #[derive(Default)]
 pub struct WireCodec {
     agreed: AgreedParts,
-    ids: Vec<HashTable<u32>>,
+    dictionaries: Vec<Dictionary>,
 }
 
 impl WireCodec {
     /// Adopts the values that `agreed` has gained since the last call.
     pub fn add_values(&mut self, agreed: &AgreedParts) {
-        if self.ids.is_empty() {
+        if self.dictionaries.is_empty() {
+            let word_keys = create_word_keys(agreed.word_count);
             self.agreed = agreed.clone();
-            self.ids.resize_with(agreed.parts.len(), HashTable::new);
+            for part in &mut self.agreed.parts {
+                part.values.clear();
+                self.dictionaries.push(Dictionary::new(
+                    part.first_word,
+                    part.masks.clone(),
+                    &word_keys,
+                ));
+            }
         }
-        let parts = self.agreed.parts.iter_mut().zip(&mut self.ids);
-        for ((part, ids), source) in parts.zip(&agreed.parts) {
-            part.values.extend(&source.values[part.values.len()..]);
-            let hash_value = |&id: &u32| hash_value(part.get_value(id).iter().copied());
-            for id in ids.len() as u32..part.count_values() as u32 {
-                ids.insert_unique(hash_value(&id), id, hash_value);
+        let (mut row, mut scratch) = (vec![0; agreed.word_count], DictionaryScratch::default());
+        let parts = self.agreed.parts.iter_mut().zip(&self.dictionaries);
+        for ((part, dictionary), source) in parts.zip(&agreed.parts) {
+            for value in source.values[part.values.len()..].chunks_exact(part.masks.len()) {
+                part.values.extend(value);
+                row[part.first_word..][..value.len()].copy_from_slice(value);
+                dictionary.intern_values(&row, row.len(), &mut [0], &mut scratch);
             }
         }
     }
 
     pub fn get_used_bytes(&self) -> usize {
-        let index_bytes: usize = self.ids.iter().map(HashTable::allocation_size).sum();
-        index_bytes + 8 * self.agreed.count_value_words()
+        let dictionary_bytes: usize = self
+            .dictionaries
+            .iter()
+            .map(Dictionary::get_used_bytes)
+            .sum();
+        dictionary_bytes + 8 * self.agreed.count_value_words()
     }
 
     fn get_coded_stride(&self, stride: usize) -> usize {
@@ -253,9 +231,15 @@ impl WireCodec {
         }
         let stride = self.get_coded_stride(rows.stride);
         let mut coded = vec![0; rows.get_row_count() * stride];
-        for (index, (part, ids)) in parts.iter().zip(&self.ids).enumerate() {
-            let targets = coded.chunks_exact_mut(stride).map(|row| &mut row[index]);
-            part.find_ids(ids, rows, targets);
+        let mut scratch = DictionaryScratch::default();
+        let blocks = rows.words.chunks(BLOCK_LENGTH * rows.stride);
+        for (block, coded) in blocks.zip(coded.chunks_mut(BLOCK_LENGTH * stride)) {
+            for (index, dictionary) in self.dictionaries.iter().enumerate() {
+                let hashes = &mut [0; BLOCK_LENGTH][..block.len() / rows.stride];
+                dictionary.find_ids(block, rows.stride, hashes, &mut scratch);
+                (coded.chunks_exact_mut(stride).zip(&scratch.ids))
+                    .for_each(|(row, &id)| row[index] = id.into());
+            }
         }
         let (mut others, mut length) = (Vec::new(), 0);
         let is_full = self.agreed.is_full();
@@ -301,8 +285,12 @@ impl WireCodec {
         unpack_rows(&packed, coded_stride, 0..row_count, &mut coded);
         let mut rows = vec![0; row_count * stride];
         let coded = Rows::new(&coded[..], coded_stride);
-        for (index, part) in parts.iter().enumerate() {
-            part.resolve_ids(coded.iterate_column(index), Rows::new(&mut rows, stride))?;
+        for (index, dictionary) in self.dictionaries.iter().enumerate() {
+            let ids = coded.words.chunks_exact(coded_stride).map(|row| row[index]);
+            if ids.clone().fold(0, u64::max) > dictionary.get_entry_count() as u64 {
+                return None;
+            }
+            dictionary.resolve_ids(ids, &mut rows, stride);
         }
         for offset in 0..stride - word_count {
             (rows
@@ -315,10 +303,4 @@ impl WireCodec {
         }
         Some(rows)
     }
-}
-
-/// The table takes its bucket from the low bits, which `hash_words` mixes least.
-#[inline(always)]
-fn hash_value(words: impl Iterator<Item = u64>) -> u64 {
-    hash_words(words).rotate_left(26)
 }

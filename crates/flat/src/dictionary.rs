@@ -190,11 +190,26 @@ impl Dictionary {
         totals: &mut [u64],
         scratch: &mut DictionaryScratch,
     ) {
+        self.find_ids(states, word_count, totals, scratch);
+        if !scratch.missed_rows.is_empty() {
+            self.insert_missed_values(states, word_count, scratch);
+        }
+    }
+
+    /// Like [`Self::intern_values`], but an unknown value gets the id 0.
+    #[inline]
+    pub fn find_ids(
+        &self,
+        states: &[u64],
+        word_count: usize,
+        totals: &mut [u64],
+        scratch: &mut DictionaryScratch,
+    ) {
         specialize_constant!(self.masks.len(), LENGTH in 1 | 2 | 3 | 4 | 5 | 6 | 7 | 8 => {
             self.find_values::<LENGTH>(states, word_count, totals, scratch)
         });
-        if !scratch.missed_rows.is_empty() {
-            self.insert_missed_values(states, word_count, scratch);
+        for &row in &scratch.missed_rows {
+            scratch.ids[row as usize] = 0;
         }
     }
 

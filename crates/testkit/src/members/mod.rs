@@ -152,6 +152,8 @@ impl Cluster {
         for member in &self.members {
             member.engine.run_round(outbox)?;
             reports.push(member.engine.take_report());
+            // The batches of the later members wait for the next round.
+            member.engine.insert_early_batches()?;
         }
         self.members[0].engine.merge_reports(&reports)
     }

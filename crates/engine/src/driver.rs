@@ -140,6 +140,10 @@ impl Driver {
             self.strategy = strategy;
         }
         if matches!(self.search.step, Step::Plan { .. }) {
+            // All others would wait for it.
+            if self.search.balancer.is_slow(self.member as usize) {
+                return Ok(Report::default());
+            }
             let start = Instant::now();
             let proposal = self.strategies.propose_plan(&self.search, self.member)?;
             let elapsed = start.elapsed();

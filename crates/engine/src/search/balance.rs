@@ -83,6 +83,11 @@ impl Balancer {
         self.leaving_members.contains(&member)
     }
 
+    /// Whether `member` is known to be slower than its capacity suggests. Some member never is.
+    pub fn is_slow(&self, member: usize) -> bool {
+        (self.speed_factors.get(member)).is_some_and(|&factor| factor < 0.99)
+    }
+
     pub fn has_spare_member(&self) -> bool {
         (self.used_count as usize) < self.capacities.len() - self.leaving_members.len()
     }

@@ -52,7 +52,7 @@ pub struct Execution {
     pub workers_used: usize,
     pub workers_available: usize,
     pub planning_ms: u64,
-    /// Why it does not use sets, or more workers.
+    /// Why it does not use sets or more workers, and the variable or formula that slows it.
     pub causes: Vec<String>,
 }
 

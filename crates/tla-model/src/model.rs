@@ -19,6 +19,8 @@ const MIN_CACHE_BYTES: u64 = 2 << 20;
 /// The caches are measured after this many calls, or this many evaluated nodes.
 const CALLS_PER_CHECK: u32 = 1 << 6;
 const STEPS_PER_CHECK: u64 = 1 << 18;
+/// The profile is updated after this many expanded states and evaluated nodes together.
+const PROFILE_INTERVAL: u64 = 1 << 18;
 
 pub struct TlaModel {
     description: Description,
@@ -70,6 +72,10 @@ impl Model for TlaModel {
 
     fn create_learner(&self) -> Option<Box<dyn Learner>> {
         (self.has_learner).then(|| Box::new(TreeLearner::new(self.template.runner.clone())) as _)
+    }
+
+    fn list_slow_paths(&self) -> Vec<String> {
+        self.template.runner.tasks.profile.list_slow_paths()
     }
 
     fn run_start_state(&self, index: usize, state: &mut [u64], _covers: &mut [u8]) -> Outcome {
@@ -128,6 +134,9 @@ pub struct TlaExpander {
     memory: Option<MemoryAccount>,
     call_count: u32,
     checked_step_count: u64,
+    /// The expanded states that the profile lacks, and the step count at its last update.
+    unprofiled_state_count: u64,
+    profiled_step_count: u64,
     /// Those of discarded machines.
     remarks: Vec<String>,
     stop: Arc<AtomicBool>,
@@ -143,6 +152,8 @@ impl TlaExpander {
             memory: None,
             call_count: 0,
             checked_step_count: 0,
+            unprofiled_state_count: 0,
+            profiled_step_count: 0,
             remarks: Vec::new(),
             stop: template.runner.evaluator.stop.clone(),
         }
@@ -167,6 +178,24 @@ impl TlaExpander {
             self.checked_step_count = self.template.runner.evaluator.step_count;
         }
         (self.memory.iter_mut()).for_each(|memory| memory.set_bytes(bytes));
+    }
+
+    fn update_profile(&mut self, expanded_states: &[u64]) {
+        let Some(Machine { runner, .. }) = &mut self.machine else {
+            return;
+        };
+        let (codec, step_count) = (
+            &runner.evaluator.reader.inputs.codec,
+            runner.evaluator.step_count,
+        );
+        self.unprofiled_state_count += (expanded_states.len() / codec.layout.word_count) as u64;
+        if self.unprofiled_state_count + step_count.abs_diff(self.profiled_step_count)
+            >= PROFILE_INTERVAL
+        {
+            let state_count = std::mem::take(&mut self.unprofiled_state_count);
+            (runner.tasks.profile).add_counts(state_count, &mut runner.task_work, codec);
+            self.profiled_step_count = step_count;
+        }
     }
 
     /// Values and local codes are valid only until the next call.
@@ -211,6 +240,7 @@ impl Expander for TlaExpander {
         let machine = self.get_machine();
         machine.load_states(states);
         machine.fire_rules(expansion);
+        self.update_profile(states);
     }
 
     fn fire_first_rule(

@@ -12,6 +12,7 @@ use crate::compiler::Compiler;
 use crate::compiler::nodes::{create_builtin, create_node, remove_caches};
 use crate::evaluator::Evaluator;
 use crate::handlers::split_handlers;
+use crate::profile::SourceLabels;
 use crate::symmetry::Asymmetries;
 use crate::temporal::{TemporalChecks, compile_temporal_checks};
 use crate::value::{Group, MAX_GROUP_ORDER, Value, import_value};
@@ -47,6 +48,7 @@ pub struct System {
     pub group: Group,
     pub temporal: TemporalChecks,
     pub unsupported: Vec<Diagnostic>,
+    pub labels: SourceLabels,
 }
 
 #[derive(Clone, Copy)]
@@ -99,6 +101,7 @@ pub fn compile_system(
             false => TemporalChecks::default(),
         },
         unsupported: compiler.unsupported,
+        labels: SourceLabels::default(),
     };
     // A view with all variables merges no states, but its other parts can still fail.
     let has_all_variables = |view: &mut View| view.variables.len() == specification.variables.len();
@@ -135,6 +138,7 @@ pub fn compile_system(
     };
     let mut rules = split_action(next);
     (system.temporal).resolve_fairness(&mut rules, &mut split_action, has_constraints);
+    system.labels = SourceLabels::new(specification, &rules);
     system.rules = rules;
     Ok((system, evaluator))
 }

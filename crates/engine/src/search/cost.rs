@@ -31,7 +31,11 @@ pub fn describe_execution(search: &Search, compiled: &CompiledProblem) -> Execut
         ),
         _ => None,
     };
-    let causes = space_cause.into_iter().chain(width_cause.map(String::from));
+    let slow_paths = (is_long && plan.is_none()).then(|| compiled.problem.model.list_slow_paths());
+    let causes = space_cause
+        .into_iter()
+        .chain(slow_paths.unwrap_or_default())
+        .chain(width_cause.map(String::from));
     Execution {
         space: plan.map_or(Space::Flat, |_| Space::Sets),
         workers_used: balancer.used_count.max(1) as usize,

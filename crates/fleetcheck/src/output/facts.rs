@@ -100,17 +100,14 @@ fn list_search_facts(result: &RunResult) -> Vec<Fact> {
     let transitions = result
         .transitions
         .map(|count| HumanCount(count).to_string());
-    let execution = (result.execution.iter()).flat_map(|execution| {
-        std::iter::once(crate::progress::format_execution(execution))
-            .chain(execution.causes.clone())
-    });
+    let execution = crate::progress::list_execution_details(result.execution.as_ref());
     let digest = (result.verdict != Verdict::Incomplete).then(|| result.state_digest.clone());
     vec![
         ("states", vec![states]),
         ("transitions", Vec::from_iter(transitions)),
         ("state digest", Vec::from_iter(digest)),
         ("reductions", vec![format_reductions(result)]),
-        ("search", execution.collect()),
+        ("search", execution),
         ("assumptions", quote_names(&result.bounds.assumptions)),
     ]
 }

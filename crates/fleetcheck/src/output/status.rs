@@ -13,7 +13,7 @@ use itertools::Itertools;
 use super::values::format_overrides;
 
 use crate::console::HumanCount;
-use crate::progress::format_extent;
+use crate::progress::{format_extent, get_causes};
 
 /// The number of recent levels and of recent events that are shown.
 const RECENT_COUNT: usize = 10;
@@ -84,6 +84,11 @@ pub fn format_live_run(status: &RunStatus) -> String {
             status.member_count,
             status.eviction_count
         ));
+        sections.extend(
+            get_causes(progress)
+                .iter()
+                .map(|cause| format!("note: {cause}")),
+        );
         sections.push(format_levels(&status.levels));
         let rows = (live.workers.iter())
             .map(|worker| [vec![worker.node.to_string()], format_worker(worker)].concat());

@@ -44,6 +44,7 @@ pub struct ProgressDisplay {
     last_update_time: Instant,
     history: ProgressHistory,
     has_announced: bool,
+    has_shown_causes: bool,
 }
 
 impl ProgressDisplay {
@@ -59,6 +60,16 @@ impl ProgressDisplay {
             last_update_time: start_time,
             history: ProgressHistory::default(),
             has_announced: false,
+            has_shown_causes: false,
+        }
+    }
+
+    /// Prints a line that later updates do not replace.
+    fn print_line(&self, text: &str) {
+        match &self.line {
+            Some(line) => line.suspend(|| print_stderr(text)),
+            None if IS_HIDDEN.get() => {}
+            None => print_stderr(text),
         }
     }
 
@@ -68,7 +79,6 @@ impl ProgressDisplay {
         let elapsed = self.start_time.elapsed();
         self.history.record_progress(progress, elapsed);
         if let Some(violation) = get_announcement(progress)
-            && !IS_HIDDEN.get()
             && !std::mem::replace(&mut self.has_announced, true)
         {
             let text = format!(
@@ -76,9 +86,15 @@ impl ProgressDisplay {
                  shortest one; stop it to get this one.",
                 elapsed.as_secs()
             );
-            match &self.line {
-                Some(line) => line.suspend(|| print_stderr(&text)),
-                None => print_stderr(&text),
+            self.print_line(&text);
+        }
+        let causes = get_causes(progress);
+        if elapsed >= LOG_INTERVAL
+            && !causes.is_empty()
+            && !std::mem::replace(&mut self.has_shown_causes, true)
+        {
+            for cause in causes {
+                self.print_line(&format!("[{} s] note: {cause}", elapsed.as_secs()));
             }
         }
         let interval = if self.line.is_some() {
@@ -151,6 +167,11 @@ fn get_announcement(progress: &Progress) -> Option<&str> {
     progress.walks.as_ref()?.violation.as_deref()
 }
 
+/// See [`Execution::causes`].
+pub fn get_causes(progress: &Progress) -> &[String] {
+    progress.execution.as_ref().map_or(&[], |it| &it.causes)
+}
+
 /// Formats what a run has found so far.
 pub fn format_finding(progress: &Progress) -> Option<String> {
     match get_announcement(progress) {
@@ -161,7 +182,7 @@ pub fn format_finding(progress: &Progress) -> Option<String> {
 }
 
 /// Formats the state space, and the workers unless there is only one.
-pub fn format_execution(execution: &Execution) -> String {
+fn format_execution(execution: &Execution) -> String {
     let space = match execution.space {
         Space::Flat => "state by state",
         Space::Sets => "on sets",
@@ -170,6 +191,12 @@ pub fn format_execution(execution: &Execution) -> String {
         (_, 1) => space.to_owned(),
         (used, available) => format!("{space}, {used} of {available} workers"),
     }
+}
+
+/// Lists the state space with the workers, and then the causes.
+pub fn list_execution_details(execution: Option<&Execution>) -> Vec<String> {
+    let causes = execution.iter().flat_map(|it| it.causes.clone());
+    Vec::from_iter(execution.map(format_execution).into_iter().chain(causes))
 }
 
 /// Formats the phase of a search and how far it is.

@@ -66,3 +66,31 @@ Next == \/ \E p \in 1..9 : count[p] < 9 /\ count' = [count EXCEPT ![p] = @ + 1] 
         assert_eq!(result["execution"]["space"], "sets");
     }
 }
+
+/// Every state has its own value of `log`, so no evaluation of `IsBounded` recurs.
+#[test]
+fn a_flat_search_names_the_variable_and_the_formula_that_slow_it() {
+    let sandbox = Sandbox::new("");
+    sandbox.write_file(
+        "Log.tla",
+        r"---- MODULE Log ----
+EXTENDS Naturals, Sequences
+VARIABLES limit, log
+Init == limit = 60 /\ log = <<>>
+Next == \E item \in 1..3 : log' = Append(log, item) /\ UNCHANGED limit
+IsBounded == \A i, j \in DOMAIN log : log[i] + log[j] + i < limit + Len(log)
+====
+",
+    );
+    sandbox.write_file("Log.cfg", "INIT Init NEXT Next INVARIANT IsBounded");
+    let command = "check Log.tla --threads 1 --deadline 12s --report report.html";
+    let output = sandbox.run_command(command, 3);
+    for text in [
+        output.stderr,
+        output.stdout,
+        sandbox.read_file("report.html"),
+    ] {
+        assert_contains(&text, "variable log has at least");
+        assert_contains(&text, "invariant IsBounded (Log.tla:6) takes the most");
+    }
+}

@@ -11,7 +11,10 @@ use crate::console::HumanCount;
 use crate::dashboard::monitor::{ListedRun, Monitor};
 use crate::output::facts::Fact;
 use crate::output::html::render_facts;
-use crate::progress::{ProgressHistory, Sample, format_duration, format_finding, format_forecast};
+use crate::progress::{
+    ProgressHistory, Sample, format_duration, format_finding, format_forecast,
+    list_execution_details,
+};
 
 const SHOWN_LEVEL_COUNT: usize = 12;
 
@@ -61,6 +64,10 @@ fn list_facts(run: &RunStatus, history: &ProgressHistory) -> Vec<Fact> {
             Vec::from_iter(format_forecast(progress, history)),
         ),
         ("so far", vec![finding]),
+        (
+            "search",
+            list_execution_details(progress.execution.as_deref()),
+        ),
         ("workers", vec![run.member_count.to_string()]),
     ]
 }

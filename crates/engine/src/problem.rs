@@ -76,25 +76,21 @@ impl Problem {
     }
 
     /// Translates the model for a search on sets, or returns why there can be none.
-    pub fn create_symbolic_model(
-        &self,
-        stop: &Arc<AtomicBool>,
-    ) -> Result<SymbolicModel, &'static str> {
+    pub fn create_symbolic_model(&self, stop: &Arc<AtomicBool>) -> Result<SymbolicModel, String> {
         if matches!(self.reduction, Reduction::Stubborn(_)) {
-            return Err("stubborn sets select the rules of single states");
+            return Err("stubborn sets select the rules of single states".to_owned());
         }
         let Some(program) = self.model.get_program() else {
             let learn_model = |learner| SymbolicModel::learn_model(&*self.model, learner, stop);
             return self.model.create_learner().and_then(learn_model).ok_or(
                 "the specification has a SYMMETRY, VIEW or ACTION_CONSTRAINT, a temporal formula \
-                 on steps, too many values or initial states, or fewer than 2 or over 4,096 fields",
+                 on steps, too many values or initial states, or fewer than 2 or over 4,096 fields"
+                    .to_owned(),
             );
         };
         let scalarsets = self.symmetry.as_ref().map(|group| group.get_layout());
-        SymbolicModel::new(program, scalarsets, stop).ok_or(
-            "the model has a loop or recursion without a small static bound, fewer than 2 or over \
-             4,096 fields, or a symmetry group with over 1,024 conjugacy classes",
-        )
+        SymbolicModel::new(program, scalarsets, stop)
+            .ok_or_else(|| SymbolicModel::describe_obstacle(program, stop))
     }
 }
 

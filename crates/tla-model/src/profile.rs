@@ -2,7 +2,7 @@
 
 use std::sync::{Mutex, MutexGuard};
 
-use fleetcheck_tla::{Span, Specification};
+use fleetcheck_tla::{Expr, Named, Span, Specification};
 use itertools::Itertools;
 
 use crate::layout::Codec;
@@ -36,6 +36,18 @@ impl SourceLabels {
                 format_label("action", &action.name, action.span)
             }
         };
+        // The span of the formula lies in the configuration.
+        let format_invariant = |Named { name, formula }: &Named<Expr>| {
+            let definition = specification
+                .definitions
+                .iter()
+                .rfind(|it| it.name == *name);
+            format_label(
+                "invariant",
+                name,
+                definition.map_or(formula.span, |it| it.span),
+            )
+        };
         let definitions = rules.iter().map(|rule| rule.definitions.last());
         Self {
             variables: specification.variables.clone(),
@@ -43,7 +55,7 @@ impl SourceLabels {
                 .flat_map(|(count, definition)| vec![format_rule(definition); count])
                 .collect(),
             invariants: (specification.invariants.iter())
-                .map(|it| format_label("invariant", &it.name, it.formula.span))
+                .map(format_invariant)
                 .collect(),
         }
     }

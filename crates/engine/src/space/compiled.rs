@@ -28,7 +28,7 @@ pub struct CompiledProblem {
     /// At least the orbits that this member's sets have gained in the running round, which no level holds yet.
     pub round_orbit_count: Mutex<u128>,
     /// Built when it is first needed. The error says why the model does not suit sets.
-    symbolic_model: Mutex<Option<Result<Arc<SymbolicModel>, &'static str>>>,
+    symbolic_model: Mutex<Option<Result<Arc<SymbolicModel>, String>>>,
 }
 
 impl CompiledProblem {
@@ -75,7 +75,7 @@ impl CompiledProblem {
     }
 
     /// Returns why the model cannot run on sets, if that is known.
-    pub fn find_set_obstacle(&self) -> Option<&'static str> {
+    pub fn find_set_obstacle(&self) -> Option<String> {
         match self.problem.may_use_sets() {
             true => self.symbolic_model.lock().clone()?.err(),
             false => self.problem.create_symbolic_model(&self.stop.flag).err(),

@@ -4,12 +4,21 @@ use std::process::Stdio;
 
 use rustix::process::{Pid, Signal, kill_process};
 
-use crate::support::{COUNTER, LASSO, LONG_RUNNING, Output, Sandbox, assert_contains};
+use crate::support::{
+    COUNTER, LASSO, LONG_RUNNING, Output, Sandbox, assert_contains, read_after_marker,
+};
+
+const UNBOUNDED_LOOP: &str = r#"var x: 0 .. 100000; y: 0 .. 100000;
+startstate x := 0; y := 0; end;
+rule "count" x < 3 ==> x := x + 1; end;
+rule "catch up" while y < x do y := y + 1; end; end;
+"#;
 
 #[test]
 fn forced_sets_that_cannot_run_are_refused_with_the_reason() {
     for (model, options, reason) in [
         (COUNTER, "", "fewer than 2"),
+        (UNBOUNDED_LOOP, "", "\"catch up\" in line 4 has a loop"),
         (LASSO, "--por stubborn --skip-liveness", "stubborn sets"),
     ] {
         let command = format!("check model.m --space sets {options}");
@@ -83,13 +92,13 @@ IsBounded == \A i, j \in DOMAIN log : log[i] + log[j] + i < limit + Len(log)
 ",
     );
     sandbox.write_file("Log.cfg", "INIT Init NEXT Next INVARIANT IsBounded");
-    let command = "check Log.tla --threads 1 --deadline 12s --report report.html";
-    let output = sandbox.run_command(command, 3);
-    for text in [
-        output.stderr,
-        output.stdout,
-        sandbox.read_file("report.html"),
-    ] {
+    let mut command = sandbox.create_command("check Log.tla --threads 1 --report report.html");
+    command.stdout(Stdio::piped()).stderr(Stdio::piped());
+    let mut child = command.spawn().unwrap();
+    read_after_marker(child.stderr.take().unwrap(), "note: ");
+    kill_process(Pid::from_child(&child), Signal::INT).unwrap();
+    let output = Output::from(child.wait_with_output().unwrap());
+    for text in [output.stdout, sandbox.read_file("report.html")] {
         assert_contains(&text, "variable log has at least");
         assert_contains(&text, "invariant IsBounded (Log.tla:6) takes the most");
     }

@@ -2,6 +2,7 @@
 
 use std::sync::atomic::AtomicBool;
 
+use fleetcheck_model::Instance;
 use fleetcheck_model::analysis::{Analysis, merge_masks};
 use fleetcheck_model::ir::{Command, Condition, Expr, Operator, Program};
 
@@ -112,6 +113,21 @@ impl<'a> Translator<'a> {
             .iter()
             .map(|rule| self.translate_rule(rule)))
         .collect()
+    }
+
+    /// Returns the first rule or property that has no terms.
+    pub fn find_untranslatable_instance(&mut self) -> Option<Instance> {
+        let program = self.program;
+        if let Some(rule) = program
+            .rules
+            .iter()
+            .find(|it| self.translate_rule(it).is_none())
+        {
+            return Some(rule.instance.clone());
+        }
+        let mut properties = program.invariants.iter().chain(&program.liveness);
+        let property = properties.find(|it| self.translate_condition(it).is_none())?;
+        Some(property.instance.clone())
     }
 
     fn translate_rule(&mut self, rule: &Command) -> Option<RuleTerms> {

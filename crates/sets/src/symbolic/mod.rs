@@ -133,6 +133,25 @@ impl SymbolicModel {
         (model.compute_term_depth() <= MAX_TERM_DEPTH).then_some(model)
     }
 
+    /// Describes why [`Self::new`] has refused `program`.
+    pub fn describe_obstacle(program: &Program, stop: &AtomicBool) -> String {
+        if !(2..=MAX_FIELD_COUNT).contains(&program.layout.get_fields().len()) {
+            return "the model has fewer than 2 or over 4,096 fields".to_owned();
+        }
+        let slices = Slices::new(&program.layout);
+        let terms = Terms::new(slices.positions.clone(), 1);
+        match Translator::new(program, &terms, &slices, stop).find_untranslatable_instance() {
+            Some(instance) if !stop.load(std::sync::atomic::Ordering::Relaxed) => format!(
+                "{:?} in line {} has a loop or recursion without a small static bound, or too much code",
+                instance.name, instance.line
+            ),
+            _ => {
+                "the model has too much code, or a symmetry group with over 1,024 conjugacy classes"
+                    .to_owned()
+            }
+        }
+    }
+
     fn compute_term_depth(&self) -> u32 {
         let mut depths: Vec<u32> = Vec::new();
         for term in (0..self.terms.count_terms() as u32).map(TermId) {

@@ -50,3 +50,5 @@ states of the outbox models, on 4 cores of a loaded machine, three runs each:
 
 Overlapping one stage alone gained nothing for Murphi, against the guess: the threads still slept at two barriers per MiB.
 TLA+ is now bound by the interpreter, which is sequential because each step needs the state before it.
+
+On 320,000 TLA+ lines, five later runs read 95,000 to 115,000 a second. The interpreter's thread has a flat profile, led by allocation.

@@ -25,6 +25,16 @@ acknowledgement that is one too wide. The other five, and a sequence number that
 
 `check --deadline 20s` on 4 threads returned all six, and announced five at 2 s and one at 6 s.
 
+Two more defects were written after all tuning. With 20 seeds each, and TLC confined to one core:
+
+| Defect | `simulate`, limit 8 s | TLC, limit 12 s | `check --deadline 20s` |
+|---|---|---|---|
+| Sequence number wraps, again | 0.43 s | 4.4 s | Announced at 3 s |
+| A sequence number is reused behind a backlog | 0.55 s | 2 of 20 seeds | Announced at 2 s |
+| No version check from version 3 and token 4 on | 7 of 20 seeds | None | Not found |
+
+The last needs a race after two counters are both high. Guidance rewards single values, not pairs; pairs are not tried.
+
 ## Choosing a step
 
 A step fires rules in a random order until one moves, because most successors would be thrown away. It draws an action first and then an
@@ -32,6 +42,8 @@ instance, so an action with many parameters does not drown the others. Native co
 
 On the nine TLA+ benchmark specifications that gives 0.43 to 0.47 million steps a second by geometric mean, over 4 s with compilation.
 TLC takes 45,000, over a minute and with stuttering steps. The ratio is about 10, within the noise of the target.
+With less load on the machine it was 14: 796,000 against 55,000, for which TLC had two cores and its last 5 s of about 20 were taken.
+The rows range from 6 to 30 times.
 
 Transition tables were expected to raise that, and did not. They pay for a batch of states, and a walk has one: asking them for the enabled
 rules gave 0.33 million steps a second against 0.51 for the decision trees, and 0.41 if asked only while evaluations were rare. Three

@@ -116,11 +116,16 @@ async fn start_services(
     let principal = Principal::select_for_node(config.get_directory(), node_id);
     let mut network = Network::load(config.get_directory(), principal)?;
     network.builds = Arc::new(BuildCheck::new(options.build_id));
-    let acceptor = Acceptor::load(config.get_directory(), principal, network.builds.clone())?;
+    let acceptor = Acceptor::load(config.get_directory(), principal, network.clone())?;
     let cluster_id = config.cluster_id.clone();
     let (disk, builds) = (Disk::start(store)?, network.builds.clone());
     let member = Member::load(node_id, config, disk, Arc::new(network.clone()), builds).await?;
     tracing::info!(node_id, role = %node.role, address = node.address, build = options.build_id, "started");
+    tokio::spawn(
+        member
+            .clone()
+            .revoke_removed_nodes(network.revocations.clone()),
+    );
 
     let context = WorkerContext {
         node_id,

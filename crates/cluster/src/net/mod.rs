@@ -4,6 +4,7 @@ mod builds;
 mod credentials;
 mod duplex;
 mod frames;
+mod revocation;
 mod tls;
 
 use tokio::io::{AsyncRead, AsyncWrite};
@@ -14,6 +15,7 @@ pub use credentials::{
 };
 pub use duplex::{MessageQueue, MessageSender, create_message_queue};
 pub use frames::{FrameReader, FrameWriter, split_into_frames};
+pub use revocation::RevocationList;
 pub use tls::{Acceptor, Network};
 
 /// What a connection is for. The TLS handshake selects it.

@@ -6,15 +6,15 @@ use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::Result;
-use rustls::client::verify_server_name;
 use rustls::crypto::CryptoProvider;
 use rustls::pki_types::ServerName;
-use rustls::server::{ParsedCertificate, WebPkiClientVerifier};
+use rustls::server::WebPkiClientVerifier;
 use rustls::{ClientConfig, ServerConfig};
 use tokio::net::TcpStream;
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 
 use super::credentials::{Credential, Principal};
+use super::revocation::{PeerCertificate, RevocationList};
 use super::{BuildCheck, Service, Stream};
 use crate::NodeId;
 
@@ -45,6 +45,7 @@ pub struct Network {
     connector: TlsConnector,
     /// A node must set this. A client does not use it.
     pub builds: Arc<BuildCheck>,
+    pub revocations: RevocationList,
 }
 
 impl Network {
@@ -60,6 +61,7 @@ impl Network {
         Ok(Self {
             connector,
             builds: Arc::default(),
+            revocations: RevocationList::default(),
         })
     }
 
@@ -71,12 +73,14 @@ impl Network {
             ServerName::try_from(Principal::Node.format_dns_name()).map_err(io::Error::other)?;
         let connector = self.connector.with_alpn(vec![get_protocol_name(service)]);
         let stream = connector.connect(name, socket).await;
-        let mut stream: Stream = Box::new(stream.map_err(|error| {
+        let stream = stream.map_err(|error| {
             if !is_protocol_mismatch(&error) {
                 return error;
             }
             (self.builds).record_mismatch(address, "another version of fleetcheck".to_owned())
-        })?);
+        })?;
+        let certificate = PeerCertificate::from_session(stream.get_ref().1)?;
+        let mut stream = self.revocations.guard_stream(stream, &certificate);
         if service != Service::Client {
             self.builds.compare_builds(&mut stream, address).await?;
         }
@@ -92,12 +96,12 @@ fn is_protocol_mismatch(error: &io::Error) -> bool {
 /// Authenticates incoming connections.
 pub struct Acceptor {
     acceptor: TlsAcceptor,
-    builds: Arc<BuildCheck>,
+    network: Network,
 }
 
 impl Acceptor {
     /// Uses the credential of `principal` in `directory`.
-    pub fn load(directory: &Path, principal: Principal, builds: Arc<BuildCheck>) -> Result<Self> {
+    pub fn load(directory: &Path, principal: Principal, network: Network) -> Result<Self> {
         let credential = Credential::load(directory, principal)?;
         let verifier =
             WebPkiClientVerifier::builder_with_provider(credential.roots, create_provider())
@@ -110,7 +114,7 @@ impl Acceptor {
         config.send_tls13_tickets = 0;
         Ok(Self {
             acceptor: TlsAcceptor::from(Arc::new(config)),
-            builds,
+            network,
         })
     }
 
@@ -124,23 +128,18 @@ impl Acceptor {
         let peer = socket.peer_addr()?.ip().to_string();
         let stream = self.acceptor.accept(socket).await?;
         let session = stream.get_ref().1;
-        let certificate = session.peer_certificates().and_then(<[_]>::first);
-        let certificate = certificate.ok_or(io::ErrorKind::PermissionDenied)?;
-        let certificate = ParsedCertificate::try_from(certificate).map_err(io::Error::other)?;
-        let has_name = |principal: Principal| {
-            ServerName::try_from(principal.format_dns_name())
-                .is_ok_and(|name| verify_server_name(&certificate, &name).is_ok())
-        };
-        let is_node = has_name(Principal::Node);
+        let certificate = PeerCertificate::from_session(session)?;
+        let is_node = certificate.has_name(Principal::Node);
         let service = SERVICES
             .into_iter()
             .find(|&service| session.alpn_protocol() == Some(&get_protocol_name(service)))
             .filter(|&service| is_node || service == Service::Client)
-            .filter(|_| !(removed_nodes.iter()).any(|&node| has_name(Principal::SingleNode(node))))
+            .filter(|_| !certificate.is_any_of(removed_nodes))
             .ok_or(io::ErrorKind::PermissionDenied)?;
-        let mut stream: Stream = Box::new(stream);
+        let mut stream = self.network.revocations.guard_stream(stream, &certificate);
         if service != Service::Client {
-            self.builds
+            self.network
+                .builds
                 .compare_builds(&mut stream, &format!("a node at {peer}"))
                 .await?;
         }

@@ -1,8 +1,10 @@
 //! Additions and removals of nodes. Each is safe to repeat, and returns once it is settled.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use openraft::ChangeMembers;
+use openraft::async_runtime::WatchReceiver;
 use tokio::time::sleep;
 
 use super::Member;
@@ -11,6 +13,7 @@ use super::messages::Reply;
 use super::types::Payload;
 use crate::config::NodeConfig;
 use crate::log::ProposeError;
+use crate::net::RevocationList;
 use crate::server::RequestError;
 use crate::{Generation, NodeId};
 
@@ -47,6 +50,24 @@ impl Member {
         }
         let is_removed = || self.get_membership().get_node(&node).is_none();
         self.wait_for_settled_generation(is_removed).await
+    }
+
+    /// Adds each retired node to `revocations` once it has left the membership. Until then, the
+    /// change of the voters may need its vote.
+    pub async fn revoke_removed_nodes(self: Arc<Self>, revocations: RevocationList) {
+        let (mut retired_nodes, mut metrics) =
+            (self.retired_nodes.clone(), self.raft.server_metrics());
+        loop {
+            let membership = self.get_membership();
+            (self.list_retired_nodes().into_iter())
+                .filter(|node| membership.get_node(node).is_none())
+                .for_each(|node| revocations.revoke_node(node));
+            tokio::select! {
+                Ok(()) = retired_nodes.changed() => {}
+                Ok(()) = metrics.changed() => {}
+                else => return,
+            }
+        }
     }
 
     fn validate_removal(&self, node: NodeId) -> Result<(), RequestError> {

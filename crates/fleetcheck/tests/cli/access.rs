@@ -15,6 +15,21 @@ use crate::support::{COUNTER, Sandbox, assert_contains, wait_until};
 /// A valid frame of the log service: a survey of node 0 with a timeout of one second.
 const SURVEY_FRAME: [u8; 15] = [0, 0, 0, 11, 0, 0, 5, 0, 1, 0, 0, 0, 0, 1, 0];
 
+fn load_network(sandbox: &Sandbox, principal: Principal) -> Network {
+    let mut network = Network::load(&sandbox.get_path("cluster"), principal).unwrap();
+    network.builds = Arc::new(BuildCheck::new(env!("FLEETCHECK_BUILD_ID")));
+    network
+}
+
+/// Sends `SURVEY_FRAME` on `stream`, and reads the whole answer.
+async fn exchange_survey(stream: &mut Stream) -> std::io::Result<()> {
+    stream.write_all(&SURVEY_FRAME).await?;
+    stream.flush().await?;
+    let mut answer = vec![0; stream.read_u32().await? as usize];
+    assert!(stream.read_exact(&mut answer).await? > 0);
+    Ok(())
+}
+
 /// Sends `bytes`, and asserts that the node closes the connection without an answer.
 async fn assert_closed(mut stream: Stream, bytes: &[u8]) {
     _ = stream.write_all(bytes).await;
@@ -48,11 +63,7 @@ fn the_credential_of_another_cluster_is_refused() {
 async fn invalid_frames_close_only_their_connection() {
     let sandbox = Sandbox::new(COUNTER);
     let cluster = TestCluster::start(&sandbox, 1);
-    let load = |principal| {
-        let mut network = Network::load(&sandbox.get_path("cluster"), principal).unwrap();
-        network.builds = Arc::new(BuildCheck::new(env!("FLEETCHECK_BUILD_ID")));
-        network
-    };
+    let load = |principal| load_network(&sandbox, principal);
     let (node_network, client_network) = (load(Principal::SingleNode(0)), load(Principal::Client));
     let oversized: &[u8] = &[0xff; 4];
     let malformed: &[u8] = &[0, 0, 0, 3, 0xff, 0xff, 0xff];
@@ -73,9 +84,7 @@ async fn invalid_frames_close_only_their_connection() {
     let connect = async |network: &Network| network.connect(coordinator, Service::Log).await;
     assert!(connect(&client_network).await.is_err());
     let mut stream = connect(&node_network).await.unwrap();
-    stream.write_all(&SURVEY_FRAME).await.unwrap();
-    stream.flush().await.unwrap();
-    assert!(stream.read_u32().await.unwrap() > 0);
+    exchange_survey(&mut stream).await.unwrap();
 
     let run = cluster.submit_run("");
     assert_eq!(cluster.wait_for_result(run, 0)["states"], 4);
@@ -105,6 +114,29 @@ fn removing_a_node_revokes_its_own_credential() {
     sandbox.run_command("cluster remove 3 --cluster cluster", 0);
     assert!(!is_accepted(3) && is_accepted(4));
     assert_eq!(cluster.run_command("check model.m", 0)["states"], 4);
+}
+
+#[test]
+fn removing_a_node_closes_its_open_connections() {
+    let sandbox = Sandbox::new(COUNTER);
+    let cluster = TestCluster::start(&sandbox, 2);
+    wait_for_voters(&mut cluster.create_client(), 5);
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let is_answered = |stream: &mut Stream| runtime.block_on(exchange_survey(stream)).is_ok();
+    let [mut removed_streams, mut kept_streams] = [3, 4].map(|node| {
+        let network = load_network(&sandbox, Principal::SingleNode(node));
+        [0, 1, 2, 4].map(|target| {
+            let connection = network.connect(&cluster.nodes[target].address, Service::Log);
+            runtime.block_on(connection).unwrap()
+        })
+    });
+    assert!(removed_streams.iter_mut().all(is_answered));
+    sandbox.run_command("cluster remove 3 --cluster cluster", 0);
+    wait_until(|| {
+        assert!(kept_streams.iter_mut().all(is_answered));
+        // Every stream is used, so none is closed for being idle.
+        removed_streams.each_mut().map(is_answered) == [false; 4]
+    });
 }
 
 #[test]

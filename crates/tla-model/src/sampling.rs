@@ -41,6 +41,8 @@ pub struct Sampler<'a> {
     pub expansion_count: usize,
     random: fastrand::Rng,
     byte_limit: usize,
+    /// The evaluator before the first expansion, unless it is large.
+    base: Option<Evaluator>,
 }
 
 /// Returns the successors of `state` as tuples, up to a fault if there is one. An initial predicate
@@ -123,6 +125,7 @@ impl<'a> Sampler<'a> {
     ) -> Self {
         let mut sampler = Self {
             system,
+            base: (evaluator.count_bytes() < MAX_SAMPLE_BYTES).then(|| evaluator.clone()),
             evaluator,
             states: Vec::new(),
             indexes: FxHashMap::default(),
@@ -218,7 +221,22 @@ impl<'a> Sampler<'a> {
         self.evaluator.step_limit = step_limit;
         let is_exhaustive = self.run_walks(step_count);
         self.evaluator.step_limit = u64::MAX;
-        self.evaluator.check_stop().map(|()| is_exhaustive)
+        self.evaluator.check_stop()?;
+        self.discard_temporary_values();
+        Ok(is_exhaustive)
+    }
+
+    /// Ends the sampling if one expansion has far exceeded `byte_limit`, and keeps only the values
+    /// of the states. Every thread would copy the others, and no stop flag interrupts a copy.
+    fn discard_temporary_values(&mut self) {
+        if self.evaluator.count_bytes() > self.byte_limit + MAX_SAMPLE_BYTES / 2
+            && let Some(base) = self.base.take()
+        {
+            let roots = self.states.iter_mut().map(|state| &mut state.values);
+            self.evaluator.revert_to(base, roots);
+            self.indexes.clear();
+            self.byte_limit = 0;
+        }
     }
 
     fn run_walks(&mut self, step_count: u64) -> bool {

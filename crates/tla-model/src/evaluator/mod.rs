@@ -27,7 +27,7 @@ use crate::layout::Dictionary;
 use crate::lazy::StateReader;
 use crate::memo::{Stamp, StepBuilder};
 use crate::symmetry::Asymmetries;
-use crate::value::{Store, Value};
+use crate::value::{Store, Value, copy_value};
 
 /// The number of evaluated nodes between two checks of the step limit.
 const POLL_INTERVAL: u64 = 1 << 16;
@@ -113,6 +113,25 @@ impl Evaluator {
             + self.calls.count_bytes()
     }
 
+    /// Replaces the evaluator by `base`, an earlier copy of it, which frees the values of all later
+    /// evaluations except for constants and `roots`.
+    pub fn revert_to<'a>(&mut self, base: Self, roots: impl Iterator<Item = &'a mut Value>) {
+        let mut previous = std::mem::replace(self, base);
+        let (source, mut copies) = (previous.reader.get_store(), Default::default());
+        let mut move_value = |value: &mut Value| {
+            *value = copy_value(source, self.reader.get_store(), *value, &mut copies);
+        };
+        roots.for_each(&mut move_value);
+        previous
+            .cells
+            .iter_mut()
+            .flatten()
+            .flatten()
+            .for_each(move_value);
+        (self.cells, self.asymmetries) = (previous.cells, previous.asymmetries);
+        self.step_count = previous.step_count;
+    }
+
     /// Returns a running total of the steps and of the growth of trees, in steps of equal cost.
     pub fn count_work(&self) -> u64 {
         self.step_count + self.reader.recorder.forest.count_bytes() as u64 / 4
@@ -133,6 +152,12 @@ impl Evaluator {
         if self.step_count < self.next_poll {
             return Ok(());
         }
+        self.poll_limits()
+    }
+
+    #[cold]
+    fn poll_limits(&mut self) -> Fallible<()> {
+        self.reader.get_store().grow_large_table(&self.stop);
         self.check_stop()?;
         self.next_poll = self.step_count + POLL_INTERVAL;
         Ok(())

@@ -1,8 +1,10 @@
 //! Conversion from and to the values of the front end.
 
 use fleetcheck_tla::Value as SourceValue;
+use rustc_hash::FxHashMap;
 
 use super::{Kind, Store, Value};
+use crate::fault::grow_stack;
 
 pub fn import_value(store: &mut Store, value: &SourceValue) -> Value {
     let start = store.stack.len();
@@ -32,6 +34,34 @@ pub fn import_value(store: &mut Store, value: &SourceValue) -> Value {
             store.finish_function(domain, start)
         }
     }
+}
+
+/// Returns `value` of `source` as a value of `target`. `copies` has the results of earlier calls.
+pub fn copy_value(
+    source: &Store,
+    target: &mut Store,
+    value: Value,
+    copies: &mut FxHashMap<Value, Value>,
+) -> Value {
+    if let Some(&copy) = copies.get(&value) {
+        return copy;
+    }
+    if !matches!(source.get_kind(value), Kind::Set | Kind::Function) {
+        return import_value(target, &export_value(source, value));
+    }
+    let domain =
+        (source.get_domain(value)).map(|domain| copy_value(source, target, domain, copies));
+    let start = target.stack.len();
+    for &item in source.get_items(value) {
+        let item = grow_stack(|| copy_value(source, target, item, copies));
+        target.stack.push(item);
+    }
+    let copy = match domain {
+        Ok(domain) => target.finish_function(domain, start),
+        Err(_) => target.finish_sorted_set(start),
+    };
+    copies.insert(value, copy);
+    copy
 }
 
 pub fn export_value(store: &Store, value: Value) -> SourceValue {

@@ -160,7 +160,14 @@ impl MemoryPool {
         if is_released {
             // A release takes milliseconds, in which many threads could use up the rest.
             (self.is_congested).store(is_above(&usages, RELEASE_PERCENT), Relaxed);
+            let unreleased_bytes = process.bytes;
             (process, usages) = list_usages(self.release_memory());
+            tracing::trace!(
+                unreleased_bytes,
+                process.bytes,
+                process.charged_bytes,
+                "released free memory"
+            );
         }
         (self.is_congested).store(is_above(&usages, RELEASE_PERCENT), Relaxed);
         let within_limits_at = &mut *self.within_limits_at.lock();

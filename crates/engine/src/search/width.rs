@@ -38,6 +38,9 @@ const NARROWING_DELAY_FACTOR: u64 = 4;
 /// A search widens when it holds this part of its members' memory, since one shard cannot spill in
 /// parts. It narrows only below half of that.
 const MEMORY_DIVISOR: u64 = 3;
+/// Each level reads all spilled visited sets, so a narrow search of more levels would never end. It
+/// keeps its single shard, which may fill the memory.
+const MAX_SPILLED_LEVEL_COUNT: u64 = 4096;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
 enum Storage {
@@ -100,7 +103,9 @@ fn select_width(observation: Observation) -> usize {
         {
             let is_slow =
                 observation.search_micros / observation.level_count >= MIN_SHARED_LEVEL_MICROS / 2;
-            usize::from(is_slow && is_divisible || stored_bytes > 2 * capacity)
+            let should_spill =
+                stored_bytes > 2 * capacity && observation.level_count <= MAX_SPILLED_LEVEL_COUNT;
+            usize::from(is_slow && is_divisible || should_spill)
         }
         Storage::Flat if stored_bytes / used_count > capacity => wider,
         Storage::Flat if width == 0 => usize::from(
@@ -268,7 +273,8 @@ mod tests {
             ("one shard fills the memory", fill_memory(observe_level(0, 100, 20)), 1),
             ("a slow round of a deep search", deep, 0),
             ("a deep search in half of the memory", fill_memory(deep), 0),
-            ("a deep search that must spill", Observation { stored_bytes: 3 << 30, ..deep }, 1),
+            ("a deep search that must spill", Observation { stored_bytes: 3 << 30, level_count: 4000, ..deep }, 1),
+            ("one that is too deep to spill", Observation { stored_bytes: 3 << 30, ..deep }, 0),
             ("a deep search that is slow throughout", Observation { level_count: 1000, ..deep }, 1),
             ("a short level", observe_level(1, 100_000, 10_000), 1),
             ("a longer one", observe_level(1, 100_000, 30_000), 16),

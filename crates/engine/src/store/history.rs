@@ -108,6 +108,10 @@ impl History {
         self.entry_count
     }
 
+    pub fn get_packed_bytes(&self) -> usize {
+        self.packed_bytes
+    }
+
     pub fn get_byte_count(&self) -> usize {
         self.packed_bytes + self.chunks.capacity() * size_of::<Chunk>()
     }

@@ -21,11 +21,6 @@ pub enum Channel {
     Transfers(u32),
 }
 
-/// Entries wait in blocks of this share of the memory, up to `MAX_BLOCK_BYTES`. A block is packed
-/// and written as a whole.
-const BLOCK_DIVISOR: u64 = 4096;
-const MAX_BLOCK_BYTES: u64 = 128 << 10;
-
 #[derive(Default)]
 struct Queue {
     /// The entries of the block that is being filled.
@@ -59,8 +54,7 @@ impl Inbox {
         entries: &[u64],
     ) -> RoundResult {
         let (queue, memory) = (self.queues.entry(channel).or_default(), &mut self.memory);
-        let block_bytes =
-            (memory.budget.get_spill_threshold() / BLOCK_DIVISOR).min(MAX_BLOCK_BYTES);
+        let block_bytes = memory.budget.get_block_bytes();
         let other_bytes = memory.get_bytes() - 8 * queue.entries.capacity();
         queue.entries.extend_from_slice(entries);
         memory.set_bytes(other_bytes + 8 * queue.entries.capacity());

@@ -20,6 +20,10 @@ const WORKSPACE_DIVISOR: u64 = 3;
 const BUFFER_FACTOR: u64 = 3;
 const MAX_BUFFER_BYTES: u64 = 4 << 20;
 const CACHE_DIVISOR: u64 = 4;
+/// Entries wait in blocks of this share of the memory, up to `MAX_BLOCK_BYTES`. A block is packed
+/// and written as a whole.
+const BLOCK_DIVISOR: u64 = 4096;
+const MAX_BLOCK_BYTES: u64 = 128 << 10;
 
 /// What must move to disk. Each level includes those before it.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -80,8 +84,12 @@ impl MemoryBudget {
     }
 
     /// Returns the bytes that shards and inboxes divide among themselves.
-    pub fn get_spill_threshold(&self) -> u64 {
+    fn get_spill_threshold(&self) -> u64 {
         (self.spill_threshold).unwrap_or_else(|| self.get_available_bytes())
+    }
+
+    pub fn get_block_bytes(&self) -> u64 {
+        (self.get_spill_threshold() / BLOCK_DIVISOR).min(MAX_BLOCK_BYTES)
     }
 
     /// Returns the pressure, or an error if the pool has stopped the run.

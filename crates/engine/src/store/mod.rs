@@ -23,6 +23,7 @@ use record_file::RecordFile;
 use sender_log::SenderLog;
 use shard::Shard;
 
+use crate::search::shard_map::HASH_LIMIT;
 use crate::space::StateSpace;
 
 /// A shard with everything that belongs to it on its owner.
@@ -36,6 +37,11 @@ pub struct OwnedShard<S: StateSpace> {
 }
 
 impl<S: StateSpace> OwnedShard<S> {
+    /// Whether the search has no other shard.
+    pub fn is_sole(&self) -> bool {
+        self.range == (0..HASH_LIMIT)
+    }
+
     /// Empties the shard and deletes its files.
     pub fn clear(&self) {
         self.states.lock().clear();

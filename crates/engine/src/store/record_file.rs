@@ -111,8 +111,12 @@ impl RecordFile {
 
     /// Whether the file is long enough for the records of this view.
     pub fn is_present(&self) -> bool {
-        self.length == 0
-            || (self.path.metadata()).is_ok_and(|metadata| metadata.len() >= self.length)
+        self.length == 0 || self.measure_size() >= self.length
+    }
+
+    /// Returns the bytes of the file, whatever view wrote them, or 0 if it is missing.
+    pub fn measure_size(&self) -> u64 {
+        self.path.metadata().map_or(0, |metadata| metadata.len())
     }
 
     pub fn synchronize(&self) -> io::Result<()> {

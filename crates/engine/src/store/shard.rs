@@ -178,19 +178,31 @@ impl<S: StateSpace> Shard<S> {
         expected: Tally,
     ) -> RoundResult<u32> {
         let (mut total, mut restored_count, mut kept_count) = (Tally::default(), 0, 0);
+        let segment_bytes = self
+            .history
+            .segment
+            .as_ref()
+            .map_or(0, RecordFile::measure_size);
+        let _workspace = self
+            .memory
+            .budget
+            .reserve_workspace(WORKSPACE_FACTOR * segment_bytes);
         while total != expected {
             match self.restore_level(context, &mut total) {
                 Ok(level) if (restored_count..level_count).contains(&level) => {
                     (restored_count, kept_count) = (level + 1, self.history.get_chunk_count());
+                    self.spill_history(context)?;
                 }
                 Err(error) if !error.is_data_loss() => return Err(error),
                 _ => {
                     self.history.truncate_chunks(kept_count);
                     (self.table, self.open_count) = (None, 0);
+                    self.account_memory();
                     return Ok(restored_count);
                 }
             }
         }
+        self.spill_if_over_budget(context)?;
         Ok(level_count)
     }
 
@@ -218,10 +230,13 @@ impl<S: StateSpace> Shard<S> {
         }
     }
 
-    /// Accounts for the shard's memory, and moves to disk what the budget has no room for.
-    pub fn spill_if_over_budget(&mut self, context: &mut S::Context) -> RoundResult {
+    /// Accounts for the shard's memory, and moves its history to disk if the budget has no room.
+    pub fn spill_history(&mut self, context: &mut S::Context) -> RoundResult {
         self.account_memory();
-        if self.memory.budget.update_pressure()? < Pressure::History {
+        let budget = &self.memory.budget;
+        if budget.update_pressure()? < Pressure::History
+            || (self.history.get_packed_bytes() as u64) < budget.get_block_bytes() / 4
+        {
             return Ok(());
         }
         while self.history.get_unsaved_level().is_some() {
@@ -232,6 +247,12 @@ impl<S: StateSpace> Shard<S> {
         }
         self.history.evict_chunks();
         self.account_memory();
+        Ok(())
+    }
+
+    /// The same, and then for the visited set.
+    pub fn spill_if_over_budget(&mut self, context: &mut S::Context) -> RoundResult {
+        self.spill_history(context)?;
         if self.memory.budget.get_pressure() >= Pressure::Tables
             && self.open_count == 0
             && let (Some(table), Some(file)) = (&self.table, &mut self.spill_file)

@@ -48,7 +48,11 @@ fn close_level<S: StateSpace>(
     }
     state.router.received.count += states.get_open_count();
     let closed = states.close_level(context, level, false)?;
-    states.spill_if_over_budget(context)?;
+    match shard.is_sole() {
+        // The next level would read its visited set back at once.
+        true => states.spill_history(context)?,
+        false => states.spill_if_over_budget(context)?,
+    }
     Ok(Some(closed))
 }
 

@@ -57,6 +57,6 @@ pub fn restore_shards<S: StateSpace>(
         let level_count =
             states.restore_levels(&mut state.context, saved.level_count, saved.total)?;
         shard.level_count.store(level_count, Relaxed);
-        states.spill_if_over_budget(&mut state.context)
+        Ok(())
     })
 }

@@ -45,7 +45,6 @@ pub const TUNING: Target = Target {
         let tuning = Tuning {
             rebalance_threshold: Some(seed),
             widening_threshold: Some(seed % 3),
-            spill_threshold: Some(1 << (seed % 32)),
             ..Tuning::default()
         };
         postcard::to_stdvec(&tuning).unwrap()

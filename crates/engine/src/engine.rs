@@ -48,7 +48,7 @@ impl Engine {
         resources.thread_count = resources.thread_count.max(1);
         let open_directory = |path| Arc::new(RunDirectory::open(path, resources.disk_limit));
         let directory = resources.directory.clone().map(open_directory);
-        let budget = MemoryBudget::new(&resources, problem.tuning.spill_threshold);
+        let budget = MemoryBudget::new(&resources, problem.hooks.get_spill_threshold());
         let storage = Storage {
             budget: Arc::new(budget),
             directory: directory.clone(),

@@ -1,5 +1,7 @@
 //! Switches for tests. Without the feature `planted-faults`, none can be set.
 
+use fleetcheck_liveness::PlantedFault;
+
 /// A behaviour that only a test asks for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Hook {
@@ -44,6 +46,9 @@ pub struct TestHooks {
     /// The bytes that sets may use, whatever the memory limit is.
     #[cfg(feature = "planted-faults")]
     pub set_memory_limit: Option<u64>,
+    /// The bytes that shards and inboxes may use, whatever the memory limit is.
+    #[cfg(feature = "planted-faults")]
+    pub spill_threshold: Option<u64>,
 }
 
 #[cfg(feature = "planted-faults")]
@@ -59,6 +64,14 @@ impl TestHooks {
     pub(crate) fn get_set_memory_limit(&self) -> Option<u64> {
         self.set_memory_limit
     }
+
+    pub(crate) fn get_spill_threshold(&self) -> Option<u64> {
+        self.spill_threshold
+    }
+
+    pub(crate) fn get_liveness_fault(&self) -> Option<PlantedFault> {
+        (self.contains(Hook::WeakenFairness)).then_some(PlantedFault::WeakenFairness)
+    }
 }
 
 #[cfg(not(feature = "planted-faults"))]
@@ -72,6 +85,14 @@ impl TestHooks {
     }
 
     pub(crate) fn get_set_memory_limit(&self) -> Option<u64> {
+        None
+    }
+
+    pub(crate) fn get_spill_threshold(&self) -> Option<u64> {
+        None
+    }
+
+    pub(crate) fn get_liveness_fault(&self) -> Option<PlantedFault> {
         None
     }
 }

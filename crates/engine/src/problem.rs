@@ -122,9 +122,6 @@ pub struct Tuning {
     /// The entries in a level from which a search spreads over all members. By default it takes
     /// more members as its rounds get longer.
     pub widening_threshold: Option<u64>,
-    /// The bytes that shards and inboxes may use, instead of what the memory limit leaves. Tests
-    /// use it to spill regardless of the resident size.
-    pub spill_threshold: Option<u64>,
 }
 
 /// The resources of one member.

@@ -22,7 +22,7 @@ mod space;
 pub use check::{Check, Progress, Violation, ViolationKind};
 pub use member::{Entries, Host, Member};
 pub use operation::{Operation, Report};
-pub use problem::Problem;
+pub use problem::{PlantedFault, Problem};
 pub use space::{FlatNodes, LayeredNodes, NodeSpace};
 
 use fleetcheck_sets::SetError;

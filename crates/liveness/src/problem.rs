@@ -4,8 +4,8 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use fleetcheck_model::{
-    Canonicalizer, CycleQuery, Description, FairnessKind, MemoryTracker, Model, Obligation,
-    Outcome, StateCondition, StepClass, StubbornSets,
+    Canonicalizer, CycleQuery, Description, MemoryTracker, Model, Obligation, Outcome,
+    StateCondition, StepClass, StubbornSets,
 };
 
 use crate::{Error, Result};
@@ -22,8 +22,14 @@ pub struct Problem {
     pub stop: Arc<AtomicBool>,
     /// The run to which the caches of evaluators are charged.
     pub memory: Option<Arc<dyn MemoryTracker>>,
-    /// A planted fault, with which tests show that they notice a wrong fixpoint.
-    pub weakens_fairness: bool,
+    pub planted_fault: Option<PlantedFault>,
+}
+
+/// Shows that tests notice a wrong fixpoint. Without the feature `planted-faults`, it has no value.
+#[derive(Clone, Copy)]
+pub enum PlantedFault {
+    #[cfg(feature = "planted-faults")]
+    WeakenFairness,
 }
 
 impl Problem {
@@ -39,9 +45,10 @@ impl Problem {
     pub(crate) fn list_obligations(&self, query: &CycleQuery) -> Vec<Obligation> {
         let fairness = self.get_description().fairness.iter().enumerate();
         let fairness = fairness.map(|(index, fairness)| Obligation {
-            kind: match self.weakens_fairness {
-                true => FairnessKind::Weak,
-                false => fairness.kind,
+            kind: match self.planted_fault {
+                #[cfg(feature = "planted-faults")]
+                Some(PlantedFault::WeakenFairness) => fleetcheck_model::FairnessKind::Weak,
+                _ => fairness.kind,
             },
             due: (fairness.enabled)
                 .map_or(StateCondition::Enabled(index), StateCondition::Predicate),

@@ -40,6 +40,7 @@ pub fn draw_hooks(random: &mut fastrand::Rng) -> TestHooks {
         Hook::SampleEveryBatch,
     ];
     TestHooks {
+        spill_threshold: None,
         enabled: Vec::from_iter(hooks.into_iter().filter(|_| random.u8(..8) == 0)),
         set_memory_limit: None,
         random_plans: Some(RandomPlans {

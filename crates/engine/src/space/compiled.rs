@@ -13,7 +13,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use crate::search::findings::Priority;
 use crate::search::ledger::Ledger;
 use crate::stop::StopSignal;
-use crate::{EngineError, Hook, Problem, Reduction, ViolationKind};
+use crate::{EngineError, Problem, Reduction, ViolationKind};
 
 pub struct CompiledProblem {
     pub problem: Problem,
@@ -52,7 +52,7 @@ impl CompiledProblem {
                     Reduction::None | Reduction::Closure => None,
                 },
                 stop: Arc::clone(&stop.flag),
-                weakens_fairness: problem.hooks.contains(Hook::WeakenFairness),
+                planted_fault: problem.hooks.get_liveness_fault(),
             },
             round_orbit_count: Mutex::default(),
             symbolic_model: Mutex::default(),

@@ -181,11 +181,9 @@ fn the_sender_log_replaces_the_expansion_of_surviving_levels() {
 }
 
 fn create_spilling_problem() -> Problem {
-    let tuning = Tuning {
-        spill_threshold: Some(0),
-        ..create_plain_problem().tuning
-    };
-    create_counters(FAILING_LIVENESS, tuning)
+    let mut problem = create_counters(FAILING_LIVENESS, create_plain_problem().tuning);
+    problem.hooks.spill_threshold = Some(0);
+    problem
 }
 
 #[test]

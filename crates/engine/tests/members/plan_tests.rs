@@ -88,7 +88,7 @@ fn checkpoints_of_sets_resume_unless_they_are_damaged() {
 fn sets_that_spill_move_and_lose_their_garbage_give_the_same_result() {
     for (seed, order) in (0..4).zip(ORDERS.into_iter().cycle()) {
         let mut problem = create_layered_problem(FAILING_LIVENESS, order, seed);
-        problem.tuning.spill_threshold = (seed < 2).then_some(0);
+        problem.hooks.spill_threshold = (seed < 2).then_some(0);
         problem.tuning.rebalance_threshold = Some(1);
         problem.hooks.enabled = vec![Hook::SkewedHash, Hook::CollectGarbage];
         let mut cluster = Cluster::new(&problem, 1);

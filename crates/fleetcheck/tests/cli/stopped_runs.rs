@@ -59,7 +59,7 @@ fn deadline_ends_a_batch_of_rules_that_have_become_slow() {
 
 #[test]
 fn run_that_exceeds_its_disk_limit_is_incomplete_and_names_its_files() {
-    let options = "--space flat --tuning spill_threshold=0 --disk-limit 64KiB";
+    let options = "--space flat --threads 2 --memory-limit 96MiB --disk-limit 64KiB";
     let output = Sandbox::new(OUTBOX).run_command(&format!("check model.m {options}"), 3);
     assert_contains(&output.stdout, "--disk-limit");
     assert_contains(&output.stderr, "data/segments/");

@@ -183,7 +183,8 @@ fn check_model(seed: u64, weakens_fairness: bool, statistics: &Statistics) -> bo
             memory: None,
             stubborn_sets: None,
             stop: Arc::default(),
-            weakens_fairness,
+            planted_fault: weakens_fairness
+                .then_some(fleetcheck_liveness::PlantedFault::WeakenFairness),
         },
         random,
     };

@@ -35,6 +35,7 @@ pub struct GuardedStubbornSets {
     model: Arc<CompiledModel>,
     graph: Graph,
     predicates: Predicates,
+    #[cfg(feature = "fault-injection")]
     has_proviso: bool,
 }
 
@@ -68,6 +69,7 @@ impl GuardedStubbornSets {
             predicates: model.compile_predicates(&graph.predicates)?,
             model,
             graph,
+            #[cfg(feature = "fault-injection")]
             has_proviso: true,
         })
     }
@@ -140,7 +142,9 @@ impl GuardedStubbornSets {
         }
         // Sensitivity is that of a whole property, so any change counts for its observers.
         affected_nodes.intersect_with(&workspace.readers);
-        if is_greater.is_some_and(|is_greater| is_greater || !self.has_proviso) {
+        #[cfg(feature = "fault-injection")]
+        let is_greater = is_greater.map(|is_greater| is_greater || !self.has_proviso);
+        if is_greater == Some(true) {
             workspace.seeds.push(rule);
         }
     }

@@ -2,7 +2,7 @@
 
 use std::sync::atomic::Ordering::Relaxed;
 
-use fleetcheck_engine::{Counterexample, Summary, ViolationKind};
+use fleetcheck_engine::{Counterexample, SearchOrder, Summary, ViolationKind};
 use fleetcheck_frontend::{Notation, PrintedText};
 use fleetcheck_model::Instance;
 use itertools::Either::{Left, Right};
@@ -66,6 +66,20 @@ impl Job {
         if let Some(hint) = self.widen_layout(counterexample)? {
             adjustments.layout_hint = Some(hint);
             return self.request_restart(adjustments, "a value lies outside the state layout");
+        }
+        // The layout selects one of the shortest counterexamples. In closure order, the timing of
+        // the planner selects the overflows from which the layout was derived.
+        if adjustments.layout_hint.is_some()
+            && self
+                .compiled
+                .model
+                .get_description()
+                .key_word_count
+                .is_none()
+            && self.get_problem().order == SearchOrder::Closure
+        {
+            (adjustments.layout_hint, adjustments.needs_levels) = (None, true);
+            return self.request_restart(adjustments, "the schedule needs a search in level order");
         }
         match Confirmation::new(self).confirm_in_any_order(counterexample)? {
             Some(violation) => Ok(self.create_result(summary, Some(violation))),

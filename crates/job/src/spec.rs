@@ -42,6 +42,9 @@ pub struct Adjustments {
     pub is_symmetry_undecided: bool,
     /// The front end's description of a layout that holds the values which overflowed.
     pub layout_hint: Option<String>,
+    /// The run has a counterexample, and derives `layout_hint` again in level order.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub needs_levels: bool,
     /// The states of a search with symmetry that verified safety. Liveness remains to be checked,
     /// without symmetry.
     pub orbit_count: Option<u128>,

@@ -121,6 +121,36 @@ fn accepts_correct_history() {
 }
 
 #[test]
+fn accepts_the_violation_of_a_walk_only_after_a_cancellation() {
+    let announce_violation = |history: &mut Vec<Entry>| {
+        for index in [WAIT, STATUS] {
+            let output = &mut get_response(history, index).output;
+            output["violation"]["is_shortest"] = json!(false);
+            output["states"] = json!(3);
+        }
+    };
+    let cancel_announced_run = |history: &mut Vec<Entry>| {
+        announce_violation(history);
+        let response = Response {
+            output: json!({ "id": 1, "phase": "violation" }),
+            ..get_response(history, CANCEL).clone()
+        };
+        let request = Request::Cancel { run: 1 };
+        history.push(build_entry(46, 48, Event::Command { request, response }));
+    };
+    assert_rejected(Promise::SameResult, announce_violation);
+    assert_eq!(list_violated_promises(cancel_announced_run), []);
+    assert_rejected(Promise::ScheduleReplays, |history| {
+        cancel_announced_run(history);
+        get_response(history, REPLAY).output["outcome"] = json!("gone");
+    });
+    assert_rejected(Promise::SameResult, |history| {
+        cancel_announced_run(history);
+        get_response(history, WAIT).output["verdict"] = json!("witness");
+    });
+}
+
+#[test]
 fn rejects_altered_output() {
     let alterations = [
         (WAIT, "/verdict", json!("verified"), Promise::SameResult),

@@ -114,9 +114,7 @@ fn check_end_cause(
 ) {
     let is_expected = match phase {
         "verified" | "violation" | "witness" => true,
-        "cancelled" => operations.iter().any(|cancel| {
-            *cancel.request == Request::Cancel { run } && cancel.start < operation.end
-        }),
+        "cancelled" => operation.follows_cancellation(run, operations),
         _ => false,
     };
     if !is_expected {

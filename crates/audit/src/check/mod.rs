@@ -93,6 +93,12 @@ impl<'a> Operation<'a> {
         }
     }
 
+    /// Whether one of `operations` began to cancel `run` before this operation ended.
+    fn follows_cancellation(&self, run: RunId, operations: &[Operation]) -> bool {
+        (operations.iter())
+            .any(|cancel| *cancel.request == Request::Cancel { run } && cancel.start < self.end)
+    }
+
     /// Returns the phase that the response states for each run.
     fn get_phases(&self) -> BTreeMap<RunId, &'a str> {
         let rows = match &self.response.output {

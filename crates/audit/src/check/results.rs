@@ -20,6 +20,15 @@ const RUN_SPECIFIC_FIELDS: [&str; 8] = [
     "elapsed_seconds",
 ];
 
+/// Fields that do not depend on whether the search or a random walk found the violation.
+const ANNOUNCEMENT_FIELDS: [&str; 5] = [
+    "verdict",
+    "run_id",
+    "model_hash",
+    "constants",
+    "declaration_hashes",
+];
+
 /// Fields that `status` adds to a result.
 const STATUS_FIELDS: [&str; 3] = ["phase", "live", "priority"];
 
@@ -56,7 +65,8 @@ pub(super) fn check_results(
             check_progress(operation, reference, report);
             continue;
         }
-        check_result(operation, run, reference, report);
+        let is_cancelled = operation.follows_cancellation(run, operations);
+        check_result(operation, run, is_cancelled, reference, report);
         check_schedule(operation, workload, operations, report);
         let first = first_results.entry(run).or_insert(operation);
         let fields = list_different_fields(output, &first.response.output, &[]);
@@ -67,7 +77,13 @@ pub(super) fn check_results(
     }
 }
 
-fn check_result(operation: &Operation, run: RunId, reference: &Value, report: &mut Report) {
+fn check_result(
+    operation: &Operation,
+    run: RunId,
+    is_cancelled: bool,
+    reference: &Value,
+    report: &mut Report,
+) {
     let output = &operation.response.output;
     if output["saved"] != true {
         let message = format!(
@@ -82,6 +98,12 @@ fn check_result(operation: &Operation, run: RunId, reference: &Value, report: &m
     }
     if output["states"] != get_numbers(&output["worker_states"]).iter().sum::<u64>() {
         fields.insert("worker_states");
+    }
+    // A cancelled run saves the violation that its random walks have announced. Its schedule must
+    // replay like any other.
+    let violation = &output["violation"];
+    if is_cancelled && violation["is_shortest"] == false && violation["schedule"].is_string() {
+        fields.retain(|field| ANNOUNCEMENT_FIELDS.contains(field));
     }
     if !fields.is_empty() {
         let message = format!("{fields:?} of run {run} differ from the fault-free result");

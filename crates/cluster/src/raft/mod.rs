@@ -170,6 +170,7 @@ impl Member {
             error = self.admit_nodes() => error,
             error = self.maintain_membership() => error,
             error = self.compact_log() => error,
+            error = self.wait_for_own_removal() => error,
             error = self.hand_over_leadership() => error,
         }
     }

@@ -70,6 +70,25 @@ impl Member {
         }
     }
 
+    /// Returns once this node is retired, has no vote, and has lost its connection to the leader.
+    pub(super) async fn wait_for_own_removal(&self) -> anyhow::Error {
+        let mut retired_nodes = self.retired_nodes.clone();
+        if retired_nodes
+            .wait_for(|nodes| nodes.contains(&self.node_id))
+            .await
+            .is_err()
+        {
+            return std::future::pending().await;
+        }
+        loop {
+            let position = self.get_position();
+            if !position.is_voter && position.leader.is_none() && !self.is_leader() {
+                return anyhow::anyhow!("node {} was removed from the cluster", self.node_id);
+            }
+            sleep(self.timing.heartbeat).await;
+        }
+    }
+
     fn validate_removal(&self, node: NodeId) -> Result<(), RequestError> {
         if self.get_membership().get_node(&node).is_none() {
             let message = format!("the cluster has no node {node}");

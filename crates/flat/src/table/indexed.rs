@@ -149,6 +149,14 @@ impl RecordSet for IndexedSet {
         }
     }
 
+    fn drain_records(self: Box<Self>, visit: &mut dyn FnMut(&mut [u64])) {
+        drop(self.slots);
+        let batch_length = SCAN_BATCH_WORDS.next_multiple_of(self.length);
+        for mut block in self.blocks {
+            block.chunks_mut(batch_length).for_each(&mut *visit);
+        }
+    }
+
     fn write_bytes(&self, bytes: &mut Vec<u8>) {
         bytes.reserve(8 * self.record_count * self.length);
         (self.blocks.iter()).for_each(|block| bytes.extend(bytemuck::cast_slice(block)));

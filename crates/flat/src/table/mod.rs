@@ -73,15 +73,14 @@ impl KeyTable {
         {
             let widths = self.layout.widen_columns(keys, width_hints);
             // All tables widen together. A random phase keeps them from growing together too.
-            let mut wider = Self::new(
+            let wider = Self::new(
                 widths,
                 self.get_key_count() * fastrand::usize(105..155) / 100,
             );
-            self.visit_keys(|keys| {
-                wider.layout.encode_keys(keys, &mut scratch.batch.words);
-                wider.records.append_records(&scratch.batch.words);
+            std::mem::replace(self, wider).drain_keys(|keys| {
+                self.layout.encode_keys(keys, &mut scratch.batch.words);
+                self.records.append_records(&scratch.batch.words);
             });
-            *self = wider;
             self.layout.encode_keys(keys, &mut scratch.batch.words);
         }
         scratch.new_rows.clear();
@@ -131,11 +130,25 @@ impl KeyTable {
     }
 
     /// Calls `visit` on batches of keys, which together are the set.
-    pub fn visit_keys(&self, mut visit: impl FnMut(Rows<&[u64]>)) {
-        let mut keys = Vec::new();
-        self.records.visit_records(&mut |records| {
-            self.layout.decode_records(records, &mut keys);
-            visit(Rows::new(&keys, self.layout.get_column_count()));
-        });
+    pub fn visit_keys(&self, visit: impl FnMut(Rows<&[u64]>)) {
+        self.records
+            .visit_records(&mut create_record_visitor(&self.layout, visit));
+    }
+
+    /// The same, but it frees long keys as it goes, so that a copy of them needs no more memory.
+    pub fn drain_keys(self, visit: impl FnMut(Rows<&[u64]>)) {
+        self.records
+            .drain_records(&mut create_record_visitor(&self.layout, visit));
+    }
+}
+
+fn create_record_visitor(
+    layout: &KeyLayout,
+    mut visit: impl FnMut(Rows<&[u64]>),
+) -> impl FnMut(&mut [u64]) {
+    let mut keys = Vec::new();
+    move |records| {
+        layout.decode_records(records, &mut keys);
+        visit(Rows::new(&keys, layout.get_column_count()));
     }
 }

@@ -38,5 +38,9 @@ pub trait RecordSet: Send {
     fn remove_record(&mut self, record: &mut [u64]) -> bool;
     /// Calls `visit` on batches of records, which it may destroy.
     fn visit_records(&self, visit: &mut dyn FnMut(&mut [u64]));
+    /// The same, but it may free each batch afterwards.
+    fn drain_records(self: Box<Self>, visit: &mut dyn FnMut(&mut [u64])) {
+        self.visit_records(visit);
+    }
     fn write_bytes(&self, bytes: &mut Vec<u8>);
 }

@@ -64,16 +64,14 @@ impl StateTable {
             "the codec changed during a level"
         );
         let (source, target) = (codecs.get_codec(self.codec_index), codecs.get_current());
-        let (mut table, mut rows) = (Self::new(codecs, self.keys.get_key_count()), Vec::new());
-        self.keys.visit_keys(|keys| {
+        let (table, mut rows) = (Self::new(codecs, self.keys.get_key_count()), Vec::new());
+        std::mem::replace(self, table).keys.drain_keys(|keys| {
             rows.clear();
             converter.transcode_rows([source, target], keys, &mut rows);
             let keys = Rows::new(&rows[..], target.get_column_count());
-            table
-                .keys
+            self.keys
                 .insert_keys(keys, target.estimate_column_widths(), scratch);
         });
-        *self = table;
     }
 
     /// Adds the entries at `new_rows` to the open level.

@@ -20,6 +20,9 @@ const WORKSPACE_DIVISOR: u64 = 3;
 const BUFFER_FACTOR: u64 = 3;
 const MAX_BUFFER_BYTES: u64 = 4 << 20;
 const CACHE_DIVISOR: u64 = 4;
+/// The uncharged memory of a thread that spills: its buffers, and its pages in the allocator. All
+/// threads reach it within milliseconds, so it is set aside before it is measured.
+const THREAD_BYTES: u64 = 8 << 20;
 /// Entries wait in blocks of this share of the memory, up to `MAX_BLOCK_BYTES`. A block is packed
 /// and written as a whole.
 const BLOCK_DIVISOR: u64 = 4096;
@@ -38,6 +41,8 @@ pub struct MemoryBudget {
     pub lease: Arc<MemoryLease>,
     /// Replaces the available bytes in the decision to spill.
     spill_threshold: Option<u64>,
+    /// The memory limit, less what the threads need.
+    max_spill_threshold: u64,
     can_spill: bool,
     thread_count: u64,
     /// Charges are rounded to 2 to this power, which keeps most updates away from the shared counter.
@@ -60,7 +65,10 @@ impl MemoryBudget {
     pub fn new(resources: &Resources, spill_threshold: Option<u64>) -> Self {
         let create_lease = || Arc::new(MemoryLease::create_unmonitored(resources.memory_limit));
         let scale = spill_threshold.unwrap_or(resources.memory_limit);
+        let thread_bytes = THREAD_BYTES * resources.thread_count as u64;
         Self {
+            max_spill_threshold: resources.memory_limit
+                - thread_bytes.min(resources.memory_limit / 3 * 2),
             lease: resources.memory_lease.clone().unwrap_or_else(create_lease),
             spill_threshold,
             can_spill: resources.directory.is_some(),
@@ -85,7 +93,8 @@ impl MemoryBudget {
 
     /// Returns the bytes that shards and inboxes divide among themselves.
     fn get_spill_threshold(&self) -> u64 {
-        (self.spill_threshold).unwrap_or_else(|| self.get_available_bytes())
+        (self.spill_threshold)
+            .unwrap_or_else(|| self.get_available_bytes().min(self.max_spill_threshold))
     }
 
     pub fn get_block_bytes(&self) -> u64 {

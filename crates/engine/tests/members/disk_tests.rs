@@ -239,7 +239,8 @@ fn a_wiped_directory_in_any_phase_is_recomputed() {
         ("liveness", FAILING_LIVENESS),
         ("counterexample", FAILING_INVARIANT),
     ] {
-        let problem = create_counters(property, create_spilling_problem().tuning);
+        let mut problem = create_counters(property, create_plain_problem().tuning);
+        problem.hooks = create_spilling_problem().hooks;
         let mut cluster = Cluster::new(&problem, 2);
         cluster.run_until(|cluster| cluster.get_phase() == phase);
         damage_files(&cluster, "", DAMAGES[0]);
@@ -329,6 +330,33 @@ fn the_disk_limit_first_drops_accelerators_and_then_ends_the_search() {
         finish_within_limit(&mut cluster, DISK_LIMIT).err(),
         "--disk-limit",
     );
+}
+
+#[test]
+fn a_memory_limit_below_the_charged_bytes_names_the_memory() {
+    let mut cluster = Cluster::new(&create_plain_problem(), 0);
+    cluster.add_member(|resources| resources.memory_limit = 1);
+    assert_exhausted(cluster.finish_search().err(), "memory limit");
+}
+
+#[test]
+fn a_sole_shard_spills_only_its_history_between_levels() {
+    let mut problem = create_spilling_problem();
+    (problem.tuning.widening_threshold, problem.full_width) = (Some(u64::MAX), false);
+    let mut cluster = Cluster::new(&problem, 1);
+    let measure_files = |cluster: &Cluster, extension| -> u64 {
+        let paths = cluster.list_files(0, extension);
+        paths
+            .iter()
+            .map(|path| path.metadata().unwrap().len())
+            .sum()
+    };
+    cluster.run_until(|cluster| cluster.get_phase() == "exploring");
+    let empty_table_bytes = measure_files(&cluster, "table");
+    cluster.run_until(|cluster| cluster.get_phase() == "auditing");
+    assert!(measure_files(&cluster, "segment") > 0);
+    assert_eq!(measure_files(&cluster, "table"), empty_table_bytes);
+    cluster.expect_result(&search_alone(&problem));
 }
 
 #[test]

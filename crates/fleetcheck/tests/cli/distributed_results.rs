@@ -2,8 +2,27 @@
 
 use crate::local_cluster::{TestCluster, assert_same_result, list_worker_states};
 use crate::support::{
-    COUNTER, OUTBOX, SMALL, Sandbox, assert_contains, remove_leadsto, wait_until,
+    COUNTER, OUTBOX, SMALL, SMALL_FLAT, Sandbox, assert_contains, remove_leadsto, wait_until,
 };
+
+/// No breakpoint holds the workers, so the kill can leave a checkpoint partly written.
+#[test]
+fn a_run_that_is_killed_while_it_writes_checkpoints_resumes_on_fewer_workers() {
+    let sandbox = Sandbox::new(remove_leadsto(OUTBOX));
+    let options =
+        format!("{SMALL_FLAT} --const SCAN_OUTBOX=false --tuning checkpoint_interval_ms=0");
+    let expected = sandbox.check_model(&options, 1);
+    let mut cluster = TestCluster::start(&sandbox, 4);
+    let run = cluster.submit_run(&options);
+    cluster.step_run_until(6, |run| {
+        run.progress.depth >= 15 && run.progress.disk_bytes > 0
+    });
+    (0..7).for_each(|node| cluster.kill_node(node));
+    (0..6).for_each(|node| cluster.restart_node(node));
+    let result = cluster.wait_for_result(run, 1);
+    assert_same_result(&result, &expected);
+    assert_eq!(list_worker_states(&result).len(), 3);
+}
 
 /// tlaplus/tlaplus#22, #1113, #1444 and commit 078405c22: a resumed run skipped liveness, failed to
 /// load its checkpoint, depended on the worker count, or resumed from an inconsistent cut.

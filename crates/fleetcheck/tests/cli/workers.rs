@@ -249,15 +249,17 @@ fn one_evaluation_cannot_take_a_worker_past_its_memory_limit() {
     sandbox.write_file("Wide.tla", module);
     sandbox.write_file("Wide.cfg", "INIT Init NEXT Next");
     let cluster = TestCluster::start(&sandbox, 1);
-    let run = cluster.submit_model("Wide.tla --memory-limit 128MiB");
-    let result = cluster.wait_for_result(run, 3);
-    assert_contains(
-        result["incomplete_reason"].as_str().unwrap(),
-        "out of memory",
-    );
-    let read_bytes = |label| read_status_bytes(cluster.nodes[cluster.workers[0]].pid, label);
-    let peak_bytes = read_bytes("VmHWM:") - read_bytes("RssFile:");
-    assert!(peak_bytes < 160 << 20, "peak_bytes is {peak_bytes}");
+    for limit_mib in [96, 128, 192, 256] {
+        let run = cluster.submit_model(&format!("Wide.tla --memory-limit {limit_mib}MiB"));
+        let result = cluster.wait_for_result(run, 3);
+        assert_contains(
+            result["incomplete_reason"].as_str().unwrap(),
+            "out of memory",
+        );
+        let read_bytes = |label| read_status_bytes(cluster.nodes[cluster.workers[0]].pid, label);
+        let peak_bytes = read_bytes("VmHWM:") - read_bytes("RssFile:");
+        assert!(peak_bytes < limit_mib << 20, "peak_bytes is {peak_bytes}");
+    }
     assert_eq!(cluster.run_command("check model.m", 0)["states"], 4);
 }
 

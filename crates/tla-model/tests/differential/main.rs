@@ -349,7 +349,12 @@ fn compare_specification(specification: &Specification, seed: u64, coverage: &mu
     loop {
         let lowered = match lower_specification(specification, &options, &|_| Instance::default()) {
             // A value of the wrong type can escape the bound of its variable.
-            Err(error) if error.is_limit() && generator::get_error_percentage(seed) > 0 => {
+            Err(error)
+                if ["outgrow", "a state of more than"]
+                    .iter()
+                    .any(|it| error.to_string().contains(it))
+                    && generator::get_error_percentage(seed) > 0 =>
+            {
                 coverage.refused_count += 1;
                 return;
             }

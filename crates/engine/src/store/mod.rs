@@ -37,11 +37,6 @@ pub struct OwnedShard<S: StateSpace> {
 }
 
 impl<S: StateSpace> OwnedShard<S> {
-    /// Whether the search has no other shard.
-    pub fn is_sole(&self) -> bool {
-        self.range == (0..HASH_LIMIT)
-    }
-
     /// Empties the shard and deletes its files.
     pub fn clear(&self) {
         self.states.lock().clear();
@@ -85,7 +80,8 @@ impl Storage {
                 space,
                 &self.budget,
                 segment,
-                create_file("table"),
+                // Every level would read the visited set of a sole shard back at once.
+                create_file("table").filter(|_| range != (0..HASH_LIMIT)),
             )),
             inbox: Mutex::new(Inbox::new(create_file("inbox"), &self.budget)),
             range,

@@ -48,11 +48,7 @@ fn close_level<S: StateSpace>(
     }
     state.router.received.count += states.get_open_count();
     let closed = states.close_level(context, level, false)?;
-    match shard.is_sole() {
-        // The next level would read its visited set back at once.
-        true => states.spill_history(context)?,
-        false => states.spill_if_over_budget(context)?,
-    }
+    states.spill_if_over_budget(context)?;
     Ok(Some(closed))
 }
 

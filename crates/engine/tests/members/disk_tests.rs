@@ -340,22 +340,13 @@ fn a_memory_limit_below_the_charged_bytes_names_the_memory() {
 }
 
 #[test]
-fn a_sole_shard_spills_only_its_history_between_levels() {
+fn a_sole_shard_spills_only_its_history() {
     let mut problem = create_spilling_problem();
     (problem.tuning.widening_threshold, problem.full_width) = (Some(u64::MAX), false);
     let mut cluster = Cluster::new(&problem, 1);
-    let measure_files = |cluster: &Cluster, extension| -> u64 {
-        let paths = cluster.list_files(0, extension);
-        paths
-            .iter()
-            .map(|path| path.metadata().unwrap().len())
-            .sum()
-    };
-    cluster.run_until(|cluster| cluster.get_phase() == "exploring");
-    let empty_table_bytes = measure_files(&cluster, "table");
-    cluster.run_until(|cluster| cluster.get_phase() == "auditing");
-    assert!(measure_files(&cluster, "segment") > 0);
-    assert_eq!(measure_files(&cluster, "table"), empty_table_bytes);
+    cluster.run_until(|cluster| cluster.get_phase() == "liveness");
+    let file_counts = ["segment", "table"].map(|extension| cluster.list_files(0, extension).len());
+    assert_eq!(file_counts, [1, 0]);
     cluster.expect_result(&search_alone(&problem));
 }
 

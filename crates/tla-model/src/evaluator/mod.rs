@@ -31,6 +31,8 @@ use crate::value::{Store, Value, copy_value};
 
 /// The number of evaluated nodes between two checks of the step limit.
 const POLL_INTERVAL: u64 = 1 << 16;
+/// The same for the load of the store's table.
+const GROWTH_INTERVAL: u64 = 1 << 12;
 
 #[derive(Clone)]
 pub struct Evaluator {
@@ -152,12 +154,6 @@ impl Evaluator {
         if self.step_count < self.next_poll {
             return Ok(());
         }
-        self.poll_limits()
-    }
-
-    #[cold]
-    fn poll_limits(&mut self) -> Fallible<()> {
-        self.reader.get_store().grow_large_table(&self.stop);
         self.check_stop()?;
         self.next_poll = self.step_count + POLL_INTERVAL;
         Ok(())
@@ -245,6 +241,9 @@ impl Evaluator {
             }
             _ => {
                 self.step_count += 1;
+                if self.step_count.is_multiple_of(GROWTH_INTERVAL) {
+                    self.reader.get_store().grow_large_table(&self.stop);
+                }
                 self.check_stop_flag()?;
                 (node.handler)(self, node)
             }

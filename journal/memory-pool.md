@@ -52,3 +52,23 @@ likely causes are that all threads then do so at once, with buffers that the res
 quarter of the memory on top. So a reservation now includes up to 4 MiB of buffers, shards are loaded one at a time while the
 process is above 85% of its limit, a run may use the margin for 200 ms, and the planner gets a quarter of what is free.
 **That was measured only on 4 cores again:** 168 s and 459 MiB, while a compiler shared them.
+
+A trace of the monitor then showed about 260 MiB of uncharged memory beside 70 MiB of charged memory: 8 MiB a thread. That
+much is now set aside before it is measured. On 32 cores, three runs stayed below 411 MiB and had found 131 to 144 of the 149
+million states when a timeout ended them at 45 s. They kept only 8 cores busy, probably because the reservations admit few
+shards at a time. Without a limit the whole check takes 22 to 31 s, and its liveness check 15 GiB.
+
+## Deep searches
+
+`deep_counters.m` has one shard of 520 MiB, and stalled near level 57,000 under 1 GiB: each level spilled the table and read it
+back. Skipping that between levels still ended as out of memory. The guess that the copy of a widening table was the cause
+was wrong: freeing it block by block changed nothing here. It was the spill after the audit. A sole shard now has no spill file,
+and the search takes 6.7 s and 699 MiB. A narrow search of over 4,096 levels whose table does not fit ends as out of memory.
+It would need lookups on disk.
+
+## Wide evaluations
+
+The sampler now moves its states and constants to an empty store after an oversized expansion, so that no thread copies the
+rest. That took `WideStep.tla` to 228 MiB under 256, but it reached 214 MiB under 180, while the store's hash table doubled.
+That growth now polls the stop flag. Triggering it where the step limit is checked did not work, since one enumeration never
+gets there.

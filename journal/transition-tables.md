@@ -53,7 +53,24 @@ Side by side at the end, three runs each:
 **Warm-up.** A short search does not repay its tables, so each thread follows the trees for its first 16,384 rows. In a trial with 20,000
 rows (best of three), Zen with two nodes went from 0.39 to 0.19 s and LeastCircularSubstring from 0.16 to 0.10 s; 164760f took 0.27 and 0.10 s.
 
+**Probe.** A pilot costs more than a small search. So a breadth-first search of at most 16,384 states runs first, on the open layout
+of the first sample. If it ends, that layout is used. It is deterministic, so all members agree. Single runs, in seconds:
+
+| | 164760f | Pilot | Probe |
+|---|---|---|---|
+| KIP-853, non-disruption | 0.13 | 0.60 | 0.17 |
+| Elasticsearch replication | 0.06 | 0.23 | 0.06 |
+| Zab | 0.16 | 0.36 | 0.24 |
+| BlockingQueueSplit | 0.10 | 0.20 | 0.31 |
+
+The cause of the last row is not known; that build had other changes too.
+
+**Checksums.** They took 3 to 10% of the profiles, so the exponent of an escaped value is cached by its code. The gain was not measured by itself.
+
 ## What failed
+
+Batches of up to 16 times the length gave no clear gain in single runs: Neon reconfig went from 5.3 to 4.7 s and Notebook from 8.7 to 7.2,
+but Kafka from 5.2 to 6.8.
 
 CCF's benchmark is up to a fifth slower: 30 to 33 s against 25 to 31. Its ledger has over 280,000 values, so a table on it is used a few times per entry.
 Letting the tables of elements try as long as those of rules made it 37 s. Returning to the trees sooner took 36 s, and trees alone 34 s, beside 26 s with the tables. A slot per position of a sequence should remove the cause,

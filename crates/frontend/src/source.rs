@@ -99,6 +99,8 @@ pub struct LowerRequest {
     pub uses_symmetry: bool,
     /// The model is for random walks, which need no sets and soon meet values that no sample has.
     pub is_simulated: bool,
+    /// Whether the search uses sets, if the run forces that choice.
+    pub uses_sets: Option<bool>,
     /// Names from [`LoweredSymmetry::Scalarsets`] that must not be permuted, each with the reason.
     pub rejected_scalarsets: BTreeMap<String, String>,
     /// The last result of [`Encoding::widen_layout`] in this run.

@@ -41,6 +41,7 @@ pub fn compile_model(
         checks_liveness: settings.checks_liveness(),
         uses_symmetry: settings.symmetry_off_reason.is_none(),
         is_simulated: spec.options.simulation.is_some(),
+        uses_sets: (spec.options.tuning.space).map(|it| it == fleetcheck_engine::Space::Sets),
         layout_hint: spec.adjustments.layout_hint.clone(),
         ..LowerRequest::default()
     };

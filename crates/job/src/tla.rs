@@ -14,6 +14,8 @@ use fleetcheck_tla_model::{LoweredSpecification, LoweringOptions, lower_specific
 
 /// See [`LoweringOptions::warmup_row_count`], and `journal/transition-tables.md` for the measurements.
 const WARMUP_ROW_COUNT: u64 = 1 << 14;
+/// See [`LoweringOptions::probe_state_count`], and the same journal entry.
+const PROBE_STATE_COUNT: usize = 1 << 14;
 
 pub(crate) struct TlaSource(pub Arc<CheckedSpecification>);
 
@@ -66,7 +68,8 @@ impl SourceModel for TlaSource {
             uses_symmetry: request.uses_symmetry,
             layout_hint: request.layout_hint.clone().unwrap_or_default(),
             warmup_row_count: WARMUP_ROW_COUNT,
-            skips_pilot: request.is_simulated,
+            skips_pilot: request.is_simulated || request.uses_sets == Some(false),
+            probe_state_count: request.uses_sets.map_or(PROBE_STATE_COUNT, |_| 0),
             stop: stop.clone(),
             ..LoweringOptions::default()
         };

@@ -80,6 +80,13 @@ Wrong guesses:
 The network is no longer the limit. In the large levels on 495 workers the slowest member takes 1.6 to 2 times the median, and it is a different
 one in each level, so no placement removes that wait.
 
+## An open defect
+
+One of two runs of Neon `t4_l4` on 495 workers lost 50 of them within 11 s of the first rebalancing for memory, at level 39. They missed their heartbeats.
+On the inspected one, the run had 0.7 GB charged when the pool stopped it at 3.3 GB, and the kernel killed it at 3.9 GB. The other run rebalanced at levels 38
+and 43 and stayed near 1 GB, except for one worker that grew by 0.9 GB in levels 49 and 50, perhaps through a change of its codec. Neither
+was reproduced on one machine.
+
 ## Not built
 
 Time slices, and a recovery that never rolls back, were neither built nor measured. Slices would average the noise above over many levels.

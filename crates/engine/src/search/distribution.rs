@@ -80,14 +80,16 @@ impl WireAgreement {
             false => (SAMPLING_GROWTH_FACTOR * self.sampled_entry_count)
                 .max(MIN_ENTRIES_PER_MEMBER * member_count),
         };
-        let growth = estimate_growth(ledger);
-        let can_pay = (MAX_EXPECTED_GAIN - MIN_GAIN) * growth > MOVE_COST
-            || self.needs_parts() && growth > MIN_GROWTH_FOR_PARTS
-            || problem.hooks.contains(Hook::ChangeKeys);
         ledger.strategy.plan.is_none()
             && member_count > 1
             && ledger.entry_count > min_count
-            && can_pay
+            && (problem.hooks.contains(Hook::ChangeKeys) || self.is_sample_profitable(ledger))
+    }
+
+    fn is_sample_profitable(&self, ledger: &Ledger) -> bool {
+        let growth = estimate_growth(ledger);
+        (MAX_EXPECTED_GAIN - MIN_GAIN) * growth > MOVE_COST
+            || self.needs_parts() && growth > MIN_GROWTH_FOR_PARTS
     }
 
     fn needs_parts(&self) -> bool {

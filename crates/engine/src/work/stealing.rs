@@ -12,7 +12,8 @@ const STOLEN_DIVISOR: usize = 8;
 const MAX_STOLEN_BYTES: usize = 256 << 10;
 /// The queue takes no more chunks once it holds this share of the memory limit.
 const MEMORY_DIVISOR: u64 = 16;
-/// Each request of a thief raises the number of chunks that wait in the queue by this.
+/// Each request of a thief raises the number of chunks that wait in the queue by this. One that got
+/// `NotYet` counts again whenever it is repeated.
 const STOCK_PER_REQUEST: usize = 2;
 
 #[derive(Default)]

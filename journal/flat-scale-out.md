@@ -68,6 +68,12 @@ Wrong guesses:
 - *A sample is cheap.* In the report it reached every member, and cost 0.5 s.
 - *A finer key helps on many machines.* With a deviation of 0.04, `producer-5` on 495 workers took 14.2 and 12.6 s instead of 11.3.
 
+The changes that share a row above were not measured separately. Three more were not measured by themselves: a search may widen right after the
+level that an epoch repeats, levels under 20 ms have no stealing, and slow members do not plan.
+
+On 495 workers, a grid of two dimensions instead of three took the larger log from 66 to 55 s, and `producer-5` from 11.7 to 11.8 s. Those are single
+runs, so the default stayed.
+
 ## Where the time goes
 
 | Workers | Run | Bytes sent per state | Idle share | Time of those bytes, at 25 ns each |

@@ -38,7 +38,7 @@ about 5 µs per expansion, so it stops early, and both models usually restart on
 traced in level order like a violation, which `Wave_huge` did not finish in 10 s. It now restarts at once.
 
 A set of message records keeps gaining elements. Notebook on a closed layout restarted twice and took over 20 s instead
-of 4, so such a pilot gives up and the layout stays open. Notebook is therefore not searched on sets.
+of 4, so such a pilot first gave up. [Cells](#cells) solved that.
 
 ## Versions
 
@@ -76,10 +76,26 @@ Whole process, default options, three alternating runs on 32 cores against commi
 | `Wave_large` | not run | 3.8, 5.9, 6.0; its Murphi port takes 0.6 to 1.1 |
 | `Wave_huge` | not run | over 20 |
 
+## Cells
+
+Single runs on 3 to 5 threads of a loaded machine, at different stages of the change.
+
+| Encoding of Notebook's messages | `Notebook_medium` | `Notebook_large` |
+|---|---|---|
+| One flag per sampled message | Overflowed 6 times | not run |
+| Flags for 4 times as many predicted messages | 6.3 s | 694 fields; 1,593 states after 60 s |
+| **One field per group of messages that never occur together** | 9.4 s | 121 fields; 1.6M states after 40 s |
+| The same, with the changes below | 2.1 s, and 3.0 s of processor time against 7.1 flat | 102,903,173 states in 70 s, with one restart |
+
+These changes were measured only together. A closure resumes under constraints. A step that cannot raise a bounded cardinality
+does not test it. The pilot runs on the closed layout, and its states seed the first version. Invariants are speculated too.
+Threads that wait for the learner share one version. `Wave_large` went from 3.6 s to between 1.5 and 3.8 s.
+
+Wrong guesses: speculation on message payloads made the first version exceed its budget, so it is off for them. Splitting Wave's
+partial functions by key took 5.2 and 5.8 s against 1.5 and 1.6, with two restarts. Functions are therefore split only if their
+values are too many to predict. With cells for bags, Raft took 11.3 s instead of 4.6, so bags stay whole.
+
 ## Left
 
-Wave is slower on 32 threads than on 4, where one run of `Wave_huge` took 13.9 s. The cause has not been profiled. Versions are
-made under one lock, and more threads ask for more of them.
-
-Wave's partial functions are single fields of 12 bits, which the Murphi port splits by key. Saturation therefore takes about
-four times as long. Splitting functions by key and sequences by position would also make most late values disappear.
+A version of `Notebook_large` takes 0.5 s to translate under one lock, because the reads of independent assignments multiply in
+a handler's tree. One subtree per assignment was not tried.

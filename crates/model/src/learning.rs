@@ -2,6 +2,7 @@
 //!
 //! A tree is exact wherever it is known, so what a member has learned never affects a result.
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 
@@ -16,6 +17,24 @@ pub enum Exit {
     Fatal,
 }
 
+/// The number on which a [`DecisionTree::Switch`] branches.
+#[derive(Clone, Debug)]
+pub enum Selector {
+    /// The code of a field.
+    Code(u32),
+    /// How many of the fields have a code other than 0.
+    Occupancy(Range<u32>),
+}
+
+impl Selector {
+    pub fn get_fields(&self) -> Range<u32> {
+        match self {
+            Self::Code(field) => *field..field + 1,
+            Self::Occupancy(fields) => fields.clone(),
+        }
+    }
+}
+
 /// Fields are indexes into [`Description::fields`](crate::Description::fields).
 #[derive(Clone, Debug)]
 pub enum DecisionTree {
@@ -25,8 +44,8 @@ pub enum DecisionTree {
     /// The written fields in ascending order, each with its new code.
     Step(Vec<(u32, u32)>),
     Exit(Exit),
-    /// A field, and a subtree for each group of its codes. The other codes are unknown.
-    Switch(u32, Vec<(Vec<u32>, DecisionTree)>),
+    /// A subtree for each group of values of the selector. The other values are unknown.
+    Switch(Selector, Vec<(Vec<u32>, DecisionTree)>),
     /// All subtrees are followed in order, until one exits.
     Fork(Vec<DecisionTree>),
     /// A test, then the subtrees for when it misses, hits, and exits with [`Exit::Error`]. It

@@ -30,7 +30,7 @@ pub struct TlaModel {
     /// Each thread starts with a copy.
     template: Arc<Machine>,
     pub digest: Arc<Digest>,
-    has_learner: bool,
+    seeds: Option<Vec<u64>>,
     /// Serves the calls that are made outside a search.
     shared: Mutex<TlaExpander>,
 }
@@ -42,7 +42,7 @@ impl TlaModel {
         start_states: Vec<u64>,
         machine: Machine,
         digest: Arc<Digest>,
-        has_learner: bool,
+        seeds: Option<Vec<u64>>,
     ) -> Self {
         let template = Arc::new(machine);
         Self {
@@ -52,7 +52,7 @@ impl TlaModel {
             shared: Mutex::new(TlaExpander::new(&template, &digest)),
             template,
             digest,
-            has_learner,
+            seeds,
         }
     }
 
@@ -67,11 +67,15 @@ impl Model for TlaModel {
     }
 
     fn has_learner(&self) -> bool {
-        self.has_learner
+        self.seeds.is_some()
     }
 
     fn create_learner(&self) -> Option<Box<dyn Learner>> {
-        (self.has_learner).then(|| Box::new(TreeLearner::new(self.template.runner.clone())) as _)
+        let seeds = self.seeds.clone()?;
+        Some(Box::new(TreeLearner::new(
+            self.template.runner.clone(),
+            seeds,
+        )))
     }
 
     fn list_slow_paths(&self) -> Vec<String> {

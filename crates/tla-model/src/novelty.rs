@@ -5,10 +5,11 @@
 
 use std::collections::VecDeque;
 use std::hash::BuildHasher;
+use std::sync::Arc;
 
 use rustc_hash::{FxBuildHasher, FxHashSet};
 
-use crate::layout::{Codec, Layout};
+use crate::layout::Layout;
 
 /// Pairs with equal hashes share a counter, and states a bit.
 const PAIR_COUNTER_BITS: u32 = 19;
@@ -30,7 +31,7 @@ pub struct Frontier {
     /// The atoms of `source` whose code is not 0. The others are common.
     source_atoms: Vec<u32>,
     changed_atoms: Vec<u32>,
-    escapes: Vec<(u32, u32)>,
+    layout: Arc<Layout>,
 }
 
 fn hash_atom((slot, code): (u32, u32)) -> u32 {
@@ -38,7 +39,8 @@ fn hash_atom((slot, code): (u32, u32)) -> u32 {
 }
 
 impl Frontier {
-    pub fn new(layout: &Layout) -> Self {
+    /// `layout` is closed.
+    pub fn new(layout: Arc<Layout>) -> Self {
         let mut bit_slots = vec![None; 64 * layout.word_count];
         for (slot, index) in layout.slots[..layout.count_slots()].iter().zip(0..) {
             let first_bit = (64 * slot.bits.word + slot.bits.shift) as usize;
@@ -54,7 +56,7 @@ impl Frontier {
             source: vec![0; layout.word_count],
             source_atoms: Vec::new(),
             changed_atoms: Vec::new(),
-            escapes: Vec::new(),
+            layout,
         }
     }
 
@@ -68,25 +70,21 @@ impl Frontier {
     }
 
     /// Sets the state whose successors follow.
-    pub fn set_source(&mut self, codec: &mut Codec, state: &[u64]) {
+    pub fn set_source(&mut self, state: &[u64]) {
         self.source.fill(0);
-        self.list_changed_atoms(codec, state);
+        self.list_changed_atoms(state);
         self.source.copy_from_slice(state);
         std::mem::swap(&mut self.source_atoms, &mut self.changed_atoms);
     }
 
-    /// An escaped slot always counts as changed.
-    fn list_changed_atoms(&mut self, codec: &mut Codec, state: &[u64]) {
-        codec.decode_escapes(state, &mut self.escapes);
+    fn list_changed_atoms(&mut self, state: &[u64]) {
         self.changed_atoms.clear();
-        self.changed_atoms
-            .extend(self.escapes.iter().copied().map(hash_atom));
         for (word, (old, new)) in self.source.iter().zip(state).enumerate() {
             let mut changes = old ^ new;
             while changes != 0
                 && let Some(index) = self.bit_slots[64 * word + changes.trailing_zeros() as usize]
             {
-                let bits = codec.layout.slots[index as usize].bits;
+                let bits = self.layout.slots[index as usize].bits;
                 self.changed_atoms
                     .push(hash_atom((index, bits.read_code(state))));
                 changes &= !bits.get_mask();
@@ -94,8 +92,8 @@ impl Frontier {
         }
     }
 
-    /// Adds a successor of the source. Returns whether it has a new atom and an escaped slot.
-    pub fn push_state(&mut self, codec: &mut Codec, state: &[u64], is_urgent: bool) -> bool {
+    /// Adds a successor of the source. Returns whether it has a new atom.
+    pub fn push_state(&mut self, state: &[u64], is_urgent: bool) -> bool {
         let bit =
             xxhash_rust::xxh3::xxh3_64(bytemuck::cast_slice(state)) as usize >> (64 - VISITED_BITS);
         let was_visited = self.visited[bit / 64] >> (bit % 64) & 1 != 0;
@@ -103,7 +101,7 @@ impl Frontier {
             return false;
         }
         self.visited[bit / 64] |= 1 << (bit % 64);
-        self.list_changed_atoms(codec, state);
+        self.list_changed_atoms(state);
         let (mut has_new_atom, mut least_count) = (false, MAX_PAIR_COUNT);
         for &atom in &self.changed_atoms {
             has_new_atom |= self.atoms.insert(atom);
@@ -122,6 +120,6 @@ impl Frontier {
         {
             self.queues[rank].extend(state);
         }
-        has_new_atom && !self.escapes.is_empty()
+        has_new_atom
     }
 }

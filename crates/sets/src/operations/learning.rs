@@ -2,6 +2,8 @@
 
 use std::time::Instant;
 
+use parking_lot::MutexGuard;
+
 use super::Scope;
 use super::cores::get_lower_events;
 use super::events::Source;
@@ -10,8 +12,10 @@ use super::selection::select_states;
 use crate::symbolic::Session;
 use crate::{Predicate, RuleSelection, SetId, SetResult};
 
-/// Unknown states are drawn in batches of this many, until a batch teaches nothing.
+/// Unknown states are drawn in batches of this many, until they have taught nothing for this
+/// fraction of the time that the last version took.
 const WITNESS_COUNT: usize = 64;
+const QUIET_TIME_DIVISOR: u32 = 16;
 /// Converts the time of learning, so that the work limit of a probe covers it.
 const WORK_PER_SECOND: f64 = 5e5;
 
@@ -48,12 +52,30 @@ fn extend_model(scope: &mut Scope, labels: &[u32], set: SetId) -> SetResult<bool
         };
         learn_batch(&mut session)?;
         // A probe cannot afford more.
+        let (mut quiet_start, quiet_time) =
+            (Instant::now(), session.version_time / QUIET_TIME_DIVISOR);
         if !is_probe {
-            while learn_batch(&mut session)? {}
-            session.complete_trees();
-            learn_batch(&mut session)?;
+            loop {
+                match learn_batch(&mut session)? {
+                    true => quiet_start = Instant::now(),
+                    false if quiet_start.elapsed() >= quiet_time => break,
+                    false => {}
+                }
+            }
         }
+        // The waiting threads learn their states too, so that one version serves all.
+        MutexGuard::bump(&mut session);
         let previous = scope.get_model();
+        if adopt_latest_version(scope) {
+            scope.local.learning_time += start.elapsed();
+            continue;
+        }
+        if !is_probe {
+            session.complete_trees();
+        }
+        // The trees may have been discarded meanwhile.
+        let states = draw_states(scope, labels, unknown, &mut random);
+        session.learn_states(&states, &scope.tables.stop)?;
         learning.publish_version(&mut session, &previous)?;
         adopt_latest_version(scope);
         assert_ne!(
@@ -83,6 +105,10 @@ fn adopt_latest_version(scope: &mut Scope) -> bool {
 /// Returns the least superset of `set` that is closed under the steps that keep `labels`.
 pub fn close_set(scope: &mut Scope, labels: &[u32], set: SetId) -> SetResult {
     adopt_latest_version(scope);
+    // A step is tested only against the conjuncts of the constraints that it affects.
+    if (scope.tables.model.version.as_ref()).is_some_and(|version| version.has_constraints) {
+        extend_model(scope, labels, set)?;
+    }
     let mut start = set;
     loop {
         let events = get_lower_events(scope, Source::Rules(RuleSelection::All), labels);

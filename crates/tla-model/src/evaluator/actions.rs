@@ -7,7 +7,7 @@ use fleetcheck_tla::{Binder, Builtin};
 
 use super::Evaluator;
 use super::application::{apply_keys, enter_item};
-use super::branches::{run_branch, run_branches, run_element_branches, test_nested};
+use super::branches::{run_action_branches, run_branch, run_branches, test_nested};
 use super::calls::{call_action, run_in_registers};
 use super::guards::test_all_branches;
 use crate::code::{Code, Node, NodeKind, Register};
@@ -249,9 +249,12 @@ fn run_action(evaluator: &mut Evaluator, node: &Node, rest: &Continuation) -> Fa
                 value = evaluator.reader.force_value(value)?;
                 value = sets::create_power_set(evaluator.get_store(), value)?;
             }
-            return run_element_branches(evaluator, value, &mut |evaluator, element| {
-                assign_variable(evaluator, variable, element, rest)
-            });
+            return run_action_branches(
+                evaluator,
+                value,
+                rest.is_exhaustive,
+                &mut |evaluator, element| assign_variable(evaluator, variable, element, rest),
+            );
         }
         NodeKind::Builtin(Builtin::Compose, operands) => {
             return run_composition(evaluator, operands, rest);
@@ -292,11 +295,16 @@ fn run_action(evaluator: &mut Evaluator, node: &Node, rest: &Continuation) -> Fa
         NodeKind::Binder(Binder::Exists, bounds, body) => {
             let (register, set) = &bounds[0];
             let set = evaluator.evaluate_lazily(set)?;
-            return run_element_branches(evaluator, set, &mut |evaluator, element| {
-                evaluator.bind_register(*register, element, |evaluator| {
-                    run_action(evaluator, body, rest)
-                })
-            });
+            return run_action_branches(
+                evaluator,
+                set,
+                rest.is_exhaustive,
+                &mut |evaluator, element| {
+                    evaluator.bind_register(*register, element, |evaluator| {
+                        run_action(evaluator, body, rest)
+                    })
+                },
+            );
         }
         NodeKind::Binder(Binder::Forall, bounds, body) => {
             let (register, set) = &bounds[0];

@@ -5,13 +5,28 @@ use itertools::Itertools;
 use smallvec::SmallVec;
 
 use super::Evaluator;
-use super::branches::test_any_element;
+use super::branches::{find_recorded_cells, test_any_element};
 use crate::code::{Code, Node, NodeKind, Register};
 use crate::fault::{Fallible, Fault, MAX_SET_SIZE};
 use crate::lazy::sets as lazy_sets;
 use crate::value::{Value, sets};
 
 type Bounds = [(Register, Code)];
+
+/// Returns false if `test` is false for `element` in every state.
+fn is_candidate(
+    evaluator: &mut Evaluator,
+    element: Value,
+    test: &impl Fn(&mut Evaluator, Value) -> Fallible<bool>,
+) -> Fallible<bool> {
+    evaluator.reader.recorder.is_speculating = true;
+    let result = evaluator.attempt_evaluation(|evaluator| test(evaluator, element));
+    evaluator.reader.recorder.is_speculating = false;
+    match result {
+        Err(Fault::Stopped) => result,
+        _ => Ok(result != Ok(false)),
+    }
+}
 
 /// Returns a subset of the lazy `set` that has every element for which `test` is not false. It omits
 /// the flags of the elements for which that is known without reading the state.
@@ -20,6 +35,19 @@ fn read_candidates(
     set: Value,
     test: &impl Fn(&mut Evaluator, Value) -> Fallible<bool>,
 ) -> Fallible<Value> {
+    if let Some(cells) = find_recorded_cells(evaluator, set) {
+        let (map, mut indexes) = (cells.get_map(&evaluator.reader).clone(), Vec::new());
+        for (index, keys) in map.cell_keys.iter().enumerate() {
+            let mut results = keys.iter().map(|&key| is_candidate(evaluator, key, test));
+            indexes.extend(
+                results
+                    .find(|it| *it != Ok(false))
+                    .transpose()?
+                    .map(|_| index),
+            );
+        }
+        return cells.read_keys(&mut evaluator.reader, indexes);
+    }
     let part = lazy_sets::find_unread_set(&evaluator.reader, set);
     let Some(part) = part.filter(|_| !evaluator.reader.recorder.is_speculating) else {
         let set = evaluator.reader.force_value(set)?;
@@ -31,13 +59,7 @@ fn read_candidates(
         masks.push(0);
         for bit in 0..run.bits.width as usize {
             let element = evaluator.get_store().get_items(part.universe)[run.first_index + bit];
-            evaluator.reader.recorder.is_speculating = true;
-            let result = evaluator.attempt_evaluation(|evaluator| test(evaluator, element));
-            evaluator.reader.recorder.is_speculating = false;
-            if result == Err(Fault::Stopped) {
-                return Err(Fault::Stopped);
-            }
-            masks[run_index] |= u32::from(result != Ok(false)) << bit;
+            masks[run_index] |= u32::from(is_candidate(evaluator, element, test)?) << bit;
         }
     }
     lazy_sets::read_elements(&mut evaluator.reader, part.shape, |run| masks[run])

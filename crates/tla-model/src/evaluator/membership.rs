@@ -80,6 +80,7 @@ pub(super) fn open_element(
     let reader = &mut evaluator.reader;
     if kind == Kind::Function && reader.find_domain(element).is_some()
         || kind == Kind::Set && lazy::sets::find_set_part(reader, element).is_some()
+        || kind == Kind::Set && lazy::cells::find_key_cells(reader, element).is_some()
     {
         return Ok(Some(element));
     }

@@ -6,6 +6,7 @@ use super::branches::{confirm, run_branches, run_element_branches};
 use super::{Evaluator, membership};
 use crate::code::{Node, NodeKind};
 use crate::fault::{Fallible, Fault};
+use crate::lazy::cells::find_key_cells;
 use crate::lazy::sets::find_unread_set;
 use crate::value::Value;
 
@@ -70,7 +71,8 @@ fn check_membership(evaluator: &mut Evaluator, element: Value, set: &Node) -> Fa
         .filter(|_| element.is_lazy());
     let (domain, factors) = match (&set.kind, domain) {
         (NodeKind::Builtin(Builtin::PowerSet, operands), _)
-            if find_unread_set(&evaluator.reader, element).is_some() =>
+            if find_unread_set(&evaluator.reader, element).is_some()
+                || find_key_cells(&evaluator.reader, element).is_some() =>
         {
             return check_subset(evaluator, element, &operands[0]);
         }

@@ -7,7 +7,8 @@ use super::{Evaluator, binders};
 use crate::code::{Code, Node, NodeKind};
 use crate::compiler::nodes::remove_caches;
 use crate::fault::{Fallible, Fault};
-use crate::lazy;
+use crate::lazy::cells::{Cells, find_cells};
+use crate::lazy::{self, StateReader};
 use crate::value::{Kind, Value, sets};
 
 pub(super) fn test_finiteness(evaluator: &mut Evaluator, set: &Node) -> Fallible<bool> {
@@ -59,7 +60,10 @@ pub(super) fn combine_sets(
         });
     }
     let mut right = evaluator.evaluate_lazily(right)?;
-    if builtin != Builtin::Difference && left_part.is_none() {
+    if builtin != Builtin::Difference
+        && left_part.is_none()
+        && find_cells(&evaluator.reader, left).is_none()
+    {
         (left, right) = (right, left);
     }
     let reader = &mut evaluator.reader;
@@ -71,6 +75,40 @@ pub(super) fn combine_sets(
             return lazy::sets::update_part(reader, part, operand, builtin == Builtin::Union);
         }
     }
+    if builtin != Builtin::Intersection
+        && let Some(cells) = find_cells(reader, left).filter(|cells| cells.is_set)
+        && let Some(result) = update_cells(reader, builtin, cells, right)?
+    {
+        return Ok(result);
+    }
+    combine_values(reader, builtin, left, right)
+}
+
+/// Returns `None` unless each element of the lazy set `operand` has one of `cells`.
+fn update_cells(
+    reader: &mut StateReader,
+    builtin: Builtin,
+    mut cells: Cells,
+    operand: Value,
+) -> Fallible<Option<Value>> {
+    let operand = reader.force_value(operand)?;
+    for element in reader.get_store().get_elements(operand)?.to_vec() {
+        let Some(index) = cells.find_cell(reader, element) else {
+            return Ok(None);
+        };
+        let singleton = sets::create_singleton(reader.get_store(), element);
+        let cell = combine_values(reader, builtin, cells.get_cell(reader, index), singleton)?;
+        cells = cells.replace_cell(reader, index, cell);
+    }
+    Ok(Some(cells.into_value(reader)))
+}
+
+fn combine_values(
+    reader: &mut StateReader,
+    builtin: Builtin,
+    left: Value,
+    right: Value,
+) -> Fallible<Value> {
     let (left, right) = (reader.force_value(left)?, reader.force_value(right)?);
     match builtin {
         Builtin::Union => sets::unite_sets(reader.get_store(), right, left),

@@ -44,6 +44,18 @@ pub fn generalize_values(
     predicted.unwrap_or_else(|| values.clone())
 }
 
+/// Whether the items of `values` have at most `max_count` combinations.
+pub fn is_predictable(store: &mut Store, values: &[Value], max_count: usize) -> bool {
+    let reach = Reach {
+        depth: 1,
+        has_margin: false,
+    };
+    let values = values.iter().copied().collect();
+    Generalizer { store, max_count }
+        .predict_values(&values, reach)
+        .is_some()
+}
+
 impl Generalizer<'_> {
     fn predict_values(
         &mut self,
@@ -95,7 +107,7 @@ impl Generalizer<'_> {
         if low == high || high.abs_diff(low) as usize > 2 * integers.len() {
             return Vec::new();
         }
-        let margin = i32::from(reach.has_margin) * (1 + (high - low) / 4);
+        let margin = i32::from(reach.has_margin) * (1 + (high - low) / 2);
         // A counter that counts down ends at 0, unless it is negative already.
         let low = match low {
             -1..=1 => low,

@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 
+use super::cells::find_cells;
 use super::sets::{self, SetPart};
 use super::{StateReader, test_value};
 use crate::fault::Fallible;
@@ -27,6 +28,11 @@ pub fn test_equality(reader: &mut StateReader, left: Value, right: Value) -> Fal
         if let Some(is_unchanged) = compare_slots(reader, slots)? {
             return Ok(is_unchanged);
         }
+    }
+    if let Some(cells) = find_cells(reader, left)
+        && let Some(is_equal) = cells.test_equality(reader, right)?
+    {
+        return Ok(is_equal);
     }
     if let Some(domain) = reader.find_domain(left)
         && reader.find_domain(right) == Some(domain)

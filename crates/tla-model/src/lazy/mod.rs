@@ -4,6 +4,7 @@
 //! built from parts, such as a record with lazy items, or a set part with an added element. A slot is read, and the query
 //! recorded, only when a lazy value is *forced* or tested.
 
+pub mod cells;
 mod equality;
 pub mod projection;
 pub mod sets;
@@ -27,6 +28,9 @@ enum Draft {
         start: usize,
     },
     Set(sets::SetPart),
+    Cells(cells::Cells),
+    /// The item in the occupied cell with this shape.
+    CellItem(usize),
     Edit(projection::Edit),
     /// The domain of a projected function.
     Keys(Value),
@@ -119,6 +123,11 @@ impl StateReader {
             return match self.drafts[value.to_draft().expect("the value is lazy")] {
                 Draft::Function { domain, .. } => self.force_function(value, domain),
                 Draft::Set(set) => sets::force_update(self, set),
+                Draft::Cells(cells) => cells.force_value(self),
+                Draft::CellItem(shape) => {
+                    let cell = self.force_value(Value::from_part(shape))?;
+                    Ok(self.get_store().get_items(cell)[0])
+                }
                 Draft::Edit(edit) => projection::force_edit(self, edit),
                 Draft::Keys(function) => projection::read_domain(self, function),
             };
@@ -137,6 +146,9 @@ impl StateReader {
             ShapeKind::Scalar => self.read_slot(self.get_layout().shapes[shape].slots.start),
             ShapeKind::Function { domain, .. } => self.force_function(value, domain),
             ShapeKind::Set { .. } => sets::read_elements(self, shape, |_| u32::MAX),
+            ShapeKind::Cells(_) => cells::find_cells(self, value)
+                .expect("the shape has cells")
+                .force_value(self),
         };
         self.is_span_recorded &= span.is_none();
         let forced = forced?;

@@ -1,6 +1,7 @@
 //! From the lazy value of a primed variable to the slots that a step writes.
 
 use super::StateReader;
+use super::cells::find_cells;
 use super::projection::find_edit;
 use super::sets::{SetPart, find_set_part};
 use crate::fault::{Fallible, Fault};
@@ -31,6 +32,21 @@ pub fn record_writes(
         && (layout.is_open || set.universe != Value::EMPTY_SET)
     {
         return record_update(reader, layout, set, step);
+    }
+    if let Some(old) = find_cells(reader, Value::from_part(shape)) {
+        let cells = old.split_value(reader, value)?;
+        for (index, cell) in cells.into_iter().enumerate() {
+            if cell != old.get_cell(reader, index) {
+                record_writes(
+                    reader,
+                    layout,
+                    old.get_cell_shape(reader, index),
+                    cell,
+                    step,
+                )?;
+            }
+        }
+        return Ok(());
     }
     if record_edits(reader, layout, shape, value, step) {
         return Ok(());

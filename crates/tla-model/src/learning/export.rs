@@ -1,6 +1,8 @@
 //! Copies a memoized tree whose queries read one slot each.
 
-use fleetcheck_model::{DecisionTree, Exit};
+use std::ops::Range;
+
+use fleetcheck_model::{DecisionTree, Exit, Selector};
 use itertools::Itertools;
 use rustc_hash::FxHashMap;
 
@@ -39,8 +41,24 @@ impl FieldTable {
         self.indexes[&(word % self.word_count, shift)]
     }
 
+    /// Returns the fields of `shape`, whose first slot has bits.
+    pub fn find_fields(&self, inputs: &Inputs, shape: usize) -> Range<u32> {
+        let slots = inputs.get_slots(shape);
+        let first = self.find_field(slots[0].bits.word, slots[0].bits.shift);
+        first..first + slots.iter().filter(|slot| slot.bits.width > 0).count() as u32
+    }
+
     pub fn export_tree(&self, forest: &Forest, inputs: &Inputs, cell: usize) -> DecisionTree {
         let export = |cell| grow_stack(|| self.export_tree(forest, inputs, cell));
+        let export_cases = |node, code_count| {
+            let cells = forest.list_code_cells(node, code_count);
+            let cells = cells.into_iter().map(|(code, cell)| (cell, code));
+            let groups = cells.sorted_unstable().chunk_by(|&(cell, _)| cell);
+            let cases = groups
+                .into_iter()
+                .map(|(cell, group)| (group.map(|it| it.1).collect(), export(cell)));
+            cases.collect()
+        };
         match forest.describe_cell(cell, inputs) {
             TreeNode::Unknown => DecisionTree::Unknown,
             TreeNode::Empty => DecisionTree::Empty,
@@ -50,24 +68,21 @@ impl FieldTable {
             TreeNode::Step(step) => DecisionTree::Step(self.list_writes(forest, step)),
             TreeNode::Query(node, bits) => {
                 let field = self.find_field(bits.word, bits.shift);
-                let cells = forest.list_code_cells(node, self.fields[field as usize].1);
-                let cells = cells.into_iter().map(|(code, cell)| (cell, code));
-                let groups = cells.sorted_unstable().chunk_by(|&(cell, _)| cell);
-                let cases = groups
-                    .into_iter()
-                    .map(|(cell, group)| (group.map(|it| it.1).collect(), export(cell)));
-                DecisionTree::Switch(field, cases.collect())
+                DecisionTree::Switch(
+                    Selector::Code(field),
+                    export_cases(node, self.fields[field as usize].1),
+                )
             }
+            TreeNode::Occupancy(node, shape) => DecisionTree::Switch(
+                Selector::Occupancy(self.find_fields(inputs, shape)),
+                export_cases(node, 0),
+            ),
             TreeNode::Fork(cells) => DecisionTree::Fork(cells.map(export).collect()),
             TreeNode::Each(shape, first_cell) => {
-                let layout = &inputs.codec.layout;
-                let slots = &layout.shapes[shape].slots;
-                let flags = layout.slots[slots.start..slots.end - 1]
-                    .iter()
-                    .zip(first_cell..);
-                let branches = flags.map(|(slot, cell)| {
+                let fields = self.find_fields(inputs, shape);
+                let branches = fields.zip(first_cell..).map(|(field, cell)| {
                     let cases = vec![(vec![0], DecisionTree::Empty), (vec![1], export(cell))];
-                    DecisionTree::Switch(self.find_field(slot.bits.word, slot.bits.shift), cases)
+                    DecisionTree::Switch(Selector::Code(field), cases)
                 });
                 DecisionTree::Fork(branches.collect())
             }

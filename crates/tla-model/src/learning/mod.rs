@@ -12,6 +12,7 @@ use fleetcheck_model::{DecisionTree, DecisionTrees, Learner, LearningError};
 use self::export::{FieldTable, hide_exits};
 use self::speculation::Speculator;
 use crate::fault::{Fallible, Fault};
+use crate::layout::ShapeKind;
 use crate::memo::Stop;
 use crate::novelty::Frontier;
 use crate::system::System;
@@ -42,25 +43,33 @@ pub struct TreeLearner {
     traversal_count: u64,
     steps: Vec<u32>,
     frontier: Frontier,
+    /// Concatenated reachable states, which the first call also learns.
+    seeds: Vec<u64>,
     speculator: Option<Speculator>,
-    /// By rule. Until it fails in a state that was no speculation, its exits count as unknown.
+    /// By rule or invariant. Until it fails in a state that was no speculation, its exits count as unknown.
     has_failed: Vec<bool>,
 }
 
 impl TreeLearner {
     /// `runner` has a closed layout, and no trees yet.
-    pub fn new(mut runner: TaskRunner) -> Self {
+    pub fn new(mut runner: TaskRunner, seeds: Vec<u64>) -> Self {
         runner.evaluator.reader.reads_single_slots = true;
-        let (fields, rule_count) = (
+        let (fields, task_count) = (
             FieldTable::new(&runner.evaluator.reader.inputs.codec),
-            runner.tasks.rules.end,
+            runner.tasks.invariants.end,
         );
+        // Few combinations of a message's payload with the other fields are reachable.
+        let has_shared_cells = (runner.evaluator.reader.get_layout().shapes.iter()).any(|shape| {
+            matches!(&shape.kind, ShapeKind::Cells(map) if map.cell_keys.iter().any(|it| it.len() > 1))
+        });
         Self {
-            speculator: Some(Speculator::new(fields.fields.len(), rule_count)),
-            has_failed: vec![false; rule_count],
+            speculator: (!has_shared_cells)
+                .then(|| Speculator::new(fields.fields.len(), task_count)),
+            has_failed: vec![false; task_count],
             fields,
+            seeds,
             exported: Vec::new(),
-            frontier: Frontier::new(runner.evaluator.reader.get_layout()),
+            frontier: Frontier::new(runner.evaluator.reader.inputs.codec.layout.clone()),
             template: runner.clone(),
             runner,
             growth_count: 0,
@@ -106,6 +115,13 @@ impl TreeLearner {
             // The tree records the outcome.
             let _ = self.runner.extend_tree(task);
             result = self.traverse_tree(task);
+            self.speculator
+                .iter_mut()
+                .for_each(|it| it.extend_budget(task));
+        }
+        if result.is_err() && self.has_failed.get(task) == Some(&false) {
+            self.has_failed[task] = true;
+            self.mark_grown(task);
         }
         result.map_err(|stop| match stop {
             Stop::Fault(fault) => fault,
@@ -136,8 +152,6 @@ impl TreeLearner {
                         .patch_words(&mut successor);
                     successor
                 }));
-            } else if !std::mem::replace(&mut self.has_failed[rule], true) {
-                self.mark_grown(rule);
             }
         }
         successors.retain(|successor| {
@@ -163,16 +177,17 @@ impl TreeLearner {
         if self.runner.get_forest().count_bytes() > MAX_FOREST_BYTES {
             return Err(LearningError::TooLarge);
         }
-        let (codec, has_grown) = (
-            &mut self.runner.evaluator.reader.inputs.codec,
-            self.growth_count > previous_count,
-        );
+        let has_grown = self.growth_count > previous_count;
         if let Some(speculator) = self.speculator.as_mut().filter(|_| has_grown) {
             speculator.add_state(&self.fields, state);
         }
-        self.frontier.set_source(codec, state);
+        self.frontier.set_source(state);
         for successor in successors {
-            self.frontier.push_state(codec, &successor, has_grown);
+            if self.frontier.push_state(&successor, has_grown)
+                && let Some(speculator) = &mut self.speculator
+            {
+                speculator.add_state(&self.fields, &successor);
+            }
         }
         Ok(has_grown)
     }
@@ -192,7 +207,10 @@ impl Learner for TreeLearner {
         let word_count = self.runner.evaluator.reader.get_layout().word_count;
         let work_limit = self.count_work() + MAX_EXPLORATION_WORK;
         let mut has_grown = false;
-        for state in states.chunks(word_count) {
+        for state in [states, &std::mem::take(&mut self.seeds)]
+            .concat()
+            .chunks(word_count)
+        {
             has_grown |= self.explore_state(state)?;
         }
         let (mut state, mut quiet_count) = (Vec::new(), 0);
@@ -212,11 +230,7 @@ impl Learner for TreeLearner {
 
     /// Completes only the rules that have grown since their export.
     fn complete_trees(&mut self) {
-        let mut rules = self
-            .runner
-            .tasks
-            .rules
-            .clone()
+        let mut rules = (0..self.has_failed.len())
             .filter(|&rule| !matches!(self.exported.get(rule), Some(Some(_))));
         let result = (self.speculator.as_mut()).map(|speculator| {
             rules

@@ -4,6 +4,7 @@
 //! which is harmless: a tree is exact on any state.
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 
 use itertools::Itertools;
 
@@ -15,15 +16,18 @@ use crate::tasks::TaskRunner;
 /// The work on one rule in a whole search, and on one evaluation, in evaluated nodes and visited cells.
 const MAX_RULE_WORK: u64 = 1 << 22;
 const MAX_EVALUATION_WORK: u64 = 1 << 18;
-/// The evaluations of all rules in a whole search.
-const MAX_EVALUATION_COUNT: usize = 1 << 16;
+/// A task may have this many evaluations for each one on a reachable state, and can save up to
+/// `MAX_BUDGET`. One that uses all has too many combinations, and gets no more.
+const EVALUATIONS_PER_MISS: usize = 64;
+const MAX_BUDGET: usize = 1 << 12;
 
 pub struct Speculator {
     /// By field.
     reached_codes: Vec<BTreeSet<u32>>,
     /// By rule.
     works: Vec<u64>,
-    evaluation_count: usize,
+    /// By rule, the evaluations that it may still have.
+    budgets: Vec<usize>,
 }
 
 /// An evaluation was cut off, so the caches of the evaluator may hold a partial result.
@@ -43,7 +47,14 @@ impl Speculator {
         Self {
             reached_codes: vec![BTreeSet::default(); field_count],
             works: vec![0; rule_count],
-            evaluation_count: 0,
+            budgets: vec![1; rule_count],
+        }
+    }
+
+    /// Records an evaluation of `task` on a reachable state.
+    pub fn extend_budget(&mut self, task: usize) {
+        if let Some(budget @ 1..) = self.budgets.get_mut(task) {
+            *budget = MAX_BUDGET.min(*budget + EVALUATIONS_PER_MISS);
         }
     }
 
@@ -74,8 +85,7 @@ impl Speculator {
 
 impl Walk<'_> {
     fn is_exhausted(&self) -> bool {
-        self.speculator.works[self.rule] > MAX_RULE_WORK
-            || self.speculator.evaluation_count > MAX_EVALUATION_COUNT
+        self.speculator.works[self.rule] > MAX_RULE_WORK || self.speculator.budgets[self.rule] == 0
     }
 
     /// Behind a condition or a failing branch, the loaded state may not reach the current cell.
@@ -99,7 +109,7 @@ impl Walk<'_> {
         let result = evaluator.check_stop().map_err(|_| CutOff);
         evaluator.step_limit = u64::MAX;
         self.speculator.works[self.rule] += evaluator.step_count - first_step;
-        self.speculator.evaluation_count += 1;
+        self.speculator.budgets[self.rule] -= 1;
         result
     }
 
@@ -117,29 +127,34 @@ impl Walk<'_> {
             self.evaluate_rule()?;
         }
         grow_stack(|| match describe_cell(self.runner) {
-            TreeNode::Query(node, bits) => {
-                self.visit_query(node, self.fields.find_field(bits.word, bits.shift) as usize)
-            }
+            TreeNode::Query(node, bits) => self.visit_query(
+                node,
+                self.fields.find_field(bits.word, bits.shift) as usize,
+                u32::MAX,
+            ),
+            TreeNode::Occupancy(node, shape) => match self.find_fields(shape) {
+                fields if fields.len() == 1 => self.visit_query(node, fields.start as usize, 1),
+                _ => Ok(()),
+            },
             TreeNode::Fork(mut cells) => cells.try_for_each(|cell| self.visit_cell(cell)),
             TreeNode::Condition(test) => {
                 (test..test + 3).try_for_each(|cell| self.visit_cell(cell))
             }
-            TreeNode::Each(shape, first_cell) => {
-                let layout = self.runner.evaluator.reader.inputs.codec.layout.clone();
-                let slots = &layout.shapes[shape].slots;
-                (layout.slots[slots.start..slots.end - 1]
-                    .iter()
-                    .zip(first_cell..))
-                .try_for_each(|(slot, cell)| {
-                    let field = self.fields.find_field(slot.bits.word, slot.bits.shift) as usize;
+            TreeNode::Each(shape, first_cell) => (self.find_fields(shape).zip(first_cell..))
+                .try_for_each(|(field, cell)| {
+                    let field = field as usize;
                     match self.list_codes(field).contains(&1) {
                         true => self.visit_case(field, vec![1], cell),
                         false => Ok(()),
                     }
-                })
-            }
+                }),
             _ => Ok(()),
         })
+    }
+
+    fn find_fields(&self, shape: usize) -> Range<u32> {
+        self.fields
+            .find_fields(&self.runner.evaluator.reader.inputs, shape)
     }
 
     fn list_codes(&self, field: usize) -> Vec<u32> {
@@ -158,12 +173,13 @@ impl Walk<'_> {
             .write_code(&mut self.runner.evaluator.reader.inputs.words, code);
     }
 
-    fn visit_query(&mut self, node: usize, field: usize) -> Result<(), CutOff> {
+    /// The answer of `node` is the code of `field`, or `max_answer` if that is less.
+    fn visit_query(&mut self, node: usize, field: usize, max_answer: u32) -> Result<(), CutOff> {
         let codes = self.list_codes(field);
         let forest = &mut self.runner.evaluator.reader.recorder.forest;
         let cells = codes
             .into_iter()
-            .map(|code| (forest.ensure_code_cell(node, code), code))
+            .map(|code| (forest.ensure_code_cell(node, code.min(max_answer)), code))
             .sorted_unstable()
             .collect_vec();
         cells

@@ -37,6 +37,7 @@ pub const EACH: u32 = 9;
 pub const CONDITION: u32 = 10;
 pub const STEP: u32 = 11;
 const SUMMARY: u32 = 12;
+pub const OCCUPANCY: u32 = 15;
 
 /// Wider codes select their cell through a table.
 pub const MAX_DENSE_WIDTH: u32 = 5;
@@ -61,6 +62,8 @@ pub enum Query {
     Summary(usize, usize),
     /// The result of [`Inputs::compare_slots`], from one slot up to another.
     Unchanged(usize, usize),
+    /// The result of [`Inputs::count_occupied_slots`].
+    Occupancy(usize),
 }
 
 #[inline]
@@ -125,6 +128,7 @@ impl Query {
                 &[create_header(SUMMARY, slot), register as u32],
                 DESCRIPTOR_LENGTH,
             ),
+            Self::Occupancy(shape) => create(&[create_header(OCCUPANCY, shape)], DESCRIPTOR_LENGTH),
             Self::Unchanged(start, end) => {
                 create(&[create_header(UNCHANGED, start), end as u32], 3)
             }
@@ -155,6 +159,9 @@ pub fn answer_query(nodes: &[u32], node: usize, inputs: &Inputs) -> Answer {
         MASKED => node + 3 + usize::from(read_code() & nodes[node + 1] == nodes[node + 2]),
         SPARSE => return Answer::Edge(node + 2, read_code() & nodes[node + 1]),
         SLOT => return Answer::Edge(node + 1, inputs.get_code(slot)),
+        OCCUPANCY => {
+            return Answer::Edge(node + 1, inputs.count_occupied_slots(get_operand(header)));
+        }
         PROJECTION => {
             let answer = inputs.project_slot(slot, Value(nodes[node + 1]));
             return Answer::Edge(node + 2, answer.map_or(Value::NONE.0 - 1, |item| item.0));
@@ -204,6 +211,8 @@ pub fn trace_query(nodes: &[u32], node: usize, inputs: &Inputs, tracer: &mut imp
     match get_kind(header) {
         DENSE | CLASSES => tracer.read_bits(unpack_bits(header), u32::MAX),
         MASKED | SPARSE => tracer.read_bits(unpack_bits(header), nodes[node + 1]),
+        OCCUPANCY => (inputs.get_slots(get_operand(header)).iter())
+            .for_each(|slot| tracer.read_bits(slot.bits, u32::MAX)),
         CONTAINS if nodes[node + 2] == 0 => {
             tracer.read_comparability(&inputs.codec, get_operand(header), Value(nodes[node + 1]));
         }

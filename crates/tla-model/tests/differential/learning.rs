@@ -21,7 +21,8 @@ type States = BTreeSet<Vec<u64>>;
 /// Starts without trees, so that everything is learned from sets.
 struct TestLearner {
     learner: Box<dyn Learner>,
-    is_first_call: bool,
+    /// The calls before the first export learn nothing.
+    has_exported: bool,
     /// Plants a fault: a rule ignores its first read, and follows the first case.
     omits_read: bool,
 }
@@ -43,17 +44,20 @@ impl Learner for TestLearner {
         states: &[u64],
         stop: &Arc<AtomicBool>,
     ) -> Result<bool, LearningError> {
-        match std::mem::take(&mut self.is_first_call) {
+        match !self.has_exported {
             true => Ok(false),
             false => self.learner.learn_states(states, stop),
         }
     }
 
     fn complete_trees(&mut self) {
-        self.learner.complete_trees();
+        if self.has_exported {
+            self.learner.complete_trees();
+        }
     }
 
     fn export_trees(&mut self) -> DecisionTrees {
+        self.has_exported = true;
         let mut trees = self.learner.export_trees();
         for tree in trees.rules.iter_mut().filter(|_| self.omits_read) {
             *tree = omit_first_read(tree).into();
@@ -102,7 +106,7 @@ impl Sets {
     fn new(model: &dyn Model, seed: u64, omits_read: bool) -> Option<Self> {
         let learner = Box::new(TestLearner {
             learner: model.create_learner()?,
-            is_first_call: true,
+            has_exported: false,
             omits_read,
         });
         let symbolic = Arc::new(SymbolicModel::learn_model(model, learner, &Arc::default())?);

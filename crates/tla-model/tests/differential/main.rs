@@ -412,6 +412,63 @@ fn rare_forms_agree_with_the_interpreter() {
 }
 
 #[test]
+fn cells_agree_with_the_interpreter() {
+    let specification = load_specification(
+        include_str!("Cells.tla"),
+        "SPECIFICATION Spec CONSTANTS a = a b = b CONSTRAINT Bound
+        INVARIANTS TypeOK HasSmallValue PROPERTY Drains",
+    );
+    let [closed, open] = [false, true].map(|skips_pilot| {
+        let options = LoweringOptions {
+            sampling_steps: Some(300_000),
+            skips_pilot,
+            ..LoweringOptions::default()
+        };
+        lower_specification(&specification, &options, &|_| Instance::default()).unwrap()
+    });
+    let model = closed.get_model();
+    let names = model
+        .get_description()
+        .fields
+        .iter()
+        .map(|it| &it.name)
+        .collect_vec();
+    for prefix in ["messages[", "queue["] {
+        assert!(names.iter().any(|it| it.starts_with(prefix)), "{names:?}");
+    }
+    let (mut expander, mut expansion) = (model.clone().create_expander(), Expansion::default());
+    let (mut encoded, mut random) = (
+        vec![0; model.get_description().word_count],
+        fastrand::Rng::with_seed(0),
+    );
+    model.run_start_state(0, &mut encoded, &mut []);
+    for _ in 0..STATE_COUNT {
+        let state = closed.decode_state(&encoded);
+        let [actual, expected] = [&closed, &open].map(|lowered| {
+            let mut expander = lowered.get_model().create_expander();
+            let term = expander
+                .compute_checksum(&lowered.encode_state(&state)?)
+                .unwrap();
+            Some(fleetcheck_model::multiply_checksums(
+                term,
+                lowered.get_digest_factor(),
+            ))
+        });
+        assert_eq!(actual, expected, "the digest of {state:?}");
+        expander.expand_states(&encoded, None, &mut expansion, &mut []);
+        encoded = random
+            .choice(expansion.get_successors().chunks(encoded.len()))
+            .unwrap()
+            .to_vec();
+    }
+    for seed in [2, 5] {
+        let mut coverage = Coverage::default();
+        compare_specification(&specification, seed, &mut coverage);
+        assert!(coverage.learned_count > 0, "{coverage:?}");
+    }
+}
+
+#[test]
 fn random_specifications_agree_with_the_interpreter() {
     compare_random_specifications(0..90);
 }

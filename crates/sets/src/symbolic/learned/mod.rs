@@ -9,6 +9,7 @@ mod updates;
 
 use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, OnceLock};
+use std::time::{Duration, Instant};
 
 use fleetcheck_model::{Learner, LearningError, Model, Outcome, StateChecksum};
 use itertools::Itertools;
@@ -22,7 +23,7 @@ use crate::{SetError, SetResult};
 /// The first version is learned from at most this many start states.
 const MAX_START_STATE_COUNT: usize = 64;
 /// Bounds on the nodes and cases that are translated for the first version, and for a later one.
-const MAX_FIRST_TRANSLATION_WORK: usize = 1 << 20;
+const MAX_FIRST_TRANSLATION_WORK: usize = 1 << 21;
 const MAX_TRANSLATION_WORK: usize = 1 << 25;
 
 /// What distinguishes the versions of a learned model, besides their rules and properties.
@@ -33,6 +34,7 @@ pub struct Version {
     pub rule_indexes: Vec<usize>,
     /// Every step of this version, and of the earlier ones, is a step of the model.
     pub is_sound: bool,
+    pub has_constraints: bool,
     pub cycle_classes: OnceLock<CycleClasses>,
 }
 
@@ -47,6 +49,8 @@ pub struct Learning {
 pub struct Session {
     learner: Box<dyn Learner>,
     cache: TreeCache,
+    /// The time of the last translation of the trees.
+    pub version_time: Duration,
 }
 
 impl From<LearningError> for SetError {
@@ -99,10 +103,12 @@ impl Learning {
         previous: &SymbolicModel,
         max_work: usize,
     ) -> Option<SymbolicModel> {
+        let start = Instant::now();
         let trees = session.learner.export_trees();
         let learned = LearnedTerms::new(&previous.terms, &trees, &mut session.cache, max_work)?;
         let (rule_count, term_count) = (learned.rules.len(), previous.terms.count_terms());
-        tracing::debug!(rule_count, term_count, "learned a version of the model");
+        session.version_time = start.elapsed();
+        tracing::debug!(?session.version_time, rule_count, term_count, "learned a version of the model");
         let (rule_indexes, rules): (Vec<_>, Vec<_>) = learned.rules.into_iter().unzip();
         let list_alternatives = |rules: &Vec<usize>| {
             rule_indexes
@@ -115,8 +121,8 @@ impl Learning {
             version: Some(Version {
                 number: previous.get_version_number() + 1,
                 unknown: learned.unknown,
-                is_sound: trees.constraints.is_empty()
-                    && rules.iter().all(|rule| rule.fails == TermId::FALSE),
+                is_sound: rules.iter().all(|rule| rule.fails == TermId::FALSE),
+                has_constraints: !trees.constraints.is_empty(),
                 rule_indexes,
                 cycle_classes: OnceLock::new(),
             }),
@@ -181,7 +187,10 @@ impl SymbolicModel {
             let mut state = vec![0; description.word_count];
             (model.run_start_state(index, &mut state, &mut []) == Outcome::Fired).then_some(state)
         });
-        learner.learn_states(&start_states.concat(), stop).ok()?;
+        let start_states = start_states.concat();
+        learner.learn_states(&start_states, stop).ok()?;
+        learner.complete_trees();
+        learner.learn_states(&start_states, stop).ok()?;
         let positions = learner
             .list_code_counts()
             .into_iter()
@@ -196,6 +205,7 @@ impl SymbolicModel {
             session: Mutex::new(Session {
                 learner,
                 cache: TreeCache::default(),
+                version_time: Duration::ZERO,
             }),
             latest: RwLock::default(),
             fairness_rules: description

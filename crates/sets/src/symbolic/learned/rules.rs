@@ -3,7 +3,7 @@
 use std::cell::Cell;
 use std::sync::Arc;
 
-use fleetcheck_model::{DecisionTree, DecisionTrees, Exit};
+use fleetcheck_model::{DecisionTree, DecisionTrees, Exit, Selector};
 use itertools::Itertools;
 use rustc_hash::FxHashMap;
 
@@ -67,13 +67,19 @@ impl LearnedTerms {
             let disabled = [Alternative {
                 guard: TermId::FALSE,
                 writes: Vec::new(),
+                max_growths: Vec::new(),
             }];
             let alternatives = outcomes.alternatives.iter();
             for alternative in
                 alternatives.chain(&disabled[..outcomes.alternatives.is_empty().into()])
             {
-                let terms =
-                    result.create_rule(terms, trees, alternative, outcomes.has_exit(terms), budget);
+                let terms = result.create_rule(
+                    terms,
+                    (trees, &invariants),
+                    alternative,
+                    outcomes.has_exit(terms),
+                    budget,
+                );
                 if budget.get() == 0 {
                     cache.clear();
                     return None;
@@ -88,8 +94,8 @@ impl LearnedTerms {
     fn create_rule(
         &mut self,
         terms: &Terms,
-        trees: &DecisionTrees,
-        Alternative { guard, writes }: &Alternative,
+        (trees, invariants): (&DecisionTrees, &[Arc<Outcomes>]),
+        alternative @ Alternative { guard, writes, .. }: &Alternative,
         rule_fails: TermId,
         budget: &Cell<usize>,
     ) -> RuleTerms {
@@ -102,17 +108,21 @@ impl LearnedTerms {
         for constraint in &trees.constraints {
             list_affected_conjuncts(constraint, writes, &mut conjuncts);
         }
+        conjuncts.retain(|conjunct| !is_preserved_bound(conjunct, alternative));
         let constraints = translator.translate_fork(&conjuncts);
         let is_excluded = constraints.exits[Exit::Refuted as usize];
         let (mut step_fails, mut is_unknown) =
             (create_failure(terms, &constraints), constraints.is_unknown);
-        if is_excluded != TermId::FALSE {
-            let invariants =
-                translator.translate_fork(&trees.invariants.iter().map(|it| &**it).collect_vec());
+        let invariants = trees.invariants.iter().zip(invariants);
+        for (tree, unaffected) in invariants.filter(|_| is_excluded != TermId::FALSE) {
+            let invariant = match is_affected(tree, writes) {
+                true => &translator.translate_tree(tree),
+                false => &**unaffected,
+            };
             let add_case =
                 |term, case| terms.disjoin_terms(term, terms.conjoin_terms(is_excluded, case));
-            step_fails = add_case(step_fails, invariants.has_exit(terms));
-            is_unknown = add_case(is_unknown, invariants.is_unknown);
+            step_fails = add_case(step_fails, invariant.has_exit(terms));
+            is_unknown = add_case(is_unknown, invariant.is_unknown);
         }
         let is_reached = terms.conjoin_terms(*guard, terms.negate_term(rule_fails));
         self.unknown
@@ -156,10 +166,29 @@ fn list_affected_conjuncts<'a>(
     }
 }
 
+/// Whether `conjunct` is an upper bound on an occupancy that `alternative` cannot raise.
+fn is_preserved_bound(conjunct: &DecisionTree, alternative: &Alternative) -> bool {
+    let DecisionTree::Switch(Selector::Occupancy(fields), cases) = conjunct else {
+        return false;
+    };
+    let writes = alternative.writes.iter().zip(&alternative.max_growths);
+    let growths = writes.filter_map(|(write, growth)| fields.contains(&write.0).then_some(growth));
+    let open_cases =
+        (cases.iter()).filter(|it| !matches!(it.1, DecisionTree::Exit(_) | DecisionTree::Unknown));
+    let counts = open_cases.clone().flat_map(|case| &case.0).sorted();
+    growths.sum::<i32>() <= 0
+        && open_cases
+            .clone()
+            .all(|case| matches!(case.1, DecisionTree::Empty))
+        && counts.zip(0..).all(|(&count, index)| count == index)
+}
+
 fn is_affected(tree: &DecisionTree, writes: &[(u32, TermId)]) -> bool {
     match tree {
-        DecisionTree::Switch(field, cases) => {
-            writes.iter().any(|write| write.0 == *field)
+        DecisionTree::Switch(selector, cases) => {
+            writes
+                .iter()
+                .any(|write| selector.get_fields().contains(&write.0))
                 || cases.iter().any(|case| is_affected(&case.1, writes))
         }
         DecisionTree::Fork(branches) => branches.iter().any(|it| is_affected(it, writes)),

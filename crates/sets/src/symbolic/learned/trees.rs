@@ -2,9 +2,10 @@
 
 use std::cell::Cell;
 use std::collections::BTreeMap;
+use std::ops::Range;
 
 use fleetcheck_model::ir::Operator;
-use fleetcheck_model::{DecisionTree, Exit};
+use fleetcheck_model::{DecisionTree, Exit, Selector};
 use itertools::Itertools;
 
 use crate::symbolic::execution::disjoin_all;
@@ -16,6 +17,8 @@ pub struct Alternative {
     pub guard: TermId,
     /// Sorted by field. The values are arbitrary where `guard` does not hold.
     pub writes: Vec<(u32, TermId)>,
+    /// By write, a bound on what it adds to a [`Selector::Occupancy`]. Empty in a subtree.
+    pub max_growths: Vec<i32>,
 }
 
 /// The conditions under which a tree has each outcome. The others are exact only where `is_unknown`
@@ -64,12 +67,13 @@ impl TreeTranslator<'_> {
             DecisionTree::Exit(exit) => outcomes.exits[*exit as usize] = TermId::TRUE,
             DecisionTree::Step(writes) => outcomes.alternatives.push(Alternative {
                 guard: TermId::TRUE,
+                max_growths: Vec::new(),
                 writes: (writes
                     .iter()
                     .map(|&(field, code)| (field, TermId::from_code(code))))
                 .collect(),
             }),
-            DecisionTree::Switch(field, cases) => return self.translate_switch(*field, cases),
+            DecisionTree::Switch(selector, cases) => return self.translate_switch(selector, cases),
             DecisionTree::Fork(branches) => {
                 return self.translate_fork(&branches.iter().collect_vec());
             }
@@ -108,15 +112,39 @@ impl TreeTranslator<'_> {
         left
     }
 
-    fn translate_switch(&self, field: u32, cases: &[(Vec<u32>, DecisionTree)]) -> Outcomes {
-        let terms = self.terms;
+    fn create_code(&self, field: u32) -> TermId {
         let written = self.writes.iter().find(|write| write.0 == field);
-        let value = written.map_or_else(|| terms.create_term(Shape::Field(field)), |write| write.1);
+        written.map_or_else(|| self.terms.create_term(Shape::Field(field)), |it| it.1)
+    }
+
+    fn create_occupancy(&self, fields: Range<u32>) -> TermId {
+        let (terms, middle) = (self.terms, fields.start.midpoint(fields.end));
+        if fields.len() == 1 {
+            return terms.create_condition(self.create_code(middle));
+        }
+        terms.create_binary(
+            Operator::Add,
+            self.create_occupancy(fields.start..middle),
+            self.create_occupancy(middle..fields.end),
+        )
+    }
+
+    fn translate_switch(
+        &self,
+        selector: &Selector,
+        cases: &[(Vec<u32>, DecisionTree)],
+    ) -> Outcomes {
+        let terms = self.terms;
+        let (value, max_code) = match selector {
+            &Selector::Code(field) => (self.create_code(field), terms.get_position(field).max_code),
+            Selector::Occupancy(fields) => {
+                (self.create_occupancy(fields.clone()), fields.len() as u32)
+            }
+        };
         let outcomes = cases
             .iter()
             .map(|case| self.translate_tree(&case.1))
             .collect_vec();
-        let max_code = terms.get_position(field).max_code;
         merge_cases(&outcomes, |case_terms, default| {
             if !self.charge_work(case_terms.iter().map(|it| cases[it.0].0.len()).sum()) {
                 return TermId::FALSE;
@@ -200,6 +228,7 @@ fn merge_cases(
         };
         let writes = list[0].1.writes.iter().enumerate();
         Alternative {
+            max_growths: Vec::new(),
             guard: select_term(&|it| it.guard, Some(TermId::FALSE)),
             writes: (writes
                 .map(|(index, write)| (write.0, select_term(&|it| it.writes[index].1, None))))

@@ -4,14 +4,20 @@
 
 use std::collections::BTreeMap;
 
-use fleetcheck_model::DecisionTree;
+use fleetcheck_model::{DecisionTree, Selector};
 use rustc_hash::FxHashMap;
 
 use super::trees::{Alternative, create_table, list_runs};
 use crate::term::{Shape, TermId, Terms};
 
-/// From the old to the new code of a field. `None` if that is no function.
-type Update = Option<BTreeMap<u32, u32>>;
+/// What all steps that write the same fields do to one of them.
+#[derive(Clone)]
+struct Update {
+    /// From the old to the new code. `None` if that is no function.
+    codes: Option<BTreeMap<u32, u32>>,
+    /// An upper bound on the change of "the code is not 0".
+    max_growth: i32,
+}
 
 #[derive(Default)]
 struct Collector<'a> {
@@ -25,10 +31,16 @@ struct Collector<'a> {
 pub fn simplify_updates(terms: &Terms, tree: &DecisionTree, alternatives: &mut [Alternative]) {
     let mut collector = Collector::default();
     collector.visit_tree(tree);
-    for Alternative { writes, .. } in alternatives {
+    for Alternative {
+        writes,
+        max_growths,
+        ..
+    } in alternatives
+    {
         let updates = &collector.updates[&Vec::from_iter(writes.iter().map(|write| write.0))];
+        *max_growths = updates.iter().map(|update| update.max_growth).collect();
         for ((field, value), update) in writes.iter_mut().zip(updates) {
-            if let Some(update) = update {
+            if let Some(update) = &update.codes {
                 let entries = update
                     .iter()
                     .map(|(&old, &new)| (old, TermId::from_code(new)));
@@ -46,7 +58,10 @@ impl<'a> Collector<'a> {
     fn visit_tree(&mut self, tree: &'a DecisionTree) {
         match tree {
             DecisionTree::Step(writes) => self.add_step(writes),
-            DecisionTree::Switch(field, cases) => {
+            DecisionTree::Switch(Selector::Occupancy(_), cases) => {
+                cases.iter().for_each(|case| self.visit_tree(&case.1));
+            }
+            DecisionTree::Switch(Selector::Code(field), cases) => {
                 for (codes, case) in cases {
                     self.path.push((*field, codes));
                     self.visit_tree(case);
@@ -63,14 +78,26 @@ impl<'a> Collector<'a> {
         let updates = self
             .updates
             .entry(writes.iter().map(|write| write.0).collect());
-        let updates = updates.or_insert_with(|| vec![Some(BTreeMap::new()); writes.len()]);
+        let updates = updates.or_insert_with(|| {
+            vec![
+                Update {
+                    codes: Some(BTreeMap::new()),
+                    max_growth: -1
+                };
+                writes.len()
+            ]
+        });
         for (&(field, new), update) in writes.iter().zip(updates) {
             let old_codes = self
                 .path
                 .iter()
                 .rfind(|read| read.0 == field)
                 .map(|read| read.1);
-            update.take_if(|map| {
+            let was_occupied = old_codes.is_some_and(|codes| !codes.contains(&0));
+            update.max_growth = update
+                .max_growth
+                .max(i32::from(new != 0) - i32::from(was_occupied));
+            update.codes.take_if(|map| {
                 !old_codes.is_some_and(|codes| {
                     codes
                         .iter()

@@ -1,0 +1,283 @@
+//! Operations on sets and functions that are stored as [cells](crate::layout::CellMap).
+
+use std::sync::Arc;
+
+use super::{Draft, StateReader};
+use crate::fault::Fallible;
+use crate::layout::{CellMap, ShapeKind, create_entry, get_keys};
+use crate::memo::Query;
+use crate::value::Value;
+
+/// A part with cells, or a draft that replaces some of them.
+#[derive(Clone, Copy)]
+pub struct Cells {
+    pub shape: usize,
+    pub is_set: bool,
+    /// The lazy content of each cell starts at this index of `StateReader::draft_items`.
+    start: Option<usize>,
+}
+
+#[inline]
+pub fn find_cells(reader: &StateReader, value: Value) -> Option<Cells> {
+    if let Some(shape) = value.to_part()
+        && let ShapeKind::Cells(map) = &reader.get_layout().shapes[shape].kind
+    {
+        return Some(Cells {
+            shape,
+            is_set: map.is_set(),
+            start: None,
+        });
+    }
+    match reader.drafts[value.to_draft()?] {
+        Draft::Cells(cells) => Some(cells),
+        _ => None,
+    }
+}
+
+#[inline]
+pub fn find_function_cells(reader: &StateReader, function: Value) -> Option<Cells> {
+    find_cells(reader, function).filter(|cells| !cells.is_set)
+}
+
+/// Returns the cells whose keys are the elements of the lazy `set`.
+#[inline]
+pub fn find_key_cells(reader: &StateReader, set: Value) -> Option<Cells> {
+    match set.to_draft().map(|draft| reader.drafts[draft]) {
+        Some(Draft::Keys(function)) => find_cells(reader, function),
+        _ => find_cells(reader, set).filter(|cells| cells.is_set),
+    }
+}
+
+impl Cells {
+    pub fn get_map(self, reader: &StateReader) -> &Arc<CellMap> {
+        match &reader.get_layout().shapes[self.shape].kind {
+            ShapeKind::Cells(map) => map,
+            _ => unreachable!("shape {} has cells", self.shape),
+        }
+    }
+
+    pub fn count_cells(self, reader: &StateReader) -> usize {
+        reader.get_layout().shapes[self.shape].slots.len()
+    }
+
+    /// The shapes of the cells precede that of the whole.
+    pub fn get_cell_shape(self, reader: &StateReader, index: usize) -> usize {
+        self.shape - self.count_cells(reader) + index
+    }
+
+    /// Returns the content of cell `index`, which is lazy unless the current path knows it.
+    pub fn get_cell(self, reader: &StateReader, index: usize) -> Value {
+        let cell = self.get_lazy_cell(reader, index);
+        (cell
+            .to_part()
+            .and_then(|shape| reader.find_forced_part(shape)))
+        .unwrap_or(cell)
+    }
+
+    fn get_lazy_cell(self, reader: &StateReader, index: usize) -> Value {
+        match self.start {
+            Some(start) => reader.draft_items[start + index],
+            None => Value::from_part(self.get_cell_shape(reader, index)),
+        }
+    }
+
+    pub fn list_cells(self, reader: &StateReader) -> Vec<Value> {
+        Vec::from_iter((0..self.count_cells(reader)).map(|index| self.get_cell(reader, index)))
+    }
+
+    pub fn read_cell(self, reader: &mut StateReader, index: usize) -> Fallible<Value> {
+        reader.force_value(self.get_lazy_cell(reader, index))
+    }
+
+    pub fn find_cell(self, reader: &StateReader, key: Value) -> Option<usize> {
+        self.get_map(reader)
+            .find_cell(&reader.inputs.codec.store, key)
+    }
+
+    /// Returns the draft in which cell `index` has `content`. That may have several keys.
+    pub fn replace_cell(self, reader: &mut StateReader, index: usize, content: Value) -> Self {
+        let start = reader.draft_items.len();
+        for index in 0..self.count_cells(reader) {
+            reader.draft_items.push(self.get_lazy_cell(reader, index));
+        }
+        reader.draft_items[start + index] = content;
+        Self {
+            start: Some(start),
+            ..self
+        }
+    }
+
+    pub fn into_value(self, reader: &mut StateReader) -> Value {
+        reader.add_draft(Draft::Cells(self))
+    }
+
+    pub(super) fn force_value(self, reader: &mut StateReader) -> Fallible<Value> {
+        let cells = (0..self.count_cells(reader)).map(|index| self.read_cell(reader, index));
+        let cells = cells.collect::<Fallible<Vec<_>>>()?;
+        Ok(Arc::clone(self.get_map(reader)).merge_cells(reader.get_store(), &cells))
+    }
+
+    /// Tests whether the lazy `cell` has a key, without reading which.
+    fn test_occupancy(self, reader: &mut StateReader, cell: Value) -> Fallible<bool> {
+        let empty = self.get_map(reader).empty;
+        let Some(shape) = cell.to_part() else {
+            return Ok(cell != empty);
+        };
+        let is_occupied = reader.read_occupancy(shape)? > 0;
+        if !is_occupied {
+            reader.forced_parts[shape] = (empty, reader.recorder.get_path_stamp());
+        }
+        Ok(is_occupied)
+    }
+
+    /// Returns the lazy item of cell `index`, which has only one key, or `Value::NONE`.
+    pub(super) fn find_item(self, reader: &mut StateReader, index: usize) -> Fallible<Value> {
+        let cell = self.get_cell(reader, index);
+        Ok(match cell.to_part() {
+            _ if !self.test_occupancy(reader, cell)? => Value::NONE,
+            Some(shape) => reader.add_draft(Draft::CellItem(shape)),
+            None => reader.get_store().get_items(cell)[0],
+        })
+    }
+
+    /// Returns the lazy content that the lazy `value` gives each cell.
+    pub(super) fn split_value(
+        self,
+        reader: &mut StateReader,
+        value: Value,
+    ) -> Fallible<Vec<Value>> {
+        if let Some(cells) = find_cells(reader, value).filter(|it| it.shape == self.shape) {
+            return Ok(cells.list_cells(reader));
+        }
+        let map = Arc::clone(self.get_map(reader));
+        let Some(domain) = reader.find_domain(value).filter(|_| !self.is_set) else {
+            let value = reader.force_value(value)?;
+            return map.split_value(reader.get_store(), value);
+        };
+        let mut cells = vec![map.empty; map.cell_keys.len()];
+        for (index, key) in reader
+            .get_store()
+            .get_items(domain)
+            .to_vec()
+            .into_iter()
+            .enumerate()
+        {
+            let cell = map.find_free_cell(reader.get_store(), key, &cells)?;
+            let (item, shape) = (
+                reader.get_item(value, index),
+                self.get_cell_shape(reader, cell),
+            );
+            cells[cell] = match item.to_draft().map(|draft| reader.drafts[draft]) {
+                Some(Draft::CellItem(source)) if source == shape => self.get_cell(reader, cell),
+                _ => {
+                    let item = reader.force_value(item)?;
+                    create_entry(reader.get_store(), key, Some(item))
+                }
+            };
+        }
+        Ok(cells)
+    }
+
+    /// Returns the set of the keys in the cells `indexes`.
+    pub fn read_keys(
+        self,
+        reader: &mut StateReader,
+        indexes: impl IntoIterator<Item = usize>,
+    ) -> Fallible<Value> {
+        let mut keys = Vec::new();
+        for index in indexes {
+            if let [key] = self.get_map(reader).cell_keys[index][..] {
+                keys.extend(
+                    self.test_occupancy(reader, self.get_cell(reader, index))?
+                        .then_some(key),
+                );
+            } else {
+                let cell = self.read_cell(reader, index)?;
+                keys.extend(get_keys(reader.get_store(), cell));
+            }
+        }
+        let store = reader.get_store();
+        let start = store.stack.len();
+        store.stack.extend(keys);
+        Ok(store.finish_set(start))
+    }
+
+    /// Compares the cells with those of `other`. Returns `None` unless their dictionaries have both
+    /// values, which rules out an error.
+    pub(super) fn test_equality(
+        self,
+        reader: &mut StateReader,
+        other: Value,
+    ) -> Fallible<Option<bool>> {
+        let shape_count = reader.get_layout().count_shapes();
+        let right = match find_cells(reader, other) {
+            Some(other) if other.shape % shape_count == self.shape % shape_count => {
+                Ok(other.list_cells(reader))
+            }
+            _ => {
+                let other = reader.force_value(other)?;
+                Arc::clone(self.get_map(reader)).split_value(reader.get_store(), other)
+            }
+        };
+        let (left, codec) = (self.list_cells(reader), &reader.inputs.codec);
+        let has_codes = |cells: &[Value]| {
+            let slots = &codec.layout.slots[codec.layout.shapes[self.shape].slots.clone()];
+            (slots.iter().zip(cells)).all(|(slot, &cell)| {
+                cell.is_lazy()
+                    || codec.dictionaries[slot.dictionary]
+                        .find_code(cell)
+                        .is_some()
+            })
+        };
+        let Some(right) = right
+            .ok()
+            .filter(|right| has_codes(&left) && has_codes(right))
+        else {
+            return Ok(None);
+        };
+        let pairs = Vec::from_iter(left.into_iter().zip(right).filter(|pair| pair.0 != pair.1));
+        if pairs
+            .iter()
+            .any(|pair| !pair.0.is_lazy() && !pair.1.is_lazy())
+        {
+            return Ok(Some(false));
+        }
+        for (left, right) in pairs {
+            let is_different = match right == self.get_map(reader).empty {
+                true => self.test_occupancy(reader, left)?,
+                false => reader.force_value(left)? != reader.force_value(right)?,
+            };
+            if is_different {
+                return Ok(Some(false));
+            }
+        }
+        Ok(Some(true))
+    }
+
+    /// Returns the number of keys.
+    pub(super) fn count_keys(self, reader: &mut StateReader) -> Fallible<usize> {
+        let (mut count, part) = (
+            reader.read_occupancy(self.shape)?,
+            Self {
+                start: None,
+                ..self
+            },
+        );
+        for index in 0..self.count_cells(reader) {
+            let cell = self.get_lazy_cell(reader, index);
+            if !cell.is_lazy() {
+                count += reader.get_store().get_items(cell).len();
+                count -= usize::from(self.test_occupancy(reader, part.get_cell(reader, index))?);
+            }
+        }
+        Ok(count)
+    }
+}
+
+impl StateReader {
+    /// Returns the number of slots of `shape` whose code is not 0.
+    pub(super) fn read_occupancy(&mut self, shape: usize) -> Fallible<usize> {
+        self.record_query(Query::Occupancy(shape))?;
+        Ok(self.inputs.count_occupied_slots(shape) as usize)
+    }
+}

@@ -11,4 +11,5 @@ that have no sampled code. The threads of a process add these to one profile. It
 exceeds 32 nodes a state, and the variable with the most such values if it has 1,000. These thresholds are estimates, and were not
 tuned. Counts cost nothing on a cache hit, unlike a timer around each formula. On a cluster, one member's profile stands for all.
 
-For Murphi, a refused translation to sets is repeated rule by rule, to name the first rule or property that fails.
+A refused translation to sets returns its one reason: for Murphi the first rule or property that fails, and for TLA+ the feature or the bound.
+Listing every possible reason, as an earlier message did, told the user nothing.

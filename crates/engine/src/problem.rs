@@ -80,17 +80,12 @@ impl Problem {
         if matches!(self.reduction, Reduction::Stubborn(_)) {
             return Err("stubborn sets select the rules of single states".to_owned());
         }
-        let Some(program) = self.model.get_program() else {
-            let learn_model = |learner| SymbolicModel::learn_model(&*self.model, learner, stop);
-            return self.model.create_learner().and_then(learn_model).ok_or(
-                "the specification has a SYMMETRY, VIEW or ACTION_CONSTRAINT, a temporal formula \
-                 on steps, too many values or initial states, or fewer than 2 or over 4,096 fields"
-                    .to_owned(),
-            );
-        };
         let scalarsets = self.symmetry.as_ref().map(|group| group.get_layout());
-        SymbolicModel::new(program, scalarsets, stop)
-            .ok_or_else(|| SymbolicModel::describe_obstacle(program, stop))
+        let model = match self.model.get_program() {
+            Some(program) => SymbolicModel::new(program, scalarsets, stop),
+            None => SymbolicModel::learn_model(&*self.model, self.model.create_learner()?, stop),
+        };
+        model.map_err(|obstacle| obstacle.to_string())
     }
 }
 

@@ -281,7 +281,7 @@ fn operations_agree_with_explicit_states() {
         let typed = parse_model("random.m", text, &[]).unwrap();
         let model =
             compile_program(lower_model(&typed, &LowerOptions::default()).unwrap(), 1).unwrap();
-        let Some(symbolic) = SymbolicModel::new(model.get_program(), None, &false.into()) else {
+        let Ok(symbolic) = SymbolicModel::new(model.get_program(), None, &false.into()) else {
             return statistics.count_case("unsupported");
         };
         let mut covers = vec![0; model.get_description().covers.len()];

@@ -30,7 +30,8 @@ pub struct TlaModel {
     /// Each thread starts with a copy.
     template: Arc<Machine>,
     pub digest: Arc<Digest>,
-    seeds: Option<Vec<u64>>,
+    /// The states from which learning begins, or why the model has no learner.
+    seeds: Result<Vec<u64>, String>,
     /// Serves the calls that are made outside a search.
     shared: Mutex<TlaExpander>,
 }
@@ -42,7 +43,7 @@ impl TlaModel {
         start_states: Vec<u64>,
         machine: Machine,
         digest: Arc<Digest>,
-        seeds: Option<Vec<u64>>,
+        seeds: Result<Vec<u64>, String>,
     ) -> Self {
         let template = Arc::new(machine);
         Self {
@@ -67,12 +68,12 @@ impl Model for TlaModel {
     }
 
     fn has_learner(&self) -> bool {
-        self.seeds.is_some()
+        self.seeds.is_ok()
     }
 
-    fn create_learner(&self) -> Option<Box<dyn Learner>> {
+    fn create_learner(&self) -> Result<Box<dyn Learner>, String> {
         let seeds = self.seeds.clone()?;
-        Some(Box::new(TreeLearner::new(
+        Ok(Box::new(TreeLearner::new(
             self.template.runner.clone(),
             seeds,
         )))

@@ -103,3 +103,49 @@ IsBounded == \A i, j \in DOMAIN log : log[i] + log[j] + i < limit + Len(log)
         assert_contains(&text, "invariant IsBounded (Log.tla:6) takes the most");
     }
 }
+
+#[test]
+fn a_specification_that_cannot_run_on_sets_is_refused_with_its_one_reason() {
+    let sandbox = Sandbox::new("");
+    sandbox.write_file(
+        "Pair.tla",
+        r"---- MODULE Pair ----
+EXTENDS Naturals, Sequences, TLC
+CONSTANT Owners
+VARIABLES owner, log
+Init == owner \in Owners /\ log = <<>>
+Next == owner' \in Owners /\ UNCHANGED log
+Grow == \E item \in 1..3 : log' = Append(log, item) /\ UNCHANGED owner
+InitMany == owner \in 1..70000 /\ log = <<>>
+Symmetry == Permutations(Owners)
+View == owner
+Moves == owner' # owner
+KeepsMoving == []<><<Moves>>_owner
+====
+",
+    );
+    for (config, reason) in [
+        (
+            "INIT Init NEXT Next SYMMETRY Symmetry",
+            "the configuration has a SYMMETRY\n",
+        ),
+        (
+            "INIT Init NEXT Next VIEW View",
+            "the configuration has a VIEW\n",
+        ),
+        (
+            "INIT Init NEXT Next ACTION_CONSTRAINT Moves",
+            "has an ACTION_CONSTRAINT\n",
+        ),
+        (
+            "INIT Init NEXT Next PROPERTY KeepsMoving",
+            "has a condition on steps",
+        ),
+        ("INIT Init NEXT Grow", "did not find all values"),
+        ("INIT InitMany NEXT Grow", "has 70000 initial states"),
+    ] {
+        sandbox.write_file("Pair.cfg", format!("CONSTANT Owners = {{a, b}} {config}"));
+        let output = sandbox.run_command("check Pair.tla --space sets", 2);
+        assert_contains(&output.stderr, reason);
+    }
+}

@@ -176,6 +176,7 @@ fn check_model(seed: u64, weakens_fairness: bool, statistics: &Statistics) -> bo
     let mut case = Case {
         graph: &graph,
         symbolic: SymbolicModel::new(compiled.get_program().unwrap(), None, &false.into())
+            .ok()
             .map(Arc::new),
         problem: Problem {
             model: compiled.clone(),

@@ -2,10 +2,10 @@
 
 use std::sync::atomic::AtomicBool;
 
-use fleetcheck_model::Instance;
 use fleetcheck_model::analysis::{Analysis, merge_masks};
 use fleetcheck_model::ir::{Command, Condition, Expr, Operator, Program};
 
+use super::Obstacle;
 use super::execution::{Executor, disjoin_all};
 use super::flow::Slots;
 use super::slices::Slices;
@@ -106,28 +106,10 @@ impl<'a> Translator<'a> {
         }
     }
 
-    pub fn translate_rules(&mut self) -> Option<Vec<RuleTerms>> {
-        (self
-            .program
-            .rules
-            .iter()
-            .map(|rule| self.translate_rule(rule)))
-        .collect()
-    }
-
-    /// Returns the first rule or property that has no terms.
-    pub fn find_untranslatable_instance(&mut self) -> Option<Instance> {
-        let program = self.program;
-        if let Some(rule) = program
-            .rules
-            .iter()
-            .find(|it| self.translate_rule(it).is_none())
-        {
-            return Some(rule.instance.clone());
-        }
-        let mut properties = program.invariants.iter().chain(&program.liveness);
-        let property = properties.find(|it| self.translate_condition(it).is_none())?;
-        Some(property.instance.clone())
+    pub fn translate_rules(&mut self) -> Result<Vec<RuleTerms>, Obstacle> {
+        (self.program.rules.iter())
+            .map(|rule| (self.translate_rule(rule)).ok_or_else(|| (&rule.instance).into()))
+            .collect()
     }
 
     fn translate_rule(&mut self, rule: &Command) -> Option<RuleTerms> {
@@ -176,7 +158,7 @@ impl<'a> Translator<'a> {
     }
 
     /// Returns, per invariant, the condition under which each of its clauses is false or fails.
-    pub fn translate_invariants(&mut self) -> Option<Vec<Vec<TermId>>> {
+    pub fn translate_invariants(&mut self) -> Result<Vec<Vec<TermId>>, Obstacle> {
         let invariants = &self.program.invariants;
         let translate_invariant = |invariant: &Condition| {
             let clauses = self.analysis.list_clauses(&invariant.value).iter();
@@ -184,7 +166,7 @@ impl<'a> Translator<'a> {
                 let holds = self.execute_property(clause, Slots::default())?.holds;
                 Some(self.terms.negate_term(holds))
             });
-            violations.collect()
+            (violations.collect::<Option<_>>()).ok_or_else(|| (&invariant.instance).into())
         };
         invariants.iter().map(translate_invariant).collect()
     }
@@ -192,15 +174,19 @@ impl<'a> Translator<'a> {
     pub fn translate_conditions(
         &mut self,
         conditions: &[Condition],
-    ) -> Option<Vec<ConditionTerms>> {
+    ) -> Result<Vec<ConditionTerms>, Obstacle> {
         (conditions
             .iter()
             .map(|condition| self.translate_condition(condition)))
         .collect()
     }
 
-    pub fn translate_condition(&mut self, condition: &Condition) -> Option<ConditionTerms> {
+    pub fn translate_condition(
+        &mut self,
+        condition: &Condition,
+    ) -> Result<ConditionTerms, Obstacle> {
         self.execute_property(&condition.value, Slots::default())
+            .ok_or_else(|| (&condition.instance).into())
     }
 
     fn execute_property(&mut self, expr: &Expr, state: Slots) -> Option<ConditionTerms> {

@@ -5,6 +5,7 @@ mod cycles;
 mod execution;
 mod flow;
 mod learned;
+mod obstacle;
 mod slices;
 mod symmetry;
 
@@ -19,6 +20,8 @@ use self::commands::{ConditionTerms, Translator};
 pub use self::cycles::CycleClasses;
 pub use self::learned::Session;
 use self::learned::{Learning, Version};
+pub use self::obstacle::Obstacle;
+use self::obstacle::check_field_count;
 use self::slices::Slices;
 pub use self::slices::list_slices;
 pub use self::symmetry::ConjugacyClass;
@@ -96,24 +99,21 @@ pub struct SymbolicModel {
 }
 
 impl SymbolicModel {
-    /// Returns `None` if `stop` is set, or if the model is unsuitable for sets: it has an unbounded
-    /// loop, deep recursion, or too large a symmetry group.
+    /// Once `stop` is set, the translation fails with an arbitrary obstacle.
     pub fn new(
         program: &Program,
         scalarsets: Option<&ScalarsetLayout>,
         stop: &AtomicBool,
-    ) -> Option<Self> {
+    ) -> Result<Self, Obstacle> {
         let fields = program.layout.get_fields();
-        if !(2..=MAX_FIELD_COUNT).contains(&fields.len()) {
-            return None;
-        }
+        check_field_count(fields.len())?;
         let slices = Slices::new(&program.layout);
         let terms = Terms::new(slices.positions.clone(), 1);
         let mut translator = Translator::new(program, &terms, &slices, stop);
         let covers = (program.cover_conditions.iter())
-            .map(|(cover, condition)| Some((*cover, translator.translate_condition(condition)?)));
+            .map(|(cover, condition)| Ok((*cover, translator.translate_condition(condition)?)));
         let model = Self {
-            cover_conditions: covers.collect::<Option<_>>()?,
+            cover_conditions: covers.collect::<Result<_, Obstacle>>()?,
             rules: translator.translate_rules()?,
             invariants: translator.translate_invariants()?,
             liveness: translator.translate_conditions(&program.liveness)?,
@@ -130,29 +130,11 @@ impl SymbolicModel {
             version: None,
             learning: None,
         };
-        (model.compute_term_depth() <= MAX_TERM_DEPTH).then_some(model)
+        model.check_term_depth()?;
+        Ok(model)
     }
 
-    /// Describes why [`Self::new`] has refused `program`.
-    pub fn describe_obstacle(program: &Program, stop: &AtomicBool) -> String {
-        if !(2..=MAX_FIELD_COUNT).contains(&program.layout.get_fields().len()) {
-            return "the model has fewer than 2 or over 4,096 fields".to_owned();
-        }
-        let slices = Slices::new(&program.layout);
-        let terms = Terms::new(slices.positions.clone(), 1);
-        match Translator::new(program, &terms, &slices, stop).find_untranslatable_instance() {
-            Some(instance) if !stop.load(std::sync::atomic::Ordering::Relaxed) => format!(
-                "{:?} in line {} has a loop or recursion without a small static bound, or too much code",
-                instance.name, instance.line
-            ),
-            _ => {
-                "the model has too much code, or a symmetry group with over 1,024 conjugacy classes"
-                    .to_owned()
-            }
-        }
-    }
-
-    fn compute_term_depth(&self) -> u32 {
+    fn check_term_depth(&self) -> Result<(), Obstacle> {
         let mut depths: Vec<u32> = Vec::new();
         for term in (0..self.terms.count_terms() as u32).map(TermId) {
             let mut depth = 0;
@@ -161,7 +143,8 @@ impl SymbolicModel {
             });
             depths.push(depth + 1);
         }
-        depths.into_iter().max().unwrap_or(0)
+        let is_shallow = depths.iter().all(|&depth| depth <= MAX_TERM_DEPTH);
+        is_shallow.then_some(()).ok_or(Obstacle::DeepTerm)
     }
 
     /// Returns the number of permutations in the symmetry group; 1 without symmetry.

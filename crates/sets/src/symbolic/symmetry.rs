@@ -7,6 +7,7 @@ use fleetcheck_model::ScalarsetLayout;
 use fleetcheck_model::ir::Operator;
 use itertools::Itertools;
 
+use super::Obstacle;
 use super::execution::conjoin_all;
 use super::slices::Slices;
 use crate::term::{TermId, Terms};
@@ -22,16 +23,17 @@ pub struct ConjugacyClass {
     pub is_fixed: TermId,
 }
 
-/// Lists the classes, the identity first. Returns `None` if there are too many.
+/// Lists the classes, the identity first.
 pub fn list_classes(
     terms: &Terms,
     slices: &Slices,
     scalarsets: Option<&ScalarsetLayout>,
-) -> Option<Vec<ConjugacyClass>> {
+) -> Result<Vec<ConjugacyClass>, Obstacle> {
+    const OBSTACLE: Obstacle = Obstacle::LargeSymmetryGroup(MAX_CLASS_COUNT);
     let no_scalarsets = ScalarsetLayout::default();
     let layout = scalarsets.unwrap_or(&no_scalarsets);
     if layout.sizes.iter().any(|&size| size > MAX_SCALARSET_SIZE) {
-        return None;
+        return Err(OBSTACLE);
     }
     let cycle_types = (layout.sizes.iter().map(|&size| list_partitions(size, size)))
         .multi_cartesian_product()
@@ -39,7 +41,10 @@ pub fn list_classes(
         .collect_vec();
     let group_order = (layout.sizes.iter()).try_fold(1_u128, |order, &size| {
         order.checked_mul(compute_factorial(size))
-    })?;
+    });
+    let group_order = group_order
+        .filter(|_| cycle_types.len() <= MAX_CLASS_COUNT)
+        .ok_or(OBSTACLE)?;
     let create_class = |cycle_types: &Vec<Vec<usize>>| {
         let permutations = cycle_types
             .iter()
@@ -50,7 +55,7 @@ pub fn list_classes(
             is_fixed: create_fixed_condition(terms, slices, layout, &permutations.collect_vec()),
         }
     };
-    (cycle_types.len() <= MAX_CLASS_COUNT).then(|| cycle_types.iter().map(create_class).collect())
+    Ok(cycle_types.iter().map(create_class).collect())
 }
 
 /// Lists the descending sequences of parts up to `max_part` that sum to `total`, all ones first.

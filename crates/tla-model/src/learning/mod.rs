@@ -24,12 +24,24 @@ const QUIET_STATE_COUNT: usize = 1 << 11;
 const MAX_EXPLORATION_WORK: u64 = 1 << 21;
 const MAX_FOREST_BYTES: usize = 32 << 20;
 
-/// Whether the search on sets has every feature that `system` uses.
-pub fn is_learnable(system: &System) -> bool {
-    system.group.is_trivial()
-        && system.view.is_none()
-        && system.action_constraints.is_empty()
-        && system.temporal.step_predicates.is_empty()
+/// Names a feature that `system` uses and that the search on sets lacks.
+pub fn find_unlearnable_feature(system: &System) -> Option<&'static str> {
+    let features = [
+        (
+            !system.group.is_trivial(),
+            "the configuration has a SYMMETRY",
+        ),
+        (system.view.is_some(), "the configuration has a VIEW"),
+        (
+            !system.action_constraints.is_empty(),
+            "the configuration has an ACTION_CONSTRAINT",
+        ),
+        (
+            !system.temporal.step_predicates.is_empty(),
+            "a temporal property has a condition on steps, or a fair action is no disjunct of the next-state action",
+        ),
+    ];
+    (features.into_iter()).find_map(|(is_used, feature)| is_used.then_some(feature))
 }
 
 pub struct TreeLearner {

@@ -105,11 +105,11 @@ struct Sets {
 impl Sets {
     fn new(model: &dyn Model, seed: u64, omits_read: bool) -> Option<Self> {
         let learner = Box::new(TestLearner {
-            learner: model.create_learner()?,
+            learner: model.create_learner().ok()?,
             has_exported: false,
             omits_read,
         });
-        let symbolic = Arc::new(SymbolicModel::learn_model(model, learner, &Arc::default())?);
+        let symbolic = Arc::new(SymbolicModel::learn_model(model, learner, &Arc::default()).ok()?);
         let plan = Plan::create_random(&symbolic, seed);
         Some(Self {
             core_mask: plan.get_core_mask(model.get_description()),

@@ -16,7 +16,7 @@ use itertools::Itertools;
 use parking_lot::{Mutex, MutexGuard, RwLock};
 
 use self::rules::{LearnedTerms, TreeCache};
-use super::{ConjugacyClass, CycleClasses, MAX_FIELD_COUNT, MAX_TERM_DEPTH, SymbolicModel};
+use super::{ConjugacyClass, CycleClasses, Obstacle, SymbolicModel, check_field_count};
 use crate::term::{Position, Shape, TermId, Terms};
 use crate::{SetError, SetResult};
 
@@ -90,7 +90,7 @@ impl Learning {
         let model = self
             .create_version(session, previous, MAX_TRANSLATION_WORK)
             .ok_or(SetError::OutOfMemory)?;
-        if model.compute_term_depth() > MAX_TERM_DEPTH {
+        if model.check_term_depth().is_err() {
             return Err(SetError::OutOfMemory);
         }
         *self.latest.write() = Some(model.into());
@@ -169,18 +169,15 @@ fn create_empty_model(
 }
 
 impl SymbolicModel {
-    /// Returns the first version of `model`, which depends on the model alone. Returns `None` if
-    /// `stop` is set, or if the model does not suit sets.
+    /// Returns the first version of `model`, which depends on the model alone.
     pub fn learn_model(
         model: &dyn Model,
         mut learner: Box<dyn Learner>,
         stop: &Arc<AtomicBool>,
-    ) -> Option<Self> {
+    ) -> Result<Self, Obstacle> {
         let description = model.get_description();
         let fields = description.fields.clone();
-        (2..=MAX_FIELD_COUNT)
-            .contains(&fields.len())
-            .then_some(())?;
+        check_field_count(fields.len())?;
         let start_count = description.start_states.len();
         let indexes = (0..start_count).step_by(start_count.div_ceil(MAX_START_STATE_COUNT).max(1));
         let start_states = indexes.filter_map(|index| {
@@ -188,9 +185,9 @@ impl SymbolicModel {
             (model.run_start_state(index, &mut state, &mut []) == Outcome::Fired).then_some(state)
         });
         let start_states = start_states.concat();
-        learner.learn_states(&start_states, stop).ok()?;
+        learner.learn_states(&start_states, stop)?;
         learner.complete_trees();
-        learner.learn_states(&start_states, stop).ok()?;
+        learner.learn_states(&start_states, stop)?;
         let positions = learner
             .list_code_counts()
             .into_iter()
@@ -214,13 +211,16 @@ impl SymbolicModel {
                 .map(|it| it.rules.clone())
                 .collect(),
         };
-        let mut first = learning.create_version(
-            &mut learning.lock_session(),
-            &empty,
-            MAX_FIRST_TRANSLATION_WORK,
-        )?;
+        let mut first = learning
+            .create_version(
+                &mut learning.lock_session(),
+                &empty,
+                MAX_FIRST_TRANSLATION_WORK,
+            )
+            .ok_or(Obstacle::LargeDecisionTrees)?;
         first.learning = Some(learning);
-        (first.compute_term_depth() <= MAX_TERM_DEPTH).then_some(first)
+        first.check_term_depth()?;
+        Ok(first)
     }
 
     pub(crate) fn get_version_number(&self) -> u32 {

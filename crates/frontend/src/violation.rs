@@ -26,6 +26,10 @@ pub struct Violation {
     pub kind: PropertyKind,
     /// The name of the property, or the message of the run-time error.
     pub property: String,
+    /// The invariant is the safety part of a TLA+ `PROPERTY` that constrains the initial states or
+    /// the steps, such as a refinement.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_safety_part: bool,
     pub parameters: Vec<Binding>,
     /// The imported file that `line` is in; `None` is the model file.
     #[serde(default, skip_serializing_if = "Option::is_none")]
@@ -192,6 +196,9 @@ impl Display for Violation {
     fn fmt(&self, formatter: &mut Formatter) -> fmt::Result {
         let property = &self.property;
         match self.kind {
+            PropertyKind::Invariant if self.is_safety_part => {
+                write!(formatter, "property {property:?} is violated")
+            }
             PropertyKind::Invariant => write!(formatter, "invariant {property:?} is violated"),
             PropertyKind::Liveness => {
                 write!(formatter, "liveness property {property:?} is violated")

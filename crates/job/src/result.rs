@@ -135,6 +135,9 @@ pub struct CheckedProperty {
     /// What a liveness property claims.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub liveness_kind: Option<LivenessKind>,
+    /// As [`Violation::is_safety_part`].
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_safety_part: bool,
     /// The invariant is a `PROPERTY` without a temporal operator, which constrains only the
     /// initial states.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]

@@ -24,6 +24,8 @@ pub struct Settings {
     liveness_kinds: Vec<LivenessKind>,
     /// The names of the safety properties that constrain only the initial states.
     initial_only_names: Vec<String>,
+    /// The indexes of the invariants of the outline that are safety parts of a `PROPERTY`.
+    safety_parts: Vec<usize>,
     pub has_depth_bound: bool,
     /// An index into the covers of the outline.
     pub witness: Option<usize>,
@@ -65,6 +67,7 @@ impl Settings {
                 .or_else(|| outline.liveness_off_reason.clone()),
             liveness_kinds,
             initial_only_names: list_initial_only_names(model),
+            safety_parts: list_safety_parts(model),
             has_depth_bound: options.max_depth.is_some(),
             witness: (options.witness.as_deref())
                 .map(|name| find_cover(outline, name))
@@ -150,14 +153,16 @@ impl Settings {
             kind,
             name: name.to_owned(),
             liveness_kind: None,
+            is_safety_part: false,
             is_initial_only: kind == PropertyKind::Invariant
                 && self.initial_only_names.iter().any(|other| other == name),
         };
-        let invariants = (outline.invariants.iter()).map(|declaration| {
-            (
-                create_property(PropertyKind::Invariant, &declaration.name),
-                None,
-            )
+        let invariants = (outline.invariants.iter().enumerate()).map(|(index, declaration)| {
+            let property = CheckedProperty {
+                is_safety_part: self.safety_parts.contains(&index),
+                ..create_property(PropertyKind::Invariant, &declaration.name)
+            };
+            (property, None)
         });
         let liveness =
             (outline.liveness.iter().zip(&self.liveness_kinds)).map(|(declaration, &kind)| {
@@ -209,6 +214,13 @@ impl Settings {
             }),
         })
     }
+}
+
+fn list_safety_parts(model: &LoadedModel) -> Vec<usize> {
+    let oracle = model.get_oracle();
+    let properties = oracle.list_properties();
+    let parts = properties.iter().filter(|it| it.is_safety_part(properties));
+    parts.map(|property| property.declaration).collect()
 }
 
 fn list_initial_only_names(model: &LoadedModel) -> Vec<String> {

@@ -113,20 +113,24 @@ fn compare_results(old: &RunResult, new: &RunResult) -> Comparison {
 
 /// Lists the properties that the TLA+ configuration of `result` names, and that of `other` does not.
 fn list_properties_only_in(result: &RunResult, other: &RunResult) -> Vec<String> {
-    let list_properties = |result: &RunResult| {
-        let checked = (result.properties_checked.iter()).map(|it| (it.kind, &it.name));
-        let unchecked = (result.properties_not_checked.iter()).map(|it| (it.kind, &it.name));
-        let properties = chain(checked, unchecked)
-            .filter(|(kind, _)| matches!(kind, PropertyKind::Invariant | PropertyKind::Liveness));
-        properties
-            .map(|(kind, name)| format_property(kind, name))
-            .collect_vec()
-    };
-    let (mut properties, others) = (list_properties(result), list_properties(other));
-    properties.retain(|it| {
-        result.declaration_hashes.contains_key("configuration") && !others.contains(it)
-    });
-    properties
+    if !result.declaration_hashes.contains_key("configuration") {
+        return Vec::new();
+    }
+    let others = list_properties(other).collect_vec();
+    let is_absent = |kind, name| !others.iter().any(|it| (it.0, it.2) == (kind, name));
+    list_properties(result)
+        .filter(|&(kind, _, name)| is_absent(kind, name))
+        .map(|(kind, is_safety_part, name)| format_property(kind, is_safety_part, name))
+        .collect()
+}
+
+/// Lists the arguments of [`format_property`] for each invariant and liveness property.
+fn list_properties(result: &RunResult) -> impl Iterator<Item = (PropertyKind, bool, &str)> {
+    let checked =
+        (result.properties_checked.iter()).map(|it| (it.kind, it.is_safety_part, &*it.name));
+    let unchecked = (result.properties_not_checked.iter()).map(|it| (it.kind, false, &*it.name));
+    chain(checked, unchecked)
+        .filter(|(kind, ..)| matches!(kind, PropertyKind::Invariant | PropertyKind::Liveness))
 }
 
 /// Lists the rules of both models that fired in `result` but not in `other`.

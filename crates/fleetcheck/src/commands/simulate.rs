@@ -16,6 +16,8 @@ use crate::model_files::ModelArguments;
 use crate::output::OutputArguments;
 
 #[derive(Args, Debug)]
+// Walks ignore this option, which they share with a search.
+#[command(mut_arg("space", |option| option.hide(true)))]
 #[command(after_help = "\
 Without --deadline and --walks, it runs until it finds a violation or is interrupted.
 

@@ -116,7 +116,13 @@ fn list_coverage_facts(result: &RunResult) -> Vec<Fact> {
     let rules = quote_names(&result.rules_never_fired);
     let covers = quote_names(&result.covers_never_hit);
     let violation = (result.violation.as_ref()).filter(|_| result.verdict == Verdict::Violation);
-    let violated = violation.map(|violation| format_property(violation.kind, &violation.property));
+    let violated = violation.map(|violation| {
+        format_property(
+            violation.kind,
+            violation.is_safety_part,
+            &violation.property,
+        )
+    });
     let (rules_label, covers_label) = match result.is_partial() {
         true => ("rules not yet fired", "covers not yet hit"),
         false => ("rules never fired", "covers never hit"),
@@ -135,10 +141,11 @@ fn list_coverage_facts(result: &RunResult) -> Vec<Fact> {
         kind,
         name,
         liveness_kind,
+        is_safety_part,
         is_initial_only,
     } in &result.properties_checked
     {
-        let mut property = format_property(*kind, name);
+        let mut property = format_property(*kind, *is_safety_part, name);
         let group = match kind {
             _ if violated.contains(&property) => continue,
             PropertyKind::Cover if result.covers_never_hit.contains(name) => &mut violated,
@@ -177,7 +184,7 @@ fn list_coverage_facts(result: &RunResult) -> Vec<Fact> {
         group.push(property);
     }
     let unchecked = result.properties_not_checked.iter().map(|entry| {
-        let property = format_property(entry.kind, &entry.name);
+        let property = format_property(entry.kind, false, &entry.name);
         format!("{property}: {}", entry.reason)
     });
     vec![
@@ -226,8 +233,9 @@ fn quote_names(names: &[String]) -> Vec<String> {
     names.iter().map(|name| format!("{name:?}")).collect()
 }
 
-pub fn format_property(kind: PropertyKind, name: &str) -> String {
+pub fn format_property(kind: PropertyKind, is_safety_part: bool, name: &str) -> String {
     match kind {
+        PropertyKind::Invariant if is_safety_part => format!("property {name:?}"),
         PropertyKind::Invariant => format!("invariant {name:?}"),
         PropertyKind::Liveness => format!("liveness {name:?}"),
         PropertyKind::Cover | PropertyKind::Witness => format!("cover {name:?}"),

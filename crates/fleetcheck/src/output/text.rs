@@ -7,6 +7,7 @@ use fleetcheck_job::{PropertyKind, RunResult, Verdict, Violation};
 use itertools::Itertools;
 
 use super::explanation::{format_explanation, list_causes};
+use super::facts::format_property;
 use super::facts::{format_facts, list_facts};
 use super::trace::format_trace;
 use super::values::format_bindings;
@@ -115,7 +116,8 @@ pub fn format_violation(violation: &Violation) -> String {
     };
     match violation.kind {
         PropertyKind::Invariant => {
-            format!("Violation: invariant {name:?} fails{parameters}{steps}")
+            let property = format_property(violation.kind, violation.is_safety_part, name);
+            format!("Violation: {property} fails{parameters}{steps}")
         }
         PropertyKind::Liveness if violation.is_finite_prefix => {
             format!("Violation: liveness {name:?} fails{parameters}{steps}, whatever follows")

@@ -23,6 +23,8 @@ ShowPairs == Cardinality(items) = 2 => PrintT(items)
 IsShallow == TLCGet("level") <= 3
 HasLevel == IsShallow => TLCGet("level") = Cardinality(items) + 1
 HasCounts == TLCGet("distinct") = 8 /\ TLCGet("stats").diameter = 4
+OnlyGrows == Init /\ [][items \subseteq items']_items
+IsAlwaysTyped == [][IsTyped']_items
 HasGenerated == TLCGet("generated") > 0
 ====
 "#;
@@ -104,7 +106,7 @@ fn configuration_may_follow_the_module() {
     write_module("INVARIANT IsMissing");
     assert_contains(
         &sandbox.run_command("check Bag.tla", 2).stderr,
-        "Bag.tla:24:11",
+        "Bag.tla:26:11",
     );
 }
 
@@ -156,4 +158,18 @@ fn diff_names_an_invariant_that_the_configuration_drops() {
     sandbox.run_command("check Bag.tla", 0);
     let comparison = sandbox.run_command("diff 1 2 --json", 0).parse_json();
     assert_eq!(comparison["removed"], json!(["invariant \"IsTyped\""]));
+}
+
+#[test]
+fn a_property_of_steps_is_not_called_an_invariant() {
+    let output = create_sandbox("PROPERTY OnlyGrows").run_command("check Bag.tla", 1);
+    assert_eq!(
+        output.get_first_line(),
+        "Violation: property \"OnlyGrows\" fails after 2 steps"
+    );
+    assert!(!output.stdout.contains("invariant"), "{}", output.stdout);
+    let sandbox = create_sandbox("PROPERTY IsAlwaysTyped INVARIANT IsTyped");
+    let output = sandbox.run_command("check Bag.tla", 0);
+    assert_contains(&output.stdout, "property \"IsAlwaysTyped\"");
+    assert_contains(&output.stdout, "invariant \"IsTyped\"");
 }

@@ -29,6 +29,16 @@ impl Property {
         declarations.get(self.declaration)
     }
 
+    /// Whether this is a safety property whose declaration, among `properties`, constrains the start
+    /// states or the steps.
+    pub fn is_safety_part(&self, properties: &[Self]) -> bool {
+        self.is_safety()
+            && properties.iter().any(|other| {
+                other.declaration == self.declaration
+                    && matches!(other.form, Form::Initial(_) | Form::Step(_))
+            })
+    }
+
     pub(crate) fn is_safety(&self) -> bool {
         matches!(
             self.form,
@@ -80,6 +90,7 @@ pub(crate) fn create_finding(
     let violation = Violation {
         kind,
         property: declaration.name.clone(),
+        is_safety_part: property.is_safety_part(interpreter.get_properties()),
         parameters: declaration.bind_parameters(&property.arguments, outline.notation),
         file: declaration.location.file.clone(),
         line: Some(declaration.location.line),

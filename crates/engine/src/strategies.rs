@@ -126,6 +126,7 @@ impl Strategies {
             };
         let free_bytes = self.storage.budget.get_free_bytes();
         let max_thread_count = (free_bytes / FREE_BYTES_PER_PLANNER_THREAD).max(1);
+        let is_deep = ledger.get_level_count() >= MAX_KEYED_DEPTH;
         let request = PlanRequest {
             incumbent: decode_plan(&ledger.strategy),
             seconds: task.seconds,
@@ -135,8 +136,8 @@ impl Strategies {
             // Trials are not charged, so they must fit beside the shards.
             memory_limit: (free_bytes / 4).max(self.storage.budget.get_available_bytes() / 16),
             thread_count: u64::from(self.capacity.thread_count).min(max_thread_count) as usize,
-            key_thread_count: (ledger.get_level_count() < MAX_KEYED_DEPTH)
-                .then_some(total_thread_count * headroom),
+            is_deep,
+            key_thread_count: (!is_deep).then_some(total_thread_count * headroom),
             prefix_thread_count: match problem.full_width || search.planning.shortage_count > 0 {
                 true => total_thread_count,
                 false => thread_counts.max().unwrap_or(1),

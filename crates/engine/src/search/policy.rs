@@ -13,7 +13,7 @@ const FIRST_BUDGET_SECONDS: f64 = 0.15;
 /// any run of 5 s.
 const PLANNING_SHARE: f64 = 0.07;
 /// A flat search has turned down a plan already, so it gets less.
-const FLAT_PLANNING_SHARE: f64 = 0.04;
+const FLAT_PLANNING_SHARE: f64 = 0.02;
 /// A shorter round rarely finds a plan that repays a restart of sets.
 const MIN_REPLANNING_SECONDS: f64 = 0.3;
 const MAX_BUDGET_SECONDS: f64 = 40.0;
@@ -35,7 +35,7 @@ const MAX_TRIAL_DEPTH: u32 = 400;
 const PROBE_MARGIN: f64 = 2.0;
 const LAG_MARGIN: f64 = 1.5;
 /// Sets of a deep model slow down as its counter grows, so a probe overrates them about this much.
-const DEEP_PROBE_MARGIN: f64 = 3.0;
+const DEEP_PROBE_MARGIN: f64 = 8.0;
 /// A plan that lags is kept if its trend overtakes the flat search by this multiple of its age.
 const TREND_HORIZON: f64 = 8.0;
 /// Level order on sets costs this many times more than trials and probes, which are in closure order.
@@ -220,7 +220,6 @@ impl Observation {
         }
         let probe_rate = PROBE_MARGIN * self.estimate_flat_rate() / self.estimate_speedup(has_key);
         let trusts_trials = self.flat.seconds < YOUNG_SECONDS
-            && self.flat.level_count < MAX_TRIAL_DEPTH
             && self.lag_count + self.shortage_count == 0;
         let trial_rate = match trusts_trials {
             true => (TRIAL_MARGIN * self.estimate_flat_thread_rate()).max(MIN_TRIAL_RATE),
@@ -228,11 +227,12 @@ impl Observation {
         };
         // Each plan that was given up has had a good probe too.
         let caution = f64::from(1 + self.lag_count + self.shortage_count).powi(2);
-        let depth_margin = if self.flat.level_count < MAX_TRIAL_DEPTH {
-            1.0
-        } else {
-            DEEP_PROBE_MARGIN
-        };
+        // Neither space of a deep search is likely to gain from more threads.
+        if self.flat.level_count >= MAX_TRIAL_DEPTH {
+            let margin = self.get_order_cost() * caution * PROBE_MARGIN * DEEP_PROBE_MARGIN;
+            let flat_rate = self.flat.state_count / self.flat.seconds;
+            return (margin * flat_rate, f64::INFINITY);
+        }
         // Without a key, sets gain less from threads than the flat search does.
         let thread_margin = if has_key {
             1.0
@@ -241,7 +241,7 @@ impl Observation {
         };
         let margin = self.get_order_cost() * thread_margin;
         (
-            margin * caution * depth_margin * probe_rate,
+            margin * caution * probe_rate,
             margin * trial_rate,
         )
     }

@@ -39,6 +39,11 @@ const MIN_PATH_COUNT: f64 = 2.0;
 const PATH_WORK_FACTOR: f64 = 3.0;
 const MAX_PROBE_COUNT: usize = 8;
 const LARGE_SUBMODEL_FACTOR: f64 = 3.0;
+/// The sizes of the submodels that precede a first contest, relative to those of the contest, each with
+/// the nominal rate below which no larger size is tried.
+const SCREENING_STAGES: [(f64, f64); 3] = [(0.3, 0.0), (1.0, 0.25e6), (3.0, 0.0)];
+/// Submodels of models that do not suit sets stay below this nominal rate at all of those sizes.
+const MIN_COMPRESSIBLE_RATE: f64 = 1.5e6;
 const MAX_COMPARED_RATIO: u64 = 4;
 
 pub type Trials = Vec<(Submodel, Measurement)>;
@@ -163,6 +168,20 @@ impl<'a> Round<'a> {
         let rate = find_best_rate(trials.iter().map(|trial| &trial.1));
         tracing::debug!(rate, "measured a plan on large submodels");
         rate
+    }
+
+    /// Whether `plan` finds many states per unit of work in a submodel. This costs a small part of a
+    /// contest of `seconds`, because the submodels grow only while the answer is open.
+    pub fn has_compressible_submodel(&mut self, plan: &Plan, seconds: f64) -> bool {
+        for (size, min_rate) in SCREENING_STAGES {
+            let trials = self.create_trials(plan, size * seconds, 1);
+            let rate = find_best_rate(trials.iter().map(|trial| &trial.1));
+            tracing::debug!(size, rate, "screened a plan on submodels");
+            if !(min_rate..MIN_COMPRESSIBLE_RATE).contains(&rate) {
+                return rate >= MIN_COMPRESSIBLE_RATE;
+            }
+        }
+        false
     }
 
     /// Probes `initial`, and a new order on each other thread. Returns the first that is complete, or the

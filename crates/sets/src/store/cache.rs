@@ -2,7 +2,9 @@
 
 use std::sync::OnceLock;
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
-use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, fence};
+use std::sync::atomic::{AtomicU64, AtomicUsize, fence};
+
+use parking_lot::Mutex;
 
 use super::mix_bits;
 
@@ -34,6 +36,9 @@ const MIN_INDEX_BITS: u32 = 12;
 const MIN_LENGTH: usize = 1 << MIN_INDEX_BITS;
 /// A table below this length grows sooner, because its memory costs little.
 const SMALL_LENGTH: usize = 1 << 18;
+/// The entries that one call copies while the table grows. Copying gigabytes at once would keep a thread
+/// from its task and from the stop flag for seconds.
+const GROWTH_STEP_LENGTH: usize = 1 << 16;
 
 // The fields of an entry's header, above the 32 bits of its result.
 const OPERATION_SHIFT: u32 = 32;
@@ -99,7 +104,8 @@ pub struct Cache<const N: usize> {
     segments: [OnceLock<Box<[Entry<N>]>>; 32],
     index_mask: AtomicUsize,
     max_length: usize,
-    is_growing: AtomicBool,
+    /// The part of the next segment that has been filled.
+    next_segment: Mutex<Vec<Entry<N>>>,
 }
 
 impl<const N: usize> Cache<N> {
@@ -111,7 +117,7 @@ impl<const N: usize> Cache<N> {
             segments,
             index_mask: (MIN_LENGTH - 1).into(),
             max_length: (max_bytes / size_of::<Entry<N>>() as u64).min(1 << 32) as usize,
-            is_growing: false.into(),
+            next_segment: Mutex::default(),
         }
     }
 
@@ -124,6 +130,11 @@ impl<const N: usize> Cache<N> {
     #[inline(always)]
     fn find_entry(&self, tag: u64, key: u64) -> &Entry<N> {
         let index = mix_bits(key).wrapping_add(tag >> 29) as usize & self.index_mask.load(Acquire);
+        self.get_entry(index)
+    }
+
+    #[inline(always)]
+    fn get_entry(&self, index: usize) -> &Entry<N> {
         let segment = self.get_segment(index).get();
         let segment = segment.expect("a segment is created before the mask includes it");
         &segment[index & (segment.len() - 1)]
@@ -143,30 +154,28 @@ impl<const N: usize> Cache<N> {
             .write_entry(tag | u64::from(result), key, words);
     }
 
-    /// Doubles the table if it is too small for `insertion_count` results. The new half is a copy of
-    /// the old one, so every entry is still found.
+    /// Continues to double the table if it is too small for `insertion_count` results. The new half is a
+    /// copy of the old one, so every entry from before the first step is still found.
     pub fn grow_table(&self, insertion_count: u64) {
+        let Some(mut copy) = self.next_segment.try_lock() else {
+            return;
+        };
         let length = self.get_length();
         let capacity = if length < SMALL_LENGTH {
             length / 3
         } else {
             length + length / 2
         };
-        if insertion_count < capacity as u64
-            || 2 * length > self.max_length
-            || self.is_growing.swap(true, Acquire)
-        {
+        if insertion_count < capacity as u64 || 2 * length > self.max_length {
             return;
         }
-        self.get_segment(length).get_or_init(|| {
-            let mut copy = Vec::with_capacity(length);
-            for segment in self.segments.iter().map_while(OnceLock::get) {
-                copy.extend(segment.iter().map(|entry| Entry::new(entry.read_entry())));
-            }
-            copy.into()
-        });
-        self.index_mask.fetch_max(2 * length - 1, Release);
-        self.is_growing.store(false, Release);
+        let indexes = copy.len()..length.min(copy.len() + GROWTH_STEP_LENGTH);
+        copy.reserve_exact(length - indexes.start);
+        copy.extend(indexes.map(|index| Entry::new(self.get_entry(index).read_entry())));
+        if copy.len() == length {
+            (self.get_segment(length)).get_or_init(|| std::mem::take(&mut *copy).into());
+            self.index_mask.store(2 * length - 1, Release);
+        }
     }
 
     fn get_length(&self) -> usize {
@@ -175,5 +184,29 @@ impl<const N: usize> Cache<N> {
 
     pub fn get_used_bytes(&self) -> u64 {
         (self.get_length() * size_of::<Entry<N>>()) as u64
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_table_grows_in_bounded_steps_and_keeps_its_results() {
+        let max_length = 8 * GROWTH_STEP_LENGTH;
+        let cache = Cache::<0>::new((max_length * size_of::<Entry<0>>()) as u64);
+        (0..1000).for_each(|key| cache.insert_result(Operation::Unite, key, key as u32, []));
+        let list_results =
+            || Vec::from_iter((0..1000).filter_map(|key| cache.get_result(Operation::Unite, key)));
+        let count_entries = || cache.get_length() + cache.next_segment.lock().len();
+        let expected = list_results();
+        assert!(expected.len() > 500);
+        for _ in 0..20 {
+            let previous_count = count_entries();
+            cache.grow_table(u64::MAX);
+            assert!(count_entries() <= previous_count + GROWTH_STEP_LENGTH);
+            assert_eq!(list_results(), expected);
+        }
+        assert_eq!(cache.get_length(), max_length);
     }
 }

@@ -127,6 +127,13 @@ fn select_width(observation: Observation) -> usize {
     }
 }
 
+/// Returns the microseconds that a search loses before it narrows, if moving its entries takes
+/// `entry_micros`. The delay must grow less with a level than the loss does, or it would never end.
+fn compute_narrowing_delay(entry_micros: u64, level_count: u64) -> u64 {
+    NARROWING_DELAY_FACTOR * (entry_micros + MIN_WIDENING_MICROS)
+        + level_count * MOVE_MICROS_PER_LEVEL / NARROWING_DELAY_FACTOR
+}
+
 /// Returns the entries in a level from which a search leaves its single shard.
 pub fn get_widening_threshold(tuning: &Tuning) -> u64 {
     tuning.widening_threshold.unwrap_or(MIN_WIDE_LEVEL)
@@ -166,8 +173,9 @@ pub fn request_width(
         level_count: ledger.levels.len() as u64,
     };
     let selected = select_width(observation);
-    let move_micros = ledger.entry_count * MOVE_NANOS_PER_ENTRY / 1000 / balancer.used_count
-        + ledger.levels.len() as u64 * MOVE_MICROS_PER_LEVEL;
+    let entry_micros = ledger.entry_count * MOVE_NANOS_PER_ENTRY / 1000;
+    let move_micros =
+        entry_micros / balancer.used_count + observation.level_count * MOVE_MICROS_PER_LEVEL;
     let (lost_micros, max_lost_micros) = match balancer.used_count {
         _ if selected > width && can_widen => {
             let is_full = load.stored_bytes > observation.memory_limit / MEMORY_DIVISOR;
@@ -180,7 +188,7 @@ pub fn request_width(
         }
         used_count if selected < width.min(used_count as usize) && !problem.full_width => (
             load.max_busy_micros + if used_count > 1 { BARRIER_MICROS } else { 0 },
-            NARROWING_DELAY_FACTOR * (move_micros * used_count + MIN_WIDENING_MICROS),
+            compute_narrowing_delay(entry_micros, observation.level_count),
         ),
         _ => {
             search.lost_micros -= search.lost_micros.min(load.max_busy_micros);
@@ -236,6 +244,16 @@ pub fn create_map(
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_deep_search_that_widened_by_mistake_narrows_within_a_thousand_levels() {
+        // A level of 100 entries takes about 200 µs on the shards of one thread.
+        let is_due = |level_count: u64| {
+            let entry_micros = 100 * level_count * MOVE_NANOS_PER_ENTRY / 1000;
+            200 * level_count >= compute_narrowing_delay(entry_micros, level_count)
+        };
+        assert_eq!([100, 1000, 1_000_000].map(is_due), [false, true, true]);
+    }
 
     #[test]
     fn a_search_uses_only_the_members_that_help_it() {

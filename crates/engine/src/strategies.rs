@@ -133,7 +133,6 @@ impl Strategies {
             shared_seed: ledger.elapsed_micros ^ search.planning.planning_seconds.to_bits(),
             min_probe_rate: task.min_probe_rate,
             min_trial_rate: task.min_trial_rate,
-            min_work_ratio: task.min_work_ratio,
             // Trials are not charged, so they must fit beside the shards.
             memory_limit: (free_bytes / 4).max(self.storage.budget.get_available_bytes() / 16),
             thread_count: u64::from(self.capacity.thread_count).min(max_thread_count) as usize,

@@ -16,9 +16,6 @@ const PLANNING_SHARE: f64 = 0.07;
 const FLAT_PLANNING_SHARE: f64 = 0.02;
 /// A shorter round rarely finds a plan that repays a restart of sets.
 const MIN_REPLANNING_SECONDS: f64 = 0.3;
-/// A plan that needs this many times less work on submodels repays any restart, since its gain on the
-/// whole model tends to be greater.
-const SUFFICIENT_WORK_RATIO: f64 = 1.5;
 const MAX_BUDGET_SECONDS: f64 = 40.0;
 /// The age of a search grows by this factor between two planning rounds.
 const PLANNING_INTERVAL_FACTOR: f64 = 4.0;
@@ -127,8 +124,6 @@ pub struct PlanningTask {
     pub min_probe_rate: f64,
     /// Infinite if trials do not count.
     pub min_trial_rate: f64,
-    /// How many times less work than the running plan it must need.
-    pub min_work_ratio: f64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -224,8 +219,8 @@ impl Observation {
             return (0.0, 0.0);
         }
         let probe_rate = PROBE_MARGIN * self.estimate_flat_rate() / self.estimate_speedup(has_key);
-        let trusts_trials =
-            self.flat.seconds < YOUNG_SECONDS && self.lag_count + self.shortage_count == 0;
+        let trusts_trials = self.flat.seconds < YOUNG_SECONDS
+            && self.lag_count + self.shortage_count == 0;
         let trial_rate = match trusts_trials {
             true => (TRIAL_MARGIN * self.estimate_flat_thread_rate()).max(MIN_TRIAL_RATE),
             false => f64::INFINITY,
@@ -245,7 +240,10 @@ impl Observation {
             (self.fleet.max_thread_count.sqrt() / 2.0).max(1.0)
         };
         let margin = self.get_order_cost() * thread_margin;
-        (margin * caution * probe_rate, margin * trial_rate)
+        (
+            margin * caution * probe_rate,
+            margin * trial_rate,
+        )
     }
 }
 
@@ -313,7 +311,6 @@ fn schedule_planning(observation: &Observation) -> Option<PlanningTask> {
         seconds,
         min_probe_rate,
         min_trial_rate,
-        min_work_ratio: (1.0 + remainder?.recip()).min(SUFFICIENT_WORK_RATIO),
     })
 }
 

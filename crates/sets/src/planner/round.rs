@@ -17,6 +17,7 @@ use super::affinity::Affinities;
 use super::candidates::Generator;
 use super::contest::hold_contest;
 use super::core_split::split_core;
+use super::path::create_path;
 use super::probe::Probe;
 use super::sample::Sample;
 use super::trial::{Measurement, Submodel, TrialSetup, find_best_rate};
@@ -28,14 +29,14 @@ const SAMPLE_TIMEOUT: Duration = Duration::from_millis(20);
 pub const WORK_PER_SECOND: f64 = 30e6;
 /// In the time of a contest, one thread can search a submodel this many times.
 const TRIALS_PER_CONTEST: f64 = 70.0;
-const MIN_SUBMODEL_COUNT: f64 = 3.0;
+const MIN_SUBMODEL_COUNT: usize = 3;
 /// The bytes that a trial needs per unit of work.
 const BYTES_PER_WORK: u64 = 12;
 /// The core of a probe is the prefix for this many threads. It spreads the probe over the top layers.
 const PROBE_THREAD_COUNT: usize = 2;
 const MIN_PATH_COUNT: f64 = 2.0;
-/// Drawing a path may take this many times the work of another submodel. Its search takes less.
-const PATH_WORK_FACTOR: f64 = 4.0;
+/// A path may take this many times the work of another submodel.
+const PATH_WORK_FACTOR: f64 = 3.0;
 const MAX_PROBE_COUNT: usize = 8;
 const LARGE_SUBMODEL_FACTOR: f64 = 3.0;
 /// The sizes of the submodels that precede a first contest, relative to those of the contest, each with
@@ -49,8 +50,6 @@ pub type Trials = Vec<(Submodel, Measurement)>;
 
 pub struct Round<'a> {
     pub setup: TrialSetup<'a>,
-    /// Paths have no rate, so without this a model that has a key gets no other submodels.
-    pub needs_rates: bool,
     description: &'a Description,
     start_states: Vec<Vec<u64>>,
     pub sample: Sample,
@@ -93,7 +92,6 @@ impl<'a> Round<'a> {
                 stop,
                 key: Vec::new(),
             },
-            needs_rates: true,
             affinities: Affinities::new(model, &sample),
             declarations: (0..model.rules.len())
                 .map(|rule| {
@@ -124,12 +122,7 @@ impl<'a> Round<'a> {
         let target_work = (seconds * WORK_PER_SECOND * factor / TRIALS_PER_CONTEST) as u64;
         let target_work = target_work.min(self.setup.memory_limit / BYTES_PER_WORK / 6);
         let seed = self.random.u64(..);
-        let [rule_submodel_count, path_count] = match self.setup.key.is_empty() {
-            true => [MIN_SUBMODEL_COUNT, 0.0],
-            false if self.needs_rates => [MIN_SUBMODEL_COUNT, MIN_PATH_COUNT],
-            false => [0.0, MIN_SUBMODEL_COUNT],
-        };
-        let indexes = 0..(rule_submodel_count * factor) as usize;
+        let indexes = 0..(MIN_SUBMODEL_COUNT as f64 * factor) as usize;
         let trials = indexes.into_par_iter().filter_map(|index| {
             let random = &mut fastrand::Rng::with_seed(seed ^ index as u64);
             let mut steps = self.sample.iterate_steps(index % 3 == 2, random).peekable();
@@ -146,17 +139,25 @@ impl<'a> Round<'a> {
             });
             (self.setup).create_submodel(plan, (&start_state, &rules), target_work)
         });
-        let paths = (0..(path_count * factor) as u64)
-            .into_par_iter()
-            .filter_map(|index| {
-                let random = &mut fastrand::Rng::with_seed(!seed ^ index);
-                let start_state = &self.start_states[random.usize(..self.start_states.len())];
-                self.setup.create_path_submodel(
-                    plan,
-                    (start_state, random),
-                    (PATH_WORK_FACTOR * target_work as f64) as u64,
-                )
-            });
+        let path_count = if self.setup.key.is_empty() {
+            0
+        } else {
+            (MIN_PATH_COUNT * factor) as u64
+        };
+        let paths = (0..path_count).into_par_iter().filter_map(|index| {
+            let states = self
+                .sample
+                .get_walk(seed.wrapping_add(index))
+                .iter()
+                .map(|step| &step.0);
+            let path = create_path(self.setup.model, &self.setup.key, states);
+            path.first()?;
+            self.setup.create_path_submodel(
+                plan,
+                path,
+                (PATH_WORK_FACTOR * target_work as f64) as u64,
+            )
+        });
         trials.chain(paths).collect()
     }
 

@@ -8,7 +8,7 @@
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 
-use super::path::{draw_path, search_path};
+use super::path::search_path;
 use super::round::WORK_PER_SECOND;
 use crate::operations::action::{apply_action, create_set};
 use crate::operations::counting::count_states;
@@ -79,7 +79,9 @@ impl TrialSetup<'_> {
     ) -> Option<Measurement> {
         let (work, state_count) = self.run_search(plan, work_limit, |scope| match submodel {
             Submodel::Rules { start_state, rules } => self.search_rules(scope, start_state, rules),
-            Submodel::Path(path) => search_path(scope, path).map(|()| (scope.local.get_work(), 0)),
+            Submodel::Path(path) => {
+                search_path(scope, path, &mut 0).map(|()| (scope.local.get_work(), 0))
+            }
         })?;
         Some(Measurement {
             work: work.max(1),
@@ -108,17 +110,19 @@ impl TrialSetup<'_> {
         Ok((work, count_states(scope, TermId::TRUE, states, 0)?))
     }
 
-    /// Returns a random path from `start_state`, as far as `max_work` under `plan` draws it.
+    /// Returns as much of `path` as takes at most `max_work` under `plan`.
     pub fn create_path_submodel(
         &self,
         plan: &Plan,
-        (start_state, random): (&[u64], &mut fastrand::Rng),
+        mut path: Vec<Vec<u64>>,
         max_work: u64,
     ) -> Option<(Submodel, Measurement)> {
-        let mut path = vec![start_state.to_vec()];
-        let result = self.run_search(plan, max_work, |scope| draw_path(scope, &mut path, random));
-        path.pop_if(|_| result.is_none());
-        let submodel = (!path.is_empty()).then_some(Submodel::Path(path))?;
+        let mut core_count = 0;
+        self.run_search(plan, max_work, |scope| {
+            search_path(scope, &path, &mut core_count)
+        });
+        path.truncate(core_count);
+        let submodel = (core_count > 0).then_some(Submodel::Path(path))?;
         let measurement = self.run_trial(plan, &submodel, 2 * max_work)?;
         Some((submodel, measurement))
     }

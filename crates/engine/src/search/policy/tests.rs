@@ -6,7 +6,6 @@ const PLAN: Decision = Plan(PlanningTask {
     seconds: 0.0,
     min_probe_rate: 0.0,
     min_trial_rate: 0.0,
-    min_work_ratio: 0.0,
 });
 
 fn create_position(seconds: f64, state_count: f64) -> Position {

@@ -43,6 +43,18 @@ of a *path*, which is the cores that one walk visits, ranked them well at 0.1 to
 not at all. Contests now include paths. On one thread that gains about 5% (geometric mean of 12 to 16 plans on three models: 30.3 to 28.8, 50.2 to 47.6, 140 to 134), which is
 within the noise; few challengers fit in such a contest. Its effect on the choice among members was not measured.
 
+A path can also draw each next core in proportion to the states that reach it. The table has the correlation of each measure with the total work of 12 first plans.
+The total was cut off for 3 plans of `three-updates`, and for 7 of `fifo`.
+
+| Model | 9 submodels | 8 paths of walks | 8 paths through large cores |
+|---|--:|--:|--:|
+| `three-updates` | 0.66 | 0.81 | 0.93 |
+| `fifo` | 0.22 | 0.25 | 0.23 |
+
+The commit "Judge plans on paths through the large cores" used only those paths when planning again, and restarted for a gain of 1.125 early in a run. On 5 threads of a loaded
+machine, `three-updates` then took 8.1 s, 13.2 s and twice over 15 s, against 8.9, 9.6, 10.7 and 15.0 s, so the commit was reverted. Contests of 0.4 s on `four-updates` had only 15 to
+23 challengers, which may limit the plans more than the measure does.
+
 ## Memory
 
 `stretch` ran out of 96 MiB with 10 MB of live nodes: garbage was collected only between shards. A closure now pauses between cores, and the audit

@@ -61,6 +61,31 @@ Wrong guess: a large last level means that most of a search remains. With a key,
 restarted in round 11 of 13, and lost 8 s. The growth of the *cores* per round now estimates what remains, and the budget counts that too, so a large run
 plans early and for longer. On a smaller instance, four plans from rounds of 2 s had a critical path of 2.4M to 5.6M units on 64 members, and four of 0.3 s 3.1M to 9.1M.
 
+## Screening
+
+A first round took 0.3 to 0.4 s on models that stay flat, because any plan within 30 times of the required rate got a contest. The table has the nominal rates of
+five static plans on submodels of three sizes, in millions of states a second. The sizes take about 4, 8 and 20 ms on one thread.
+
+| Model | 0.3 of a contest's size | 1 | 3 |
+|---|--:|--:|--:|
+| `producer` | 0.1 to 0.2 | 0.1 | 0.2 to 0.3 |
+| Replicated log | 0.1 | 0.1 to 0.6 | 0.2 to 0.9 |
+| Chain replication | 0.2 to 0.7 | 0.5 to 3.6 | 2.8 to 8.2 |
+| `fifo` | 1.7 to 4.6 | 1.9 to 13 | 8 to 310 |
+| `three-updates` | 1.5 to 8.3 | 1.7 to 11 | 5.8 to 450 |
+
+A contest now needs 1.5 at some size, or a probe within 1.5 times of the required rate. The probe alone cannot screen: after 900,000 units, `four-updates` had 0.4 to 3.5,
+and the log 0.1 to 0.7. A deep model skips the submodels, and its probe must beat the flat search 16 times, without credit for threads. On 5 threads, the planning
+of the deep pipeline then took 35 ms. Later rounds of a flat search get 2% of the run instead of 4%; that was not measured alone.
+
+Wrong guess: the table separates the log from chain replication. On several threads the screened plan is the best of several probes, which reached 2.3 and 4.3 on the log. So
+only 2 of 7 runs on 5 threads planned for 0.1 s, and the others for 0.3 to 0.4 s as before.
+
+## Narrowing a deep search
+
+The delay before narrowing grew by 400 µs with each level, while a needlessly wide level loses about 200 µs. So a deep search that had widened early never narrowed.
+The delay now grows by 25 µs. This was found by reading the code. It may explain the 50 s of the deep counters on 8 machines, which 4 local workers did not reproduce.
+
 ## Not done
 
 - Idle members do not plan in the background, so a planning round still stops all of them, within its budget.

@@ -62,7 +62,7 @@ fn the_space_follows_observed_progress() {
     let (young, old) = (observe_flat(64.0, 0.02, 1e6), observe_flat(64.0, 10.0, 2e7));
     let planned = Observation {
         planned_seconds: Some(0.02),
-        planning_seconds: 0.3,
+        planning_seconds: 0.1,
         ..old
     };
     let deep = Observation {
@@ -102,7 +102,7 @@ fn the_space_follows_observed_progress() {
         ("a short search never plans", observe_flat(1.0, 0.01, 1e6), Continue),
         ("the first round", young, PLAN),
         ("a later round", planned, PLAN),
-        ("no allowance is left", Observation { planning_seconds: 0.8, ..planned }, Continue),
+        ("no allowance is left", Observation { planning_seconds: 0.3, ..planned }, Continue),
         ("the last round is recent", Observation { planned_seconds: Some(5.0), ..planned }, Continue),
         ("forced flat", force_space(Space::Flat, young), Continue),
         ("forced sets plan at once", force_space(Space::Sets, observe_flat(1.0, 0.0, 0.0)), PLAN),

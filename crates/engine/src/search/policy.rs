@@ -219,8 +219,8 @@ impl Observation {
             return (0.0, 0.0);
         }
         let probe_rate = PROBE_MARGIN * self.estimate_flat_rate() / self.estimate_speedup(has_key);
-        let trusts_trials = self.flat.seconds < YOUNG_SECONDS
-            && self.lag_count + self.shortage_count == 0;
+        let trusts_trials =
+            self.flat.seconds < YOUNG_SECONDS && self.lag_count + self.shortage_count == 0;
         let trial_rate = match trusts_trials {
             true => (TRIAL_MARGIN * self.estimate_flat_thread_rate()).max(MIN_TRIAL_RATE),
             false => f64::INFINITY,
@@ -240,10 +240,7 @@ impl Observation {
             (self.fleet.max_thread_count.sqrt() / 2.0).max(1.0)
         };
         let margin = self.get_order_cost() * thread_margin;
-        (
-            margin * caution * probe_rate,
-            margin * trial_rate,
-        )
+        (margin * caution * probe_rate, margin * trial_rate)
     }
 }
 

@@ -28,6 +28,7 @@ pub use ownership::{KeyBits, StepSample};
 pub use packed_rows::{pack_rows, unpack_rows};
 pub use partition::propose_codec;
 pub use portable::{read_rows, write_rows};
+pub use prefetch::prefetch_element;
 pub use rows::Rows;
 pub use sample::StateSample;
 pub use table::{KeyTable, TableScratch};

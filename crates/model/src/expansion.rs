@@ -21,7 +21,7 @@ pub struct Expansion {
     /// The firings with the outcome [`Outcome::Pruned`].
     pub pruned: Vec<Transition>,
     pub failures: Vec<(Transition, FailureId)>,
-    /// Rules, each with a number of firings that edge-lean reduction skipped. A rule may recur.
+    /// Rules, each with a number of firings that were only counted. A rule may recur.
     pub skipped_counts: Vec<(usize, u32)>,
     word_count: usize,
     successor_count: usize,

@@ -203,6 +203,14 @@ impl TlaExpander {
         }
     }
 
+    fn expand_batch(&mut self, states: &[u64], expansion: &mut Expansion, omits_repeats: bool) {
+        let machine = self.get_machine();
+        expansion.reset(machine.get_codec().layout.word_count);
+        machine.load_states(states);
+        machine.fire_rules(expansion, omits_repeats);
+        self.update_profile(states);
+    }
+
     /// Values and local codes are valid only until the next call.
     #[inline]
     pub fn get_machine(&mut self) -> &mut Machine {
@@ -234,18 +242,16 @@ impl Expander for TlaExpander {
         _covers: &mut [u8],
     ) {
         assert!(selected.is_none(), "only native code has stubborn sets");
-        expansion.reset(
-            self.template
-                .runner
-                .evaluator
-                .reader
-                .get_layout()
-                .word_count,
-        );
-        let machine = self.get_machine();
-        machine.load_states(states);
-        machine.fire_rules(expansion);
-        self.update_profile(states);
+        self.expand_batch(states, expansion, false);
+    }
+
+    fn expand_without_repeats(
+        &mut self,
+        states: &[u64],
+        expansion: &mut Expansion,
+        _covers: &mut [u8],
+    ) {
+        self.expand_batch(states, expansion, true);
     }
 
     fn fire_first_rule(

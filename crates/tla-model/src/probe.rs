@@ -36,7 +36,7 @@ pub fn is_search_short(
         machine.load_states(states);
         let are_invariants_true = machine.check_invariants();
         expansion.reset(word_count);
-        machine.fire_rules(&mut expansion);
+        machine.fire_rules(&mut expansion, true);
         if !are_invariants_true || !expansion.failures.is_empty() {
             return machine.runner.evaluator.check_stop().is_ok()
                 && (expansion.failures.iter()).all(|it| it.1 != Fault::Overflow as FailureId);

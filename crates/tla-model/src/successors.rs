@@ -1,70 +1,162 @@
 //! Turns the firings of a batch into successors: applies them, and checks the constraints.
 
+use fleetcheck_flat::specialize_constant;
 use fleetcheck_model::{Expansion, FailureId, Transition};
 
 use crate::fault::{Fallible, Fault};
 use crate::layout::Halt;
 use crate::memo::UpdateCache;
-use crate::tables::{Batch, Firing, TableContext, TaskKind, TaskTables};
+use crate::tables::{Batch, Firing, RowOrigin, TableContext, TaskKind, TaskTables, reserve_buffer};
 use crate::tasks::Tasks;
 
-/// Rows, each with the transition that leads to it.
+/// Rows, each with the transition that leads to it. The buffers never shrink.
 #[derive(Clone, Default)]
 pub struct Successors {
-    pub transitions: Vec<Transition>,
-    pub rows: Vec<u64>,
+    transitions: Vec<Transition>,
+    rows: Vec<u64>,
+    count: usize,
+    stride: usize,
 }
 
 impl Successors {
-    fn get_batch(&self, stride: usize) -> Batch<'_> {
-        let words = &self.rows;
-        Batch { words, stride }
+    /// Returns the successors from index `start` on.
+    #[inline(always)]
+    pub fn get_suffix(&mut self, start: usize) -> (&mut [Transition], &mut [u64]) {
+        (
+            &mut reserve_buffer(&mut self.transitions, self.count)[start..],
+            &mut reserve_buffer(&mut self.rows, self.count * self.stride)[start * self.stride..],
+        )
     }
 
-    /// Keeps the successors whose result is true. Those with false move to `rejected`.
+    fn get_batch(&self, start: usize) -> Batch<'_> {
+        Batch {
+            words: &self.rows[start * self.stride..self.count * self.stride],
+            stride: self.stride,
+        }
+    }
+
+    fn count_bytes(&self) -> usize {
+        8 * (self.transitions.len() + self.rows.len())
+    }
+
+    /// Removes the successors at `start` plus the ascending indexes of `faults`, and reports them.
+    fn remove_faults(
+        &mut self,
+        start: usize,
+        faults: &[(usize, Fault)],
+        expansion: &mut Expansion,
+    ) {
+        let (stride, end) = (self.stride, self.count);
+        let Some(first) = faults.first() else {
+            return;
+        };
+        self.count = start + first.0;
+        for index in self.count..end {
+            let transition = self.transitions[index];
+            if let Ok(position) = faults.binary_search_by_key(&(index - start), |fault| fault.0) {
+                (expansion.failures).push((transition, faults[position].1 as FailureId));
+                continue;
+            }
+            self.transitions[self.count] = transition;
+            (self.rows).copy_within(index * stride..(index + 1) * stride, self.count * stride);
+            self.count += 1;
+        }
+    }
+
+    /// From index `start` on, keeps the successors whose result is true. Those with false move to
+    /// `rejected`.
     fn filter_rows(
         &mut self,
-        results: &[Fallible<bool>],
+        start: usize,
+        results: &mut Vec<Fallible<bool>>,
         rejected: &mut Self,
         expansion: &mut Expansion,
     ) {
-        let (stride, mut count) = (self.rows.len() / results.len().max(1), 0);
-        for (index, &result) in results.iter().enumerate() {
-            let (transition, words) = (
-                self.transitions[index],
-                index * stride..(index + 1) * stride,
-            );
-            match result {
-                Ok(true) => {
-                    self.transitions[count] = transition;
-                    words
-                        .zip(count * stride..)
-                        .for_each(|(from, to)| self.rows[to] = self.rows[from]);
-                    count += 1;
-                }
-                Ok(false) => {
-                    rejected.transitions.push(transition);
-                    rejected.rows.extend(words.map(|word| self.rows[word]));
-                }
-                Err(fault) => expansion.failures.push((transition, fault as FailureId)),
-            }
+        if results
+            .iter()
+            .fold(false, |has_fault, result| has_fault | result.is_err())
+        {
+            let faults = results
+                .iter()
+                .enumerate()
+                .filter_map(|(index, it)| Some((index, it.err()?)));
+            self.remove_faults(start, &Vec::from_iter(faults), expansion);
+            results.retain(Result::is_ok);
         }
-        self.transitions.truncate(count);
-        self.rows.truncate(count * stride);
+        let (stride, first_rejected, mut count) = (self.stride, rejected.count, 0);
+        rejected.count += results.len();
+        let (transitions, rows) = self.get_suffix(start);
+        let (other_transitions, other_rows) = rejected.get_suffix(first_rejected);
+        specialize_constant!(stride, STRIDE in 1 | 2 | 3 | 4 | 5 | 6 => {
+            let stride = if STRIDE == 0 { stride } else { STRIDE };
+            for (index, &result) in results.iter().enumerate() {
+                let words = index * stride..(index + 1) * stride;
+                other_rows[(index - count) * stride..][..stride].copy_from_slice(&rows[words.clone()]);
+                rows.copy_within(words, count * stride);
+                (other_transitions[index - count], transitions[count]) = (transitions[index], transitions[index]);
+                count += usize::from(result == Ok(true));
+            }
+        });
+        (self.count, rejected.count) = (start + count, rejected.count - count);
+    }
+
+    /// Overwrites `changed_bits` with those in which a successor from index `start` on differs from its
+    /// source. If `omits_repeats`, it removes those that equal their source or the previous successor
+    /// of the same transition, and counts them by rule.
+    fn compare_with_sources(
+        &mut self,
+        start: usize,
+        sources: Batch,
+        omits_repeats: bool,
+        changed_bits: &mut [u64],
+        omitted_counts: &mut [u32],
+    ) {
+        let (stride, mut count) = (self.stride, 0);
+        let (transitions, rows) = self.get_suffix(start);
+        changed_bits.fill(0);
+        specialize_constant!(stride, STRIDE in 1 | 2 | 3 | 4 | 5 | 6 | 7 | 8 | 9 | 10 => {
+            let stride = if STRIDE == 0 { stride } else { STRIDE };
+            let (changed_bits, mut previous) = (&mut changed_bits[..stride], None);
+            for index in 0..transitions.len() {
+                let (transition, row) = (transitions[index], &rows[index * stride..][..stride]);
+                let source = &sources.words[transition.source as usize * stride..][..stride];
+                let neighbor = &rows[index.saturating_sub(1) * stride..][..stride];
+                let (mut source_difference, mut neighbor_difference) = (0, 0);
+                for word in 0..stride {
+                    changed_bits[word] |= row[word] ^ source[word];
+                    source_difference |= row[word] ^ source[word];
+                    neighbor_difference |= row[word] ^ neighbor[word];
+                }
+                let code = Some(u64::from(transition.rule) << 32 | u64::from(transition.source));
+                let is_repeat = (neighbor_difference == 0) & (std::mem::replace(&mut previous, code) == code);
+                let is_omitted = omits_repeats & (is_repeat | (source_difference == 0));
+                omitted_counts[transition.rule as usize] += u32::from(is_omitted);
+                rows.copy_within(index * stride..(index + 1) * stride, count * stride);
+                transitions[count] = transition;
+                count += usize::from(!is_omitted);
+            }
+        });
+        self.count = start + count;
     }
 }
 
 #[derive(Clone)]
 pub struct SuccessorBuilder {
-    pub invariants: TaskTables,
+    invariants: TaskTables,
     constraints: TaskTables,
     action_constraints: TaskTables,
     derivations: TaskTables,
     update_cache: UpdateCache,
-    pub firings: Vec<Firing>,
     /// The successors that satisfy the constraints.
     pub kept: Successors,
     excluded: Successors,
+    /// Whether the invariants, and the constraints, were tested in the current sources.
+    has_tested_invariants: bool,
+    has_tested_constraints: bool,
+    omits_repeats: bool,
+    /// By rule.
+    omitted_counts: Vec<u32>,
+    changed_bits: Vec<u64>,
     results: Vec<Fallible<bool>>,
     pairs: Vec<u64>,
 }
@@ -80,9 +172,13 @@ impl SuccessorBuilder {
             ),
             derivations: TaskTables::new(tasks.derivations.clone(), TaskKind::Actions),
             update_cache: UpdateCache::default(),
-            firings: Vec::new(),
             kept: Successors::default(),
             excluded: Successors::default(),
+            has_tested_invariants: false,
+            has_tested_constraints: false,
+            omits_repeats: false,
+            omitted_counts: vec![0; tasks.rules.len()],
+            changed_bits: Vec::new(),
             results: Vec::new(),
             pairs: Vec::new(),
         }
@@ -97,92 +193,157 @@ impl SuccessorBuilder {
         ];
         tables.map(TaskTables::count_bytes).iter().sum::<usize>()
             + self.update_cache.count_bytes()
-            + size_of::<Firing>() * self.firings.capacity()
-            + 8 * (self.kept.rows.capacity() + self.excluded.rows.capacity())
+            + self.kept.count_bytes()
+            + self.excluded.count_bytes()
     }
 
-    /// Overwrites `kept` with the successors of `firings` in `sources`. The other firings go to
-    /// `expansion`.
-    pub fn build_successors(
+    /// Must be called whenever other sources are loaded.
+    #[inline]
+    pub fn forget_sources(&mut self) {
+        (self.has_tested_invariants, self.has_tested_constraints) = (false, false);
+    }
+
+    /// Returns whether all invariants hold in all of `sources`.
+    pub fn check_invariants(&mut self, context: &mut TableContext, sources: Batch) -> bool {
+        self.has_tested_invariants = true;
+        (self.invariants).test_predicates(context, sources, RowOrigin::Sources, &mut self.results)
+    }
+
+    /// Lets the successors of `sources` skip the conjuncts of the constraints that they do not affect.
+    pub fn test_constraints(&mut self, context: &mut TableContext, sources: Batch) {
+        self.has_tested_constraints = true;
+        if !self.constraints.is_empty() {
+            (self.constraints).test_predicates(
+                context,
+                sources,
+                RowOrigin::Sources,
+                &mut self.results,
+            );
+        }
+    }
+
+    /// Empties `kept`, for rows of `stride` words. If `omits_repeats`, successors that equal their
+    /// source or the previous one are only counted.
+    #[inline]
+    pub fn begin_expansion(&mut self, stride: usize, omits_repeats: bool) {
+        for successors in [&mut self.kept, &mut self.excluded] {
+            (successors.count, successors.stride) = (0, stride);
+        }
+        // An action constraint can fail on a step that changes nothing.
+        self.omits_repeats = omits_repeats && self.action_constraints.is_empty();
+        self.changed_bits.resize(stride, 0);
+        if self.omits_repeats {
+            self.omitted_counts.fill(0);
+        }
+    }
+
+    /// Appends to `kept` the successors of `firings` in `sources`. The other firings go to `expansion`.
+    pub fn add_successors(
         &mut self,
         context: &mut TableContext,
         sources: Batch,
+        firings: &[Firing],
         expansion: &mut Expansion,
     ) -> Result<(), Halt> {
-        let (stride, kept, excluded) = (sources.stride, &mut self.kept, &mut self.excluded);
-        let get_transition = |firing: &Firing| Transition {
-            source: firing.row,
-            rule: firing.task,
-        };
-        kept.transitions.clear();
-        kept.transitions
-            .extend(self.firings.iter().map(get_transition));
-        excluded.transitions.clear();
-        excluded.rows.clear();
-        if !context.apply_firings(
-            &self.firings,
-            sources,
-            &mut self.update_cache,
-            &mut kept.rows,
-            &mut self.results,
-        )? {
-            kept.filter_rows(&self.results, excluded, expansion);
+        if firings.is_empty() {
+            return Ok(());
         }
-        if !self.constraints.is_empty() {
-            (self.constraints).test_predicates(context, kept.get_batch(stride), &mut self.results);
-            kept.filter_rows(&self.results, excluded, expansion);
+        let (kept, excluded, results) = (&mut self.kept, &mut self.excluded, &mut self.results);
+        let start = kept.count;
+        (kept.count, excluded.count) = (start + firings.len(), 0);
+        let (transitions, rows) = kept.get_suffix(start);
+        let faults =
+            context.apply_firings(firings, sources, &mut self.update_cache, transitions, rows)?;
+        kept.remove_faults(start, &faults, expansion);
+        kept.compare_with_sources(
+            start,
+            sources,
+            self.omits_repeats,
+            &mut self.changed_bits,
+            &mut self.omitted_counts,
+        );
+        let get_origin = |has_tested_sources| match has_tested_sources {
+            true => RowOrigin::Successors(&self.changed_bits),
+            false => RowOrigin::Unknown,
+        };
+        let origin = get_origin(self.has_tested_constraints);
+        if !self.constraints.is_empty()
+            && !(self.constraints).test_predicates(context, kept.get_batch(start), origin, results)
+        {
+            kept.filter_rows(start, results, excluded, expansion);
         }
         if !self.action_constraints.is_empty() {
             self.pairs.clear();
-            for (transition, row) in kept.transitions.iter().zip(kept.rows.chunks_exact(stride)) {
-                self.pairs
-                    .extend(sources.get_row(transition.source).iter().chain(row));
+            let rows = kept.get_batch(start).iterate_rows();
+            for (transition, row) in kept.transitions[start..].iter().zip(rows) {
+                (self.pairs).extend(sources.get_row(transition.source).iter().chain(row));
             }
             let pairs = Batch {
                 words: &self.pairs,
-                stride: 2 * stride,
+                stride: 2 * sources.stride,
             };
-            (self.action_constraints).test_predicates(context, pairs, &mut self.results);
-            kept.filter_rows(&self.results, excluded, expansion);
+            if !(self.action_constraints).test_predicates(
+                context,
+                pairs,
+                RowOrigin::Unknown,
+                results,
+            ) {
+                kept.filter_rows(start, results, excluded, expansion);
+            }
+        }
+        if excluded.count == 0 {
+            return Ok(());
         }
         // Like TLC, this checks the invariants in the excluded states too.
-        if !excluded.rows.is_empty() {
-            (self.invariants).test_predicates(
-                context,
-                excluded.get_batch(stride),
-                &mut self.results,
-            );
-            for (&transition, result) in excluded.transitions.iter().zip(&self.results) {
-                match result.and_then(|holds| holds.then_some(()).ok_or(Fault::Refuted)) {
-                    Ok(()) => expansion.pruned.push(transition),
-                    Err(fault) => expansion.failures.push((transition, fault as FailureId)),
-                }
+        let (origin, transitions) = (
+            get_origin(self.has_tested_invariants),
+            &excluded.transitions[..excluded.count],
+        );
+        if (self.invariants).test_predicates(context, excluded.get_batch(0), origin, results) {
+            expansion.pruned.extend_from_slice(transitions);
+            return Ok(());
+        }
+        for (&transition, result) in transitions.iter().zip(&*results) {
+            match result.and_then(|holds| holds.then_some(()).ok_or(Fault::Refuted)) {
+                Ok(()) => expansion.pruned.push(transition),
+                Err(fault) => expansion.failures.push((transition, fault as FailureId)),
             }
         }
-        if !self.derivations.is_empty() {
-            std::mem::swap(&mut self.pairs, &mut kept.rows);
-            let batch = Batch {
-                words: &self.pairs,
-                stride,
-            };
-            self.firings.clear();
-            (self.derivations).collect_firings(context, batch, &mut self.firings)?;
-            assert_eq!(
-                self.firings.len(),
-                batch.count_rows(),
-                "a derivation has one step"
-            );
-            self.firings.sort_by_key(|firing| firing.row);
-            if !context.apply_firings(
-                &self.firings,
-                batch,
-                &mut self.update_cache,
-                &mut kept.rows,
-                &mut self.results,
-            )? {
-                kept.filter_rows(&self.results, excluded, expansion);
-            }
+        Ok(())
+    }
+
+    /// Updates the derived variables of `kept`, and reports the omitted successors.
+    pub fn finish_expansion(
+        &mut self,
+        context: &mut TableContext,
+        expansion: &mut Expansion,
+    ) -> Result<(), Halt> {
+        if self.omits_repeats {
+            let counts = self.omitted_counts.iter().copied().enumerate();
+            (expansion.skipped_counts).extend(counts.filter(|&(_, count)| count > 0));
         }
+        if self.derivations.is_empty() || self.kept.count == 0 {
+            return Ok(());
+        }
+        let (kept, mut firings) = (&mut self.kept, Vec::new());
+        kept.get_batch(0).words.clone_into(&mut self.pairs);
+        let batch = Batch {
+            words: &self.pairs,
+            stride: kept.stride,
+        };
+        self.derivations.visit_firings(context, batch, |_, run| {
+            firings.extend_from_slice(run);
+            Ok(())
+        })?;
+        assert_eq!(firings.len(), kept.count, "a derivation has one step");
+        firings.sort_by_key(|firing| firing.row);
+        let (transitions, rows) = (
+            &mut vec![Transition::default(); kept.count],
+            kept.get_suffix(0).1,
+        );
+        let faults =
+            context.apply_firings(&firings, batch, &mut self.update_cache, transitions, rows)?;
+        kept.remove_faults(0, &faults, expansion);
         Ok(())
     }
 }

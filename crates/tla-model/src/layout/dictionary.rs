@@ -97,7 +97,8 @@ impl Dictionary {
     /// Reads what `intern_bytes` will probably read, without a branch on it.
     #[inline]
     pub(super) fn preload_bytes(&self, bytes: &[u8]) -> usize {
-        let value = (self.encoding_codes).guess_value(0, &[FxBuildHasher.hash_one(bytes)]);
+        let hash = FxBuildHasher.hash_one(bytes);
+        let value = (self.encoding_codes).guess_value(0, &[hash], hash);
         let index = value.saturating_sub(self.size + 1) as usize;
         self.encodings.get(index).map_or(0, Encoding::capacity)
     }

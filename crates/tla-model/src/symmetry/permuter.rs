@@ -107,15 +107,11 @@ impl Permuter {
             .iter()
             .map(|&slot| &layout.slots[slot as usize])
         {
-            let mut sum = 0;
             for (row, &permutation) in rows.chunks_exact(layout.word_count).zip(permutations) {
                 let is_used = slot.is_escaped(row) & (permutation != 0);
                 let key = create_key(slot.dictionary, slot.get_code(row) * u32::from(is_used));
-                sum ^= self
-                    .local_images
-                    .guess_value(permutation * u32::from(is_used), &key);
+                (self.local_images).prefetch_bucket(permutation * u32::from(is_used), &key);
             }
-            std::hint::black_box(sum);
         }
         let mut source = smallvec::SmallVec::<[u64; 16]>::from_elem(0, layout.word_count);
         for (row, &permutation) in rows.chunks_exact_mut(layout.word_count).zip(permutations) {

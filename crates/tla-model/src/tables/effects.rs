@@ -1,89 +1,127 @@
 //! The steps of decision trees, as writes to rows.
 
+use fleetcheck_flat::specialize_constant;
+use fleetcheck_model::Transition;
 use rustc_hash::FxHashMap;
 
+use super::items::Item;
 use super::{Batch, Firing, TableContext};
-use crate::fault::Fallible;
+use crate::fault::Fault;
 use crate::layout::{Halt, RowLayout};
-use crate::memo::{Recorder, UpdateCache};
+use crate::memo::{Step, UpdateCache};
 
 /// Marks an effect that lasts only until the next batch.
-const TEMPORARY_FLAG: u32 = 1 << 31;
+const TEMPORARY_FLAG: u32 = 1 << 30;
+/// In place of the number of updates, plus the index into [`Fault::OUTCOMES`].
+const FIRST_FAULT: u64 = 1 << 31;
 
-/// An *effect* is a number of updates, per word the bits that stay and those that are set, and then
-/// two words per update that depends on the old code of its slot.
+/// An *effect* is a pair of its task and its number of updates, then per word of a row the bits that
+/// stay and those that are set, and then the updates that depend on the old code of their slot.
 #[derive(Clone, Default)]
 pub struct Effects {
     /// The lasting effects, and the temporary ones.
-    words: [Vec<u64>; 2],
-    /// By their words, so that few are distinct.
-    lasting_effects: FxHashMap<Box<[u64]>, u32>,
+    pairs: [Vec<[u64; 2]>; 2],
+    /// By their content, so that few are distinct.
+    lasting_effects: FxHashMap<Box<[[u64; 2]]>, u32>,
     /// A buffer for the steps of a traversal.
     pub(super) steps: Vec<u32>,
+    /// A buffer for the firings of a run that have updates or a fault.
+    special_indexes: Vec<u32>,
 }
 
 impl Effects {
     pub fn count_bytes(&self) -> usize {
-        16 * self.words[0].capacity()
-            + 8 * self.words[1].capacity()
+        32 * self.pairs[0].capacity()
+            + 16 * self.pairs[1].capacity()
             + 25 * self.lasting_effects.capacity()
     }
 
     #[inline]
     pub fn discard_temporary_effects(&mut self) {
-        self.words[1].clear();
+        self.pairs[1].clear();
     }
 
-    /// Returns the effect of `step`, which is in a tree.
+    /// Returns the effect of `step`, which is in the tree of `task`.
     pub fn ensure_effect(
         &mut self,
         layout: &RowLayout,
-        recorder: &Recorder,
-        step: u32,
-    ) -> Result<u32, Halt> {
-        let words = &mut self.words[0];
-        let start = append_effect(layout, recorder, step, words)?;
-        if let Some(&effect) = self.lasting_effects.get(&words[start as usize..]) {
-            words.truncate(start as usize);
-            return Ok(effect);
+        task: u32,
+        step: Step,
+    ) -> Result<Item, Halt> {
+        let pairs = &mut self.pairs[0];
+        let start = append_effect(layout, task, step, pairs)?;
+        if let Some(&effect) = self.lasting_effects.get(&pairs[start as usize..]) {
+            pairs.truncate(start as usize);
+            return Ok(Item(effect));
         }
-        (self.lasting_effects).insert(words[start as usize..].into(), start);
-        Ok(start)
+        (self.lasting_effects).insert(pairs[start as usize..].into(), start);
+        Ok(Item(start))
     }
 
     pub fn add_temporary_effect(
         &mut self,
         layout: &RowLayout,
-        recorder: &Recorder,
-        step: u32,
-    ) -> Result<u32, Halt> {
-        Ok(append_effect(layout, recorder, step, &mut self.words[1])? | TEMPORARY_FLAG)
+        task: u32,
+        step: Step,
+    ) -> Result<Item, Halt> {
+        Ok(Item(
+            append_effect(layout, task, step, &mut self.pairs[1])? | TEMPORARY_FLAG,
+        ))
     }
 
-    /// Returns the patches and the updates of an effect on rows of `stride` words.
+    /// Returns a temporary effect that only reports `fault`.
+    pub fn add_fault(&mut self, layout: &RowLayout, task: u32, fault: Fault) -> Item {
+        let (start, pairs) = (self.pairs[1].len(), &mut self.pairs[1]);
+        pairs.push([task.into(), FIRST_FAULT + fault as u64]);
+        pairs.resize(pairs.len() + layout.word_count, [u64::MAX, 0]);
+        Item(start as u32 | TEMPORARY_FLAG)
+    }
+
+    /// Returns the pairs from the start of `effect` on.
     #[inline(always)]
-    fn get_effect(&self, effect: u32, stride: usize) -> (&[[u64; 2]], &[[u64; 2]]) {
-        let words = &self.words[(effect >> 31) as usize][(effect & !TEMPORARY_FLAG) as usize..];
-        let (patches, updates) = words[1..].as_chunks::<2>().0.split_at(stride);
-        (patches, &updates[..words[0] as usize])
+    fn get_effect(&self, Item(effect): Item) -> &[[u64; 2]] {
+        &self.pairs[(effect >> 30) as usize & 1][(effect & !TEMPORARY_FLAG) as usize..]
+    }
+
+    /// Returns the updates of `effect` on rows of `stride` words.
+    #[inline(always)]
+    fn get_updates(&self, effect: Item, stride: usize) -> Result<&[[u64; 2]], Fault> {
+        let pairs = self.get_effect(effect);
+        match pairs[0][1] {
+            fault @ FIRST_FAULT.. => Err(Fault::OUTCOMES[(fault - FIRST_FAULT) as usize]),
+            count => Ok(&pairs[1 + stride..][..count as usize]),
+        }
     }
 }
 
 impl TableContext<'_> {
-    /// Overwrites `rows` with the successor of each firing. Returns false if some have a fault, and
-    /// then overwrites `results` with those.
+    /// Overwrites `transitions` and `rows` with those of `firings`. Returns the index and the fault of
+    /// those that fail, in ascending order.
     pub fn apply_firings(
         &mut self,
         firings: &[Firing],
         sources: Batch,
         cache: &mut UpdateCache,
-        rows: &mut Vec<u64>,
-        results: &mut Vec<Fallible<bool>>,
-    ) -> Result<bool, Halt> {
-        let (stride, codec) = (
-            sources.stride,
-            &mut self.runner.evaluator.reader.inputs.codec,
-        );
+        transitions: &mut [Transition],
+        rows: &mut [u64],
+    ) -> Result<Vec<(usize, Fault)>, Halt> {
+        let mut buffer = std::mem::take(&mut self.effects.special_indexes);
+        let (indexes, mut count) = (super::reserve_buffer(&mut buffer, firings.len()), 0);
+        let (effects, stride) = (&*self.effects, sources.stride);
+        specialize_constant!(stride, STRIDE in 1 | 2 | 3 | 4 | 5 | 6 | 7 | 8 | 9 | 10 => {
+            let stride = if STRIDE == 0 { stride } else { STRIDE };
+            let targets = transitions.iter_mut().zip(rows.chunks_exact_mut(stride));
+            for (index, (firing, (transition, row))) in firings.iter().zip(targets).enumerate() {
+                let effect = &effects.get_effect(firing.item)[..=stride];
+                let source = &sources.words[firing.row as usize * stride..][..stride];
+                for ((word, old), [kept, set]) in row.iter_mut().zip(source).zip(&effect[1..]) {
+                    *word = old & kept | set;
+                }
+                *transition = Transition { source: firing.row, rule: effect[0][0] as u32 };
+                indexes[count] = index as u32;
+                count += usize::from(effect[0][1] != 0);
+            }
+        });
         let create_key = |&[target, operands]: &[u64; 2], row: &[u64]| {
             let code = self.layout.slots[target as usize >> 2].get_code(row);
             [
@@ -93,62 +131,40 @@ impl TableContext<'_> {
                 (operands >> 32) as u32,
             ]
         };
-        let (mut faults, mut updated, mut count) =
-            (Vec::new(), std::mem::take(&mut self.effects.steps), 0);
-        updated.resize(firings.len(), 0);
-        rows.resize(firings.len() * stride, 0);
-        for ((firing, row), index) in firings.iter().zip(rows.chunks_exact_mut(stride)).zip(0..) {
-            let Ok(effect) = firing.effect.map_err(|fault| faults.push((index, fault))) else {
-                continue;
-            };
-            let (patches, updates) = self.effects.get_effect(effect, stride);
-            for ((word, old), [kept, set]) in
-                row.iter_mut().zip(sources.get_row(firing.row)).zip(patches)
-            {
-                *word = old & kept | set;
+        let indexes = indexes[..count].iter().map(|&index| index as usize);
+        for index in indexes.clone() {
+            if let Ok([update, ..]) = effects.get_updates(firings[index].item, stride) {
+                cache.prefetch_entry(create_key(update, &rows[index * stride..][..stride]));
             }
-            updated[count] = index;
-            count += usize::from(!updates.is_empty());
         }
-        let get_updates = |index: u32| {
-            let effect = firings[index as usize]
-                .effect
-                .expect("the firing has updates");
-            self.effects.get_effect(effect, stride).1
-        };
-        let batch = Batch {
-            words: rows,
-            stride,
-        };
-        let keys =
-            (updated[..count].iter()).map(|&it| create_key(&get_updates(it)[0], batch.get_row(it)));
-        cache.preload_entries(keys);
-        for &index in &updated[..count] {
-            let row = &mut rows[index as usize * stride..][..stride];
-            for update in get_updates(index) {
-                match cache.apply_update(codec, create_key(update, row)) {
-                    Ok(code) => self.layout.slots[update[0] as usize >> 2].set_code(row, code)?,
-                    Err(fault) => faults.push((index, fault)),
+        let (codec, mut faults) = (&mut self.runner.evaluator.reader.inputs.codec, Vec::new());
+        for index in indexes {
+            let row = &mut rows[index * stride..][..stride];
+            let mut apply_updates = || {
+                for update in effects.get_updates(firings[index].item, stride)? {
+                    let code = cache.apply_update(codec, create_key(update, row))?;
+                    self.layout.slots[update[0] as usize >> 2].set_code(row, code)?;
                 }
+                Ok(())
+            };
+            match apply_updates() {
+                Err(Halt::Fault(fault)) => faults.push((index, fault)),
+                result => result?,
             }
         }
-        self.effects.steps = updated;
-        if !faults.is_empty() {
-            *results = vec![Ok(true); firings.len()];
-            (faults.iter()).for_each(|&(index, fault)| results[index as usize] = Err(fault));
-        }
-        Ok(faults.is_empty())
+        self.effects.special_indexes = buffer;
+        Ok(faults)
     }
 }
 
 fn append_effect(
     layout: &RowLayout,
-    recorder: &Recorder,
-    step: u32,
-    words: &mut Vec<u64>,
+    task: u32,
+    step: Step,
+    pairs: &mut Vec<[u64; 2]>,
 ) -> Result<u32, Halt> {
-    let (step, start) = (recorder.get_step(step), words.len());
-    assert!(start < 1 << 30, "the steps of one state take over 8 GiB");
+    let start = pairs.len();
+    assert!(start < 1 << 29, "the steps of one state take over 8 GiB");
     let mut written = smallvec::SmallVec::<[u64; 8]>::from_elem(0, layout.word_count);
     let mut set = written.clone();
     for (word, mask, bits) in step.list_patches() {
@@ -168,13 +184,13 @@ fn append_effect(
         layout.slots[slot].add_to_mask(&mut written);
         layout.slots[slot].set_code(&mut set, code)?;
     }
-    words.push(step.list_updates().count() as u64);
-    words.extend(
+    pairs.push([task.into(), step.list_updates().count() as u64]);
+    pairs.extend(
         written
             .iter()
             .zip(&set)
-            .flat_map(|(written, &set)| [!written, set]),
+            .map(|(written, &set)| [!written, set]),
     );
-    words.extend(step.list_updates().flatten());
+    pairs.extend(step.list_updates());
     Ok(start as u32)
 }

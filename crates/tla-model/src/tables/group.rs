@@ -2,7 +2,6 @@
 
 use std::ops::Range;
 
-use super::learning::GroupId;
 use super::planted::PlantedFault;
 use super::{Comparability, MaskedTable};
 use crate::layout::{Bits, Codec, RowLayout};
@@ -15,9 +14,6 @@ const MAX_ENTRY_COUNT: usize = 1 << 16;
 /// The elements of a set of more bits get tables of their own.
 const MAX_INLINE_SET_WIDTH: u32 = 8;
 
-/// The value of an entry without items.
-pub const NO_ITEMS: u32 = 1;
-
 /// A subtree of the decision tree of a task.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Root {
@@ -25,16 +21,6 @@ pub struct Root {
     pub index: u32,
     pub task: u32,
     pub cell: usize,
-}
-
-/// A part of the outcome of a task.
-#[derive(Clone, Copy, PartialEq, Eq, Hash)]
-pub enum Item {
-    /// The task and its effect.
-    Effect(u32, u32),
-    Group(GroupId),
-    Refuted,
-    End,
 }
 
 #[derive(Clone, Default)]
@@ -46,6 +32,8 @@ pub struct Group {
     pub is_direct: bool,
     /// Its root is a fork over a set, and its items are the groups of the elements.
     pub lists_elements: bool,
+    /// Its table alone has shown that its predicates hold in all sources of the current expansion.
+    pub holds_in_sources: bool,
     pub lookup_count: u64,
     /// The part of `lookup_count` that the policies of the trees know.
     pub reported_count: u64,

@@ -10,6 +10,7 @@
 mod comparability;
 mod effects;
 mod group;
+mod items;
 mod learning;
 pub mod planted;
 mod table;
@@ -20,24 +21,19 @@ use rustc_hash::FxHashSet;
 
 pub use comparability::Comparability;
 pub use effects::Effects;
-pub use table::MaskedTable;
+pub use items::{Firing, Firings};
+pub use table::{MaskedTable, reserve_buffer};
 
 use crate::fault::Fallible;
 use crate::layout::{Halt, RowLayout};
 use crate::tasks::TaskRunner;
-use group::{Item, NO_ITEMS};
+use items::NO_ITEMS;
 use learning::{GroupId, Groups};
 
 /// For fewer rows, the trees of actions are faster than their tables.
 const MIN_BATCH_LENGTH: usize = 3;
-
-/// One step of a task in one row of a batch, or the fault of the task.
-#[derive(Clone, Copy)]
-pub struct Firing {
-    pub row: u32,
-    pub task: u32,
-    pub effect: Fallible<u32>,
-}
+/// Firings are passed on in runs of at least this many.
+const MIN_RUN_LENGTH: usize = 48;
 
 /// Concatenated rows, or pairs of rows.
 #[derive(Clone, Copy)]
@@ -50,6 +46,11 @@ impl<'a> Batch<'a> {
     #[inline]
     pub fn count_rows(self) -> usize {
         self.words.len() / self.stride
+    }
+
+    #[inline]
+    pub fn iterate_rows(self) -> std::slice::ChunksExact<'a, u64> {
+        self.words.chunks_exact(self.stride)
     }
 
     #[inline]
@@ -77,7 +78,7 @@ impl TableContext<'_> {
         tasks: impl Iterator<Item = u32> + Clone,
         batch: Batch,
         rows: impl Iterator<Item = u32>,
-        firings: &mut Vec<Firing>,
+        firings: &mut Firings,
     ) -> Result<(), Halt> {
         for row in rows {
             self.load_inputs(batch.get_row(row));
@@ -92,18 +93,19 @@ impl TableContext<'_> {
         &mut self,
         task: u32,
         row: u32,
-        firings: &mut Vec<Firing>,
+        firings: &mut Firings,
     ) -> Result<(), Halt> {
         let mut steps = std::mem::take(&mut self.effects.steps);
         if let Err(fault) = self.runner.run_task(task as usize, &mut steps) {
             steps.clear();
-            let effect = Err(fault);
-            firings.push(Firing { row, task, effect });
+            firings.push(row, self.effects.add_fault(self.layout, task, fault));
         }
         for &step in &steps {
-            let recorder = &self.runner.evaluator.reader.recorder;
-            let effect = Ok((self.effects).add_temporary_effect(self.layout, recorder, step)?);
-            firings.push(Firing { row, task, effect });
+            let step = self.runner.evaluator.reader.recorder.get_step(step);
+            firings.push(
+                row,
+                (self.effects).add_temporary_effect(self.layout, task, step)?,
+            );
         }
         self.effects.steps = steps;
         Ok(())
@@ -114,11 +116,14 @@ impl TableContext<'_> {
 #[derive(Clone)]
 pub struct TaskTables {
     groups: Groups,
-    /// The items that the current group reaches, each with its row, and a buffer for the next ones.
-    reached: [Vec<(u32, Item)>; 2],
+    /// The items that the last groups have reached.
+    reached: Firings,
+    /// Those of a group before its inner groups are looked up.
+    previous: Vec<Firing>,
     /// The rows in which the tables do not decide the current group.
     undecided_rows: Vec<u32>,
-    values: Vec<u32>,
+    /// Rows, each with a guess of its value.
+    guesses: Vec<(u32, u32)>,
     keys: Vec<u64>,
     /// The rows of all batches so far.
     row_count: u64,
@@ -133,13 +138,24 @@ pub enum TaskKind {
     Predicates,
 }
 
+/// What is known about the rows in which predicates are tested.
+#[derive(Clone, Copy)]
+pub enum RowOrigin<'a> {
+    Unknown,
+    /// Later rows may be successors of these.
+    Sources,
+    /// Each differs from one of the last sources in at most these bits.
+    Successors(&'a [u64]),
+}
+
 impl TaskTables {
     pub fn new(tasks: Range<usize>, kind: TaskKind) -> Self {
         Self {
             groups: Groups::new(tasks, kind),
-            reached: Default::default(),
+            reached: Firings::default(),
+            previous: Vec::new(),
             undecided_rows: Vec::new(),
-            values: Vec::new(),
+            guesses: Vec::new(),
             keys: Vec::new(),
             row_count: 0,
         }
@@ -151,6 +167,8 @@ impl TaskTables {
 
     pub fn count_bytes(&self) -> usize {
         self.groups.count_bytes()
+            + self.reached.count_bytes()
+            + 8 * (self.previous.capacity() + self.guesses.len() + self.keys.len())
     }
 
     /// Counts the rows of `batch`. Returns whether it belongs to the warm-up, which uses no tables.
@@ -159,91 +177,98 @@ impl TaskTables {
         self.row_count < context.runner.warmup_row_count
     }
 
-    /// Adds the firings of all tasks in `batch` to `firings`.
-    pub fn collect_firings(
+    /// Calls `consume` with runs of the firings of all tasks in `batch`. The firings of one task in one
+    /// row are adjacent.
+    pub fn visit_firings(
         &mut self,
         context: &mut TableContext,
         batch: Batch,
-        firings: &mut Vec<Firing>,
+        mut consume: impl FnMut(&mut TableContext, &[Firing]) -> Result<(), Halt>,
     ) -> Result<(), Halt> {
         let rows = 0..batch.count_rows() as u32;
+        self.reached.truncate(0);
         if self.count_warmup_rows(context, batch) || rows.len() < MIN_BATCH_LENGTH {
             let tasks = self.groups.tasks.clone().map(|task| task as u32);
-            return context.run_tasks(tasks, batch, rows, firings);
+            context.run_tasks(tasks, batch, rows, &mut self.reached)?;
+            return consume(context, self.reached.get_slice());
         }
         for group in self.groups.begin_batch(context.runner, batch) {
+            let start = self.reached.get_slice().len();
+            self.undecided_rows.clear();
             if self.groups[group].is_direct {
+                self.undecided_rows.extend(rows.clone());
+            } else {
+                self.follow_group(group, context, batch)?;
+            }
+            if !self.undecided_rows.is_empty() {
+                self.undecided_rows.sort_unstable();
+                self.undecided_rows.dedup();
+                self.reached.remove_rows(start, &self.undecided_rows);
+                (self.groups).report_lookups(group, self.undecided_rows.len(), context.runner);
+                let rows = self.undecided_rows.iter().copied();
                 context.run_tasks(
                     self.groups[group].list_tasks(),
                     batch,
-                    rows.clone(),
-                    firings,
+                    rows,
+                    &mut self.reached,
                 )?;
-                continue;
             }
-            self.follow_group(group, context, batch)?;
-            for &(row, item) in &self.reached[0] {
-                match item {
-                    Item::Effect(task, effect) => firings.push(Firing {
-                        row,
-                        task,
-                        effect: Ok(effect),
-                    }),
-                    _ => self.undecided_rows.push(row),
-                }
+            if self.reached.get_slice().len() >= MIN_RUN_LENGTH {
+                consume(context, self.reached.get_slice())?;
+                self.reached.truncate(0);
             }
-            if self.undecided_rows.is_empty() {
-                continue;
-            }
-            self.undecided_rows.sort_unstable();
-            self.undecided_rows.dedup();
-            let count = self.reached[0]
-                .iter()
-                .filter(|it| matches!(it.1, Item::Effect(..)))
-                .count();
-            let is_undecided =
-                |firing: &mut Firing| self.undecided_rows.binary_search(&firing.row).is_ok();
-            firings
-                .extract_if(firings.len() - count.., is_undecided)
-                .for_each(drop);
-            (self.groups).report_lookups(group, self.undecided_rows.len(), context.runner);
-            let rows = self.undecided_rows.iter().copied();
-            context.run_tasks(self.groups[group].list_tasks(), batch, rows, firings)?;
         }
-        Ok(())
+        consume(context, self.reached.get_slice())
     }
 
-    /// Overwrites `results` with whether all predicates hold in each row of `batch`.
+    /// Overwrites `results` with whether all predicates hold in each row of `batch`. Returns whether
+    /// they hold in all.
     pub fn test_predicates(
         &mut self,
         context: &mut TableContext,
         batch: Batch,
+        origin: RowOrigin,
         results: &mut Vec<Fallible<bool>>,
-    ) {
+    ) -> bool {
         results.clear();
         if self.count_warmup_rows(context, batch) {
-            return results.extend((0..batch.count_rows() as u32).map(|row| {
-                context.load_inputs(batch.get_row(row));
+            results.extend(batch.iterate_rows().map(|row| {
+                context.load_inputs(row);
                 context.runner.test_predicates(self.groups.tasks.clone())
             }));
+            return results.iter().all(|&result| result == Ok(true));
         }
         results.resize(batch.count_rows(), Ok(true));
         let (mut true_tasks, mut exact_rows) = (FxHashSet::default(), FxHashSet::default());
-        for group in self.groups.begin_batch(context.runner, batch) {
-            (self.follow_group(group, context, batch)).expect("a predicate has no effects");
-            for &(row, _) in &self.reached[0] {
-                results[row as usize] = results[row as usize].map(|_| false);
+        let mut holds_in_all = true;
+        for id in self.groups.begin_batch(context.runner, batch) {
+            let group = &self.groups[id];
+            if let RowOrigin::Successors(changed_bits) = origin
+                && group.holds_in_sources
+                && !group.is_direct
+                && !group.table.intersects_mask(changed_bits)
+            {
+                continue;
+            }
+            self.reached.truncate(0);
+            self.undecided_rows.clear();
+            let has_groups =
+                (self.follow_group(id, context, batch)).expect("a predicate has no effects");
+            for firing in self.reached.get_slice() {
+                let result = &mut results[firing.row as usize];
+                (*result, holds_in_all) = (result.map(|_| false), false);
+            }
+            if let RowOrigin::Sources = origin {
+                self.groups[id].holds_in_sources =
+                    holds_in_all && !has_groups && self.undecided_rows.is_empty();
             }
             if self.undecided_rows.is_empty() {
                 continue;
             }
-            (self.groups).report_lookups(group, self.undecided_rows.len(), context.runner);
+            (self.groups).report_lookups(id, self.undecided_rows.len(), context.runner);
             for &row in &self.undecided_rows {
                 context.load_inputs(batch.get_row(row));
-                let mut tasks = self.groups[group]
-                    .roots
-                    .iter()
-                    .map(|root| root.task as usize);
+                let mut tasks = self.groups[id].list_tasks().map(|task| task as usize);
                 let is_true = |task| {
                     !true_tasks.insert((row, task))
                         || context.runner.test_predicates(task..task + 1) == Ok(true)
@@ -253,66 +278,101 @@ impl TaskTables {
                     results[row as usize] =
                         context.runner.test_predicates(self.groups.tasks.clone());
                     exact_rows.insert(row);
+                    holds_in_all = false;
                 }
             }
         }
+        holds_in_all
     }
 
-    /// Overwrites `undecided_rows`, and the first of `reached` with effects and refutations.
+    /// Appends to `reached` the effects and refutations of a group, and to `undecided_rows` the rows
+    /// that its tables do not decide. Returns whether it has reached an inner group.
     fn follow_group(
         &mut self,
         id: GroupId,
         context: &mut TableContext,
         batch: Batch,
-    ) -> Result<(), Halt> {
-        let ([reached, previous], groups) = (&mut self.reached, &mut self.groups);
-        reached.clear();
-        self.undecided_rows.clear();
-        groups[id]
-            .table
-            .guess_values(batch, &mut self.values, &mut self.keys);
-        // Most rows have no items. Their lookups count evenly, because misses are judged by them.
-        let (mut count, mut next_row) = (0, 0);
-        previous.resize(self.values.len(), (0, Item::End));
-        for (&value, row) in self.values.iter().zip(0..) {
-            previous[count].0 = row;
-            count += usize::from(value != NO_ITEMS);
-        }
-        let mut has_groups = false;
-        for &(row, _) in &previous[..count] {
-            groups[id].lookup_count +=
-                u64::from(row + 1 - std::mem::replace(&mut next_row, row + 1));
-            let result = match self.values[row as usize] {
-                0 => groups.find_items(id, context, batch, row, reached),
-                value => Ok(groups.append_items(value, row, reached)),
+    ) -> Result<bool, Halt> {
+        let (start, groups) = (self.reached.get_slice().len(), &mut self.groups);
+        let (guesses, count) =
+            select_rows(&groups[id].table, batch, &mut self.keys, &mut self.guesses);
+        let (lookup_count, mut has_groups) = (groups[id].lookup_count, false);
+        for &(row, value) in &guesses[..count] {
+            has_groups |= if value != 0 {
+                (groups.item_lists).append_items(value, row, &mut self.reached)
+            } else {
+                // Misses are judged by the lookups before them.
+                groups[id].lookup_count = lookup_count + u64::from(row) + 1;
+                let result = groups.find_items(id, context, batch, row, &mut self.reached);
+                record_result(result, row, &mut self.undecided_rows)?
             };
-            has_groups |= record_result(result, row, &mut self.undecided_rows)?;
         }
-        groups[id].lookup_count += self.values.len() as u64 - u64::from(next_row);
-        while std::mem::take(&mut has_groups) {
-            std::mem::swap(reached, previous);
-            reached.clear();
-            self.values.clear();
-            self.values
-                .extend(previous.iter().map(|&(row, item)| match item {
-                    Item::Group(id) => groups[id].table.guess_value(0, batch.get_row(row)),
-                    _ => 0,
-                }));
-            for (&(row, item), &value) in previous.iter().zip(&self.values) {
-                let Item::Group(id) = item else {
-                    reached.push((row, item));
-                    continue;
-                };
-                groups[id].lookup_count += 1;
-                let result = match value {
-                    0 => groups.find_items(id, context, batch, row, reached),
-                    value => Ok(groups.append_items(value, row, reached)),
-                };
-                has_groups |= record_result(result, row, &mut self.undecided_rows)?;
+        groups[id].lookup_count = lookup_count + guesses.len() as u64;
+        while has_groups && self.follow_inner_groups(start, context, batch)? {}
+        Ok(has_groups)
+    }
+
+    /// Replaces each group in `reached`, from index `start` on, by its items. Returns whether those
+    /// have a group.
+    fn follow_inner_groups(
+        &mut self,
+        start: usize,
+        context: &mut TableContext,
+        batch: Batch,
+    ) -> Result<bool, Halt> {
+        let (reached, groups) = (&mut self.reached, &mut self.groups);
+        reached.get_slice()[start..].clone_into(&mut self.previous);
+        reached.truncate(start);
+        let keys = reserve_buffer(&mut self.keys, self.previous.len());
+        for (key, firing) in keys.iter_mut().zip(&self.previous) {
+            if let Some(id) = firing.item.get_group() {
+                *key = groups[id]
+                    .table
+                    .prefetch_bucket(0, batch.get_row(firing.row));
             }
         }
-        Ok(())
+        // A miss can change the mask of a table, so all keys are used before the first one.
+        for (key, firing) in keys.iter_mut().zip(&self.previous) {
+            if let Some(id) = firing.item.get_group() {
+                *key = (groups[id]
+                    .table
+                    .guess_value(0, batch.get_row(firing.row), *key))
+                .into();
+            }
+        }
+        let mut has_groups = false;
+        for (&value, &Firing { row, item }) in keys.iter().zip(&self.previous) {
+            let Some(id) = item.get_group() else {
+                reached.push(row, item);
+                continue;
+            };
+            groups[id].lookup_count += 1;
+            has_groups |= if value != 0 {
+                groups.item_lists.append_items(value as u32, row, reached)
+            } else {
+                let result = groups.find_items(id, context, batch, row, reached);
+                record_result(result, row, &mut self.undecided_rows)?
+            };
+        }
+        Ok(has_groups)
     }
+}
+
+/// Returns one element per row of `batch`, and a count. That many at the start are the rows that may
+/// have items in `table`, each with a guess of its value.
+#[inline(never)]
+fn select_rows<'a>(
+    table: &MaskedTable,
+    batch: Batch,
+    keys: &mut Vec<u64>,
+    guesses: &'a mut Vec<(u32, u32)>,
+) -> (&'a [(u32, u32)], usize) {
+    let (guesses, mut count, mut row) = (reserve_buffer(guesses, batch.count_rows()), 0, 0);
+    table.guess_values(batch.iterate_rows().map(|row| (0, row)), keys, |value| {
+        guesses[count] = (row, value);
+        (count, row) = (count + usize::from(value != NO_ITEMS), row + 1);
+    });
+    (guesses, count)
 }
 
 /// Makes `row` undecided unless `result` is a success or needs wider rows.

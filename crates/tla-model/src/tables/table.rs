@@ -1,13 +1,16 @@
 //! A hash table whose key is the bits of a row under a mask.
 
+use fleetcheck_flat::{prefetch_element, specialize_constant};
 use smallvec::SmallVec;
 
-use super::Batch;
-
 const MULTIPLIER: u64 = 0x9e37_79b9_7f4a_7c15;
+const TAG_MULTIPLIER: u64 = 0xd6e8_feb8_6659_fd93;
 const MIN_CAPACITY: usize = 8;
 /// Up to each capacity, the buckets per entry. Most lookups should end in their first bucket.
 const LOAD_DIVISORS: [(usize, usize); 3] = [(1 << 9, 8), (1 << 12, 4), (usize::MAX, 2)];
+
+/// The buckets of a larger table are prefetched.
+const MAX_CACHED_WORD_COUNT: usize = 1 << 10;
 
 /// Some bits of a row that belong to the key.
 #[derive(Clone, Copy)]
@@ -55,15 +58,21 @@ fn fold_mask(mask: &[u64]) -> Option<Vec<Part>> {
     Some(parts)
 }
 
+/// Only the high bits of the result depend on all bits of the input.
 #[inline(always)]
 fn hash_words(tag: u32, words: impl Iterator<Item = u64>) -> u64 {
-    let mix = |hash: u64, word: u64| {
-        let product = u128::from(hash ^ word) * u128::from(MULTIPLIER);
-        product as u64 ^ (product >> 64) as u64
-    };
-    words
-        .fold(u64::from(tag).wrapping_mul(MULTIPLIER), mix)
-        .wrapping_mul(MULTIPLIER)
+    words.fold(u64::from(tag).wrapping_mul(TAG_MULTIPLIER), |hash, word| {
+        (hash.rotate_left(32) ^ word).wrapping_mul(MULTIPLIER)
+    })
+}
+
+/// Returns the first `length` elements of `buffer`, which never shrinks.
+#[inline(always)]
+pub fn reserve_buffer<T: Copy + Default>(buffer: &mut Vec<T>, length: usize) -> &mut [T] {
+    if buffer.len() < length {
+        buffer.resize(length, T::default());
+    }
+    &mut buffer[..length]
 }
 
 #[derive(Clone)]
@@ -143,36 +152,70 @@ impl MaskedTable {
         }
     }
 
+    /// Whether the table's mask has a bit of `mask`.
+    #[inline]
+    pub fn intersects_mask(&self, mask: &[u64]) -> bool {
+        (self.parts.iter()).any(|part| mask[part.word as usize] & part.mask != 0)
+    }
+
+    /// Starts loading the first bucket of `tag` and `row`. Returns the key for `guess_value`.
+    #[inline(always)]
+    pub fn prefetch_bucket(&self, tag: u32, row: &[u64]) -> u64 {
+        let key = fold_key(&self.parts, row);
+        prefetch_element(&self.buckets, 2 * self.find_home(tag, [key].into_iter()));
+        key
+    }
+
     /// Like `find_value`, but returns 0 unless the entry is in its first bucket. That needs no branch
-    /// on loaded data, so the cache misses of consecutive calls overlap.
+    /// on loaded data. `key` is the result of `prefetch_bucket`.
     #[inline(always)]
-    pub fn guess_value(&self, tag: u32, row: &[u64]) -> u32 {
+    pub fn guess_value(&self, tag: u32, row: &[u64], key: u64) -> u32 {
         match self.key_length {
-            1 => self.guess_key(tag, [fold_key(&self.parts, row)].into_iter()),
-            _ => self.guess_key(tag, self.parts.iter().map(|part| part.read_bits(row))),
+            1 => self.guess_folded_key(tag, key),
+            _ => self.find_value(tag, row),
         }
     }
 
-    /// Overwrites `values` with the result of `guess_value` for each row and the tag 0.
-    pub fn guess_values(&self, batch: Batch, values: &mut Vec<u32>, keys: &mut Vec<u64>) {
-        let rows = batch.words.chunks_exact(batch.stride);
-        values.clear();
+    /// Calls `visit` with the result of `guess_value` for each pair of a tag and a row of `queries`.
+    #[inline(always)]
+    pub fn guess_values<'a>(
+        &self,
+        queries: impl ExactSizeIterator<Item = (u32, &'a [u64])> + Clone,
+        keys: &mut Vec<u64>,
+        mut visit: impl FnMut(u32),
+    ) {
         if self.key_length != 1 {
-            return values.extend(rows.map(|row| self.guess_value(0, row)));
+            return queries.for_each(|(tag, row)| visit(self.find_value(tag, row)));
         }
-        // The shorter the loop that reads the buckets, the more of its misses overlap.
-        keys.clear();
-        keys.resize(rows.len(), 0);
-        for &part in &self.parts {
-            (keys.iter_mut().zip(rows.clone())).for_each(|(key, row)| *key |= part.read_bits(row));
+        let keys = reserve_buffer(keys, queries.len());
+        specialize_constant!(self.parts.len(), COUNT in 1 | 2 | 3 | 4 | 5 | 6 => {
+            let fixed: [Part; COUNT] = std::array::from_fn(|index| self.parts[index]);
+            let parts = if COUNT == 0 { &self.parts[..] } else { &fixed };
+            if self.buckets.len() <= MAX_CACHED_WORD_COUNT {
+                for (tag, row) in queries {
+                    visit(self.guess_folded_key(tag, fold_key(parts, row)));
+                }
+                return;
+            }
+            for (key, (tag, row)) in keys.iter_mut().zip(queries.clone()) {
+                *key = fold_key(parts, row);
+                prefetch_element(&self.buckets, 2 * self.find_home(tag, [*key].into_iter()));
+            }
+        });
+        for (&key, (tag, _)) in keys.iter().zip(queries) {
+            visit(self.guess_folded_key(tag, key));
         }
-        values.extend(keys.iter().map(|&key| self.guess_key(0, [key].into_iter())));
     }
 
     #[inline(always)]
-    fn guess_key(&self, tag: u32, key: impl ExactSizeIterator<Item = u64> + Clone) -> u32 {
-        let index = (hash_words(tag, key.clone()) >> self.shift) as usize;
-        let (header, is_match) = self.read_bucket(index, tag, key);
+    fn find_home(&self, tag: u32, key: impl Iterator<Item = u64>) -> usize {
+        (hash_words(tag, key) >> self.shift) as usize
+    }
+
+    #[inline(always)]
+    fn guess_folded_key(&self, tag: u32, key: u64) -> u32 {
+        let [header, stored] = self.buckets.as_chunks().0[self.find_home(tag, [key].into_iter())];
+        let is_match = (stored == key) & ((header >> 32) as u32 == tag);
         std::hint::select_unpredictable(is_match, header as u32, 0)
     }
 
@@ -196,6 +239,27 @@ impl MaskedTable {
     /// Returns 0 if there is no entry for `tag` and `row`.
     #[inline]
     pub fn find_value(&self, tag: u32, row: &[u64]) -> u32 {
+        self.buckets[self.find_bucket(tag, row).1 * (self.key_length + 1)] as u32
+    }
+
+    /// Like `find_value`, after a wrong guess. The entry moves to its first bucket, since recent keys
+    /// tend to recur.
+    #[inline]
+    pub fn promote_entry(&mut self, tag: u32, row: &[u64]) -> u32 {
+        let ((home, index), length) = (self.find_bucket(tag, row), self.key_length + 1);
+        let value = self.buckets[index * length] as u32;
+        if value != 0 {
+            (0..length).for_each(|word| {
+                self.buckets
+                    .swap(home * length + word, index * length + word)
+            });
+        }
+        value
+    }
+
+    /// Returns the first bucket of `tag` and `row`, and the one with their entry or else a free one.
+    #[inline(always)]
+    fn find_bucket(&self, tag: u32, row: &[u64]) -> (usize, usize) {
         match self.key_length {
             1 => self.find_key(tag, [fold_key(&self.parts, row)].into_iter()),
             _ => self.find_key(tag, self.parts.iter().map(|part| part.read_bits(row))),
@@ -203,11 +267,16 @@ impl MaskedTable {
     }
 
     #[inline(always)]
-    fn find_key(&self, tag: u32, key: impl ExactSizeIterator<Item = u64> + Clone) -> u32 {
-        let mut index = (hash_words(tag, key.clone()) >> self.shift) as usize;
+    fn find_key(
+        &self,
+        tag: u32,
+        key: impl ExactSizeIterator<Item = u64> + Clone,
+    ) -> (usize, usize) {
+        let home = self.find_home(tag, key.clone());
+        let mut index = home;
         loop {
             match self.read_bucket(index, tag, key.clone()) {
-                (header, true) | (header @ 0, _) => return header as u32,
+                (_, true) | (0, _) => return (home, index),
                 _ => index = (index + 1) & usize::MAX >> self.shift,
             }
         }
@@ -232,8 +301,7 @@ impl MaskedTable {
     }
 
     fn insert_bucket(&mut self, bucket: &[u64]) {
-        let hash = hash_words((bucket[0] >> 32) as u32, bucket[1..].iter().copied());
-        let mut index = (hash >> self.shift) as usize;
+        let mut index = self.find_home((bucket[0] >> 32) as u32, bucket[1..].iter().copied());
         while self.buckets[index * bucket.len()] != 0 {
             index = (index + 1) & usize::MAX >> self.shift;
         }

@@ -23,9 +23,13 @@ fn expand_batch(
     model: &dyn Model,
     expander: &mut dyn Expander,
     states: &[Vec<u64>],
+    omits_repeats: bool,
 ) -> Vec<Firings> {
     let (description, mut expansion) = (model.get_description(), Expansion::default());
-    expander.expand_states(&states.concat(), None, &mut expansion, &mut []);
+    match omits_repeats {
+        true => expander.expand_without_repeats(&states.concat(), &mut expansion, &mut []),
+        false => expander.expand_states(&states.concat(), None, &mut expansion, &mut []),
+    }
     let mut lists = states.iter().map(|_| Firings::default()).collect_vec();
     let successors = expansion.get_successors().chunks(description.word_count);
     for (step, successor) in expansion.get_transitions().iter().zip(successors) {
@@ -43,6 +47,15 @@ fn expand_batch(
     lists
 }
 
+/// Returns whether `reduced` lacks only successors of `full` that equal `state` or an earlier one.
+fn has_all_new_successors(state: &[u64], full: &Firings, reduced: &Firings) -> bool {
+    let list_new = |firings: &Firings| {
+        let successors = firings.successors.iter().map(|step| step.1.clone());
+        successors.filter(|it| it != state).unique().collect_vec()
+    };
+    list_new(full) == list_new(reduced) && full.failures.is_empty() == reduced.failures.is_empty()
+}
+
 /// Returns whether the expanders agree on the first `state_count` states of a search.
 pub fn compare_tables(model: &Arc<dyn Model>, state_count: usize) -> bool {
     let description = model.get_description();
@@ -58,13 +71,14 @@ pub fn compare_tables(model: &Arc<dyn Model>, state_count: usize) -> bool {
         let (states, mut are_all_safe) = (pending.drain(..length).collect_vec(), true);
         expanded_count += length;
         let is_batch_safe = expander.check_batch(&states.concat());
-        for (state, actual) in states
-            .chunks(1)
-            .zip(expand_batch(&**model, &mut *expander, &states))
-        {
+        let omits_repeats = length % 2 == 0;
+        let batch_firings = expand_batch(&**model, &mut *expander, &states, omits_repeats);
+        for (state, actual) in states.chunks(1).zip(batch_firings) {
             let mut new_expander = model.clone().create_expander();
+            let full = expand_batch(&**model, &mut *new_expander, state, false).remove(0);
+            let expected = expand_batch(&**model, &mut *new_expander, state, omits_repeats);
             are_all_safe &= new_expander.check_batch(&state[0]);
-            if expand_batch(&**model, &mut *new_expander, state)[0] != actual {
+            if expected[0] != actual || !has_all_new_successors(&state[0], &full, &actual) {
                 return false;
             }
             let successors = actual

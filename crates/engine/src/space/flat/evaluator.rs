@@ -14,6 +14,8 @@ pub struct Evaluator {
     compiled: Arc<CompiledProblem>,
     pub expander: Box<dyn Expander>,
     pub expansion: Expansion,
+    /// See [`Expander::expand_without_repeats`].
+    omits_repeats: bool,
     word_count: usize,
     liveness_conditions: Vec<(PropertyKind, usize)>,
     selected_rules: Vec<u64>,
@@ -26,12 +28,13 @@ pub struct Evaluator {
 }
 
 impl Evaluator {
-    pub fn new(compiled: &Arc<CompiledProblem>) -> Self {
+    pub fn new(compiled: &Arc<CompiledProblem>, omits_repeats: bool) -> Self {
         let (description, expander) = (compiled.get_description(), compiled.create_expander());
         Self {
             compiled: Arc::clone(compiled),
             expander,
             expansion: Expansion::default(),
+            omits_repeats,
             word_count: description.word_count,
             liveness_conditions: compiled.list_liveness_conditions(),
             selected_rules: Vec::new(),
@@ -94,7 +97,8 @@ impl Evaluator {
         Ok(self.compiled.check_abort()?)
     }
 
-    /// Overwrites `expansion`. If `is_reduced`, only the rules of stubborn sets fire.
+    /// Overwrites `expansion`. If `is_reduced`, only the rules of stubborn sets fire, and
+    /// repeated successors may be omitted.
     pub fn fire_rules(&mut self, states: &[u64], is_reduced: bool, covers: Option<&mut [u8]>) {
         let mut selected = None;
         if let (Reduction::Stubborn(sets), true) = (&self.compiled.problem.reduction, is_reduced) {
@@ -107,7 +111,10 @@ impl Evaluator {
             selected = Some(&self.selected_rules[..]);
         }
         let covers = covers.unwrap_or(&mut self.ignored_covers);
-        (self.expander).expand_states(states, selected, &mut self.expansion, covers);
+        match is_reduced && self.omits_repeats && selected.is_none() {
+            true => (self.expander).expand_without_repeats(states, &mut self.expansion, covers),
+            false => (self.expander).expand_states(states, selected, &mut self.expansion, covers),
+        }
     }
 
     fn record_firings(&self, states: &[u64], findings: &mut Findings) {

@@ -42,7 +42,7 @@ pub struct Context {
 impl Context {
     fn get_evaluator(&mut self, compiled: &Arc<CompiledProblem>) -> &mut Evaluator {
         self.evaluator
-            .get_or_insert_with(|| Evaluator::new(compiled))
+            .get_or_insert_with(|| Evaluator::new(compiled, false))
     }
 }
 

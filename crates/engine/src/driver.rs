@@ -8,9 +8,9 @@ use std::time::{Duration, Instant};
 use parking_lot::Mutex;
 
 use crate::error::{Interruption, describe_error};
+use crate::planner::MemberPlanner;
 use crate::search::Search;
 use crate::search::ledger::{Ledger, LoggedLedger};
-use crate::search::planning::PlanReport;
 use crate::search::progress::{describe_coverage, describe_progress};
 use crate::search::report::{Report, StepResult};
 use crate::search::step::Step;
@@ -35,6 +35,7 @@ pub struct Driver {
     has_unsaved_levels: bool,
     compiled: Arc<CompiledProblem>,
     strategies: Strategies,
+    planner: MemberPlanner,
     /// The strategy of `executor`, `saved_shards` and the checkpoint.
     strategy: Arc<Strategy>,
     /// `None` until this member has a part in the strategy.
@@ -79,6 +80,7 @@ impl Driver {
             has_unsaved_levels: false,
             compiled: Arc::clone(compiled),
             strategies: Strategies::new(compiled, resources, storage),
+            planner: MemberPlanner::new(compiled, resources, &storage.budget),
             strategy: Arc::clone(&search.ledger.strategy),
             executor: None,
             saved_shards: manifest.shards,
@@ -96,6 +98,7 @@ impl Driver {
     }
 
     pub fn begin_epoch(&mut self, member: u32, committed: &[LedgerEntry]) {
+        self.planner.cancel_screening();
         self.logged = LoggedLedger::new(committed);
         if let Some(strategy) = &self.logged.strategy
             && strategy.fingerprint == self.compiled.fingerprint
@@ -116,7 +119,10 @@ impl Driver {
         self.report = Report::default();
         match self.search.get_solo_member() {
             None => self.report = self.run_step(outbox, batches)?,
-            Some(member) if member != self.member => self.discard_shards(),
+            Some(member) if member != self.member => {
+                self.planner.cancel_screening();
+                self.discard_shards();
+            }
             Some(member) => {
                 while self.search.get_solo_member() == Some(member) {
                     let report = self.run_step(outbox, &[])?;
@@ -140,20 +146,15 @@ impl Driver {
             self.strategy = strategy;
         }
         if matches!(self.search.step, Step::Plan { .. }) {
-            // All others would wait for it.
-            if self.search.balancer.is_slow(self.member as usize) {
-                return Ok(Report::default());
-            }
-            let start = Instant::now();
-            let proposal = self.strategies.propose_plan(&self.search, self.member)?;
-            let elapsed = start.elapsed();
+            let report = self.planner.run_round(&self.search, self.member)?;
             return Ok(Report {
-                result: StepResult::Plan(PlanReport { proposal, elapsed }),
+                result: StepResult::Plan(report),
                 ..Report::default()
             });
         }
+        self.planner.update_screening(&self.search, self.member)?;
         if matches!(self.search.step, Step::Audit) {
-            self.strategies.remember_plan(&self.strategy);
+            self.planner.remember_plan(&self.strategy);
         }
         let executor = match &mut self.executor {
             Some(executor) => executor,
@@ -189,6 +190,7 @@ impl Driver {
         };
         #[cfg(feature = "planted-faults")]
         crate::breakpoint::wait_at_breakpoint(search, &self.compiled)?;
+        report.screening = self.planner.take_screening_report()?.map(Box::new);
         (report.leaving_members).extend(self.is_leaving.load(Relaxed).then_some(self.member));
         Ok(report)
     }

@@ -6,7 +6,8 @@
 //! | `store` | Holds a member's shards in memory and on disk |
 //! | `work` | Does one member's part of a round, in either space |
 //! | `search` | Checks the ledger and decides the next round; replicated on every member |
-//! | `strategies` | Creates the space of a plan, and proposes plans |
+//! | `strategies` | Creates the space of a plan |
+//! | `planner` | Proposes plans, on a thread of its own |
 //! | `driver`, `engine` | Join them into a [`Participant`] |
 
 mod allocator;
@@ -20,6 +21,7 @@ mod hooks;
 mod interface;
 mod ledger_entry;
 mod memory_pool;
+mod planner;
 mod problem;
 mod search;
 mod space;

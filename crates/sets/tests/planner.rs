@@ -6,8 +6,8 @@ use fleetcheck_codegen::compile_program;
 use fleetcheck_model::Model;
 use fleetcheck_murphi::{LowerOptions, lower_model, parse_model};
 use fleetcheck_sets::{
-    Plan, PlanRequest, Planner, PlannerOptions, SetDecoder, SetEncoder, SetError, SetSpace,
-    SymbolicModel,
+    Plan, PlanRequest, Planner, PlannerOptions, Purpose, SetDecoder, SetEncoder, SetError,
+    SetSpace, SymbolicModel,
 };
 
 fn compile_text(text: &str) -> (Arc<dyn Model>, Arc<SymbolicModel>) {
@@ -37,7 +37,6 @@ fn create_planner(
     let (native, symbolic) = compile_text(text);
     let options = PlannerOptions {
         plan_directory: plan_directory.map(Into::into),
-        ..PlannerOptions::default()
     };
     (
         Planner::new(native, Arc::clone(&symbolic), options),
@@ -60,7 +59,7 @@ fn create_request(min_rate: f64) -> PlanRequest {
 
 #[test]
 fn a_large_model_gets_a_key_if_its_plan_reaches_a_required_rate() {
-    let (mut planner, model) = create_planner(include_str!("../../../models/outbox.m"), None);
+    let (planner, model) = create_planner(include_str!("../../../models/outbox.m"), None);
     assert!(
         planner
             .propose_plan(&create_request(1e30), &Arc::default())
@@ -74,8 +73,27 @@ fn a_large_model_gets_a_key_if_its_plan_reaches_a_required_rate() {
 }
 
 #[test]
+fn a_screened_plan_gets_a_key_and_keeps_its_rates() {
+    let (planner, model) = create_planner(include_str!("../../../models/outbox.m"), None);
+    let screening = PlanRequest {
+        purpose: Purpose::Screening,
+        key_thread_count: None,
+        ..create_request(1.0)
+    };
+    let screened = planner.propose_plan(&screening, &Arc::default()).unwrap();
+    assert!(!screened.plan.has_key());
+    let request = PlanRequest {
+        purpose: Purpose::ImproveScreenedPlan(screened.clone()),
+        ..create_request(1e30)
+    };
+    let improved = planner.propose_plan(&request, &Arc::default()).unwrap();
+    assert!(improved.plan.is_valid(&model) && improved.plan.has_key());
+    assert!(improved.trial_rate >= screened.trial_rate && screened.trial_rate >= 1.0);
+}
+
+#[test]
 fn the_probe_of_a_small_model_finds_all_states() {
-    let (mut planner, _) = create_planner(&create_backup_model(""), None);
+    let (planner, _) = create_planner(&create_backup_model(""), None);
     let proposal = planner
         .propose_plan(&create_request(0.0), &Arc::default())
         .unwrap();
@@ -101,7 +119,7 @@ fn a_remembered_plan_outlasts_an_edit_and_a_damaged_file() {
         let remembered = Plan::create_random(&model, seed);
         planner.remember_plan(&remembered);
 
-        let (mut planner, model) = create_planner(
+        let (planner, model) = create_planner(
             &text.replace("EXTRA", "e: boolean;"),
             Some(directory.path()),
         );

@@ -34,10 +34,22 @@ pub struct Proposal {
     pub plan: Vec<u8>,
 }
 
+impl Proposal {
+    fn get_promise(&self) -> Promise {
+        Promise {
+            probe_rate: self.probe_rate as f64,
+            trial_rate: self.trial_rate as f64,
+            total_state_count: self.total_state_count.map(|count| count as f64),
+            has_key: self.has_key,
+        }
+    }
+}
+
+/// The result of a planning round or of a screening.
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct PlanReport {
     pub proposal: Option<Proposal>,
-    /// The time of the slowest member.
+    /// The longest time for which a member stopped its search.
     pub elapsed: Duration,
 }
 
@@ -48,8 +60,20 @@ impl Merge for PlanReport {
     }
 }
 
+/// One member looks for a promising plan in the background, while the flat search continues.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+enum Screening {
+    #[default]
+    None,
+    Running {
+        member: u32,
+    },
+    /// The plan awaits the decision before the next level, and then its planning round.
+    Passed(Proposal),
+}
+
 /// What is known of the current strategy.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 struct StrategyHistory {
     sequence: u32,
     /// The last observed position.
@@ -57,13 +81,15 @@ struct StrategyHistory {
     /// Two earlier ones, each at least twice as old as the one before.
     milestones: [Position; 2],
     planned_seconds: Option<f64>,
+    screened_seconds: Option<f64>,
+    screening: Screening,
     has_overrun: bool,
     /// The level count when its sets last ran out of memory.
     shortage_level_count: Option<u32>,
 }
 
 /// The fields are those of an [`Observation`].
-#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct PlanningSchedule {
     strategy: StrategyHistory,
     flat: Position,
@@ -75,7 +101,8 @@ pub struct PlanningSchedule {
     pub lag_count: u32,
     pub shortage_count: u32,
     needs_plan: bool,
-    /// The planning round that is due or running.
+    lacks_key: bool,
+    /// The screening or planning round that is due or running.
     pub task: PlanningTask,
 }
 
@@ -150,6 +177,8 @@ impl PlanningSchedule {
             current: self.strategy.current,
             earlier: self.strategy.milestones[0],
             planned_seconds: self.strategy.planned_seconds,
+            screened_seconds: self.strategy.screened_seconds,
+            lacks_key: self.lacks_key,
             has_key: decode_plan(&ledger.strategy).is_some_and(|plan| plan.has_key()),
             entry_growth: last.entry_count as f64 / previous.entry_count as f64,
             last_level_share: last.tally.count as f64 / ledger.total.count as f64,
@@ -178,17 +207,53 @@ impl PlanningSchedule {
             }
             (Some(_), _) => Decision::Continue,
         };
-        if decision != Decision::Continue || matches!(event, Event::PlanProposed(_)) {
+        if decision != Decision::Continue || event != Event::LevelClosed {
             tracing::debug!(?decision, ?observation, "applied the policy");
         }
         decision
     }
 
-    /// Decides what precedes the next level: nothing, a planning round, or a return to the flat space.
+    /// Returns the member that screens plans beside the search of `ledger`, if one does.
+    pub fn get_screening_member(&self, ledger: &Ledger) -> Option<u32> {
+        match self.strategy.screening {
+            Screening::Running { member } if self.strategy.sequence == ledger.strategy.sequence => {
+                Some(member)
+            }
+            _ => None,
+        }
+    }
+
+    pub fn get_screened_proposal(&self) -> Option<&Proposal> {
+        match &self.strategy.screening {
+            Screening::Passed(proposal) => Some(proposal),
+            _ => None,
+        }
+    }
+
+    pub fn finish_screening(&mut self, report: PlanReport) {
+        self.planning_seconds += report.elapsed.as_secs_f64();
+        self.strategy.screening = report.proposal.map_or(Screening::None, Screening::Passed);
+    }
+
+    pub fn cancel_screening(&mut self) {
+        self.strategy.screening = Screening::None;
+    }
+
+    /// Ends the screening whose plan the policy has adopted, and returns that plan.
+    pub fn take_screened_plan(&mut self) -> Option<Vec<u8>> {
+        let proposal = self.get_screened_proposal()?.clone();
+        self.cancel_screening();
+        self.probe_rate = proposal.probe_rate as f64;
+        Some(proposal.plan)
+    }
+
+    /// Decides what precedes the next level. A new screening runs on `proposer`. A running one moves there
+    /// if its member has left, or if only `proposer` runs rounds because it `is_sole_owner`.
     pub fn decide_before_level(
         &mut self,
         ledger: &Ledger,
         capacities: &[Capacity],
+        (proposer, is_sole_owner): (u32, bool),
         problem: &Problem,
     ) -> Decision {
         // Learning the rules takes longer than a small search.
@@ -200,13 +265,29 @@ impl PlanningSchedule {
         if !problem.may_use_sets() || is_small {
             return Decision::Continue;
         }
-        let event = match std::mem::take(&mut self.strategy.has_overrun) {
-            true => Event::LevelOverran,
-            false => Event::LevelClosed,
+        self.record_position(ledger);
+        let event = match &mut self.strategy.screening {
+            Screening::Running { member } => {
+                if is_sole_owner || *member as usize >= capacities.len() {
+                    *member = proposer;
+                }
+                return Decision::Continue;
+            }
+            Screening::Passed(proposal) => Event::PlanScreened(proposal.get_promise()),
+            Screening::None if std::mem::take(&mut self.strategy.has_overrun) => {
+                Event::LevelOverran
+            }
+            Screening::None => Event::LevelClosed,
         };
         let decision = self.apply_policy(event, ledger, capacities, problem);
         match decision {
             Decision::Plan(task) => self.task = task,
+            Decision::Screen(task) => {
+                self.task = task;
+                self.strategy.screening = Screening::Running { member: proposer };
+                self.strategy.screened_seconds = Some(self.strategy.current.seconds);
+            }
+            Decision::Continue => self.cancel_screening(),
             Decision::ReturnToFlat => self.lag_count += 1,
             _ => {}
         }
@@ -224,15 +305,12 @@ impl PlanningSchedule {
         self.planning_seconds += report.elapsed.as_secs_f64();
         self.strategy.planned_seconds = Some(self.strategy.current.seconds);
         let proposal = report.proposal.filter(|proposal| {
-            let event = Event::PlanProposed(Promise {
-                probe_rate: proposal.probe_rate as f64,
-                trial_rate: proposal.trial_rate as f64,
-                total_state_count: proposal.total_state_count.map(|count| count as f64),
-                has_key: proposal.has_key,
-            });
+            self.lacks_key = !proposal.has_key;
+            let event = Event::PlanProposed(proposal.get_promise());
             self.apply_policy(event, ledger, capacities, problem) == Decision::AdoptPlan
         });
         self.needs_plan = false;
+        self.cancel_screening();
         self.probe_rate = proposal.as_ref()?.probe_rate as f64;
         Some(proposal?.plan)
     }

@@ -12,7 +12,7 @@ const FIRST_BUDGET_SECONDS: f64 = 0.15;
 /// All rounds together get that first budget and this share of the run, which stays under a tenth of
 /// any run of 5 s.
 const PLANNING_SHARE: f64 = 0.07;
-/// A flat search has turned down a plan already, so it gets less.
+/// The share of the run for each round of a flat search, which has turned down a plan already.
 const FLAT_PLANNING_SHARE: f64 = 0.02;
 /// A shorter round rarely finds a plan that repays a restart of sets.
 const MIN_REPLANNING_SECONDS: f64 = 0.3;
@@ -21,6 +21,8 @@ const MAX_BUDGET_SECONDS: f64 = 40.0;
 const PLANNING_INTERVAL_FACTOR: f64 = 4.0;
 /// Up to this age a flat search has little to lose, and its rate does not show all threads yet.
 const YOUNG_SECONDS: f64 = 0.3;
+/// Either space needs this long for each member to spread over a fleet, so sets are judged only later.
+const SECONDS_PER_MEMBER: f64 = 0.005;
 /// A young flat search occupies one more thread in each such period.
 const SECONDS_PER_THREAD: f64 = 0.01;
 /// A lower rate of one thread shows its start-up or a busy machine, not what it can do.
@@ -51,6 +53,8 @@ pub enum Event {
     LevelClosed,
     /// A round on sets has taken far longer than all before it, and was interrupted.
     LevelOverran,
+    /// A screening has a plan with this promise.
+    PlanScreened(Promise),
     /// A planning round has a plan with this promise.
     PlanProposed(Promise),
     /// The sets do not fit, even after a garbage collection.
@@ -85,6 +89,13 @@ pub struct Fleet {
     pub total_memory_limit: f64,
 }
 
+impl Fleet {
+    /// Returns how many members with `max_thread_count` threads the fleet is worth.
+    fn count_members(&self) -> f64 {
+        self.total_thread_count / self.max_thread_count
+    }
+}
+
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Observation {
     pub event: Event,
@@ -92,12 +103,16 @@ pub struct Observation {
     pub fleet: Fleet,
     pub is_on_sets: bool,
     pub has_key: bool,
+    /// The last planning round found no key.
+    pub lacks_key: bool,
     /// The order that a search on sets has, or would have.
     pub is_level_order: bool,
     pub current: Position,
     /// The same search at no more than half of its age, and at its last planning round.
     pub earlier: Position,
     pub planned_seconds: Option<f64>,
+    /// Its age when its last screening began.
+    pub screened_seconds: Option<f64>,
     /// The entries of its last level divided by those of the level before, and the last level's
     /// share of its states.
     pub entry_growth: f64,
@@ -107,7 +122,7 @@ pub struct Observation {
     /// The most states that a search on sets has found, and the probe rate of the latest plan.
     pub max_set_state_count: f64,
     pub probe_rate: f64,
-    /// All searches and all planning of the run, and the planning alone.
+    /// All searches and all planning of the run, and the time for which planning stopped the search.
     pub run_seconds: f64,
     pub planning_seconds: f64,
     /// The plans that were given up as slow, and for lack of memory.
@@ -129,6 +144,8 @@ pub struct PlanningTask {
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Decision {
     Continue,
+    /// Let one member look for a promising plan in the background.
+    Screen(PlanningTask),
     /// Hold a planning round. The search keeps its states meanwhile.
     Plan(PlanningTask),
     AdoptPlan,
@@ -146,12 +163,13 @@ pub fn select_space(observation: &Observation) -> Decision {
             Decision::AdoptPlan
         }
         Event::PlanProposed(_) => Decision::Continue,
+        Event::PlanScreened(promise) => judge_screening(observation, promise),
         Event::OutOfMemory => handle_shortage(observation),
         Event::LevelClosed | Event::LevelOverran if is_lagging(observation) => {
             Decision::ReturnToFlat
         }
         Event::LevelClosed | Event::LevelOverran => {
-            schedule_planning(observation).map_or(Decision::Continue, Decision::Plan)
+            schedule_planning(observation).unwrap_or(Decision::Continue)
         }
     }
 }
@@ -171,10 +189,9 @@ impl Observation {
 
     /// Estimates how many times faster than one thread the fleet is.
     fn estimate_speedup(&self, uses_all_members: bool) -> f64 {
-        let member_count = self.fleet.total_thread_count / self.fleet.max_thread_count;
         self.fleet.max_thread_count.powf(0.9)
             * if uses_all_members {
-                member_count.powf(0.7)
+                self.fleet.count_members().powf(0.7)
             } else {
                 1.0
             }
@@ -219,8 +236,8 @@ impl Observation {
             return (0.0, 0.0);
         }
         let probe_rate = PROBE_MARGIN * self.estimate_flat_rate() / self.estimate_speedup(has_key);
-        let trusts_trials =
-            self.flat.seconds < YOUNG_SECONDS && self.lag_count + self.shortage_count == 0;
+        let trusts_trials = self.screened_seconds.unwrap_or(self.flat.seconds) < YOUNG_SECONDS
+            && self.lag_count + self.shortage_count == 0;
         let trial_rate = match trusts_trials {
             true => (TRIAL_MARGIN * self.estimate_flat_thread_rate()).max(MIN_TRIAL_RATE),
             false => f64::INFINITY,
@@ -242,6 +259,24 @@ impl Observation {
         let margin = self.get_order_cost() * thread_margin;
         (margin * caution * probe_rate, margin * trial_rate)
     }
+
+    fn get_first_budget(&self) -> f64 {
+        FIRST_BUDGET_SECONDS * (2.0 / self.fleet.max_thread_count).max(1.0)
+    }
+
+    /// Returns the budget of a screening or of a planning round that follows the first.
+    fn get_flat_budget(&self) -> f64 {
+        (FLAT_PLANNING_SHARE * self.run_seconds).clamp(FIRST_BUDGET_SECONDS, MAX_BUDGET_SECONDS)
+    }
+
+    fn create_task(&self, seconds: f64) -> PlanningTask {
+        let (min_probe_rate, min_trial_rate) = self.compute_min_rates(!self.lacks_key);
+        PlanningTask {
+            seconds,
+            min_probe_rate,
+            min_trial_rate,
+        }
+    }
 }
 
 fn is_worth_restart(observation: &Observation, promise: Promise) -> bool {
@@ -252,6 +287,19 @@ fn is_worth_restart(observation: &Observation, promise: Promise) -> bool {
             .is_some_and(|total| 2.0 * observation.current.state_count > total);
     !is_nearly_finished
         && (promise.probe_rate >= min_probe_rate || promise.trial_rate >= min_trial_rate)
+}
+
+/// A screening selects no key and has few threads, so all members improve its plan, unless its probe
+/// has found all states.
+fn judge_screening(observation: &Observation, promise: Promise) -> Decision {
+    let is_complete = promise.total_state_count.is_some();
+    let has_key = !is_complete && !observation.lacks_key;
+    let seconds = (observation.get_first_budget()).max(observation.get_flat_budget());
+    match is_worth_restart(observation, Promise { has_key, ..promise }) {
+        true if is_complete => Decision::AdoptPlan,
+        true => Decision::Plan(observation.create_task(seconds)),
+        false => Decision::Continue,
+    }
 }
 
 /// Whether the flat search would have found more states than the sets, now and by their trend.
@@ -268,47 +316,51 @@ fn is_lagging(observation: &Observation) -> bool {
     let exponent =
         (state_count / earlier.state_count).ln() / (current.seconds / earlier.seconds).ln();
     let trend = TREND_HORIZON.powf(exponent - 1.0).max(1.0);
+    let min_seconds = YOUNG_SECONDS * observation.get_order_cost()
+        + SECONDS_PER_MEMBER * (observation.fleet.count_members() - 1.0);
     observation.is_on_sets
         && observation.can_flat_space_hold_states()
-        && current.seconds >= YOUNG_SECONDS * observation.get_order_cost()
+        && current.seconds >= min_seconds
         && LAG_MARGIN * (trend * state_count).max(observation.max_set_state_count)
             < observation.estimate_flat_rate() * current.seconds
 }
 
-fn schedule_planning(observation: &Observation) -> Option<PlanningTask> {
-    let first_budget = FIRST_BUDGET_SECONDS * (2.0 / observation.fleet.max_thread_count).max(1.0);
+fn schedule_planning(observation: &Observation) -> Option<Decision> {
     let age = observation.current.seconds;
-    let (share, remainder, min_budget) = match observation.is_on_sets {
-        true => (
-            PLANNING_SHARE,
-            observation.estimate_remainder(),
-            MIN_REPLANNING_SECONDS,
-        ),
-        false => (FLAT_PLANNING_SHARE, Some(0.0), FIRST_BUDGET_SECONDS),
+    let is_flat = !observation.is_on_sets;
+    if is_flat && observation.requires_sets() && observation.planned_seconds.is_none() {
+        let seconds = observation.get_first_budget() * f64::from(1 + observation.shortage_count);
+        return Some(Decision::Plan(observation.create_task(seconds)));
+    }
+    let is_first = observation.planning_seconds == 0.0;
+    let min_age = match observation.screened_seconds.or(observation.planned_seconds) {
+        None if is_first => FIRST_PLANNING_SECONDS,
+        previous => PLANNING_INTERVAL_FACTOR * previous.unwrap_or(0.0).max(YOUNG_SECONDS / 2.0),
     };
-    let allowance = FIRST_BUDGET_SECONDS + share * (observation.run_seconds + remainder? * age)
-        - observation.planning_seconds;
-    let seconds = match observation.planned_seconds {
-        None if !observation.is_on_sets && observation.requires_sets() => {
-            first_budget * f64::from(1 + observation.shortage_count)
-        }
-        _ if observation.planning_seconds == 0.0 => {
-            Some(first_budget).filter(|_| age > FIRST_PLANNING_SECONDS)?
-        }
-        previous
-            if allowance >= min_budget
-                && age > PLANNING_INTERVAL_FACTOR * previous.unwrap_or(YOUNG_SECONDS / 2.0) =>
-        {
-            allowance.min(MAX_BUDGET_SECONDS)
-        }
-        _ => return None,
+    if age <= min_age {
+        return None;
+    }
+    // A screening stops nobody, so it needs no allowance, and one unlucky screening decides nothing.
+    if is_flat && observation.fleet.total_thread_count > 1.0 {
+        let screening = Observation {
+            screened_seconds: Some(age),
+            ..*observation
+        };
+        return Some(Decision::Screen(
+            screening.create_task(observation.get_flat_budget()),
+        ));
+    }
+    let get_allowance = |remainder: f64| {
+        FIRST_BUDGET_SECONDS + PLANNING_SHARE * (observation.run_seconds + remainder * age)
+            - observation.planning_seconds
     };
-    let (min_probe_rate, min_trial_rate) = observation.compute_min_rates(true);
-    Some(PlanningTask {
-        seconds,
-        min_probe_rate,
-        min_trial_rate,
-    })
+    let seconds = match is_flat {
+        true if is_first => Some(observation.get_first_budget()),
+        true => Some(observation.get_flat_budget()).filter(|&it| it <= get_allowance(0.0)),
+        false => Some(get_allowance(observation.estimate_remainder()?).min(MAX_BUDGET_SECONDS))
+            .filter(|&seconds| seconds >= MIN_REPLANNING_SECONDS),
+    };
+    Some(Decision::Plan(observation.create_task(seconds?)))
 }
 
 fn handle_shortage(observation: &Observation) -> Decision {

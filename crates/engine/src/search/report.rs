@@ -86,6 +86,8 @@ pub struct Report {
     pub leaving_members: Vec<u32>,
     /// The values of parts that were sent without an id.
     pub new_values: NewValues,
+    /// Of the screening that has ended during the round.
+    pub screening: Option<Box<PlanReport>>,
     pub result: StepResult,
 }
 
@@ -115,6 +117,7 @@ impl Report {
         self.interruption = self.interruption.max(other.interruption);
         self.leaving_members.extend(other.leaving_members);
         self.new_values.merge(other.new_values);
+        self.screening = self.screening.take().or(other.screening);
         self.sent += other.sent;
         self.received += other.received;
         match (&mut self.result, other.result) {
@@ -168,7 +171,7 @@ impl InventoryReport {
 
     fn merge(&mut self, mut other: Self) {
         self.members.append(&mut other.members);
-        *self.planning = self.planning.select_latest(*other.planning);
+        *self.planning = std::mem::take(&mut *self.planning).select_latest(*other.planning);
         self.wire_generation = self.wire_generation.max(other.wire_generation);
         if self.ledger.strategy < other.ledger.strategy {
             self.shards.clear();

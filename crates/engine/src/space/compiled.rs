@@ -74,10 +74,10 @@ impl CompiledProblem {
         Ok(cached.clone().and_then(Result::ok))
     }
 
-    /// Returns why the model cannot run on sets, if that is known.
+    /// Returns why the model cannot run on sets, if that is known. It waits for no translation.
     pub fn find_set_obstacle(&self) -> Option<String> {
         match self.problem.may_use_sets() {
-            true => self.symbolic_model.lock().clone()?.err(),
+            true => self.symbolic_model.try_lock()?.clone()?.err(),
             false => self.problem.create_symbolic_model(&self.stop.flag).err(),
         }
     }

@@ -275,7 +275,7 @@ impl<S: StateSpace> ShardExecutor<S> {
         let fingerprint = self.shards.space.get_compiled().fingerprint;
         Ok(InventoryReport {
             ledger: input.search.ledger.clone(),
-            planning: input.search.planning.into(),
+            planning: input.search.planning.clone().into(),
             wire_generation: input.search.wire.generation,
             shards: [(
                 self.shards.key.clone(),

@@ -42,8 +42,6 @@ const LARGE_SUBMODEL_FACTOR: f64 = 3.0;
 /// The sizes of the submodels that precede a first contest, relative to those of the contest, each with
 /// the nominal rate below which no larger size is tried.
 const SCREENING_STAGES: [(f64, f64); 3] = [(0.3, 0.0), (1.0, 0.25e6), (3.0, 0.0)];
-/// Submodels of models that do not suit sets stay below this nominal rate at all of those sizes.
-const MIN_COMPRESSIBLE_RATE: f64 = 1.5e6;
 const MAX_COMPARED_RATIO: u64 = 4;
 
 pub type Trials = Vec<(Submodel, Measurement)>;
@@ -170,18 +168,19 @@ impl<'a> Round<'a> {
         rate
     }
 
-    /// Whether `plan` finds many states per unit of work in a submodel. This costs a small part of a
-    /// contest of `seconds`, because the submodels grow only while the answer is open.
-    pub fn has_compressible_submodel(&mut self, plan: &Plan, seconds: f64) -> bool {
+    /// Returns the best rate of `plan` on submodels that grow until it reaches `sufficient_rate` or is
+    /// hopeless. This costs a small part of a contest of `seconds`.
+    pub fn screen_plan(&mut self, plan: &Plan, seconds: f64, sufficient_rate: f64) -> f64 {
+        let mut rate = 0.0;
         for (size, min_rate) in SCREENING_STAGES {
             let trials = self.create_trials(plan, size * seconds, 1);
-            let rate = find_best_rate(trials.iter().map(|trial| &trial.1));
+            rate = find_best_rate(trials.iter().map(|trial| &trial.1)).max(rate);
             tracing::debug!(size, rate, "screened a plan on submodels");
-            if !(min_rate..MIN_COMPRESSIBLE_RATE).contains(&rate) {
-                return rate >= MIN_COMPRESSIBLE_RATE;
+            if !(min_rate..sufficient_rate).contains(&rate) {
+                break;
             }
         }
-        false
+        rate
     }
 
     /// Probes `initial`, and a new order on each other thread. Returns the first that is complete, or the

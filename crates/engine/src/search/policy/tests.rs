@@ -2,11 +2,13 @@ use super::Decision::*;
 use super::*;
 
 /// Stands for every planning task.
-const PLAN: Decision = Plan(PlanningTask {
+const TASK: PlanningTask = PlanningTask {
     seconds: 0.0,
     min_probe_rate: 0.0,
     min_trial_rate: 0.0,
-});
+};
+const PLAN: Decision = Plan(TASK);
+const SCREEN: Decision = Screen(TASK);
 
 fn create_position(seconds: f64, state_count: f64) -> Position {
     Position {
@@ -62,8 +64,28 @@ fn the_space_follows_observed_progress() {
     let (young, old) = (observe_flat(64.0, 0.02, 1e6), observe_flat(64.0, 10.0, 2e7));
     let planned = Observation {
         planned_seconds: Some(0.02),
-        planning_seconds: 0.1,
+        planning_seconds: 0.3,
+        ..observe_flat(1.0, 10.0, 1e6)
+    };
+    let screened = Observation {
+        screened_seconds: Some(0.02),
+        planning_seconds: 5.0,
         ..old
+    };
+    let screen_plan = |observation, trial_rate, total_state_count| Observation {
+        event: Event::PlanScreened(Promise {
+            trial_rate,
+            total_state_count,
+            ..Promise::default()
+        }),
+        ..observation
+    };
+    let threaded = Observation {
+        fleet: Fleet {
+            max_thread_count: 32.0,
+            ..young.fleet
+        },
+        ..young
     };
     let deep = Observation {
         flat: Position {
@@ -100,9 +122,18 @@ fn the_space_follows_observed_progress() {
     #[rustfmt::skip]
     let cases = [
         ("a short search never plans", observe_flat(1.0, 0.01, 1e6), Continue),
-        ("the first round", young, PLAN),
+        ("the first screening", young, SCREEN),
+        ("a later one needs no allowance", screened, SCREEN),
+        ("the last screening is recent", Observation { screened_seconds: Some(5.0), ..screened }, Continue),
+        ("a promising screening", screen_plan(young, 1e8, None), PLAN),
+        ("a mediocre one", screen_plan(young, 5e6, None), Continue),
+        ("one that was delayed by load", screen_plan(screened, 1e8, None), PLAN),
+        ("one that has found all states", screen_plan(young, 1e8, Some(1e9)), AdoptPlan),
+        ("a screening expects a key", screen_plan(threaded, 2e7, None), PLAN),
+        ("unless a round found none", screen_plan(Observation { lacks_key: true, ..threaded }, 2e7, None), Continue),
+        ("the first round of a single thread", observe_flat(1.0, 0.02, 1e6), PLAN),
         ("a later round", planned, PLAN),
-        ("no allowance is left", Observation { planning_seconds: 0.3, ..planned }, Continue),
+        ("no allowance is left", Observation { planning_seconds: 0.8, ..planned }, Continue),
         ("the last round is recent", Observation { planned_seconds: Some(5.0), ..planned }, Continue),
         ("forced flat", force_space(Space::Flat, young), Continue),
         ("forced sets plan at once", force_space(Space::Sets, observe_flat(1.0, 0.0, 0.0)), PLAN),
@@ -110,7 +141,7 @@ fn the_space_follows_observed_progress() {
         ("a young search trusts trials", propose_plan(young, 1e5, 1e8), AdoptPlan),
         ("but not mediocre ones", propose_plan(young, 1e5, 5e6), Continue),
         ("nor those of a deep model", propose_plan(deep, 1e5, 1e8), Continue),
-        ("nor, without a key, on many threads", propose_plan(Observation { fleet: Fleet { max_thread_count: 32.0, ..young.fleet }, ..young }, 1e5, 2e7), Continue),
+        ("nor, without a key, on many threads", propose_plan(threaded, 1e5, 2e7), Continue),
         ("nor twice", propose_plan(Observation { lag_count: 1, ..young }, 1e5, 1e8), Continue),
         ("an old search keeps its work", propose_plan(old, 2e7, 1e10), Continue),
         ("unless a probe beats it", propose_plan(old, 1e8, 0.0), AdoptPlan),
@@ -118,6 +149,7 @@ fn the_space_follows_observed_progress() {
         ("the same on one machine", observe_sets(1.0, 1.0, [4e5, 1e6]), Continue),
         ("the same when forced", force_space(Space::Sets, slow), Continue),
         ("sets that are too young to judge", observe_sets(64.0, 0.2, [10.0, 20.0]), Continue),
+        ("also on a fleet that starts slowly", observe_sets(500.0, 1.0, [4e5, 1e6]), Continue),
         ("sets that accelerate", observe_sets(64.0, 1.0, [1e5, 1e6]), Continue),
         ("a long closure with a slow probe", overran, ReturnToFlat),
         ("a long closure with a fast probe", Observation { probe_rate: 1e9, ..overran }, Continue),
@@ -134,6 +166,7 @@ fn the_space_follows_observed_progress() {
     for (name, observation, expected) in cases {
         let actual = match select_space(&observation) {
             Plan(_) => PLAN,
+            Screen(_) => SCREEN,
             decision => decision,
         };
         assert_eq!(actual, expected, "{name}");
@@ -142,7 +175,7 @@ fn the_space_follows_observed_progress() {
 
 #[test]
 fn planning_takes_at_most_a_tenth_of_a_long_run() {
-    let mut observation = observe_flat(600.0, 0.0, 0.0);
+    let mut observation = observe_flat(1.0, 0.0, 0.0);
     for step in 1..100_000 {
         observation.current.seconds = f64::from(step) * 0.02;
         observation.run_seconds = observation.current.seconds + observation.planning_seconds;

@@ -1,0 +1,241 @@
+//! A member's part in the search for a plan: screenings beside the flat search, and planning rounds.
+
+mod task;
+
+use std::sync::atomic::AtomicBool;
+use std::sync::{Arc, OnceLock};
+use std::time::{Duration, Instant};
+
+use fleetcheck_sets::{Plan, PlanRequest, Planner, PlannerOptions, Purpose};
+
+use self::task::BackgroundTask;
+use crate::search::Search;
+use crate::search::planning::{PlanReport, Proposal, decode_plan};
+use crate::search::step::Step;
+use crate::space::CompiledProblem;
+use crate::store::memory::MemoryBudget;
+use crate::{EngineError, Resources, Strategy};
+
+const KEY_HEADROOM: usize = 2;
+/// A deeper search has a long counter, for which the analysis of cycles takes up to a second.
+const MAX_KEYED_DEPTH: u32 = 400;
+/// Each thread of the planner has uncharged memory, so it needs this much of the free memory.
+const FREE_BYTES_PER_THREAD: u64 = 64 << 20;
+/// With less free memory, the search must not grow during a screening.
+const MIN_BACKGROUND_FREE_BYTES: u64 = 512 << 20;
+/// A screening takes one in this many of a member's threads.
+const SCREENING_THREAD_DIVISOR: usize = 4;
+/// The only thread of a search waits this long for its screening. That costs no processor time, and a
+/// model that suits sets does not spread its flat search over the fleet in vain.
+const SOLE_THREAD_TIMEOUT: Duration = Duration::from_millis(150);
+/// In a planning round, all members but the proposer give up after this multiple of its budget and of
+/// the work that no budget shortens.
+const ROUND_TIMEOUT_FACTOR: f64 = 1.5;
+const FIXED_ROUND_SECONDS: f64 = 0.15;
+
+type PlanTask = BackgroundTask<Option<Proposal>>;
+
+enum Screening {
+    /// With the time for which the search has waited for it.
+    Running(PlanTask, Duration),
+    Finished(PlanReport),
+}
+
+pub struct MemberPlanner {
+    compiled: Arc<CompiledProblem>,
+    budget: Arc<MemoryBudget>,
+    thread_count: usize,
+    plan_directory: Option<std::path::PathBuf>,
+    /// Created by the first task, which translates the model.
+    planner: Arc<OnceLock<Planner>>,
+    screening: Option<Screening>,
+}
+
+impl MemberPlanner {
+    pub fn new(
+        compiled: &Arc<CompiledProblem>,
+        resources: &Resources,
+        budget: &Arc<MemoryBudget>,
+    ) -> Self {
+        Self {
+            compiled: Arc::clone(compiled),
+            budget: Arc::clone(budget),
+            thread_count: resources.thread_count,
+            plan_directory: resources.plan_directory.clone(),
+            planner: Arc::default(),
+            screening: None,
+        }
+    }
+
+    /// Starts or cancels the screening of `member`, as `search` requires.
+    pub fn update_screening(&mut self, search: &Search, member: u32) -> Result<(), EngineError> {
+        // Until an inventory has succeeded, the members may disagree on who screens.
+        if search.planning.get_screening_member(&search.ledger) != Some(member)
+            || matches!(search.step, Step::Inventory)
+        {
+            self.cancel_screening();
+        } else if self.screening.is_none() {
+            let timeout = match self.thread_count {
+                _ if self.budget.get_free_bytes() < MIN_BACKGROUND_FREE_BYTES => Duration::MAX,
+                1 if search.map.get_sole_owner().is_some() => SOLE_THREAD_TIMEOUT,
+                _ => Duration::ZERO,
+            };
+            let start = Instant::now();
+            let task = self.spawn_task(search, member, Purpose::Screening)?;
+            let result = task.wait_for_result(timeout, &self.compiled.stop.flag)?;
+            let elapsed = start.elapsed();
+            self.screening = Some(match result {
+                Some(proposal) => Screening::Finished(PlanReport { proposal, elapsed }),
+                None => Screening::Running(task, elapsed),
+            });
+        }
+        Ok(())
+    }
+
+    pub fn cancel_screening(&mut self) {
+        self.screening = None;
+    }
+
+    /// Returns the report of the screening if it has ended.
+    pub fn take_screening_report(&mut self) -> Result<Option<PlanReport>, EngineError> {
+        Ok(match self.screening.take() {
+            None => None,
+            Some(Screening::Finished(report)) => Some(report),
+            Some(Screening::Running(task, elapsed)) => {
+                let result = task.wait_for_result(Duration::ZERO, &self.compiled.stop.flag)?;
+                self.screening = result.is_none().then(|| Screening::Running(task, elapsed));
+                result.map(|proposal| PlanReport { proposal, elapsed })
+            }
+        })
+    }
+
+    /// Does the part of `member` in a planning round.
+    pub fn run_round(&self, search: &Search, member: u32) -> Result<PlanReport, EngineError> {
+        let (problem, seconds) = (&self.compiled.problem, search.planning.task.seconds);
+        let timeout = match search.select_proposer(problem) {
+            proposer if proposer == member || problem.hooks.get_random_plans().is_some() => {
+                Duration::MAX
+            }
+            _ if search.balancer.is_slow(member as usize) => return Ok(PlanReport::default()),
+            _ => Duration::from_secs_f64(ROUND_TIMEOUT_FACTOR * (seconds + FIXED_ROUND_SECONDS)),
+        };
+        let screened = search.planning.get_screened_proposal();
+        let purpose = match screened.map(decode_proposal).transpose()? {
+            Some(proposal) => Purpose::ImproveScreenedPlan(proposal),
+            None => decode_plan(&search.ledger.strategy)
+                .map_or(Purpose::FirstPlan, Purpose::ReplacePlan),
+        };
+        let start = Instant::now();
+        let task = self.spawn_task(search, member, purpose)?;
+        let result = task.wait_for_result(timeout, &self.compiled.stop.flag)?;
+        Ok(PlanReport {
+            proposal: result.flatten(),
+            elapsed: start.elapsed(),
+        })
+    }
+
+    /// Makes the plan of `strategy`, whose exploration has ended, a candidate for later runs.
+    pub fn remember_plan(&self, strategy: &Strategy) {
+        if let (Some(planner), Some(plan)) = (self.planner.get(), decode_plan(strategy)) {
+            planner.remember_plan(&plan);
+        }
+    }
+
+    fn spawn_task(
+        &self,
+        search: &Search,
+        member: u32,
+        purpose: Purpose,
+    ) -> Result<PlanTask, EngineError> {
+        let (compiled, planner) = (Arc::clone(&self.compiled), Arc::clone(&self.planner));
+        let request = self.create_request(search, member, purpose);
+        let options = PlannerOptions {
+            plan_directory: self.plan_directory.clone(),
+        };
+        let sequence = search.ledger.strategy.sequence;
+        BackgroundTask::spawn(move |stop: &Arc<AtomicBool>| {
+            let Some(model) = compiled.get_symbolic_model()? else {
+                return Ok(None);
+            };
+            if let Some(plans) = compiled.problem.hooks.get_random_plans() {
+                let seed = plans.seed ^ u64::from(member) << 32 ^ u64::from(sequence);
+                let seed = fastrand::Rng::with_seed(seed).u64(..);
+                return Ok(Some(Proposal {
+                    score: seed,
+                    plan: encode_plan(&Plan::create_random(&model, seed)),
+                    ..Proposal::default()
+                }));
+            }
+            let native = Arc::clone(&compiled.problem.model);
+            let planner = planner.get_or_init(|| Planner::new(native, model, options));
+            let proposal = planner.propose_plan(&request, stop);
+            compiled.check_abort()?;
+            Ok(proposal.as_ref().map(encode_proposal))
+        })
+    }
+
+    fn create_request(&self, search: &Search, member: u32, purpose: Purpose) -> PlanRequest {
+        let (ledger, planning) = (&search.ledger, &search.planning);
+        let capacities = &search.balancer.capacities;
+        let thread_counts = capacities.iter().map(|member| member.thread_count as usize);
+        let total_thread_count = thread_counts.clone().sum::<usize>();
+        // A run may get more members after it has planned. Smaller cores leave less garbage.
+        let headroom = match capacities.len() > 1 || planning.shortage_count > 0 {
+            true => KEY_HEADROOM,
+            false => 1,
+        };
+        let is_screening = matches!(purpose, Purpose::Screening);
+        let thread_count = match is_screening {
+            true => self.thread_count.div_ceil(SCREENING_THREAD_DIVISOR),
+            false => self.thread_count,
+        };
+        let free_bytes = self.budget.get_free_bytes();
+        let is_deep = ledger.get_level_count() >= MAX_KEYED_DEPTH;
+        PlanRequest {
+            purpose,
+            seconds: planning.task.seconds,
+            shared_seed: ledger.elapsed_micros ^ planning.planning_seconds.to_bits(),
+            member_seed: if is_screening { 0 } else { member.into() },
+            min_probe_rate: planning.task.min_probe_rate,
+            min_trial_rate: planning.task.min_trial_rate,
+            // Trials are not charged, so they must fit beside the shards.
+            memory_limit: (free_bytes / 4).max(self.budget.get_available_bytes() / 16),
+            thread_count: ((free_bytes / FREE_BYTES_PER_THREAD) as usize).clamp(1, thread_count),
+            is_deep,
+            key_thread_count: (!is_deep && !is_screening).then_some(total_thread_count * headroom),
+            prefix_thread_count: match self.compiled.problem.full_width
+                || planning.shortage_count > 0
+            {
+                true => total_thread_count,
+                false => thread_counts.max().unwrap_or(1),
+            },
+        }
+    }
+}
+
+fn encode_plan(plan: &Plan) -> Vec<u8> {
+    postcard::to_stdvec(plan).expect("a plan is serializable")
+}
+
+fn encode_proposal(proposal: &fleetcheck_sets::Proposal) -> Proposal {
+    Proposal {
+        has_key: proposal.plan.has_key(),
+        score: (1024.0 * proposal.work_ratio) as u64,
+        // Rounding down could take a rate below the minimum that it has reached.
+        probe_rate: proposal.probe_rate.ceil() as u128,
+        trial_rate: proposal.trial_rate.ceil() as u128,
+        total_state_count: proposal.total_state_count,
+        plan: encode_plan(&proposal.plan),
+    }
+}
+
+fn decode_proposal(proposal: &Proposal) -> Result<fleetcheck_sets::Proposal, EngineError> {
+    Ok(fleetcheck_sets::Proposal {
+        plan: postcard::from_bytes(&proposal.plan)
+            .map_err(crate::error::describe_error("malformed plan"))?,
+        work_ratio: proposal.score as f64 / 1024.0,
+        probe_rate: proposal.probe_rate as f64,
+        trial_rate: proposal.trial_rate as f64,
+        total_state_count: proposal.total_state_count,
+    })
+}

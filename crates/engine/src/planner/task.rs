@@ -1,0 +1,88 @@
+//! A computation on a thread of its own, for which its owner need not wait.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::mpsc::{self, Receiver, RecvTimeoutError};
+use std::time::{Duration, Instant};
+
+use crate::error::describe_error;
+use crate::{EngineError, STACK_SIZE, catch_panic};
+
+const POLL_INTERVAL: Duration = Duration::from_millis(5);
+
+/// Dropping it sets the stop flag of the computation, and does not wait for the thread.
+pub struct BackgroundTask<T> {
+    receiver: Receiver<Result<T, EngineError>>,
+    stop: Arc<AtomicBool>,
+}
+
+impl<T: Send + 'static> BackgroundTask<T> {
+    /// Starts `compute`, which receives its stop flag.
+    pub fn spawn(
+        compute: impl FnOnce(&Arc<AtomicBool>) -> Result<T, EngineError> + Send + 'static,
+    ) -> Result<Self, EngineError> {
+        let ((sender, receiver), stop) = (mpsc::channel(), Arc::<AtomicBool>::default());
+        let thread_stop = Arc::clone(&stop);
+        (std::thread::Builder::new().stack_size(STACK_SIZE))
+            .spawn(move || sender.send(catch_panic(|| compute(&thread_stop))).ok())
+            .map_err(describe_error("cannot start the thread of the planner"))?;
+        Ok(Self { receiver, stop })
+    }
+
+    /// Returns the result, once, or `None` after `timeout`. Fails if `abort` is set while it waits.
+    pub fn wait_for_result(
+        &self,
+        timeout: Duration,
+        abort: &AtomicBool,
+    ) -> Result<Option<T>, EngineError> {
+        let start = Instant::now();
+        loop {
+            let remaining = timeout.saturating_sub(start.elapsed());
+            match self.receiver.recv_timeout(remaining.min(POLL_INTERVAL)) {
+                Ok(result) => return result.map(Some),
+                Err(RecvTimeoutError::Disconnected) => {
+                    let message = "the result of the planner was requested twice";
+                    return Err(EngineError::Internal(message.into()));
+                }
+                Err(_) if remaining <= POLL_INTERVAL => return Ok(None),
+                Err(_) if abort.load(Relaxed) => return Err(EngineError::Aborted),
+                Err(_) => {}
+            }
+        }
+    }
+}
+
+impl<T> Drop for BackgroundTask<T> {
+    fn drop(&mut self) {
+        self.stop.store(true, Relaxed);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_wait_ends_with_the_result_the_timeout_or_an_abort() {
+        let (sender, receiver) = mpsc::channel();
+        let task = BackgroundTask::spawn(move |_| Ok(receiver.recv().unwrap())).unwrap();
+        let wait_for_result = |timeout, abort: bool| task.wait_for_result(timeout, &abort.into());
+        assert!(matches!(wait_for_result(Duration::ZERO, false), Ok(None)));
+        assert!(matches!(
+            wait_for_result(Duration::MAX, true),
+            Err(EngineError::Aborted)
+        ));
+        sender.send(7).unwrap();
+        assert!(matches!(wait_for_result(Duration::MAX, false), Ok(Some(7))));
+    }
+
+    #[test]
+    fn dropping_a_task_sets_its_stop_flag() {
+        let task = BackgroundTask::spawn(|stop| Ok(Arc::clone(stop))).unwrap();
+        let stop = task.wait_for_result(Duration::MAX, &false.into());
+        let stop = stop.unwrap().unwrap();
+        assert!(!stop.load(Relaxed));
+        drop(task);
+        assert!(stop.load(Relaxed));
+    }
+}

@@ -198,8 +198,11 @@ impl Observation {
     }
 
     fn estimate_flat_thread_rate(&self) -> f64 {
-        let thread_count =
-            (self.flat.seconds / SECONDS_PER_THREAD).clamp(1.0, self.fleet.max_thread_count);
+        let max_thread_count = match self.flat.seconds < YOUNG_SECONDS {
+            true => self.fleet.max_thread_count,
+            false => self.fleet.total_thread_count,
+        };
+        let thread_count = (self.flat.seconds / SECONDS_PER_THREAD).clamp(1.0, max_thread_count);
         (self.flat.state_count / self.flat.seconds / thread_count).max(MIN_THREAD_RATE)
     }
 

@@ -52,3 +52,23 @@ Overlapping one stage alone gained nothing for Murphi, against the guess: the th
 TLA+ is now bound by the interpreter, which is sequential because each step needs the state before it.
 
 On 320,000 TLA+ lines, five later runs read 95,000 to 115,000 a second. The interpreter's thread has a flat profile, led by allocation.
+
+## Chunks in parallel
+
+The flat profile left nothing to tune, so the interpreter had to run on several threads. A line with every variable describes the state from
+which the next one starts. Each chunk of 64 lines is therefore applied from a guess that is built from the line before it, and its result
+counts only if the previous chunk ends in exactly that state. Otherwise the chunk is applied again, in order. JSON does not tell a set from
+a sequence, or a model value from a string, so the guess takes the kinds from the states at which an earlier one was wrong.
+
+For Murphi, half of the time went to reading variables and comparing them. A variable is now skipped if it is equal to the one in the previous
+state, and its fields are equal to those of the previous line.
+
+Thousands of lines a second on 4 cores of a loaded machine, in three alternating runs. The logs repeat 12 schedules of an outbox defect.
+
+| Version | TLA+, 300,000 lines of 0.5 kB | Murphi, 200,000 lines of 3.3 kB |
+|---|---|---|
+| Before | 63, 67, 94 | 87, 75, 109 |
+| Unchanged variables are skipped | 80, 78, 89 | 132, 146, 125 |
+| Chunks in parallel too | 180, 189, 162 | 111, 149, 118 |
+
+The Murphi interpreter takes 15% of the time, so running it in parallel gains nothing on 4 cores. Both languages now keep 3 to 3.5 cores busy.

@@ -49,6 +49,15 @@ impl Value {
         }
     }
 
+    pub(crate) fn get_child_mut(&mut self, index: usize) -> &mut Self {
+        match self {
+            Self::Record(fields) => &mut fields[index].1,
+            Self::Map(entries) => &mut entries[index].1,
+            Self::Sequence(elements) => &mut elements[index],
+            _ => unreachable!("index {index} is below count_children"),
+        }
+    }
+
     pub(crate) fn get_selector(&self, index: usize) -> Selector {
         match self {
             Self::Record(fields) => Selector::Field(fields[index].0.clone()),

@@ -80,6 +80,10 @@ pub trait Interpreter: Send + Sync {
     /// Returns the value of `Outline::variables[variable]`.
     fn read_variable(&self, state: &Self::State, variable: usize) -> Value;
 
+    /// Whether `read_variable` gives equal values in both states.
+    fn has_equal_variable(&self, state: &Self::State, other: &Self::State, variable: usize)
+    -> bool;
+
     /// Returns the values of all variables. Equal states give equal values, and conversely.
     fn describe_state(&self, state: &Self::State) -> Vec<Value> {
         (0..self.get_outline().variables.len())

@@ -36,7 +36,8 @@ pub trait Oracle: Send + Sync {
         checks_liveness: bool,
     ) -> Result<Option<StateFacts>, String>;
 
-    /// Decides whether `log` is a behaviour of the model.
+    /// Decides whether `log` is a behaviour of the model. The interpreter also runs on the global
+    /// pool of `rayon`, whose threads need as large a stack as the caller.
     fn validate_log(
         &self,
         log: &mut dyn Read,

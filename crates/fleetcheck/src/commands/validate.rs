@@ -8,7 +8,8 @@ use anyhow::{Context, Result};
 use clap::Args;
 use encoding_rs_io::DecodeReaderBytesBuilder;
 use fleetcheck_job::{
-    Candidate, ValidationOptions, ValidationReport, ValidationStatus, validate_log,
+    Candidate, MODEL_STACK_BYTES, ValidationOptions, ValidationReport, ValidationStatus,
+    validate_log,
 };
 use indicatif::HumanCount;
 use itertools::Itertools;
@@ -56,6 +57,9 @@ pub struct ValidateArguments {
 pub fn run_validate(arguments: &ValidateArguments) -> Result<ExitStatus> {
     let mut spec = arguments.model.create_spec()?;
     spec.constants = arguments.constants.iter().cloned().collect();
+    rayon::ThreadPoolBuilder::new()
+        .stack_size(MODEL_STACK_BYTES)
+        .build_global()?;
     let log_name = arguments.log.display();
     // Any behaviour suffices to accept a log, so a file is first read with few states.
     let is_file = arguments.log != Path::new("-") && arguments.log.is_file();

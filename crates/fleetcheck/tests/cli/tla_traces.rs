@@ -120,3 +120,36 @@ fn a_schedule_carries_its_configuration() {
     assert_eq!(get_outcome(&config, 1), "reproduced");
     assert_eq!(get_outcome(&fixed_config, 0), "gone");
 }
+
+/// Such a log is validated in chunks of 64 lines, each from the state that the line before it gives.
+#[test]
+fn a_long_log_of_whole_states_is_rejected_at_its_first_wrong_line() {
+    let (mut seen, mut events) = (std::collections::BTreeSet::new(), Vec::new());
+    for index in 0..3000 {
+        let id = index / 700 % 3 + 1;
+        let state = json!({"queue": [{"id": id}], "seen": seen, "owner": "b"});
+        events.push(json!({"rule": "Send", "state": state}));
+        seen.insert(id);
+        events.push(json!({"rule": "Receive", "state": {"queue": [], "seen": seen, "owner": "b"}}));
+    }
+    let sandbox = create_sandbox();
+    let validate_events = |events: &[Value], exit_code| {
+        let lines = Vec::from_iter(events.iter().map(Value::to_string));
+        sandbox.write_file("log.ndjson", lines.join("\n"));
+        let output = sandbox.run_command("validate Queue.tla log.ndjson --json", exit_code);
+        output.parse_json()
+    };
+    assert_eq!(validate_events(&events, 0)["explained_line_count"], 6000);
+    for index in [1, 63, 64, 4095, 4096, 5055, 5056, 5057, 5999] {
+        // The lines from `index` on agree with each other, so every later chunk is valid by itself.
+        let mut edited = events.clone();
+        (edited[index..].iter_mut()).for_each(|event| event["state"]["owner"] = json!("a"));
+        assert_eq!(validate_events(&edited, 1)["line"], index + 1);
+        edited[index - 1]["rule"] = json!("Unknown");
+        let error = validate_events(&edited, 2)["error"].to_string();
+        assert_contains(&error, &format!("line {index}:"));
+    }
+    // The variable changes in the model, and its text in the log does not.
+    events[5059]["state"]["queue"] = events[5058]["state"]["queue"].clone();
+    assert_eq!(validate_events(&events, 1)["line"], 5060);
+}

@@ -1,5 +1,6 @@
 //! The lines of a batch, which other threads parse ahead of the one that applies them.
 
+use std::ops::Range;
 use std::sync::OnceLock;
 
 use rayon::prelude::*;
@@ -55,20 +56,27 @@ impl<'a, 'text> Batch<'a, 'text> {
 
     pub fn list_lines(
         &self,
+        chunks: Range<usize>,
     ) -> impl Iterator<Item = (&'a ParsedLine<'text>, &Resolved<'a>)> + Clone {
-        (0..self.lines.len()).flat_map(|index| {
+        chunks.flat_map(|index| {
             let (lines, events) = self.resolve_chunk(index);
             lines.iter().zip(events)
         })
     }
 
-    /// Lists the events before the first invalid line, each with the index of its line.
-    pub fn list_events(&self) -> impl Iterator<Item = (usize, &Event<'a>)> + Clone {
+    /// Lists the events before the first invalid line of `chunks`, each with the index of its line.
+    pub fn list_events(
+        &self,
+        chunks: Range<usize>,
+    ) -> impl Iterator<Item = (usize, &Event<'a>)> + Clone {
+        let indexes = chunks.start * CHUNK_LINES..;
         let events = self
-            .list_lines()
+            .list_lines(chunks)
             .map_while(|(_, event)| event.as_ref().ok());
-        events
-            .enumerate()
-            .filter_map(|(index, event)| Some((index, event.as_ref()?)))
+        (indexes.zip(events)).filter_map(|(index, event)| Some((index, event.as_ref()?)))
+    }
+
+    pub fn has_invalid_line(&self, chunk: usize) -> bool {
+        self.resolve_chunk(chunk).1.iter().any(Result::is_err)
     }
 }

@@ -15,8 +15,21 @@ pub(super) struct Event<'a> {
     actions: Vec<Action<'a>>,
     /// The line names no step, so the state may have stayed as it was.
     pub may_stutter: bool,
-    /// A variable, a path within it, and the value there after the step.
-    fields: Vec<(usize, &'a str, Pattern<'a>)>,
+    pub fields: Vec<Field<'a>>,
+}
+
+/// The value after the step, at `path` within `variable`.
+pub(super) struct Field<'a> {
+    pub variable: usize,
+    pub path: &'a str,
+    /// Its key is the variable's name and `path`.
+    pub pattern: Pattern<'a>,
+}
+
+impl PartialEq for Field<'_> {
+    fn eq(&self, other: &Self) -> bool {
+        self.pattern == other.pattern
+    }
 }
 
 /// A declaration whose instances may explain an event.
@@ -129,22 +142,35 @@ impl<'m> Names<'m> {
             });
             return Err(format!("{subject} the parameters {keys:?}"));
         }
-        let fields = state.map(|pattern| {
-            let (name, rest) = split_name(pattern.get_key());
-            let variable = self.variables.get(name).ok_or_else(|| {
-                format!(
-                    "the model has no variable {name:?}{}",
-                    suggest_name(name, self.variables.keys())
-                )
-            });
-            variable.map(|&variable| (variable, rest, pattern))
-        });
         Ok(Some(Event {
             is_start,
             actions,
             may_stutter: rule.is_none() && !has_parameters,
-            fields: fields.try_collect()?,
+            fields: self.resolve_fields(state)?,
         }))
+    }
+
+    fn resolve_fields<'a>(
+        &self,
+        patterns: impl Iterator<Item = Pattern<'a>> + Clone,
+    ) -> Result<Vec<Field<'a>>, String> {
+        let mut fields = Vec::<Field>::with_capacity(patterns.clone().count());
+        for pattern in patterns {
+            let (name, path) = split_name(pattern.get_key());
+            let previous = fields.last().map(|field| field.variable);
+            let variable = (previous.filter(|&it| self.outline.variables[it] == name))
+                .or_else(|| self.variables.get(name).copied())
+                .ok_or_else(|| {
+                    let suggestion = suggest_name(name, self.variables.keys());
+                    format!("the model has no variable {name:?}{suggestion}")
+                })?;
+            fields.push(Field {
+                variable,
+                path,
+                pattern,
+            });
+        }
+        Ok(fields)
     }
 
     /// Returns `None` if the declaration lacks one of `parameters`.
@@ -199,7 +225,7 @@ fn suggest_name<'a>(name: &str, candidates: impl Iterator<Item = &'a &'a str>) -
     })
 }
 
-impl Event<'_> {
+impl<'a> Event<'a> {
     /// Calls `visit` with the declaration and each firing from `source` that the event selects.
     pub fn visit_firings<I: Interpreter>(
         &self,
@@ -226,8 +252,30 @@ impl Event<'_> {
         }
     }
 
-    pub fn has_fields(&self) -> bool {
-        !self.fields.is_empty()
+    /// Counts the variables of which the event gives at least a part.
+    pub fn count_variables(&self) -> usize {
+        self.group_fields()
+            .map(|fields| fields[0].variable)
+            .unique()
+            .count()
+    }
+
+    /// Whether `state` has the logged fields, given that `previous_state` has those of `previous`.
+    /// Consecutive lines with whole states differ in few variables, so the others are not read.
+    pub fn fits_after<I: Interpreter>(
+        &self,
+        interpreter: &I,
+        state: &I::State,
+        (previous, previous_state): (&Self, &I::State),
+    ) -> bool {
+        let mut previous_groups = previous.group_fields();
+        self.group_fields().all(|fields| {
+            let previous_fields = previous_groups.next();
+            let is_repeated =
+                interpreter.has_equal_variable(state, previous_state, fields[0].variable)
+                    && previous_fields == Some(fields);
+            is_repeated || compare_fields(interpreter, state, fields).is_none()
+        })
     }
 
     /// Returns the index of the first logged field that `state` contradicts, and how.
@@ -236,35 +284,48 @@ impl Event<'_> {
         interpreter: &I,
         state: &I::State,
     ) -> Option<(usize, String)> {
-        let outline = interpreter.get_outline();
-        let mut last_read: Option<(usize, Value)> = None;
-        self.fields
-            .iter()
-            .enumerate()
-            .find_map(|(index, &(variable, path, pattern))| {
-                last_read.take_if(|(last, _)| *last != variable);
-                let (_, value) = last_read
-                    .get_or_insert_with(|| (variable, interpreter.read_variable(state, variable)));
-                let mismatch = pattern.compare_at(path, value, outline.notation).err()?;
-                let root = Selector::Field(outline.variables[variable][..].into());
-                let selectors = (mismatch.parents.iter().rev())
-                    .map(|(value, index)| value.get_selector(*index));
-                let field = format_path(
-                    &std::iter::once(root).chain(selectors).collect_vec(),
-                    outline.notation,
-                );
-                let actual = mismatch.actual.format_text(outline.notation);
-                Some((
-                    index,
-                    match mismatch.expected {
-                        Expectation::Pattern(expected) => {
-                            format!("{field} is {actual} in the model, but {expected} in the log")
-                        }
-                        Expectation::Component(name) => {
-                            format!("{field} has no component {name:?} in the model")
-                        }
-                    },
-                ))
-            })
+        let mut end = 0;
+        self.group_fields().find_map(|fields| {
+            end += fields.len();
+            let (index, difference) = compare_fields(interpreter, state, fields)?;
+            Some((end - fields.len() + index, difference))
+        })
     }
+
+    /// Lists the runs of fields that belong to one variable.
+    fn group_fields(&self) -> impl Iterator<Item = &[Field<'a>]> {
+        (self.fields).chunk_by(|left, right| left.variable == right.variable)
+    }
+}
+
+/// As [`Event::find_difference`], for `fields` of one variable.
+fn compare_fields<I: Interpreter>(
+    interpreter: &I,
+    state: &I::State,
+    fields: &[Field],
+) -> Option<(usize, String)> {
+    let (outline, variable) = (interpreter.get_outline(), fields.first()?.variable);
+    let value = &interpreter.read_variable(state, variable);
+    (fields.iter().enumerate()).find_map(|(index, &Field { path, pattern, .. })| {
+        let mismatch = pattern.compare_at(path, value, outline.notation).err()?;
+        let root = Selector::Field(outline.variables[variable][..].into());
+        let selectors =
+            (mismatch.parents.iter().rev()).map(|(value, index)| value.get_selector(*index));
+        let field = format_path(
+            &std::iter::once(root).chain(selectors).collect_vec(),
+            outline.notation,
+        );
+        let actual = mismatch.actual.format_text(outline.notation);
+        Some((
+            index,
+            match mismatch.expected {
+                Expectation::Pattern(expected) => {
+                    format!("{field} is {actual} in the model, but {expected} in the log")
+                }
+                Expectation::Component(name) => {
+                    format!("{field} has no component {name:?} in the model")
+                }
+            },
+        ))
+    })
 }

@@ -7,6 +7,8 @@ mod keys;
 mod lines;
 mod monitor;
 mod pattern;
+mod prediction;
+mod segments;
 mod tape;
 
 use std::collections::BTreeSet;
@@ -20,6 +22,8 @@ use batch::{Batch, create_chunks};
 use event::Names;
 use lines::{LineReader, ParsedLine};
 use monitor::Monitor;
+use prediction::Predictor;
+use segments::apply_batch;
 
 /// The fewest lines that are worth a task of their own.
 const CHUNK_LINES: usize = 64;
@@ -114,6 +118,7 @@ pub(crate) fn validate_log(
         is_truncated: false,
         max_state_count: 0,
     };
+    let mut predictor = Predictor::new(interpreter.get_outline().notation);
     let mut reader = LineReader::new(log);
     while let Some((first_number, texts)) = reader.read_batch()? {
         let lines = create_chunks(texts.len());
@@ -123,14 +128,14 @@ pub(crate) fn validate_log(
             lines: &lines,
             events: create_chunks(texts.len()),
         };
-        // The interpreter needs the stack of the calling thread.
-        let failure = rayon::in_place_scope(|scope| {
-            scope.spawn(|_| batch.resolve_chunks());
-            monitor.apply_events(batch.list_events()).err()
-        });
+        let failure = apply_batch(interpreter, &mut monitor, &mut predictor, &batch).err();
         report.max_state_count = monitor.max_state_count;
         let end = failure.as_ref().map_or(texts.len(), |(index, _)| *index);
-        for ((line, event), number) in batch.list_lines().zip(first_number..).take(end) {
+        for ((line, event), number) in batch
+            .list_lines(0..lines.len())
+            .zip(first_number..)
+            .take(end)
+        {
             if let ParsedLine::Object(line) = line {
                 let keys = &mut report.ignored_keys;
                 for key in &line.ignored_keys {

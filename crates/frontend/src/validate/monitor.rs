@@ -8,6 +8,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use indexmap::IndexMap;
 use indexmap::map::Entry;
+use itertools::Itertools;
 use rustc_hash::FxBuildHasher;
 
 use super::diagnosis::list_candidates;
@@ -42,14 +43,7 @@ impl<'a, I: Interpreter> Monitor<'a, I> {
         options: &'a ValidationOptions,
         unlogged_rules: Vec<usize>,
     ) -> Self {
-        let mut monitor = Self {
-            interpreter,
-            options,
-            unlogged_rules,
-            states: Costs::default(),
-            losses: Losses::default(),
-            max_state_count: 0,
-        };
+        let mut monitor = Self::create_empty(interpreter, options, unlogged_rules);
         for declaration in 0..interpreter.get_outline().start_states.len() {
             for firing in interpreter.fire_declaration(declaration, &[], None) {
                 if let Some(state) = monitor.losses.take_successor(firing) {
@@ -60,6 +54,48 @@ impl<'a, I: Interpreter> Monitor<'a, I> {
         monitor
     }
 
+    fn create_empty(
+        interpreter: &'a I,
+        options: &'a ValidationOptions,
+        unlogged_rules: Vec<usize>,
+    ) -> Self {
+        Self {
+            interpreter,
+            options,
+            unlogged_rules,
+            states: Costs::default(),
+            losses: Losses::default(),
+            max_state_count: 0,
+        }
+    }
+
+    /// Returns the state, if exactly one is possible and every step is logged.
+    pub fn get_only_state(&self) -> Option<&I::State> {
+        let is_exact = self.unlogged_rules.is_empty() && self.losses.exhausted_bound.is_none();
+        self.states.keys().exactly_one().ok().filter(|_| is_exact)
+    }
+
+    /// Returns the monitor that follows `events` from the only state `start`, if it explains them.
+    pub fn apply_from<'e, 'line: 'e>(
+        &self,
+        start: I::State,
+        events: impl Iterator<Item = &'e Event<'line>>,
+    ) -> Option<Self> {
+        let mut monitor = Self::create_empty(self.interpreter, self.options, Vec::new());
+        monitor.insert_state(start, 0);
+        let steps = monitor.assume_steps(events);
+        (!monitor.states.is_empty() && check_steps(self.interpreter, &steps)).then_some(monitor)
+    }
+
+    /// Takes the result of [`Self::apply_from`] on the only state.
+    pub fn continue_with(&mut self, end: Self) {
+        let max_state_count = self.max_state_count.max(end.max_state_count);
+        *self = Self {
+            max_state_count,
+            ..end
+        };
+    }
+
     /// Advances by `events`, each of which has an index. If no state explains one, returns its
     /// index and why each candidate fails.
     pub fn apply_events<'e, 'line: 'e>(
@@ -67,52 +103,64 @@ impl<'a, I: Interpreter> Monitor<'a, I> {
         events: impl Iterator<Item = (usize, &'e Event<'line>)> + Clone,
     ) -> Result<(), (usize, Vec<Candidate>)> {
         let interpreter = self.interpreter;
-        let fits_event =
-            |event: &Event, state: &I::State| event.find_difference(interpreter, state).is_none();
         if self.unlogged_rules.is_empty() {
-            // An only successor is assumed to fit its line, and all are compared in parallel.
             let snapshot = (self.states.clone(), self.losses.clone());
-            let (mut events, has_mismatch) = (events.clone().peekable(), AtomicBool::new(false));
-            // This thread frees the states, which keeps their memory in its own cache.
-            let mut chunks = Vec::new();
-            let has_advanced = rayon::in_place_scope(|scope| {
-                while events.peek().is_some() {
-                    let mut assumed = Vec::with_capacity(CHUNK_LINES);
-                    for (_, event) in events.by_ref().take(CHUNK_LINES) {
-                        self.advance(event, |state| {
-                            assumed.extend(event.has_fields().then(|| (event, state.clone())));
-                            true
-                        });
-                        if self.states.is_empty() {
-                            return false;
-                        }
-                    }
-                    let (assumed, has_mismatch) = (Arc::new(assumed), &has_mismatch);
-                    chunks.push(assumed.clone());
-                    scope.spawn(move |_| {
-                        if !assumed
-                            .iter()
-                            .all(|(event, state)| fits_event(event, state))
-                        {
-                            has_mismatch.store(true, Relaxed);
-                        }
-                    });
-                    chunks.retain(|chunk| Arc::strong_count(chunk) > 1);
-                }
-                true
-            });
-            if has_advanced && !has_mismatch.into_inner() {
+            if self.apply_optimistically(events.clone().map(|(_, event)| event)) {
                 return Ok(());
             }
             (self.states, self.losses) = snapshot;
         }
         for (index, event) in events {
-            let sources = self.advance(event, |state| fits_event(event, state));
+            let sources = self.advance(event, |state| {
+                event.find_difference(interpreter, state).is_none()
+            });
             if self.states.is_empty() {
                 return Err((index, list_candidates(interpreter, event, sources.keys())));
             }
         }
         Ok(())
+    }
+
+    /// Assumes that an only successor fits its event, which other threads check meanwhile. Returns
+    /// whether `events` are explained. If not, the states have no meaning.
+    fn apply_optimistically<'e, 'line: 'e>(
+        &mut self,
+        events: impl Iterator<Item = &'e Event<'line>>,
+    ) -> bool {
+        let (interpreter, mut events) = (self.interpreter, events.peekable());
+        let has_mismatch = &AtomicBool::new(false);
+        // This thread frees the states, which keeps their memory in its own cache.
+        let mut chunks = Vec::new();
+        rayon::in_place_scope(|scope| {
+            while events.peek().is_some() && !has_mismatch.load(Relaxed) {
+                let steps = Arc::new(self.assume_steps(events.by_ref().take(CHUNK_LINES)));
+                has_mismatch.fetch_or(self.states.is_empty(), Relaxed);
+                chunks.push(steps.clone());
+                scope.spawn(move |_| {
+                    has_mismatch.fetch_or(!check_steps(interpreter, &steps), Relaxed);
+                });
+                chunks.retain(|chunk| Arc::strong_count(chunk) > 1);
+            }
+        });
+        !has_mismatch.load(Relaxed)
+    }
+
+    /// Advances by `events`, until no state is left. Returns the steps that are yet to be checked.
+    fn assume_steps<'e, 'line>(
+        &mut self,
+        events: impl Iterator<Item = &'e Event<'line>>,
+    ) -> Vec<(&'e Event<'line>, I::State)> {
+        let mut steps = Vec::with_capacity(CHUNK_LINES);
+        for event in events {
+            self.advance(event, |state| {
+                steps.extend((!event.fields.is_empty()).then(|| (event, state.clone())));
+                true
+            });
+            if self.states.is_empty() {
+                break;
+            }
+        }
+        steps
     }
 
     /// Replaces the states by their successors that fit `event`, and returns the old ones.
@@ -223,6 +271,15 @@ impl<'a, I: Interpreter> Monitor<'a, I> {
             self.losses.note_excess(self.options.max_states);
         }
     }
+}
+
+/// Whether the state of each of `steps` fits its event.
+fn check_steps<I: Interpreter>(interpreter: &I, steps: &[(&Event, I::State)]) -> bool {
+    let mut previous = None;
+    (steps.iter()).all(|(event, state)| match previous.replace((*event, state)) {
+        Some(previous) => event.fits_after(interpreter, state, previous),
+        None => event.find_difference(interpreter, state).is_none(),
+    })
 }
 
 impl Losses {

@@ -44,12 +44,7 @@ impl<'a> Pattern<'a> {
 
     /// Compares the pattern with the part of `value` at `path`, such as `[1].phase`.
     pub fn compare_at(self, path: &'a str, value: &'a Value, notation: Notation) -> Comparison<'a> {
-        if !path.is_empty() {
-            let (component, rest) = match path.strip_prefix('[') {
-                Some(path) => split_at_byte(path, |byte| byte == b']'),
-                None => split_name(path.strip_prefix('.').unwrap_or(path)),
-            };
-            let rest = rest.strip_prefix(']').unwrap_or(rest);
+        if let Some((component, rest)) = split_component(path) {
             return self.compare_component(component, rest, value, 0, notation);
         }
         match self.compare_children(value, notation) {
@@ -81,7 +76,6 @@ impl<'a> Pattern<'a> {
         }
     }
 
-    /// The search for `component` starts at child `hint`, because logs mostly keep the order.
     fn compare_component(
         self,
         component: &'a str,
@@ -90,16 +84,8 @@ impl<'a> Pattern<'a> {
         hint: usize,
         notation: Notation,
     ) -> Comparison<'a> {
-        let count = value.count_children();
-        let index = (hint..count)
-            .chain(0..hint.min(count))
-            .find(|&index| match value {
-                Value::Record(fields) => *fields[index].0 == *component,
-                Value::Map(entries) => has_text(&entries[index].0, component, notation),
-                _ => component.parse() == Ok(index + 1),
-            });
-        let index =
-            index.ok_or_else(|| create_mismatch(value, Expectation::Component(component)))?;
+        let index = find_component(value, component, hint, notation)
+            .ok_or_else(|| create_mismatch(value, Expectation::Component(component)))?;
         self.compare_child(rest, value, index, notation)
     }
 
@@ -124,6 +110,34 @@ fn create_mismatch<'a>(actual: &'a Value, expected: Expectation<'a>) -> Box<Mism
         actual,
         expected,
     })
+}
+
+/// Returns the index of a child of `value`. The search starts at `hint`, because logs mostly keep the
+/// order.
+pub(super) fn find_component(
+    value: &Value,
+    component: &str,
+    hint: usize,
+    notation: Notation,
+) -> Option<usize> {
+    let count = value.count_children();
+    (hint..count)
+        .chain(0..hint.min(count))
+        .find(|&index| match value {
+            Value::Record(fields) => *fields[index].0 == *component,
+            Value::Map(entries) => has_text(&entries[index].0, component, notation),
+            _ => component.parse() == Ok(index + 1),
+        })
+}
+
+/// Splits `path`, such as `[1].phase`, into its first index or field name and the rest.
+pub(super) fn split_component(path: &str) -> Option<(&str, &str)> {
+    let (component, rest) = match path.strip_prefix('[') {
+        _ if path.is_empty() => return None,
+        Some(path) => split_at_byte(path, |byte| byte == b']'),
+        None => split_name(path.strip_prefix('.').unwrap_or(path)),
+    };
+    Some((component, rest.strip_prefix(']').unwrap_or(rest)))
 }
 
 /// Splits `path` into its leading name and the rest.

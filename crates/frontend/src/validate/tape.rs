@@ -11,6 +11,7 @@ use serde::de::{DeserializeSeed, Deserializer, Error, MapAccess, SeqAccess, Unex
 /// The nodes of a value in preorder.
 pub(super) struct Tape<'a>(Vec<Node<'a>>);
 
+#[derive(PartialEq)]
 struct Node<'a> {
     /// Empty unless the parent is an object.
     key: Cow<'a, str>,
@@ -18,6 +19,7 @@ struct Node<'a> {
     descendant_count: usize,
 }
 
+#[derive(PartialEq)]
 pub(super) enum Kind<'a> {
     Null,
     Boolean(bool),
@@ -28,7 +30,7 @@ pub(super) enum Kind<'a> {
 }
 
 /// A node with its descendants.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq)]
 pub(super) struct Pattern<'a>(&'a [Node<'a>]);
 
 impl Tape<'_> {

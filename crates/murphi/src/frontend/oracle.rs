@@ -269,6 +269,11 @@ impl frontend::Interpreter for MurphiInterpreter<'_> {
         self.source.schema.read_variable(state, variable)
     }
 
+    fn has_equal_variable(&self, state: &State, other: &State, variable: usize) -> bool {
+        let schema = &self.source.schema;
+        schema.get_slots(state, variable) == schema.get_slots(other, variable)
+    }
+
     fn create_state(&self, values: &[Value]) -> Option<State> {
         self.source.schema.create_state(values)
     }

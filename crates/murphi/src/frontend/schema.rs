@@ -153,6 +153,14 @@ impl StateSchema {
         schema.read_value(&mut state[*offset..].iter())
     }
 
+    pub fn get_slots<'a>(&self, state: &'a [Slot], variable: usize) -> &'a [Slot] {
+        let end = self
+            .variables
+            .get(variable + 1)
+            .map_or(state.len(), |next| next.0);
+        &state[self.variables[variable].0..end]
+    }
+
     pub fn create_state(&self, values: &[Value]) -> Option<State> {
         let mut slots = Vec::with_capacity(self.layout.get_fields().len());
         (self.variables.iter().zip(values))

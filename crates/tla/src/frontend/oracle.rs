@@ -343,6 +343,10 @@ impl neutral::Interpreter for TlaOracle<'_> {
         export_value(&state[variable])
     }
 
+    fn has_equal_variable(&self, state: &State, other: &State, variable: usize) -> bool {
+        state[variable] == other[variable]
+    }
+
     fn create_state(&self, values: &[neutral::Value]) -> Option<State> {
         self.checked.import_state(values)
     }

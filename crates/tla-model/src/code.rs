@@ -77,7 +77,8 @@ pub enum NodeKind {
     /// operands.
     HigherOrder(Builtin, Vec<Register>, Code, Vec<Code>),
     Case(Vec<(Code, Code)>, Option<Code>),
-    /// Only `Map` and `Function` have more than one bound.
+    /// A quantifier binds only its first bound. The others are those of the quantifiers that it
+    /// encloses, if the source has them in one list.
     Binder(Binder, Vec<(Register, Code)>, Code),
     /// A record or a tuple: the domain, and the items in its order.
     Record(Value, Vec<Code>),

@@ -161,12 +161,11 @@ impl<'a> Compiler<'a> {
                 if *binder == Binder::Exists {
                     bounds.reverse();
                 }
-                while matches!(binder, Binder::Forall | Binder::Exists) && bounds.len() > 1 {
-                    body = create_node(NodeKind::Binder(
-                        *binder,
-                        bounds.split_off(bounds.len() - 1),
-                        body,
-                    ));
+                if matches!(binder, Binder::Forall | Binder::Exists) {
+                    for index in (1..bounds.len()).rev() {
+                        body =
+                            create_node(NodeKind::Binder(*binder, bounds[index..].to_vec(), body));
+                    }
                 }
                 NodeKind::Binder(*binder, bounds, body)
             }

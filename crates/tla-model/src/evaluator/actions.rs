@@ -7,6 +7,7 @@ use fleetcheck_tla::{Binder, Builtin};
 
 use super::Evaluator;
 use super::application::{apply_keys, enter_item};
+use super::binders::evaluate_first_bound;
 use super::branches::{run_action_branches, run_branch, run_branches, test_nested};
 use super::calls::{call_action, run_in_registers};
 use super::guards::test_all_branches;
@@ -293,8 +294,8 @@ fn run_action(evaluator: &mut Evaluator, node: &Node, rest: &Continuation) -> Fa
         }
         NodeKind::Unchanged(variables) => return keep_variables(evaluator, variables, rest),
         NodeKind::Binder(Binder::Exists, bounds, body) => {
-            let (register, set) = &bounds[0];
-            let set = evaluator.evaluate_lazily(set)?;
+            let register = &bounds[0].0;
+            let set = evaluate_first_bound(evaluator, bounds)?;
             return run_action_branches(
                 evaluator,
                 set,
@@ -307,8 +308,9 @@ fn run_action(evaluator: &mut Evaluator, node: &Node, rest: &Continuation) -> Fa
             );
         }
         NodeKind::Binder(Binder::Forall, bounds, body) => {
-            let (register, set) = &bounds[0];
-            let set = evaluator.evaluate(set)?;
+            let register = &bounds[0].0;
+            let set = evaluate_first_bound(evaluator, bounds)?;
+            let set = evaluator.reader.force_value(set)?;
             return resume_action(
                 evaluator,
                 &rest.replace_work(Work::Elements(*register, body, set, 0, rest)),

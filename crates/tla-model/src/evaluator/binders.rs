@@ -6,12 +6,13 @@ use smallvec::SmallVec;
 
 use super::Evaluator;
 use super::branches::{find_recorded_cells, test_any_element};
+use super::validation::validate_bounds;
 use crate::code::{Code, Node, NodeKind, Register};
 use crate::fault::{Fallible, Fault, MAX_SET_SIZE};
 use crate::lazy::sets as lazy_sets;
 use crate::value::{Value, sets};
 
-type Bounds = [(Register, Code)];
+pub(super) type Bounds = [(Register, Code)];
 
 /// Returns false if `test` is false for `element` in every state.
 fn is_candidate(
@@ -139,6 +140,9 @@ pub(super) fn find_binding(
         return visit(evaluator);
     };
     let set = evaluator.evaluate(set)?;
+    if set == Value::EMPTY_SET {
+        validate_bounds(evaluator, rest)?;
+    }
     for index in 0..evaluator.get_store().get_elements(set)?.len() {
         let element = evaluator.get_store().get_items(set)[index];
         if evaluator.bind_register(*register, element, |evaluator| {
@@ -148,6 +152,17 @@ pub(super) fn find_binding(
         }
     }
     Ok(false)
+}
+
+/// Returns the lazy value of the first set of `bounds`. If that may be empty, an error in another
+/// set is reported at once.
+#[inline]
+pub(super) fn evaluate_first_bound(evaluator: &mut Evaluator, bounds: &Bounds) -> Fallible<Value> {
+    let set = evaluator.evaluate_lazily(&bounds[0].1)?;
+    if bounds.len() > 1 && (set == Value::EMPTY_SET || set.is_lazy()) {
+        validate_bounds(evaluator, &bounds[1..])?;
+    }
+    Ok(set)
 }
 
 pub(super) fn evaluate_binder(
@@ -174,7 +189,7 @@ pub(super) fn evaluate_binder(
             (_, subset) => Ok(Value::from_boolean(subset.is_some() != is_negated)),
         };
     }
-    let set = evaluator.evaluate_lazily(set)?;
+    let set = evaluate_first_bound(evaluator, bounds)?;
     match binder {
         Binder::Filter => filter_elements(evaluator, set, &test),
         Binder::Choose => {

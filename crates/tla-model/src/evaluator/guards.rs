@@ -3,6 +3,7 @@
 use fleetcheck_tla::{Binder, Builtin};
 
 use super::Evaluator;
+use super::binders::evaluate_first_bound;
 use super::branches::{
     record_hit, run_branches, run_element_branches, test_any_element, test_nested,
 };
@@ -32,8 +33,8 @@ pub(super) fn test_all_branches(evaluator: &mut Evaluator, node: &Node) -> Falli
             .evaluate_condition(&operands[0])?
             || test_all_branches(evaluator, &operands[1])?),
         NodeKind::Binder(binder @ (Binder::Exists | Binder::Forall), bounds, body) => {
-            let (register, set) = &bounds[0];
-            let set = evaluator.evaluate_lazily(set)?;
+            let register = &bounds[0].0;
+            let set = evaluate_first_bound(evaluator, bounds)?;
             if *binder == Binder::Forall {
                 return Ok(!test_any_element(evaluator, set, |evaluator, element| {
                     Ok(!evaluator.bind_register(*register, element, |evaluator| {

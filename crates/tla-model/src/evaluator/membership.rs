@@ -2,6 +2,7 @@
 
 use fleetcheck_tla::{Binder, Builtin};
 
+use super::validation::validate_set;
 use super::{Evaluator, binders, branches, calls};
 use crate::code::{Code, Node, NodeKind};
 use crate::fault::{Fallible, Fault, require};
@@ -9,7 +10,18 @@ use crate::lazy::{self, test_value};
 use crate::value::{Kind, Value, sets};
 
 /// Evaluates `element \in set`. `element` may be lazy.
+#[inline]
 pub(super) fn test_membership(
+    evaluator: &mut Evaluator,
+    element: Value,
+    set: &Node,
+) -> Fallible<bool> {
+    validate_set(evaluator, set)?;
+    test_validated(evaluator, element, set)
+}
+
+/// The same for a `set` that has passed [`validate_set`], or is an operand of one that has.
+pub(super) fn test_validated(
     evaluator: &mut Evaluator,
     element: Value,
     set: &Node,
@@ -54,7 +66,9 @@ fn test_failed_set(
     }
     let visit = |evaluator: &mut Evaluator, set: &Node| match element {
         Some(element) => test_membership(evaluator, element, set),
-        None => open_superset(evaluator, set).map(|_| true),
+        None => validate_set(evaluator, set)
+            .and_then(|()| open_superset(evaluator, set))
+            .map(|_| true),
     };
     calls::enter_thunk(evaluator, set, visit).unwrap_or(Err(fault))
 }
@@ -107,7 +121,7 @@ fn test_items<'a>(
     }
     for index in 0..evaluator.get_store().get_items(domain).len() {
         let item = evaluator.reader.get_item(function, index);
-        if !test_membership(evaluator, item, get_factor(index))? {
+        if !test_validated(evaluator, item, get_factor(index))? {
             return Ok(false);
         }
     }
@@ -128,7 +142,7 @@ fn test_integer(evaluator: &mut Evaluator, element: Value, low: i32, high: i32) 
 fn test_structure(evaluator: &mut Evaluator, element: Value, set: &Node) -> Fallible<bool> {
     let set = evaluator.resolve_node(set, |node| node.is_symbolic)?;
     let (builtin, operands) = match &set.kind {
-        _ if !set.is_symbolic => return test_membership(evaluator, element, set),
+        _ if !set.is_symbolic => return test_validated(evaluator, element, set),
         NodeKind::Product(expected, factors) => {
             return test_items(
                 evaluator,
@@ -139,7 +153,7 @@ fn test_structure(evaluator: &mut Evaluator, element: Value, set: &Node) -> Fall
         }
         NodeKind::Binder(Binder::Filter, bounds, body) => {
             let (register, base) = &bounds[0];
-            return Ok(test_membership(evaluator, element, base)?
+            return Ok(test_validated(evaluator, element, base)?
                 && evaluator.bind_register(*register, element, |evaluator| {
                     evaluator.evaluate_condition(body)
                 })?);
@@ -147,7 +161,7 @@ fn test_structure(evaluator: &mut Evaluator, element: Value, set: &Node) -> Fall
         NodeKind::Builtin(builtin, operands) => (*builtin, operands),
         _ => return Err(Fault::Evaluation),
     };
-    let mut test_operand = |index: usize| test_membership(evaluator, element, &operands[index]);
+    let mut test_operand = |index: usize| test_validated(evaluator, element, &operands[index]);
     match builtin {
         Builtin::Union => test_members(evaluator, element, operands),
         Builtin::Intersection => Ok(test_operand(0)? && test_operand(1)?),
@@ -163,7 +177,7 @@ fn test_structure(evaluator: &mut Evaluator, element: Value, set: &Node) -> Fall
         }
         Builtin::StringSet => Ok(open_element(evaluator, element, Kind::String)?.is_some()),
         Builtin::PowerSet => match open_element(evaluator, element, Kind::Set)? {
-            Some(subset) => test_subset(evaluator, subset, &operands[0]),
+            Some(subset) => test_validated_subset(evaluator, subset, &operands[0]),
             None => Ok(false),
         },
         Builtin::SeqSet => {
@@ -191,7 +205,7 @@ fn test_structure(evaluator: &mut Evaluator, element: Value, set: &Node) -> Fall
 fn test_members(evaluator: &mut Evaluator, element: Value, sets: &[Code]) -> Fallible<bool> {
     let mut outcome = Ok(false);
     for set in sets {
-        match evaluator.attempt_evaluation(|evaluator| test_membership(evaluator, element, set)) {
+        match evaluator.attempt_evaluation(|evaluator| test_validated(evaluator, element, set)) {
             Ok(false) => {}
             Err(Fault::Evaluation) => outcome = Err(Fault::Evaluation),
             result => return result,
@@ -208,7 +222,7 @@ fn test_union_membership(evaluator: &mut Evaluator, element: Value, sets: &Node)
         }
         NodeKind::Binder(Binder::Map, bounds, body) => {
             binders::find_binding(evaluator, bounds, &mut |evaluator| {
-                test_membership(evaluator, element, body)
+                test_validated(evaluator, element, body)
             })
         }
         _ => unreachable!("the compiler marks only these unions as symbolic"),
@@ -217,6 +231,11 @@ fn test_union_membership(evaluator: &mut Evaluator, element: Value, sets: &Node)
 
 /// Evaluates `subset \subseteq set`. `subset` may be lazy.
 pub(super) fn test_subset(evaluator: &mut Evaluator, subset: Value, set: &Node) -> Fallible<bool> {
+    validate_set(evaluator, set)?;
+    test_validated_subset(evaluator, subset, set)
+}
+
+fn test_validated_subset(evaluator: &mut Evaluator, subset: Value, set: &Node) -> Fallible<bool> {
     let superset = open_superset(evaluator, set)?;
     let is_counterexample = |evaluator: &mut Evaluator, element| {
         Ok(!test_inclusion(evaluator, element, set, superset)?)
@@ -251,6 +270,6 @@ pub(super) fn test_inclusion(
 ) -> Fallible<bool> {
     match superset {
         Some(superset) => test_element(evaluator, element, superset),
-        None => test_membership(evaluator, element, set),
+        None => test_validated(evaluator, element, set),
     }
 }

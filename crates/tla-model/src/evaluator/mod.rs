@@ -13,6 +13,7 @@ pub mod predicates;
 mod set_operators;
 mod summaries;
 mod text;
+mod validation;
 
 pub use handlers::select_handler;
 
@@ -53,6 +54,8 @@ pub struct Evaluator {
     /// The deferred values that a branch has discarded, and that its siblings still need.
     trail: Vec<(Register, (Value, Stamp))>,
     cells: Vec<Option<Fallible<Value>>>,
+    /// By cell, the result of validating a constant set that is symbolic.
+    validations: Vec<Option<Fallible<bool>>>,
     calls: calls::Calls,
     step: StepBuilder,
     /// The innermost nested condition, which is not recorded, is true.
@@ -88,6 +91,7 @@ impl Evaluator {
             registers: vec![(Value::NONE, Stamp::default()); routines.register_count],
             trail: Vec::new(),
             cells: vec![None; routines.cell_count],
+            validations: vec![None; routines.cell_count],
             routines: Arc::new(routines),
             calls: calls::Calls::default(),
             step: StepBuilder::default(),

@@ -2,7 +2,9 @@
 
 use fleetcheck_tla::{Binder, Builtin};
 
+use super::binders::evaluate_first_bound;
 use super::branches::{confirm, run_branches, run_element_branches};
+use super::validation::validate_set;
 use super::{Evaluator, membership};
 use crate::code::{Node, NodeKind};
 use crate::fault::{Fallible, Fault};
@@ -42,6 +44,7 @@ pub fn check_predicate(evaluator: &mut Evaluator, node: &Node, expected: bool) -
         }
         NodeKind::Builtin(builtin @ (Builtin::In | Builtin::SubsetEq), operands) if expected => {
             let value = evaluator.evaluate_lazily(&operands[0])?;
+            validate_set(evaluator, &operands[1])?;
             match builtin {
                 Builtin::In => check_membership(evaluator, value, &operands[1]),
                 _ => check_subset(evaluator, value, &operands[1]),
@@ -50,8 +53,8 @@ pub fn check_predicate(evaluator: &mut Evaluator, node: &Node, expected: bool) -
         NodeKind::Binder(binder @ (Binder::Forall | Binder::Exists), bounds, body)
             if (*binder == Binder::Forall) == expected =>
         {
-            let (register, set) = &bounds[0];
-            let set = evaluator.evaluate_lazily(set)?;
+            let register = &bounds[0].0;
+            let set = evaluate_first_bound(evaluator, bounds)?;
             run_element_branches(evaluator, set, &mut |evaluator, element| {
                 evaluator.count_step()?;
                 evaluator.bind_register(*register, element, |evaluator| {
@@ -84,7 +87,7 @@ fn check_membership(evaluator: &mut Evaluator, element: Value, set: &Node) -> Fa
         (NodeKind::Product(expected, factors), Some(domain)) if *expected == domain => {
             (domain, &factors[..])
         }
-        _ => return confirm(membership::test_membership(evaluator, element, set)?),
+        _ => return confirm(membership::test_validated(evaluator, element, set)?),
     };
     let length = evaluator.get_store().get_items(domain).len();
     run_branches(evaluator, length, |evaluator, index| {

@@ -2,7 +2,8 @@
 
 use fleetcheck_tla::Builtin;
 
-use super::membership::{open_element, test_membership};
+use super::membership::{open_element, test_validated};
+use super::validation::validate_set;
 use super::{Evaluator, binders};
 use crate::code::{Code, Node, NodeKind};
 use crate::compiler::nodes::remove_caches;
@@ -12,6 +13,7 @@ use crate::lazy::{self, StateReader};
 use crate::value::{Kind, Value, sets};
 
 pub(super) fn test_finiteness(evaluator: &mut Evaluator, set: &Node) -> Fallible<bool> {
+    validate_set(evaluator, set)?;
     let set = evaluator.resolve_node(set, |node| node.is_symbolic)?;
     let operands: &[Code] = match &set.kind {
         NodeKind::Builtin(
@@ -55,8 +57,9 @@ pub(super) fn combine_sets(
     let mut left = evaluator.evaluate_lazily(left)?;
     let left_part = lazy::sets::find_set_part(&evaluator.reader, left);
     if builtin != Builtin::Union && right.is_symbolic {
+        validate_set(evaluator, right)?;
         return binders::filter_elements(evaluator, left, &|evaluator, element| {
-            Ok(test_membership(evaluator, element, right)? == (builtin == Builtin::Intersection))
+            Ok(test_validated(evaluator, element, right)? == (builtin == Builtin::Intersection))
         });
     }
     let mut right = evaluator.evaluate_lazily(right)?;

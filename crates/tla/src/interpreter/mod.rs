@@ -13,6 +13,7 @@ mod sets;
 mod steps;
 mod text;
 mod unchanged;
+mod validation;
 
 use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock};

@@ -10,6 +10,7 @@ use super::evaluator::Environment;
 use super::expressions::{
     evaluate, evaluate_bool, evaluate_set, select_arm, select_branch, test_all, test_any,
 };
+use super::validation::validate_set;
 use crate::{
     Binder, Bound, Builtin, ErrorKind, Expr, ExprKind, Result, Value, test_equality,
     test_membership,
@@ -88,6 +89,11 @@ pub fn enter_selection<T>(
 
 /// `value \in set`.
 pub fn contains_value(set: &Expr, value: &Value, environment: Environment) -> Result<bool> {
+    contains_all(set, slice::from_ref(value), environment)
+}
+
+/// The same for a `set` that has passed [`validate_set`], or is an operand of one that has.
+fn contains_validated(set: &Expr, value: &Value, environment: Environment) -> Result<bool> {
     match is_symbolic(set, environment, &mut 0) {
         true => contains_symbolically(set, value, environment),
         false => contains_explicitly(set, value, environment),
@@ -118,21 +124,21 @@ fn are_listed(set: &Expr, values: &[Value], environment: Environment) -> Result<
     Ok(!is_recursive && enter_selection(set, environment, visit).unwrap_or(Ok(false))?)
 }
 
-/// `elements \subseteq set`. Evaluates a `set` that is not symbolic even if `elements` is empty.
+/// `elements \subseteq set`. An error in `set` is reported even if `elements` is empty.
 pub fn contains_all(set: &Expr, elements: &[Value], environment: Environment) -> Result<bool> {
-    if is_symbolic(set, environment, &mut 0) {
+    if validate_set(set, environment)? {
         return test_all(elements, |it| contains_symbolically(set, it, environment));
     }
     contains_all_explicitly(set, elements, environment)
 }
 
 fn contains_symbolically(set: &Expr, value: &Value, environment: Environment) -> Result<bool> {
-    let contains = |set: &Expr, value: &Value| contains_value(set, value, environment);
+    let contains = |set: &Expr, value: &Value| contains_validated(set, value, environment);
     let reject_kind = |expected| match value {
         Value::Model(name) if name.get_model_type().is_none() => Ok(false),
         _ => Err(value.report_expected(expected)),
     };
-    let visit = |body: &Expr, inner: Environment| contains_value(body, value, inner);
+    let visit = |body: &Expr, inner: Environment| contains_validated(body, value, inner);
     if let Some(result) = enter_selection(set, environment, visit) {
         return result;
     }
@@ -229,12 +235,12 @@ fn is_in_some_member(sets: &Expr, value: &Value, environment: Environment) -> Re
         ExprKind::Builtin(Builtin::SetLiteral, members) => contains_in_any(
             members
                 .iter()
-                .map(|set| contains_value(set, value, environment)),
+                .map(|set| contains_validated(set, value, environment)),
         ),
         ExprKind::Binder(Binder::Map, bounds, set) => {
             let sets = evaluate_bounds(bounds, environment)?;
             visit_bindings(bounds, &sets, environment, &mut |it| {
-                contains_value(set, value, it)
+                contains_validated(set, value, it)
             })
         }
         _ => test_any(evaluate_set(sets, environment)?.iter(), |set| {
@@ -257,7 +263,7 @@ pub fn select_elements(
         }
         elements => (elements?, right),
     };
-    let filter_elements = match is_symbolic(filter, environment, &mut 0) {
+    let filter_elements = match validate_set(filter, environment)? {
         true => None,
         false => Some(evaluate_set(filter, environment)?),
     };
@@ -275,6 +281,7 @@ pub fn select_elements(
 }
 
 pub fn is_finite_set(set: &Expr, environment: Environment) -> Result<bool> {
+    validate_set(set, environment)?;
     enter_selection(set, environment, is_finite_set).unwrap_or_else(|| match &set.kind {
         ExprKind::Builtin(Builtin::Nat | Builtin::Int | Builtin::StringSet, _) => Ok(false),
         ExprKind::Builtin(Builtin::SeqSet, operands) => {

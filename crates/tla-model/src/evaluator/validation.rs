@@ -1,0 +1,119 @@
+//! Finds the errors in a set that is not enumerated. As in TLC, they do not depend on which
+//! elements are tested.
+
+use fleetcheck_tla::{Binder, Builtin};
+
+use super::binders::{self, Bounds};
+use super::membership::open_element;
+use super::{Evaluator, calls};
+use crate::code::{Code, Node, NodeKind};
+use crate::fault::{Fallible, Fault};
+use crate::value::Kind;
+
+/// Evaluates the operands of the constructors of `set`, if it is symbolic.
+#[inline]
+pub(super) fn validate_set(evaluator: &mut Evaluator, set: &Node) -> Fallible<()> {
+    if set.is_symbolic {
+        validate_operand(evaluator, set)?;
+    }
+    Ok(())
+}
+
+/// Evaluates the sets of `bounds`, whose elements are not needed.
+pub(super) fn validate_bounds(evaluator: &mut Evaluator, bounds: &Bounds) -> Fallible<()> {
+    for (_, set) in bounds {
+        if set.is_symbolic {
+            validate_operand(evaluator, set)?;
+        } else {
+            let set = evaluator.evaluate_lazily(set)?;
+            open_element(evaluator, set, Kind::Set)?.ok_or(Fault::Evaluation)?;
+        }
+    }
+    Ok(())
+}
+
+/// Returns whether TLC lists the elements of `set`, and so applies a filter to all of them.
+fn validate_operand(evaluator: &mut Evaluator, set: &Node) -> Fallible<bool> {
+    if !set.is_symbolic {
+        return validate_value(evaluator, set);
+    }
+    if let NodeKind::Cached(cell, body) = &set.kind {
+        if let Some(result) = evaluator.validations[*cell] {
+            return result;
+        }
+        let result = validate_operand(evaluator, body);
+        evaluator.validations[*cell] = (result != Err(Fault::Stopped)).then_some(result);
+        return result;
+    }
+    if let Some(inner) = evaluator.find_inner_node(set)? {
+        return validate_operand(evaluator, inner);
+    }
+    match &set.kind {
+        NodeKind::Builtin(Builtin::Range, limits) => {
+            for limit in limits {
+                let limit = evaluator.evaluate(limit)?;
+                evaluator.get_store().get_integer(limit)?;
+            }
+            Ok(true)
+        }
+        NodeKind::Builtin(
+            builtin @ (Builtin::Union | Builtin::Intersection | Builtin::Difference),
+            operands,
+        ) => {
+            let is_left_listed = validate_operand(evaluator, &operands[0])?;
+            let is_right_listed = validate_operand(evaluator, &operands[1])?;
+            match (builtin, is_left_listed, is_right_listed) {
+                // TLC tests every listed element against the other operand.
+                (Builtin::Intersection, false, true)
+                | (Builtin::Intersection | Builtin::Difference, true, false) => {
+                    validate_value(evaluator, set)
+                }
+                _ => Ok(is_left_listed && is_right_listed),
+            }
+        }
+        NodeKind::Builtin(Builtin::BigUnion, operands) => {
+            match &evaluator.resolve_node(&operands[0], |_| true)?.kind {
+                NodeKind::Binder(Binder::Map, bounds, body) => {
+                    binders::find_binding(evaluator, bounds, &mut |evaluator| {
+                        validate_operand(evaluator, body).map(|_| false)
+                    })
+                }
+                NodeKind::Builtin(_, members) => validate_all(evaluator, members),
+                _ => unreachable!("the compiler marks only these unions as symbolic"),
+            }
+        }
+        NodeKind::Binder(Binder::Filter, bounds, _) => {
+            Ok(validate_operand(evaluator, &bounds[0].1)? && validate_value(evaluator, set)?)
+        }
+        NodeKind::Builtin(_, operands) | NodeKind::Product(_, operands) => {
+            validate_all(evaluator, operands)
+        }
+        _ => validate_value(evaluator, set),
+    }
+}
+
+fn validate_all(evaluator: &mut Evaluator, operands: &[Code]) -> Fallible<bool> {
+    for operand in operands {
+        validate_operand(evaluator, operand)?;
+    }
+    Ok(false)
+}
+
+/// Evaluates `node`. It may exceed a limit of the checker, or be a literal such as `{1, "a"}`.
+fn validate_value(evaluator: &mut Evaluator, node: &Node) -> Fallible<bool> {
+    let fault = match evaluator.attempt_evaluation(|evaluator| evaluator.evaluate_lazily(node)) {
+        Ok(_) => return Ok(true),
+        Err(fault) if evaluator.is_recoverable(fault) => fault,
+        Err(fault) => return Err(fault),
+    };
+    let node = evaluator.resolve_node(node, |_| true)?;
+    if let NodeKind::Builtin(Builtin::SetLiteral, members) = &node.kind {
+        return validate_all(evaluator, members);
+    }
+    let outcome = if fault.is_limit() {
+        Ok(false)
+    } else {
+        Err(fault)
+    };
+    calls::enter_thunk(evaluator, node, validate_operand).unwrap_or(outcome)
+}

@@ -117,14 +117,21 @@ fn generate_batch(seed: u64) -> Vec<u8> {
 fn check_batch(input: &[u8]) -> String {
     let (&selector, replacement) = input.split_first().unwrap_or((&0, &[]));
     let mut cluster = start_search(selector);
-    let report = compute_edited_round(&cluster, |batch| *batch = replacement.to_vec());
+    let mut is_changed = false;
+    let report = compute_edited_round(&cluster, |batch| {
+        is_changed = batch != replacement;
+        *batch = replacement.to_vec();
+    });
     let result = report.and_then(|report| {
         assert_eq!(cluster.close_round(&report).unwrap(), None);
         cluster.finish_search()
     });
     match &result {
         Ok(summary) => assert_same_result(summary, &EXPECTED),
-        Err(error) => assert!(matches!(error, EngineError::Internal(_)), "{error}"),
+        Err(error) => assert!(
+            is_changed && matches!(error, EngineError::Internal(_)),
+            "{error}"
+        ),
     }
     describe_acceptance(result.is_ok())
 }

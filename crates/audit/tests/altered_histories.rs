@@ -126,6 +126,7 @@ fn accepts_the_violation_of_a_walk_only_after_a_cancellation() {
         for index in [WAIT, STATUS] {
             let output = &mut get_response(history, index).output;
             output["violation"]["is_shortest"] = json!(false);
+            output["simulation"] = json!({ "seed": 0 });
             output["states"] = json!(3);
         }
     };
@@ -140,6 +141,10 @@ fn accepts_the_violation_of_a_walk_only_after_a_cancellation() {
     };
     assert_rejected(Promise::SameResult, announce_violation);
     assert_eq!(list_violated_promises(cancel_announced_run), []);
+    assert_rejected(Promise::SameResult, |history| {
+        cancel_announced_run(history);
+        get_response(history, WAIT).output["simulation"] = json!(null);
+    });
     assert_rejected(Promise::ScheduleReplays, |history| {
         cancel_announced_run(history);
         get_response(history, REPLAY).output["outcome"] = json!("gone");

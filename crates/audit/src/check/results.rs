@@ -102,7 +102,8 @@ fn check_result(
     // A cancelled run saves the violation that its random walks have announced. Its schedule must
     // replay like any other.
     let violation = &output["violation"];
-    if is_cancelled && violation["is_shortest"] == false && violation["schedule"].is_string() {
+    let is_from_walk = violation["is_shortest"] == false && output["simulation"].is_object();
+    if is_cancelled && is_from_walk && violation["schedule"].is_string() {
         fields.retain(|field| ANNOUNCEMENT_FIELDS.contains(field));
     }
     if !fields.is_empty() {

@@ -8,6 +8,26 @@ use crate::support::{OUTBOX, SMALL, Sandbox, TINY, remove_leadsto};
 
 const OUTBOX_TLA: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../models/Outbox.tla");
 
+/// A search on sets cannot check the fairness in the refinement of `Outbox.tla`.
+const DELIVERY: &str = "---- MODULE Delivery ----
+EXTENDS Outbox
+IsDelivered == \\A u \\in Updates : u \\in submitted ~> applied[u] = 1
+====";
+
+/// Writes [`DELIVERY`] and its configuration, and returns the arguments that select them.
+fn write_delivery(sandbox: &Sandbox) -> String {
+    let config = std::fs::read_to_string(OUTBOX_TLA.replace(".tla", ".cfg")).unwrap();
+    sandbox.write_file("Delivery.tla", DELIVERY);
+    sandbox.write_file(
+        "Delivery.cfg",
+        config.replace("IsExactlyOnce", "IsDelivered"),
+    );
+    format!(
+        "Delivery.tla --library {}",
+        OUTBOX_TLA.trim_end_matches("Outbox.tla")
+    )
+}
+
 /// The name of a step without its space, the minimum level, and the indexes of the workers to kill.
 type Fault<'a> = (&'a str, u32, &'a [usize]);
 
@@ -112,6 +132,24 @@ fn killing_a_worker_during_a_fixpoint_that_holds_changes_nothing() {
     for (arguments, space) in [(&*murphi, "flat"), (&murphi, "sets"), (OUTBOX_TLA, "flat")] {
         let faults: [Fault; 1] = [("fairness-fixpoint", 0, &[1])];
         check_faults(&Sandbox::new(OUTBOX), (arguments, 0), space, 3, &faults);
+    }
+}
+
+#[test]
+fn killing_workers_during_the_liveness_phase_of_tla_on_sets_changes_nothing() {
+    let faults: [Fault; 3] = [
+        ("liveness-graph", 0, &[3]),
+        ("fairness-fixpoint", 0, &[1]),
+        ("counterexample", 0, &[0]),
+    ];
+    for (scans_outbox, exit_code, faults) in [("TRUE", 0, &faults[..2]), ("FALSE", 1, &faults[..])]
+    {
+        let sandbox = Sandbox::new("");
+        let arguments = format!(
+            "{} --const ScanOutbox={scans_outbox}",
+            write_delivery(&sandbox)
+        );
+        check_faults(&sandbox, (&arguments, exit_code), "sets", 5, faults);
     }
 }
 

@@ -130,7 +130,7 @@ impl World {
     /// Runs `scenario` until each client is told an outcome, or until its deadline.
     pub fn run_scenario(scenario: Scenario) -> Self {
         // The growth of visited sets draws from the generator of this thread.
-        fastrand::seed(0);
+        fastrand::seed(scenario.seed);
         let mut world = Self::new(scenario);
         while world.unfinished_count > 0 && world.now < world.scenario.deadline {
             let ((time, _), event) = world.events.pop_first().expect("ticks never end");

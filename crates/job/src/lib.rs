@@ -38,7 +38,7 @@ pub use fleetcheck_frontend::{
 };
 pub use fleetcheck_simulation::{DEFAULT_MAX_DEPTH, WalkOptions, WalkStrategy};
 pub use fleetcheck_tla::{collect_imports, find_module_path};
-pub use job::{Job, prepare, prepare_until, validate_spec};
+pub use job::{Job, prepare, prepare_until, validate_spec, validate_until};
 pub use replay::{ReplayLimits, replay_schedule, validate_log};
 pub use resources::*;
 pub use result::*;

@@ -11,7 +11,8 @@ const FIXTURES: &str = concat!(
     env!("CARGO_MANIFEST_DIR"),
     "/tests/fixtures/tla-regressions"
 );
-const ENDLESS_SITES: [&str; 6] = [
+const ENDLESS_SITES: [&str; 7] = [
+    "load",
     "assume",
     "init",
     "first_step",

@@ -63,6 +63,7 @@ impl SourceModel for TlaSource {
     fn lower_model(&self, request: &LowerRequest, stop: &StopFlag) -> Result<Lowered, SourceError> {
         let checked = &self.0;
         checked.check_assumptions(stop)?;
+        #[allow(clippy::needless_update, reason = "tests add fields")]
         let options = LoweringOptions {
             checks_liveness: request.checks_liveness,
             uses_symmetry: request.uses_symmetry,

@@ -50,9 +50,10 @@ pub fn apply_config(
     let interpreter = &Interpreter::with_stop_flag(specification, stop.clone());
     let mut decomposer = Decomposer::new(specification, interpreter);
     let only_checks_assumptions = specification.variables.is_empty()
-        && config.list_formula_names().count() == config.postconditions.len();
+        && config.list_formula_names().count()
+            == config.postconditions.len() + config.specification.iter().count();
     let behavior = match (&config.specification, &config.init, &config.next) {
-        (None, None, None) if only_checks_assumptions => None,
+        (_, None, None) if only_checks_assumptions => None,
         (Some(name), None, None) => {
             Some(decomposer.split_specification(formulas[&name.text].clone())?)
         }

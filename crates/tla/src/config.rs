@@ -66,6 +66,8 @@ pub(crate) struct Override {
 #[derive(Debug)]
 pub(crate) enum Replacement {
     Value(Value),
+    /// `name(arguments) = value`.
+    Item(Vec<Value>, Value),
     Definition(Name),
 }
 
@@ -156,14 +158,28 @@ fn parse_name(cursor: &mut Cursor) -> Result<Name> {
     Ok(name)
 }
 
+/// Parses a name, or the symbol of an operator.
+fn parse_operator_name(cursor: &mut Cursor) -> Result<Name> {
+    match cursor.peek_symbol(0) {
+        "" => parse_name(cursor),
+        operator => Ok(cursor.take_name(operator)),
+    }
+}
+
 fn parse_override(cursor: &mut Cursor, symbols: &mut SymbolTable) -> Result<Override> {
-    let name = match cursor.peek_symbol(0) {
-        "" => parse_name(cursor)?,
-        operator => cursor.take_name(operator),
-    };
-    if cursor.peek_symbol(0) == "(" {
-        let feature = "a value for an operator with arguments";
-        return Err(Diagnostic::unsupported(name.span, feature));
+    let name = parse_operator_name(cursor)?;
+    if cursor.accept_symbol("(") {
+        let arguments = parse_values(cursor, symbols, ")")?;
+        cursor.advance();
+        cursor.expect_symbol("=")?;
+        let replacement = Replacement::Item(arguments, parse_value(cursor, symbols)?);
+        cursor.accept_symbol(",");
+        return Ok(Override {
+            name,
+            module: None,
+            is_required: false,
+            replacement,
+        });
     }
     let is_value = cursor.accept_symbol("=");
     if !is_value && !cursor.accept_symbol("<-") {
@@ -176,7 +192,7 @@ fn parse_override(cursor: &mut Cursor, symbols: &mut SymbolTable) -> Result<Over
     }
     let replacement = match is_value {
         true => Replacement::Value(parse_value(cursor, symbols)?),
-        false => Replacement::Definition(parse_name(cursor)?),
+        false => Replacement::Definition(parse_operator_name(cursor)?),
     };
     cursor.accept_symbol(",");
     Ok(Override {
@@ -185,6 +201,22 @@ fn parse_override(cursor: &mut Cursor, symbols: &mut SymbolTable) -> Result<Over
         is_required: !is_value,
         replacement,
     })
+}
+
+/// Parses a list with commas, and leaves the cursor at `terminator`.
+fn parse_values(
+    cursor: &mut Cursor,
+    symbols: &mut SymbolTable,
+    terminator: &str,
+) -> Result<Vec<Value>> {
+    let mut values = Vec::new();
+    while cursor.peek_symbol(0) != terminator {
+        if !values.is_empty() {
+            cursor.expect_symbol(",")?;
+        }
+        values.push(cursor.parse_nested(|cursor| parse_value(cursor, symbols))?);
+    }
+    Ok(values)
 }
 
 fn parse_value(cursor: &mut Cursor, symbols: &mut SymbolTable) -> Result<Value> {
@@ -205,14 +237,7 @@ fn parse_value(cursor: &mut Cursor, symbols: &mut SymbolTable) -> Result<Value> 
         }
         TokenKind::Symbol("{") => {
             cursor.advance();
-            let mut elements = Vec::new();
-            while cursor.peek_symbol(0) != "}" {
-                if !elements.is_empty() {
-                    cursor.expect_symbol(",")?;
-                }
-                elements.push(cursor.parse_nested(|cursor| parse_value(cursor, symbols))?);
-            }
-            Value::create_set(elements)
+            Value::create_set(parse_values(cursor, symbols, "}")?)
         }
         _ => {
             let expected = "a 32-bit integer, a string, a model value or a set";

@@ -14,7 +14,9 @@ use crate::modules::{ModuleFinder, ModuleSet};
 use crate::pluscal::check_translations;
 use crate::resolve::{Formulas, resolve_modules};
 use crate::rewrite::{find_alias, inline_aliases};
-use crate::search_values::{assign_level_variable, check_postconditions, declare_level};
+use crate::search_values::{
+    assign_level_variable, check_constants, check_postconditions, declare_level,
+};
 use crate::source::is_builtin_source;
 use crate::syntax::ast::Name;
 use crate::{Diagnostic, ErrorKind, Result, SourceFile, Span, Specification};
@@ -134,6 +136,7 @@ fn fill_specification(
     specification.name = module_set.root_name.clone();
     let mut formulas = resolve_modules(specification, &module_set, &config)?;
     simplify_definitions(specification, &mut formulas);
+    check_constants(specification)?;
     let has_level = declare_level(specification, &config, &formulas);
     if has_level {
         simplify_definitions(specification, &mut formulas);

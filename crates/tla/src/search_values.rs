@@ -126,6 +126,28 @@ pub(crate) fn check_postconditions(specification: &Specification) -> Result<()> 
     Ok(())
 }
 
+/// Refuses a replacement of a constant that reads a value of the search.
+pub(crate) fn check_constants(specification: &Specification) -> Result<()> {
+    let ids = specification.find_builtin_definitions("TLCGet");
+    let is_search_value = |node: &Expr| {
+        matches!(
+            get_key(node, &ids),
+            Some("level" | "diameter" | "distinct" | "generated" | "queue")
+        )
+    };
+    for &id in &specification.constants {
+        let definition = &specification.definitions[id];
+        if definition.parameters.is_empty()
+            && let Some(node) = specification.find_used_node([&definition.body], is_search_value)
+        {
+            let name = &definition.name;
+            let message = format!("the replacement of the constant `{name}` depends on the search");
+            return Err(Diagnostic::invalid(node.span, message));
+        }
+    }
+    Ok(())
+}
+
 /// Turns `TLCGet("level")` into a new last variable, if the search uses it. Returns whether it does.
 pub(crate) fn declare_level(
     specification: &mut Specification,

@@ -190,12 +190,16 @@ impl fmt::Display for Value {
             Self::Function(function) => {
                 if let Some(names) = function.get_field_names() {
                     let fields = names.iter().zip(&function.values);
-                    let mut fields = fields.map(|(name, value)| format!("{name} |-> {value}"));
-                    return write!(formatter, "[{}]", fields.join(", "));
+                    let fields = fields.format_with(", ", |(name, value), write| {
+                        write(&format_args!("{name} |-> {value}"))
+                    });
+                    return write!(formatter, "[{fields}]");
                 }
                 let pairs = function.keys.iter().zip(&function.values);
-                let mut pairs = pairs.map(|(key, value)| format!("{key} :> {value}"));
-                write!(formatter, "({})", pairs.join(" @@ "))
+                let pairs = pairs.format_with(" @@ ", |(key, value), write| {
+                    write(&format_args!("{key} :> {value}"))
+                });
+                write!(formatter, "({pairs})")
             }
         }
     }

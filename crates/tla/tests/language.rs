@@ -190,6 +190,16 @@ fn an_invalid_module_is_refused_at_its_line() {
 }
 
 #[test]
+fn a_substituted_parameter_cannot_be_overridden() {
+    expect_error(
+        "One == 1\nTwo == 2\nI == INSTANCE Other WITH N <- One",
+        "CONSTANT N <- [Other] Two",
+        ErrorKind::Invalid,
+        &["no module `Other` defines `N`"],
+    );
+}
+
+#[test]
 fn an_invalid_configuration_is_refused_at_its_line() {
     let body = "VARIABLE x\nInit == x = 0\nNext == x' = x\nNever == FALSE\nF(a) == a";
     let cases = [

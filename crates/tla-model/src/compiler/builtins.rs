@@ -5,7 +5,7 @@ use itertools::Itertools;
 
 use super::Compiler;
 use super::environment::{Binding, Context, Entries, Environment, Operator};
-use super::nodes::{create_builtin, create_node, create_unchanged};
+use super::nodes::{create_builtin, create_changed, create_node, create_unchanged};
 use crate::code::{Code, NodeKind};
 
 pub(super) fn compile_builtin<'a>(
@@ -80,7 +80,7 @@ pub(super) fn compile_action_builtin<'a>(
             )
         }
         Prime => compile(0, primed)?,
-        Unchanged => create_unchanged(&compile(0, context)?, &compile(0, primed)?, false),
+        Unchanged => create_unchanged(&compile(0, context)?, &compile(0, primed)?),
         Enabled => create_builtin(
             Enabled,
             [compile(0, get_enabled_context(context, operands))?],
@@ -95,7 +95,7 @@ pub(super) fn compile_action_builtin<'a>(
         MappedVariable => compile(0, context)?,
         Compose => {
             let create_context = |index| Context {
-                step_id: (last_step_id + index) << 16,
+                step_id: (last_step_id + index) << Context::DEPTH_BITS,
                 ..context
             };
             create_builtin(
@@ -108,11 +108,11 @@ pub(super) fn compile_action_builtin<'a>(
         }
         ActionOrStutter | ActionAndChange => {
             let action = compile(0, context)?;
-            let subscript = create_unchanged(
-                &compile(1, context)?,
-                &compile(1, primed)?,
-                *builtin == ActionAndChange,
-            );
+            let (old, new) = (compile(1, context)?, compile(1, primed)?);
+            let subscript = match builtin {
+                ActionOrStutter => create_unchanged(&old, &new),
+                _ => create_changed(&old, &new, context.is_under_enabled()),
+            };
             match builtin {
                 // A subscript that cannot be compared is an error only if the action is false.
                 ActionOrStutter => {

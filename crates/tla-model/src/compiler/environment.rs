@@ -19,6 +19,15 @@ pub struct Context {
     pub instance: Option<usize>,
 }
 
+impl Context {
+    /// The low bits of `step_id`, which count the enclosing `ENABLED` operators.
+    pub const DEPTH_BITS: u32 = 16;
+
+    pub fn is_under_enabled(self) -> bool {
+        self.step_id.trailing_zeros() < Self::DEPTH_BITS
+    }
+}
+
 /// An expression with parameters, in the environment of its free locals.
 #[derive(Clone)]
 pub struct Operator<'a> {

@@ -197,34 +197,57 @@ pub fn create_cached(routines: &mut Routines, node: Code) -> Code {
     create_node(NodeKind::Cached(routines.cell_count - 1, node))
 }
 
-/// Creates `UNCHANGED` of an expression, which is given without and with a prime, or the negation.
-pub fn create_unchanged(old: &Code, new: &Code, is_negated: bool) -> Code {
-    fn add_conjuncts(old: &Code, new: &Code, variables: &mut Vec<usize>, others: &mut Vec<Code>) {
+/// The components of a subscript.
+#[derive(Default)]
+struct Subscript {
+    variables: Vec<usize>,
+    /// Each other component with and without a prime.
+    expressions: Vec<[Code; 2]>,
+}
+
+impl Subscript {
+    fn add_components(mut self, old: &Code, new: &Code) -> Self {
         match (&remove_caches(old).kind, &remove_caches(new).kind) {
             (NodeKind::Variable(variable), new) if !matches!(new, NodeKind::Primed(other) if other != variable) => {
-                variables.push(*variable)
+                self.variables.push(*variable)
             }
             (NodeKind::Record(_, old_items), NodeKind::Record(_, new_items)) => {
-                for (old, new) in old_items.iter().zip(new_items) {
-                    add_conjuncts(old, new, variables, others);
-                }
+                let items = old_items.iter().zip(new_items);
+                return items.fold(self, |it, (old, new)| it.add_components(old, new));
             }
-            _ => others.push(create_builtin(Builtin::Equal, [new.clone(), old.clone()])),
+            _ => self.expressions.push([new.clone(), old.clone()]),
         }
+        self
     }
-    let (mut variables, mut conjuncts) = (Vec::new(), Vec::new());
-    add_conjuncts(old, new, &mut variables, &mut conjuncts);
-    if is_negated {
-        let is_changed = create_builtin(Builtin::Not, [create_builtin(Builtin::And, conjuncts)]);
-        return create_builtin(
-            Builtin::Or,
-            [create_node(NodeKind::Changed(variables)), is_changed],
-        );
+
+    fn list_equalities(&self) -> Vec<Code> {
+        let pairs = self.expressions.iter().cloned();
+        pairs.map(|it| create_builtin(Builtin::Equal, it)).collect()
     }
-    let unchanged = create_node(NodeKind::Unchanged(variables));
+}
+
+/// Creates `UNCHANGED` of an expression, which is given without and with a prime.
+pub fn create_unchanged(old: &Code, new: &Code) -> Code {
+    let subscript = Subscript::default().add_components(old, new);
+    let mut conjuncts = subscript.list_equalities();
+    let unchanged = create_node(NodeKind::Unchanged(subscript.variables));
     if conjuncts.is_empty() {
         return unchanged;
     }
     conjuncts.insert(0, unchanged);
     create_builtin(Builtin::And, conjuncts)
+}
+
+/// Creates the negation of [`create_unchanged`]. A component that changes does not hide an error in
+/// another. Under `ENABLED` the primed components need no value, since variables may be unassigned.
+pub fn create_changed(old: &Code, new: &Code, is_under_enabled: bool) -> Code {
+    let subscript = Subscript::default().add_components(old, new);
+    let are_equal = create_builtin(Builtin::And, subscript.list_equalities());
+    let disjuncts = [
+        create_node(NodeKind::Changed(subscript.variables)),
+        create_builtin(Builtin::Not, [are_equal]),
+    ];
+    let required = (subscript.expressions.iter()).flat_map(|it| &it[is_under_enabled.into()..]);
+    let checks = required.map(|it| create_builtin(Builtin::NotEqual, [it.clone(), it.clone()]));
+    create_builtin(Builtin::Or, Vec::from_iter(checks.chain(disjuncts)))
 }

@@ -169,7 +169,7 @@ pub fn apply_update(
     })
 }
 
-fn evaluate_primed(expression: &Expr, environment: Environment) -> Result<Value> {
+pub fn evaluate_primed(expression: &Expr, environment: Environment) -> Result<Value> {
     evaluate(
         expression,
         environment.with_context(&environment.context.prime()),

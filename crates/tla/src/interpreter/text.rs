@@ -69,12 +69,10 @@ pub fn print_message(message: &Expr, value: &Expr, environment: Environment) -> 
     {
         let line =
             match is_builtin_source(&evaluator.specification.sources[value.span.file as usize]) {
-                true => message.to_string(),
-                false => format!("{message}  {result}"),
+                true => abbreviate_text(message, MAX_LINE_CHARACTERS),
+                false => abbreviate_text(format_args!("{message}  {result}"), MAX_LINE_CHARACTERS),
             };
-        output
-            .lines
-            .insert(abbreviate_text(line, MAX_LINE_CHARACTERS));
+        output.lines.insert(line);
     }
     Ok(result)
 }

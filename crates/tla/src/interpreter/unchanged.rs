@@ -2,7 +2,7 @@
 
 use super::actions::{Continuation, assign_variable};
 use super::evaluator::Environment;
-use super::expressions::{evaluate, is_unchanged, test_any};
+use super::expressions::{evaluate, evaluate_primed, is_unchanged, test_any};
 use crate::{Builtin, Expr, ExprKind, Result};
 
 pub fn solve_unchanged(
@@ -49,15 +49,38 @@ fn solve_all_unchanged(
 }
 
 /// Whether `subscript` changes. Under `ENABLED`, a variable that the action leaves open can.
+/// A component that changes does not hide an error in another.
 pub fn can_change(subscript: &Expr, environment: Environment) -> Result<bool> {
+    validate_components(subscript, environment)?;
+    has_changing_component(subscript, environment)
+}
+
+/// Evaluates the components of `subscript` that are no variables.
+fn validate_components(subscript: &Expr, environment: Environment) -> Result<()> {
+    match &subscript.kind {
+        _ if environment.find_next_variable(subscript).is_some() => Ok(()),
+        ExprKind::Builtin(Builtin::Tuple, elements) => {
+            (elements.iter()).try_for_each(|it| validate_components(it, environment))
+        }
+        _ => (environment.enter_body(subscript, validate_components)).unwrap_or_else(|| {
+            evaluate(subscript, environment)?;
+            if !environment.context.is_existential {
+                evaluate_primed(subscript, environment)?;
+            }
+            Ok(())
+        }),
+    }
+}
+
+fn has_changing_component(subscript: &Expr, environment: Environment) -> Result<bool> {
     let next = environment.context.next;
     match &subscript.kind {
         ExprKind::Variable(variable) if next.is_unassigned(*variable) => Ok(true),
         ExprKind::Builtin(Builtin::Tuple, elements) => {
-            test_any(elements, |it| can_change(it, environment))
+            test_any(elements, |it| has_changing_component(it, environment))
         }
         _ => environment
-            .enter_body(subscript, can_change)
+            .enter_body(subscript, has_changing_component)
             .unwrap_or_else(|| Ok(!is_unchanged(subscript, environment)?)),
     }
 }

@@ -1,5 +1,6 @@
 //! Checked access to values of one kind.
 
+use std::fmt::{self, Display, Write};
 use std::sync::Arc;
 
 use crate::{Builtin, Diagnostic, Result, Value};
@@ -7,18 +8,38 @@ use crate::{Builtin, Diagnostic, Result, Value};
 /// Characters of a value that an error message shows.
 const VALUE_CHARACTERS: usize = 120;
 
-/// Cuts `text` after `max_length` characters.
-pub fn abbreviate_text(text: String, max_length: usize) -> String {
-    match text.char_indices().nth(max_length) {
-        Some((length, _)) => format!("{}...", &text[..length]),
-        None => text,
+/// Fails, and so ends the formatting, at the first character beyond its capacity.
+struct BoundedWriter {
+    text: String,
+    free_count: usize,
+}
+
+impl Write for BoundedWriter {
+    fn write_str(&mut self, text: &str) -> fmt::Result {
+        for character in text.chars() {
+            self.free_count = self.free_count.checked_sub(1).ok_or(fmt::Error)?;
+            self.text.push(character);
+        }
+        Ok(())
+    }
+}
+
+/// Formats the first `max_length` characters of `item`, whose whole text may be huge.
+pub fn abbreviate_text(item: impl Display, max_length: usize) -> String {
+    let mut writer = BoundedWriter {
+        text: String::new(),
+        free_count: max_length,
+    };
+    match write!(writer, "{item}") {
+        Ok(()) => writer.text,
+        Err(_) => writer.text + "...",
     }
 }
 
 impl Value {
     /// The value as text for an error message.
     pub fn abbreviate(&self) -> String {
-        abbreviate_text(self.to_string(), VALUE_CHARACTERS)
+        abbreviate_text(self, VALUE_CHARACTERS)
     }
 
     #[cold]

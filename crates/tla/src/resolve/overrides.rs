@@ -5,11 +5,11 @@ use std::collections::{HashMap, HashSet};
 use itertools::Itertools;
 
 use super::references::{apply_binding, forward_parameters, get_qualified_binding};
-use super::scope::{Binding, Scope, Target};
+use super::scope::{Binding, Scope, Target, Visibility};
 use super::{Origin, Resolver};
 use crate::config::{Override, Replacement};
-use crate::syntax::ast::Instance;
-use crate::{Definition, DefinitionId, Diagnostic, Expr, ExprKind, Result, Span};
+use crate::syntax::ast::{Instance, Name};
+use crate::{Builtin, Definition, DefinitionId, Diagnostic, Expr, ExprKind, Result, Span, Value};
 
 pub fn apply_overrides<'a>(resolver: &mut Resolver<'a>, root: &Scope<'a>) -> Result<()> {
     let mut overridden = Vec::new();
@@ -31,12 +31,22 @@ pub fn apply_overrides<'a>(resolver: &mut Resolver<'a>, root: &Scope<'a>) -> Res
         };
         warn_of_unaffected_members(resolver, entry, &targets);
         for id in targets {
+            let is_first_entry = !overridden.contains(&id);
             overridden.push(id);
             resolver.origins[id].is_unassigned_constant = false;
             match &entry.replacement {
                 Replacement::Value(value) => {
                     resolver.specification.definitions[id].body =
                         Expr::new(ExprKind::Constant(value.clone()), entry.name.span);
+                }
+                Replacement::Item(arguments, value) => {
+                    add_item(
+                        resolver,
+                        id,
+                        &entry.name,
+                        (arguments, value),
+                        is_first_entry,
+                    )?;
                 }
                 Replacement::Definition(name) => {
                     redirect_definition(
@@ -59,6 +69,43 @@ pub fn apply_overrides<'a>(resolver: &mut Resolver<'a>, root: &Scope<'a>) -> Res
         let message = format!("the configuration gives the constant `{name}` no value");
         Err(Diagnostic::invalid(resolver.origins[id].span, message))
     })
+}
+
+/// Makes definition `id` a table that maps `arguments` to `value`. As in TLC, the first entry for
+/// the same arguments takes precedence.
+fn add_item(
+    resolver: &mut Resolver,
+    id: DefinitionId,
+    name: &Name,
+    (arguments, value): (&[Value], &Value),
+    is_first_entry: bool,
+) -> Result<()> {
+    let origin = &resolver.origins[id];
+    if *origin.signature != vec![0; arguments.len()] {
+        let (text, count) = (&name.text, arguments.len());
+        let message = format!("`{text}` does not take {count} values as arguments");
+        return Err(Diagnostic::invalid(name.span, message));
+    }
+    let definition = &mut resolver.specification.definitions[id];
+    let create = |kind| Expr::new(kind, name.span);
+    let parameters = &definition.parameters[origin.capture_count..];
+    let tests = parameters.iter().zip(arguments).map(|(&local, argument)| {
+        let operands = [
+            ExprKind::Local(local, Vec::new()),
+            ExprKind::Constant(argument.clone()),
+        ];
+        create(ExprKind::Builtin(
+            Builtin::Equal,
+            operands.map(create).into(),
+        ))
+    });
+    let condition = create(ExprKind::Builtin(Builtin::And, tests.collect()));
+    let arm = (condition, create(ExprKind::Constant(value.clone())));
+    match &mut definition.body.kind {
+        ExprKind::Case(arms, None) if !is_first_entry => arms.push(arm),
+        _ => definition.body = create(ExprKind::Case(vec![arm], None)),
+    }
+    Ok(())
 }
 
 /// Warns if `entry` replaces a member of an unnamed instance, whose own references stay as they are.
@@ -108,11 +155,16 @@ fn find_targets(resolver: &Resolver, root: &Scope, entry: &Override) -> Result<V
     let id = match &entry.module {
         Some(module) => {
             let visible = resolver.module_scopes.get(module.text.as_str());
-            match visible.and_then(|exports| exports.scope.find_binding(&name.text)) {
-                Some(Binding {
-                    target: Target::Definition(id, _),
-                    ..
-                }) => id,
+            let entry = visible.and_then(|exports| exports.scope.entries.get(&name.text));
+            match entry.map(|(binding, visibility)| (&binding.target, visibility)) {
+                // A parameter that an instance substitutes is bound to its substitute.
+                Some((&Target::Definition(id, _), visibility))
+                    if !matches!(visibility, Visibility::Parameter)
+                        || resolver.specification.constants.contains(&id)
+                            && definitions[id].name == name.text =>
+                {
+                    id
+                }
                 _ => {
                     let message = format!("no module `{}` defines `{}`", module.text, name.text);
                     return Err(Diagnostic::invalid(name.span, message));

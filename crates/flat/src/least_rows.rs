@@ -1,5 +1,7 @@
 //! A list of rows that keeps, for each key, the row with the least rank.
 
+use std::borrow::Cow;
+
 use crate::Rows;
 use crate::hash::hash_words;
 use crate::prefetch::prefetch_element;
@@ -11,8 +13,9 @@ const MIN_SLOT_COUNT: usize = 16;
 #[derive(Default)]
 pub struct LeastRows<const RANK_LENGTH: usize> {
     words: Vec<u64>,
-    /// At most half are used.
+    /// At most half are used. Rows are added only once a batch is out of order.
     slots: Vec<u64>,
+    indexed_count: usize,
     /// No row has a greater rank.
     max_rank: Option<[u64; RANK_LENGTH]>,
     /// The index and the hash of each row of a batch that is in use.
@@ -33,33 +36,45 @@ impl<const RANK_LENGTH: usize> LeastRows<RANK_LENGTH> {
         self.words
     }
 
-    /// Adds the `rows` with the indexes `new_rows`, whose keys are distinct and absent. Each other
+    /// Adds the `rows` with the indexes `new_rows`, which are the first of each absent key. Each other
     /// row replaces the one with its key, if there is one and that has a greater rank.
     pub fn merge_rows(&mut self, rows: Rows<&[u64]>, new_rows: &[u32], key_length: usize) {
         let stride = rows.stride;
         let get_row = |index: u32| &rows.words[index as usize * stride..][..stride];
         let get_rank = |row: &[u64]| row.last_chunk::<RANK_LENGTH>().copied();
-        let hash_row = |index| {
-            (
-                index,
-                hash_words(get_row(index)[..key_length].iter().copied()),
-            )
-        };
-        let first_index = self.words.len() / stride;
+        let hash_row = |index, row: &[u64]| (index, hash_words(row[..key_length].iter().copied()));
+        let ranks = rows.words.chunks_exact(stride).map(get_rank);
+        let is_ordered = [self.max_rank].into_iter().chain(ranks).is_sorted();
+        // Rows that stay in order keep their successors in order.
+        let mut new_rows = Cow::from(new_rows);
+        if is_ordered && !new_rows.is_sorted() {
+            new_rows.to_mut().sort_unstable();
+        }
+        rows.gather_rows(&new_rows, &mut self.words);
+        let new_ranks = new_rows.iter().map(|&index| get_rank(get_row(index)));
+        self.max_rank = new_ranks.fold(self.max_rank, Ord::max);
+        if is_ordered {
+            return;
+        }
+        let (words, first_index) = (std::mem::take(&mut self.words), self.indexed_count);
+        self.indexed_count = words.len() / stride;
         reserve_slots(
             &mut self.slots,
-            (2 * (first_index + new_rows.len())).max(MIN_SLOT_COUNT),
+            (2 * self.indexed_count).max(MIN_SLOT_COUNT),
         );
-        self.select_candidates(new_rows.iter().copied().map(hash_row));
-        rows.gather_rows(new_rows, &mut self.words);
-        for (&(index, hash), number) in self.candidates.iter().zip(first_index as u64 + 1..) {
-            let position = find_slot(&self.slots, hash, |_| false);
-            self.slots[position] = hash & HASH_MASK | number;
-            self.max_rank = self.max_rank.max(get_rank(get_row(index)));
+        let mut numbers = first_index as u32 + 1..;
+        for batch in Rows::new(&words[first_index * stride..], stride).split_batches(1) {
+            let rows = batch.words.chunks_exact(stride).zip(&mut numbers);
+            self.select_candidates(rows.map(|(row, number)| hash_row(number, row)));
+            for &(number, hash) in &self.candidates {
+                let position = find_slot(&self.slots, hash, |_| false);
+                self.slots[position] = hash & HASH_MASK | u64::from(number);
+            }
         }
+        self.words = words;
         let (max_rank, indexes) = (self.max_rank, 0..rows.get_row_count() as u32);
         let indexes = indexes.filter(|&index| get_rank(get_row(index)) < max_rank);
-        self.select_candidates(indexes.map(hash_row));
+        self.select_candidates(indexes.map(|index| hash_row(index, get_row(index))));
         let get_start = |slot: u64| (slot as u32 as usize - 1) * stride;
         self.candidates.retain(|&(_, hash)| {
             let slot = self.slots[find_slot(&self.slots, hash, |_| true)];

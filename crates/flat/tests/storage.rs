@@ -41,10 +41,10 @@ fn table_agrees_with_a_hash_set_while_it_grows_widens_and_shrinks() {
             let (batch, words) = (&drawn[first..], drawn[first..].concat());
             let hints = std::iter::repeat(0);
             let rows = table.insert_keys(Rows::new(&words, widths.len()), hints, scratch);
-            let mut inserted = Vec::from_iter(rows.iter().map(|&row| &batch[row as usize]));
-            let mut new = Vec::from_iter(batch.iter().filter(|&key| expected.insert(key.clone())));
-            inserted.sort();
-            new.sort();
+            let (mut inserted, indexes) = (rows.to_vec(), 0..batch.len() as u32);
+            let new =
+                Vec::from_iter(indexes.filter(|&row| expected.insert(batch[row as usize].clone())));
+            inserted.sort_unstable();
             assert_eq!(inserted, new, "seed {seed}");
             for key in batch.iter().step_by(7) {
                 assert_eq!(
@@ -146,13 +146,12 @@ fn each_open_key_keeps_its_row_with_the_least_rank() {
             let (mut words, mut new_rows) = (Vec::new(), Vec::new());
             for index in 0..random.u32(..200) {
                 let key = random.u64(..key_count);
-                let row = [
-                    key % 7,
-                    key << 40,
-                    random.u64(..),
-                    random.u64(..60) + batch,
-                    random.u64(..),
-                ];
+                // The first batches and some later ones are in order.
+                let rank = match batch % 20 < 10 {
+                    true => [70 * (batch / 20) + batch, index.into()],
+                    false => [random.u64(..60) + batch - 10, random.u64(..)],
+                };
+                let row = [key % 7, key << 40, random.u64(..), rank[0], rank[1]];
                 words.extend(row);
                 // The other keys belong to a closed level.
                 if !key.is_multiple_of(3) {

@@ -100,6 +100,30 @@ impl Successors {
         (self.count, rejected.count) = (start + count, rejected.count - count);
     }
 
+    /// Orders the successors by their source, and keeps the order of those of one. The buffers of `spare`
+    /// and `positions` are overwritten.
+    fn sort_by_source(&mut self, source_count: usize, spare: &mut Self, positions: &mut Vec<u32>) {
+        (spare.count, spare.stride) = (self.count, self.stride);
+        let (stride, (transitions, rows)) = (self.stride, self.get_suffix(0));
+        positions.clear();
+        positions.resize(source_count, 0);
+        (transitions.iter()).for_each(|transition| positions[transition.source as usize] += 1);
+        (positions.iter_mut()).fold(0, |start, position| {
+            start + std::mem::replace(position, start)
+        });
+        let (sorted_transitions, sorted_rows) = spare.get_suffix(0);
+        specialize_constant!(stride, STRIDE in 1 | 2 | 3 | 4 | 5 | 6 | 7 | 8 | 9 | 10 => {
+            let stride = if STRIDE == 0 { stride } else { STRIDE };
+            for (transition, row) in transitions.iter().zip(rows.chunks_exact(stride)) {
+                let position = &mut positions[transition.source as usize];
+                sorted_transitions[*position as usize] = *transition;
+                sorted_rows[*position as usize * stride..][..stride].copy_from_slice(row);
+                *position += 1;
+            }
+        });
+        std::mem::swap(self, spare);
+    }
+
     /// Overwrites `changed_bits` with those in which a successor from index `start` on differs from its
     /// source. If `omits_repeats`, it removes those that equal their source or the previous successor
     /// of the same transition, and counts them by rule.
@@ -157,6 +181,7 @@ pub struct SuccessorBuilder {
     /// By rule.
     omitted_counts: Vec<u32>,
     changed_bits: Vec<u64>,
+    positions: Vec<u32>,
     results: Vec<Fallible<bool>>,
     pairs: Vec<u64>,
 }
@@ -179,6 +204,7 @@ impl SuccessorBuilder {
             omits_repeats: false,
             omitted_counts: vec![0; tasks.rules.len()],
             changed_bits: Vec::new(),
+            positions: Vec::new(),
             results: Vec::new(),
             pairs: Vec::new(),
         }
@@ -310,6 +336,15 @@ impl SuccessorBuilder {
             }
         }
         Ok(())
+    }
+
+    /// Puts `kept` in the order of a sequential search, in which the first of equal successors stays.
+    pub fn sort_successors(&mut self, sources: Batch) {
+        (self.kept).sort_by_source(
+            sources.count_rows(),
+            &mut self.excluded,
+            &mut self.positions,
+        );
     }
 
     /// Updates the derived variables of `kept`, and reports the omitted successors.

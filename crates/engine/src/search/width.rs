@@ -38,6 +38,9 @@ const NARROWING_DELAY_FACTOR: u64 = 4;
 /// A search widens when it holds this part of its members' memory, since one shard cannot spill in
 /// parts. It narrows only below half of that.
 const MEMORY_DIVISOR: u64 = 3;
+/// A single shard keeps each level in breadth-first order, in which neighbors use the same cache entries. So
+/// a single thread widens only at this part of its memory, which leaves room for the growth of one level.
+const SEQUENTIAL_MEMORY_DIVISOR: u64 = 12;
 /// Each level reads all spilled visited sets, so a narrow search of more levels would never end. It
 /// keeps its single shard, which may fill the memory.
 const MAX_SPILLED_LEVEL_COUNT: u64 = 4096;
@@ -58,6 +61,8 @@ struct Observation {
     member_count: u64,
     /// The threads of all members, divided by those of the best one.
     thread_ratio: u64,
+    /// The search has one member, and that has one thread.
+    is_sequential: bool,
     /// The charged memory of all members, and the limit of the smallest.
     stored_bytes: u64,
     memory_limit: u64,
@@ -108,6 +113,13 @@ fn select_width(observation: Observation) -> usize {
             usize::from(is_slow && is_divisible || should_spill)
         }
         Storage::Flat if stored_bytes / used_count > capacity => wider,
+        Storage::Flat
+            if width == 0
+                && observation.is_sequential
+                && stored_bytes < observation.memory_limit / SEQUENTIAL_MEMORY_DIVISOR =>
+        {
+            0
+        }
         Storage::Flat if width == 0 => usize::from(
             entry_count >= MIN_WIDE_LEVEL
                 || is_divisible && level_micros >= MIN_SHARED_LEVEL_MICROS,
@@ -162,6 +174,7 @@ pub fn request_width(
         },
         width,
         member_count: balancer.capacities.len() as u64,
+        is_sequential: thread_counts.clone().sum::<u64>() == 1,
         thread_ratio: thread_counts.clone().sum::<u64>() / thread_counts.max()?,
         stored_bytes: load.stored_bytes,
         memory_limit: (balancer.capacities.iter().map(|member| member.memory_limit)).min()?,
@@ -277,6 +290,10 @@ mod tests {
             storage: Storage::SetsWithKey,
             ..observe_level(1, 50, 100_000)
         };
+        let sequential = Observation {
+            is_sequential: true,
+            ..observe_level(0, 5000, 600)
+        };
         let deep = Observation {
             level_count: 50_000,
             search_micros: 3_000_000,
@@ -286,6 +303,8 @@ mod tests {
         let cases = [
             ("narrow levels", observe_level(0, 2500, 600), 0),
             ("a wide level", observe_level(0, 5000, 600), 1),
+            ("on a single thread", sequential, 0),
+            ("whose memory begins to fill", Observation { stored_bytes: 400 << 20, ..sequential }, 1),
             ("expensive states", observe_level(0, 100, 5000), 1),
             ("a single expensive state", observe_level(0, 1, 5000), 0),
             ("one shard fills the memory", fill_memory(observe_level(0, 100, 20)), 1),

@@ -58,8 +58,8 @@ impl KeyTable {
         self.records.get_used_bytes()
     }
 
-    /// Inserts `keys`. Returns, in any order, one
-    /// row index for each key that was new. If a key is too wide, each column grows to at least its
+    /// Inserts `keys`. Returns, in any order, the
+    /// index of the first row of each key that was new. If a key is too wide, each column grows to at least its
     /// `width_hints`.
     pub fn insert_keys<'a>(
         &mut self,

@@ -3,6 +3,7 @@
 use std::cmp::Ordering;
 use std::hash::BuildHasher;
 
+use fleetcheck_flat::prefetch_element;
 use rustc_hash::{FxBuildHasher, FxHashMap};
 
 use super::bit_stream::Encoding;
@@ -52,11 +53,9 @@ impl Dictionary {
         &self.encodings[(code - self.size) as usize]
     }
 
-    /// Reads the encodings of local `codes`, so that their cache misses overlap.
     #[inline]
-    pub fn preload_encodings(&self, codes: impl Iterator<Item = u32>) {
-        let lengths = codes.map(|code| self.encodings[(code - self.size) as usize].len());
-        std::hint::black_box(lengths.sum::<usize>());
+    pub fn prefetch_encoding(&self, code: u32) {
+        prefetch_element(&self.encodings, code.wrapping_sub(self.size) as usize);
     }
 
     pub fn count_local_codes(&self) -> usize {
@@ -94,13 +93,26 @@ impl Dictionary {
         }
     }
 
-    /// Reads what `intern_bytes` will probably read, without a branch on it.
-    #[inline]
-    pub(super) fn preload_bytes(&self, bytes: &[u8]) -> usize {
+    /// Returns the hash of an encoding, and prefetches what `guess_code` reads.
+    #[inline(always)]
+    pub(super) fn prefetch_bytes(&self, bytes: &[u8]) -> u64 {
         let hash = FxBuildHasher.hash_one(bytes);
-        let value = (self.encoding_codes).guess_value(0, &[hash], hash);
-        let index = value.saturating_sub(self.size + 1) as usize;
-        self.encodings.get(index).map_or(0, Encoding::capacity)
+        self.encoding_codes.prefetch_bucket(0, &[hash]);
+        hash
+    }
+
+    /// Returns the probable code of the encoding with `hash`, and prefetches what `has_encoding` reads.
+    #[inline(always)]
+    pub(super) fn guess_code(&self, hash: u64) -> u32 {
+        let code = self.encoding_codes.find_value(0, &[hash]).wrapping_sub(1);
+        self.prefetch_encoding(code);
+        code
+    }
+
+    #[inline(always)]
+    pub(super) fn has_encoding(&self, code: u32, bytes: &[u8]) -> bool {
+        (self.encodings.get(code.wrapping_sub(self.size) as usize))
+            .is_some_and(|it| it[..] == *bytes)
     }
 
     /// Returns the local code of an encoding.

@@ -1,13 +1,17 @@
 //! The working form of states, in which every slot has a code of a fixed width.
 //!
 //! A *row* has the words of the slots, and then an *extension* for each slot whose dictionary has
-//! local codes. A slot's code is the sum of its bits and its extension. Like local codes, rows are
+//! local codes. It is 0 unless the slot is escaped, and otherwise counts the local codes from 1.
+//! Like local codes, rows are
 //! meaningful only on one thread.
 
-use super::codec::write_escape;
-use super::{Bits, Codec};
+use fleetcheck_flat::specialize_constant;
+
+use super::escapes::write_escape;
+use super::{Bits, Codec, Escape};
 use crate::fault::Fault;
 use crate::memo::Inputs;
+use crate::tables::reserve_buffer;
 
 /// An extension gets this many bits more than it needs.
 const SPARE_WIDTH: u32 = 4;
@@ -39,24 +43,23 @@ pub struct RowSlot {
 impl RowSlot {
     #[inline]
     pub fn get_code(&self, row: &[u64]) -> u32 {
-        self.bits.read_code(row) + self.extension.read_code(row)
+        self.bits.read_code(row) + self.extension.read_code(row).saturating_sub(1)
     }
 
     #[inline]
     pub fn set_code(&self, row: &mut [u64], code: u32) -> Result<(), Halt> {
-        let excess = code.saturating_sub(self.escape_code);
-        let width = self.extension.width;
-        if (code >= self.escape_code) & ((width == 0) | (u64::from(excess) >> width != 0)) {
+        let extension = (code + 1).saturating_sub(self.escape_code);
+        if u64::from(extension) >> self.extension.width != 0 {
             return Err(Halt::Narrow);
         }
-        self.bits.write_code(row, code - excess);
-        self.extension.write_code(row, excess);
+        self.bits.write_code(row, code.min(self.escape_code));
+        self.extension.write_code(row, extension);
         Ok(())
     }
 
     #[inline]
     pub fn is_escaped(&self, row: &[u64]) -> bool {
-        self.bits.read_code(row) == self.escape_code
+        self.extension.read_code(row) != 0
     }
 
     /// Sets the bits of the slot in `mask`.
@@ -75,6 +78,8 @@ pub struct EscapeWriter {
     lengths: Vec<u32>,
     /// Each row in which the current slot is escaped, with its code.
     escapes: Vec<(u32, u32)>,
+    /// The union of the extensions of all rows.
+    used_bits: Vec<u64>,
 }
 
 #[derive(Clone)]
@@ -137,18 +142,33 @@ impl RowLayout {
         }
     }
 
-    /// Overwrites `row`. The overflow areas of `state` are decoded in `escapes`.
-    #[inline]
-    pub fn write_row(
+    /// Overwrites `rows`. Each of `states` has `length` words, and their overflow areas are decoded in
+    /// `escapes`.
+    pub fn write_rows(
         &self,
-        state: &[u64],
-        escapes: &[(u32, u32)],
-        row: &mut [u64],
+        states: &[u64],
+        length: usize,
+        escapes: &[Escape],
+        rows: &mut Vec<u64>,
     ) -> Result<(), Halt> {
-        for (index, word) in row.iter_mut().enumerate() {
-            *word = self.state_words.get(index).map_or(0, |&word| state[word]);
+        let stride = self.word_count;
+        rows.clear();
+        rows.resize(states.len() / length * stride, 0);
+        for (index, &word) in self
+            .state_words
+            .iter()
+            .enumerate()
+            .filter(|it| *it.1 < length)
+        {
+            (rows
+                .chunks_exact_mut(stride)
+                .zip(states.chunks_exact(length)))
+            .for_each(|(row, state)| row[index] = state[word]);
         }
-        (escapes.iter()).try_for_each(|&(slot, code)| self.slots[slot as usize].set_code(row, code))
+        escapes.iter().try_for_each(|escape| {
+            let row = &mut rows[escape.row as usize * stride..][..stride];
+            self.slots[escape.slot as usize].set_code(row, escape.code)
+        })
     }
 
     /// Writes `rows` to `states`, whose overflow areas are 0. Returns the rows that do not fit those,
@@ -161,34 +181,41 @@ impl RowLayout {
         states: &mut [u64],
     ) -> Vec<usize> {
         let (length, mut overflows) = (codec.layout.word_count, Vec::new());
+        let EscapeWriter {
+            lengths,
+            escapes,
+            used_bits,
+        } = writer;
+        used_bits.clear();
+        used_bits.resize(self.word_count, 0);
+        specialize_constant!(self.state_words.len(), COUNT in 1 | 2 | 3 | 4 | 5 | 6 | 7 | 8 => {
+            let fixed: [usize; COUNT] = std::array::from_fn(|index| self.state_words[index]);
+            let words = if COUNT == 0 { &self.state_words[..] } else { &fixed };
+            for (state, row) in states.chunks_exact_mut(length).zip(rows.chunks_exact(self.word_count)) {
+                (words.iter().zip(&row[..words.len()])).for_each(|(&word, &bits)| state[word] = bits);
+            }
+        });
         let rows = rows.chunks_exact(self.word_count);
-        for (index, &word) in self.state_words.iter().enumerate() {
-            (states.chunks_exact_mut(length).zip(rows.clone()))
-                .for_each(|(state, row)| state[word] = row[index]);
+        for word in self.state_words.len()..self.word_count {
+            used_bits[word] = rows.clone().fold(0, |bits, row| bits | row[word]);
         }
-        let EscapeWriter { lengths, escapes } = writer;
-        let mut slots = self
-            .extended_slots
-            .iter()
-            .map(|&slot| slot as usize)
+        let slots = self.extended_slots.iter().map(|&slot| slot as usize);
+        let mut slots = slots
+            .filter(|&slot| self.slots[slot].is_escaped(used_bits))
             .peekable();
-        for segment in codec
-            .layout
-            .segments
-            .iter()
-            .filter(|_| !self.extended_slots.is_empty())
-        {
+        for segment in &codec.layout.segments {
             lengths.clear();
-            lengths.resize(rows.len(), 0);
-            escapes.resize(rows.len(), (0, 0));
             while let Some(slot) = slots.next_if(|&slot| slot < segment.slots.end) {
-                let (slot, mut count) = (self.slots[slot], 0);
+                lengths.resize(rows.len(), 0);
+                let (slot, escapes, mut count) =
+                    (self.slots[slot], reserve_buffer(escapes, rows.len()), 0);
                 for (row, index) in rows.clone().zip(0..) {
-                    escapes[count] = (index, slot.get_code(row));
-                    count += usize::from(slot.is_escaped(row));
+                    let extension = slot.extension.read_code(row);
+                    escapes[count] = (index, (slot.escape_code + extension).wrapping_sub(1));
+                    count += usize::from(extension != 0);
                 }
                 let dictionary = &codec.dictionaries[slot.dictionary as usize];
-                dictionary.preload_encodings(escapes[..count].iter().map(|escape| escape.1));
+                (escapes[..count].iter()).for_each(|escape| dictionary.prefetch_encoding(escape.1));
                 for &(row, code) in &escapes[..count] {
                     let (row, area) = (row as usize, segment.overflow_words.clone());
                     let bytes: &mut [u8] =

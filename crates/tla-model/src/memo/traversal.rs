@@ -115,6 +115,20 @@ impl Forest {
         })
     }
 
+    /// Returns the node in `cell`, if it is a fork that `tracer` defers.
+    pub fn find_deferred_fork(
+        &self,
+        cell: usize,
+        inputs: &Inputs,
+        tracer: &impl Tracer,
+    ) -> Option<usize> {
+        let node = Some(self.nodes[cell]).filter(|&node| node >= FIRST_NODE)? as usize;
+        let (header, shapes) = (self.nodes[node], &inputs.codec.layout.shapes);
+        (get_kind(header) == EACH
+            && tracer.defers_elements(shapes[get_operand(header)].slots.clone()))
+        .then_some(node)
+    }
+
     /// Tells `tracer` what decides the elements of the fork `node` whose cells are not empty.
     fn trace_set(&self, node: usize, inputs: &Inputs, tracer: &mut impl Tracer) {
         let shape = get_operand(self.nodes[node]);

@@ -1,96 +1,143 @@
 //! Applies permutations to rows.
+//!
+//! The image of a row is the union of the images of its *chunks*, which are runs of slots. A table per
+//! chunk maps a permutation and the chunk's bits to the bits of that image.
 
+use std::ops::Range;
 use std::sync::Arc;
+
+use fleetcheck_flat::{prefetch_element, specialize_constant};
 
 use super::maps::PermutationMaps;
 use crate::layout::{Codec, Halt, RowLayout};
-use crate::tables::MaskedTable;
+use crate::tables::{Batch, MaskedTable, reserve_buffer};
 use crate::value::functions::permute_value;
 
-const UNKNOWN_IMAGE: u32 = u32::MAX;
+/// A chunk begins with at most this many bits of a state.
+const MAX_CHUNK_WIDTH: u32 = 32;
+/// A chunk is halved if it has more entries than this, plus one per so many lookups.
+const MIN_ENTRY_LIMIT: usize = 1 << 8;
+const LOOKUPS_PER_ENTRY: usize = 64;
+const MAX_ENTRY_LIMIT: usize = 1 << 11;
 
-/// The images of codes, which are computed on demand.
+#[derive(Clone)]
+struct Chunk {
+    slots: Range<usize>,
+    /// The tag is the permutation, and the value is the index of a row of `images`.
+    table: MaskedTable,
+    /// The first row is unused.
+    images: Vec<u64>,
+    lookup_count: usize,
+}
+
+impl Chunk {
+    fn new(slots: Range<usize>, layout: &RowLayout) -> Self {
+        let mut mask = vec![0; layout.word_count];
+        (layout.slots[slots.clone()].iter()).for_each(|slot| slot.add_to_mask(&mut mask));
+        Self {
+            slots,
+            table: MaskedTable::new(&mask),
+            images: vec![0; layout.word_count],
+            lookup_count: 0,
+        }
+    }
+
+    fn should_split(&self) -> bool {
+        let limit = MIN_ENTRY_LIMIT + self.lookup_count / LOOKUPS_PER_ENTRY;
+        self.slots.len() > 1 && self.table.count_entries() > limit.min(MAX_ENTRY_LIMIT)
+    }
+
+    /// The first part ends where the slots reach half of the bits.
+    fn split_slots(&self, layout: &RowLayout) -> [Self; 2] {
+        let get_width =
+            |slot: usize| layout.slots[slot].bits.width + layout.slots[slot].extension.width;
+        let (Range { start, end }, mut width) = (self.slots.clone(), 0);
+        let total: u32 = (start..end).map(get_width).sum();
+        let middle = (start + 1..end).find(|&slot| {
+            width += get_width(slot - 1);
+            2 * width + get_width(slot) >= total
+        });
+        let middle = middle.unwrap_or(end - 1);
+        [start..middle, middle..end].map(|slots| Self::new(slots, layout))
+    }
+}
+
+/// The images of codes and of chunks, which are computed on demand.
 #[derive(Clone)]
 pub struct Permuter {
     pub maps: Arc<PermutationMaps>,
-    /// Per permutation that has been used, the images at [`PermutationMaps::image_starts`].
-    images: Vec<Vec<u32>>,
-    image_count: usize,
-    /// From a permutation and the result of [`create_key`] to the image of a local code, plus 1.
-    local_images: MaskedTable,
-}
-
-#[inline]
-fn create_key(dictionary: u32, code: u32) -> [u64; 1] {
-    [u64::from(dictionary) << 32 | u64::from(code)]
-}
-
-#[cold]
-fn compute_image(
-    maps: &PermutationMaps,
-    codec: &mut Codec,
-    permutation: usize,
-    dictionary: u32,
-    code: u32,
-) -> u32 {
-    let value = codec.dictionaries[dictionary as usize].get_value(code);
-    let image = permute_value(&mut codec.store, maps.list[permutation].permutation, value);
-    (codec.intern_value(dictionary as usize, image))
-        .expect("the dictionary is closed under the group")
+    /// From a permutation, a dictionary and a code to the image of the code, plus 1.
+    code_images: MaskedTable,
+    chunks: Vec<Chunk>,
+    /// The index and the permutation of each row of a batch that changes, and a copy of those rows.
+    moved_rows: Vec<(u32, u32)>,
+    sources: Vec<u64>,
+    values: Vec<u32>,
+    keys: Vec<u64>,
 }
 
 impl Permuter {
-    pub fn new(maps: PermutationMaps) -> Self {
+    pub fn new(maps: PermutationMaps, layout: &RowLayout) -> Self {
+        let (mut chunks, mut start, mut width) = (Vec::new(), 0, 0);
+        for (index, slot) in layout.slots.iter().enumerate() {
+            width += slot.bits.width;
+            if width > MAX_CHUNK_WIDTH {
+                chunks.push(Chunk::new(start..index, layout));
+                (start, width) = (index, slot.bits.width);
+            }
+        }
+        chunks.push(Chunk::new(start..layout.slots.len(), layout));
         Self {
-            images: vec![Vec::new(); maps.list.len()],
-            image_count: 0,
-            local_images: MaskedTable::new(&[u64::MAX]),
             maps: maps.into(),
+            code_images: MaskedTable::new(&[u64::MAX]),
+            chunks,
+            moved_rows: Vec::new(),
+            sources: Vec::new(),
+            values: Vec::new(),
+            keys: Vec::new(),
+        }
+    }
+
+    pub fn adopt_layout(&mut self, layout: &RowLayout) {
+        for chunk in &mut self.chunks {
+            *chunk = Chunk {
+                lookup_count: chunk.lookup_count,
+                ..Chunk::new(chunk.slots.clone(), layout)
+            };
         }
     }
 
     pub fn count_bytes(&self) -> usize {
-        4 * self.image_count + self.local_images.count_bytes()
-    }
-
-    #[inline]
-    fn allocate_images(&mut self, permutation: usize) {
-        if self.images[permutation].is_empty() {
-            self.images[permutation] = vec![UNKNOWN_IMAGE; self.maps.image_count];
-            self.image_count += self.maps.image_count;
-        }
+        let count_bytes = |chunk: &Chunk| chunk.table.count_bytes() + 8 * chunk.images.len();
+        self.code_images.count_bytes() + self.chunks.iter().map(count_bytes).sum::<usize>()
     }
 
     #[inline]
     pub fn permute_code(
         &mut self,
         codec: &mut Codec,
-        permutation: usize,
+        permutation: u32,
         dictionary: u32,
         code: u32,
     ) -> u32 {
-        if code >= codec.dictionaries[dictionary as usize].size {
-            let key = create_key(dictionary, code);
-            if let Some(image) = self
-                .local_images
-                .find_value(permutation as u32, &key)
-                .checked_sub(1)
-            {
-                return image;
-            }
-            let image = compute_image(&self.maps, codec, permutation, dictionary, code);
-            (self.local_images).insert_value(permutation as u32, &key, image + 1);
-            return image;
-        }
-        let Some(start) = self.maps.image_starts[dictionary as usize] else {
+        let size = codec.dictionaries[dictionary as usize].size;
+        if permutation == 0 || code < size && self.maps.is_fixed[dictionary as usize] {
             return code;
-        };
-        self.allocate_images(permutation);
-        let image = &mut self.images[permutation][(start + code) as usize];
-        if *image == UNKNOWN_IMAGE {
-            *image = compute_image(&self.maps, codec, permutation, dictionary, code);
         }
-        *image
+        let key = [u64::from(dictionary) << 32 | u64::from(code)];
+        (self
+            .code_images
+            .find_value(permutation, &key)
+            .checked_sub(1))
+        .unwrap_or_else(|| {
+            let value = codec.dictionaries[dictionary as usize].get_value(code);
+            let mapping = self.maps.list[permutation as usize].permutation;
+            let image = permute_value(&mut codec.store, mapping, value);
+            let image = (codec.intern_value(dictionary as usize, image))
+                .expect("the dictionary is closed under the group");
+            self.code_images.insert_value(permutation, &key, image + 1);
+            image
+        })
     }
 
     /// Applies to each of `rows` its entry of `permutations`.
@@ -101,74 +148,109 @@ impl Permuter {
         permutations: &[u32],
         rows: &mut [u64],
     ) -> Result<(), Halt> {
-        // The cache misses overlap if the entries are read first.
-        for slot in layout
-            .extended_slots
-            .iter()
-            .map(|&slot| &layout.slots[slot as usize])
-        {
-            for (row, &permutation) in rows.chunks_exact(layout.word_count).zip(permutations) {
-                let is_used = slot.is_escaped(row) & (permutation != 0);
-                let key = create_key(slot.dictionary, slot.get_code(row) * u32::from(is_used));
-                (self.local_images).prefetch_bucket(permutation * u32::from(is_used), &key);
-            }
+        let (stride, mut count) = (layout.word_count, 0);
+        let moved_rows = reserve_buffer(&mut self.moved_rows, permutations.len());
+        for (&permutation, row) in permutations.iter().zip(0..) {
+            moved_rows[count] = (row, permutation);
+            count += usize::from(permutation != 0);
         }
-        let mut source = smallvec::SmallVec::<[u64; 16]>::from_elem(0, layout.word_count);
-        for (row, &permutation) in rows.chunks_exact_mut(layout.word_count).zip(permutations) {
-            if permutation != 0 {
+        let sources = reserve_buffer(&mut self.sources, count * stride);
+        specialize_constant!(stride, STRIDE in 1 | 2 | 3 | 4 | 5 | 6 => {
+            let stride = if STRIDE == 0 { stride } else { STRIDE };
+            for (source, &(row, _)) in sources.chunks_exact_mut(stride).zip(&*moved_rows) {
+                let row = &mut rows[row as usize * stride..][..stride];
                 source.copy_from_slice(row);
-                self.permute_row((layout, codec), permutation as usize, &source, row)?;
+                row.fill(0);
             }
+        });
+        let mut index = 0;
+        while let Some(chunk) = self.chunks.get(index) {
+            if chunk.should_split() {
+                let parts = chunk.split_slots(layout);
+                self.chunks.splice(index..=index, parts);
+            }
+            self.find_images(layout, codec, index, count)?;
+            let images = &self.chunks[index].images;
+            specialize_constant!(stride, STRIDE in 1 | 2 | 3 | 4 | 5 | 6 => {
+                let stride = if STRIDE == 0 { stride } else { STRIDE };
+                for (&(row, _), &value) in self.moved_rows[..count].iter().zip(&self.values) {
+                    let row = &mut rows[row as usize * stride..][..stride];
+                    let image = &images[value as usize * stride..][..stride];
+                    row.iter_mut().zip(image).for_each(|(word, bits)| *word |= bits);
+                }
+            });
+            index += 1;
         }
         Ok(())
     }
 
-    /// Overwrites `image`.
-    #[inline(always)]
-    fn permute_row(
+    /// Overwrites `values` with those of chunk `index` in the first `count` sources.
+    fn find_images(
         &mut self,
-        (layout, codec): (&RowLayout, &mut Codec),
-        permutation: usize,
-        row: &[u64],
-        image: &mut [u64],
+        layout: &RowLayout,
+        codec: &mut Codec,
+        index: usize,
+        count: usize,
     ) -> Result<(), Halt> {
-        self.allocate_images(permutation);
-        let (map, images) = (
-            &self.maps.list[permutation],
-            &mut self.images[permutation][..],
+        let (chunk, stride) = (&mut self.chunks[index], layout.word_count);
+        let sources = Batch {
+            words: &self.sources[..count * stride],
+            stride,
+        };
+        let permutations = self.moved_rows[..count].iter().map(|row| row.1);
+        let values = reserve_buffer(&mut self.values, count);
+        chunk.lookup_count += count;
+        chunk.table.guess_values(
+            permutations.zip(sources.iterate_rows()),
+            &mut self.keys,
+            values,
         );
-        for (index, output) in image.iter_mut().enumerate() {
-            let Some(map) = map.words.get(index) else {
-                *output = 0;
-                continue;
-            };
-            let mut word = (map.moves.iter()).fold(0, |word, part| {
-                word | (row[part.source_word as usize] & part.mask).rotate_left(part.rotation)
-            });
-            for part in &map.substitutions {
-                let code = (row[part.source_word as usize] >> part.source_shift) as u32 & part.mask;
-                let entry = &mut images[(part.image_start + code) as usize];
-                if *entry == UNKNOWN_IMAGE {
-                    *entry = match code < codec.dictionaries[part.dictionary as usize].size {
-                        true => {
-                            compute_image(&self.maps, codec, permutation, part.dictionary, code)
-                        }
-                        false => code,
-                    };
-                }
-                word |= u64::from(*entry) << part.shift;
+        for position in 0..count {
+            if self.values[position] == 0 {
+                self.values[position] = self.find_image(layout, codec, index, position)?;
             }
-            *output = word;
-        }
-        for &index in &layout.extended_slots {
-            let slot = &layout.slots[index as usize];
-            if slot.is_escaped(row) {
-                let code =
-                    self.permute_code(codec, permutation, slot.dictionary, slot.get_code(row));
-                let target = self.maps.list[permutation].targets[index as usize];
-                layout.slots[target as usize].set_code(image, code)?;
-            }
+            prefetch_element(
+                &self.chunks[index].images,
+                self.values[position] as usize * stride,
+            );
         }
         Ok(())
+    }
+
+    /// Returns the value of chunk `index` in the source at `position`.
+    #[inline(never)]
+    fn find_image(
+        &mut self,
+        layout: &RowLayout,
+        codec: &mut Codec,
+        index: usize,
+        position: usize,
+    ) -> Result<u32, Halt> {
+        let (permutation, stride) = (self.moved_rows[position].1, layout.word_count);
+        let words = position * stride..(position + 1) * stride;
+        let chunk = &mut self.chunks[index];
+        if let value @ 1.. = chunk
+            .table
+            .find_value(permutation, &self.sources[words.clone()])
+        {
+            return Ok(value);
+        }
+        let mut image = smallvec::SmallVec::<[u64; 16]>::from_elem(0, stride);
+        for slot in chunk.slots.clone() {
+            let (source, target) = (
+                &layout.slots[slot],
+                self.maps.list[permutation as usize].targets[slot],
+            );
+            let code = source.get_code(&self.sources[words.clone()]);
+            let code = self.permute_code(codec, permutation, source.dictionary, code);
+            layout.slots[target as usize].set_code(&mut image, code)?;
+        }
+        let chunk = &mut self.chunks[index];
+        let value = (chunk.images.len() / stride) as u32;
+        chunk.images.extend(image);
+        chunk
+            .table
+            .insert_value(permutation, &self.sources[words], value);
+        Ok(value)
     }
 }

@@ -32,6 +32,11 @@ pub struct Group {
     pub is_direct: bool,
     /// Its root is a fork over a set, and its items are the groups of the elements.
     pub lists_elements: bool,
+    /// Where a root is a fork over a large set, its item is a group that lists the elements. Otherwise
+    /// its own table lists them.
+    pub defers_lists: bool,
+    /// Its table has listed the elements of a fork.
+    pub has_lists: bool,
     /// Its table alone has shown that its predicates hold in all sources of the current expansion.
     pub holds_in_sources: bool,
     pub lookup_count: u64,
@@ -69,7 +74,10 @@ impl Group {
             if lookup_count < MIN_LOOKUPS_PER_MISS * miss_window
                 || self.table.count_entries() > MAX_ENTRY_COUNT
             {
-                (self.is_direct, self.table) = (true, MaskedTable::default());
+                self.is_direct = !self.has_lists;
+                self.defers_lists |= std::mem::take(&mut self.has_lists);
+                self.table = MaskedTable::default();
+                self.holds_in_sources = false;
             }
         }
     }
@@ -77,6 +85,7 @@ impl Group {
     /// Starts again with an empty mask.
     pub fn reset_table(&mut self) {
         (self.is_direct, self.table) = (false, MaskedTable::default());
+        self.holds_in_sources = false;
         (self.window_start, self.miss_count) = (self.lookup_count, 0);
     }
 }
@@ -133,7 +142,12 @@ pub fn regroup_roots(
             Some((_, other, known, union)) => {
                 let mut roots = [&other.roots[..], &group.roots].concat();
                 roots.sort_unstable();
-                (*other, *known) = (Group::new(roots, &union.0), Some(union));
+                let defers_lists = other.defers_lists || group.defers_lists;
+                let group = Group {
+                    defers_lists,
+                    ..Group::new(roots, &union.0)
+                };
+                (*other, *known) = (group, Some(union));
             }
             None => merged.push((group, (count > 0).then_some((mask, count)))),
         }

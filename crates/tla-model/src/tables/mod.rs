@@ -122,8 +122,9 @@ pub struct TaskTables {
     previous: Vec<Firing>,
     /// The rows in which the tables do not decide the current group.
     undecided_rows: Vec<u32>,
-    /// Rows, each with a guess of its value.
-    guesses: Vec<(u32, u32)>,
+    /// Buffers for the lookups of one group.
+    values: Vec<u32>,
+    selected_rows: Vec<u32>,
     keys: Vec<u64>,
     /// The rows of all batches so far.
     row_count: u64,
@@ -155,7 +156,8 @@ impl TaskTables {
             reached: Firings::default(),
             previous: Vec::new(),
             undecided_rows: Vec::new(),
-            guesses: Vec::new(),
+            values: Vec::new(),
+            selected_rows: Vec::new(),
             keys: Vec::new(),
             row_count: 0,
         }
@@ -168,7 +170,7 @@ impl TaskTables {
     pub fn count_bytes(&self) -> usize {
         self.groups.count_bytes()
             + self.reached.count_bytes()
-            + 8 * (self.previous.capacity() + self.guesses.len() + self.keys.len())
+            + 8 * (self.previous.capacity() + self.values.len() + self.keys.len())
     }
 
     /// Counts the rows of `batch`. Returns whether it belongs to the warm-up, which uses no tables.
@@ -294,10 +296,14 @@ impl TaskTables {
         batch: Batch,
     ) -> Result<bool, Halt> {
         let (start, groups) = (self.reached.get_slice().len(), &mut self.groups);
-        let (guesses, count) =
-            select_rows(&groups[id].table, batch, &mut self.keys, &mut self.guesses);
+        let values = reserve_buffer(&mut self.values, batch.count_rows());
+        let queries = batch.iterate_rows().map(|row| (0, row));
+        groups[id]
+            .table
+            .guess_values(queries, &mut self.keys, values);
         let (lookup_count, mut has_groups) = (groups[id].lookup_count, false);
-        for &(row, value) in &guesses[..count] {
+        for &row in select_rows(values, &mut self.selected_rows) {
+            let value = values[row as usize];
             has_groups |= if value != 0 {
                 (groups.item_lists).append_items(value, row, &mut self.reached)
             } else {
@@ -307,7 +313,7 @@ impl TaskTables {
                 record_result(result, row, &mut self.undecided_rows)?
             };
         }
-        groups[id].lookup_count = lookup_count + guesses.len() as u64;
+        groups[id].lookup_count = lookup_count + values.len() as u64;
         while has_groups && self.follow_inner_groups(start, context, batch)? {}
         Ok(has_groups)
     }
@@ -358,21 +364,24 @@ impl TaskTables {
     }
 }
 
-/// Returns one element per row of `batch`, and a count. That many at the start are the rows that may
-/// have items in `table`, each with a guess of its value.
+/// Overwrites the start of `rows` with the indexes of the `values` that may have items, and returns those.
 #[inline(never)]
-fn select_rows<'a>(
-    table: &MaskedTable,
-    batch: Batch,
-    keys: &mut Vec<u64>,
-    guesses: &'a mut Vec<(u32, u32)>,
-) -> (&'a [(u32, u32)], usize) {
-    let (guesses, mut count, mut row) = (reserve_buffer(guesses, batch.count_rows()), 0, 0);
-    table.guess_values(batch.iterate_rows().map(|row| (0, row)), keys, |value| {
-        guesses[count] = (row, value);
-        (count, row) = (count + usize::from(value != NO_ITEMS), row + 1);
-    });
-    (guesses, count)
+fn select_rows<'a>(values: &[u32], rows: &'a mut Vec<u32>) -> &'a [u32] {
+    const BLOCK_LENGTH: usize = 16;
+    let (rows, mut count) = (reserve_buffer(rows, values.len()), 0);
+    for (block, start) in values.chunks(BLOCK_LENGTH).zip((0..).step_by(BLOCK_LENGTH)) {
+        if block
+            .as_array::<BLOCK_LENGTH>()
+            .is_some_and(|it| it.iter().fold(0, |sum, value| sum | value ^ NO_ITEMS) == 0)
+        {
+            continue;
+        }
+        for (&value, row) in block.iter().zip(start..) {
+            rows[count] = row;
+            count += usize::from(value != NO_ITEMS);
+        }
+    }
+    &rows[..count]
 }
 
 /// Makes `row` undecided unless `result` is a success or needs wider rows.

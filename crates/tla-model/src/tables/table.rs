@@ -75,6 +75,32 @@ pub fn reserve_buffer<T: Copy + Default>(buffer: &mut Vec<T>, length: usize) -> 
     &mut buffer[..length]
 }
 
+/// The buckets and the shift of a table with folded keys, which a loop keeps in registers.
+#[derive(Clone, Copy)]
+struct FoldedBuckets<'a>(&'a [[u64; 2]], u32);
+
+impl FoldedBuckets<'_> {
+    #[inline(always)]
+    fn find_home(self, tag: u32, key: u64) -> usize {
+        (hash_words(tag, [key].into_iter()) >> self.1) as usize
+    }
+
+    #[inline(always)]
+    fn prefetch_bucket(self, tag: u32, key: u64) {
+        prefetch_element(self.0, self.find_home(tag, key));
+    }
+
+    /// Searches the first `COUNT` buckets of `key`.
+    #[inline(always)]
+    fn guess_value<const COUNT: usize>(self, tag: u32, key: u64) -> u32 {
+        let buckets = &self.0.as_chunks::<COUNT>().0[self.find_home(tag, key) / COUNT];
+        buckets.iter().fold(0, |value, &[header, stored]| {
+            let difference = stored ^ key | header >> 32 ^ u64::from(tag);
+            value | std::hint::select_unpredictable(difference == 0, header as u32, 0)
+        })
+    }
+}
+
 #[derive(Clone)]
 pub struct MaskedTable {
     parts: Vec<Part>,
@@ -82,6 +108,7 @@ pub struct MaskedTable {
     /// word per part.
     key_length: usize,
     /// Per bucket: the tag and the value in one word, which is 0 if the bucket is free, and the key.
+    /// A search visits its first index exclusive-or 0, 1, 2 and so on, so it begins within a cache line.
     buckets: Vec<u64>,
     /// Turns a hash into the index of a bucket.
     shift: u32,
@@ -162,61 +189,63 @@ impl MaskedTable {
     #[inline(always)]
     pub fn prefetch_bucket(&self, tag: u32, row: &[u64]) -> u64 {
         let key = fold_key(&self.parts, row);
-        prefetch_element(&self.buckets, 2 * self.find_home(tag, [key].into_iter()));
+        self.get_folded_buckets().prefetch_bucket(tag, key);
         key
     }
 
-    /// Like `find_value`, but returns 0 unless the entry is in its first bucket. That needs no branch
+    /// Like `find_value`, but returns 0 unless the entry is in one of its first buckets. That needs no branch
     /// on loaded data. `key` is the result of `prefetch_bucket`.
     #[inline(always)]
     pub fn guess_value(&self, tag: u32, row: &[u64], key: u64) -> u32 {
         match self.key_length {
-            1 => self.guess_folded_key(tag, key),
+            1 => self.get_folded_buckets().guess_value::<2>(tag, key),
             _ => self.find_value(tag, row),
         }
     }
 
-    /// Calls `visit` with the result of `guess_value` for each pair of a tag and a row of `queries`.
-    #[inline(always)]
+    /// Overwrites `values` with the result of `guess_value` for each pair of a tag and a row.
+    #[inline(never)]
     pub fn guess_values<'a>(
         &self,
         queries: impl ExactSizeIterator<Item = (u32, &'a [u64])> + Clone,
         keys: &mut Vec<u64>,
-        mut visit: impl FnMut(u32),
+        values: &mut [u32],
     ) {
         if self.key_length != 1 {
-            return queries.for_each(|(tag, row)| visit(self.find_value(tag, row)));
+            let pairs = values.iter_mut().zip(queries);
+            return pairs.for_each(|(value, (tag, row))| *value = self.find_value(tag, row));
         }
-        let keys = reserve_buffer(keys, queries.len());
+        let (keys, buckets) = (
+            reserve_buffer(keys, queries.len()),
+            self.get_folded_buckets(),
+        );
         specialize_constant!(self.parts.len(), COUNT in 1 | 2 | 3 | 4 | 5 | 6 => {
             let fixed: [Part; COUNT] = std::array::from_fn(|index| self.parts[index]);
             let parts = if COUNT == 0 { &self.parts[..] } else { &fixed };
             if self.buckets.len() <= MAX_CACHED_WORD_COUNT {
-                for (tag, row) in queries {
-                    visit(self.guess_folded_key(tag, fold_key(parts, row)));
+                for (value, (tag, row)) in values.iter_mut().zip(queries) {
+                    *value = buckets.guess_value::<1>(tag, fold_key(parts, row));
                 }
                 return;
             }
             for (key, (tag, row)) in keys.iter_mut().zip(queries.clone()) {
                 *key = fold_key(parts, row);
-                prefetch_element(&self.buckets, 2 * self.find_home(tag, [*key].into_iter()));
+                buckets.prefetch_bucket(tag, *key);
             }
         });
-        for (&key, (tag, _)) in keys.iter().zip(queries) {
-            visit(self.guess_folded_key(tag, key));
+        for ((value, &key), (tag, _)) in values.iter_mut().zip(&*keys).zip(queries) {
+            *value = buckets.guess_value::<2>(tag, key);
         }
+    }
+
+    #[inline(always)]
+    fn get_folded_buckets(&self) -> FoldedBuckets<'_> {
+        FoldedBuckets(self.buckets.as_chunks().0, self.shift)
     }
 
     #[inline(always)]
     fn find_home(&self, tag: u32, key: impl Iterator<Item = u64>) -> usize {
         (hash_words(tag, key) >> self.shift) as usize
-    }
-
-    #[inline(always)]
-    fn guess_folded_key(&self, tag: u32, key: u64) -> u32 {
-        let [header, stored] = self.buckets.as_chunks().0[self.find_home(tag, [key].into_iter())];
-        let is_match = (stored == key) & ((header >> 32) as u32 == tag);
-        std::hint::select_unpredictable(is_match, header as u32, 0)
     }
 
     /// Returns the first word of a bucket, and whether it has `tag` and `key`.
@@ -239,27 +268,6 @@ impl MaskedTable {
     /// Returns 0 if there is no entry for `tag` and `row`.
     #[inline]
     pub fn find_value(&self, tag: u32, row: &[u64]) -> u32 {
-        self.buckets[self.find_bucket(tag, row).1 * (self.key_length + 1)] as u32
-    }
-
-    /// Like `find_value`, after a wrong guess. The entry moves to its first bucket, since recent keys
-    /// tend to recur.
-    #[inline]
-    pub fn promote_entry(&mut self, tag: u32, row: &[u64]) -> u32 {
-        let ((home, index), length) = (self.find_bucket(tag, row), self.key_length + 1);
-        let value = self.buckets[index * length] as u32;
-        if value != 0 {
-            (0..length).for_each(|word| {
-                self.buckets
-                    .swap(home * length + word, index * length + word)
-            });
-        }
-        value
-    }
-
-    /// Returns the first bucket of `tag` and `row`, and the one with their entry or else a free one.
-    #[inline(always)]
-    fn find_bucket(&self, tag: u32, row: &[u64]) -> (usize, usize) {
         match self.key_length {
             1 => self.find_key(tag, [fold_key(&self.parts, row)].into_iter()),
             _ => self.find_key(tag, self.parts.iter().map(|part| part.read_bits(row))),
@@ -267,17 +275,12 @@ impl MaskedTable {
     }
 
     #[inline(always)]
-    fn find_key(
-        &self,
-        tag: u32,
-        key: impl ExactSizeIterator<Item = u64> + Clone,
-    ) -> (usize, usize) {
-        let home = self.find_home(tag, key.clone());
-        let mut index = home;
+    fn find_key(&self, tag: u32, key: impl ExactSizeIterator<Item = u64> + Clone) -> u32 {
+        let (home, mut distance) = (self.find_home(tag, key.clone()), 0);
         loop {
-            match self.read_bucket(index, tag, key.clone()) {
-                (_, true) | (0, _) => return (home, index),
-                _ => index = (index + 1) & usize::MAX >> self.shift,
+            match self.read_bucket(home ^ distance, tag, key.clone()) {
+                (header, true) | (header @ 0, _) => return header as u32,
+                _ => distance += 1,
             }
         }
     }
@@ -301,10 +304,10 @@ impl MaskedTable {
     }
 
     fn insert_bucket(&mut self, bucket: &[u64]) {
-        let mut index = self.find_home((bucket[0] >> 32) as u32, bucket[1..].iter().copied());
-        while self.buckets[index * bucket.len()] != 0 {
-            index = (index + 1) & usize::MAX >> self.shift;
-        }
+        let home = self.find_home((bucket[0] >> 32) as u32, bucket[1..].iter().copied());
+        let mut indexes = (0..).map(|distance| home ^ distance);
+        let index = (indexes.find(|index| self.buckets[index * bucket.len()] == 0))
+            .expect("a bucket is free");
         self.buckets[index * bucket.len()..][..bucket.len()].copy_from_slice(bucket);
         self.entry_count += 1;
     }

@@ -258,7 +258,8 @@ impl Driver {
             (Step::Install, _) => Some(u32::MAX),
             _ => None,
         };
-        self.search.advance(report, &self.compiled)?;
+        let compiled = self.compiled.select_problem(&self.search.ledger.strategy)?;
+        self.search.advance(report, &compiled)?;
         tracing::trace!(next = ?self.search.step, "closed a round");
         let ledger = &self.search.ledger;
         if let (Some(level_count), Some(executor)) = (level_count, &mut self.executor)

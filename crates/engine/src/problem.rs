@@ -4,7 +4,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 
-use fleetcheck_model::{Model, Oracle, StubbornSets, Symmetry};
+use fleetcheck_model::{Model, Oracle, StubbornSets, Symmetry, Throttle};
 use fleetcheck_sets::SymbolicModel;
 use serde::{Deserialize, Serialize};
 
@@ -41,10 +41,26 @@ pub enum Space {
     Sets,
 }
 
+/// A model with its oracle, or the reason why there is none.
+pub type SetModelResult = Result<(Arc<dyn Model>, Arc<dyn Oracle>), String>;
+type CreateSetModel = dyn Fn(&Arc<AtomicBool>, &Arc<Throttle>) -> SetModelResult + Send + Sync;
+
+/// Creates the model of a search on sets, which has the same rules and states as that of the flat
+/// search, in another encoding.
+#[derive(Clone)]
+pub struct SetModelFactory {
+    /// Takes a stop flag. Its result depends on the problem alone.
+    pub create_model: Arc<CreateSetModel>,
+    /// An earlier search of the run has moved to sets, so this one does not wait for evidence.
+    pub is_preferred: bool,
+}
+
 /// What to search. Identical on every member.
 #[derive(Clone)]
 pub struct Problem {
     pub model: Arc<dyn Model>,
+    /// A [`Summary`](crate::Summary) of a search that ended on sets is in the encoding of this model.
+    pub set_model: Option<SetModelFactory>,
     pub reduction: Reduction,
     pub symmetry: Option<Arc<dyn Symmetry>>,
     /// Must be `Levels` if `max_depth` is set.
@@ -72,7 +88,9 @@ impl Problem {
     /// Whether a search on sets is possible, as far as that is known without translating the model.
     pub(crate) fn may_use_sets(&self) -> bool {
         !matches!(self.reduction, Reduction::Stubborn(_))
-            && (self.model.get_program().is_some() || self.model.has_learner())
+            && (self.model.get_program().is_some()
+                || self.model.has_learner()
+                || self.set_model.is_some())
     }
 
     /// Translates the model for a search on sets, or returns why there can be none.

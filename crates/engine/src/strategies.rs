@@ -49,7 +49,8 @@ impl Strategies {
                 saved_shards,
             )));
         }
-        let (model, plan) = (self.compiled.get_symbolic_model()?)
+        let compiled = self.compiled.select_problem(strategy)?;
+        let (model, plan) = (compiled.get_symbolic_model()?)
             .zip(decode_plan(strategy))
             .filter(|(model, plan)| plan.is_valid(model))
             .ok_or_else(|| {
@@ -61,7 +62,7 @@ impl Strategies {
         let memory_limit = storage.budget.get_available_bytes() / 6 * share;
         let memory_limit =
             (self.compiled.problem.hooks.get_set_memory_limit()).unwrap_or(memory_limit);
-        let space = LayeredSpace::new(&self.compiled, &model, &plan, strategy.order, memory_limit);
+        let space = LayeredSpace::new(&compiled, &model, &plan, strategy.order, memory_limit);
         let saved_shards = std::mem::take(saved_shards);
         Ok(Box::new(ShardExecutor::new(
             space,

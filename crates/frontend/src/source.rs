@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 
 use fleetcheck_model::ir::Program;
-use fleetcheck_model::{FailureId, Model, ScalarsetLayout, Symmetry};
+use fleetcheck_model::{FailureId, Model, ScalarsetLayout, Symmetry, Throttle};
 use serde::{Deserialize, Serialize};
 
 use crate::{Oracle, Outline, Value, Violation};
@@ -97,10 +97,12 @@ pub struct LowerRequest {
     pub witness: Option<usize>,
     pub checks_liveness: bool,
     pub uses_symmetry: bool,
-    /// The model is for random walks, which need no sets and soon meet values that no sample has.
-    pub is_simulated: bool,
-    /// Whether the search uses sets, if the run forces that choice.
-    pub uses_sets: Option<bool>,
+    /// The model is for a search on sets. See [`Lowered::has_set_layout`].
+    pub is_for_sets: bool,
+    /// The model has been lowered before, so its assumptions are known to hold.
+    pub is_repeated: bool,
+    /// Paces a lowering that runs beside a search.
+    pub throttle: Option<Arc<Throttle>>,
     /// Names from [`LoweredSymmetry::Scalarsets`] that must not be permuted, each with the reason.
     pub rejected_scalarsets: BTreeMap<String, String>,
     /// The last result of [`Encoding::widen_layout`] in this run.
@@ -112,6 +114,8 @@ pub struct LowerRequest {
 pub struct Lowered {
     pub executable: Executable,
     pub encoding: Box<dyn Encoding>,
+    /// Sets need another layout, which [`LowerRequest::is_for_sets`] selects.
+    pub has_set_layout: bool,
     pub symmetry: LoweredSymmetry,
     /// Why some or all of the model's symmetry is not used.
     pub symmetry_off_reason: Option<String>,

@@ -4,11 +4,11 @@ use std::collections::HashMap;
 use std::sync::Arc;
 
 use fleetcheck_codegen::{CompiledModel, compile_program_until};
-use fleetcheck_engine::{Counterexample, DeadlockMode, Problem, Reduction, ViolationKind};
+use fleetcheck_engine::{Counterexample, DeadlockMode, Problem, Reduction, Space, ViolationKind};
 use fleetcheck_frontend::{
     Encoding, Executable, LowerRequest, Lowered, LoweredSymmetry, SourceModel, StopFlag,
 };
-use fleetcheck_model::{FailureId, Model, Outcome, PropertyKind, Symmetry};
+use fleetcheck_model::{FailureId, Model, Outcome, PropertyKind, Symmetry, Throttle};
 use fleetcheck_reduction::{GuardedStubbornSets, ScalarsetGroup, StubbornError};
 
 use crate::settings::Settings;
@@ -19,6 +19,9 @@ pub struct Compiled {
     /// The same model, if it is native code.
     native: Option<Arc<CompiledModel>>,
     pub encoding: Box<dyn Encoding>,
+    /// See [`Lowered::has_set_layout`], and [`LowerRequest::is_for_sets`].
+    pub has_set_layout: bool,
+    pub is_for_sets: bool,
     reduction: Reduction,
     pub symmetry: Option<Arc<dyn Symmetry>>,
     /// The same symmetry, if it permutes scalarsets.
@@ -28,21 +31,29 @@ pub struct Compiled {
     pub symmetry_off_reason: Option<String>,
 }
 
-/// Compiles `model` with as much of its symmetry as is sound.
+/// Compiles `model` with as much of its symmetry as is sound. With a `throttle`, the result is the
+/// separate model for sets.
 pub fn compile_model(
     model: &dyn SourceModel,
     settings: &Settings,
     spec: &RunSpec,
+    throttle: Option<&Arc<Throttle>>,
     stop: &StopFlag,
 ) -> Result<Compiled, JobError> {
     let thread_count = (spec.options.thread_count).unwrap_or_else(get_default_thread_count);
+    let is_for_sets = throttle.is_some()
+        || spec.options.tuning.space == Some(Space::Sets) && spec.options.simulation.is_none();
     let mut request = LowerRequest {
         witness: settings.witness,
         checks_liveness: settings.checks_liveness(),
         uses_symmetry: settings.symmetry_off_reason.is_none(),
-        is_simulated: spec.options.simulation.is_some(),
-        uses_sets: (spec.options.tuning.space).map(|it| it == fleetcheck_engine::Space::Sets),
-        layout_hint: spec.adjustments.layout_hint.clone(),
+        is_for_sets,
+        is_repeated: throttle.is_some(),
+        throttle: throttle.cloned(),
+        layout_hint: match is_for_sets {
+            true => spec.adjustments.set_layout_hint.clone(),
+            false => spec.adjustments.layout_hint.clone(),
+        },
         ..LowerRequest::default()
     };
     let mut compiled = loop {
@@ -52,6 +63,7 @@ pub fn compile_model(
             rejected => request.rejected_scalarsets.extend(rejected),
         }
     };
+    compiled.is_for_sets = is_for_sets;
     if let Some(reason) = settings.symmetry_off_reason {
         compiled.symmetry_off_reason = Some(reason.to_owned());
     }
@@ -88,6 +100,8 @@ impl Compiled {
             model,
             native,
             encoding: lowered.encoding,
+            has_set_layout: lowered.has_set_layout,
+            is_for_sets: false,
             reduction: Reduction::None,
             symmetry,
             group,
@@ -104,6 +118,7 @@ impl Compiled {
     ) -> Problem {
         Problem {
             model: self.model.clone(),
+            set_model: None,
             reduction: self.reduction.clone(),
             symmetry: self.symmetry.clone(),
             deadlock,

@@ -2,7 +2,7 @@
 
 use std::sync::atomic::Ordering::Relaxed;
 
-use fleetcheck_engine::{Counterexample, SearchOrder, Summary, ViolationKind};
+use fleetcheck_engine::{Counterexample, Space, Summary, ViolationKind};
 use fleetcheck_frontend::{Notation, PrintedText};
 use fleetcheck_model::Instance;
 use itertools::Either::{Left, Right};
@@ -16,13 +16,24 @@ use crate::{
     Adjustments, Binding, Job, JobError, PropertyKind, RuleCoverage, RunResult, Verdict, Violation,
 };
 
+/// A larger search is not repeated only to make the choice among equally short counterexamples
+/// independent of timing.
+const MAX_REPEATED_STATE_COUNT: u128 = 1 << 26;
+
 impl Job {
     /// Creates the result of a finished search. Replays its counterexample with the interpreter.
     pub fn finish(&self, summary: Summary) -> Result<RunResult, JobError> {
         let has_evaluations = summary.counterexample.is_some()
             || self.violating_prefix.is_some()
             || self.model.get_source().has_postcondition();
-        match self.convert_summary(summary) {
+        let is_on_sets = (summary.execution.as_ref()).is_some_and(|it| it.space == Space::Sets);
+        let result = match is_on_sets && self.compiled.has_set_layout {
+            true => {
+                (self.create_set_job(&self.stop, None)).and_then(|job| job.convert_summary(summary))
+            }
+            false => self.convert_summary(summary),
+        };
+        match result {
             _ if has_evaluations && self.stop.load(Relaxed) => Err(JobError::Stopped),
             result => result,
         }
@@ -64,22 +75,22 @@ impl Job {
             return Ok(self.create_result(summary, violation));
         };
         if let Some(hint) = self.widen_layout(counterexample)? {
-            adjustments.layout_hint = Some(hint);
+            match self.compiled.is_for_sets {
+                true => adjustments.set_layout_hint = Some(hint),
+                false => adjustments.layout_hint = Some(hint),
+            }
             return self.request_restart(adjustments, "a value lies outside the state layout");
         }
-        // The layout selects one of the shortest counterexamples. In closure order, the timing of
-        // the planner selects the overflows from which the layout was derived.
-        if adjustments.layout_hint.is_some()
-            && self
-                .compiled
-                .model
-                .get_description()
-                .key_word_count
-                .is_none()
-            && self.get_problem().order == SearchOrder::Closure
+        // Ranks select neither a lasso, nor one of the states that a symmetry exchanges.
+        let depends_on_layout = matches!(counterexample.kind, ViolationKind::FairCycle { .. })
+            || self.model.get_source().has_symmetry();
+        if depends_on_layout
+            && self.compiled.is_for_sets
+            && self.spec.options.tuning.space.is_none()
+            && summary.states.count <= MAX_REPEATED_STATE_COUNT
         {
-            (adjustments.layout_hint, adjustments.needs_levels) = (None, true);
-            return self.request_restart(adjustments, "the schedule needs a search in level order");
+            adjustments.needs_flat_space = true;
+            return self.request_restart(adjustments, "the schedule needs a search state by state");
         }
         match Confirmation::new(self).confirm_in_any_order(counterexample)? {
             Some(violation) => Ok(self.create_result(summary, Some(violation))),

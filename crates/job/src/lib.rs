@@ -19,6 +19,7 @@ mod region;
 mod replay;
 mod resources;
 mod result;
+mod set_model;
 mod settings;
 mod simulation;
 mod sources;

@@ -42,9 +42,12 @@ pub struct Adjustments {
     pub is_symmetry_undecided: bool,
     /// The front end's description of a layout that holds the values which overflowed.
     pub layout_hint: Option<String>,
-    /// The run has a counterexample, and derives `layout_hint` again in level order.
+    /// The same for the layout of a search on sets.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub set_layout_hint: Option<String>,
+    /// Sets have found a counterexample that their layout selected, so the flat space finds it again.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
-    pub needs_levels: bool,
+    pub needs_flat_space: bool,
     /// The states of a search with symmetry that verified safety. Liveness remains to be checked,
     /// without symmetry.
     pub orbit_count: Option<u128>,

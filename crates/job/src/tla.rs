@@ -14,8 +14,6 @@ use fleetcheck_tla_model::{LoweredSpecification, LoweringOptions, lower_specific
 
 /// See [`LoweringOptions::warmup_row_count`], and `journal/transition-tables.md` for the measurements.
 const WARMUP_ROW_COUNT: u64 = 1 << 14;
-/// See [`LoweringOptions::probe_state_count`], and the same journal entry.
-const PROBE_STATE_COUNT: usize = 1 << 14;
 
 pub(crate) struct TlaSource(pub Arc<CheckedSpecification>);
 
@@ -62,15 +60,17 @@ impl SourceModel for TlaSource {
 
     fn lower_model(&self, request: &LowerRequest, stop: &StopFlag) -> Result<Lowered, SourceError> {
         let checked = &self.0;
-        checked.check_assumptions(stop)?;
+        if !request.is_repeated {
+            checked.check_assumptions(stop)?;
+        }
         #[allow(clippy::needless_update, reason = "tests add fields")]
         let options = LoweringOptions {
             checks_liveness: request.checks_liveness,
             uses_symmetry: request.uses_symmetry,
             layout_hint: request.layout_hint.clone().unwrap_or_default(),
             warmup_row_count: WARMUP_ROW_COUNT,
-            skips_pilot: request.is_simulated || request.uses_sets == Some(false),
-            probe_state_count: request.uses_sets.map_or(PROBE_STATE_COUNT, |_| 0),
+            skips_pilot: !request.is_for_sets,
+            throttle: request.throttle.clone(),
             stop: stop.clone(),
             ..LoweringOptions::default()
         };
@@ -107,6 +107,7 @@ impl SourceModel for TlaSource {
         }
         Ok(Lowered {
             executable: Executable::Model(lowered.get_model()),
+            has_set_layout: !request.is_for_sets && lowered.is_learnable(),
             encoding: Box::new(TlaEncoding {
                 checked: checked.clone(),
                 lowered,

@@ -1,52 +1,65 @@
-//! Runs that need several searches.
+//! Runs that need several searches, or several encodings.
 
-use fleetcheck_engine::{Engine, Resources, SearchOrder, run_alone};
+use fleetcheck_engine::{Engine, Resources, Space, run_alone};
 use fleetcheck_job::{RunResult, RunSpec, SourceFile, prepare};
 
-/// No sample reaches the step that changes the shape of `record`.
+/// No sample reaches the step that changes the shape of `note`. Each property has many shortest
+/// counterexamples.
 const LATE_VALUES: &str = r"---- MODULE Late ----
-EXTENDS Integers
-VARIABLES x, record
-Init == x = 0 /\ record = [field |-> 0]
-Next == /\ x' = x + 1
-        /\ IF x = 199990 THEN \E n \in 1..3 : record' = [other |-> {x * k : k \in n..40}]
-           ELSE UNCHANGED record
-Small == x < 199995
+EXTENDS Integers, FiniteSets
+VARIABLES count, note
+Init == count = [p \in 1..8 |-> 0] /\ note = [field |-> 0]
+Next == \/ \E p \in 1..8 : count[p] < 4 /\ count' = [count EXCEPT ![p] = @ + 1] /\ UNCHANGED note
+        \/ /\ \A p \in 1..8 : count[p] = (3 * p) % 5
+           /\ \E n \in 1..3 : note' = [other |-> {n, 7}]
+           /\ UNCHANGED count
+IsSmall == Cardinality({p \in 1..8 : count[p] = 4}) < 4
+StaysSmall == <>[](count[1] < 4 \/ count[5] < 3)
 ====";
 
-fn run_search(spec: &RunSpec) -> RunResult {
-    let job = prepare(spec).unwrap();
-    let engine = Engine::new(job.get_problem(), Resources::new(1, u64::MAX)).unwrap();
-    job.finish(run_alone(&engine, &[], drop).unwrap()).unwrap()
-}
-
-/// Returns the last layout hint, and the schedule.
-fn run_searches(mut spec: RunSpec) -> (Option<String>, Option<String>) {
-    loop {
-        let result = run_search(&spec);
+/// Returns the result, and the number of searches.
+fn run_searches(config: &str, space: Option<Space>) -> (RunResult, usize) {
+    let mut spec = RunSpec::new("Late.tla", LATE_VALUES);
+    spec.config = Some(SourceFile {
+        name: "Late.cfg".into(),
+        text: format!("INIT Init NEXT Next CHECK_DEADLOCK FALSE {config}"),
+    });
+    // A hint makes the search move to sets at once. This one has no state.
+    spec.adjustments.set_layout_hint = Some(String::new());
+    spec.options.tuning.space = space;
+    for search_count in 1.. {
+        let job = prepare(&spec).unwrap();
+        let engine = Engine::new(job.get_problem(), Resources::new(1, u64::MAX)).unwrap();
+        let result = job.finish(run_alone(&engine, &[], drop).unwrap()).unwrap();
         match result.restart {
             Some(adjustments) => spec.adjustments = adjustments,
-            None => {
-                return (
-                    spec.adjustments.layout_hint,
-                    result.violation.unwrap().schedule,
-                );
-            }
+            None => return (result, search_count),
         }
+    }
+    unreachable!()
+}
+
+#[test]
+fn the_counts_and_the_counterexample_do_not_depend_on_the_encoding() {
+    for config in ["", "INVARIANT IsSmall"] {
+        let [flat, sets, automatic] = [Some(Space::Flat), Some(Space::Sets), None].map(|space| {
+            let result = run_searches(config, space).0;
+            let schedule = result.violation.map(|violation| violation.schedule);
+            assert_eq!(schedule.is_some(), !config.is_empty());
+            (result.states, result.state_digest, schedule)
+        });
+        assert_eq!(flat, sets);
+        assert_eq!(flat, automatic);
     }
 }
 
 #[test]
-fn the_overflows_that_closure_order_meets_do_not_select_the_counterexample() {
-    let mut spec = RunSpec::new("Late.tla", LATE_VALUES);
-    spec.config = Some(SourceFile {
-        name: "Late.cfg".into(),
-        text: "INIT Init NEXT Next INVARIANT Small".into(),
-    });
-    let mut level_spec = spec.clone();
-    level_spec.options.search = Some(SearchOrder::Levels);
-    let expected = run_searches(level_spec);
-    // Closure order can meet more overflows than level order.
-    spec.adjustments.layout_hint = Some(expected.0.as_ref().unwrap().repeat(2));
-    assert!(run_searches(spec) == expected);
+fn a_lasso_that_sets_find_is_derived_again_in_the_flat_space() {
+    let (expected, _) = run_searches("PROPERTY StaysSmall", Some(Space::Flat));
+    let (actual, search_count) = run_searches("PROPERTY StaysSmall", None);
+    assert!(search_count > 1);
+    assert_eq!(
+        actual.violation.unwrap().schedule,
+        expected.violation.unwrap().schedule
+    );
 }

@@ -13,6 +13,7 @@ mod memory;
 pub mod optimizer;
 mod scalarsets;
 mod temporal;
+mod throttle;
 
 pub use checksum::*;
 pub use description::*;
@@ -23,3 +24,4 @@ pub use learning::*;
 pub use memory::*;
 pub use scalarsets::*;
 pub use temporal::*;
+pub use throttle::*;

@@ -293,6 +293,16 @@ impl Expander for TlaExpander {
         Some(self.get_machine().compute_checksum(&digest, keys))
     }
 
+    fn compute_rank(&mut self, state: &[u64]) -> i64 {
+        let layout = self.template.runner.evaluator.reader.get_layout();
+        // Under a view or a symmetry there is only one encoding.
+        if layout.count_key_words() < layout.word_count {
+            return 0;
+        }
+        let digest = self.digest.clone();
+        self.get_machine().compute_exponent(&digest, state)[0] as i64
+    }
+
     fn check_state(&mut self, state: &[u64], _covers: &mut [u8]) -> Result<bool, FailureId> {
         let machine = self.get_machine();
         machine.load_states(state);

@@ -74,7 +74,7 @@ impl MemberPlanner {
             || matches!(search.step, Step::Inventory)
         {
             self.cancel_screening();
-        } else if self.screening.is_none() {
+        } else if self.screening.is_none() && self.prepare_sets(search)? {
             let timeout = match self.thread_count {
                 _ if self.budget.get_free_bytes() < MIN_BACKGROUND_FREE_BYTES => Duration::MAX,
                 1 if search.map.get_sole_owner().is_some() => SOLE_THREAD_TIMEOUT,
@@ -85,11 +85,37 @@ impl MemberPlanner {
             let result = task.wait_for_result(timeout, &self.compiled.stop.flag)?;
             let elapsed = start.elapsed();
             self.screening = Some(match result {
-                Some(proposal) => Screening::Finished(PlanReport { proposal, elapsed }),
+                Some(proposal) => Screening::Finished(PlanReport::new(proposal, elapsed)),
                 None => Screening::Running(task, elapsed),
             });
         }
         Ok(())
+    }
+
+    /// Goes on with the preparation of a separate model for sets, in the background if there is a
+    /// second thread and enough memory. Returns whether it has ended, and the budget also covers a plan.
+    fn prepare_sets(&self, search: &Search) -> Result<bool, EngineError> {
+        let (compiled, preparation) = (&self.compiled, &self.compiled.preparation);
+        let Some(budget) =
+            (search.planning).compute_trial_budget(&search.ledger, &compiled.problem)
+        else {
+            return Ok(true);
+        };
+        let thread_count = match self.budget.get_free_bytes() < MIN_BACKGROUND_FREE_BYTES {
+            true => 1,
+            false => self.thread_count as u32,
+        };
+        let contest_time = Duration::from_secs_f64(search.planning.task.seconds);
+        let budget = (budget.saturating_mul(thread_count)).saturating_sub(contest_time);
+        preparation.set_budget(compiled, budget);
+        if thread_count == 1 {
+            preparation.wait_until_idle(compiled)?;
+        }
+        Ok(match preparation.get_outcome() {
+            // Probes learn about as much as the first version has.
+            Some(Ok(prepared)) => preparation.get_spent_time() + prepared.learning_time <= budget,
+            outcome => outcome.is_some(),
+        })
     }
 
     pub fn cancel_screening(&mut self) {
@@ -104,13 +130,19 @@ impl MemberPlanner {
             Some(Screening::Running(task, elapsed)) => {
                 let result = task.wait_for_result(Duration::ZERO, &self.compiled.stop.flag)?;
                 self.screening = result.is_none().then(|| Screening::Running(task, elapsed));
-                result.map(|proposal| PlanReport { proposal, elapsed })
+                result.map(|proposal| PlanReport::new(proposal, elapsed))
             }
         })
     }
 
     /// Does the part of `member` in a planning round.
     pub fn run_round(&self, search: &Search, member: u32) -> Result<PlanReport, EngineError> {
+        if !self.prepare_sets(search)? {
+            return Ok(PlanReport {
+                is_postponed: true,
+                ..PlanReport::default()
+            });
+        }
         let (problem, seconds) = (&self.compiled.problem, search.planning.task.seconds);
         let timeout = match search.select_proposer(problem) {
             proposer if proposer == member || problem.hooks.get_random_plans().is_some() => {
@@ -128,10 +160,7 @@ impl MemberPlanner {
         let start = Instant::now();
         let task = self.spawn_task(search, member, purpose)?;
         let result = task.wait_for_result(timeout, &self.compiled.stop.flag)?;
-        Ok(PlanReport {
-            proposal: result.flatten(),
-            elapsed: start.elapsed(),
-        })
+        Ok(PlanReport::new(result.flatten(), start.elapsed()))
     }
 
     /// Makes the plan of `strategy`, whose exploration has ended, a candidate for later runs.
@@ -154,6 +183,9 @@ impl MemberPlanner {
         };
         let sequence = search.ledger.strategy.sequence;
         BackgroundTask::spawn(move |stop: &Arc<AtomicBool>| {
+            let Some(compiled) = compiled.get_set_problem()? else {
+                return Ok(None);
+            };
             let Some(model) = compiled.get_symbolic_model()? else {
                 return Ok(None);
             };

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use fleetcheck_model::Description;
+use fleetcheck_model::{Description, Expander};
 use serde::{Deserialize, Serialize};
 
 use crate::ViolationKind;
@@ -32,13 +32,21 @@ impl Findings {
     }
 
     #[cold]
-    pub fn record_violation(&mut self, priority: Priority, kind: ViolationKind, state: &[u64]) {
+    pub fn record_violation(
+        &mut self,
+        priority: Priority,
+        kind: ViolationKind,
+        state: &[u64],
+        expander: &mut dyn Expander,
+    ) {
+        let rank = expander.compute_rank(state);
         let is_least = |least: &Candidate| {
-            (priority, state, kind) < (least.priority, &least.state, least.kind)
+            (priority, rank, state, kind) < (least.priority, least.rank, &least.state, least.kind)
         };
         if self.violation.as_ref().is_none_or(is_least) {
             self.violation = Some(Candidate {
                 priority,
+                rank,
                 state: state.to_vec(),
                 kind,
             });
@@ -62,10 +70,15 @@ pub fn keep_least<T: Ord>(least: &mut Option<T>, other: Option<T>) {
     *least = least.take().into_iter().chain(other).min();
 }
 
+/// A state after its [rank](Expander::compute_rank).
+pub type RankedState = (i64, Vec<u64>);
+
 /// A violation in a level. The least one is reported.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Candidate {
     pub priority: Priority,
+    /// See [`Expander::compute_rank`].
+    pub rank: i64,
     /// A representative under symmetry.
     pub state: Vec<u64>,
     pub kind: ViolationKind,

@@ -5,6 +5,7 @@ use std::time::Duration;
 use fleetcheck_sets::Plan;
 use serde::{Deserialize, Serialize};
 
+use super::forecast::estimate_growth;
 use super::ledger::Ledger;
 use super::placement::Capacity;
 use super::policy::{
@@ -14,8 +15,15 @@ use super::report::Merge;
 use crate::error::Interruption;
 use crate::{EngineError, Hook, Problem, Reduction, SearchOrder, Strategy};
 
-/// The flat search finds this many states before the rules of a model are learned.
-const MIN_LEARNING_STATE_COUNT: u128 = 50_000;
+/// A separate model for sets is prepared once the flat search has this many states, or this age.
+const MIN_TRIAL_STATE_COUNT: u128 = 50_000;
+const MIN_TRIAL_SECONDS: f64 = 2.0;
+/// That and the first planning round may delay the flat search by these shares of its age, and of
+/// the time that it is expected to need still.
+const TRIAL_AGE_SHARE: f64 = 0.1;
+const TRIAL_REMAINDER_SHARE: f64 = 0.25;
+/// The age of the search grows by this factor before a postponed round is repeated.
+const POSTPONEMENT_FACTOR: f64 = 1.15;
 
 /// A level on sets is interrupted for a decision once it has taken this many times as long as the
 /// levels before it, and at least the minimum. Its memos make the repetition cheap.
@@ -51,12 +59,25 @@ pub struct PlanReport {
     pub proposal: Option<Proposal>,
     /// The longest time for which a member stopped its search.
     pub elapsed: Duration,
+    /// The model for sets is not prepared yet, so the round has not taken place.
+    pub is_postponed: bool,
+}
+
+impl PlanReport {
+    pub fn new(proposal: Option<Proposal>, elapsed: Duration) -> Self {
+        Self {
+            proposal,
+            elapsed,
+            is_postponed: false,
+        }
+    }
 }
 
 impl Merge for PlanReport {
     fn merge(&mut self, other: Self) {
         self.proposal = self.proposal.take().max(other.proposal);
         self.elapsed = self.elapsed.max(other.elapsed);
+        self.is_postponed |= other.is_postponed;
     }
 }
 
@@ -104,6 +125,8 @@ pub struct PlanningSchedule {
     lacks_key: bool,
     /// The screening or planning round that is due or running.
     pub task: PlanningTask,
+    /// The age of the search when a round was last postponed.
+    postponed_seconds: f64,
 }
 
 impl PlanningSchedule {
@@ -191,7 +214,7 @@ impl PlanningSchedule {
             planning_seconds: self.planning_seconds,
             lag_count: self.lag_count,
             shortage_count: self.shortage_count,
-            needs_plan: self.needs_plan,
+            needs_plan: self.needs_plan || self.is_first_round(ledger) && prefers_sets(problem),
         };
         let decision = match (problem.hooks.get_random_plans(), event) {
             (None, _) => select_space(&observation),
@@ -247,6 +270,26 @@ impl PlanningSchedule {
         Some(proposal.plan)
     }
 
+    fn is_first_round(&self, ledger: &Ledger) -> bool {
+        ledger.strategy.sequence == 0 && self.planning_seconds == 0.0
+    }
+
+    /// Whether the search has a separate model for sets, and no evidence yet that it repays its cost.
+    fn is_trial_due(&self, ledger: &Ledger, problem: &Problem) -> bool {
+        problem.set_model.is_some()
+            && self.is_first_round(ledger)
+            && !prefers_sets(problem)
+            && problem.hooks.get_random_plans().is_none()
+    }
+
+    /// Returns the time by which that model and its first planning may delay the search.
+    pub fn compute_trial_budget(&self, ledger: &Ledger, problem: &Problem) -> Option<Duration> {
+        self.is_trial_due(ledger, problem).then(|| {
+            let share = TRIAL_AGE_SHARE + TRIAL_REMAINDER_SHARE * estimate_growth(ledger);
+            Duration::from_micros(ledger.elapsed_micros).mul_f64(share)
+        })
+    }
+
     /// Decides what precedes the next level. A new screening runs on `proposer`. A running one moves there
     /// if its member has left, or if only `proposer` runs rounds because it `is_sole_owner`.
     pub fn decide_before_level(
@@ -256,13 +299,10 @@ impl PlanningSchedule {
         (proposer, is_sole_owner): (u32, bool),
         problem: &Problem,
     ) -> Decision {
-        // Learning the rules takes longer than a small search.
-        let is_small = problem.model.has_learner()
-            && problem.tuning.space.is_none()
-            && problem.hooks.get_random_plans().is_none()
-            && ledger.strategy.sequence == 0
-            && ledger.total.count < MIN_LEARNING_STATE_COUNT;
-        if !problem.may_use_sets() || is_small {
+        let age = ledger.elapsed_micros as f64 / 1e6;
+        let is_early = ledger.total.count < MIN_TRIAL_STATE_COUNT && age < MIN_TRIAL_SECONDS
+            || age < POSTPONEMENT_FACTOR * self.postponed_seconds;
+        if !problem.may_use_sets() || is_early && self.is_trial_due(ledger, problem) {
             return Decision::Continue;
         }
         self.record_position(ledger);
@@ -302,6 +342,10 @@ impl PlanningSchedule {
         capacities: &[Capacity],
         problem: &Problem,
     ) -> Option<Vec<u8>> {
+        if report.is_postponed {
+            self.postponed_seconds = self.strategy.current.seconds;
+            return None;
+        }
         self.planning_seconds += report.elapsed.as_secs_f64();
         self.strategy.planned_seconds = Some(self.strategy.current.seconds);
         let proposal = report.proposal.filter(|proposal| {
@@ -364,6 +408,10 @@ impl PlanningSchedule {
         *ledger = ledger.create_successor(None, SearchOrder::Levels);
         Ok(())
     }
+}
+
+fn prefers_sets(problem: &Problem) -> bool {
+    (problem.set_model.as_ref()).is_some_and(|factory| factory.is_preferred)
 }
 
 pub fn decode_plan(strategy: &Strategy) -> Option<Plan> {

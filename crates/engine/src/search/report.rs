@@ -8,7 +8,7 @@ use fleetcheck_flat::NewValues;
 use serde::{Deserialize, Serialize};
 
 use super::distribution::{DistributionProposal, OwnershipKey};
-use super::findings::{Findings, keep_least};
+use super::findings::{Findings, RankedState, keep_least};
 use super::ledger::{Ledger, Level};
 use super::load::{Effort, Load};
 use super::numbering::RankReport;
@@ -106,7 +106,7 @@ pub enum StepResult {
     Survey(SurveyReport),
     Audit(AuditReport),
     Liveness(fleetcheck_liveness::Report),
-    Predecessor(Option<Vec<u64>>),
+    Predecessor(Option<RankedState>),
     /// The encoded search after the rounds that one member ran alone.
     Solo(Vec<u8>),
 }

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
 
 use fleetcheck_model::{
     Canonicalizer, Description, Expander, MemoryAccount, MemoryTracker, PropertyKind,
@@ -10,10 +11,11 @@ use fleetcheck_sets::SymbolicModel;
 use parking_lot::Mutex;
 use xxhash_rust::xxh3::xxh3_64;
 
+use super::preparation::SetPreparation;
 use crate::search::findings::Priority;
 use crate::search::ledger::Ledger;
 use crate::stop::StopSignal;
-use crate::{EngineError, Problem, Reduction, ViolationKind};
+use crate::{EngineError, Problem, Reduction, Strategy, ViolationKind};
 
 pub struct CompiledProblem {
     pub problem: Problem,
@@ -26,9 +28,11 @@ pub struct CompiledProblem {
     /// The same problem, as the liveness check takes it.
     pub liveness: fleetcheck_liveness::Problem,
     /// At least the orbits that this member's sets have gained in the running round, which no level holds yet.
-    pub round_orbit_count: Mutex<u128>,
+    pub round_orbit_count: Arc<Mutex<u128>>,
     /// Built when it is first needed. The error says why the model does not suit sets.
     symbolic_model: Mutex<Option<Result<Arc<SymbolicModel>, String>>>,
+    /// Serves [`Problem::set_model`].
+    pub preparation: SetPreparation,
 }
 
 impl CompiledProblem {
@@ -54,7 +58,8 @@ impl CompiledProblem {
                 stop: Arc::clone(&stop.flag),
                 planted_fault: problem.hooks.get_liveness_fault(),
             },
-            round_orbit_count: Mutex::default(),
+            round_orbit_count: Arc::default(),
+            preparation: SetPreparation::default(),
             symbolic_model: Mutex::default(),
             canonicalizer,
             fingerprint: compute_fingerprint(&problem, identity),
@@ -62,6 +67,49 @@ impl CompiledProblem {
             stop,
             memory,
         })
+    }
+
+    /// Returns the same member's view of `problem`, which differs at most in its encoding.
+    pub(super) fn replace_problem(&self, problem: Problem) -> Self {
+        Self {
+            liveness: fleetcheck_liveness::Problem {
+                model: Arc::clone(&problem.model),
+                ..self.liveness.clone()
+            },
+            problem,
+            canonicalizer: self.canonicalizer.clone(),
+            fingerprint: self.fingerprint,
+            stop: Arc::clone(&self.stop),
+            memory: Arc::clone(&self.memory),
+            round_orbit_count: Arc::clone(&self.round_orbit_count),
+            symbolic_model: Mutex::default(),
+            preparation: SetPreparation::default(),
+        }
+    }
+
+    /// Returns the problem in the encoding that sets use, unless it has none.
+    pub fn get_set_problem(self: &Arc<Self>) -> Result<Option<Arc<Self>>, EngineError> {
+        if self.problem.set_model.is_none() {
+            return Ok(Some(Arc::clone(self)));
+        }
+        self.preparation.set_budget(self, Duration::MAX);
+        self.preparation.wait_until_idle(self)?;
+        let prepared = (self.preparation.get_outcome()).and_then(|outcome| outcome.as_ref().ok());
+        Ok(prepared.map(|prepared| Arc::clone(&prepared.compiled)))
+    }
+
+    /// Returns the problem in the encoding that `strategy` uses.
+    pub fn select_problem(self: &Arc<Self>, strategy: &Strategy) -> Result<Arc<Self>, EngineError> {
+        match strategy.plan {
+            None => Ok(Arc::clone(self)),
+            Some(_) => self.get_set_problem()?.ok_or_else(|| {
+                EngineError::Internal("the agreed plan has no model for sets".into())
+            }),
+        }
+    }
+
+    pub(super) fn set_symbolic_model(&self, model: SymbolicModel) {
+        *self.symbolic_model.lock() = Some(Ok(model.into()));
     }
 
     pub fn get_symbolic_model(&self) -> Result<Option<Arc<SymbolicModel>>, EngineError> {
@@ -77,6 +125,9 @@ impl CompiledProblem {
     /// Returns why the model cannot run on sets, if that is known. It waits for no translation.
     pub fn find_set_obstacle(&self) -> Option<String> {
         match self.problem.may_use_sets() {
+            true if self.problem.set_model.is_some() => {
+                self.preparation.get_outcome()?.clone().err()
+            }
             true => self.symbolic_model.try_lock()?.clone()?.err(),
             false => self.problem.create_symbolic_model(&self.stop.flag).err(),
         }

@@ -8,6 +8,7 @@
 mod compiled;
 pub mod flat;
 pub mod layered;
+mod preparation;
 
 use std::ops::Range;
 
@@ -19,7 +20,7 @@ pub use compiled::CompiledProblem;
 use crate::Tally;
 use crate::error::RoundResult;
 use crate::search::distribution::{DistributionProposal, WireAgreement};
-use crate::search::findings::Findings;
+use crate::search::findings::{Findings, RankedState};
 use crate::search::report::AuditReport;
 
 /// What to do with the states of a level.
@@ -113,7 +114,7 @@ pub trait StateSpace: Send + Sync + Sized + 'static {
         context: &mut Self::Context,
         entries: &[u64],
         target: &[u64],
-    ) -> RoundResult<Option<Vec<u64>>>;
+    ) -> RoundResult<Option<RankedState>>;
 
     fn create_table(&self) -> Self::Table;
     fn get_table_bytes(&self, table: &Self::Table) -> usize;

@@ -10,6 +10,7 @@ use super::threads::{ThreadState, Threads};
 use super::wire;
 use crate::ViolationKind;
 use crate::error::RoundResult;
+use crate::search::findings::RankedState;
 use crate::search::numbering::ORIGIN_WORD_COUNT;
 use crate::search::report::{Merge, SeedReport};
 use crate::space::StateSpace;
@@ -155,7 +156,7 @@ impl<S: StateSpace> Round<'_, S> {
         &mut self,
         level: u32,
         target: &[u64],
-    ) -> RoundResult<Option<Vec<u64>>> {
+    ) -> RoundResult<Option<RankedState>> {
         let (space, shards) = (self.destinations.space, &self.destinations.shards.owned);
         let chunks = shards
             .iter()

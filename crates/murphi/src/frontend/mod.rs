@@ -91,6 +91,7 @@ impl SourceModel for MurphiModel {
             format!("{}: {reason}", format_scalarset(model, scalarset))
         });
         Ok(Lowered {
+            has_set_layout: false,
             executable: Executable::Program(program.into()),
             encoding: Box::new(StateEncoding(self.schema.clone())),
             symmetry,

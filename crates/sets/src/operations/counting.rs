@@ -62,24 +62,26 @@ fn compute_label_term(scope: &mut Scope, label: u32, layer: usize) -> SetResult<
     )
 }
 
-/// Returns the least state of the non-empty `set`, with all higher layers 0. Layers have no bit in
-/// common, so the least state below an edge does not depend on the path to it.
+/// Returns the least state of the non-empty `set` with its rank,
+/// with all higher layers 0. Layers have no bit in common, and ranks add, so the least state below
+/// an edge does not depend on the path to it.
 pub fn find_least_state(
     scope: &mut Scope,
     set: SetId,
     layer: usize,
-    memo: &mut FxHashMap<SetId, Vec<u64>>,
-) -> Vec<u64> {
+    compute_rank: &impl Fn(&[u64]) -> i64,
+    memo: &mut FxHashMap<SetId, (i64, Vec<u64>)>,
+) -> (i64, Vec<u64>) {
     if set == SetId::UNIT {
-        return vec![0; scope.tables.model.word_count];
+        return (0, vec![0; scope.tables.model.word_count]);
     }
-    if let Some(state) = memo.get(&set) {
-        return state.clone();
+    if let Some(least) = memo.get(&set) {
+        return least.clone();
     }
     let states = scope.get_edges(set).map(|(label, child)| {
-        let mut state = find_least_state(scope, child, layer + 1, memo);
+        let (_, mut state) = find_least_state(scope, child, layer + 1, compute_rank, memo);
         scope.tables.layers[layer].toggle_label(label, &mut state);
-        state
+        (compute_rank(&state), state)
     });
     let least = states.min().expect("a node has an edge");
     memo.insert(set, least.clone());

@@ -76,7 +76,7 @@ impl Evaluator {
                     conditions,
                     covers,
                 )? {
-                    findings.record_violation(priority, kind, state);
+                    findings.record_violation(priority, kind, state, &mut *self.expander);
                 }
             }
         }
@@ -117,7 +117,7 @@ impl Evaluator {
         }
     }
 
-    fn record_firings(&self, states: &[u64], findings: &mut Findings) {
+    fn record_firings(&mut self, states: &[u64], findings: &mut Findings) {
         let (expansion, weights) = (&self.expansion, &mut findings.statistics.rule_weights);
         for transitions in expansion
             .get_transitions()
@@ -134,6 +134,7 @@ impl Evaluator {
                 Priority::StepFailed,
                 ViolationKind::StepFailed(failure),
                 state,
+                &mut *self.expander,
             );
         }
     }
@@ -168,7 +169,12 @@ impl Evaluator {
         }
         for state in stuck.chunks_exact(word_count) {
             if !self.compiled.is_terminal(&mut *self.expander, state) {
-                findings.record_violation(Priority::Deadlock, ViolationKind::Deadlock, state);
+                findings.record_violation(
+                    Priority::Deadlock,
+                    ViolationKind::Deadlock,
+                    state,
+                    &mut *self.expander,
+                );
             }
         }
     }

@@ -6,7 +6,7 @@ use fleetcheck_sets::{Predicate, SetContext, SetId};
 
 use super::{Context, LayeredSpace};
 use crate::error::{RoundResult, ensure};
-use crate::search::findings::{Candidate, Findings, Priority, keep_least};
+use crate::search::findings::{Candidate, Findings, Priority, RankedState, keep_least};
 use crate::space::Visit;
 use crate::{DeadlockMode, SearchOrder};
 
@@ -20,9 +20,9 @@ impl LayeredSpace {
         sets: &mut SetContext,
         core: &[u64],
         set: SetId,
-    ) -> RoundResult<Vec<u64>> {
+    ) -> RoundResult<RankedState> {
         if self.compiled.canonicalizer.is_none() {
-            return Ok(sets.find_least_state(core, set)?);
+            return Ok(sets.find_least_ranked_state(core, set)?);
         }
         let (mut least, mut representative) = (Vec::new(), core.to_vec());
         sets.visit_states(core, set, |state| {
@@ -37,7 +37,7 @@ impl LayeredSpace {
             }
         })?;
         self.compiled.check_abort()?;
-        Ok(least)
+        Ok((0, least))
     }
 
     fn get_deadlock_predicate(&self, visit: Visit) -> Option<Predicate> {
@@ -124,14 +124,17 @@ impl LayeredSpace {
             if set.is_empty() {
                 continue;
             }
-            let mut state = context.sets.find_least_state(core, set)?;
+            let (rank, mut state) = context.sets.find_least_ranked_state(core, set)?;
             // A level holds whole orbits, so a lesser representative is in some other entry itself.
             let least = findings.violation.as_ref();
-            if least.is_some_and(|least| (least.priority, &least.state) < (priority, &state)) {
+            let key = (priority, rank, &state);
+            if least.is_some_and(|least| (least.priority, least.rank, &least.state) < key) {
                 return Ok(());
             }
             if self.order == SearchOrder::Levels {
-                state = self.find_least_representative(&mut context.sets, core, set)?;
+                state = self
+                    .find_least_representative(&mut context.sets, core, set)?
+                    .1;
             }
             let (violation, _) = self.evaluate_state(context, &state, visit)?;
             ensure!(

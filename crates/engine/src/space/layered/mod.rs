@@ -18,7 +18,7 @@ use table::{CoreTable, push_entry, split_entry};
 use super::flat::Evaluator;
 use super::{CompiledProblem, StateSpace, Visit};
 use crate::error::{RoundResult, ensure};
-use crate::search::findings::{Findings, Statistics};
+use crate::search::findings::{Findings, RankedState, Statistics};
 use crate::search::report::AuditReport;
 use crate::{SearchOrder, Tally};
 
@@ -231,7 +231,7 @@ impl StateSpace for LayeredSpace {
         context: &mut Context,
         entries: &[u64],
         target: &[u64],
-    ) -> RoundResult<Option<Vec<u64>>> {
+    ) -> RoundResult<Option<RankedState>> {
         let sets = &mut context.sets;
         let (target_core, targets) = (self.extract_core(target), sets.create_singleton(target)?);
         let mut states = Vec::new();

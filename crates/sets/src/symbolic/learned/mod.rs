@@ -223,6 +223,11 @@ impl SymbolicModel {
         Ok(first)
     }
 
+    /// See [`Expander::compute_rank`](fleetcheck_model::Expander::compute_rank).
+    pub(crate) fn compute_rank(&self, state: &[u64]) -> i64 {
+        (self.version.as_ref()).map_or(0, |_| self.checksum.compute_exponent(state)[0] as i64)
+    }
+
     pub(crate) fn get_version_number(&self) -> u32 {
         self.version.as_ref().map_or(0, |version| version.number)
     }

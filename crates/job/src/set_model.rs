@@ -1,0 +1,66 @@
+//! The separate model for a search on sets, which is lowered only when the engine asks for it.
+
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::time::Duration;
+
+use fleetcheck_engine::SetModelFactory;
+use fleetcheck_frontend::StopFlag;
+use fleetcheck_model::Throttle;
+
+use crate::compile::{Compiled, compile_model};
+use crate::{Job, JobError};
+
+/// The model with the stop flag of its lowering, which makes it unusable once it is set.
+#[derive(Default)]
+pub(crate) struct SetModelCache(Mutex<Option<(Arc<Compiled>, StopFlag)>>);
+
+impl SetModelCache {
+    fn lock_entry(&self) -> MutexGuard<'_, Option<(Arc<Compiled>, StopFlag)>> {
+        self.0.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}
+
+impl Job {
+    pub(crate) fn create_set_model_factory(&self) -> Option<SetModelFactory> {
+        let adjustments = &self.spec.adjustments;
+        let is_usable = self.compiled.has_set_layout
+            && self.spec.options.tuning.space.is_none()
+            && self.violating_prefix.is_none()
+            && !adjustments.needs_flat_space;
+        let job = is_usable.then(|| self.clone())?;
+        Some(SetModelFactory {
+            create_model: Arc::new(move |stop, throttle| {
+                let job = job.create_set_job(stop, Some(throttle));
+                let job = job.map_err(|error| error.to_string())?;
+                Ok((job.compiled.model.clone(), job.create_oracle()))
+            }),
+            is_preferred: adjustments.set_layout_hint.is_some(),
+        })
+    }
+
+    /// Returns this job in the layout for sets.
+    pub(crate) fn create_set_job(
+        &self,
+        stop: &StopFlag,
+        throttle: Option<&Arc<Throttle>>,
+    ) -> Result<Self, JobError> {
+        let entry = self.set_model.lock_entry().clone();
+        let compiled = match entry.filter(|(_, stop)| !stop.load(Relaxed)) {
+            Some((compiled, _)) => compiled,
+            None => {
+                let unlimited = Arc::<Throttle>::default();
+                unlimited.set_budget(Duration::MAX);
+                let (source, throttle) = (self.model.get_source(), throttle.or(Some(&unlimited)));
+                let compiled = compile_model(source, &self.settings, &self.spec, throttle, stop)?;
+                let compiled = Arc::new(compiled);
+                *self.set_model.lock_entry() = Some((compiled.clone(), stop.clone()));
+                compiled
+            }
+        };
+        Ok(Self {
+            compiled,
+            ..self.clone()
+        })
+    }
+}

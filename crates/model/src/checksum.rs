@@ -113,6 +113,11 @@ impl StateChecksum {
     }
 }
 
+/// Returns the *rank* of the state with `exponent`. The ranks of states without a common field add.
+pub fn convert_to_rank(exponent: Exponent) -> i64 {
+    (exponent[0] as i64).wrapping_neg()
+}
+
 /// Returns the term with the logarithm `exponent`.
 #[inline]
 pub fn raise_generator(exponent: Exponent) -> u128 {

@@ -5,7 +5,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 
 use fleetcheck_model::{
     Description, Expander, Expansion, FailureId, Learner, MemoryAccount, Model, Outcome,
-    PropertyKind,
+    PropertyKind, convert_to_rank,
 };
 
 use crate::digest::Digest;
@@ -300,7 +300,7 @@ impl Expander for TlaExpander {
             return 0;
         }
         let digest = self.digest.clone();
-        self.get_machine().compute_exponent(&digest, state)[0] as i64
+        convert_to_rank(self.get_machine().compute_exponent(&digest, state))
     }
 
     fn check_state(&mut self, state: &[u64], _covers: &mut [u8]) -> Result<bool, FailureId> {

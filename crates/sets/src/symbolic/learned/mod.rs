@@ -11,7 +11,7 @@ use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
-use fleetcheck_model::{Learner, LearningError, Model, Outcome, StateChecksum};
+use fleetcheck_model::{Learner, LearningError, Model, Outcome, StateChecksum, convert_to_rank};
 use itertools::Itertools;
 use parking_lot::{Mutex, MutexGuard, RwLock};
 
@@ -225,7 +225,9 @@ impl SymbolicModel {
 
     /// See [`Expander::compute_rank`](fleetcheck_model::Expander::compute_rank).
     pub(crate) fn compute_rank(&self, state: &[u64]) -> i64 {
-        (self.version.as_ref()).map_or(0, |_| self.checksum.compute_exponent(state)[0] as i64)
+        (self.version.as_ref()).map_or(0, |_| {
+            convert_to_rank(self.checksum.compute_exponent(state))
+        })
     }
 
     pub(crate) fn get_version_number(&self) -> u32 {

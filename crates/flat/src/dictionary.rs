@@ -13,7 +13,7 @@ use bytemuck::zeroed_slice_box;
 use parking_lot::Mutex;
 
 use crate::hash::{add_linear_hashes, compute_linear_hash};
-use crate::prefetch::prefetch_element;
+use crate::processor::prefetch_element;
 use crate::specialize_constant;
 
 /// Up to this capacity, a table has 8 slots per entry instead of 2, which avoids most collisions.

@@ -4,7 +4,7 @@ use std::borrow::Cow;
 
 use crate::Rows;
 use crate::hash::hash_words;
-use crate::prefetch::prefetch_element;
+use crate::processor::prefetch_element;
 use crate::slots::{HASH_MASK, find_slot, get_home, reserve_slots};
 
 const MIN_SLOT_COUNT: usize = 16;

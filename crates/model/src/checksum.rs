@@ -41,8 +41,9 @@ pub struct StateChecksum {
     byte_exponents: Vec<[Exponent; 256]>,
     /// The fields that hold permuted values. They count only as defined or undefined.
     scalarset_fields: Vec<(Field, Exponent)>,
-    /// The fields of several bits that have one key per code.
-    coded_fields: Vec<(Field, Arc<[Exponent]>)>,
+    /// The fields that have one key per code, unless they lie within a byte: the word, the shift, the
+    /// mask and the keys.
+    coded_fields: Vec<(usize, u32, u64, Arc<[Exponent]>)>,
 }
 
 impl StateChecksum {
@@ -59,7 +60,8 @@ impl StateChecksum {
             if let Some(exponents) = &field.code_exponents {
                 match exponents[..] {
                     [_, exponent] if field.width == 1 => bit_exponents[first_bit] = exponent,
-                    _ => coded_fields.push((field.clone(), Arc::clone(exponents))),
+                    [] => {}
+                    _ => coded_fields.push((field.word, field.shift, u64::MAX >> (64 - field.width), Arc::clone(exponents))),
                 }
             } else if scalarsets.is_some_and(|layout| layout.field_scalarsets[index].is_some()) {
                 scalarset_fields.push((field.clone(), draw_exponent()));
@@ -75,8 +77,18 @@ impl StateChecksum {
             }
             table
         };
+        let mut byte_exponents = Vec::from_iter(bit_exponents.chunks(8).map(create_table));
+        coded_fields.retain(|(word, shift, mask, keys)| {
+            let is_tabulated = mask << (shift % 8) < 256 && keys[0] == [0; 2];
+            let table = &mut byte_exponents[8 * word + *shift as usize / 8];
+            for (exponent, byte) in table.iter_mut().zip(0..).filter(|_| is_tabulated) {
+                let key = keys.get((byte >> (shift % 8) & mask) as usize);
+                *exponent = add_exponents(*exponent, key.copied().unwrap_or_default());
+            }
+            !is_tabulated
+        });
         Self {
-            byte_exponents: bit_exponents.chunks(8).map(create_table).collect(),
+            byte_exponents,
             scalarset_fields,
             coded_fields,
         }
@@ -105,8 +117,8 @@ impl StateChecksum {
                 exponent = add_exponents(exponent, *key);
             }
         }
-        for (field, keys) in &self.coded_fields {
-            let key = keys.get(field.get_code(state) as usize);
+        for (word, shift, mask, keys) in &self.coded_fields {
+            let key = keys.get((state[*word] >> shift & mask) as usize);
             exponent = add_exponents(exponent, key.copied().unwrap_or_default());
         }
         exponent

@@ -9,7 +9,7 @@ use wide::u8x16;
 
 use super::records::RecordShape;
 use crate::create_mask;
-use crate::prefetch::prefetch_element;
+use crate::processor::prefetch_element;
 
 const LINE_BYTES: usize = 64;
 /// The tags fit one vector, and their count 4 bits.

@@ -2,7 +2,7 @@
 //! the index, and recent records, which have the most duplicates, are adjacent.
 
 use super::records::{RecordBatch, RecordSet, RecordShape, SCAN_BATCH_WORDS};
-use crate::prefetch::prefetch_element;
+use crate::processor::prefetch_element;
 use crate::slots::{HASH_MASK, find_slot, get_home, reserve_slots};
 
 const BLOCK_LENGTH: usize = 256;

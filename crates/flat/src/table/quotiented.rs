@@ -2,7 +2,7 @@
 
 use super::buckets::Geometry;
 use super::records::{RecordBatch, RecordSet, RecordShape, SCAN_BATCH_WORDS};
-use crate::prefetch::prefetch_element;
+use crate::processor::prefetch_element;
 use crate::specialize_constant;
 
 const MAX_LOAD_PERCENT: usize = 85;

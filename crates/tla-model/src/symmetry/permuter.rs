@@ -10,7 +10,7 @@ use fleetcheck_flat::{prefetch_element, specialize_constant};
 
 use super::maps::PermutationMaps;
 use crate::layout::{Codec, Halt, RowLayout};
-use crate::tables::{Batch, MaskedTable, reserve_buffer};
+use crate::tables::{Batch, Lookups, MaskedTable, reserve_buffer};
 use crate::value::functions::permute_value;
 
 /// A chunk begins with at most this many bits of a state.
@@ -18,12 +18,12 @@ const MAX_CHUNK_WIDTH: u32 = 32;
 /// A chunk is halved if it has more entries than this, plus one per so many lookups.
 const MIN_ENTRY_LIMIT: usize = 1 << 8;
 const LOOKUPS_PER_ENTRY: usize = 64;
-const MAX_ENTRY_LIMIT: usize = 1 << 11;
+const MAX_ENTRY_LIMIT: usize = 1 << 13;
 
 #[derive(Clone)]
 struct Chunk {
     slots: Range<usize>,
-    /// The tag is the permutation, and the value is the index of a row of `images`.
+    /// The tag is the permutation, and the value is the start of a row in `images`.
     table: MaskedTable,
     /// The first row is unused.
     images: Vec<u64>,
@@ -69,11 +69,12 @@ pub struct Permuter {
     /// From a permutation, a dictionary and a code to the image of the code, plus 1.
     code_images: MaskedTable,
     chunks: Vec<Chunk>,
-    /// The index and the permutation of each row of a batch that changes, and a copy of those rows.
-    moved_rows: Vec<(u32, u32)>,
+    /// The index and the permutation of each row of a batch that changes.
+    moved_rows: Vec<u32>,
+    permutations: Vec<u32>,
+    /// A copy of the batch.
     sources: Vec<u64>,
-    values: Vec<u32>,
-    keys: Vec<u64>,
+    lookups: Lookups,
 }
 
 impl Permuter {
@@ -93,8 +94,7 @@ impl Permuter {
             chunks,
             moved_rows: Vec::new(),
             sources: Vec::new(),
-            values: Vec::new(),
-            keys: Vec::new(),
+permutations: Vec::new(), lookups: Lookups::default(),
         }
     }
 
@@ -150,19 +150,16 @@ impl Permuter {
     ) -> Result<(), Halt> {
         let (stride, mut count) = (layout.word_count, 0);
         let moved_rows = reserve_buffer(&mut self.moved_rows, permutations.len());
+        let tags = reserve_buffer(&mut self.permutations, permutations.len());
         for (&permutation, row) in permutations.iter().zip(0..) {
-            moved_rows[count] = (row, permutation);
+            (moved_rows[count], tags[count]) = (row, permutation);
             count += usize::from(permutation != 0);
         }
-        let sources = reserve_buffer(&mut self.sources, count * stride);
-        specialize_constant!(stride, STRIDE in 1 | 2 | 3 | 4 | 5 | 6 => {
-            let stride = if STRIDE == 0 { stride } else { STRIDE };
-            for (source, &(row, _)) in sources.chunks_exact_mut(stride).zip(&*moved_rows) {
-                let row = &mut rows[row as usize * stride..][..stride];
-                source.copy_from_slice(row);
-                row.fill(0);
-            }
-        });
+        if count == 0 {
+            return Ok(());
+        }
+        rows.clone_into(&mut self.sources);
+        self.lookups.begin_batch();
         let mut index = 0;
         while let Some(chunk) = self.chunks.get(index) {
             if chunk.should_split() {
@@ -170,13 +167,13 @@ impl Permuter {
                 self.chunks.splice(index..=index, parts);
             }
             self.find_images(layout, codec, index, count)?;
-            let images = &self.chunks[index].images;
+            let (images, kept_bits) = (&self.chunks[index].images[..], if index == 0 { 0 } else { u64::MAX });
             specialize_constant!(stride, STRIDE in 1 | 2 | 3 | 4 | 5 | 6 => {
                 let stride = if STRIDE == 0 { stride } else { STRIDE };
-                for (&(row, _), &value) in self.moved_rows[..count].iter().zip(&self.values) {
+                for (&row, &start) in self.moved_rows[..count].iter().zip(&self.lookups.values) {
                     let row = &mut rows[row as usize * stride..][..stride];
-                    let image = &images[value as usize * stride..][..stride];
-                    row.iter_mut().zip(image).for_each(|(word, bits)| *word |= bits);
+                    let image = &images[start as usize..][..stride];
+                    (row.iter_mut().zip(image)).for_each(|(word, bits)| *word = *word & kept_bits | bits);
                 }
             });
             index += 1;
@@ -184,73 +181,44 @@ impl Permuter {
         Ok(())
     }
 
-    /// Overwrites `values` with those of chunk `index` in the first `count` sources.
-    fn find_images(
-        &mut self,
-        layout: &RowLayout,
-        codec: &mut Codec,
-        index: usize,
-        count: usize,
-    ) -> Result<(), Halt> {
-        let (chunk, stride) = (&mut self.chunks[index], layout.word_count);
-        let sources = Batch {
-            words: &self.sources[..count * stride],
-            stride,
-        };
-        let permutations = self.moved_rows[..count].iter().map(|row| row.1);
-        let values = reserve_buffer(&mut self.values, count);
+    /// Overwrites `lookups.values` with those of chunk `index` in the first `count` moved rows.
+    fn find_images(&mut self, layout: &RowLayout, codec: &mut Codec, index: usize, count: usize) -> Result<(), Halt> {
+        let chunk = &mut self.chunks[index];
+        let sources = Batch { words: &self.sources, stride: layout.word_count };
         chunk.lookup_count += count;
-        chunk.table.guess_values(
-            permutations.zip(sources.iterate_rows()),
-            &mut self.keys,
-            values,
-        );
-        for position in 0..count {
-            if self.values[position] == 0 {
-                self.values[position] = self.find_image(layout, codec, index, position)?;
+        (chunk.table).guess_tagged_values(sources, &self.moved_rows[..count], &self.permutations, &mut self.lookups);
+        let mut position = 0;
+        loop {
+            let images = &self.chunks[index].images[..];
+            let values = self.lookups.values[position..count].iter().take_while(|&&start| start != 0);
+            for &start in values { prefetch_element(images, start as usize); position += 1; }
+            if position == count {
+                return Ok(());
             }
-            prefetch_element(
-                &self.chunks[index].images,
-                self.values[position] as usize * stride,
-            );
+            self.lookups.values[position] = self.find_image(layout, codec, index, position)?;
         }
-        Ok(())
     }
 
-    /// Returns the value of chunk `index` in the source at `position`.
+    /// Returns the value of chunk `index` in the moved row at `position`.
     #[inline(never)]
-    fn find_image(
-        &mut self,
-        layout: &RowLayout,
-        codec: &mut Codec,
-        index: usize,
-        position: usize,
-    ) -> Result<u32, Halt> {
-        let (permutation, stride) = (self.moved_rows[position].1, layout.word_count);
-        let words = position * stride..(position + 1) * stride;
-        let chunk = &mut self.chunks[index];
-        if let value @ 1.. = chunk
-            .table
-            .find_value(permutation, &self.sources[words.clone()])
-        {
+    fn find_image(&mut self, layout: &RowLayout, codec: &mut Codec, index: usize, position: usize) -> Result<u32, Halt> {
+        let (permutation, stride) = (self.permutations[position], layout.word_count);
+        let start = self.moved_rows[position] as usize * stride;
+        let (chunk, words) = (&self.chunks[index], start..start + stride);
+        if let value @ 1.. = chunk.table.find_value(permutation, &self.sources[words.clone()]) {
             return Ok(value);
         }
         let mut image = smallvec::SmallVec::<[u64; 16]>::from_elem(0, stride);
         for slot in chunk.slots.clone() {
-            let (source, target) = (
-                &layout.slots[slot],
-                self.maps.list[permutation as usize].targets[slot],
-            );
+            let (source, target) = (&layout.slots[slot], self.maps.list[permutation as usize].targets[slot]);
             let code = source.get_code(&self.sources[words.clone()]);
             let code = self.permute_code(codec, permutation, source.dictionary, code);
             layout.slots[target as usize].set_code(&mut image, code)?;
         }
         let chunk = &mut self.chunks[index];
-        let value = (chunk.images.len() / stride) as u32;
+        let value = u32::try_from(chunk.images.len()).expect("the images of a chunk take under 32 GiB");
         chunk.images.extend(image);
-        chunk
-            .table
-            .insert_value(permutation, &self.sources[words], value);
+        chunk.table.insert_value(permutation, &self.sources[words], value);
         Ok(value)
     }
 }

@@ -22,10 +22,10 @@ use rustc_hash::FxHashSet;
 pub use comparability::Comparability;
 pub use effects::Effects;
 pub use items::{Firing, Firings};
-pub use table::{MaskedTable, reserve_buffer};
+pub use table::{Lookups, MaskedTable, reserve_buffer};
 
 use crate::fault::Fallible;
-use crate::layout::{Halt, RowLayout};
+use crate::layout::{Halt, RowLayout, list_bits};
 use crate::tasks::TaskRunner;
 use items::NO_ITEMS;
 use learning::{GroupId, Groups};
@@ -122,9 +122,8 @@ pub struct TaskTables {
     previous: Vec<Firing>,
     /// The rows in which the tables do not decide the current group.
     undecided_rows: Vec<u32>,
-    /// Buffers for the lookups of one group.
-    values: Vec<u32>,
-    selected_rows: Vec<u32>,
+    lookups: Lookups,
+    /// The keys, and then the guessed values, of the groups in `previous`.
     keys: Vec<u64>,
     /// The rows of all batches so far.
     row_count: u64,
@@ -156,8 +155,7 @@ impl TaskTables {
             reached: Firings::default(),
             previous: Vec::new(),
             undecided_rows: Vec::new(),
-            values: Vec::new(),
-            selected_rows: Vec::new(),
+lookups: Lookups::default(),
             keys: Vec::new(),
             row_count: 0,
         }
@@ -170,7 +168,7 @@ impl TaskTables {
     pub fn count_bytes(&self) -> usize {
         self.groups.count_bytes()
             + self.reached.count_bytes()
-            + 8 * (self.previous.capacity() + self.values.len() + self.keys.len())
+            + 8 * (self.previous.capacity() + self.keys.len()) + self.lookups.count_bytes()
     }
 
     /// Counts the rows of `batch`. Returns whether it belongs to the warm-up, which uses no tables.
@@ -194,6 +192,7 @@ impl TaskTables {
             context.run_tasks(tasks, batch, rows, &mut self.reached)?;
             return consume(context, self.reached.get_slice());
         }
+        self.lookups.begin_batch();
         for group in self.groups.begin_batch(context.runner, batch) {
             let start = self.reached.get_slice().len();
             self.undecided_rows.clear();
@@ -243,6 +242,7 @@ impl TaskTables {
         results.resize(batch.count_rows(), Ok(true));
         let (mut true_tasks, mut exact_rows) = (FxHashSet::default(), FxHashSet::default());
         let mut holds_in_all = true;
+        self.lookups.begin_batch();
         for id in self.groups.begin_batch(context.runner, batch) {
             let group = &self.groups[id];
             if let RowOrigin::Successors(changed_bits) = origin
@@ -296,24 +296,25 @@ impl TaskTables {
         batch: Batch,
     ) -> Result<bool, Halt> {
         let (start, groups) = (self.reached.get_slice().len(), &mut self.groups);
-        let values = reserve_buffer(&mut self.values, batch.count_rows());
-        let queries = batch.iterate_rows().map(|row| (0, row));
-        groups[id]
-            .table
-            .guess_values(queries, &mut self.keys, values);
+        let row_count = batch.count_rows();
+        groups[id].table.guess_values(batch, row_count, &mut self.lookups);
         let (lookup_count, mut has_groups) = (groups[id].lookup_count, false);
-        for &row in select_rows(values, &mut self.selected_rows) {
-            let value = values[row as usize];
-            has_groups |= if value != 0 {
-                (groups.item_lists).append_items(value, row, &mut self.reached)
-            } else {
-                // Misses are judged by the lookups before them.
-                groups[id].lookup_count = lookup_count + u64::from(row) + 1;
-                let result = groups.find_items(id, context, batch, row, &mut self.reached);
-                record_result(result, row, &mut self.undecided_rows)?
-            };
+        let values = reserve_buffer(&mut self.lookups.values, row_count.next_multiple_of(32));
+        values[row_count..].fill(NO_ITEMS);
+        for (block, first_row) in values.as_chunks().0.iter().zip((0..).step_by(32)) {
+            for offset in list_bits(select_rows(block)) {
+                let (row, value) = (first_row + offset as u32, block[offset]);
+                has_groups |= if value != 0 {
+                    (groups.item_lists).append_items(value, row, &mut self.reached)
+                } else {
+                    // Misses are judged by the lookups before them.
+                    groups[id].lookup_count = lookup_count + u64::from(row) + 1;
+                    let result = groups.find_items(id, context, batch, row, &mut self.reached);
+                    record_result(result, row, &mut self.undecided_rows)?
+                };
+            }
         }
-        groups[id].lookup_count = lookup_count + values.len() as u64;
+        groups[id].lookup_count = lookup_count + row_count as u64;
         while has_groups && self.follow_inner_groups(start, context, batch)? {}
         Ok(has_groups)
     }
@@ -342,7 +343,7 @@ impl TaskTables {
             if let Some(id) = firing.item.get_group() {
                 *key = (groups[id]
                     .table
-                    .guess_value(0, batch.get_row(firing.row), *key))
+                    .guess_value(batch.get_row(firing.row), *key))
                 .into();
             }
         }
@@ -364,24 +365,14 @@ impl TaskTables {
     }
 }
 
-/// Overwrites the start of `rows` with the indexes of the `values` that may have items, and returns those.
-#[inline(never)]
-fn select_rows<'a>(values: &[u32], rows: &'a mut Vec<u32>) -> &'a [u32] {
-    const BLOCK_LENGTH: usize = 16;
-    let (rows, mut count) = (reserve_buffer(rows, values.len()), 0);
-    for (block, start) in values.chunks(BLOCK_LENGTH).zip((0..).step_by(BLOCK_LENGTH)) {
-        if block
-            .as_array::<BLOCK_LENGTH>()
-            .is_some_and(|it| it.iter().fold(0, |sum, value| sum | value ^ NO_ITEMS) == 0)
-        {
-            continue;
-        }
-        for (&value, row) in block.iter().zip(start..) {
-            rows[count] = row;
-            count += usize::from(value != NO_ITEMS);
-        }
-    }
-    &rows[..count]
+/// Returns one bit per value that may have items.
+#[inline(always)]
+fn select_rows(values: &[u32; 32]) -> u32 {
+    let blocks = values.as_chunks::<8>().0.iter().rev();
+    blocks.fold(0, |bits, &block| {
+        let is_empty = wide::u32x8::from_array(block).simd_eq(wide::u32x8::splat(NO_ITEMS));
+        bits << 8 | is_empty.to_bitmask() ^ 0xff
+    })
 }
 
 /// Makes `row` undecided unless `result` is a success or needs wider rows.

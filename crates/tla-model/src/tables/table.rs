@@ -1,16 +1,20 @@
 //! A hash table whose key is the bits of a row under a mask.
 
-use fleetcheck_flat::{prefetch_element, specialize_constant};
+use fleetcheck_flat::{prefetch_element, run_vectorized};
 use smallvec::SmallVec;
+
+use super::Batch;
 
 const MULTIPLIER: u64 = 0x9e37_79b9_7f4a_7c15;
 const TAG_MULTIPLIER: u64 = 0xd6e8_feb8_6659_fd93;
 const MIN_CAPACITY: usize = 8;
 /// Up to each capacity, the buckets per entry. Most lookups should end in their first bucket.
-const LOAD_DIVISORS: [(usize, usize); 3] = [(1 << 9, 8), (1 << 12, 4), (usize::MAX, 2)];
+const LOAD_DIVISORS: [(usize, usize); 3] = [(1 << 8, 8), (1 << 13, 4), (usize::MAX, 2)];
 
 /// The buckets of a larger table are prefetched.
-const MAX_CACHED_WORD_COUNT: usize = 1 << 10;
+const MAX_CACHED_WORD_COUNT: usize = 1 << 11;
+/// Fewer rows are looked up one by one.
+const MIN_COLUMN_LENGTH: usize = 6;
 
 /// Some bits of a row that belong to the key.
 #[derive(Clone, Copy)]
@@ -75,29 +79,62 @@ pub fn reserve_buffer<T: Copy + Default>(buffer: &mut Vec<T>, length: usize) -> 
     &mut buffer[..length]
 }
 
-/// The buckets and the shift of a table with folded keys, which a loop keeps in registers.
-#[derive(Clone, Copy)]
-struct FoldedBuckets<'a>(&'a [[u64; 2]], u32);
+/// Returns the value of `key` in a pair of buckets, or 0. Only a table that `HAS_TAGS` compares `tag`.
+#[inline(always)]
+fn search_pair<const HAS_TAGS: bool>(pair: &[u64; 4], tag: u32, key: u64) -> u32 {
+    // A free bucket matches the key 0, but only after the used one.
+    let select_value = |header: u64, stored: u64, other| {
+        let tag_difference = if HAS_TAGS { header >> 32 ^ u64::from(tag) } else { 0 };
+        std::hint::select_unpredictable(stored ^ key | tag_difference == 0, header as u32, other)
+    };
+    select_value(pair[0], pair[1], select_value(pair[2], pair[3], 0))
+}
 
-impl FoldedBuckets<'_> {
-    #[inline(always)]
-    fn find_home(self, tag: u32, key: u64) -> usize {
-        (hash_words(tag, [key].into_iter()) >> self.1) as usize
+/// The buffers for lookups in one batch.
+#[derive(Clone, Default)]
+pub struct Lookups {
+    /// Per word of a row, its value in each row. They are loaded on first use.
+    columns: Vec<u64>,
+    has_columns: bool,
+    keys: Vec<u64>,
+    pair_indexes: Vec<u32>,
+    pub values: Vec<u32>,
+}
+
+impl Lookups {
+    /// Must be called before the first lookup in another batch.
+    #[inline]
+    pub fn begin_batch(&mut self) {
+        self.has_columns = false;
     }
 
-    #[inline(always)]
-    fn prefetch_bucket(self, tag: u32, key: u64) {
-        prefetch_element(self.0, self.find_home(tag, key));
+    pub fn count_bytes(&self) -> usize {
+        8 * (self.columns.len() + 2 * self.keys.len())
     }
 
-    /// Searches the first `COUNT` buckets of `key`.
+    /// Overwrites the start of `keys` with the folded key of each row.
     #[inline(always)]
-    fn guess_value<const COUNT: usize>(self, tag: u32, key: u64) -> u32 {
-        let buckets = &self.0.as_chunks::<COUNT>().0[self.find_home(tag, key) / COUNT];
-        buckets.iter().fold(0, |value, &[header, stored]| {
-            let difference = stored ^ key | header >> 32 ^ u64::from(tag);
-            value | std::hint::select_unpredictable(difference == 0, header as u32, 0)
-        })
+    fn fold_keys(&mut self, parts: &[Part], batch: Batch, row_count: usize) {
+        let columns = reserve_buffer(&mut self.columns, batch.words.len());
+        if !std::mem::replace(&mut self.has_columns, true) {
+            transpose_rows(batch, row_count, columns);
+        }
+        let keys = reserve_buffer(&mut self.keys, row_count);
+        keys.fill(0);
+        for part in parts {
+            let column = &columns[part.word as usize * row_count..][..row_count];
+            for index in 0..row_count {
+                keys[index] |= (column[index] & part.mask).rotate_left(part.rotation);
+            }
+        }
+    }
+}
+
+#[inline(never)]
+fn transpose_rows(batch: Batch, row_count: usize, columns: &mut [u64]) {
+    for (word, column) in columns.chunks_exact_mut(row_count).enumerate() {
+        assert!(word < batch.stride);
+        (column.iter_mut().zip(batch.iterate_rows())).for_each(|(value, row)| *value = row[word]);
     }
 }
 
@@ -185,67 +222,80 @@ impl MaskedTable {
         (self.parts.iter()).any(|part| mask[part.word as usize] & part.mask != 0)
     }
 
-    /// Starts loading the first bucket of `tag` and `row`. Returns the key for `guess_value`.
+    /// Starts loading the first buckets of `tag` and `row`. Returns the key for `guess_value`.
     #[inline(always)]
     pub fn prefetch_bucket(&self, tag: u32, row: &[u64]) -> u64 {
         let key = fold_key(&self.parts, row);
-        self.get_folded_buckets().prefetch_bucket(tag, key);
+        prefetch_element(&self.buckets, 2 * self.find_home(tag, [key].into_iter()));
         key
     }
 
-    /// Like `find_value`, but returns 0 unless the entry is in one of its first buckets. That needs no branch
-    /// on loaded data. `key` is the result of `prefetch_bucket`.
+    /// Like `find_value` in a table without tags, but returns 0 unless the entry is in one of its first
+    /// two buckets. That needs no branch on loaded data. `key` is the result of `prefetch_bucket`.
     #[inline(always)]
-    pub fn guess_value(&self, tag: u32, row: &[u64], key: u64) -> u32 {
+    pub fn guess_value(&self, row: &[u64], key: u64) -> u32 {
+        let index = self.find_home(0, [key].into_iter()) / 2;
         match self.key_length {
-            1 => self.get_folded_buckets().guess_value::<2>(tag, key),
-            _ => self.find_value(tag, row),
+            1 => search_pair::<false>(&self.buckets.as_chunks().0[index], 0, key),
+            _ => self.find_value(0, row),
         }
     }
 
-    /// Overwrites `values` with the result of `guess_value` for each pair of a tag and a row.
-    #[inline(never)]
-    pub fn guess_values<'a>(
-        &self,
-        queries: impl ExactSizeIterator<Item = (u32, &'a [u64])> + Clone,
-        keys: &mut Vec<u64>,
-        values: &mut [u32],
-    ) {
-        if self.key_length != 1 {
-            let pairs = values.iter_mut().zip(queries);
-            return pairs.for_each(|(value, (tag, row))| *value = self.find_value(tag, row));
+    /// Overwrites the start of `lookups.values` with the result of `guess_value` in each row of `batch`.
+    pub fn guess_values(&self, batch: Batch, row_count: usize, lookups: &mut Lookups) {
+        if self.key_length != 1 || row_count < MIN_COLUMN_LENGTH {
+            let pairs = reserve_buffer(&mut lookups.values, row_count).iter_mut().zip(batch.iterate_rows());
+            return pairs.for_each(|(value, row)| *value = self.find_value(0, row));
         }
-        let (keys, buckets) = (
-            reserve_buffer(keys, queries.len()),
-            self.get_folded_buckets(),
-        );
-        specialize_constant!(self.parts.len(), COUNT in 1 | 2 | 3 | 4 | 5 | 6 => {
-            let fixed: [Part; COUNT] = std::array::from_fn(|index| self.parts[index]);
-            let parts = if COUNT == 0 { &self.parts[..] } else { &fixed };
-            if self.buckets.len() <= MAX_CACHED_WORD_COUNT {
-                for (value, (tag, row)) in values.iter_mut().zip(queries) {
-                    *value = buckets.guess_value::<1>(tag, fold_key(parts, row));
-                }
-                return;
-            }
-            for (key, (tag, row)) in keys.iter_mut().zip(queries.clone()) {
-                *key = fold_key(parts, row);
-                buckets.prefetch_bucket(tag, *key);
-            }
+        run_vectorized(#[inline(always)] || {
+            lookups.fold_keys(&self.parts, batch, row_count);
+            self.search_keys::<false>(row_count, &[], lookups);
         });
-        for ((value, &key), (tag, _)) in values.iter_mut().zip(&*keys).zip(queries) {
-            *value = buckets.guess_value::<2>(tag, key);
+    }
+
+    /// Like `guess_values`, for the ascending `rows` with one of `tags` each.
+    pub fn guess_tagged_values(&self, batch: Batch, rows: &[u32], tags: &[u32], lookups: &mut Lookups) {
+        let row_count = batch.count_rows();
+        if self.key_length != 1 || rows.len() < MIN_COLUMN_LENGTH.max(row_count / 32) {
+            let values = reserve_buffer(&mut lookups.values, rows.len());
+            for ((value, &row), &tag) in values.iter_mut().zip(rows).zip(tags) {
+                *value = self.find_value(tag, batch.get_row(row));
+            }
+            return;
+        }
+        run_vectorized(#[inline(always)] || {
+            lookups.fold_keys(&self.parts, batch, row_count);
+            if rows.len() < row_count {
+                let keys = &mut lookups.keys[..];
+                (rows.iter().enumerate()).for_each(|(index, &row)| keys[index] = keys[row as usize]);
+            }
+            self.search_keys::<true>(rows.len(), tags, lookups);
+        });
+    }
+
+    /// Overwrites the first `count` of `lookups.values` with guesses for those of `lookups.keys`.
+    #[inline(always)]
+    fn search_keys<const HAS_TAGS: bool>(&self, count: usize, tags: &[u32], lookups: &mut Lookups) {
+        let (keys, tags) = (&lookups.keys[..count], if HAS_TAGS { &tags[..count] } else { tags });
+        let (pairs, shift) = (self.buckets.as_chunks::<4>().0, self.shift + 1);
+        let indexes = reserve_buffer(&mut lookups.pair_indexes, count);
+        let values = reserve_buffer(&mut lookups.values, count);
+        let get_tag = |index: usize| if HAS_TAGS { tags[index] } else { 0 };
+        for index in 0..count {
+            indexes[index] = (hash_words(get_tag(index), [keys[index]].into_iter()) >> shift) as u32;
+        }
+        if self.buckets.len() > MAX_CACHED_WORD_COUNT {
+            (indexes.iter()).for_each(|&index| prefetch_element(pairs, index as usize));
+        }
+        for index in 0..count {
+            values[index] = search_pair::<HAS_TAGS>(&pairs[indexes[index] as usize], get_tag(index), keys[index]);
         }
     }
 
-    #[inline(always)]
-    fn get_folded_buckets(&self) -> FoldedBuckets<'_> {
-        FoldedBuckets(self.buckets.as_chunks().0, self.shift)
-    }
-
+    /// Returns the first bucket of a key, which is the first of a pair.
     #[inline(always)]
     fn find_home(&self, tag: u32, key: impl Iterator<Item = u64>) -> usize {
-        (hash_words(tag, key) >> self.shift) as usize
+        (hash_words(tag, key) >> self.shift) as usize & !1
     }
 
     /// Returns the first word of a bucket, and whether it has `tag` and `key`.

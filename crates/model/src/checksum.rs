@@ -61,7 +61,12 @@ impl StateChecksum {
                 match exponents[..] {
                     [_, exponent] if field.width == 1 => bit_exponents[first_bit] = exponent,
                     [] => {}
-                    _ => coded_fields.push((field.word, field.shift, u64::MAX >> (64 - field.width), Arc::clone(exponents))),
+                    _ => coded_fields.push((
+                        field.word,
+                        field.shift,
+                        u64::MAX >> (64 - field.width),
+                        Arc::clone(exponents),
+                    )),
                 }
             } else if scalarsets.is_some_and(|layout| layout.field_scalarsets[index].is_some()) {
                 scalarset_fields.push((field.clone(), draw_exponent()));

@@ -5,7 +5,7 @@ use itertools::Itertools;
 use smallvec::SmallVec;
 
 use super::Evaluator;
-use super::branches::{find_recorded_cells, test_any_element};
+use super::branches::{confirm, find_recorded_cells, test_any_element, test_nested};
 use super::validation::validate_bounds;
 use crate::code::{Code, Node, NodeKind, Register};
 use crate::fault::{Fallible, Fault, MAX_SET_SIZE};
@@ -123,7 +123,12 @@ pub(super) fn filter_elements(
     let start = evaluator.get_store().stack.len();
     for index in 0..evaluator.get_store().get_items(set).len() {
         let element = evaluator.get_store().get_items(set)[index];
-        if test(evaluator, element)? {
+        // In a tree that often misses, the paths then branch on the results, and not on what they read.
+        let is_kept = match evaluator.reader.is_projecting {
+            true => test_nested(evaluator, |it| confirm(!test(it, element)?))?,
+            false => test(evaluator, element)?,
+        };
+        if is_kept {
             evaluator.get_store().stack.push(element);
         }
     }

@@ -43,6 +43,11 @@ impl Dictionary {
     }
 
     #[inline]
+    pub fn prefetch_value(&self, code: u32) {
+        prefetch_element(&self.values, code as usize);
+    }
+
+    #[inline]
     pub fn find_code(&self, value: Value) -> Option<u32> {
         self.codes.get(&value).copied()
     }

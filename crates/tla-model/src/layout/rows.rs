@@ -16,6 +16,9 @@ use crate::tables::reserve_buffer;
 /// An extension gets this many bits more than it needs.
 const SPARE_WIDTH: u32 = 4;
 
+/// The values of this many local codes stay in the processor's cache.
+const MAX_CACHED_CODE_COUNT: usize = 1 << 11;
+
 /// Why an operation on rows ended early.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Halt {
@@ -46,14 +49,23 @@ impl RowSlot {
         self.bits.read_code(row) + self.extension.read_code(row).saturating_sub(1)
     }
 
+    /// Returns the bits and the extension, each with its part of `code`.
+    #[inline]
+    pub fn split_code(&self, code: u32) -> Result<[(Bits, u32); 2], Halt> {
+        match (code + 1).saturating_sub(self.escape_code) {
+            extension if u64::from(extension) >> self.extension.width != 0 => Err(Halt::Narrow),
+            extension => Ok([
+                (self.bits, code.min(self.escape_code)),
+                (self.extension, extension),
+            ]),
+        }
+    }
+
     #[inline]
     pub fn set_code(&self, row: &mut [u64], code: u32) -> Result<(), Halt> {
-        let extension = (code + 1).saturating_sub(self.escape_code);
-        if u64::from(extension) >> self.extension.width != 0 {
-            return Err(Halt::Narrow);
+        for (bits, code) in self.split_code(code)? {
+            bits.write_code(row, code);
         }
-        self.bits.write_code(row, code.min(self.escape_code));
-        self.extension.write_code(row, extension);
         Ok(())
     }
 
@@ -235,10 +247,36 @@ impl RowLayout {
         overflows
     }
 
+    /// Starts loading the values that the trees will read in the first state of each of `rows`, where
+    /// those are too many to be cached.
+    pub fn prefetch_values<'a>(
+        &self,
+        codec: &Codec,
+        rows: impl Iterator<Item = &'a [u64]> + Clone,
+    ) {
+        for slot in self
+            .extended_slots
+            .iter()
+            .map(|&slot| &self.slots[slot as usize])
+        {
+            let dictionary = &codec.dictionaries[slot.dictionary as usize];
+            if dictionary.count_local_codes() > MAX_CACHED_CODE_COUNT {
+                let codes = rows.clone().map(|row| slot.get_code(row));
+                codes
+                    .clone()
+                    .for_each(|code| dictionary.prefetch_value(code));
+                codec
+                    .store
+                    .prefetch_items(codes.map(|code| dictionary.get_value(code)));
+            }
+        }
+    }
+
     /// Makes the first of `rows` the state of `inputs`, and a second one its successor.
     #[inline]
     pub fn load_inputs(&self, rows: &[u64], inputs: &mut Inputs) {
-        for (side, row) in rows.chunks_exact(self.word_count).enumerate() {
+        for side in 0..=usize::from(rows.len() > self.word_count) {
+            let row = &rows[side * self.word_count..];
             let words = &mut inputs.words[side * self.row_words.len()..];
             for (&word, &value) in self.state_words.iter().zip(row) {
                 words[word] = value;

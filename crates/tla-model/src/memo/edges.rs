@@ -3,6 +3,8 @@
 //! A table lies among the nodes, so a small one shares a cache line with its node. The node holds
 //! its *descriptor*: the start of its pairs of answer and cell, and their number. Both begin as 0.
 
+use super::nodes::FIRST_NODE;
+
 pub const DESCRIPTOR_LENGTH: usize = 2;
 
 #[inline]
@@ -30,6 +32,18 @@ fn find_pair(nodes: &[u32], descriptor: usize, answer: u32) -> usize {
 #[inline]
 pub fn find_edge(nodes: &[u32], descriptor: usize, answer: u32) -> Option<usize> {
     Some(nodes[find_pair(nodes, descriptor, answer) + 1] as usize).filter(|&cell| cell != 0)
+}
+
+/// Like `find_edge`. If the cell holds an outcome and no node, the edge then leads to the shared
+/// cell of that outcome, which saves the next traversal a cache miss.
+#[inline]
+pub fn shorten_edge(nodes: &mut [u32], descriptor: usize, answer: u32) -> Option<usize> {
+    let pair = find_pair(nodes, descriptor, answer);
+    let cell = Some(nodes[pair + 1]).filter(|&cell| cell != 0)?;
+    if cell >= 2 * FIRST_NODE && (1..FIRST_NODE).contains(&nodes[cell as usize]) {
+        nodes[pair + 1] = FIRST_NODE + nodes[cell as usize];
+    }
+    Some(cell as usize)
 }
 
 /// Lists each answer with its cell.

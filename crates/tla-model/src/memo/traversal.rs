@@ -1,6 +1,6 @@
 //! The traversal of decision trees.
 
-use super::edges::{DESCRIPTOR_LENGTH, find_edge};
+use super::edges::{DESCRIPTOR_LENGTH, find_edge, shorten_edge};
 use super::forest::{find_first_flag_cell, get_runs};
 use super::nodes::*;
 use super::{Forest, Inputs, Stop};
@@ -53,7 +53,8 @@ impl Forest {
                     match answer_query(&self.nodes, node, inputs) {
                         Answer::Cell(cell) => cell,
                         Answer::Edge(descriptor, answer) => {
-                            find_edge(&self.nodes, descriptor, answer).ok_or(Stop::Unknown)?
+                            shorten_edge(&mut self.nodes, descriptor, answer)
+                                .ok_or(Stop::Unknown)?
                         }
                     }
                 }

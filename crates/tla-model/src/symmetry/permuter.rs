@@ -94,7 +94,8 @@ impl Permuter {
             chunks,
             moved_rows: Vec::new(),
             sources: Vec::new(),
-permutations: Vec::new(), lookups: Lookups::default(),
+            permutations: Vec::new(),
+            lookups: Lookups::default(),
         }
     }
 
@@ -167,7 +168,10 @@ permutations: Vec::new(), lookups: Lookups::default(),
                 self.chunks.splice(index..=index, parts);
             }
             self.find_images(layout, codec, index, count)?;
-            let (images, kept_bits) = (&self.chunks[index].images[..], if index == 0 { 0 } else { u64::MAX });
+            let (images, kept_bits) = (
+                &self.chunks[index].images[..],
+                if index == 0 { 0 } else { u64::MAX },
+            );
             specialize_constant!(stride, STRIDE in 1 | 2 | 3 | 4 | 5 | 6 => {
                 let stride = if STRIDE == 0 { stride } else { STRIDE };
                 for (&row, &start) in self.moved_rows[..count].iter().zip(&self.lookups.values) {
@@ -182,16 +186,35 @@ permutations: Vec::new(), lookups: Lookups::default(),
     }
 
     /// Overwrites `lookups.values` with those of chunk `index` in the first `count` moved rows.
-    fn find_images(&mut self, layout: &RowLayout, codec: &mut Codec, index: usize, count: usize) -> Result<(), Halt> {
+    fn find_images(
+        &mut self,
+        layout: &RowLayout,
+        codec: &mut Codec,
+        index: usize,
+        count: usize,
+    ) -> Result<(), Halt> {
         let chunk = &mut self.chunks[index];
-        let sources = Batch { words: &self.sources, stride: layout.word_count };
+        let sources = Batch {
+            words: &self.sources,
+            stride: layout.word_count,
+        };
         chunk.lookup_count += count;
-        (chunk.table).guess_tagged_values(sources, &self.moved_rows[..count], &self.permutations, &mut self.lookups);
+        (chunk.table).guess_tagged_values(
+            sources,
+            &self.moved_rows[..count],
+            &self.permutations,
+            &mut self.lookups,
+        );
         let mut position = 0;
         loop {
             let images = &self.chunks[index].images[..];
-            let values = self.lookups.values[position..count].iter().take_while(|&&start| start != 0);
-            for &start in values { prefetch_element(images, start as usize); position += 1; }
+            let values = self.lookups.values[position..count]
+                .iter()
+                .take_while(|&&start| start != 0);
+            for &start in values {
+                prefetch_element(images, start as usize);
+                position += 1;
+            }
             if position == count {
                 return Ok(());
             }
@@ -201,24 +224,39 @@ permutations: Vec::new(), lookups: Lookups::default(),
 
     /// Returns the value of chunk `index` in the moved row at `position`.
     #[inline(never)]
-    fn find_image(&mut self, layout: &RowLayout, codec: &mut Codec, index: usize, position: usize) -> Result<u32, Halt> {
+    fn find_image(
+        &mut self,
+        layout: &RowLayout,
+        codec: &mut Codec,
+        index: usize,
+        position: usize,
+    ) -> Result<u32, Halt> {
         let (permutation, stride) = (self.permutations[position], layout.word_count);
         let start = self.moved_rows[position] as usize * stride;
         let (chunk, words) = (&self.chunks[index], start..start + stride);
-        if let value @ 1.. = chunk.table.find_value(permutation, &self.sources[words.clone()]) {
+        if let value @ 1.. = chunk
+            .table
+            .find_value(permutation, &self.sources[words.clone()])
+        {
             return Ok(value);
         }
         let mut image = smallvec::SmallVec::<[u64; 16]>::from_elem(0, stride);
         for slot in chunk.slots.clone() {
-            let (source, target) = (&layout.slots[slot], self.maps.list[permutation as usize].targets[slot]);
+            let (source, target) = (
+                &layout.slots[slot],
+                self.maps.list[permutation as usize].targets[slot],
+            );
             let code = source.get_code(&self.sources[words.clone()]);
             let code = self.permute_code(codec, permutation, source.dictionary, code);
             layout.slots[target as usize].set_code(&mut image, code)?;
         }
         let chunk = &mut self.chunks[index];
-        let value = u32::try_from(chunk.images.len()).expect("the images of a chunk take under 32 GiB");
+        let value =
+            u32::try_from(chunk.images.len()).expect("the images of a chunk take under 32 GiB");
         chunk.images.extend(image);
-        chunk.table.insert_value(permutation, &self.sources[words], value);
+        chunk
+            .table
+            .insert_value(permutation, &self.sources[words], value);
         Ok(value)
     }
 }

@@ -165,32 +165,34 @@ fn append_effect(
 ) -> Result<u32, Halt> {
     let start = pairs.len();
     assert!(start < 1 << 29, "the steps of one state take over 8 GiB");
-    let mut written = smallvec::SmallVec::<[u64; 8]>::from_elem(0, layout.word_count);
-    let mut set = written.clone();
+    pairs.push([task.into(), step.list_updates().count() as u64]);
+    pairs.resize(start + 1 + layout.word_count, [u64::MAX, 0]);
+    let patches = &mut pairs[start + 1..];
+    let mut write_bits = |word: usize, mask: u64, bits: u64| {
+        patches[word] = [patches[word][0] & !mask, patches[word][1] | bits];
+    };
     for (word, mask, bits) in step.list_patches() {
-        let word = layout.row_words[word] as usize;
-        (written[word], set[word]) = (written[word] | mask, set[word] | bits);
-    }
-    for slot in layout
-        .extended_slots
-        .iter()
-        .map(|&slot| &layout.slots[slot as usize])
-    {
-        if slot.bits.read_code(&written) != 0 {
-            slot.add_to_mask(&mut written);
+        let word = layout.row_words[word];
+        write_bits(word as usize, mask, bits);
+        for slot in layout
+            .extended_slots
+            .iter()
+            .map(|&slot| &layout.slots[slot as usize])
+        {
+            if slot.bits.word == word && slot.bits.get_mask() & mask != 0 {
+                write_bits(slot.extension.word as usize, slot.extension.get_mask(), 0);
+            }
         }
     }
     for (slot, code) in step.list_escapes() {
-        layout.slots[slot].add_to_mask(&mut written);
-        layout.slots[slot].set_code(&mut set, code)?;
+        for (bits, code) in layout.slots[slot].split_code(code)? {
+            write_bits(
+                bits.word as usize,
+                bits.get_mask(),
+                u64::from(code) << bits.shift,
+            );
+        }
     }
-    pairs.push([task.into(), step.list_updates().count() as u64]);
-    pairs.extend(
-        written
-            .iter()
-            .zip(&set)
-            .map(|(written, &set)| [!written, set]),
-    );
     pairs.extend(step.list_updates());
     Ok(start as u32)
 }

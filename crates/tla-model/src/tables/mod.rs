@@ -155,7 +155,7 @@ impl TaskTables {
             reached: Firings::default(),
             previous: Vec::new(),
             undecided_rows: Vec::new(),
-lookups: Lookups::default(),
+            lookups: Lookups::default(),
             keys: Vec::new(),
             row_count: 0,
         }
@@ -168,7 +168,8 @@ lookups: Lookups::default(),
     pub fn count_bytes(&self) -> usize {
         self.groups.count_bytes()
             + self.reached.count_bytes()
-            + 8 * (self.previous.capacity() + self.keys.len()) + self.lookups.count_bytes()
+            + 8 * (self.previous.capacity() + self.keys.len())
+            + self.lookups.count_bytes()
     }
 
     /// Counts the rows of `batch`. Returns whether it belongs to the warm-up, which uses no tables.
@@ -197,6 +198,7 @@ lookups: Lookups::default(),
             let start = self.reached.get_slice().len();
             self.undecided_rows.clear();
             if self.groups[group].is_direct {
+                self.groups.prefetch_values(context, batch);
                 self.undecided_rows.extend(rows.clone());
             } else {
                 self.follow_group(group, context, batch)?;
@@ -297,7 +299,10 @@ lookups: Lookups::default(),
     ) -> Result<bool, Halt> {
         let (start, groups) = (self.reached.get_slice().len(), &mut self.groups);
         let row_count = batch.count_rows();
-        groups[id].table.guess_values(batch, row_count, &mut self.lookups);
+        groups.loaded_row = None;
+        groups[id]
+            .table
+            .guess_values(batch, row_count, &mut self.lookups);
         let (lookup_count, mut has_groups) = (groups[id].lookup_count, false);
         let values = reserve_buffer(&mut self.lookups.values, row_count.next_multiple_of(32));
         values[row_count..].fill(NO_ITEMS);

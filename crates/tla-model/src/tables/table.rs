@@ -84,7 +84,11 @@ pub fn reserve_buffer<T: Copy + Default>(buffer: &mut Vec<T>, length: usize) -> 
 fn search_pair<const HAS_TAGS: bool>(pair: &[u64; 4], tag: u32, key: u64) -> u32 {
     // A free bucket matches the key 0, but only after the used one.
     let select_value = |header: u64, stored: u64, other| {
-        let tag_difference = if HAS_TAGS { header >> 32 ^ u64::from(tag) } else { 0 };
+        let tag_difference = if HAS_TAGS {
+            header >> 32 ^ u64::from(tag)
+        } else {
+            0
+        };
         std::hint::select_unpredictable(stored ^ key | tag_difference == 0, header as u32, other)
     };
     select_value(pair[0], pair[1], select_value(pair[2], pair[3], 0))
@@ -244,17 +248,28 @@ impl MaskedTable {
     /// Overwrites the start of `lookups.values` with the result of `guess_value` in each row of `batch`.
     pub fn guess_values(&self, batch: Batch, row_count: usize, lookups: &mut Lookups) {
         if self.key_length != 1 || row_count < MIN_COLUMN_LENGTH {
-            let pairs = reserve_buffer(&mut lookups.values, row_count).iter_mut().zip(batch.iterate_rows());
+            let pairs = reserve_buffer(&mut lookups.values, row_count)
+                .iter_mut()
+                .zip(batch.iterate_rows());
             return pairs.for_each(|(value, row)| *value = self.find_value(0, row));
         }
-        run_vectorized(#[inline(always)] || {
-            lookups.fold_keys(&self.parts, batch, row_count);
-            self.search_keys::<false>(row_count, &[], lookups);
-        });
+        run_vectorized(
+            #[inline(always)]
+            || {
+                lookups.fold_keys(&self.parts, batch, row_count);
+                self.search_keys::<false>(row_count, &[], lookups);
+            },
+        );
     }
 
     /// Like `guess_values`, for the ascending `rows` with one of `tags` each.
-    pub fn guess_tagged_values(&self, batch: Batch, rows: &[u32], tags: &[u32], lookups: &mut Lookups) {
+    pub fn guess_tagged_values(
+        &self,
+        batch: Batch,
+        rows: &[u32],
+        tags: &[u32],
+        lookups: &mut Lookups,
+    ) {
         let row_count = batch.count_rows();
         if self.key_length != 1 || rows.len() < MIN_COLUMN_LENGTH.max(row_count / 32) {
             let values = reserve_buffer(&mut lookups.values, rows.len());
@@ -263,32 +278,44 @@ impl MaskedTable {
             }
             return;
         }
-        run_vectorized(#[inline(always)] || {
-            lookups.fold_keys(&self.parts, batch, row_count);
-            if rows.len() < row_count {
-                let keys = &mut lookups.keys[..];
-                (rows.iter().enumerate()).for_each(|(index, &row)| keys[index] = keys[row as usize]);
-            }
-            self.search_keys::<true>(rows.len(), tags, lookups);
-        });
+        run_vectorized(
+            #[inline(always)]
+            || {
+                lookups.fold_keys(&self.parts, batch, row_count);
+                if rows.len() < row_count {
+                    let keys = &mut lookups.keys[..];
+                    (rows.iter().enumerate())
+                        .for_each(|(index, &row)| keys[index] = keys[row as usize]);
+                }
+                self.search_keys::<true>(rows.len(), tags, lookups);
+            },
+        );
     }
 
     /// Overwrites the first `count` of `lookups.values` with guesses for those of `lookups.keys`.
     #[inline(always)]
     fn search_keys<const HAS_TAGS: bool>(&self, count: usize, tags: &[u32], lookups: &mut Lookups) {
-        let (keys, tags) = (&lookups.keys[..count], if HAS_TAGS { &tags[..count] } else { tags });
+        let (keys, tags) = (
+            &lookups.keys[..count],
+            if HAS_TAGS { &tags[..count] } else { tags },
+        );
         let (pairs, shift) = (self.buckets.as_chunks::<4>().0, self.shift + 1);
         let indexes = reserve_buffer(&mut lookups.pair_indexes, count);
         let values = reserve_buffer(&mut lookups.values, count);
         let get_tag = |index: usize| if HAS_TAGS { tags[index] } else { 0 };
         for index in 0..count {
-            indexes[index] = (hash_words(get_tag(index), [keys[index]].into_iter()) >> shift) as u32;
+            indexes[index] =
+                (hash_words(get_tag(index), [keys[index]].into_iter()) >> shift) as u32;
         }
         if self.buckets.len() > MAX_CACHED_WORD_COUNT {
             (indexes.iter()).for_each(|&index| prefetch_element(pairs, index as usize));
         }
         for index in 0..count {
-            values[index] = search_pair::<HAS_TAGS>(&pairs[indexes[index] as usize], get_tag(index), keys[index]);
+            values[index] = search_pair::<HAS_TAGS>(
+                &pairs[indexes[index] as usize],
+                get_tag(index),
+                keys[index],
+            );
         }
     }
 

@@ -75,6 +75,8 @@ pub struct Evaluator {
     selected_rules: Vec<u64>,
     rule_labels: Vec<Box<[u64]>>,
     label: Vec<u64>,
+    /// The step predicates of each step of a batch.
+    step_labels: Vec<u64>,
     /// The least failure of a step predicate so far.
     pub(crate) failure: Option<FailureId>,
 }
@@ -97,6 +99,7 @@ impl Evaluator {
                 .first()
                 .map_or(Vec::new(), |label| label.to_vec()),
             rule_labels,
+            step_labels: Vec::new(),
             failure: None,
             problem: problem.clone(),
         }
@@ -129,6 +132,12 @@ impl Evaluator {
             &self.selected_rules[..]
         });
         (self.expander).expand_states(states, selected, &mut self.expansion, &mut self.covers);
+        let (label_length, mut failures) =
+            (description.step_predicate_count.div_ceil(64), Vec::new());
+        if label_length > 0 {
+            (self.step_labels).resize(label_length * self.expansion.get_transitions().len(), 0);
+            failures = (self.expander).label_steps(states, &self.expansion, &mut self.step_labels);
+        }
         self.problem.check_stop()?;
         for index in 0..self.expansion.get_transitions().len() {
             let transition = self.expansion.get_transitions()[index];
@@ -140,9 +149,11 @@ impl Evaluator {
                 continue;
             }
             let mut label = &*self.rule_labels[transition.rule as usize];
-            if description.step_predicate_count > 0 {
-                self.label.fill(0);
-                if let Err(failure) = self.expander.label_step(state, successor, &mut self.label) {
+            if label_length > 0 {
+                let mut words = self.step_labels[index * label_length..][..label_length].iter();
+                (self.label).fill_with(|| words.next().copied().unwrap_or(0));
+                if let Ok(position) = failures.binary_search_by_key(&index, |it| it.0) {
+                    let failure = failures[position].1;
                     if description.failures[failure as usize].is_limit {
                         return Err(describe_failure(&self.problem, failure));
                     }

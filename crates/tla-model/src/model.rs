@@ -336,6 +336,17 @@ impl Expander for TlaExpander {
         result.map_err(|fault| fault as FailureId)
     }
 
+    fn label_steps(
+        &mut self,
+        states: &[u64],
+        expansion: &Expansion,
+        labels: &mut [u64],
+    ) -> Vec<(usize, FailureId)> {
+        let machine = self.get_machine();
+        machine.load_states(states);
+        machine.label_steps(expansion, labels)
+    }
+
     fn label_step(
         &mut self,
         state: &[u64],

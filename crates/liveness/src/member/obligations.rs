@@ -34,6 +34,8 @@ pub struct ObligationTable<'a, 'r, S: NodeSpace> {
     met: Box<[u64]>,
     /// Those that its last node enables.
     enabled: Box<[u64]>,
+    /// Those that its edges show to be due in all of its nodes.
+    always_enabled: Box<[u64]>,
 }
 
 fn collect_bits(flags: impl ExactSizeIterator<Item = bool>) -> Box<[u64]> {
@@ -71,12 +73,14 @@ impl<'a, 'r, S: NodeSpace> ObligationTable<'a, 'r, S> {
             interned_sets: IndexSet::default(),
             met: select(|_| false),
             enabled: select(|_| false),
+            always_enabled: select(|_| false),
         }
     }
 
     #[cold]
     fn add_label(&mut self, label: u32) -> Result {
-        let graph = self.round.graph;
+        let (graph, space) = (self.round.graph, self.round.space);
+        let fairness = &space.get_problem().get_description().fairness;
         let node = (&[][..], graph.load_set(Register::States, 0));
         let mut test_classes = |steps, classes: &[StepClass]| {
             let context = &mut self.worker.context;
@@ -94,12 +98,19 @@ impl<'a, 'r, S: NodeSpace> ObligationTable<'a, 'r, S> {
         for obligation in self.obligations {
             let is_taken = (obligation.action)
                 .map_or(Ok(false), |action| test_classes(&all_steps, &[action]))?;
-            let is_enabled = match obligation.due {
-                StateCondition::Enabled(index) => {
-                    test_classes(&all_steps, &[StepClass::Fairness(index)])?
+            let enabling_class = match obligation.due {
+                StateCondition::Enabled(index) => Some(StepClass::Fairness(index)),
+                StateCondition::Predicate(predicate) => {
+                    let index = fairness.iter().position(|it| it.enabled == Some(predicate));
+                    index.map(|index| {
+                        (fairness[index].taken)
+                            .map_or(StepClass::Fairness(index), StepClass::Predicate)
+                    })
                 }
-                _ => false,
+                _ => None,
             };
+            let is_enabled =
+                enabling_class.map_or(Ok(false), |class| test_classes(&all_steps, &[class]))?;
             flags.push((is_taken, is_enabled));
         }
         self.labels
@@ -126,6 +137,7 @@ impl<'a, 'r, S: NodeSpace> ObligationTable<'a, 'r, S> {
     #[inline]
     pub fn start_component(&mut self) {
         self.met.fill(0);
+        self.always_enabled.fill(u64::MAX);
     }
 
     /// Takes each edge of a node of the component, with whether its target remains, and with the id
@@ -148,6 +160,7 @@ impl<'a, 'r, S: NodeSpace> ObligationTable<'a, 'r, S> {
         }
         for (word, met) in self.met.iter_mut().enumerate() {
             *met |= self.weak[word] & self.edge_based[word] & !self.enabled[word];
+            self.always_enabled[word] &= self.enabled[word];
         }
         Ok(())
     }
@@ -166,7 +179,8 @@ impl<'a, 'r, S: NodeSpace> ObligationTable<'a, 'r, S> {
     #[inline]
     pub fn meets_weak_obligations(&mut self, nodes: &[u32]) -> Result<bool> {
         let get_missing = |table: &Self, word: usize| table.weak[word] & !table.met[word];
-        if (0..self.met.len()).any(|word| get_missing(self, word) & self.edge_based[word] != 0) {
+        let get_due = |word: usize| self.edge_based[word] | self.always_enabled[word];
+        if (0..self.met.len()).any(|word| get_missing(self, word) & get_due(word) != 0) {
             return Ok(false);
         }
         for word in 0..self.met.len() {

@@ -116,10 +116,10 @@ impl TemporalChecks {
         let mut is_machine_closed = !self.has_assumptions;
         let mut comparisons = Vec::new();
         for action in actions {
-            let parts = split_action(action.action).into_iter();
-            let parts =
-                parts.map(|part| rules_by_signature.get(&writer.write_closure(&part.action)?));
-            let own_rules = parts.collect::<Option<Vec<_>>>();
+            let parts = split_action(action.action);
+            let find_rules =
+                |part: &Rule| rules_by_signature.get(&writer.write_closure(&part.action)?);
+            let own_rules = parts.iter().map(find_rules).collect::<Option<Vec<_>>>();
             is_machine_closed &= own_rules.is_some() && !action.is_instantiated;
             let mut fairness = Fairness {
                 instance: Instance {
@@ -131,7 +131,7 @@ impl TemporalChecks {
                 enabled: None,
                 taken: None,
             };
-            match own_rules.zip(action.variables) {
+            match own_rules.zip(action.variables.clone()) {
                 Some((own_rules, variables)) => {
                     fairness.rules = own_rules
                         .into_iter()
@@ -144,7 +144,15 @@ impl TemporalChecks {
                         .extend(fairness.rules.iter().map(|&rule| (rule, variables.clone())));
                 }
                 None => {
-                    fairness.taken = Some(add_predicate(&mut self.step_predicates, action.taken))
+                    let taken = add_predicate(&mut self.step_predicates, action.taken);
+                    fairness.taken = Some(taken);
+                    if let Some(variables) = action.variables.filter(|_| !action.is_instantiated) {
+                        self.step_generators
+                            .extend(parts.into_iter().map(|mut part| {
+                                part.action.code = add_comparison(&part.action.code, &variables);
+                                (part.action, taken)
+                            }));
+                    }
                 }
             }
             if fairness.taken.is_some() || has_constraints || action.is_instantiated {

@@ -12,7 +12,7 @@ use itertools::Itertools;
 use self::fairness::FairAction;
 use self::normal_form::{Formula, list_patterns};
 use self::pattern::MAX_PATTERN_COUNT;
-use crate::code::Code;
+use crate::code::{Closure, Code};
 use crate::compiler::Compiler;
 use crate::compiler::nodes::create_builtin;
 
@@ -21,6 +21,9 @@ use crate::compiler::nodes::create_builtin;
 pub struct TemporalChecks {
     pub state_predicates: Vec<Code>,
     pub step_predicates: Vec<Code>,
+    /// Actions, each with a step predicate that holds on exactly the steps of its actions that change
+    /// the state.
+    pub step_generators: Vec<(Closure, usize)>,
     pub fairness: Vec<Fairness>,
     /// `Instance::declaration` indexes `Specification::temporal_properties`.
     pub queries: Vec<CycleQuery>,

@@ -56,6 +56,34 @@ fn has_all_new_successors(state: &[u64], full: &Firings, reduced: &Firings) -> b
     list_new(full) == list_new(reduced) && full.failures.is_empty() == reduced.failures.is_empty()
 }
 
+/// Returns whether the labels of the steps of a batch are those of each step by itself.
+fn compare_labels(model: &dyn Model, expander: &mut dyn Expander, states: &[Vec<u64>]) -> bool {
+    let (description, mut expansion) = (model.get_description(), Expansion::default());
+    let length = description.step_predicate_count.div_ceil(64);
+    if length == 0 {
+        return true;
+    }
+    expander.expand_states(&states.concat(), None, &mut expansion, &mut []);
+    let mut labels = vec![0; length * expansion.get_transitions().len()];
+    let failures = expander.label_steps(&states.concat(), &expansion, &mut labels);
+    let successors = expansion.get_successors().chunks(description.word_count);
+    let steps = itertools::izip!(
+        expansion.get_transitions(),
+        successors,
+        labels.chunks(length)
+    );
+    steps
+        .enumerate()
+        .all(|(index, (transition, successor, actual))| {
+            let (state, mut expected) = (&states[transition.source as usize], vec![0; length]);
+            state == successor
+                || expander
+                    .label_step(state, successor, &mut expected)
+                    .is_err()
+                || expected == actual && failures.iter().all(|failure| failure.0 != index)
+        })
+}
+
 /// Returns whether the expanders agree on the first `state_count` states of a search.
 pub fn compare_tables(model: &Arc<dyn Model>, state_count: usize) -> bool {
     let description = model.get_description();
@@ -87,7 +115,7 @@ pub fn compare_tables(model: &Arc<dyn Model>, state_count: usize) -> bool {
                 .map(|(_, successor)| successor);
             pending.extend(successors.filter(|successor| known.insert(successor.clone())));
         }
-        if is_batch_safe != are_all_safe {
+        if is_batch_safe != are_all_safe || !compare_labels(&**model, &mut *expander, &states) {
             return false;
         }
     }
@@ -96,9 +124,10 @@ pub fn compare_tables(model: &Arc<dyn Model>, state_count: usize) -> bool {
 
 /// The sample is so small that most values get local codes, and rows widen several times.
 fn compare_messages(config: &str, miss_window: Option<u64>) -> bool {
-    let config = format!("CONSTANT P = {{a, b, c}} INIT Init {config}");
+    let config = format!("CONSTANT P = {{a, b, c}} {config}");
     let options = LoweringOptions {
         uses_symmetry: true,
+        checks_liveness: true,
         sampling_steps: Some(if config.contains(MIXED) { 50 } else { 3_000 }),
         miss_window,
         skips_pilot: true,
@@ -109,14 +138,16 @@ fn compare_messages(config: &str, miss_window: Option<u64>) -> bool {
     compare_tables(&lowered.unwrap().get_model(), 2_000)
 }
 
-const BOUNDED: &str = "NEXT Next INVARIANT Invariant CONSTRAINT Bound";
+const BOUNDED: &str = "INIT Init NEXT Next INVARIANT Invariant CONSTRAINT Bound";
 /// Some messages are incomparable with later ones.
-const MIXED: &str = "NEXT MixedNext";
+const MIXED: &str = "INIT Init NEXT MixedNext";
+/// Its fairness has actions that are no rules, and one that assigns only some variables.
+const FAIR: &str = "SPECIFICATION FairSpec PROPERTY Drains CONSTRAINT Bound";
 
 #[test]
 fn tables_agree_with_evaluation_on_message_sets() {
     let reduced = format!("{BOUNDED} SYMMETRY Symmetry VIEW View ACTION_CONSTRAINT StepBound");
-    for config in [BOUNDED, MIXED, &reduced] {
+    for config in [BOUNDED, MIXED, FAIR, &reduced] {
         for miss_window in [None, Some(16)] {
             assert!(
                 compare_messages(config, miss_window),

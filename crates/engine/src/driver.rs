@@ -28,6 +28,10 @@ use crate::{
 
 /// The segments of one checkpoint are written for at most this long. The rest waits for the next.
 const MAX_CHECKPOINT_TIME: Duration = Duration::from_secs(1);
+/// The same for members that also write while they wait for each other.
+const MAX_SHARED_CHECKPOINT_TIME: Duration = Duration::from_millis(100);
+/// A waiting member writes for this long at a time.
+const IDLE_WRITE_TIME: Duration = Duration::from_millis(2);
 
 pub struct Driver {
     /// First, so that its writer stops before the shards are dropped.
@@ -210,13 +214,28 @@ impl Driver {
     }
 
     pub fn insert_early_batches(&mut self, batches: &[Vec<u8>]) -> Result<(), EngineError> {
-        match (&mut self.executor, batches) {
-            (_, []) => Ok(()),
-            (Some(executor), _) => executor.insert_early_batches(batches),
-            (None, _) => Err(EngineError::Internal(
+        match &mut self.executor {
+            Some(executor) => executor.insert_early_batches(batches),
+            None => Err(EngineError::Internal(
                 "a member without shards received entries".into(),
             )),
         }
+    }
+
+    /// Writes a little of what the next checkpoint needs, unless the search is too young to have one.
+    /// Returns whether more remains.
+    pub fn write_segments(&mut self) -> bool {
+        let ledger = &self.search.ledger;
+        let is_due = |checkpointer: &Checkpointer| {
+            !checkpointer.interval.is_zero()
+                && Duration::from_micros(2 * ledger.elapsed_micros) >= checkpointer.interval
+        };
+        let is_due = matches!(self.search.step, Step::Level(_))
+            && self.checkpointer.as_ref().is_some_and(is_due);
+        let deadline = Instant::now() + IDLE_WRITE_TIME;
+        let executor = self.executor.as_mut().filter(|_| is_due);
+        executor.is_some_and(|executor| executor.save_shards(&ledger.key, Some(deadline)).is_some())
+            && Instant::now() >= deadline
     }
 
     /// Drops the shards and the checkpoint, which the search no longer uses.
@@ -287,7 +306,13 @@ impl Driver {
             return;
         };
         let is_timed = is_urgent || !checkpointer.interval.is_zero();
-        let deadline = is_timed.then(|| Instant::now() + MAX_CHECKPOINT_TIME);
+        let is_shared =
+            self.search.sends_flat_entries() && self.search.map.get_sole_owner().is_none();
+        let max_time = match is_shared && !is_urgent {
+            true => MAX_SHARED_CHECKPOINT_TIME,
+            false => MAX_CHECKPOINT_TIME,
+        };
+        let deadline = is_timed.then(|| Instant::now() + max_time);
         if self.strategy == self.search.ledger.strategy
             && let Some(shards) = executor.save_shards(&self.search.ledger.key, deadline)
         {

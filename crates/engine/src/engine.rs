@@ -159,13 +159,16 @@ impl Participant for Engine {
         Ok(())
     }
 
-    fn insert_early_batches(&self) -> Result<bool, EngineError> {
+    fn run_idle_work(&self) -> Result<bool, EngineError> {
         let driver = &mut *self.driver.lock();
         if !driver.search.sends_flat_entries() {
             return Ok(false);
         }
-        let (batches, has_more) = self.batches.take_early_batches(driver.round);
-        self.check_memory(driver.insert_early_batches(&batches).map(|()| has_more))
+        let batches = self.batches.take_early_batches(driver.round);
+        if batches.is_empty() {
+            return Ok(driver.write_segments());
+        }
+        self.check_memory(driver.insert_early_batches(&batches).map(|()| true))
     }
 
     fn is_stealing_enabled(&self) -> bool {

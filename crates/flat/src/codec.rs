@@ -95,8 +95,9 @@ impl Codec {
         self.parts.len()
     }
 
+    /// Whether a key is its state.
     #[inline]
-    fn is_identity(&self) -> bool {
+    pub fn is_identity(&self) -> bool {
         self.parts.iter().all(|part| part.dictionary.is_none())
     }
 
@@ -120,14 +121,13 @@ impl Codec {
         })
     }
 
-    pub fn get_used_bytes(&self) -> usize {
-        let dictionaries = self
-            .parts
-            .iter()
-            .filter_map(|part| part.dictionary.as_ref());
-        dictionaries
-            .map(|dictionary| dictionary.get_used_bytes())
-            .sum()
+    /// Returns the bytes of the dictionaries of `codecs`, which may share some.
+    pub fn sum_used_bytes<'a>(codecs: impl Iterator<Item = &'a Self>) -> usize {
+        let parts = codecs.flat_map(|codec| &codec.parts);
+        let mut dictionaries = Vec::from_iter(parts.filter_map(|part| part.dictionary.as_ref()));
+        dictionaries.sort_by_key(|dictionary| Arc::as_ptr(dictionary));
+        dictionaries.dedup_by_key(|dictionary| Arc::as_ptr(dictionary));
+        dictionaries.iter().map(|it| it.get_used_bytes()).sum()
     }
 
     /// Returns widths that the columns are unlikely to exceed soon.

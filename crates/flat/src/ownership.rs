@@ -11,10 +11,17 @@ use crate::hash::hash_words;
 
 /// Bits are added until the predicted relative standard deviation of the members' loads is this.
 const MAX_LOAD_DEVIATION: f64 = 0.1;
+/// Bits are also added until no value of the key has more than this share of a member's load, or more than the
+/// count, which a sample has by chance. Among many members, the deviation hardly shows a single such value.
+const MAX_VALUE_SHARE: f64 = 0.35;
+const MAX_CHANCE_COUNT: usize = 4;
 /// The fullest member of a level is about this many deviations above the mean.
 const FULLEST_MEMBER_DEVIATIONS: f64 = 2.5;
 /// The cost of a successor that leaves its member, relative to the local cost of a state.
 const CROSSING_COST: f64 = 0.8;
+/// One of this many states stands for a successor. Many steps can lead to few states, such as those with empty
+/// channels, whose owner then receives several times its share.
+const TARGET_STRIDE: usize = 3;
 /// The low bits of a hash stay those of the whole state, so that a shard can split within one key.
 const STATE_HASH_WIDTH: u32 = 40;
 
@@ -50,6 +57,9 @@ pub struct StepSample<'a> {
     states: Rows<&'a [u64]>,
     /// Only bits of the first words can be in a key.
     word_count: usize,
+    /// By the index of a state, the number of its steps and the target of a random one.
+    targets: Vec<(u32, Vec<u64>)>,
+    random: fastrand::Rng,
     /// Per step, the bits that it changes.
     steps: Vec<Vec<u32>>,
     /// The states whose steps have been added.
@@ -71,24 +81,42 @@ impl<'a> StepSample<'a> {
         Self {
             states,
             word_count,
+            targets: vec![Default::default(); states.get_row_count()],
+            random: fastrand::Rng::with_seed(0),
             steps: Vec::new(),
             expanded_count: 0,
         }
     }
 
-    pub fn add_step(&mut self, source: &[u64], target: &[u64]) {
-        let bits = iterate_differences(&source[..self.word_count], target);
+    pub fn add_step(&mut self, source_index: usize, target: &[u64]) {
+        let source = &self.states.words[source_index * self.states.stride..][..self.word_count];
+        let (step_count, selected) = &mut self.targets[source_index];
+        *step_count += 1;
+        if source_index.is_multiple_of(TARGET_STRIDE) && self.random.u32(..*step_count) == 0 {
+            target.clone_into(selected);
+        }
+        let bits = iterate_differences(source, target);
         self.steps.push(bits.map(|bit| bit as u32).collect());
     }
 
-    fn iterate_states(&self) -> impl Iterator<Item = &'a [u64]> + '_ {
+    /// Iterates over a sample of the work: states that are expanded, and successors that are received.
+    fn iterate_states(&self) -> impl Iterator<Item = &[u64]> {
         let states = self.states.words.chunks_exact(self.states.stride);
-        states.map(|state| &state[..self.word_count])
+        (states.zip(&self.targets)).map(|(state, (_, target))| {
+            target
+                .get(..self.word_count)
+                .unwrap_or(&state[..self.word_count])
+        })
     }
 
     fn predict_deviation(&self, colliding_count: f64, member_count: usize) -> f64 {
         let pair_count = count_pairs(self.states.get_row_count()).max(1.0);
         (colliding_count / pair_count * (member_count - 1) as f64).sqrt()
+    }
+
+    fn get_max_value_count(&self, member_count: usize) -> usize {
+        let member_load = self.states.get_row_count() as f64 / member_count as f64;
+        MAX_CHANCE_COUNT.max((MAX_VALUE_SHARE * member_load) as usize)
     }
 
     /// Returns the time of a state under `key`, relative to that on one machine.
@@ -105,9 +133,14 @@ impl<'a> StepSample<'a> {
         let mut hashes = Vec::from_iter(keyed_states.map(|state| key.hash_key(state)));
         hashes.sort_unstable();
         let groups = hashes.chunk_by(u64::eq);
+        let largest_count = groups.clone().map(<[u64]>::len).max().unwrap_or(0);
+        let excess = largest_count.saturating_sub(self.get_max_value_count(member_count)) as f64
+            * member_count as f64
+            / self.states.get_row_count().max(1) as f64;
         let colliding_count = groups.map(|group| count_pairs(group.len())).sum();
         let deviation = self.predict_deviation(colliding_count, member_count);
-        (1.0 + CROSSING_COST * crossing_count) * (1.0 + FULLEST_MEMBER_DEVIATIONS * deviation)
+        (1.0 + CROSSING_COST * crossing_count)
+            * (1.0 + FULLEST_MEMBER_DEVIATIONS * deviation + excess)
     }
 
     /// Adds bits one by one: the one that most reduces the logarithm of the collisions, per step that it
@@ -121,8 +154,12 @@ impl<'a> StepSample<'a> {
         loop {
             let colliding_count: f64 = groups.iter().map(|group| count_pairs(group.len())).sum();
             if self.predict_deviation(colliding_count, member_count) <= MAX_LOAD_DEVIATION {
-                break;
+                groups.retain(|group| group.len() > self.get_max_value_count(member_count));
+                if groups.is_empty() {
+                    break;
+                }
             }
+            let colliding_count: f64 = groups.iter().map(|group| count_pairs(group.len())).sum();
             let mut change_counts = vec![0u32; bit_count];
             (local_steps.iter().copied().flatten())
                 .for_each(|&bit| change_counts[bit as usize] += 1);

@@ -60,9 +60,9 @@ fn a_key_has_the_bits_that_steps_keep_and_spreads_the_states() {
     let states = Vec::from_iter((0..2 * 4096).map(|_| random.u64(..1 << 20)));
     let mut sample = StepSample::new(Rows::new(&states, 2), 2);
     let mut successors = states.clone();
-    for (state, successor) in states.chunks_exact(2).zip(successors.chunks_exact_mut(2)) {
+    for (index, successor) in successors.chunks_exact_mut(2).enumerate() {
         successor[0] ^= 1 << random.u32(..20);
-        sample.add_step(state, successor);
+        sample.add_step(index, successor);
         sample.expanded_count += 1;
     }
     let key = sample.select_key(8);
@@ -77,4 +77,31 @@ fn a_key_has_the_bits_that_steps_keep_and_spreads_the_states() {
         let state_count = owners.iter().filter(|&&owner| owner == member).count();
         assert!((350..700).contains(&state_count), "{state_count}");
     }
+}
+
+#[test]
+fn a_key_spreads_the_successors_of_steps_that_reset_a_field() {
+    let random = &mut Rng::with_seed(3);
+    let states = Vec::from_iter((0..2 * 4096).map(|_| random.u64(..1 << 20)));
+    let mut sample = StepSample::new(Rows::new(&states, 2), 2);
+    let mut successors = states.clone();
+    for (index, successor) in successors.chunks_exact_mut(2).enumerate() {
+        // The second word changes less often, but then always to the same value.
+        match random.u8(..20) {
+            0 => successor[1] = 0,
+            _ => successor[0] ^= 1 << random.u32(..20),
+        }
+        sample.add_step(index, successor);
+        sample.expanded_count += 1;
+    }
+    let mut hashes = Vec::from_iter((0..4096).map(|_| random.u64(..)));
+    (sample.select_key(64)).apply_key(Rows::new(&successors, 2), &mut hashes);
+    let mut message_counts = [0; 64];
+    hashes
+        .iter()
+        .for_each(|hash| message_counts[(hash >> 58) as usize] += 1);
+    assert!(
+        message_counts.iter().all(|&count| count < 160),
+        "{message_counts:?}"
+    );
 }

@@ -157,8 +157,8 @@ impl Participant for Execution {
         self.get_participant().deliver_batch(round, batch)
     }
 
-    fn insert_early_batches(&self) -> Result<bool, EngineError> {
-        self.get_participant().insert_early_batches()
+    fn run_idle_work(&self) -> Result<bool, EngineError> {
+        self.get_participant().run_idle_work()
     }
 
     fn is_stealing_enabled(&self) -> bool {

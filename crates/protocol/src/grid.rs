@@ -34,7 +34,7 @@ impl Grid {
         // More dimensions mean fewer messages and more forwarded bytes; see `journal/exchange.md`.
         let default_dimensions = match member_count {
             ..=32 => 1,
-            33..=250 => 2,
+            33..=800 => 2,
             _ => 3,
         };
         let dimensions = u32::from(dimensions.unwrap_or(default_dimensions).max(1));

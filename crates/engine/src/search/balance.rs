@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use super::forecast::estimate_growth;
 use super::ledger::Ledger;
-use super::load::{Effort, Load};
+use super::load::{Costs, Effort, Load};
 use super::placement::{Capacity, compute_weights};
 use super::step::SurveyStep;
 use crate::Tuning;
@@ -35,8 +35,9 @@ const RESIZING_GROWTH_FACTOR: u64 = 5;
 const URGENT_RESIZING_GAIN: f64 = 0.3;
 /// Cores differ in cost so much that fewer than these per member say nothing about its speed.
 const MIN_TIMED_CORE_COUNT: u64 = 10_000;
-/// A stolen entry crosses the network twice. That pays only if expanding it costs more.
-const MIN_STEALING_NANOS_PER_ENTRY: u64 = 1000;
+/// Stealing must save a victim this share of an expansion. With less it stays the straggler, while the
+/// thieves add work; see `journal/flat-scale-out.md`.
+const MIN_STEALING_GAIN: f64 = 0.6;
 const MIN_STEALING_GAIN_MICROS: u64 = 20_000;
 /// In a shorter level, the round trips of the thieves take longer than the work.
 const MIN_STEALING_LEVEL_MICROS: u64 = 20_000;
@@ -60,6 +61,8 @@ pub struct Balancer {
     /// Per member, its share by speed divided by its share by capacity; empty while unknown.
     speed_factors: Vec<f64>,
     pub fastest_member: u32,
+    /// Of the search since it was last moved.
+    pub costs: Costs,
 }
 
 impl Balancer {
@@ -268,11 +271,10 @@ impl Balancer {
         }
     }
 
-    /// Decides from the previous level, which had `entry_count` entries, whether to steal.
-    pub fn should_steal(&self, load: Load, entry_count: u64, tuning: &Tuning) -> bool {
+    /// Decides from the `load` of the previous level whether to steal.
+    pub fn should_steal(&self, load: Load, tuning: &Tuning) -> bool {
         let mean_micros = load.total_unshared_micros / self.used_count;
-        let is_profitable = 1000 * load.total_busy_micros
-            > MIN_STEALING_NANOS_PER_ENTRY * entry_count
+        let is_profitable = self.costs.estimate_stealing_gain() > MIN_STEALING_GAIN
             && mean_micros > MIN_STEALING_LEVEL_MICROS
             && load.max_unshared_micros
                 > mean_micros + (mean_micros / 3).max(MIN_STEALING_GAIN_MICROS);

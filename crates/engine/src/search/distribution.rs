@@ -20,6 +20,9 @@ const MIN_GAIN: f64 = 0.1;
 const MAX_EXPECTED_GAIN: f64 = 0.25;
 /// New parts repay their agreement if the rest of the search is this large, relative to the ledger.
 const MIN_GROWTH_FOR_PARTS: f64 = 0.5;
+/// Likewise for a new encoding of the stores, which is considered after each growth by the factor.
+const MIN_GROWTH_FOR_ENCODING: f64 = 2.0;
+const ENCODING_GROWTH_FACTOR: u64 = 5;
 
 /// Shards of different keys have nothing in common.
 #[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -50,6 +53,24 @@ impl DistributionProposal {
     pub fn is_worth_moving(&self, ledger: &Ledger, problem: &Problem) -> bool {
         (self.gain - MIN_GAIN) * estimate_growth(ledger) > MOVE_COST
             || problem.hooks.contains(Hook::ChangeKeys)
+    }
+}
+
+/// The levels before which members may re-encode their stores. All wait for one that does, so they do it
+/// together, and only while most of the search lies ahead.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct EncodingSchedule {
+    last_entry_count: u64,
+}
+
+impl EncodingSchedule {
+    /// Whether the level after those of `ledger` is one of them.
+    pub fn poll(&mut self, ledger: &Ledger) -> bool {
+        let is_due = ledger.entry_count >= ENCODING_GROWTH_FACTOR * self.last_entry_count;
+        if is_due {
+            self.last_entry_count = ledger.entry_count;
+        }
+        is_due && estimate_growth(ledger) > MIN_GROWTH_FOR_ENCODING
     }
 }
 

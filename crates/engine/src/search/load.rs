@@ -31,6 +31,40 @@ pub struct Effort {
     pub micros: u64,
 }
 
+/// The time that threads spent on each kind of work, and its amount.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Costs {
+    pub expansion_nanos: u64,
+    pub expanded_count: u64,
+    /// The successors that stayed on their member.
+    pub local_count: u64,
+    /// Decoding and inserting the messages of other members.
+    pub reception_nanos: u64,
+    pub received_count: u64,
+}
+
+/// Encoding an entry for a thief costs as much as receiving this many messages.
+const CHUNK_ENCODING_COST: f64 = 1.5;
+
+impl Costs {
+    pub fn merge(&mut self, other: Self) {
+        self.expansion_nanos += other.expansion_nanos;
+        self.expanded_count += other.expanded_count;
+        self.local_count += other.local_count;
+        self.reception_nanos += other.reception_nanos;
+        self.received_count += other.received_count;
+    }
+
+    /// Returns the share of an entry's expansion that its owner saves if a thief takes it. The owner must
+    /// encode the entry, and receive the successors that would have been local.
+    pub fn estimate_stealing_gain(self) -> f64 {
+        let message_count =
+            CHUNK_ENCODING_COST * self.expanded_count as f64 + self.local_count as f64;
+        let message_nanos = self.reception_nanos as f64 / self.received_count.max(1) as f64;
+        1.0 - message_count * message_nanos / self.expansion_nanos.max(1) as f64
+    }
+}
+
 impl Load {
     pub fn merge(&mut self, other: Self) {
         self.excess = self.excess.max(other.excess);

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use super::distribution::{DistributionProposal, OwnershipKey};
 use super::findings::{Findings, RankedState, keep_least};
 use super::ledger::{Ledger, Level};
-use super::load::{Effort, Load};
+use super::load::{Costs, Effort, Load};
 use super::numbering::RankReport;
 use super::placement::{Capacity, Piece};
 use super::planning::{PlanReport, PlanningSchedule};
@@ -86,6 +86,7 @@ pub struct Report {
     pub leaving_members: Vec<u32>,
     /// The values of parts that were sent without an id.
     pub new_values: NewValues,
+    pub costs: Costs,
     /// Of the screening that has ended during the round.
     pub screening: Option<Box<PlanReport>>,
     pub result: StepResult,
@@ -118,6 +119,7 @@ impl Report {
         self.leaving_members.extend(other.leaving_members);
         self.new_values.merge(other.new_values);
         self.screening = self.screening.take().or(other.screening);
+        self.costs.merge(other.costs);
         self.sent += other.sent;
         self.received += other.received;
         match (&mut self.result, other.result) {

@@ -65,6 +65,8 @@ pub struct LevelStep {
     /// The level is closed already, so its states need no checks.
     pub is_replay: bool,
     pub is_stealing: bool,
+    /// Members may re-encode what they store, to save memory that they do not need yet.
+    pub may_change_encoding: bool,
     pub numbering: Numbering,
 }
 

@@ -3,13 +3,14 @@
 //! An *entry* is a short run of words that stands for a *core* and a set of states with that
 //! core. In the flat space a core is a whole state. Entries mean something only on the member that
 //! made them, so they are encoded for the network and the disk. Every argument named `entries` is a
-//! concatenation of them.
+//! concatenation of them. A *message* is an entry on its way to or from another member.
 
 mod compiled;
 pub mod flat;
 pub mod layered;
 mod preparation;
 
+use std::borrow::Cow;
 use std::ops::Range;
 
 use fleetcheck_flat::{KeyBits, NewValues};
@@ -30,6 +31,13 @@ pub struct Visit {
     pub is_checked: bool,
     /// Fire the rules. The level at the depth bound is only checked.
     pub is_expanded: bool,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Form {
+    #[default]
+    Entries,
+    Messages,
 }
 
 /// A way to store and expand states. One value is shared by a member's threads.
@@ -56,8 +64,9 @@ pub trait StateSpace: Send + Sync + Sized + 'static {
     /// Returns the length of an entry in words.
     fn get_entry_length(&self) -> usize;
     /// May change the form and length of entries before `level` is expanded. No entry and no open
-    /// level may exist meanwhile; packed and encoded forms stay valid.
-    fn update_encoding(&self, _available_bytes: u64, _level: u32) {}
+    /// level may exist meanwhile; packed and encoded forms stay valid. Unless a change `is_due`, it is made
+    /// only to stay within `available_bytes`.
+    fn update_encoding(&self, _available_bytes: u64, _level: u32, _is_due: bool) {}
     /// Returns the weight of one orbit in [`Findings`].
     fn get_weight_divisor(&self) -> u128;
 
@@ -68,13 +77,14 @@ pub trait StateSpace: Send + Sync + Sized + 'static {
     /// Returns a tally that is the same on every member, however the states are cut into entries.
     fn tally_entries(&self, context: &mut Self::Context, entries: &[u64]) -> RoundResult<Tally>;
 
-    /// Checks and expands `entries`, and calls `emit` with the core hashes and entries of the
-    /// successors. Its duration should be proportional to the length of `entries`.
+    /// Checks and expands `entries`, and calls `emit` with the core hashes of the successors, and with
+    /// these in `form`. Its duration should be proportional to the length of `entries`.
     fn expand_entries(
         &self,
         context: &mut Self::Context,
         entries: &[u64],
         visit: Visit,
+        form: Form,
         findings: &mut Findings,
         emit: impl FnMut(&[u64], &[u64]),
     ) -> RoundResult;
@@ -192,23 +202,32 @@ pub trait StateSpace: Send + Sync + Sized + 'static {
         bytes: &[u8],
         entries: &mut Vec<u64>,
     ) -> RoundResult;
+    /// Returns the length of a message in words, or `None` while messages are entries.
+    fn get_message_length(&self) -> Option<usize> {
+        None
+    }
+    /// Returns in `form` the `rows` that have the other form.
+    fn convert_rows<'a>(&self, _: &mut Self::Context, rows: &'a [u64], _: Form) -> Cow<'a, [u64]> {
+        rows.into()
+    }
+    /// Like `hash_cores`.
+    fn hash_messages(&self, context: &mut Self::Context, messages: &[u64], hashes: &mut Vec<u64>) {
+        self.hash_cores(context, messages, hashes);
+    }
     /// Like `encode_entries`, in any order, for the members of this epoch.
     fn encode_messages(
         &self,
         context: &mut Self::Context,
-        entries: &[u64],
+        messages: &[u64],
         bytes: &mut Vec<u8>,
     ) -> RoundResult {
-        self.encode_entries(context, entries, bytes)
+        self.encode_entries(context, messages, bytes)
     }
-    /// Like `decode_entries`, for the result of `encode_messages`.
-    fn decode_messages(
-        &self,
-        context: &mut Self::Context,
-        bytes: &[u8],
-        entries: &mut Vec<u64>,
-    ) -> RoundResult {
-        self.decode_entries(context, bytes, entries)
+    /// The inverse of `encode_messages`. Malformed bytes are an error.
+    fn decode_messages(&self, context: &mut Self::Context, bytes: &[u8]) -> RoundResult<Vec<u64>> {
+        let mut messages = Vec::new();
+        self.decode_entries(context, bytes, &mut messages)?;
+        Ok(messages)
     }
     /// Returns the values for which `encode_messages` has lacked an id since the last call.
     fn take_new_values(&self, _context: &mut Self::Context) -> NewValues {

@@ -136,9 +136,9 @@ impl BatchStore {
         Ok(())
     }
 
-    /// Removes and returns some batches of the open `round`, and whether it has more. It returns none
-    /// under memory pressure, since their shards may be on disk.
-    pub fn take_early_batches(&self, round: u64) -> (Vec<Vec<u8>>, bool) {
+    /// Removes and returns some batches of the open `round`. It returns none under memory pressure,
+    /// since their shards may be on disk.
+    pub fn take_early_batches(&self, round: u64) -> Vec<Vec<u8>> {
         let source = self.rounds.lock().get(&round).cloned();
         let source = source.filter(|_| self.storage.budget.get_pressure() < Pressure::Tables);
         let (mut batches, mut byte_count) = (Vec::new(), 0);
@@ -148,7 +148,7 @@ impl BatchStore {
             byte_count += batch.len();
             batches.push(batch);
         }
-        (batches, byte_count >= MAX_EARLY_BYTES)
+        batches
     }
 
     /// Removes and returns the batches of the rounds before `round`.

@@ -17,7 +17,7 @@ use crate::space::StateSpace;
 
 const MAX_CHUNK_WORDS: usize = 1 << 13;
 /// Chunks are written together until they have this size.
-const WRITE_BYTES: usize = 1 << 20;
+const WRITE_BYTES: usize = 1 << 18;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ChunkHeader {

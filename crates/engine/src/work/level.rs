@@ -17,7 +17,7 @@ use crate::search::ledger::Level;
 use crate::search::report::LevelReport;
 use crate::search::step::LevelStep;
 use crate::search::width::get_widening_threshold;
-use crate::space::{StateSpace, Visit};
+use crate::space::{Form, StateSpace, Visit};
 use crate::store::OwnedShard;
 use crate::store::history::ChunkSlice;
 use crate::store::inbox::Channel;
@@ -53,12 +53,17 @@ fn close_level<S: StateSpace>(
 }
 
 /// Lets the space change the form of entries, unless a shard still holds some.
-fn update_encoding<S: StateSpace>(destinations: &Destinations<S>, level: u32) {
+fn update_encoding<S: StateSpace>(destinations: &Destinations<S>, step: LevelStep) {
     let has_entries = |shard: &Arc<OwnedShard<S>>| {
         shard.states.lock().get_open_count() > 0 || shard.inbox.lock().get_first_channel().is_some()
     };
     if !destinations.shards.owned.iter().any(has_entries) {
-        (destinations.space).update_encoding(destinations.budget.get_available_bytes(), level);
+        let (available_bytes, free_bytes) = (
+            destinations.budget.get_available_bytes(),
+            destinations.budget.get_free_bytes(),
+        );
+        let is_due = step.may_change_encoding || free_bytes < available_bytes / 4 * 3;
+        (destinations.space).update_encoding(available_bytes, step.level, is_due);
     }
 }
 
@@ -76,6 +81,7 @@ fn expand_entries<S: StateSpace>(
         pacer,
         sampler,
         findings,
+        costs,
         ..
     } = state;
     let visit = Visit {
@@ -83,12 +89,15 @@ fn expand_entries<S: StateSpace>(
         is_expanded: space.get_compiled().problem.max_depth != Some(step.level),
     };
     router.select_channel(Channel::Successors(step.level + 1), context, destinations)?;
+    let (form, previous_time) = (router.get_form(), pacer.busy_time);
     pacer.run_batches(space, entries, |batch| {
-        space.expand_entries(context, batch, visit, findings, |hashes, entries| {
-            router.push_messages(table, hashes, entries);
+        space.expand_entries(context, batch, visit, form, findings, |hashes, rows| {
+            router.push_rows(table, hashes, rows);
         })?;
         router.flush_full_buffers(context, destinations)
     })?;
+    costs.expansion_nanos += (pacer.busy_time - previous_time).as_nanos() as u64;
+    costs.expanded_count += (entries.len() / space.get_entry_length()) as u64;
     let tally = space.tally_entries(context, entries)?;
     if visit.is_checked && !entries.is_empty() {
         space.count_entries(context, entries, tally, visit, findings)?;
@@ -106,8 +115,8 @@ fn expand_encoded_chunk<S: StateSpace>(
     step: LevelStep,
     destinations: &Destinations<S>,
 ) -> RoundResult<Tally> {
-    let mut entries = Vec::new();
-    wire::decode_batch(destinations.space, &mut state.context, chunk, &mut entries)?;
+    let (_, messages) = wire::decode_batch(destinations.space, &mut state.context, chunk)?;
+    let entries = (destinations.space).convert_rows(&mut state.context, &messages, Form::Entries);
     expand_entries(state, &entries, step, destinations)
 }
 
@@ -159,16 +168,15 @@ fn replay_level<S: StateSpace>(
     round.run_tasks(replay.get_offsets(), |state, &offset| {
         let batches = replay.read_batches(offset);
         is_damaged.fetch_or(batches.is_err(), Relaxed);
-        let mut entries = Vec::new();
         for batch in batches.unwrap_or_default() {
             let context = &mut state.context;
-            match wire::decode_batch(space, context, &batch, &mut entries)? {
-                channel if channel == Channel::Successors(step.level) => {
-                    expand_entries(state, &entries, step, destinations)?;
-                }
-                channel => {
-                    (state.router).send_messages(channel, &entries, false, context, destinations)?
-                }
+            let (channel, messages) = wire::decode_batch(space, context, &batch)?;
+            if channel == Channel::Successors(step.level) {
+                let entries = space.convert_rows(context, &messages, Form::Entries);
+                expand_entries(state, &entries, step, destinations)?;
+            } else {
+                let rows = (&messages[..], Form::Messages);
+                (state.router).send_rows(channel, rows, context, destinations)?;
             }
         }
         Ok(())
@@ -206,7 +214,7 @@ pub fn explore_level<S: StateSpace>(
 ) -> RoundResult<LevelReport> {
     let destinations = round.destinations;
     let (shards, level) = (destinations.shards, step.level);
-    update_encoding(destinations, level);
+    update_encoding(destinations, step);
     let replay = replay_level(round, step)?;
     let (mut inserted, mut expanded, mut chunks) = (Level::default(), Tally::default(), Vec::new());
     for shard in &shards.owned {
@@ -254,7 +262,8 @@ fn expand_chunks<S: StateSpace>(
             return expand_entries(state, &entries, step, destinations);
         }
         let channel = Channel::Successors(step.level);
-        queue.push_chunk(wire::encode_batch(space, context, channel, &entries)?);
+        let messages = space.convert_rows(context, &entries, Form::Messages);
+        queue.push_chunk(wire::encode_batch(space, context, channel, &messages)?);
         Ok(Tally::default())
     })?;
     if step.is_stealing {
@@ -294,7 +303,7 @@ pub fn explore_narrow_levels<S: StateSpace>(
         if report.levels.is_empty() && !entries.is_empty() {
             let (context, entry_count) = (&mut state.context, inserted.entry_count as usize);
             let packed = space.pack_entries(context, &std::mem::take(&mut entries));
-            update_encoding(destinations, step.level);
+            update_encoding(destinations, step);
             space.unpack_entries(context, &packed, 0..entry_count, &mut entries);
         }
         if !report.levels.is_empty() {

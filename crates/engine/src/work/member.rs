@@ -105,6 +105,9 @@ impl<S: StateSpace> ShardExecutor<S> {
     fn create_report(&mut self, result: RoundResult<StepResult>) -> Result<Report, EngineError> {
         let mut report = Report::default();
         for state in self.threads.iterate_states() {
+            let remote_count = std::mem::take(&mut state.router.remote_count);
+            state.costs.local_count = state.router.sent.count.saturating_sub(remote_count);
+            report.costs.merge(std::mem::take(&mut state.costs));
             report.sent += std::mem::take(&mut state.router.sent);
             report.received += std::mem::take(&mut state.router.received);
             (report.new_values).merge(self.shards.space.take_new_values(&mut state.context));
@@ -353,7 +356,11 @@ impl<S: StateSpace> Executor for ShardExecutor<S> {
         let result = self.open_round(Some(input), Some(step.level + 1), |round| {
             level::expand_stolen_chunks(round, &chunks, step)
         });
-        self.create_report(result.map(StepResult::Level))
+        // The costs are those of an owner.
+        Ok(Report {
+            costs: Default::default(),
+            ..self.create_report(result.map(StepResult::Level))?
+        })
     }
 
     fn complete_levels(&mut self, level_count: u32) {

@@ -13,7 +13,7 @@ use crate::error::RoundResult;
 use crate::search::findings::RankedState;
 use crate::search::numbering::ORIGIN_WORD_COUNT;
 use crate::search::report::{Merge, SeedReport};
-use crate::space::StateSpace;
+use crate::space::{Form, StateSpace};
 use crate::store::OwnedShard;
 use crate::store::batch_store::RoundBatches;
 use crate::store::history::{ChunkSlice, ChunkSource};
@@ -135,10 +135,9 @@ impl<S: StateSpace> Round<'_, S> {
                                 let parent_word = entry.len() - ORIGIN_WORD_COUNT;
                                 entry[parent_word] = index as u64;
                             }
-                            router.send_messages(
+                            router.send_rows(
                                 Channel::Successors(0),
-                                &entry,
-                                false,
+                                (&entry, Form::Entries),
                                 context,
                                 destinations,
                             )?;

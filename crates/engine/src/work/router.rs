@@ -4,13 +4,14 @@
 //! states wait for the next round.
 
 use fleetcheck_flat::specialize_constant;
+use fleetcheck_model::MemoryTracker;
 
 use super::owned_shards::OwnedShards;
 use super::wire;
 use crate::error::{RoundResult, ensure};
 use crate::search::report::Traffic;
 use crate::search::shard_map::{HASH_LIMIT, ShardMap};
-use crate::space::StateSpace;
+use crate::space::{Form, StateSpace};
 use crate::store::inbox::Channel;
 use crate::store::memory::{MemoryBudget, Pressure};
 use crate::store::sender_log::SenderLog;
@@ -22,6 +23,8 @@ const LOCAL_FLUSH_WORDS: (usize, usize) = (256, 4096);
 /// Likewise for other members.
 const REMOTE_WORDS: usize = 1 << 18;
 const REMOTE_FLUSH_WORDS: (usize, usize) = (4096, 1 << 15);
+/// Messages can be longer than entries. Their buffers grow with that, to this share of a thread's cache.
+const REMOTE_CACHE_DIVISOR: usize = 4;
 /// A thread waits for a shard's lock only once its buffer is this many times too full.
 const MAX_OVERFLOW_FACTOR: usize = 4;
 
@@ -32,6 +35,7 @@ pub struct RoutingTable<'a> {
     buffer_indexes: Vec<u32>,
     owned_count: usize,
     member_count: usize,
+    is_all_local: bool,
     is_skewed: bool,
 }
 
@@ -54,10 +58,12 @@ impl<'a> RoutingTable<'a> {
                 false => index,
             }
         });
+        let buffer_indexes = Vec::from_iter(buffer_indexes);
         let hooks = &shards.space.get_compiled().problem.hooks;
         Self {
             map,
-            buffer_indexes: buffer_indexes.collect(),
+            is_all_local: (buffer_indexes.iter()).all(|&index| (index as usize) < owned_count),
+            buffer_indexes,
             owned_count,
             member_count,
             is_skewed: hooks.contains(Hook::SkewedHash),
@@ -77,10 +83,6 @@ impl<'a> RoutingTable<'a> {
     fn find_buffer(&self, hash: u64) -> usize {
         self.buffer_indexes[self.map.find_shard(self.get_placement(hash))] as usize
     }
-
-    pub fn is_local(&self, hash: u64) -> bool {
-        self.find_buffer(hash) < self.owned_count
-    }
 }
 
 /// Where a round's messages go.
@@ -95,8 +97,9 @@ pub struct Destinations<'a, S: StateSpace> {
 
 #[derive(Default)]
 struct Buffer {
-    entries: Vec<u64>,
-    /// A multiple of the length of a message.
+    /// Entries for a local shard, and otherwise messages.
+    rows: Vec<u64>,
+    /// A multiple of the length of a row.
     flush_length: usize,
 }
 
@@ -106,8 +109,15 @@ pub struct Router {
     channel: Option<Channel>,
     buffers: Vec<Buffer>,
     full_indexes: Vec<usize>,
-    /// The buffer of each message of a batch.
+    /// The form in which rows are pushed on `channel`.
+    form: Form,
+    /// The buffer of each row of a batch.
     indexes: Vec<u32>,
+    /// The messages for local shards that are not entries yet, and the buffer of each.
+    local_messages: Vec<u64>,
+    local_indexes: Vec<u32>,
+    /// The messages that were sent to other members.
+    pub remote_count: u64,
     pub sent: Traffic,
     pub received: Traffic,
 }
@@ -118,7 +128,13 @@ impl Router {
         if self.channel.take().is_some() {
             self.buffers.clear();
             self.full_indexes.clear();
+            self.local_messages.clear();
+            self.local_indexes.clear();
         }
+    }
+
+    pub fn get_form(&self) -> Form {
+        self.form
     }
 
     /// Sets the channel of the following messages.
@@ -134,12 +150,23 @@ impl Router {
         self.flush_all_buffers(context, destinations)?;
         self.channel = Some(channel);
         let table = &destinations.table;
-        let message_length = destinations.space.get_entry_length();
-        let [local_length, remote_length] = [
+        let entry_length = destinations.space.get_entry_length();
+        let member_count = table.member_count.max(1);
+        let [local_length, mut remote_length] = [
             (LOCAL_WORDS / table.owned_count.max(1), LOCAL_FLUSH_WORDS),
-            (REMOTE_WORDS / table.member_count.max(1), REMOTE_FLUSH_WORDS),
+            (REMOTE_WORDS / member_count, REMOTE_FLUSH_WORDS),
         ]
-        .map(|(length, (min, max))| length.clamp(min, max).next_multiple_of(message_length));
+        .map(|(length, (min, max))| length.clamp(min, max).next_multiple_of(entry_length));
+        self.form = Form::Entries;
+        if let (Some(length), false) = (destinations.space.get_message_length(), table.is_all_local)
+        {
+            let cache_words = destinations.budget.get_thread_cache_limit() as usize / 8;
+            let max_length = (cache_words / REMOTE_CACHE_DIVISOR / member_count).max(remote_length);
+            remote_length = (remote_length / entry_length * length)
+                .min(max_length)
+                .next_multiple_of(length);
+            self.form = Form::Messages;
+        }
         (self.buffers).resize_with(table.owned_count + table.member_count + 1, Buffer::default);
         let (local, remote) = self.buffers.split_at_mut(table.owned_count);
         local
@@ -151,61 +178,99 @@ impl Router {
         Ok(())
     }
 
-    /// Queues each of `messages` for the shard of the core with its hash.
+    /// Queues each of `rows`, which have the router's form, for the shard of the core with its hash.
     #[inline]
-    pub fn push_messages(&mut self, table: &RoutingTable, hashes: &[u64], messages: &[u64]) {
+    pub fn push_rows(&mut self, table: &RoutingTable, hashes: &[u64], rows: &[u64]) {
         self.sent.count = self.sent.count.wrapping_add(hashes.len() as u64);
-        if let [index] = table.buffer_indexes[..] {
-            return self.append_words(index as usize, messages);
+        if let ([index], Form::Entries) = (&table.buffer_indexes[..], self.form) {
+            return self.append_words(*index as usize, rows);
         }
-        // With all indexes known first, the processor sees early which messages share a buffer.
+        // With all indexes known first, the processor sees early which rows share a buffer.
         let mut indexes = std::mem::take(&mut self.indexes);
         indexes.clear();
         indexes.extend(hashes.iter().map(|&hash| table.find_buffer(hash) as u32));
-        let length = (messages.len() / hashes.len().max(1)).max(1);
+        match self.form {
+            Form::Entries => self.append_rows(&indexes, rows),
+            Form::Messages => {
+                let messages = rows.chunks_exact((rows.len() / indexes.len().max(1)).max(1));
+                for (&index, message) in indexes.iter().zip(messages) {
+                    if (index as usize) < table.owned_count {
+                        self.local_messages.extend_from_slice(message);
+                        self.local_indexes.push(index);
+                    } else {
+                        self.append_words(index as usize, message);
+                    }
+                }
+            }
+        }
+        self.indexes = indexes;
+    }
+
+    #[inline]
+    fn append_rows(&mut self, indexes: &[u32], rows: &[u64]) {
+        let length = (rows.len() / indexes.len().max(1)).max(1);
         specialize_constant!(length, LENGTH in 1 | 2 | 3 | 4 | 5 | 6 => {
-            let messages = messages.chunks_exact(if LENGTH == 0 { length } else { LENGTH });
-            for (&index, message) in indexes.iter().zip(messages) {
-                self.append_words(index as usize, message);
+            let rows = rows.chunks_exact(if LENGTH == 0 { length } else { LENGTH });
+            for (&index, row) in indexes.iter().zip(rows) {
+                self.append_words(index as usize, row);
             }
         });
-        self.indexes = indexes;
     }
 
     #[inline(always)]
     fn append_words(&mut self, index: usize, words: &[u64]) {
         let buffer = &mut self.buffers[index];
-        let missing_length = buffer.flush_length.wrapping_sub(buffer.entries.len() + 1);
-        buffer.entries.extend_from_slice(words);
+        let missing_length = buffer.flush_length.wrapping_sub(buffer.rows.len() + 1);
+        buffer.rows.extend_from_slice(words);
         if missing_length < words.len() {
             self.full_indexes.push(index);
         }
     }
 
-    /// Sends `messages` on `channel`. If they `have_arrived`, all must be for local shards, and
-    /// their sender has counted them.
-    pub fn send_messages<S: StateSpace>(
+    /// Sends `rows`, which have `form`, on `channel`.
+    pub fn send_rows<S: StateSpace>(
         &mut self,
         channel: Channel,
-        messages: &[u64],
-        have_arrived: bool,
+        (rows, form): (&[u64], Form),
         context: &mut S::Context,
         destinations: &Destinations<S>,
     ) -> RoundResult {
         self.select_channel(channel, context, destinations)?;
-        let (space, table) = (destinations.space, &destinations.table);
-        let previous_count = self.sent.count;
-        let mut hashes = Vec::new();
-        space.hash_cores(context, messages, &mut hashes);
+        let (space, mut hashes) = (destinations.space, Vec::new());
+        let rows = match form == self.form {
+            true => rows.into(),
+            false => space.convert_rows(context, rows, self.form),
+        };
+        match self.form {
+            Form::Entries => space.hash_cores(context, &rows, &mut hashes),
+            Form::Messages => space.hash_messages(context, &rows, &mut hashes),
+        }
+        self.push_rows(&destinations.table, &hashes, &rows);
+        self.flush_full_buffers(context, destinations)
+    }
+
+    /// Passes on `messages` for local shards, which their sender has counted. Returns their number.
+    pub fn receive_messages<S: StateSpace>(
+        &mut self,
+        channel: Channel,
+        messages: &[u64],
+        context: &mut S::Context,
+        destinations: &Destinations<S>,
+    ) -> RoundResult<u64> {
+        self.select_channel(channel, context, destinations)?;
+        let (space, table, mut hashes) = (destinations.space, &destinations.table, Vec::new());
+        space.hash_messages(context, messages, &mut hashes);
+        let indexes = Vec::from_iter(hashes.iter().map(|&hash| table.find_buffer(hash) as u32));
         ensure!(
-            !have_arrived || hashes.iter().all(|&hash| table.is_local(hash)),
+            (indexes.iter()).all(|&index| (index as usize) < table.owned_count),
             "received a message for a shard that another member owns"
         );
-        self.push_messages(table, &hashes, messages);
-        if have_arrived {
-            self.sent.count = previous_count;
-        }
-        self.flush_full_buffers(context, destinations)
+        self.append_rows(
+            &indexes,
+            &space.convert_rows(context, messages, Form::Entries),
+        );
+        self.flush_full_buffers(context, destinations)?;
+        Ok(indexes.len() as u64)
     }
 
     /// Sends `bytes`, which hold no entries, to another `member`.
@@ -220,16 +285,32 @@ impl Router {
         Ok(destinations.outbox.send_batch(member as usize, batch)?)
     }
 
+    /// Must follow `push_rows`.
     #[inline]
     pub fn flush_full_buffers<S: StateSpace>(
         &mut self,
         context: &mut S::Context,
         destinations: &Destinations<S>,
     ) -> RoundResult {
+        if !self.local_indexes.is_empty() {
+            let (mut messages, mut indexes) = (
+                std::mem::take(&mut self.local_messages),
+                std::mem::take(&mut self.local_indexes),
+            );
+            self.append_rows(
+                &indexes,
+                &destinations
+                    .space
+                    .convert_rows(context, &messages, Form::Entries),
+            );
+            messages.clear();
+            indexes.clear();
+            (self.local_messages, self.local_indexes) = (messages, indexes);
+        }
         for position in (0..self.full_indexes.len()).rev() {
             let index = self.full_indexes[position];
             let buffer = &self.buffers[index];
-            let may_wait = buffer.entries.len() >= MAX_OVERFLOW_FACTOR * buffer.flush_length;
+            let may_wait = buffer.rows.len() >= MAX_OVERFLOW_FACTOR * buffer.flush_length;
             if self.flush_buffer(index, may_wait, context, destinations)? {
                 self.full_indexes.swap_remove(position);
             }
@@ -248,7 +329,7 @@ impl Router {
         // Threads finish together. Without the first pass they would queue at each shard in turn.
         for may_wait in [false, true] {
             for index in 0..self.buffers.len() {
-                if !self.buffers[index].entries.is_empty() {
+                if !self.buffers[index].rows.is_empty() {
                     self.flush_buffer(index, may_wait, context, destinations)?;
                 }
             }
@@ -269,7 +350,13 @@ impl Router {
         let channel = self.channel.expect("messages have a channel");
         let (space, table) = (destinations.space, &destinations.table);
         let buffer = &mut self.buffers[index];
-        let entries = &buffer.entries[..];
+        let rows = &buffer.rows[..];
+        let count_messages = || {
+            (rows.len()
+                / space
+                    .get_message_length()
+                    .unwrap_or_else(|| space.get_entry_length())) as u64
+        };
         if let Some(shard) = destinations.shards.owned.get(index) {
             let mut states = None;
             if matches!(channel, Channel::Successors(_))
@@ -282,21 +369,21 @@ impl Router {
                 }
             }
             match states.filter(|states| states.is_loaded()) {
-                Some(mut states) => states.insert_entries(context, entries)?,
-                None => (shard.inbox.lock()).push_buffer(space, context, channel, entries)?,
+                Some(mut states) => states.insert_entries(context, rows)?,
+                None => (shard.inbox.lock()).push_buffer(space, context, channel, rows)?,
             }
         } else if index < table.owned_count + table.member_count {
             let member = index - table.owned_count;
-            let batch = wire::encode_batch(space, context, channel, entries)?;
+            let batch = wire::encode_batch(space, context, channel, rows)?;
+            self.remote_count += count_messages();
             self.sent += wire::tally_batch(&batch);
             destinations.log.append_batch(member, &batch);
             destinations.outbox.send_batch(member, batch)?;
         } else {
-            let count = entries.len() / space.get_entry_length();
-            self.sent.count = self.sent.count.wrapping_sub(count as u64);
+            self.sent.count = self.sent.count.wrapping_sub(count_messages());
         }
-        buffer.entries.clear();
-        buffer.entries.shrink_to(2 * buffer.flush_length);
+        buffer.rows.clear();
+        buffer.rows.shrink_to(2 * buffer.flush_length);
         Ok(true)
     }
 }

@@ -13,6 +13,7 @@ use super::sampler::Sampler;
 use super::wire;
 use crate::error::{RoundError, RoundResult};
 use crate::search::findings::Findings;
+use crate::search::load::Costs;
 use crate::search::report::Merge;
 use crate::space::StateSpace;
 use crate::{EngineError, Hook, catch_panic};
@@ -30,6 +31,7 @@ pub struct ThreadState<S: StateSpace> {
     pub pacer: Pacer,
     pub sampler: Sampler,
     pub findings: Findings,
+    pub costs: Costs,
     task_count: u64,
 }
 
@@ -40,6 +42,7 @@ impl<S: StateSpace> ThreadState<S> {
             router: Router::default(),
             pacer: Pacer::new(),
             sampler: Sampler::new(is_first),
+            costs: Costs::default(),
             task_count: 0,
             findings: Findings::new(space.get_compiled().get_description()),
         }
@@ -47,11 +50,14 @@ impl<S: StateSpace> ThreadState<S> {
 
     /// Passes the messages of another member's `batch` to their shards.
     pub fn insert_batch(&mut self, batch: &[u8], destinations: &Destinations<S>) -> RoundResult {
-        let (context, mut entries) = (&mut self.context, Vec::new());
+        let (context, start) = (&mut self.context, Instant::now());
         self.router.received += wire::tally_batch(batch);
-        let channel = wire::decode_batch(destinations.space, context, batch, &mut entries)?;
-        self.router
-            .send_messages(channel, &entries, true, context, destinations)
+        let (channel, messages) = wire::decode_batch(destinations.space, context, batch)?;
+        let message_count =
+            (self.router).receive_messages(channel, &messages, context, destinations)?;
+        self.costs.received_count += message_count;
+        self.costs.reception_nanos += start.elapsed().as_nanos() as u64;
+        Ok(())
     }
 }
 

@@ -9,7 +9,7 @@ use crate::error::RoundResult;
 use crate::search::placement::Piece;
 use crate::search::shard_map::Assignment;
 use crate::search::step::SurveyStep;
-use crate::space::StateSpace;
+use crate::space::{Form, StateSpace};
 use crate::store::OwnedShard;
 use crate::store::inbox::Channel;
 
@@ -86,7 +86,7 @@ pub fn redistribute_shards<S: StateSpace>(round: &mut Round<S>) -> RoundResult {
         let (context, mut entries) = (&mut state.context, Vec::new());
         chunk.read_entries(destinations.space, context, &mut entries)?;
         let channel = Channel::Transfers(*level);
-        (state.router).send_messages(channel, &entries, false, context, destinations)
+        (state.router).send_rows(channel, (&entries, Form::Entries), context, destinations)
     })?;
     destinations
         .shards

@@ -15,6 +15,9 @@ const FIRST_GROWTH_FACTOR: usize = 16;
 /// does one with this many entries queued.
 const GROWTH_FACTOR: usize = 64;
 const MIN_WIDE_QUEUE_LENGTH: u64 = 16_000;
+/// A run also grows if it has queued this many entries per member, and twice as many as it has stored:
+/// its next levels will be far longer than an epoch, whatever its barriers cost so far.
+const MIN_STEEP_QUEUE_LENGTH: u64 = 16_000;
 /// Members are busy if they compute for this share of the time.
 const MIN_BUSY_SHARE: f64 = 0.5;
 /// After `LONG_EPOCH`, the cost of one more epoch is negligible, and this share is enough.
@@ -124,7 +127,9 @@ impl Claim {
         let is_measured = wall_time >= GROWTH_INTERVAL / 2;
         let is_busy = member_count == 1
             || is_measured && mean_compute_time.div_duration_f64(wall_time) >= min_busy_share;
-        if is_busy || is_short_of_memory {
+        let is_steep = progress.queued_count >= MIN_STEEP_QUEUE_LENGTH * member_count as u64
+            && u128::from(progress.queued_count) >= 2 * progress.state_count;
+        if is_busy || is_steep || is_short_of_memory {
             self.class = self.class.max(Class::Large);
             self.demand = self.demand.max(select_demand(member_count, progress));
         }

@@ -48,7 +48,7 @@ pub struct Member {
     /// Rounds for which this member has started `run_round`.
     started_round_count: u64,
     /// Batches have been delivered that the engine may not have inserted.
-    has_early_batches: bool,
+    has_idle_work: bool,
     round_batch_bytes: u64,
     reported_compute_time: Duration,
     last_round_cost: RoundCost,
@@ -85,7 +85,7 @@ impl Member {
             drained_round_counts: vec![0; neighbors.len()],
             steal_requests: Vec::new(),
             started_round_count: 0,
-            has_early_batches: false,
+            has_idle_work: false,
             round_batch_bytes: 0,
             reported_compute_time: effects.metrics.compute_time,
             last_round_cost: RoundCost::default(),
@@ -96,9 +96,9 @@ impl Member {
 
     /// Returns the next call into the engine. No step may be running.
     pub fn take_step(&mut self, effects: &mut Effects) -> Option<Step> {
-        if !self.has_urgent_step() && self.can_insert_batches() {
-            self.has_early_batches = false;
-            return Some(Step::InsertEarlyBatches);
+        if !self.has_urgent_step() && self.can_run_idle_work() {
+            self.has_idle_work = false;
+            return Some(Step::RunIdleWork);
         }
         if let Some(thief) = &mut self.thief {
             if let Some(chunk) = thief.take_chunk() {
@@ -116,13 +116,12 @@ impl Member {
     }
 
     pub fn has_step(&self) -> bool {
-        self.has_urgent_step() || self.can_insert_batches()
+        self.has_urgent_step() || self.can_run_idle_work()
     }
 
     /// Whether the member waits for others, and can spend that time on the batches that have arrived.
-    fn can_insert_batches(&self) -> bool {
-        self.has_early_batches
-            && (self.thief.is_some() || self.barrier.get_pending_stage().is_some())
+    fn can_run_idle_work(&self) -> bool {
+        self.has_idle_work && (self.thief.is_some() || self.barrier.get_pending_stage().is_some())
     }
 
     fn has_urgent_step(&self) -> bool {
@@ -140,7 +139,7 @@ impl Member {
                 self.has_begun = true;
                 self.next_step = Some(Step::RunRound);
             }
-            StepResult::BatchesInserted { has_more } => self.has_early_batches |= has_more,
+            StepResult::IdleWorkDone { has_more } => self.has_idle_work |= has_more,
             StepResult::Idle => self.start_stealing(),
             StepResult::Report(report) => self.enter_barrier(report, effects.metrics.compute_time),
             StepResult::Advanced(advance, progress) => {
@@ -280,7 +279,7 @@ impl Member {
                 check_destination(batch.destination as usize, &self.assignment)?;
                 if let Some(batch) = self.router.receive_batch(link, batch) {
                     participant.deliver_batch(batch.round, batch.data.into_vec())?;
-                    self.has_early_batches = true;
+                    self.has_idle_work = true;
                 }
             }
             Item::Marker(marker) => {

@@ -42,7 +42,7 @@ pub(super) enum Step {
     },
     RunRound,
     RunChunk(Vec<u8>),
-    InsertEarlyBatches,
+    RunIdleWork,
     TakeReport,
     AdvanceRound {
         merged_report: Vec<u8>,
@@ -55,7 +55,7 @@ pub(super) enum StepResult {
     EpochBegun,
     /// The member has no work left, and may steal.
     Idle,
-    BatchesInserted {
+    IdleWorkDone {
         has_more: bool,
     },
     Report(Vec<u8>),
@@ -164,8 +164,8 @@ fn execute_step(
             participant.run_chunk(&chunk, outbox)?;
             StepResult::Idle
         }
-        Step::InsertEarlyBatches => StepResult::BatchesInserted {
-            has_more: participant.insert_early_batches()?,
+        Step::RunIdleWork => StepResult::IdleWorkDone {
+            has_more: participant.run_idle_work()?,
         },
         Step::TakeReport => StepResult::Report(participant.take_report()),
         Step::AdvanceRound {

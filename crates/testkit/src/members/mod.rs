@@ -153,7 +153,7 @@ impl Cluster {
             member.engine.run_round(outbox)?;
             reports.push(member.engine.take_report());
             // The batches of the later members wait for the next round.
-            member.engine.insert_early_batches()?;
+            member.engine.run_idle_work()?;
         }
         self.members[0].engine.merge_reports(&reports)
     }

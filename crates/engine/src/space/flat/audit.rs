@@ -54,7 +54,7 @@ impl Auditor {
             && self.compiled.get_description().has_bitwise_checksum()
             && table.keys.get_key_count() >= MIN_TABULATED_KEY_COUNT;
         let terms = is_tabulated
-            .then(|| codecs.get_term_tables(table.codec_index, self))
+            .then(|| codecs.get_term_tables(table.codec_index, table.keys.get_key_count(), self))
             .flatten();
         let mut report = AuditReport::default();
         table.keys.visit_keys(|keys| {

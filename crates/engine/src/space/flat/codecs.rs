@@ -17,8 +17,10 @@ const FIRST_CHOICE_WORDS: f64 = (1 << 19) as f64;
 const CHOICE_GROWTH_FACTOR: f64 = 4.0;
 /// Dictionaries cannot be spilled, so they may take only this share of the available memory.
 const MEMORY_DIVISOR: u64 = 8;
-/// One thread tabulates the checksum terms of at most this many dictionary entries.
+/// One thread tabulates the checksum terms of at most this many dictionary entries, or this many per key
+/// of one shard.
 const MAX_TABULATED_COUNT: usize = 1 << 18;
+const MAX_TABULATED_RATIO: usize = 4;
 
 /// Every version stays, because histories and spilled tables refer to it by its index.
 pub struct Codecs {
@@ -36,12 +38,15 @@ struct Version {
 struct Chooser {
     sample: StateSample,
     next_state_count: f64,
+    /// The size of the dictionaries at the last choice.
+    used_bytes: u64,
 }
 
 impl Codecs {
     pub fn new(fields: &[Field], word_count: usize) -> Self {
         let chooser = Chooser {
             sample: StateSample::new(word_count),
+            used_bytes: 0,
             next_state_count: FIRST_CHOICE_WORDS / word_count as f64,
         };
         let codecs = Self {
@@ -81,20 +86,24 @@ impl Codecs {
         self.get_codec(self.get_current_index())
     }
 
-    pub fn get_term_tables(&self, index: usize, auditor: &Auditor) -> Option<&TermTables> {
+    pub fn get_term_tables(
+        &self,
+        index: usize,
+        key_count: usize,
+        auditor: &Auditor,
+    ) -> Option<&TermTables> {
         let Version { codec, term_tables } = self.get_version(index);
         let entry_count: usize = codec.list_dictionaries().map(|(_, count)| count).sum();
         let create = || {
-            (entry_count <= MAX_TABULATED_COUNT)
+            (entry_count <= MAX_TABULATED_COUNT.max(MAX_TABULATED_RATIO * key_count))
                 .then(|| TermTables::new(codec, auditor.create_term_function()))?
         };
         term_tables.get_or_init(create).as_ref()
     }
 
-    /// Counts a dictionary once for each version that has it.
     pub fn get_used_bytes(&self) -> usize {
         let versions = self.versions.iter().map_while(OnceLock::get);
-        versions.map(|version| version.codec.get_used_bytes()).sum()
+        Codec::sum_used_bytes(versions.map(|version| &version.codec))
     }
 
     /// Samples `states`. `skip_count` is the calling thread's distance to its next sample.
@@ -115,11 +124,12 @@ impl Codecs {
 
     /// Changes the current codec if a choice is due and finds a better one, and stops compressing if
     /// the dictionaries are too large.
-    pub fn update_codec(&self, available_bytes: u64) {
+    pub fn update_codec(&self, available_bytes: u64, is_due: bool) {
         let mut chooser = self.chooser.lock();
         let Some(Chooser {
             sample,
             next_state_count,
+            used_bytes,
         }) = &mut *chooser
         else {
             return;
@@ -132,7 +142,11 @@ impl Codecs {
             return self.set_version(next_index, current.derive_codec(&[]));
         };
         let state_count = sample.estimate_state_count();
-        if state_count >= *next_state_count && next_index + 1 < MAX_VERSION_COUNT {
+        // A dictionary that outgrows its estimate is replaced while there is room for another.
+        let has_grown = self.get_used_bytes() as u64 > *used_bytes + free_bytes / 3;
+        let is_due = (is_due || next_index == 1) && state_count >= *next_state_count;
+        if (has_grown || is_due) && next_index + 1 < MAX_VERSION_COUNT {
+            *used_bytes = self.get_used_bytes() as u64;
             *next_state_count = CHOICE_GROWTH_FACTOR * state_count;
             if let Some(codec) = propose_codec(current, sample, free_bytes / 2) {
                 tracing::debug!(state_count, dictionaries = ?Vec::from_iter(codec.list_dictionaries()), "chose a codec");

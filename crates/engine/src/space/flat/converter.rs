@@ -136,13 +136,17 @@ impl Converter {
         for rows in rows.split_batches(word_count) {
             let start = output.len();
             output.resize(start + rows.get_row_count() * stride, 0);
-            self.stored.resize(rows.get_row_count() * word_count, 0);
-            source.decode_keys(rows, Rows::new(&mut self.stored, word_count));
-            let (states, keys) = (
-                Rows::new(&self.stored[..], word_count),
-                Rows::new(&mut output[start..], stride),
-            );
-            target.encode_states(states, keys, &mut self.hashes, &mut self.scratch);
+            let keys = Rows::new(&mut output[start..], stride);
+            if target.is_identity() {
+                source.decode_keys(rows, keys);
+            } else if source.is_identity() {
+                target.encode_states(rows, keys, &mut self.hashes, &mut self.scratch);
+            } else {
+                self.stored.resize(rows.get_row_count() * word_count, 0);
+                source.decode_keys(rows, Rows::new(&mut self.stored, word_count));
+                let states = Rows::new(&self.stored[..], word_count);
+                target.encode_states(states, keys, &mut self.hashes, &mut self.scratch);
+            }
             copy_columns(
                 (rows, source.get_column_count()),
                 (

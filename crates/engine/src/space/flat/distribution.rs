@@ -123,13 +123,13 @@ fn sample_steps(
     for batch in states.chunks(BATCH_LENGTH * word_count) {
         let indexes = steps.expanded_count..steps.expanded_count + batch.len() / word_count;
         steps.expanded_count = indexes.end;
-        let tags = tags.map(|tags| &tags[indexes]);
+        let tags = tags.map(|tags| &tags[indexes.clone()]);
         evaluator.visit_tagged_states(batch, tags, visit, &mut ignored_findings)?;
         let expansion = &mut evaluator.expansion;
         (space.compiled).canonicalize_states(expansion.get_successors_mut());
         let targets = expansion.get_successors().chunks_exact(word_count);
         for (transition, target) in expansion.get_transitions().iter().zip(targets) {
-            steps.add_step(&batch[transition.source as usize * word_count..], target);
+            steps.add_step(indexes.start + transition.source as usize, target);
             if successor_count % SUCCESSOR_STRIDE == 0 {
                 successors.extend(target);
             }

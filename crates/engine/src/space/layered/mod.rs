@@ -170,6 +170,7 @@ impl StateSpace for LayeredSpace {
         context: &mut Context,
         entries: &[u64],
         visit: Visit,
+        _: super::Form,
         findings: &mut Findings,
         mut emit: impl FnMut(&[u64], &[u64]),
     ) -> RoundResult {

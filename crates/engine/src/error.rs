@@ -17,6 +17,8 @@ pub enum Interruption {
     OutOfMemory,
     /// A level on sets has taken far longer than all before it. It is repeated after a planning round.
     Overrun,
+    /// The learned rules have outgrown their limits, which no plan changes.
+    LargeDecisionTrees,
 }
 
 #[derive(Debug)]
@@ -50,6 +52,7 @@ impl From<SetError> for RoundError {
         match error {
             SetError::Stopped => EngineError::Aborted.into(),
             SetError::OutOfMemory => Interruption::OutOfMemory.into(),
+            SetError::LargeDecisionTrees => Interruption::LargeDecisionTrees.into(),
             SetError::CountOverflow => EngineError::Exhausted(error.to_string()).into(),
             SetError::Malformed => EngineError::Internal(error.to_string()).into(),
         }

@@ -48,7 +48,7 @@ impl From<SetError> for Error {
     fn from(error: SetError) -> Self {
         match error {
             SetError::Stopped => Self::Stopped,
-            SetError::OutOfMemory => Self::OutOfMemory,
+            SetError::OutOfMemory | SetError::LargeDecisionTrees => Self::OutOfMemory,
             SetError::CountOverflow => Self::Exhausted(error.to_string()),
             SetError::Malformed => Self::Internal(error.to_string()),
         }

@@ -2,12 +2,13 @@
 //!
 //! A tree is exact wherever it is known, so what a member has learned never affects a result.
 
-use std::ops::Range;
+use std::hash::{Hash, Hasher};
+use std::ops::{Deref, Range};
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 
 /// How an evaluation ends early.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Exit {
     /// A predicate is false.
     Refuted,
@@ -18,7 +19,7 @@ pub enum Exit {
 }
 
 /// The number on which a [`DecisionTree::Switch`] branches.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub enum Selector {
     /// The code of a field.
     Code(u32),
@@ -36,7 +37,7 @@ impl Selector {
 }
 
 /// Fields are indexes into [`Description::fields`](crate::Description::fields).
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub enum DecisionTree {
     Unknown,
     /// A rule has no step, or a predicate holds.
@@ -45,23 +46,49 @@ pub enum DecisionTree {
     Step(Vec<(u32, u32)>),
     Exit(Exit),
     /// A subtree for each group of values of the selector. The other values are unknown.
-    Switch(Selector, Vec<(Vec<u32>, DecisionTree)>),
+    Switch(Selector, Vec<(Vec<u32>, SharedTree)>),
     /// All subtrees are followed in order, until one exits.
-    Fork(Vec<DecisionTree>),
+    Fork(Vec<SharedTree>),
     /// A test, then the subtrees for when it misses, hits, and exits with [`Exit::Error`]. It
     /// *hits* if it reaches a step without an exit, or exits with [`Exit::Refuted`].
-    Condition(Box<[DecisionTree; 4]>),
+    Condition([SharedTree; 4]),
 }
 
-/// A rule that exits fails. A tree that has not changed keeps its address.
+/// A tree that is compared by its address. A learner gives equal trees one address, also in later exports.
+#[derive(Clone, Debug)]
+pub struct SharedTree(pub Arc<DecisionTree>);
+
+impl Deref for SharedTree {
+    type Target = DecisionTree;
+
+    fn deref(&self) -> &DecisionTree {
+        &self.0
+    }
+}
+
+impl PartialEq for SharedTree {
+    fn eq(&self, other: &Self) -> bool {
+        Arc::ptr_eq(&self.0, &other.0)
+    }
+}
+
+impl Eq for SharedTree {}
+
+impl Hash for SharedTree {
+    fn hash<H: Hasher>(&self, hasher: &mut H) {
+        Arc::as_ptr(&self.0).hash(hasher);
+    }
+}
+
+/// A rule that exits fails.
 #[derive(Clone, Default)]
 pub struct DecisionTrees {
-    pub rules: Vec<Arc<DecisionTree>>,
-    pub invariants: Vec<Arc<DecisionTree>>,
-    pub predicates: Vec<Arc<DecisionTree>>,
+    pub rules: Vec<SharedTree>,
+    pub invariants: Vec<SharedTree>,
+    pub predicates: Vec<SharedTree>,
     /// Every reachable state satisfies them. A successor that does not is pruned, and its step
     /// fails unless it satisfies the invariants.
-    pub constraints: Vec<Arc<DecisionTree>>,
+    pub constraints: Vec<SharedTree>,
 }
 
 /// Why the trees cannot be extended.

@@ -1,5 +1,7 @@
 //! Says how a search runs, and why it does not run in a faster way.
 
+use fleetcheck_sets::SetError;
+
 use super::Search;
 use super::planning::decode_plan;
 use crate::space::CompiledProblem;
@@ -12,6 +14,9 @@ pub fn describe_execution(search: &Search, compiled: &CompiledProblem) -> Execut
     let space_cause = match compiled.find_set_obstacle() {
         _ if plan.is_some() || is_forced => None,
         Some(obstacle) => Some(format!("sets cannot run: {obstacle}")),
+        None if planning.has_large_trees => {
+            Some(format!("sets cannot run: {}", SetError::LargeDecisionTrees))
+        }
         None if planning.shortage_count > 0 => Some("sets did not fit in memory".into()),
         None if planning.lag_count > 0 => {
             Some("sets were tried, and found states more slowly".into())

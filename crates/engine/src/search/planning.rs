@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use fleetcheck_sets::Plan;
+use fleetcheck_sets::{Plan, SetError};
 use serde::{Deserialize, Serialize};
 
 use super::forecast::estimate_growth;
@@ -122,6 +122,8 @@ pub struct PlanningSchedule {
     pub lag_count: u32,
     pub shortage_count: u32,
     needs_plan: bool,
+    /// The learned rules have outgrown their limits, so the run stays flat.
+    pub has_large_trees: bool,
     lacks_key: bool,
     /// The screening or planning round that is due or running.
     pub task: PlanningTask,
@@ -302,7 +304,10 @@ impl PlanningSchedule {
         let age = ledger.elapsed_micros as f64 / 1e6;
         let is_early = ledger.total.count < MIN_TRIAL_STATE_COUNT && age < MIN_TRIAL_SECONDS
             || age < POSTPONEMENT_FACTOR * self.postponed_seconds;
-        if !problem.may_use_sets() || is_early && self.is_trial_due(ledger, problem) {
+        if !problem.may_use_sets()
+            || self.has_large_trees
+            || is_early && self.is_trial_due(ledger, problem)
+        {
             return Decision::Continue;
         }
         self.record_position(ledger);
@@ -386,6 +391,17 @@ impl PlanningSchedule {
             let timeout = self.get_level_timeout(ledger, problem);
             ledger.elapsed_micros += timeout.unwrap_or_default().as_micros() as u64;
             self.strategy.has_overrun = true;
+        }
+        if interruption == Interruption::LargeDecisionTrees {
+            if problem.tuning.space.is_some() {
+                let cause = SetError::LargeDecisionTrees;
+                return Err(EngineError::Exhausted(format!(
+                    "--space sets cannot go on: {cause}"
+                )));
+            }
+            self.has_large_trees = true;
+            *ledger = ledger.create_successor(None, SearchOrder::Levels);
+            return Ok(());
         }
         let level_count = ledger.get_level_count();
         if interruption != Interruption::OutOfMemory

@@ -18,7 +18,7 @@ pub enum Obstacle {
     LargeSymmetryGroup(usize),
     #[error("the model has an expression that nests over {MAX_TERM_DEPTH} operations")]
     DeepTerm,
-    #[error("an action or property reads too many combinations of values")]
+    #[error("{}", crate::SetError::LargeDecisionTrees)]
     LargeDecisionTrees,
     #[error("the run was stopped")]
     Stopped,

@@ -6,6 +6,7 @@ use smallvec::SmallVec;
 
 use super::Evaluator;
 use super::branches::{confirm, find_recorded_cells, test_any_element, test_nested};
+use super::filters::filter_lazily;
 use super::validation::validate_bounds;
 use crate::code::{Code, Node, NodeKind, Register};
 use crate::fault::{Fallible, Fault, MAX_SET_SIZE};
@@ -119,7 +120,19 @@ pub(super) fn filter_elements(
     set: Value,
     test: &impl Fn(&mut Evaluator, Value) -> Fallible<bool>,
 ) -> Fallible<Value> {
+    if let Some(filtered) = filter_lazily(evaluator, set, test)? {
+        return Ok(filtered);
+    }
     let set = read_candidates(evaluator, set, test)?;
+    filter_values(evaluator, set, test)
+}
+
+/// Returns the elements of `set`, which is not lazy, that satisfy `test`.
+pub(super) fn filter_values(
+    evaluator: &mut Evaluator,
+    set: Value,
+    test: &impl Fn(&mut Evaluator, Value) -> Fallible<bool>,
+) -> Fallible<Value> {
     let start = evaluator.get_store().stack.len();
     for index in 0..evaluator.get_store().get_items(set).len() {
         let element = evaluator.get_store().get_items(set)[index];

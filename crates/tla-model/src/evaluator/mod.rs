@@ -6,6 +6,7 @@ mod binders;
 pub mod branches;
 mod builtins;
 mod calls;
+mod filters;
 mod guards;
 mod handlers;
 mod membership;

@@ -256,6 +256,15 @@ impl Cells {
 
     /// Returns the number of keys.
     pub(super) fn count_keys(self, reader: &mut StateReader) -> Fallible<usize> {
+        let cells =
+            Vec::from_iter((0..self.count_cells(reader)).map(|it| self.get_lazy_cell(reader, it)));
+        if 2 * cells.iter().filter(|cell| cell.is_lazy()).count() < cells.len() {
+            let count_keys = |cell: Value| match cell.is_lazy() {
+                true => self.test_occupancy(reader, cell).map(usize::from),
+                false => Ok(reader.get_store().get_items(cell).len()),
+            };
+            return cells.into_iter().map(count_keys).sum();
+        }
         let (mut count, part) = (
             reader.read_occupancy(self.shape)?,
             Self {
@@ -263,8 +272,7 @@ impl Cells {
                 ..self
             },
         );
-        for index in 0..self.count_cells(reader) {
-            let cell = self.get_lazy_cell(reader, index);
+        for (index, cell) in cells.into_iter().enumerate() {
             if !cell.is_lazy() {
                 count += reader.get_store().get_items(cell).len();
                 count -= usize::from(self.test_occupancy(reader, part.get_cell(reader, index))?);

@@ -1,10 +1,11 @@
 //! Copies a memoized tree whose queries read one slot each.
 
 use std::ops::Range;
+use std::sync::Arc;
 
-use fleetcheck_model::{DecisionTree, Exit, Selector};
+use fleetcheck_model::{DecisionTree, Exit, Selector, SharedTree};
 use itertools::Itertools;
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::fault::{Fault, grow_stack};
 use crate::layout::{Bits, Codec};
@@ -48,50 +49,6 @@ impl FieldTable {
         first..first + slots.iter().filter(|slot| slot.bits.width > 0).count() as u32
     }
 
-    pub fn export_tree(&self, forest: &Forest, inputs: &Inputs, cell: usize) -> DecisionTree {
-        let export = |cell| grow_stack(|| self.export_tree(forest, inputs, cell));
-        let export_cases = |node, code_count| {
-            let cells = forest.list_code_cells(node, code_count);
-            let cells = cells.into_iter().map(|(code, cell)| (cell, code));
-            let groups = cells.sorted_unstable().chunk_by(|&(cell, _)| cell);
-            let cases = groups
-                .into_iter()
-                .map(|(cell, group)| (group.map(|it| it.1).collect(), export(cell)));
-            cases.collect()
-        };
-        match forest.describe_cell(cell, inputs) {
-            TreeNode::Unknown => DecisionTree::Unknown,
-            TreeNode::Empty => DecisionTree::Empty,
-            TreeNode::Fault(Fault::Refuted) => DecisionTree::Exit(Exit::Refuted),
-            TreeNode::Fault(Fault::Evaluation) => DecisionTree::Exit(Exit::Error),
-            TreeNode::Fault(_) => DecisionTree::Exit(Exit::Fatal),
-            TreeNode::Step(step) => DecisionTree::Step(self.list_writes(forest, step)),
-            TreeNode::Query(node, bits) => {
-                let field = self.find_field(bits.word, bits.shift);
-                DecisionTree::Switch(
-                    Selector::Code(field),
-                    export_cases(node, self.fields[field as usize].1),
-                )
-            }
-            TreeNode::Occupancy(node, shape) => DecisionTree::Switch(
-                Selector::Occupancy(self.find_fields(inputs, shape)),
-                export_cases(node, 0),
-            ),
-            TreeNode::Fork(cells) => DecisionTree::Fork(cells.map(export).collect()),
-            TreeNode::Each(shape, first_cell) => {
-                let fields = self.find_fields(inputs, shape);
-                let branches = fields.zip(first_cell..).map(|(field, cell)| {
-                    let cases = vec![(vec![0], DecisionTree::Empty), (vec![1], export(cell))];
-                    DecisionTree::Switch(Selector::Code(field), cases)
-                });
-                DecisionTree::Fork(branches.collect())
-            }
-            TreeNode::Condition(test) => {
-                DecisionTree::Condition([0, 1, 2, 3].map(|it| export(test + it)).into())
-            }
-        }
-    }
-
     fn list_writes(&self, forest: &Forest, step: u32) -> Vec<(u32, u32)> {
         let mut writes = Vec::new();
         for (word, mut mask, codes) in forest.get_step(step).list_patches() {
@@ -107,13 +64,101 @@ impl FieldTable {
     }
 }
 
-/// Makes the exits of `tree` unknown, except those of the tests of conditions.
-pub fn hide_exits(tree: &mut DecisionTree) {
-    grow_stack(|| match tree {
-        DecisionTree::Exit(_) => *tree = DecisionTree::Unknown,
-        DecisionTree::Switch(_, cases) => cases.iter_mut().for_each(|case| hide_exits(&mut case.1)),
-        DecisionTree::Fork(branches) => branches.iter_mut().for_each(hide_exits),
-        DecisionTree::Condition(parts) => parts[1..].iter_mut().for_each(hide_exits),
-        _ => {}
-    });
+/// The trees of all exports, without duplicates.
+#[derive(Default)]
+pub struct TreeInterner(FxHashSet<Arc<DecisionTree>>);
+
+impl TreeInterner {
+    fn intern_tree(&mut self, tree: DecisionTree) -> SharedTree {
+        SharedTree(self.0.get(&tree).cloned().unwrap_or_else(|| {
+            let tree = Arc::new(tree);
+            self.0.insert(tree.clone());
+            tree
+        }))
+    }
+
+    /// Forgets the trees that nothing else refers to.
+    pub fn remove_unused_trees(&mut self) {
+        self.0.retain(|tree| Arc::strong_count(tree) > 1);
+    }
+}
+
+pub struct Exporter<'a> {
+    pub fields: &'a FieldTable,
+    pub forest: &'a Forest,
+    pub inputs: &'a Inputs,
+    pub interner: &'a mut TreeInterner,
+}
+
+impl Exporter<'_> {
+    /// With `hides_exits`, the exits are unknown, except those of the tests of conditions.
+    pub fn export_tree(&mut self, cell: usize, hides_exits: bool) -> SharedTree {
+        let (fields, inputs) = (self.fields, self.inputs);
+        let tree = grow_stack(|| match self.forest.describe_cell(cell, inputs) {
+            TreeNode::Unknown => DecisionTree::Unknown,
+            TreeNode::Empty => DecisionTree::Empty,
+            TreeNode::Fault(_) if hides_exits => DecisionTree::Unknown,
+            TreeNode::Fault(Fault::Refuted) => DecisionTree::Exit(Exit::Refuted),
+            TreeNode::Fault(Fault::Evaluation) => DecisionTree::Exit(Exit::Error),
+            TreeNode::Fault(_) => DecisionTree::Exit(Exit::Fatal),
+            TreeNode::Step(step) => DecisionTree::Step(fields.list_writes(self.forest, step)),
+            TreeNode::Query(node, bits) => {
+                let field = fields.find_field(bits.word, bits.shift);
+                let cases = self.export_cases(node, fields.fields[field as usize].1, hides_exits);
+                DecisionTree::Switch(Selector::Code(field), cases)
+            }
+            TreeNode::Occupancy(node, shape) => DecisionTree::Switch(
+                Selector::Occupancy(fields.find_fields(inputs, shape)),
+                self.export_cases(node, 0, hides_exits),
+            ),
+            TreeNode::Fork(cells) => {
+                let branches = cells.map(|cell| self.export_tree(cell, hides_exits));
+                DecisionTree::Fork(branches.filter(|it| **it != DecisionTree::Empty).collect())
+            }
+            TreeNode::Each(shape, first_cell) => {
+                let flags = fields.find_fields(inputs, shape).zip(first_cell..);
+                let branches = flags.map(|(field, cell)| {
+                    let cases = vec![
+                        (vec![0], self.interner.intern_tree(DecisionTree::Empty)),
+                        (vec![1], self.export_tree(cell, hides_exits)),
+                    ];
+                    (self.interner).intern_tree(DecisionTree::Switch(Selector::Code(field), cases))
+                });
+                DecisionTree::Fork(branches.collect())
+            }
+            TreeNode::Condition(test) => DecisionTree::Condition(
+                [0, 1, 2, 3].map(|part| self.export_tree(test + part, hides_exits && part > 0)),
+            ),
+        });
+        self.interner.intern_tree(match tree {
+            DecisionTree::Fork(branches) if branches.is_empty() => DecisionTree::Empty,
+            tree => tree,
+        })
+    }
+
+    /// Codes with equal subtrees share a case. The cases ascend by their least code.
+    fn export_cases(
+        &mut self,
+        node: usize,
+        code_count: u32,
+        hides_exits: bool,
+    ) -> Vec<(Vec<u32>, SharedTree)> {
+        let mut cells = self.forest.list_code_cells(node, code_count);
+        cells.sort_unstable_by_key(|&(code, cell)| (cell, code));
+        let mut cases = FxHashMap::<SharedTree, Vec<u32>>::default();
+        for group in cells.chunk_by(|left, right| left.1 == right.1) {
+            if !matches!(
+                self.forest.describe_cell(group[0].1, self.inputs),
+                TreeNode::Unknown
+            ) {
+                let codes = cases.entry(self.export_tree(group[0].1, hides_exits));
+                codes.or_default().extend(group.iter().map(|it| it.0));
+            }
+        }
+        let cases = cases.into_iter().map(|(tree, mut codes)| {
+            codes.sort_unstable();
+            (codes, tree)
+        });
+        cases.sorted_unstable_by_key(|case| case.0[0]).collect()
+    }
 }

@@ -7,9 +7,9 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 
-use fleetcheck_model::{DecisionTree, DecisionTrees, Learner, LearningError};
+use fleetcheck_model::{DecisionTrees, Learner, LearningError, SharedTree};
 
-use self::export::{FieldTable, hide_exits};
+use self::export::{Exporter, FieldTable, TreeInterner};
 use self::speculation::Speculator;
 use crate::fault::{Fallible, Fault};
 use crate::layout::ShapeKind;
@@ -20,7 +20,7 @@ use crate::tasks::TaskRunner;
 
 /// A call explores other states than its own until this many in a row teach nothing, or until it
 /// has done this much work, in evaluated nodes and tree traversals.
-const QUIET_STATE_COUNT: usize = 1 << 11;
+const QUIET_STATE_COUNT: usize = 1 << 8;
 const MAX_EXPLORATION_WORK: u64 = 1 << 21;
 const MAX_FOREST_BYTES: usize = 32 << 20;
 
@@ -50,7 +50,8 @@ pub struct TreeLearner {
     runner: TaskRunner,
     fields: FieldTable,
     /// By task, unless its tree has grown since.
-    exported: Vec<Option<Arc<DecisionTree>>>,
+    exported: Vec<Option<SharedTree>>,
+    interner: TreeInterner,
     growth_count: u64,
     traversal_count: u64,
     steps: Vec<u32>,
@@ -81,6 +82,7 @@ impl TreeLearner {
             fields,
             seeds,
             exported: Vec::new(),
+            interner: TreeInterner::default(),
             frontier: Frontier::new(runner.evaluator.reader.inputs.codec.layout.clone()),
             template: runner.clone(),
             runner,
@@ -256,6 +258,13 @@ impl Learner for TreeLearner {
 
     fn export_trees(&mut self) -> DecisionTrees {
         let (runner, tasks) = (&self.runner, &self.runner.tasks);
+        self.interner.remove_unused_trees();
+        let mut exporter = Exporter {
+            fields: &self.fields,
+            forest: runner.get_forest(),
+            inputs: &runner.evaluator.reader.inputs,
+            interner: &mut self.interner,
+        };
         let lists = [
             &tasks.rules,
             &tasks.invariants,
@@ -266,14 +275,8 @@ impl Learner for TreeLearner {
             self.exported
                 .resize(self.exported.len().max(list.end), None);
             let export_task = |task: usize| {
-                let (inputs, root) = (&runner.evaluator.reader.inputs, runner.get_root(task));
-                let export = || {
-                    let mut tree = self.fields.export_tree(runner.get_forest(), inputs, root);
-                    if self.has_failed.get(task) == Some(&false) {
-                        hide_exits(&mut tree);
-                    }
-                    tree.into()
-                };
+                let hides_exits = self.has_failed.get(task) == Some(&false);
+                let export = || exporter.export_tree(runner.get_root(task), hides_exits);
                 self.exported[task].get_or_insert_with(export).clone()
             };
             list.clone().map(export_task).collect()

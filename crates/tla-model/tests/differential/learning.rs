@@ -7,6 +7,7 @@ use std::sync::atomic::AtomicBool;
 
 use fleetcheck_model::{
     DecisionTree, DecisionTrees, Expansion, Instance, Learner, LearningError, Model, Outcome,
+    SharedTree,
 };
 use fleetcheck_sets::{Plan, Predicate, SetContext, SetId, SetSpace, SymbolicModel};
 use fleetcheck_tla_model::{LoweringOptions, lower_specification};
@@ -27,8 +28,8 @@ struct TestLearner {
     omits_read: bool,
 }
 
-fn omit_first_read(tree: &DecisionTree) -> DecisionTree {
-    match tree {
+fn omit_first_read(tree: &SharedTree) -> SharedTree {
+    match &**tree {
         DecisionTree::Switch(_, cases) => cases[0].1.clone(),
         _ => tree.clone(),
     }
@@ -60,7 +61,7 @@ impl Learner for TestLearner {
         self.has_exported = true;
         let mut trees = self.learner.export_trees();
         for tree in trees.rules.iter_mut().filter(|_| self.omits_read) {
-            *tree = omit_first_read(tree).into();
+            *tree = omit_first_read(tree);
         }
         trees
     }

@@ -412,6 +412,19 @@ fn rare_forms_agree_with_the_interpreter() {
 }
 
 #[test]
+fn filters_agree_with_the_interpreter() {
+    let specification = load_specification(
+        include_str!("Filters.tla"),
+        "INIT Init NEXT Next CONSTANTS a = a b = b INVARIANT HasNoZero",
+    );
+    let mut coverage = Coverage::default();
+    for seed in 0..6 {
+        compare_specification(&specification, seed, &mut coverage);
+    }
+    assert!(coverage.learned_count > 0, "{coverage:?}");
+}
+
+#[test]
 fn cells_agree_with_the_interpreter() {
     let specification = load_specification(
         include_str!("Cells.tla"),

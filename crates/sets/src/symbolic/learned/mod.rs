@@ -15,7 +15,7 @@ use fleetcheck_model::{Learner, LearningError, Model, Outcome, StateChecksum, co
 use itertools::Itertools;
 use parking_lot::{Mutex, MutexGuard, RwLock};
 
-use self::rules::{LearnedTerms, TreeCache};
+use self::rules::{LearnedTerms, VersionCache};
 use super::{ConjugacyClass, CycleClasses, Obstacle, SymbolicModel, check_field_count};
 use crate::term::{Position, Shape, TermId, Terms};
 use crate::{SetError, SetResult};
@@ -48,7 +48,7 @@ pub struct Learning {
 
 pub struct Session {
     learner: Box<dyn Learner>,
-    cache: TreeCache,
+    cache: VersionCache,
     /// The time of the last translation of the trees.
     pub version_time: Duration,
 }
@@ -57,7 +57,7 @@ impl From<LearningError> for SetError {
     fn from(error: LearningError) -> Self {
         match error {
             LearningError::Stopped => Self::Stopped,
-            LearningError::TooLarge => Self::OutOfMemory,
+            LearningError::TooLarge => Self::LargeDecisionTrees,
         }
     }
 }
@@ -89,9 +89,9 @@ impl Learning {
     ) -> SetResult<()> {
         let model = self
             .create_version(session, previous, MAX_TRANSLATION_WORK)
-            .ok_or(SetError::OutOfMemory)?;
+            .ok_or(SetError::LargeDecisionTrees)?;
         if model.check_term_depth().is_err() {
-            return Err(SetError::OutOfMemory);
+            return Err(SetError::LargeDecisionTrees);
         }
         *self.latest.write() = Some(model.into());
         Ok(())
@@ -201,7 +201,7 @@ impl SymbolicModel {
         let learning = Learning {
             session: Mutex::new(Session {
                 learner,
-                cache: TreeCache::default(),
+                cache: VersionCache::default(),
                 version_time: Duration::ZERO,
             }),
             latest: RwLock::default(),

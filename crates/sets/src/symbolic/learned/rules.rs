@@ -3,18 +3,26 @@
 use std::cell::Cell;
 use std::sync::Arc;
 
-use fleetcheck_model::{DecisionTree, DecisionTrees, Exit, Selector};
+use fleetcheck_model::{DecisionTree, DecisionTrees, Exit, Selector, SharedTree};
 use itertools::Itertools;
 use rustc_hash::FxHashMap;
 
-use super::trees::{Alternative, Outcomes, TreeTranslator};
+use super::trees::{Alternative, Outcomes, TreeCache, TreeTranslator};
 use super::updates::simplify_updates;
 use crate::symbolic::commands::{ConditionTerms, RuleTerms};
 use crate::symbolic::execution::disjoin_all;
 use crate::term::{TermId, Terms};
 
-/// The translation of each tree, by its address.
-pub type TreeCache = FxHashMap<usize, (Arc<DecisionTree>, Arc<Outcomes>)>;
+/// A larger cache is cleared before the next version.
+const MAX_CACHE_ENTRY_COUNT: usize = 1 << 19;
+
+/// What the next version can reuse.
+#[derive(Default)]
+pub struct VersionCache {
+    trees: TreeCache,
+    /// The translation of each whole tree of the last version.
+    roots: FxHashMap<SharedTree, Arc<Outcomes>>,
+}
 
 #[derive(Default)]
 pub struct LearnedTerms {
@@ -27,15 +35,24 @@ pub struct LearnedTerms {
 }
 
 impl LearnedTerms {
-    /// Returns `None`, and leaves `cache` empty, if that takes `max_work`.
+    /// Returns `None` if that takes `max_work`.
     pub fn new(
         terms: &Terms,
         trees: &DecisionTrees,
-        cache: &mut TreeCache,
+        cache: &mut VersionCache,
         max_work: usize,
     ) -> Option<Self> {
+        if cache.trees.count_entries() > MAX_CACHE_ENTRY_COUNT {
+            cache.trees = TreeCache::default();
+        }
         let budget = &Cell::new(max_work);
-        let (mut result, old_cache) = (Self::default(), std::mem::take(cache));
+        let translator = TreeTranslator {
+            terms,
+            writes: &[],
+            cache: &cache.trees,
+            budget,
+        };
+        let (mut result, mut roots) = (Self::default(), FxHashMap::default());
         let lists = [
             &trees.rules,
             &trees.invariants,
@@ -43,13 +60,10 @@ impl LearnedTerms {
             &trees.constraints,
         ];
         let [rules, invariants, predicates, _] = lists.map(|list| {
-            let translate = |tree: &Arc<DecisionTree>| {
-                let key = Arc::as_ptr(tree).addr();
-                let outcomes = (old_cache.get(&key)).map_or_else(
-                    || translate_tree(terms, tree, budget).into(),
-                    |entry| entry.1.clone(),
-                );
-                cache.insert(key, (tree.clone(), outcomes.clone()));
+            let translate = |tree: &SharedTree| {
+                let outcomes = (cache.roots.get(tree).cloned())
+                    .unwrap_or_else(|| translate_root(translator, tree).into());
+                roots.insert(tree.clone(), outcomes.clone());
                 result.unknown.push(outcomes.is_unknown);
                 outcomes
             };
@@ -73,52 +87,41 @@ impl LearnedTerms {
             for alternative in
                 alternatives.chain(&disabled[..outcomes.alternatives.is_empty().into()])
             {
-                let terms = result.create_rule(
-                    terms,
-                    (trees, &invariants),
-                    alternative,
-                    outcomes.has_exit(terms),
-                    budget,
-                );
-                if budget.get() == 0 {
-                    cache.clear();
-                    return None;
-                }
+                let terms =
+                    result.create_rule(translator, trees, alternative, outcomes.has_exit(terms));
+                (budget.get() > 0).then_some(())?;
                 result.rules.push((rule, terms));
             }
         }
         result.unknown.retain(|&term| term != TermId::FALSE);
-        (budget.get() > 0).then_some(result)
+        (budget.get() > 0).then_some(())?;
+        cache.roots = roots;
+        Some(result)
     }
 
     fn create_rule(
         &mut self,
-        terms: &Terms,
-        (trees, invariants): (&DecisionTrees, &[Arc<Outcomes>]),
+        translator: TreeTranslator,
+        trees: &DecisionTrees,
         alternative @ Alternative { guard, writes, .. }: &Alternative,
         rule_fails: TermId,
-        budget: &Cell<usize>,
     ) -> RuleTerms {
         let translator = TreeTranslator {
-            terms,
             writes,
-            budget,
+            ..translator
         };
+        let terms = translator.terms;
         let mut conjuncts = Vec::new();
         for constraint in &trees.constraints {
-            list_affected_conjuncts(constraint, writes, &mut conjuncts);
+            list_affected_conjuncts(translator, constraint, &mut conjuncts);
         }
         conjuncts.retain(|conjunct| !is_preserved_bound(conjunct, alternative));
         let constraints = translator.translate_fork(&conjuncts);
         let is_excluded = constraints.exits[Exit::Refuted as usize];
         let (mut step_fails, mut is_unknown) =
             (create_failure(terms, &constraints), constraints.is_unknown);
-        let invariants = trees.invariants.iter().zip(invariants);
-        for (tree, unaffected) in invariants.filter(|_| is_excluded != TermId::FALSE) {
-            let invariant = match is_affected(tree, writes) {
-                true => &translator.translate_tree(tree),
-                false => &**unaffected,
-            };
+        for tree in (trees.invariants.iter()).filter(|_| is_excluded != TermId::FALSE) {
+            let invariant = translator.translate_tree(tree);
             let add_case =
                 |term, case| terms.disjoin_terms(term, terms.conjoin_terms(is_excluded, case));
             step_fails = add_case(step_fails, invariant.has_exit(terms));
@@ -133,14 +136,11 @@ impl LearnedTerms {
     }
 }
 
-fn translate_tree(terms: &Terms, tree: &DecisionTree, budget: &Cell<usize>) -> Outcomes {
-    let mut outcomes = TreeTranslator {
-        terms,
-        writes: &[],
-        budget,
+fn translate_root(translator: TreeTranslator, tree: &SharedTree) -> Outcomes {
+    let mut outcomes = Arc::unwrap_or_clone(translator.translate_tree(tree));
+    if translator.budget.get() > 0 && !outcomes.alternatives.is_empty() {
+        simplify_updates(translator.terms, tree, &mut outcomes.alternatives);
     }
-    .translate_tree(tree);
-    simplify_updates(terms, tree, &mut outcomes.alternatives);
     outcomes
 }
 
@@ -151,18 +151,22 @@ fn create_failure(terms: &Terms, outcomes: &Outcomes) -> TermId {
     )
 }
 
-/// Omits the conjuncts that read no field of `writes`. Where they are known on the state, they
-/// hold on its successor.
+/// Omits the conjuncts that read no field which `translator` writes. Where they are known on the
+/// state, they hold on its successor.
 fn list_affected_conjuncts<'a>(
-    tree: &'a DecisionTree,
-    writes: &[(u32, TermId)],
-    conjuncts: &mut Vec<&'a DecisionTree>,
+    translator: TreeTranslator,
+    tree: &'a SharedTree,
+    conjuncts: &mut Vec<&'a SharedTree>,
 ) {
-    match tree {
+    match &**tree {
         DecisionTree::Fork(branches) => {
-            (branches.iter()).for_each(|branch| list_affected_conjuncts(branch, writes, conjuncts));
+            (branches.iter()).for_each(|it| list_affected_conjuncts(translator, it, conjuncts));
         }
-        _ => conjuncts.extend(is_affected(tree, writes).then_some(tree)),
+        _ if translator
+            .cache
+            .select_writes(tree, translator.writes)
+            .is_empty() => {}
+        _ => conjuncts.push(tree),
     }
 }
 
@@ -174,25 +178,11 @@ fn is_preserved_bound(conjunct: &DecisionTree, alternative: &Alternative) -> boo
     let writes = alternative.writes.iter().zip(&alternative.max_growths);
     let growths = writes.filter_map(|(write, growth)| fields.contains(&write.0).then_some(growth));
     let open_cases =
-        (cases.iter()).filter(|it| !matches!(it.1, DecisionTree::Exit(_) | DecisionTree::Unknown));
+        (cases.iter()).filter(|it| !matches!(*it.1, DecisionTree::Exit(_) | DecisionTree::Unknown));
     let counts = open_cases.clone().flat_map(|case| &case.0).sorted();
     growths.sum::<i32>() <= 0
         && open_cases
             .clone()
-            .all(|case| matches!(case.1, DecisionTree::Empty))
+            .all(|case| matches!(*case.1, DecisionTree::Empty))
         && counts.zip(0..).all(|(&count, index)| count == index)
-}
-
-fn is_affected(tree: &DecisionTree, writes: &[(u32, TermId)]) -> bool {
-    match tree {
-        DecisionTree::Switch(selector, cases) => {
-            writes
-                .iter()
-                .any(|write| selector.get_fields().contains(&write.0))
-                || cases.iter().any(|case| is_affected(&case.1, writes))
-        }
-        DecisionTree::Fork(branches) => branches.iter().any(|it| is_affected(it, writes)),
-        DecisionTree::Condition(parts) => parts.iter().any(|it| is_affected(it, writes)),
-        _ => false,
-    }
 }

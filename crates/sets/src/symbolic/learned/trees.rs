@@ -1,12 +1,14 @@
 //! Turns decision trees into terms.
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::ops::Range;
+use std::sync::Arc;
 
 use fleetcheck_model::ir::Operator;
-use fleetcheck_model::{DecisionTree, Exit, Selector};
+use fleetcheck_model::{DecisionTree, Exit, Selector, SharedTree};
 use itertools::Itertools;
+use rustc_hash::FxHashMap;
 
 use crate::symbolic::execution::disjoin_all;
 use crate::term::{Shape, TermId, Terms};
@@ -43,10 +45,60 @@ impl Outcomes {
     }
 }
 
+type Writes = Vec<(u32, TermId)>;
+
+/// What earlier translations with the same terms have found.
+#[derive(Default)]
+pub struct TreeCache {
+    /// By a tree, and by the writes to fields that it reads.
+    outcomes: RefCell<FxHashMap<(SharedTree, Writes), Arc<Outcomes>>>,
+    /// The fields that each tree reads, in ascending order.
+    read_fields: RefCell<FxHashMap<SharedTree, Arc<[u32]>>>,
+}
+
+impl TreeCache {
+    pub fn count_entries(&self) -> usize {
+        self.outcomes.borrow().len()
+    }
+
+    fn list_read_fields(&self, tree: &SharedTree) -> Arc<[u32]> {
+        if let Some(fields) = self.read_fields.borrow().get(tree) {
+            return fields.clone();
+        }
+        let (mut fields, subtrees) = match &**tree {
+            DecisionTree::Switch(selector, cases) => (
+                selector.get_fields().collect(),
+                cases.iter().map(|case| &case.1).collect(),
+            ),
+            DecisionTree::Fork(branches) => (Vec::new(), branches.iter().collect()),
+            DecisionTree::Condition(parts) => (Vec::new(), parts.iter().collect()),
+            _ => (Vec::new(), Vec::new()),
+        };
+        for subtree in subtrees {
+            fields.extend_from_slice(&self.list_read_fields(subtree));
+        }
+        let fields: Arc<[u32]> = fields.into_iter().sorted_unstable().dedup().collect();
+        (self.read_fields.borrow_mut()).insert(tree.clone(), fields.clone());
+        fields
+    }
+
+    /// Returns those of `writes` whose field `tree` reads.
+    pub fn select_writes(&self, tree: &SharedTree, writes: &[(u32, TermId)]) -> Writes {
+        if writes.is_empty() {
+            return Vec::new();
+        }
+        let fields = self.list_read_fields(tree);
+        let is_read = |write: &&(u32, TermId)| fields.binary_search(&write.0).is_ok();
+        writes.iter().filter(is_read).copied().collect()
+    }
+}
+
 /// Translates trees for the state that `writes` make of the current one.
+#[derive(Clone, Copy)]
 pub struct TreeTranslator<'a> {
     pub terms: &'a Terms,
     pub writes: &'a [(u32, TermId)],
+    pub cache: &'a TreeCache,
     /// The nodes and cases that may still be translated. At 0, the results are meaningless.
     pub budget: &'a Cell<usize>,
 }
@@ -58,7 +110,19 @@ impl TreeTranslator<'_> {
         self.budget.get() > 0
     }
 
-    pub fn translate_tree(&self, tree: &DecisionTree) -> Outcomes {
+    pub fn translate_tree(&self, tree: &SharedTree) -> Arc<Outcomes> {
+        let key = (tree.clone(), self.cache.select_writes(tree, self.writes));
+        if let Some(outcomes) = self.cache.outcomes.borrow().get(&key) {
+            return outcomes.clone();
+        }
+        let outcomes = Arc::new(self.translate_node(tree));
+        if self.budget.get() > 0 {
+            (self.cache.outcomes.borrow_mut()).insert(key, outcomes.clone());
+        }
+        outcomes
+    }
+
+    fn translate_node(&self, tree: &DecisionTree) -> Outcomes {
         let mut outcomes = Outcomes::EMPTY;
         match tree {
             _ if !self.charge_work(1) => {}
@@ -82,10 +146,10 @@ impl TreeTranslator<'_> {
         outcomes
     }
 
-    pub fn translate_fork(&self, branches: &[&DecisionTree]) -> Outcomes {
+    pub fn translate_fork(&self, branches: &[&SharedTree]) -> Outcomes {
         let (left, right) = match branches {
             [] => return Outcomes::EMPTY,
-            [branch] => return self.translate_tree(branch),
+            [branch] => return Arc::unwrap_or_clone(self.translate_tree(branch)),
             _ => branches.split_at(branches.len() / 2),
         };
         let (terms, mut left, right) = (
@@ -129,11 +193,7 @@ impl TreeTranslator<'_> {
         )
     }
 
-    fn translate_switch(
-        &self,
-        selector: &Selector,
-        cases: &[(Vec<u32>, DecisionTree)],
-    ) -> Outcomes {
+    fn translate_switch(&self, selector: &Selector, cases: &[(Vec<u32>, SharedTree)]) -> Outcomes {
         let terms = self.terms;
         let (value, max_code) = match selector {
             &Selector::Code(field) => (self.create_code(field), terms.get_position(field).max_code),
@@ -146,11 +206,13 @@ impl TreeTranslator<'_> {
             .map(|case| self.translate_tree(&case.1))
             .collect_vec();
         merge_cases(&outcomes, |case_terms, default| {
-            if !self.charge_work(case_terms.iter().map(|it| cases[it.0].0.len()).sum()) {
+            // Cases with the default term need no entry.
+            let case_terms = case_terms.iter().filter(|it| Some(it.1) != default);
+            let code_count = case_terms.clone().map(|it| cases[it.0].0.len()).sum();
+            if !self.charge_work(code_count) {
                 return TermId::FALSE;
             }
             let codes = case_terms
-                .iter()
                 .flat_map(|&(case, term)| cases[case].0.iter().map(move |&code| (code, term)));
             create_table(
                 terms,
@@ -160,18 +222,14 @@ impl TreeTranslator<'_> {
         })
     }
 
-    fn translate_condition(&self, parts: &[DecisionTree; 4]) -> Outcomes {
+    fn translate_condition(&self, parts: &[SharedTree; 4]) -> Outcomes {
         let terms = self.terms;
         let test = self.translate_tree(&parts[0]);
         let [is_refuted, has_error, is_fatal] = test.exits;
         let has_step = disjoin_all(terms, test.alternatives.iter().map(|it| it.guard));
-        let trees = [
-            &DecisionTree::Unknown,
-            &DecisionTree::Exit(Exit::Fatal),
-            &parts[3],
-            &parts[2],
-            &parts[1],
-        ];
+        let [unknown, fatal] = [DecisionTree::Unknown, DecisionTree::Exit(Exit::Fatal)]
+            .map(|leaf| Arc::new(self.translate_node(&leaf)));
+        let [error, hit, miss] = [3, 2, 1].map(|part| self.translate_tree(&parts[part]));
         // The first case whose test holds applies.
         let tests = [
             test.is_unknown,
@@ -180,7 +238,7 @@ impl TreeTranslator<'_> {
             terms.disjoin_terms(is_refuted, has_step),
             TermId::TRUE,
         ];
-        let outcomes = trees.map(|tree| self.translate_tree(tree));
+        let outcomes = [unknown, fatal, error, hit, miss];
         merge_cases(&outcomes, |case_terms, default| {
             let cases = (0..tests.len()).rev().filter_map(|case| {
                 let term = case_terms.iter().find(|it| it.0 == case).map(|it| it.1);
@@ -197,12 +255,16 @@ impl TreeTranslator<'_> {
 /// Combines exclusive cases. `select` gets the terms of some cases, and the term of all others if
 /// that matters. Alternatives of different cases become one if they write the same fields.
 fn merge_cases(
-    cases: &[Outcomes],
+    cases: &[Arc<Outcomes>],
     select: impl Fn(&[(usize, TermId)], Option<TermId>) -> TermId,
 ) -> Outcomes {
     let select_condition = |get_term: &dyn Fn(&Outcomes) -> TermId, default| {
         select(
-            &cases.iter().map(get_term).enumerate().collect_vec(),
+            &cases
+                .iter()
+                .map(|it| get_term(it))
+                .enumerate()
+                .collect_vec(),
             Some(default),
         )
     };

@@ -1,0 +1,91 @@
+//! Filters a set without reading it, by testing every element that its slots can hold.
+//!
+//! The tree of `s' = {x \in s : P(x)}` then has no path for each value of `s`. The tests cost too
+//! much for a flat search, so only a learner makes them.
+
+use super::Evaluator;
+use super::binders::filter_values;
+use crate::fault::{Fallible, Fault};
+use crate::lazy::cells::{Cells, find_cells};
+use crate::lazy::sets::{SetPart, find_set_part, update_part};
+use crate::value::{Value, sets};
+
+/// Returns the lazy subset of the lazy `set` that satisfies `test`, or `None` if `set` must be read.
+pub(super) fn filter_lazily(
+    evaluator: &mut Evaluator,
+    set: Value,
+    test: &impl Fn(&mut Evaluator, Value) -> Fallible<bool>,
+) -> Fallible<Option<Value>> {
+    let (reader, recorder) = (&evaluator.reader, &evaluator.reader.recorder);
+    if !reader.reads_single_slots || !recorder.is_recording() || recorder.is_speculating {
+        return Ok(None);
+    }
+    let result = match (find_set_part(reader, set), find_cells(reader, set)) {
+        (Some(part), _) if part.universe != Value::EMPTY_SET => {
+            evaluator.attempt_evaluation(|evaluator| filter_flags(evaluator, part, test))
+        }
+        (_, Some(cells)) if cells.is_set => {
+            evaluator.attempt_evaluation(|evaluator| filter_cells(evaluator, cells, test))
+        }
+        _ => return Ok(None),
+    };
+    match result {
+        // The element on which `test` fails may be absent.
+        Err(fault) if fault == Fault::Overflow || evaluator.is_recoverable(fault) => Ok(None),
+        result => result.map(Some),
+    }
+}
+
+fn filter_flags(
+    evaluator: &mut Evaluator,
+    part: SetPart,
+    test: &impl Fn(&mut Evaluator, Value) -> Fallible<bool>,
+) -> Fallible<Value> {
+    let store = evaluator.get_store();
+    let candidates = sets::update_set(store, part.universe, part.added, part.removed);
+    let rejected = filter_values(evaluator, candidates, &|it, element| {
+        Ok(!test(it, element)?)
+    })?;
+    update_part(&mut evaluator.reader, part, rejected, false)
+}
+
+fn filter_cells(
+    evaluator: &mut Evaluator,
+    mut cells: Cells,
+    test: &impl Fn(&mut Evaluator, Value) -> Fallible<bool>,
+) -> Fallible<Value> {
+    let map = cells.get_map(&evaluator.reader).clone();
+    for (index, keys) in map.cell_keys.iter().enumerate() {
+        let is_unread = cells.get_cell(&evaluator.reader, index).is_lazy();
+        let common_result = match is_unread {
+            true => test_all_keys(evaluator, keys, test)?,
+            false => None,
+        };
+        let content = match common_result {
+            Some(true) => continue,
+            Some(false) => map.empty,
+            None => {
+                let cell = cells.read_cell(&mut evaluator.reader, index)?;
+                filter_values(evaluator, cell, test)?
+            }
+        };
+        cells = cells.replace_cell(&mut evaluator.reader, index, content);
+    }
+    Ok(cells.into_value(&mut evaluator.reader))
+}
+
+/// Returns the result of `test`, if it is the same for all `keys`.
+fn test_all_keys(
+    evaluator: &mut Evaluator,
+    keys: &[Value],
+    test: &impl Fn(&mut Evaluator, Value) -> Fallible<bool>,
+) -> Fallible<Option<bool>> {
+    let mut common_result = None;
+    for &key in keys {
+        let result = test(evaluator, key)?;
+        if common_result.replace(result) == Some(!result) {
+            return Ok(None);
+        }
+    }
+    Ok(common_result)
+}

@@ -2,7 +2,7 @@
 
 mod task;
 
-use std::sync::atomic::AtomicBool;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
@@ -24,7 +24,7 @@ const FREE_BYTES_PER_THREAD: u64 = 64 << 20;
 /// With less free memory, the search must not grow during a screening.
 const MIN_BACKGROUND_FREE_BYTES: u64 = 512 << 20;
 /// A screening takes one in this many of a member's threads.
-const SCREENING_THREAD_DIVISOR: usize = 4;
+const SCREENING_THREAD_DIVISOR: usize = 8;
 /// The only thread of a search waits this long for its screening. That costs no processor time, and a
 /// model that suits sets does not spread its flat search over the fleet in vain.
 const SOLE_THREAD_TIMEOUT: Duration = Duration::from_millis(150);
@@ -200,7 +200,11 @@ impl MemberPlanner {
             }
             let native = Arc::clone(&compiled.problem.model);
             let planner = planner.get_or_init(|| Planner::new(native, model, options));
+            let is_screening = matches!(request.purpose, Purpose::Screening);
+            let thread_count = usize::from(is_screening) * request.thread_count;
+            (compiled.screening_thread_count).fetch_add(thread_count, Relaxed);
             let proposal = planner.propose_plan(&request, stop);
+            (compiled.screening_thread_count).fetch_sub(thread_count, Relaxed);
             compiled.check_abort()?;
             Ok(proposal.as_ref().map(encode_proposal))
         })
@@ -228,6 +232,7 @@ impl MemberPlanner {
             seconds: planning.task.seconds,
             shared_seed: ledger.elapsed_micros ^ planning.planning_seconds.to_bits(),
             member_seed: if is_screening { 0 } else { member.into() },
+            min_work_ratio: planning.task.min_work_ratio,
             min_probe_rate: planning.task.min_probe_rate,
             min_trial_rate: planning.task.min_trial_rate,
             // Trials are not charged, so they must fit beside the shards.

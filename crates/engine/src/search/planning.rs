@@ -257,6 +257,7 @@ impl PlanningSchedule {
 
     pub fn finish_screening(&mut self, report: PlanReport) {
         self.planning_seconds += report.elapsed.as_secs_f64();
+        self.strategy.planned_seconds = Some(self.strategy.current.seconds);
         self.strategy.screening = report.proposal.map_or(Screening::None, Screening::Passed);
     }
 
@@ -360,7 +361,13 @@ impl PlanningSchedule {
         });
         self.needs_plan = false;
         self.cancel_screening();
-        self.probe_rate = proposal.as_ref()?.probe_rate as f64;
+        // A refined plan has no probe of its own.
+        let previous_rate = ledger
+            .strategy
+            .plan
+            .as_ref()
+            .map_or(0.0, |_| self.probe_rate);
+        self.probe_rate = previous_rate.max(proposal.as_ref()?.probe_rate as f64);
         Some(proposal?.plan)
     }
 

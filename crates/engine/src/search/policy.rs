@@ -15,7 +15,13 @@ const PLANNING_SHARE: f64 = 0.07;
 /// The share of the run for each round of a flat search, which has turned down a plan already.
 const FLAT_PLANNING_SHARE: f64 = 0.02;
 /// A shorter round rarely finds a plan that repays a restart of sets.
-const MIN_REPLANNING_SECONDS: f64 = 0.3;
+const MIN_REPLANNING_SECONDS: f64 = 0.6;
+/// The rest of a search with a key takes about this power of the growth of its cores per round, as a
+/// multiple of its age.
+const REMAINDER_EXPONENT: f64 = 2.5;
+const MAX_REMAINDER: f64 = 24.0;
+/// A restart with a refined plan must be expected to end this many times sooner.
+const RESTART_MARGIN: f64 = 1.1;
 const MAX_BUDGET_SECONDS: f64 = 40.0;
 /// The age of a search grows by this factor between two planning rounds.
 const PLANNING_INTERVAL_FACTOR: f64 = 4.0;
@@ -108,7 +114,7 @@ pub struct Observation {
     /// The order that a search on sets has, or would have.
     pub is_level_order: bool,
     pub current: Position,
-    /// The same search at no more than half of its age, and at its last planning round.
+    /// The same search at no more than half of its age, and when its last planning round or screening ended.
     pub earlier: Position,
     pub planned_seconds: Option<f64>,
     /// Its age when its last screening began.
@@ -139,6 +145,8 @@ pub struct PlanningTask {
     pub min_probe_rate: f64,
     /// Infinite if trials do not count.
     pub min_trial_rate: f64,
+    /// How many times less work than the running plan it must need, if that has a key.
+    pub min_work_ratio: f64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -222,8 +230,7 @@ impl Observation {
             _ if !self.has_key || self.is_level_order => {
                 (self.last_level_share > 0.2).then_some(1.0)
             }
-            2.5.. => Some(8.0),
-            1.7.. => Some(3.0),
+            growth @ 1.7.. => Some(growth.powf(REMAINDER_EXPONENT).min(MAX_REMAINDER)),
             _ => None,
         }
     }
@@ -278,6 +285,8 @@ impl Observation {
             seconds,
             min_probe_rate,
             min_trial_rate,
+            min_work_ratio: RESTART_MARGIN
+                * (1.0 + self.estimate_remainder().map_or(1.0, f64::recip)),
         }
     }
 }
@@ -336,7 +345,7 @@ fn schedule_planning(observation: &Observation) -> Option<Decision> {
         return Some(Decision::Plan(observation.create_task(seconds)));
     }
     let is_first = observation.planning_seconds == 0.0;
-    let min_age = match observation.screened_seconds.or(observation.planned_seconds) {
+    let min_age = match observation.planned_seconds {
         None if is_first => FIRST_PLANNING_SECONDS,
         previous => PLANNING_INTERVAL_FACTOR * previous.unwrap_or(0.0).max(YOUNG_SECONDS / 2.0),
     };

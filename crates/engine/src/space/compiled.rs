@@ -1,7 +1,7 @@
 //! What both state spaces need of a problem: its native code for single states.
 
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use fleetcheck_model::{
@@ -24,6 +24,8 @@ pub struct CompiledProblem {
     /// checkpoints and logged levels with another one are not used.
     pub fingerprint: u64,
     pub stop: Arc<StopSignal>,
+    /// The threads of this member that a screening occupies, and that the search leaves idle.
+    pub screening_thread_count: Arc<AtomicUsize>,
     pub memory: Arc<dyn MemoryTracker>,
     /// The same problem, as the liveness check takes it.
     pub liveness: fleetcheck_liveness::Problem,
@@ -61,6 +63,7 @@ impl CompiledProblem {
             round_orbit_count: Arc::default(),
             preparation: SetPreparation::default(),
             symbolic_model: Mutex::default(),
+            screening_thread_count: Arc::default(),
             canonicalizer,
             fingerprint: compute_fingerprint(&problem, identity),
             problem,
@@ -80,6 +83,7 @@ impl CompiledProblem {
             canonicalizer: self.canonicalizer.clone(),
             fingerprint: self.fingerprint,
             stop: Arc::clone(&self.stop),
+            screening_thread_count: Arc::clone(&self.screening_thread_count),
             memory: Arc::clone(&self.memory),
             round_orbit_count: Arc::clone(&self.round_orbit_count),
             symbolic_model: Mutex::default(),

@@ -108,7 +108,10 @@ impl<S: StateSpace> Threads<S> {
         destinations: &Destinations<S>,
         run_next: impl Fn(&mut ThreadState<S>) -> Option<RoundResult<R>> + Sync,
     ) -> RoundResult<R> {
-        let thread_count = max_threads.min(self.states.len());
+        let screening_count =
+            (destinations.space.get_compiled().screening_thread_count).load(Relaxed);
+        let thread_count =
+            max_threads.min(self.states.len().saturating_sub(screening_count).max(1));
         if thread_count > 1 && self.pool.is_none() {
             let builder = ThreadPoolBuilder::new().num_threads(self.states.len() - 1);
             let pool = builder.stack_size(crate::STACK_SIZE).build();

@@ -3,10 +3,11 @@
 use smallvec::SmallVec;
 
 use super::Scope;
-use super::action::{Step, create_query, get_step, list_values, resolve_step};
+use super::action::{Step, apply_action, create_query, get_step, list_values, resolve_step};
+use super::algebra::unite_sets;
 use super::events::{Source, get_dispatch, get_top_events};
 use crate::term::TermId;
-use crate::{SetId, SetResult};
+use crate::{RuleSelection, SetId, SetResult};
 
 /// The labels of the core's layers.
 pub type Labels = SmallVec<[u32; 16]>;
@@ -55,6 +56,27 @@ pub fn list_core_steps(
         events = dispatch.lower;
     }
     Ok(walk.steps)
+}
+
+/// Returns each other core that a rule takes states of `set` to, in ascending order, with the successors.
+pub fn compute_core_successors(
+    scope: &mut Scope,
+    labels: &[u32],
+    set: SetId,
+) -> SetResult<Vec<(Labels, SetId)>> {
+    let mut steps = list_core_steps(scope, Source::Rules(RuleSelection::All), labels, set)?;
+    steps.sort_unstable();
+    let mut successors = Vec::new();
+    for steps in steps.chunk_by(|left, right| left.0 == right.0) {
+        let union = steps
+            .iter()
+            .try_fold(SetId::EMPTY, |union, (_, residual)| {
+                let image = apply_action(scope, *residual, set, labels.len())?;
+                unite_sets(scope, union, image)
+            })?;
+        successors.extend((!union.is_empty()).then(|| (steps[0].0.clone(), union)));
+    }
+    Ok(successors)
 }
 
 struct CoreWalk<'a> {

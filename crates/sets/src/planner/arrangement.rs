@@ -7,6 +7,7 @@ use super::affinity::Matrix;
 const MAX_MOVE_DISTANCE: usize = 128;
 
 /// An order of the fields with the load of each cut. An exchange of neighbors takes constant time.
+#[derive(Clone)]
 pub struct Arrangement<'a> {
     costs: &'a Matrix,
     pub order: Vec<usize>,
@@ -40,7 +41,7 @@ impl<'a> Arrangement<'a> {
 
     /// Exchanges the fields at `position` and below it.
     #[inline]
-    fn swap_fields(&mut self, position: usize) {
+    pub fn swap_fields(&mut self, position: usize) {
         let (upper, lower) = (self.order[position], self.order[position + 1]);
         let both = self.costs[upper][lower] + self.costs[lower][upper];
         self.balances[upper] -= both;

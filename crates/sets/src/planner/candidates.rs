@@ -129,7 +129,7 @@ impl Generator<'_> {
     }
 
     /// Drops the empty layers, and splits those that are too wide.
-    fn fit_layers(&self, layers: &[Vec<u32>]) -> Plan {
+    pub fn fit_layers(&self, layers: &[Vec<u32>]) -> Plan {
         let layers = layers
             .iter()
             .flat_map(|layer| self.separate_wide_fields(layer))
@@ -146,33 +146,46 @@ impl Generator<'_> {
         let layer_bits = [-1.0, 0.0, 2.0][self.random.usize(..3)];
         let (order, information) = (&arrangement.order, &self.affinities.information);
         let mean_load = (arrangement.objective / order.len() as f32).max(1e-6);
-        // Entry `end` has the least cost of the first `end` positions, and the start of their last layer.
-        let mut best = vec![(0.0, 0)];
-        for end in 1..=order.len() {
-            let (mut width, mut entropy) = (0, 0.0);
-            let costs = (0..end).rev().map_while(|start| {
-                width += self.model.fields[order[start]].width;
+        let list_costs = |end: usize| {
+            let mut entropy = 0.0;
+            (0..end).rev().map(move |start| {
                 let row = &information[order[start]];
                 let known = order[start + 1..end].iter().map(|&other| row[other]);
                 entropy += row[order[start]] - known.fold(0.0, f32::max);
                 let node_cost = (arrangement.loads[start] / mean_load).powi(2) + 0.1;
-                let edge_cost = 0.3 * ((entropy - layer_bits) * 0.7_f32).exp2();
-                (width <= MAX_LAYER_WIDTH).then_some((best[start].0 + node_cost + edge_cost, start))
-            });
-            let least = costs.min_by(|left: &(f32, usize), right| left.0.total_cmp(&right.0));
-            best.push(least.expect("every field fits in a layer"));
-        }
-        let (mut layers, mut end) = (Vec::new(), order.len());
-        while end > 0 {
-            layers.push(
-                order[best[end].1..end]
-                    .iter()
-                    .map(|&field| field as u32)
-                    .collect(),
-            );
-            end = best[end].1;
-        }
-        layers.reverse();
-        self.fit_layers(&layers)
+                node_cost + 0.3 * ((entropy - layer_bits) * 0.7_f32).exp2()
+            })
+        };
+        let fields = Vec::from_iter(order.iter().map(|&field| field as u32));
+        self.fit_layers(&partition_fields(self.model, &fields, list_costs))
     }
+}
+
+/// Cuts `fields` into the layers with the least total cost. `list_costs` gives the costs of the layers
+/// that end before a position, the shortest first.
+pub fn partition_fields<I: Iterator<Item = f32>>(
+    model: &SymbolicModel,
+    fields: &[u32],
+    list_costs: impl Fn(usize) -> I,
+) -> Vec<Vec<u32>> {
+    // Entry `end` has the least cost of the first `end` fields, and the start of their last layer.
+    let mut best = vec![(0.0, 0)];
+    for end in 1..=fields.len() {
+        let mut width = 0;
+        let starts = (0..end).rev().take_while(|&start| {
+            width += model.fields[fields[start] as usize].width;
+            width <= MAX_LAYER_WIDTH
+        });
+        let costs =
+            (starts.zip(list_costs(end))).map(|(start, cost)| (best[start].0 + cost, start));
+        let least = costs.min_by(|left: &(f32, usize), right| left.0.total_cmp(&right.0));
+        best.push(least.expect("every field fits in a layer"));
+    }
+    let (mut layers, mut end) = (Vec::new(), fields.len());
+    while end > 0 {
+        layers.push(fields[best[end].1..end].to_vec());
+        end = best[end].1;
+    }
+    layers.reverse();
+    layers
 }

@@ -20,6 +20,8 @@ const MAX_CLOSURE_WORK: u64 = 200_000;
 const MAX_VISIT_WORK: u64 = 5 * MAX_CLOSURE_WORK;
 /// The work of a visit besides its operations on sets.
 const VISIT_WORK: u64 = 40;
+/// The rate of a model that suits sets grows by more than this when the work of its probe doubles.
+const MIN_RATE_GROWTH: f64 = 1.2;
 
 #[derive(Default)]
 struct Core {
@@ -62,7 +64,7 @@ impl Probe {
     pub fn search_states(&mut self, work: u64) {
         let start = Instant::now();
         while !self.has_failed
-            && self.context.get_work() + VISIT_WORK * self.visit_count < work
+            && self.get_work() < work
             && let Some(core) = self.queue.pop_front()
         {
             self.visit_count += 1;
@@ -74,6 +76,23 @@ impl Probe {
         self.elapsed += start
             .elapsed()
             .saturating_sub(self.context.take_learning_time());
+    }
+
+    /// Doubles its work, up to `max_work`, while its rate is below `min_rate` and rises quickly.
+    pub fn extend_search(&mut self, min_rate: f64, max_work: u64) {
+        let mut previous_rate = 0.0;
+        while (MIN_RATE_GROWTH * previous_rate..min_rate).contains(&self.get_rate())
+            && 2 * self.get_work() <= max_work
+            && !self.has_failed
+            && !self.is_complete()
+        {
+            previous_rate = self.get_rate();
+            self.search_states(2 * self.get_work());
+        }
+    }
+
+    fn get_work(&self) -> u64 {
+        self.context.get_work() + VISIT_WORK * self.visit_count
     }
 
     pub fn is_complete(&self) -> bool {

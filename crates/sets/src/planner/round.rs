@@ -5,7 +5,7 @@
 
 use std::cmp::Reverse;
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use fleetcheck_model::{Description, Model, Outcome};
@@ -19,6 +19,7 @@ use super::contest::hold_contest;
 use super::core_split::split_core;
 use super::path::create_path;
 use super::probe::Probe;
+use super::refinement::{Candidate, Descents};
 use super::sample::Sample;
 use super::trial::{Measurement, Submodel, TrialSetup, find_best_rate};
 use crate::{Plan, SetSpace, SymbolicModel};
@@ -43,6 +44,11 @@ const LARGE_SUBMODEL_FACTOR: f64 = 3.0;
 /// the nominal rate below which no larger size is tried.
 const SCREENING_STAGES: [(f64, f64); 3] = [(0.3, 0.0), (1.0, 0.25e6), (3.0, 0.0)];
 const MAX_COMPARED_RATIO: u64 = 4;
+/// The shares of a refinement for one search of the descents, and for one sifting.
+const DESCENT_SHARE: f64 = 0.1;
+const SIFTING_SHARE: f64 = 0.15;
+/// With less work, a plan is fitted to a few cores, and is often worse on the others.
+const DESCENT_WORK_RANGE: (u64, u64) = (2_000_000, 20_000_000);
 
 pub type Trials = Vec<(Submodel, Measurement)>;
 
@@ -54,6 +60,7 @@ pub struct Round<'a> {
     affinities: Affinities,
     /// Per rule, the declaration of which it is an instance.
     declarations: Vec<u32>,
+    shared_seed: u64,
     random: fastrand::Rng,
 }
 
@@ -101,6 +108,7 @@ impl<'a> Round<'a> {
             description,
             start_states,
             sample,
+            shared_seed: seed,
             random,
         })
     }
@@ -209,6 +217,19 @@ impl<'a> Round<'a> {
         })
     }
 
+    /// Returns a new order under which a probe finds all states with `work`, with that probe.
+    pub fn find_complete_probe(&self, work: u64) -> Option<(Plan, Probe)> {
+        let generator = self.create_generator(u64::MAX);
+        let indexes = rayon::current_num_threads()..MAX_PROBE_COUNT;
+        indexes.into_par_iter().find_map_any(|index| {
+            (!self.setup.stop.load(Relaxed)).then_some(())?;
+            let order = generator.fork_generator(index as u64).create_plan();
+            let mut probe = self.create_probe(&order);
+            probe.search_states(work);
+            probe.is_complete().then_some((order, probe))
+        })
+    }
+
     pub fn create_probe(&self, order: &Plan) -> Probe {
         let (model, stop) = (self.setup.model, Arc::clone(self.setup.stop));
         let plan = split_core(model, order, &self.sample.states, PROBE_THREAD_COUNT);
@@ -244,6 +265,57 @@ impl<'a> Round<'a> {
         let work_ratio = ((gain - loss) / 2.0).exp();
         tracing::debug!(work_ratio, "compared a plan with the running one");
         work_ratio
+    }
+
+    fn create_descents(&self, seed: u64) -> Descents<'_> {
+        Descents {
+            setup: &self.setup,
+            start_states: &self.start_states,
+            seed: self.shared_seed ^ seed,
+        }
+    }
+
+    fn compute_descent_work(&self, seconds: f64) -> u64 {
+        let work = (DESCENT_SHARE * seconds * WORK_PER_SECOND) as u64;
+        (work.clamp(DESCENT_WORK_RANGE.0, DESCENT_WORK_RANGE.1))
+            .min(self.setup.memory_limit / BYTES_PER_WORK / 2)
+    }
+
+    /// Refines the best of `plans` for about `seconds`, with the key of the round.
+    pub fn refine_plan(&self, plans: [&Plan; 2], member_seed: u64, seconds: f64) -> Option<Plan> {
+        let (start, descents) = (Instant::now(), self.create_descents(0));
+        let work = self.compute_descent_work(seconds);
+        let candidates = plans
+            .par_iter()
+            .map(|plan| descents.measure_plan(plan, work));
+        let candidates: Vec<_> = candidates.collect();
+        let first = candidates[0].as_ref()?;
+        let get_ratio = |candidate: &&Candidate| candidate.compute_work_ratio(first);
+        let initial = (candidates.iter().flatten())
+            .max_by(|left, right| get_ratio(left).total_cmp(&get_ratio(right)))?;
+        let sifting_time = Duration::from_secs_f64(SIFTING_SHARE * seconds);
+        let deadline =
+            start + Duration::from_secs_f64((1.0 - SIFTING_SHARE - 2.0 * DESCENT_SHARE) * seconds);
+        let generator = self.create_generator(member_seed + 1);
+        let champion = descents.refine_plan(initial.clone(), &generator, (sifting_time, deadline));
+        Some(champion.plan)
+    }
+
+    /// Returns how many times less work the second of `plans` needs on descents that no refinement of
+    /// `seconds` has been fitted to.
+    pub fn compare_on_descents(&self, plans: [&Plan; 2], seconds: f64) -> Option<f64> {
+        let (descents, work) = (
+            self.create_descents(1),
+            self.compute_descent_work(2.0 * seconds),
+        );
+        let measure_plan = |index: usize| descents.measure_plan(plans[index], work);
+        let (first, second) = rayon::join(|| measure_plan(0), || measure_plan(1));
+        let work_ratio = second?.estimate_work_ratio(&first?);
+        tracing::debug!(
+            work_ratio,
+            "compared a plan with the running one on descents"
+        );
+        Some(work_ratio)
     }
 
     /// Returns the best plan found by `deadline`, how many times less work than `plan` it needs, and

@@ -56,7 +56,7 @@ pub fn find_best_rate<'a>(measurements: impl IntoIterator<Item = &'a Measurement
 
 impl TrialSetup<'_> {
     /// Calls `search` on new sets under `plan` with the key.
-    fn run_search<T>(
+    pub fn run_search<T>(
         &self,
         plan: &Plan,
         work_limit: u64,

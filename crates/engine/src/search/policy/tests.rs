@@ -6,6 +6,7 @@ const TASK: PlanningTask = PlanningTask {
     seconds: 0.0,
     min_probe_rate: 0.0,
     min_trial_rate: 0.0,
+    min_work_ratio: 0.0,
 };
 const PLAN: Decision = Plan(TASK);
 const SCREEN: Decision = Screen(TASK);
@@ -69,6 +70,7 @@ fn the_space_follows_observed_progress() {
     };
     let screened = Observation {
         screened_seconds: Some(0.02),
+        planned_seconds: Some(0.2),
         planning_seconds: 5.0,
         ..old
     };
@@ -124,7 +126,7 @@ fn the_space_follows_observed_progress() {
         ("a short search never plans", observe_flat(1.0, 0.01, 1e6), Continue),
         ("the first screening", young, SCREEN),
         ("a later one needs no allowance", screened, SCREEN),
-        ("the last screening is recent", Observation { screened_seconds: Some(5.0), ..screened }, Continue),
+        ("the last screening is recent", Observation { planned_seconds: Some(5.0), ..screened }, Continue),
         ("a promising screening", screen_plan(young, 1e8, None), PLAN),
         ("a mediocre one", screen_plan(young, 5e6, None), Continue),
         ("one that was delayed by load", screen_plan(screened, 1e8, None), PLAN),

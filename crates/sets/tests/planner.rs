@@ -92,6 +92,27 @@ fn a_screened_plan_gets_a_key_and_keeps_its_rates() {
 }
 
 #[test]
+fn a_running_plan_is_replaced_only_for_the_required_gain_and_keeps_its_key() {
+    let (planner, model) = create_planner(include_str!("../../../models/outbox.m"), None);
+    let first = planner.propose_plan(&create_request(0.0), &Arc::default());
+    let incumbent = first.unwrap().plan;
+    let replace_plan = |min_work_ratio| {
+        let request = PlanRequest {
+            purpose: Purpose::ReplacePlan(incumbent.clone()),
+            min_work_ratio,
+            ..create_request(0.0)
+        };
+        planner.propose_plan(&request, &Arc::default())
+    };
+    assert!(replace_plan(1e9).is_none());
+    let plan = replace_plan(0.0).unwrap().plan;
+    let (native, _) = compile_text(include_str!("../../../models/outbox.m"));
+    let get_mask = |plan: &Plan| plan.get_core_mask(native.get_description());
+    assert!(plan.is_valid(&model) && plan.has_key());
+    assert_eq!(get_mask(&plan), get_mask(&incumbent));
+}
+
+#[test]
 fn the_probe_of_a_small_model_finds_all_states() {
     let (planner, _) = create_planner(&create_backup_model(""), None);
     let proposal = planner

@@ -22,6 +22,8 @@ const REMAINDER_EXPONENT: f64 = 2.5;
 const MAX_REMAINDER: f64 = 24.0;
 /// A restart with a refined plan must be expected to end this many times sooner.
 const RESTART_MARGIN: f64 = 1.1;
+/// A round adds at most this share of the age to that, because a better plan shortens the remainder.
+const MAX_REPLANNING_AGE_SHARE: f64 = 0.3;
 const MAX_BUDGET_SECONDS: f64 = 40.0;
 /// The age of a search grows by this factor between two planning rounds.
 const PLANNING_INTERVAL_FACTOR: f64 = 4.0;
@@ -366,10 +368,12 @@ fn schedule_planning(observation: &Observation) -> Option<Decision> {
         FIRST_BUDGET_SECONDS + PLANNING_SHARE * (observation.run_seconds + remainder * age)
             - observation.planning_seconds
     };
+    let max_budget =
+        (MIN_REPLANNING_SECONDS + MAX_REPLANNING_AGE_SHARE * age).min(MAX_BUDGET_SECONDS);
     let seconds = match is_flat {
         true if is_first => Some(observation.get_first_budget()),
         true => Some(observation.get_flat_budget()).filter(|&it| it <= get_allowance(0.0)),
-        false => Some(get_allowance(observation.estimate_remainder()?).min(MAX_BUDGET_SECONDS))
+        false => Some(get_allowance(observation.estimate_remainder()?).min(max_budget))
             .filter(|&seconds| seconds >= MIN_REPLANNING_SECONDS),
     };
     Some(Decision::Plan(observation.create_task(seconds?)))

@@ -157,3 +157,48 @@ impl Diagram {
         self.fields.swap(position, position + 1);
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Returns the diagram of the four states in which fields 2 and 3 are copies of fields 0 and 1.
+    fn create_copy_diagram() -> Diagram {
+        let labels = [0b0000, 0b0101, 0b1010, 0b1111];
+        let mut level = Level {
+            ends: vec![4],
+            edges: labels.map(|label| create_edge(label, 0)).into(),
+        };
+        let mut levels = Vec::new();
+        for field in 0..3 {
+            let upper;
+            [upper, level] = level.split_codes(1 << field);
+            levels.push(Arc::new(upper));
+        }
+        levels.push(Arc::new(level));
+        Diagram {
+            fields: vec![0, 1, 2, 3],
+            levels,
+        }
+    }
+
+    #[test]
+    fn an_exchange_keeps_the_states_and_shares_equal_nodes() {
+        let measure_diagram = |diagram: &Diagram| {
+            let levels = diagram.levels.iter();
+            let counts =
+                (levels.clone().rev()).fold(vec![1.0], |counts, level| level.count_paths(&counts));
+            (
+                counts[0],
+                Vec::from_iter(levels.map(|level| level.count_nodes())),
+            )
+        };
+        let mut diagram = create_copy_diagram();
+        assert_eq!(measure_diagram(&diagram), (4.0, vec![1, 2, 4, 2]));
+        diagram.exchange_fields(1);
+        assert_eq!(diagram.fields, [0, 2, 1, 3]);
+        assert_eq!(measure_diagram(&diagram), (4.0, vec![1, 2, 1, 2]));
+        diagram.exchange_fields(1);
+        assert_eq!(measure_diagram(&diagram), (4.0, vec![1, 2, 4, 2]));
+    }
+}

@@ -1,4 +1,7 @@
 //! The tree of the walks of a batch, and the states in it where a part of the state took a new value.
+//!
+//! A *counter* is a part that no walk has set to one value twice, such as an epoch or the number of
+//! crashes. A path that changes few counters leaves the most of a model's bounds to its continuations.
 
 use fastrand::Rng;
 use fleetcheck_engine::{Counterexample, ViolationKind};
@@ -12,6 +15,8 @@ const MAX_PART_WIDTH: u32 = 32;
 /// A part with more values, such as a checksum, no longer prolongs a walk.
 const MAX_NOVEL_VALUES: usize = 1024;
 const TOURNAMENT_SIZE: usize = 3;
+/// The cost of a step that changes a counter. Any other step costs 1.
+const COUNTER_STEP_COST: u32 = 16;
 
 #[derive(Clone, Copy)]
 pub struct Node {
@@ -20,15 +25,42 @@ pub struct Node {
     /// The start state at depth 0.
     pub rule: u32,
     pub depth: u32,
+    /// Of the path to the node. [`Archive::record_features`] adds that of the last step.
+    pub cost: u32,
     pub weight_seed: u32,
 }
 
 /// One value of one part.
 struct Feature {
-    /// The shallowest node in which a step set it.
+    /// The cheapest node in which a step set it.
     node: u32,
-    depth: u32,
+    cost: u32,
     hit_count: u32,
+    last_walk: Option<u32>,
+}
+
+struct Part {
+    mask: u64,
+    /// In order of discovery.
+    features: Vec<u32>,
+    is_counter: bool,
+}
+
+impl Part {
+    fn new(mask: u64) -> Self {
+        Self {
+            mask,
+            features: Vec::new(),
+            is_counter: true,
+        }
+    }
+}
+
+/// What a step has set.
+#[derive(Clone, Copy, Default)]
+pub struct Novelty {
+    pub has_new_value: bool,
+    pub has_changed_counter: bool,
 }
 
 pub struct Archive {
@@ -37,9 +69,10 @@ pub struct Archive {
     states: Vec<u64>,
     /// The nodes from this index on belong to the current walk, and no feature refers to them.
     kept_count: usize,
-    /// Per bit of a state, its part; and per part, its mask and its features in order of discovery.
+    walk_index: u32,
+    /// Per bit of a state, its part.
     part_indexes: Vec<u32>,
-    parts: Vec<(u64, Vec<u32>)>,
+    parts: Vec<Part>,
     changed_parts: Vec<u32>,
     features: Vec<Feature>,
     feature_indexes: FxHashMap<(u32, u32), u32>,
@@ -49,19 +82,20 @@ impl Archive {
     pub fn new(description: &Description) -> Self {
         let bit_count = 64 * description.word_count;
         let mut part_indexes = Vec::from_iter((0..bit_count as u32).map(|bit| bit / 8));
-        let bytes = (0..bit_count / 8).map(|byte| (0xff << (byte % 8 * 8), Vec::new()));
+        let bytes = (0..bit_count / 8).map(|byte| Part::new(0xff << (byte % 8 * 8)));
         let mut parts = Vec::from_iter(bytes);
         for field in (description.fields.iter()).filter(|field| field.width <= MAX_PART_WIDTH) {
             for bit in iterate_bits(field.get_mask()) {
                 part_indexes[64 * field.word + bit] = parts.len() as u32;
             }
-            parts.push((create_low_mask(field.width) << field.shift, Vec::new()));
+            parts.push(Part::new(create_low_mask(field.width) << field.shift));
         }
         Self {
             word_count: description.word_count,
             nodes: Vec::new(),
             states: Vec::new(),
             kept_count: 0,
+            walk_index: 0,
             part_indexes,
             parts,
             changed_parts: Vec::new(),
@@ -87,55 +121,69 @@ impl Archive {
         self.nodes.len() as u32 - 1
     }
 
-    /// Records the values that the step to the last node has set. Returns whether one is new.
+    /// Records the values that the step to the last node has set.
     #[inline]
-    pub fn record_features(&mut self) -> bool {
+    pub fn record_features(&mut self) -> Novelty {
         let index = self.nodes.len() - 1;
-        let (node, mut is_new) = (self.nodes[index], false);
+        let (node, mut novelty) = (self.nodes[index], Novelty::default());
         let has_room = self.kept_count * self.word_count < MAX_KEPT_WORDS;
         for word in 0..self.word_count {
             let value = self.states[index * self.word_count + word];
             let mut changes = value ^ self.states[node.parent as usize * self.word_count + word];
             while changes != 0 {
-                let part = self.part_indexes[64 * word + changes.trailing_zeros() as usize];
-                let (mask, part_features) = &mut self.parts[part as usize];
-                changes &= !*mask;
-                let key = (part, ((value & *mask) >> mask.trailing_zeros()) as u32);
+                let part_index = self.part_indexes[64 * word + changes.trailing_zeros() as usize];
+                let part = &mut self.parts[part_index as usize];
+                changes &= !part.mask;
+                let key = (
+                    part_index,
+                    ((value & part.mask) >> part.mask.trailing_zeros()) as u32,
+                );
                 let feature = match self.feature_indexes.get(&key) {
                     Some(&feature) => &mut self.features[feature as usize],
                     None if has_room => {
                         self.changed_parts
-                            .extend(part_features.is_empty().then_some(part));
-                        part_features.push(self.features.len() as u32);
+                            .extend(part.features.is_empty().then_some(part_index));
+                        part.features.push(self.features.len() as u32);
                         self.feature_indexes.insert(key, self.features.len() as u32);
-                        is_new |= part_features.len() <= MAX_NOVEL_VALUES;
+                        novelty.has_new_value |= part.features.len() <= MAX_NOVEL_VALUES;
                         self.features.push_mut(Feature {
                             node: 0,
-                            depth: u32::MAX,
+                            cost: u32::MAX,
                             hit_count: 0,
+                            last_walk: None,
                         })
                     }
                     None => continue,
                 };
                 feature.hit_count = feature.hit_count.saturating_add(1);
-                if node.depth < feature.depth && has_room {
-                    (feature.node, feature.depth) = (index as u32, node.depth);
+                part.is_counter &=
+                    feature.last_walk.replace(self.walk_index) != Some(self.walk_index);
+                novelty.has_changed_counter |= part.is_counter;
+                if node.cost < feature.cost && has_room {
+                    (feature.node, feature.cost) = (index as u32, node.cost);
                     self.kept_count = index + 1;
                 }
             }
         }
-        is_new
+        let step_cost = if novelty.has_changed_counter {
+            COUNTER_STEP_COST
+        } else {
+            1
+        };
+        self.nodes[index].cost = node.cost.saturating_add(step_cost).min(u32::MAX - 1);
+        novelty
     }
 
     /// Removes the nodes of the last walk that no feature needs.
     pub fn end_walk(&mut self) {
+        self.walk_index += 1;
         self.nodes.truncate(self.kept_count);
         self.states.truncate(self.kept_count * self.word_count);
     }
 
     /// Returns a node at or shortly before the newest value of some part, or a rare one.
     pub fn select_node(&mut self, random: &mut Rng) -> Option<u32> {
-        let features = &self.parts[*random.choice(&self.changed_parts)? as usize].1;
+        let features = &self.parts[*random.choice(&self.changed_parts)? as usize].features;
         let feature = match random.bool() {
             true => features.last(),
             false => (0..TOURNAMENT_SIZE)
@@ -146,7 +194,7 @@ impl Archive {
         let feature = &mut self.features[feature];
         feature.hit_count = feature.hit_count.saturating_add(1);
         let mut index = feature.node;
-        for _ in 0..random.u32(..=feature.depth) >> random.u32(..16) {
+        for _ in 0..random.u32(..=self.nodes[index as usize].depth) >> random.u32(..16) {
             index = self.nodes[index as usize].parent;
         }
         Some(index)

@@ -14,6 +14,7 @@ use serde::{Deserialize, Serialize};
 use crate::archive::{Archive, Node};
 use crate::lasso::find_lasso;
 use crate::region::{find_failing_goal, find_stranded_goal};
+use crate::revisits::RecentStates;
 use crate::selection::RuleSelector;
 use crate::stepper::{Ending, Stepper};
 use crate::{BATCH_WALK_COUNT, WalkContext, WalkProblem, WalkStatistics, WalkStrategy};
@@ -21,11 +22,15 @@ use crate::{BATCH_WALK_COUNT, WalkContext, WalkProblem, WalkStatistics, WalkStra
 /// A walk ends after this many steps without a new value, times a random power of 2. Each power
 /// gets an equal share of the steps.
 const MIN_IDLE_STEPS: u32 = 32;
-/// The same for a walk that continues an earlier one.
-const MIN_CONTINUED_IDLE_STEPS: u32 = 8;
-/// The liveness checks fire every rule in every state, so only one in so many walks gets them.
-const LASSO_INTERVAL: u64 = 16;
-const REGION_INTERVAL: u64 = 64;
+/// A walk also ends after this many returns to a recent state, without a new value or a changed counter.
+const MAX_REVISIT_COUNT: u32 = 32;
+/// The walks that continue an earlier one get this many times the steps of the others.
+const CONTINUED_STEP_RATIO: i64 = 2;
+/// The liveness checks fire every rule in every state that a loop may have. So one walk in
+/// `TAIL_CHECK_INTERVAL` is checked for a loop in its last states, and one in `FULL_CHECK_INTERVAL` in all.
+const TAIL_CHECK_INTERVAL: u64 = 8;
+const TAIL_STATE_COUNT: usize = 32;
+const FULL_CHECK_INTERVAL: u64 = 64;
 /// A walk would rarely select the one of so many successors that violates an invariant.
 const MIN_CHECKED_SUCCESSORS: usize = 32;
 const MAX_REGION_STATES: usize = 256;
@@ -49,7 +54,7 @@ pub(crate) struct Batch {
     pub statistics: WalkStatistics,
     pub finding: Option<Finding>,
     walk_limit: u64,
-    /// The steps of the walks that continue an earlier one, less those of the others.
+    /// The steps of the walks that continue an earlier one, less their share.
     continued_excess: i64,
     selector: RuleSelector,
     archive: Archive,
@@ -179,7 +184,11 @@ impl Walk<'_> {
         } = self.batch;
         let depth = archive.get_node(node).depth;
         let work = i64::from(depth - first_depth) + 1;
-        *continued_excess += if origin.is_some() { work } else { -work };
+        *continued_excess += if origin.is_some() {
+            work
+        } else {
+            -CONTINUED_STEP_RATIO * work
+        };
         statistics.total_depth += u64::from(depth);
         statistics.max_depth = statistics.max_depth.max(depth);
         if let Err(ending) = result {
@@ -205,6 +214,7 @@ impl Walk<'_> {
                         parent: 0,
                         rule: index as u32,
                         depth: 0,
+                        cost: 0,
                         weight_seed,
                     };
                     return Ok(Some(self.batch.archive.push_node(node, &state)));
@@ -233,12 +243,13 @@ impl Walk<'_> {
         } = self.batch;
         let is_guided = options.strategy == WalkStrategy::Guided;
         let (mut depth, mut idle_count) = (archive.get_node(*node).depth, 0);
-        let min_idle_steps = match depth {
-            0 => MIN_IDLE_STEPS,
-            _ => MIN_CONTINUED_IDLE_STEPS,
-        };
-        let idle_limit = min_idle_steps << (selector.random.u32(..) | 1 << 24).trailing_zeros();
-        while depth < options.max_depth && idle_count < idle_limit && stepper.check_stop().is_ok() {
+        let idle_limit = MIN_IDLE_STEPS << (selector.random.u32(..) | 1 << 24).trailing_zeros();
+        let (mut recent_states, mut revisit_count) = (RecentStates::new(), 0);
+        while depth < options.max_depth
+            && idle_count < idle_limit
+            && revisit_count < MAX_REVISIT_COUNT
+            && stepper.check_stop().is_ok()
+        {
             let state = archive.get_state(*node);
             let has_candidates = (stepper.expander).list_candidate_rules(state, self.candidates);
             selector.begin_state(has_candidates.then_some(self.candidates));
@@ -263,26 +274,42 @@ impl Walk<'_> {
                 parent: *node,
                 rule,
                 depth,
+                cost: archive.get_node(*node).cost,
                 weight_seed,
             };
             *node = archive.push_node(step, successor);
             stepper.check_state(archive.get_state(*node))?;
-            let is_new = is_guided && archive.record_features();
-            idle_count = if is_new { 0 } else { idle_count + 1 };
+            idle_count += 1;
+            if is_guided {
+                let novelty = archive.record_features();
+                if novelty.has_new_value {
+                    idle_count = 0;
+                }
+                if novelty.has_new_value || novelty.has_changed_counter {
+                    revisit_count = 0;
+                }
+                if recent_states.visit_state(archive.get_state(*node)) {
+                    revisit_count += 1;
+                    selector.halve_weight(rule);
+                }
+            }
         }
         Ok(())
     }
 
     fn check_liveness(&mut self, node: u32) -> Option<Counterexample> {
         let (archive, walk_index) = (&self.batch.archive, self.batch.statistics.walk_count);
-        if !self.stepper.problem.checks_liveness || !walk_index.is_multiple_of(LASSO_INTERVAL) {
+        if !self.stepper.problem.checks_liveness || !walk_index.is_multiple_of(TAIL_CHECK_INTERVAL)
+        {
             return None;
         }
         let path = archive.create_path(node);
-        let has_region_check = walk_index.is_multiple_of(REGION_INTERVAL);
-        (has_region_check.then(|| find_stranded_goal(self.stepper, &path, MAX_REGION_STATES)))
-            .flatten()
+        if !walk_index.is_multiple_of(FULL_CHECK_INTERVAL) {
+            let tail_start = path.states.len().saturating_sub(TAIL_STATE_COUNT);
+            return find_lasso(self.stepper, &path, tail_start);
+        }
+        find_stranded_goal(self.stepper, &path, MAX_REGION_STATES)
             .or_else(|| find_failing_goal(self.stepper, &path))
-            .or_else(|| find_lasso(self.stepper, &path))
+            .or_else(|| find_lasso(self.stepper, &path, 0))
     }
 }

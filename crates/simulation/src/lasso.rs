@@ -19,6 +19,8 @@ struct Times {
     enabled: Vec<usize>,
     disabled: Vec<usize>,
     taken: Vec<usize>,
+    /// The fairness constraints are evaluated from the state with this index on.
+    tail_start: usize,
 }
 
 /// What the path so far allows for one query.
@@ -31,14 +33,19 @@ struct Match {
     obligation_times: Vec<[usize; 2]>,
 }
 
-/// Returns the shortest such prefix, or a failure that the evaluation of `path` meets.
-pub fn find_lasso(stepper: &mut Stepper, path: &Counterexample) -> Option<Counterexample> {
+/// Returns the shortest such prefix whose loop begins at `tail_start` or later, or a failure that the
+/// evaluation of `path` meets.
+pub fn find_lasso(
+    stepper: &mut Stepper,
+    path: &Counterexample,
+    tail_start: usize,
+) -> Option<Counterexample> {
     let model = stepper.problem.model.clone();
     let description = model.get_description();
     let queries =
         (description.cycle_queries.iter()).filter(|query| query.kind != QueryKind::FairnessWitness);
-    let mut matches = Vec::from_iter(queries.map(|query| (query, Match::new(query))));
-    let mut times = Times::new(description);
+    let mut matches = Vec::from_iter(queries.map(|query| (query, Match::new(query, tail_start))));
+    let mut times = Times::new(description, tail_start);
     let mut occurrences = FxHashMap::<&[u64], Vec<usize>>::default();
     for (index, state) in path.states.iter().enumerate() {
         if matches.is_empty() || stepper.check_stop().is_err() {
@@ -88,10 +95,14 @@ fn is_met(kind: FairnessKind, [due, idle, taken]: [usize; 3], loop_start: usize)
 }
 
 impl Match {
-    fn new(query: &CycleQuery) -> Self {
+    fn new(query: &CycleQuery, tail_start: usize) -> Self {
         Self {
             active_stages: vec![false; query.stages.len() + 1],
-            min_loop_start: 0,
+            min_loop_start: if query.kind == QueryKind::FinitePrefix {
+                0
+            } else {
+                tail_start
+            },
             obligation_times: vec![[0; 2]; query.obligations.len()],
         }
     }
@@ -126,7 +137,7 @@ impl Match {
         *is_in_suffix = is_entered && holds(&query.suffix.source);
         for invariant in [&query.suffix, &query.loop_invariant] {
             if !holds(&invariant.source) {
-                self.min_loop_start = index + 1;
+                self.min_loop_start = self.min_loop_start.max(index + 1);
             } else if invariant.forbidden.iter().any(has_label) {
                 self.min_loop_start = self.min_loop_start.max(index);
             }
@@ -150,7 +161,7 @@ impl Match {
 }
 
 impl Times {
-    fn new(description: &Description) -> Self {
+    fn new(description: &Description, tail_start: usize) -> Self {
         let never = vec![0; description.fairness.len()];
         Self {
             predicates: vec![0; description.predicates.len()],
@@ -158,6 +169,7 @@ impl Times {
             enabled: never.clone(),
             disabled: never.clone(),
             taken: never,
+            tail_start,
         }
     }
 
@@ -172,6 +184,9 @@ impl Times {
             if stepper.test_condition(PropertyKind::Predicate, id, state)? {
                 *last_time = time;
             }
+        }
+        if time <= self.tail_start {
+            return Ok(());
         }
         let constraints = &stepper.get_description().fairness;
         if constraints
@@ -212,6 +227,9 @@ impl Times {
                 *last_time = time;
             }
         }
+        if time <= self.tail_start {
+            return Ok(());
+        }
         let steps = (stepper.iterate_steps(state)).filter(|step| step.1 == successor);
         let rules = Vec::from_iter(steps.map(|step| step.0 as usize));
         for (index, constraint) in stepper.get_description().fairness.iter().enumerate() {
@@ -226,11 +244,14 @@ impl Times {
         Ok(())
     }
 
-    /// Evaluates `condition` in the current state, which is at `index`.
+    /// Evaluates `condition` in the current state, which is at `index`. One that cannot be evaluated
+    /// counts as false, which only excludes lassos.
     fn test_condition(&self, condition: &StateCondition, index: usize) -> bool {
         let result = condition.evaluate(&mut |atom| match *atom {
             StateCondition::Predicate(id) => Ok(self.predicates[id] > index),
-            StateCondition::Enabled(constraint) => Ok(self.enabled[constraint] > index),
+            StateCondition::Enabled(constraint) if index >= self.tail_start => {
+                Ok(self.enabled[constraint] > index)
+            }
             _ => Err(()),
         });
         result == Ok(true)

@@ -3,7 +3,7 @@
 //! | Module | Job |
 //! |---|---|
 //! | `stepper` | Fires rules and checks states, through an `Expander` |
-//! | `selection`, `archive` | Choose the next rule, and the state in which a walk begins |
+//! | `selection`, `archive`, `revisits` | Choose the next rule, and the states in which a walk begins and ends |
 //! | `batch` | Runs a batch of walks, which is a function of the problem and its index |
 //! | `lasso`, `region` | Find liveness violations on a path |
 //! | `shrink`, `shortcut` | Shorten a counterexample |
@@ -15,6 +15,7 @@ mod batch;
 mod lasso;
 mod problem;
 mod region;
+mod revisits;
 mod selection;
 mod shortcut;
 mod shrink;

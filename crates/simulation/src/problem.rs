@@ -40,16 +40,15 @@ impl WalkOptions {
 }
 
 /// The first two are baselines for measurements: they miss defects that need a long run of
-/// unlikely steps. See
-/// `journal/simulation.md`.
+/// unlikely steps. See `journal/simulation.md`.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]
 pub enum WalkStrategy {
     /// Every walk begins in a start state, and takes each enabled action with equal probability.
     Uniform,
-    /// Each walk has its own weights of the actions.
+    /// Each walk has its own weights of the actions, and prefers some values of their parameters.
     Weighted,
-    /// Half of the steps also continue from a state in which an earlier walk reached a rare value.
+    /// Walks also avoid cycles, and most continue from a state in which an earlier one reached a rare value.
     #[default]
     Guided,
 }

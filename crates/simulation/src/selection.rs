@@ -1,11 +1,19 @@
 //! The random order in which a walk tries the rules of a state.
 //!
 //! An *action* is the instances of one rule. A step takes an enabled action with a probability that
-//! is proportional to its weight, and then any of its enabled instances.
+//! is proportional to its weight, and then one of its enabled instances. Most walks *prefer* some
+//! values of the parameters, because many defects need several steps on one key or process.
+
+use std::hash::BuildHasher;
 
 use fastrand::Rng;
 use fleetcheck_model::Description;
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxBuildHasher, FxHashMap};
+
+/// The least weight that is assigned, which leaves room for [`RuleSelector::halve_weight`].
+const MIN_ASSIGNED_WEIGHT: u64 = 256;
+/// A walk with preferences takes the best of so many random instances.
+const TOURNAMENT_SIZE: usize = 6;
 
 struct Action {
     /// Its instances are in `RuleSelector::rules` from this index on.
@@ -13,7 +21,7 @@ struct Action {
     instance_count: u32,
     /// The first so many of them have not been tried in the current state.
     open_count: u32,
-    weight: u32,
+    weight: u64,
 }
 
 pub struct RuleSelector {
@@ -23,8 +31,12 @@ pub struct RuleSelector {
     rules: Vec<u32>,
     /// The actions with instances to try, and the sum of their weights.
     open_actions: Vec<u32>,
-    open_weight: u32,
+    open_weight: u64,
     current_action: Option<usize>,
+    /// By rule instance, a hash of each parameter with its value.
+    parameter_hashes: Vec<Vec<u64>>,
+    /// Ranks the parameter hashes. With `None`, all instances are equally likely.
+    preference_seed: Option<u64>,
     pub random: Rng,
 }
 
@@ -45,6 +57,20 @@ impl RuleSelector {
         rules.sort_by_key(|&rule| action_indexes[rule as usize]);
         let is_same_action =
             |&a: &u32, &b: &u32| action_indexes[a as usize] == action_indexes[b as usize];
+        let mut parameter_hashes = vec![Vec::new(); rules.len()];
+        for instances in rules.chunk_by(is_same_action) {
+            for (position, &rule) in instances.iter().enumerate() {
+                // TLA+ instances have no named parameters. Actions with equal numbers of instances
+                // mostly range over one set.
+                parameter_hashes[rule as usize] =
+                    match &description.rules[rule as usize].instance.parameters[..] {
+                        [] => vec![FxBuildHasher.hash_one((instances.len(), position))],
+                        parameters => {
+                            Vec::from_iter(parameters.iter().map(|it| FxBuildHasher.hash_one(it)))
+                        }
+                    };
+            }
+        }
         let mut end = 0;
         let actions = rules.chunk_by(is_same_action).map(|instances| {
             let start = end;
@@ -63,18 +89,27 @@ impl RuleSelector {
             open_actions: Vec::new(),
             open_weight: 0,
             current_action: None,
+            parameter_hashes,
+            preference_seed: None,
             random,
         }
     }
 
-    /// Sets the weights as a function of `seed`. Some seeds give equal weights, and others make
-    /// actions such as a crash so rare that a walk gets far without them.
+    /// Sets the weights and preferences as a function of `seed`. Some seeds give equal weights, and
+    /// others make actions such as a crash so rare that a walk gets far without them.
     pub fn assign_weights(&mut self, seed: u32) {
         let mut random = Rng::with_seed(seed.into());
         let spread = [0, 2, 4, 4][random.usize(..4)];
         for action in &mut self.actions {
-            action.weight = 1 << (spread * random.u32(..3));
+            action.weight = MIN_ASSIGNED_WEIGHT << (spread * random.u32(..3));
         }
+        self.preference_seed = (random.u32(..4) > 0).then(|| random.u64(..));
+    }
+
+    /// Makes the action of `rule` rarer, until the next [`Self::assign_weights`].
+    pub fn halve_weight(&mut self, rule: u32) {
+        let action = &mut self.actions[self.action_indexes[rule as usize] as usize];
+        action.weight = action.weight.div_ceil(2);
     }
 
     /// Begins a state in which only `candidates` may be enabled, or any rule if that is `None`. A
@@ -100,7 +135,7 @@ impl RuleSelector {
     }
 
     fn take_action(&mut self) -> Option<usize> {
-        let mut offset = (self.open_weight > 0).then(|| self.random.u32(..self.open_weight))?;
+        let mut offset = (self.open_weight > 0).then(|| self.random.u64(..self.open_weight))?;
         let position = self.open_actions.iter().position(|&index| {
             let weight = self.actions[index as usize].weight;
             let is_selected = offset < weight;
@@ -111,6 +146,15 @@ impl RuleSelector {
         self.open_weight -= self.actions[index].weight;
         Some(index)
     }
+}
+
+#[inline]
+fn rank_parameters(hashes: &[u64], seed: u64) -> u64 {
+    const GOLDEN_RATIO: u64 = 0x9e37_79b9_7f4a_7c15;
+    (hashes
+        .iter()
+        .map(|hash| (hash ^ seed).wrapping_mul(GOLDEN_RATIO) >> 32))
+    .sum()
 }
 
 impl Iterator for RuleSelector {
@@ -128,8 +172,19 @@ impl Iterator for RuleSelector {
         action.open_count -= 1;
         let last = action.open_count as usize;
         if last > 0 {
-            let index = (u64::from(self.random.u32(..)) * rules.len() as u64) >> 32;
-            rules.swap(index as usize, last);
+            let mut draw_index =
+                || ((u64::from(self.random.u32(..)) * rules.len() as u64) >> 32) as usize;
+            let index = match self.preference_seed {
+                None => draw_index(),
+                Some(seed) => {
+                    let get_rank = |&index: &usize| {
+                        rank_parameters(&self.parameter_hashes[rules[index] as usize], seed)
+                    };
+                    let indexes = (0..TOURNAMENT_SIZE).map(|_| draw_index());
+                    indexes.max_by_key(get_rank).unwrap_or(last)
+                }
+            };
+            rules.swap(index, last);
         }
         Some(rules[last] as usize)
     }

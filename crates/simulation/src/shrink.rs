@@ -239,7 +239,7 @@ impl Shrinker {
             (Err(ending), _) => Some(ending.end_path(&path, path.states.len())),
             (_, ViolationKind::FairCycle { .. }) => {
                 work += EXPANSION_COST * path.states.len();
-                find_lasso(stepper, &path)
+                find_lasso(stepper, &path, 0)
             }
             (_, ViolationKind::Liveness(_)) => {
                 find_stranded_goal(stepper, &path, MAX_REGION_STATES)

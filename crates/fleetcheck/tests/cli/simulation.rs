@@ -272,3 +272,34 @@ fn a_cancelled_check_on_a_cluster_saves_the_violation_of_a_walk() {
     assert_eq!(result["violation"]["trace"].as_array().unwrap().len(), 201);
     assert_eq!(cluster.run_command("runs", 0)[0]["phase"], "violation");
 }
+
+/// With uniform choices, a walk writes one key 24 times with a probability of 4^-23. The keys have no
+/// counters of their own that would guide it.
+#[test]
+fn walks_prefer_values_of_parameters() {
+    let sandbox = Sandbox::new(
+        "type Key: 0 .. 3; var count: 0 .. 24; keys: array [0 .. 23] of Key;
+         startstate count := 0; clear keys; end;
+         ruleset key: Key do rule count < 24 ==> keys[count] := key; count := count + 1; end; end;
+         invariant count < 24 | exists index: 0 .. 23 do keys[index] != 2 end;",
+    );
+    simulate_model(
+        &sandbox,
+        "--walks 4000 --deadlock off --strategy weighted",
+        1,
+    );
+    simulate_model(
+        &sandbox,
+        "--walks 4000 --deadlock off --strategy uniform",
+        3,
+    );
+}
+
+#[test]
+fn walks_end_once_they_only_repeat_states() {
+    let sandbox =
+        Sandbox::new("var x: 0 .. 3; startstate x := 0; end; rule x := (x + 1) % 4; end;");
+    let result = simulate_model(&sandbox, "--walks 1000", 3);
+    let summary = &result["simulation"];
+    assert!(summary["max_depth"].as_u64() < Some(50), "{summary}");
+}

@@ -5,7 +5,7 @@ use std::process::Stdio;
 use rustix::process::{Pid, Signal, kill_process};
 
 use crate::support::{
-    COUNTER, LASSO, LONG_RUNNING, Output, Sandbox, assert_contains, read_after_marker,
+    COUNTER, LASSO, LONG_RUNNING, OUTBOX, Output, Sandbox, assert_contains, read_after_marker,
 };
 
 const UNBOUNDED_LOOP: &str = r#"var x: 0 .. 100000; y: 0 .. 100000;
@@ -49,6 +49,24 @@ fn a_stopped_search_says_why_it_is_slow() {
     let output = Output::from(child.wait_with_output().unwrap());
     assert_contains(&output.stdout, "state by state");
     assert_contains(&output.stdout, "sets cannot run: the model has");
+}
+
+#[test]
+fn a_search_on_sets_shows_its_progress_and_what_holds_when_it_is_stopped() {
+    let sandbox = Sandbox::new(OUTBOX);
+    let options = "--const UPDATE_COUNT=5 --const CRASH_LIMIT=3 --space sets --threads 1";
+    let mut command = sandbox.create_command(&format!("check model.m {options}"));
+    command.stdout(Stdio::piped()).stderr(Stdio::piped());
+    let mut child = command.spawn().unwrap();
+    let progress = read_after_marker(child.stderr.take().unwrap(), "exploring: ");
+    kill_process(Pid::from_child(&child), Signal::INT).unwrap();
+    let output = Output::from(child.wait_with_output().unwrap());
+    assert_contains(&progress, "distinct (on sets)");
+    assert_contains(&progress, "no forecast, since");
+    assert_contains(
+        &output.stdout,
+        "twice\": no violation in the states found so far",
+    );
 }
 
 /// No pilot reaches the one state that sets `phase`, which then needs a wider layout.

@@ -138,6 +138,7 @@ impl StepLabeler {
                 let generator =
                     self.transitions[step as usize].rule as usize - tasks.generators.start;
                 let predicate = tasks.generated_predicates[generator];
+
                 let is_same = generated.get_row(step).iter().eq(successor);
                 labels[predicate / 64] |= u64::from(is_same) << (predicate % 64);
                 step = self.next_steps[step as usize];
@@ -146,6 +147,7 @@ impl StepLabeler {
                 continue;
             }
             pair.clear();
+
             pair.extend(source.iter().chain(successor));
             context.load_inputs(&pair);
             labels.clone_into(&mut known);

@@ -1,6 +1,6 @@
 //! Turns the firings of a batch into successors: applies them, and checks the constraints.
 
-use fleetcheck_flat::specialize_constant;
+use fleetcheck_flat::{run_vectorized, specialize_constant};
 use fleetcheck_model::{Expansion, FailureId, Transition};
 
 use crate::fault::{Fallible, Fault};
@@ -104,6 +104,7 @@ impl Successors {
     /// and `positions` are overwritten.
     fn sort_by_source(&mut self, source_count: usize, spare: &mut Self, positions: &mut Vec<u32>) {
         (spare.count, spare.stride) = (self.count, self.stride);
+
         let (stride, (transitions, rows)) = (self.stride, self.get_suffix(0));
         positions.clear();
         positions.resize(source_count, 0);
@@ -135,33 +136,64 @@ impl Successors {
         changed_bits: &mut [u64],
         omitted_counts: &mut [u32],
     ) {
-        let (stride, mut count) = (self.stride, 0);
         let (transitions, rows) = self.get_suffix(start);
-        changed_bits.fill(0);
-        specialize_constant!(stride, STRIDE in 1 | 2 | 3 | 4 | 5 | 6 | 7 | 8 | 9 | 10 => {
-            let stride = if STRIDE == 0 { stride } else { STRIDE };
-            let (changed_bits, mut previous) = (&mut changed_bits[..stride], None);
-            for index in 0..transitions.len() {
-                let (transition, row) = (transitions[index], &rows[index * stride..][..stride]);
-                let source = &sources.words[transition.source as usize * stride..][..stride];
-                let neighbor = &rows[index.saturating_sub(1) * stride..][..stride];
-                let (mut source_difference, mut neighbor_difference) = (0, 0);
-                for word in 0..stride {
-                    changed_bits[word] |= row[word] ^ source[word];
-                    source_difference |= row[word] ^ source[word];
-                    neighbor_difference |= row[word] ^ neighbor[word];
-                }
-                let code = Some(u64::from(transition.rule) << 32 | u64::from(transition.source));
-                let is_repeat = (neighbor_difference == 0) & (std::mem::replace(&mut previous, code) == code);
-                let is_omitted = omits_repeats & (is_repeat | (source_difference == 0));
-                omitted_counts[transition.rule as usize] += u32::from(is_omitted);
-                rows.copy_within(index * stride..(index + 1) * stride, count * stride);
-                transitions[count] = transition;
-                count += usize::from(!is_omitted);
-            }
-        });
+        let count = run_vectorized(
+            #[inline(always)]
+            || {
+                specialize_constant!(sources.stride, STRIDE in 1 | 2 | 3 | 4 | 5 | 6 | 7 | 8 | 9 | 10 => {
+                    let omitted_counts = omits_repeats.then_some(omitted_counts);
+                    compare_rows::<STRIDE>(transitions, rows, sources, changed_bits, omitted_counts)
+                })
+            },
+        );
         self.count = start + count;
     }
+}
+
+/// See [`Successors::compare_with_sources`]. Returns the remaining count. `STRIDE` is that of `sources`, or 0.
+#[inline(always)]
+fn compare_rows<const STRIDE: usize>(
+    transitions: &mut [Transition],
+    rows: &mut [u64],
+    sources: Batch,
+    changed_bits: &mut [u64],
+    omitted_counts: Option<&mut [u32]>,
+) -> usize {
+    let (stride, mut fixed_bits) = (
+        if STRIDE == 0 { sources.stride } else { STRIDE },
+        [0; STRIDE],
+    );
+    changed_bits.fill(0);
+    let union = if STRIDE == 0 {
+        &mut changed_bits[..stride]
+    } else {
+        &mut fixed_bits
+    };
+    let (omitted_counts, mut previous, mut count) = (omitted_counts.unwrap_or_default(), None, 0);
+    for index in 0..transitions.len() {
+        let (transition, row) = (transitions[index], &rows[index * stride..][..stride]);
+        let source = &sources.words[transition.source as usize * stride..][..stride];
+        let mut difference = 0;
+        for word in 0..stride {
+            union[word] |= row[word] ^ source[word];
+            difference |= row[word] ^ source[word];
+        }
+        let Some(omitted_count) = omitted_counts.get_mut(transition.rule as usize) else {
+            count += 1;
+            continue;
+        };
+        if previous.replace(transition) == Some(transition) {
+            let neighbor = &rows[(index - 1) * stride..][..stride];
+            let other = (0..stride).fold(0, |bits, word| bits | row[word] ^ neighbor[word]);
+            difference = difference.min(other);
+        }
+        *omitted_count += u32::from(difference == 0);
+        rows.copy_within(index * stride..(index + 1) * stride, count * stride);
+        transitions[count] = transition;
+        count += usize::from(difference != 0);
+    }
+    changed_bits[..STRIDE].copy_from_slice(&fixed_bits);
+    count
 }
 
 #[derive(Clone)]

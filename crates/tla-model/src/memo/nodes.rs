@@ -39,6 +39,9 @@ pub const STEP: u32 = 11;
 const SUMMARY: u32 = 12;
 pub const OCCUPANCY: u32 = 15;
 
+/// Marks the cell of a deferred query among the steps of a traversal.
+pub const DEFERRED_FLAG: u32 = 1 << 30;
+
 /// Wider codes select their cell through a table.
 pub const MAX_DENSE_WIDTH: u32 = 5;
 
@@ -196,7 +199,12 @@ pub trait Tracer {
     fn read_comparability(&mut self, _codec: &Codec, _slot: usize, _element: Value) {}
 
     /// Whether the tracer's owner visits the elements of the set in `slots` itself.
-    fn defers_elements(&self, _slots: std::ops::Range<usize>) -> bool {
+    fn defers_elements(&mut self, _slots: std::ops::Range<usize>) -> bool {
+        false
+    }
+
+    /// Whether it follows the subtree of the next query itself.
+    fn defers_query(&self) -> bool {
         false
     }
 }

@@ -20,7 +20,7 @@ impl Forest {
         self.trace_cell::<_, false>(cell, inputs, steps, &mut ())
     }
 
-    /// Like `traverse`. With `DEFERS`, `steps` also gets the forks that `tracer` defers.
+    /// Like `traverse`. With `DEFERS`, `steps` also gets the forks and queries that `tracer` defers.
     #[inline(always)]
     pub fn trace_cell<T: Tracer, const DEFERS: bool>(
         &mut self,
@@ -46,6 +46,11 @@ impl Forest {
                 FORK => return self.trace_fork::<T, DEFERS>(node, inputs, steps, tracer),
                 EACH => return self.trace_elements::<T, DEFERS>(node, inputs, steps, tracer),
                 CONDITION => self.test_condition(node + 1, inputs, steps, tracer)?,
+                _ if DEFERS && tracer.defers_query() => {
+                    steps.push(cell as u32 | DEFERRED_FLAG);
+
+                    return Ok(());
+                }
                 _ => {
                     if T::IS_ACTIVE {
                         trace_query(&self.nodes, node, inputs, tracer);
@@ -121,10 +126,11 @@ impl Forest {
         &self,
         cell: usize,
         inputs: &Inputs,
-        tracer: &impl Tracer,
+        tracer: &mut impl Tracer,
     ) -> Option<usize> {
         let node = Some(self.nodes[cell]).filter(|&node| node >= FIRST_NODE)? as usize;
         let (header, shapes) = (self.nodes[node], &inputs.codec.layout.shapes);
+
         (get_kind(header) == EACH
             && tracer.defers_elements(shapes[get_operand(header)].slots.clone()))
         .then_some(node)

@@ -15,10 +15,6 @@ use crate::value::functions::permute_value;
 
 /// A chunk begins with at most this many bits of a state.
 const MAX_CHUNK_WIDTH: u32 = 32;
-/// A chunk is halved if it has more entries than this, plus one per so many lookups.
-const MIN_ENTRY_LIMIT: usize = 1 << 8;
-const LOOKUPS_PER_ENTRY: usize = 64;
-const MAX_ENTRY_LIMIT: usize = 1 << 13;
 
 #[derive(Clone)]
 struct Chunk {
@@ -27,7 +23,6 @@ struct Chunk {
     table: MaskedTable,
     /// The first row is unused.
     images: Vec<u64>,
-    lookup_count: usize,
 }
 
 impl Chunk {
@@ -38,13 +33,7 @@ impl Chunk {
             slots,
             table: MaskedTable::new(&mask),
             images: vec![0; layout.word_count],
-            lookup_count: 0,
         }
-    }
-
-    fn should_split(&self) -> bool {
-        let limit = MIN_ENTRY_LIMIT + self.lookup_count / LOOKUPS_PER_ENTRY;
-        self.slots.len() > 1 && self.table.count_entries() > limit.min(MAX_ENTRY_LIMIT)
     }
 
     /// The first part ends where the slots reach half of the bits.
@@ -69,6 +58,8 @@ pub struct Permuter {
     /// From a permutation, a dictionary and a code to the image of the code, plus 1.
     code_images: MaskedTable,
     chunks: Vec<Chunk>,
+    /// A chunk with more entries is halved.
+    max_entry_count: usize,
     /// The index and the permutation of each row of a batch that changes.
     moved_rows: Vec<u32>,
     permutations: Vec<u32>,
@@ -78,7 +69,7 @@ pub struct Permuter {
 }
 
 impl Permuter {
-    pub fn new(maps: PermutationMaps, layout: &RowLayout) -> Self {
+    pub fn new(maps: PermutationMaps, layout: &RowLayout, max_entry_count: usize) -> Self {
         let (mut chunks, mut start, mut width) = (Vec::new(), 0, 0);
         for (index, slot) in layout.slots.iter().enumerate() {
             width += slot.bits.width;
@@ -92,6 +83,7 @@ impl Permuter {
             maps: maps.into(),
             code_images: MaskedTable::new(&[u64::MAX]),
             chunks,
+            max_entry_count,
             moved_rows: Vec::new(),
             sources: Vec::new(),
             permutations: Vec::new(),
@@ -101,10 +93,7 @@ impl Permuter {
 
     pub fn adopt_layout(&mut self, layout: &RowLayout) {
         for chunk in &mut self.chunks {
-            *chunk = Chunk {
-                lookup_count: chunk.lookup_count,
-                ..Chunk::new(chunk.slots.clone(), layout)
-            };
+            *chunk = Chunk::new(chunk.slots.clone(), layout);
         }
     }
 
@@ -163,8 +152,9 @@ impl Permuter {
         self.lookups.begin_batch();
         let mut index = 0;
         while let Some(chunk) = self.chunks.get(index) {
-            if chunk.should_split() {
+            if chunk.slots.len() > 1 && chunk.table.count_entries() > self.max_entry_count {
                 let parts = chunk.split_slots(layout);
+
                 self.chunks.splice(index..=index, parts);
             }
             self.find_images(layout, codec, index, count)?;
@@ -193,12 +183,11 @@ impl Permuter {
         index: usize,
         count: usize,
     ) -> Result<(), Halt> {
-        let chunk = &mut self.chunks[index];
+        let chunk = &self.chunks[index];
         let sources = Batch {
             words: &self.sources,
             stride: layout.word_count,
         };
-        chunk.lookup_count += count;
         (chunk.table).guess_tagged_values(
             sources,
             &self.moved_rows[..count],

@@ -1,6 +1,6 @@
 //! The steps of decision trees, as writes to rows.
 
-use fleetcheck_flat::specialize_constant;
+use fleetcheck_flat::{run_vectorized, specialize_constant};
 use fleetcheck_model::Transition;
 use rustc_hash::FxHashMap;
 
@@ -15,8 +15,8 @@ const TEMPORARY_FLAG: u32 = 1 << 30;
 /// In place of the number of updates, plus the index into [`Fault::OUTCOMES`].
 const FIRST_FAULT: u64 = 1 << 31;
 
-/// An *effect* is a pair of its task and its number of updates, then per word of a row the bits that
-/// stay and those that are set, and then the updates that depend on the old code of their slot.
+/// An *effect* is a pair of its task and its number of updates, a row of the bits that stay, a row of those
+/// that are set, and then one pair per update that depends on the old code of its slot.
 #[derive(Clone, Default)]
 pub struct Effects {
     /// The lasting effects, and the temporary ones.
@@ -72,8 +72,7 @@ impl Effects {
     /// Returns a temporary effect that only reports `fault`.
     pub fn add_fault(&mut self, layout: &RowLayout, task: u32, fault: Fault) -> Item {
         let (start, pairs) = (self.pairs[1].len(), &mut self.pairs[1]);
-        pairs.push([task.into(), FIRST_FAULT + fault as u64]);
-        pairs.resize(pairs.len() + layout.word_count, [u64::MAX, 0]);
+        append_identity([task.into(), FIRST_FAULT + fault as u64], layout, pairs);
         Item(start as u32 | TEMPORARY_FLAG)
     }
 
@@ -81,6 +80,38 @@ impl Effects {
     #[inline(always)]
     fn get_effect(&self, Item(effect): Item) -> &[[u64; 2]] {
         &self.pairs[(effect >> 30) as usize & 1][(effect & !TEMPORARY_FLAG) as usize..]
+    }
+
+    /// Like [`TableContext::apply_firings`], without the updates. Writes the indexes of the firings that
+    /// have any, or a fault, and returns their number. `STRIDE` is that of `sources`, or 0.
+    #[inline(always)]
+    fn patch_rows<const STRIDE: usize>(
+        &self,
+        firings: &[Firing],
+        sources: Batch,
+        transitions: &mut [Transition],
+        rows: &mut [u64],
+        indexes: &mut [u32],
+    ) -> usize {
+        let (stride, mut count) = (if STRIDE == 0 { sources.stride } else { STRIDE }, 0);
+        let targets = transitions.iter_mut().zip(rows.chunks_exact_mut(stride));
+        for (index, (firing, (transition, row))) in firings.iter().zip(targets).enumerate() {
+            let effect = &self.get_effect(firing.item)[..1 + stride];
+            let source = &sources.words[firing.row as usize * stride..][..stride];
+            let (kept, set) = effect[1..].as_flattened().split_at(stride);
+            let patch_word = |word: usize| source[word] & kept[word] | set[word];
+            match STRIDE {
+                0 => (row.iter_mut().enumerate()).for_each(|(word, bits)| *bits = patch_word(word)),
+                _ => row.copy_from_slice(&std::array::from_fn::<_, STRIDE, _>(patch_word)),
+            }
+            *transition = Transition {
+                source: firing.row,
+                rule: effect[0][0] as u32,
+            };
+            indexes[count] = index as u32;
+            count += usize::from(effect[0][1] != 0);
+        }
+        count
     }
 
     /// Returns the updates of `effect` on rows of `stride` words.
@@ -106,22 +137,16 @@ impl TableContext<'_> {
         rows: &mut [u64],
     ) -> Result<Vec<(usize, Fault)>, Halt> {
         let mut buffer = std::mem::take(&mut self.effects.special_indexes);
-        let (indexes, mut count) = (super::reserve_buffer(&mut buffer, firings.len()), 0);
+        let indexes = super::reserve_buffer(&mut buffer, firings.len());
         let (effects, stride) = (&*self.effects, sources.stride);
-        specialize_constant!(stride, STRIDE in 1 | 2 | 3 | 4 | 5 | 6 | 7 | 8 | 9 | 10 => {
-            let stride = if STRIDE == 0 { stride } else { STRIDE };
-            let targets = transitions.iter_mut().zip(rows.chunks_exact_mut(stride));
-            for (index, (firing, (transition, row))) in firings.iter().zip(targets).enumerate() {
-                let effect = &effects.get_effect(firing.item)[..=stride];
-                let source = &sources.words[firing.row as usize * stride..][..stride];
-                for ((word, old), [kept, set]) in row.iter_mut().zip(source).zip(&effect[1..]) {
-                    *word = old & kept | set;
-                }
-                *transition = Transition { source: firing.row, rule: effect[0][0] as u32 };
-                indexes[count] = index as u32;
-                count += usize::from(effect[0][1] != 0);
-            }
-        });
+        let count = run_vectorized(
+            #[inline(always)]
+            || {
+                specialize_constant!(stride, STRIDE in 1 | 2 | 3 | 4 | 5 | 6 | 7 | 8 | 9 | 10 => {
+                    effects.patch_rows::<STRIDE>(firings, sources, transitions, rows, indexes)
+                })
+            },
+        );
         let create_key = |&[target, operands]: &[u64; 2], row: &[u64]| {
             let code = self.layout.slots[target as usize >> 2].get_code(row);
             [
@@ -157,6 +182,22 @@ impl TableContext<'_> {
     }
 }
 
+/// Appends `header` and the rows of an effect that changes nothing, and returns those rows.
+fn append_identity<'a>(
+    header: [u64; 2],
+    layout: &RowLayout,
+    pairs: &'a mut Vec<[u64; 2]>,
+) -> (&'a mut [u64], &'a mut [u64]) {
+    pairs.push(header);
+    let start = pairs.len();
+    pairs.resize(start + layout.word_count, [0; 2]);
+    let (kept, set) = pairs[start..]
+        .as_flattened_mut()
+        .split_at_mut(layout.word_count);
+    kept.fill(u64::MAX);
+    (kept, set)
+}
+
 fn append_effect(
     layout: &RowLayout,
     task: u32,
@@ -165,11 +206,10 @@ fn append_effect(
 ) -> Result<u32, Halt> {
     let start = pairs.len();
     assert!(start < 1 << 29, "the steps of one state take over 8 GiB");
-    pairs.push([task.into(), step.list_updates().count() as u64]);
-    pairs.resize(start + 1 + layout.word_count, [u64::MAX, 0]);
-    let patches = &mut pairs[start + 1..];
+    let header = [task.into(), step.list_updates().count() as u64];
+    let (kept, set) = append_identity(header, layout, pairs);
     let mut write_bits = |word: usize, mask: u64, bits: u64| {
-        patches[word] = [patches[word][0] & !mask, patches[word][1] | bits];
+        (kept[word], set[word]) = (kept[word] & !mask, set[word] | bits);
     };
     for (word, mask, bits) in step.list_patches() {
         let word = layout.row_words[word];

@@ -11,8 +11,25 @@ use crate::value::Value;
 /// With fewer lookups per miss, or more entries, following the trees is faster.
 const MIN_LOOKUPS_PER_MISS: u64 = 3;
 const MAX_ENTRY_COUNT: usize = 1 << 16;
-/// The elements of a set of more bits get tables of their own.
+/// The elements of a set of more bits get tables of their own, once a table has more entries.
 const MAX_INLINE_SET_WIDTH: u32 = 8;
+const MAX_INLINE_ENTRY_COUNT: usize = 1 << 10;
+/// A table with more entries is cut: its paths end once they have read this many bits.
+const MAX_UNCUT_ENTRY_COUNT: usize = 1 << 15;
+const CUT_WIDTH: u32 = 8;
+
+/// How much of its subtrees a table leaves to inner groups. Each step shortens its key, and costs lookups.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Deferral {
+    #[default]
+    Nothing,
+    /// The elements of large sets. It lists them itself where their fork is a root.
+    Elements,
+    /// Those lists too.
+    Lists,
+    /// Also the queries after the first few.
+    Queries,
+}
 
 /// A subtree of the decision tree of a task.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -32,9 +49,9 @@ pub struct Group {
     pub is_direct: bool,
     /// Its root is a fork over a set, and its items are the groups of the elements.
     pub lists_elements: bool,
-    /// Where a root is a fork over a large set, its item is a group that lists the elements. Otherwise
-    /// its own table lists them.
-    pub defers_lists: bool,
+    pub deferral: Deferral,
+    /// Its traversals have met a fork over a large set.
+    pub has_forks: bool,
     /// Its table has listed the elements of a fork.
     pub has_lists: bool,
     /// Its table alone has shown that its predicates hold in all sources of the current expansion.
@@ -65,21 +82,43 @@ impl Group {
         size_of::<Self>() + self.table.count_bytes()
     }
 
-    /// The table is judged after `miss_window` misses.
-    pub fn count_miss(&mut self, miss_window: u64) {
-        self.miss_count += u64::from(!self.is_direct);
-        if self.miss_count >= miss_window || self.table.count_entries() > MAX_ENTRY_COUNT {
-            let lookup_count = self.lookup_count - self.window_start;
-            (self.window_start, self.miss_count) = (self.lookup_count, 0);
-            if lookup_count < MIN_LOOKUPS_PER_MISS * miss_window
-                || self.table.count_entries() > MAX_ENTRY_COUNT
-            {
-                self.is_direct = !self.has_lists;
-                self.defers_lists |= std::mem::take(&mut self.has_lists);
-                self.table = MaskedTable::default();
-                self.holds_in_sources = false;
-            }
+    /// The table is judged by its size, and after `miss_window` misses. Tests lower the limits on the size by
+    /// `limit_divisor`.
+    pub fn count_miss(&mut self, miss_window: u64, limit_divisor: usize) {
+        if self.is_direct {
+            return;
         }
+        self.miss_count += 1;
+        let (entry_count, mut is_thrashing) = (self.table.count_entries(), false);
+        if self.miss_count >= miss_window {
+            is_thrashing =
+                self.lookup_count - self.window_start < MIN_LOOKUPS_PER_MISS * miss_window;
+            (self.window_start, self.miss_count) = (self.lookup_count, 0);
+        }
+        let exceeds = |limit: usize| entry_count > limit / limit_divisor;
+        let is_large = exceeds(MAX_INLINE_ENTRY_COUNT) || !self.table.is_folded();
+        self.deferral = match self.deferral {
+            Deferral::Nothing if self.has_forks && (is_thrashing || is_large) => Deferral::Elements,
+            Deferral::Elements
+                if self.has_lists && (is_thrashing || exceeds(MAX_UNCUT_ENTRY_COUNT)) =>
+            {
+                Deferral::Lists
+            }
+            _ if is_thrashing || entry_count > MAX_ENTRY_COUNT => {
+                (self.is_direct, self.table) = (true, MaskedTable::default());
+                return;
+            }
+            deferral
+                if deferral < Deferral::Queries
+                    && !self.lists_elements
+                    && exceeds(MAX_UNCUT_ENTRY_COUNT) =>
+            {
+                Deferral::Queries
+            }
+            _ => return,
+        };
+        self.has_lists = false;
+        self.reset_table();
     }
 
     /// Starts again with an empty mask.
@@ -142,9 +181,8 @@ pub fn regroup_roots(
             Some((_, other, known, union)) => {
                 let mut roots = [&other.roots[..], &group.roots].concat();
                 roots.sort_unstable();
-                let defers_lists = other.defers_lists || group.defers_lists;
                 let group = Group {
-                    defers_lists,
+                    deferral: other.deferral.max(group.deferral),
                     ..Group::new(roots, &union.0)
                 };
                 (*other, *known) = (group, Some(union));
@@ -160,6 +198,10 @@ pub struct ReadMask<'a> {
     pub layout: &'a RowLayout,
     pub mask: &'a mut [u64],
     pub comparability: &'a mut Comparability,
+    pub deferral: Deferral,
+    /// The bits of all queries so far.
+    pub read_width: u32,
+    pub has_forks: bool,
 }
 
 impl Tracer for ReadMask<'_> {
@@ -170,7 +212,9 @@ impl Tracer for ReadMask<'_> {
         let side = usize::from(word >= row_words.len());
         let word =
             side * self.layout.word_count + row_words[word - side * row_words.len()] as usize;
-        self.mask[word] |= u64::from(mask) << bits.shift & bits.get_mask();
+        let mask = u64::from(mask) << bits.shift & bits.get_mask();
+        self.mask[word] |= mask;
+        self.read_width += mask.count_ones();
     }
 
     fn read_slot(&mut self, slot: usize) {
@@ -181,8 +225,9 @@ impl Tracer for ReadMask<'_> {
             &self.layout.slots,
             usize::from(slot >= self.layout.slots.len()),
         );
-        slots[slot - side * slots.len()]
-            .add_to_mask(&mut self.mask[side * self.layout.word_count..]);
+        let slot = &slots[slot - side * slots.len()];
+        slot.add_to_mask(&mut self.mask[side * self.layout.word_count..]);
+        self.read_width += slot.bits.width + slot.extension.width;
     }
 
     fn read_comparability(&mut self, codec: &Codec, slot: usize, element: Value) {
@@ -192,8 +237,15 @@ impl Tracer for ReadMask<'_> {
         }
     }
 
-    fn defers_elements(&self, slots: Range<usize>) -> bool {
+    fn defers_elements(&mut self, slots: Range<usize>) -> bool {
         let last = &self.layout.slots[(slots.end - 1) % self.layout.slots.len()];
-        slots.len() as u32 - 1 + last.bits.width + last.extension.width > MAX_INLINE_SET_WIDTH
+        let is_large =
+            slots.len() as u32 - 1 + last.bits.width + last.extension.width > MAX_INLINE_SET_WIDTH;
+        self.has_forks |= is_large;
+        is_large && self.deferral >= Deferral::Elements
+    }
+
+    fn defers_query(&self) -> bool {
+        self.deferral == Deferral::Queries && self.read_width >= CUT_WIDTH
     }
 }

@@ -1,9 +1,9 @@
 //! Transition tables, which answer most tasks without following their decision trees.
 //!
 //! A table serves a *group* of subtrees. Its key is the bits of a row that these have ever read, so
-//! rows with one key take the same paths. Its value lists what the paths reach. A fork over a large
-//! set, such as the messages in flight, is not part of the key: one group lists its elements, and
-//! each element has a group of its own. Whatever the tables lack is left to [`TaskRunner`].
+//! rows with one key take the same paths. Its value lists what the paths reach. A table that grows
+//! too large leaves parts of its subtrees to *inner* groups: first each element of a large set, such as
+//! the messages in flight, and then everything after its first queries. Whatever the tables lack is left to [`TaskRunner`].
 //!
 //! Each group is looked up for a whole batch of rows, so that the cache misses overlap.
 

@@ -1,6 +1,6 @@
 //! A hash table whose key is the bits of a row under a mask.
 
-use fleetcheck_flat::{prefetch_element, run_vectorized};
+use fleetcheck_flat::{prefetch_element, run_vectorized, specialize_constant};
 use smallvec::SmallVec;
 
 use super::Batch;
@@ -79,19 +79,27 @@ pub fn reserve_buffer<T: Copy + Default>(buffer: &mut Vec<T>, length: usize) -> 
     &mut buffer[..length]
 }
 
-/// Returns the value of `key` in a pair of buckets, or 0. Only a table that `HAS_TAGS` compares `tag`.
+/// Returns the value in `bucket` if that has `key`, and otherwise `other`. A table without tags needs
+/// no `tag`.
 #[inline(always)]
-fn search_pair<const HAS_TAGS: bool>(pair: &[u64; 4], tag: u32, key: u64) -> u32 {
-    // A free bucket matches the key 0, but only after the used one.
-    let select_value = |header: u64, stored: u64, other| {
-        let tag_difference = if HAS_TAGS {
-            header >> 32 ^ u64::from(tag)
-        } else {
-            0
-        };
-        std::hint::select_unpredictable(stored ^ key | tag_difference == 0, header as u32, other)
-    };
-    select_value(pair[0], pair[1], select_value(pair[2], pair[3], 0))
+fn select_value(bucket: &[u64], tag: Option<u32>, key: &[u64], other: u32) -> u32 {
+    let difference = tag.map_or(0, |tag| bucket[0] >> 32 ^ u64::from(tag));
+    let difference = (0..key.len()).fold(difference, |bits, index| {
+        bits | key[index] ^ bucket[1 + index]
+    });
+    std::hint::select_unpredictable(difference == 0, bucket[0] as u32, other)
+}
+
+/// Returns the value of a folded `key` in a pair of buckets, or 0. A free bucket matches the key 0, but
+/// it never precedes a used one.
+#[inline(always)]
+fn search_pair(pair: &[u64; 4], tag: Option<u32>, key: u64) -> u32 {
+    select_value(
+        &pair[..2],
+        tag,
+        &[key],
+        select_value(&pair[2..], tag, &[key], 0),
+    )
 }
 
 /// The buffers for lookups in one batch.
@@ -197,6 +205,10 @@ impl MaskedTable {
         self.entry_count
     }
 
+    pub fn is_folded(&self) -> bool {
+        self.key_length == 1
+    }
+
     pub fn count_bytes(&self) -> usize {
         size_of_val(&self.buckets[..]) + size_of_val(&self.parts[..])
     }
@@ -240,7 +252,7 @@ impl MaskedTable {
     pub fn guess_value(&self, row: &[u64], key: u64) -> u32 {
         let index = self.find_home(0, [key].into_iter()) / 2;
         match self.key_length {
-            1 => search_pair::<false>(&self.buckets.as_chunks().0[index], 0, key),
+            1 => search_pair(&self.buckets.as_chunks().0[index], None, key),
             _ => self.find_value(0, row),
         }
     }
@@ -248,10 +260,7 @@ impl MaskedTable {
     /// Overwrites the start of `lookups.values` with the result of `guess_value` in each row of `batch`.
     pub fn guess_values(&self, batch: Batch, row_count: usize, lookups: &mut Lookups) {
         if self.key_length != 1 || row_count < MIN_COLUMN_LENGTH {
-            let pairs = reserve_buffer(&mut lookups.values, row_count)
-                .iter_mut()
-                .zip(batch.iterate_rows());
-            return pairs.for_each(|(value, row)| *value = self.find_value(0, row));
+            return self.search_rows(batch.iterate_rows().map(|row| (0, row)), lookups);
         }
         run_vectorized(
             #[inline(always)]
@@ -272,11 +281,11 @@ impl MaskedTable {
     ) {
         let row_count = batch.count_rows();
         if self.key_length != 1 || rows.len() < MIN_COLUMN_LENGTH.max(row_count / 32) {
-            let values = reserve_buffer(&mut lookups.values, rows.len());
-            for ((value, &row), &tag) in values.iter_mut().zip(rows).zip(tags) {
-                *value = self.find_value(tag, batch.get_row(row));
-            }
-            return;
+            let queries = tags
+                .iter()
+                .zip(rows)
+                .map(|(&tag, &row)| (tag, batch.get_row(row)));
+            return self.search_rows(queries, lookups);
         }
         run_vectorized(
             #[inline(always)]
@@ -290,6 +299,33 @@ impl MaskedTable {
                 self.search_keys::<true>(rows.len(), tags, lookups);
             },
         );
+    }
+
+    /// Overwrites the start of `lookups.values` with guesses for the pairs of a tag and a row.
+    fn search_rows<'a>(
+        &self,
+        queries: impl ExactSizeIterator<Item = (u32, &'a [u64])> + Clone,
+        lookups: &mut Lookups,
+    ) {
+        let values = reserve_buffer(&mut lookups.values, queries.len());
+        specialize_constant!(self.key_length, LENGTH in 2 | 3 | 4 => {
+            if LENGTH == 0 {
+                return (values.iter_mut().zip(queries)).for_each(|(value, (tag, row))| *value = self.find_value(tag, row));
+            }
+            let (parts, buckets): ([Part; LENGTH], _) = (std::array::from_fn(|index| self.parts[index]), &self.buckets[..]);
+            let read_key = |row: &[u64]| -> [u64; LENGTH] { std::array::from_fn(|index| row[parts[index].word as usize] & parts[index].mask) };
+            for (value, (tag, row)) in values.iter_mut().zip(queries.clone()) {
+                let home = self.find_home(tag, read_key(row).into_iter());
+
+                prefetch_element(buckets, home * (LENGTH + 1));
+                prefetch_element(buckets, (home + 2) * (LENGTH + 1) - 1);
+                *value = home as u32;
+            }
+            for (value, (tag, row)) in values.iter_mut().zip(queries) {
+                let (pair, key) = (&buckets[*value as usize * (LENGTH + 1)..][..2 * (LENGTH + 1)], read_key(row));
+                *value = select_value(&pair[..=LENGTH], Some(tag), &key, select_value(&pair[LENGTH + 1..], Some(tag), &key, 0));
+            }
+        })
     }
 
     /// Overwrites the first `count` of `lookups.values` with guesses for those of `lookups.keys`.
@@ -311,9 +347,9 @@ impl MaskedTable {
             (indexes.iter()).for_each(|&index| prefetch_element(pairs, index as usize));
         }
         for index in 0..count {
-            values[index] = search_pair::<HAS_TAGS>(
+            values[index] = search_pair(
                 &pairs[indexes[index] as usize],
-                get_tag(index),
+                HAS_TAGS.then(|| tags[index]),
                 keys[index],
             );
         }
@@ -387,5 +423,69 @@ impl MaskedTable {
             .expect("a bucket is free");
         self.buckets[index * bucket.len()..][..bucket.len()].copy_from_slice(bucket);
         self.entry_count += 1;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::HashMap;
+
+    use super::*;
+
+    #[test]
+    fn a_guess_is_the_value_of_its_key_or_0_and_most_find_their_entry() {
+        let random = &mut fastrand::Rng::with_seed(0);
+        for (stride, tag_count) in itertools::iproduct!(1..7, [1, 3]) {
+            for is_sparse in [false, true] {
+                let mask = Vec::from_iter(
+                    (0..stride).map(|_| random.u64(..) >> (50 * u8::from(is_sparse))),
+                );
+                let words =
+                    Vec::from_iter((0..stride * 3000).map(|_| random.u64(..3) << random.u8(..12)));
+                let (batch, rows) = (
+                    Batch {
+                        words: &words,
+                        stride,
+                    },
+                    Vec::from_iter((0..3000).step_by(tag_count)),
+                );
+                let tags = Vec::from_iter(rows.iter().map(|_| random.u32(..tag_count as u32)));
+                let keys = Vec::from_iter(rows.iter().zip(&tags).map(|(&row, &tag)| {
+                    (
+                        tag,
+                        Vec::from_iter(
+                            batch
+                                .get_row(row)
+                                .iter()
+                                .zip(&mask)
+                                .map(|(word, mask)| word & mask),
+                        ),
+                    )
+                }));
+                let (mut table, mut expected) = (MaskedTable::new(&mask), HashMap::new());
+                for (key, value) in keys.iter().step_by(2).zip(1..) {
+                    expected.entry(key).or_insert_with(|| {
+                        table.insert_value(key.0, &key.1, value);
+                        value
+                    });
+                }
+                let lookups = &mut Lookups::default();
+                match tag_count {
+                    1 => table.guess_values(batch, rows.len(), lookups),
+                    _ => table.guess_tagged_values(batch, &rows, &tags, lookups),
+                }
+                let mut miss_count = 0;
+                for (key, &guess) in keys.iter().zip(&lookups.values) {
+                    let value = expected.get(key).copied().unwrap_or(0);
+                    assert_eq!(table.find_value(key.0, &key.1), value);
+                    assert!(guess == value || guess == 0, "mask {mask:x?}, key {key:x?}");
+                    miss_count += usize::from(guess != value);
+                }
+                assert!(
+                    miss_count < rows.len() / 4,
+                    "mask {mask:x?}: {miss_count} misses"
+                );
+            }
+        }
     }
 }

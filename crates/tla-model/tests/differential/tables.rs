@@ -148,7 +148,7 @@ const FAIR: &str = "SPECIFICATION FairSpec PROPERTY Drains CONSTRAINT Bound";
 fn tables_agree_with_evaluation_on_message_sets() {
     let reduced = format!("{BOUNDED} SYMMETRY Symmetry VIEW View ACTION_CONSTRAINT StepBound");
     for config in [BOUNDED, MIXED, FAIR, &reduced] {
-        for miss_window in [None, Some(16)] {
+        for miss_window in [None, Some(16), Some(200)] {
             assert!(
                 compare_messages(config, miss_window),
                 "{config}, {miss_window:?}"

@@ -6,7 +6,7 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use fleetcheck_flat::{Codec, DictionaryScratch, Rows, unpack_rows};
+use fleetcheck_flat::{Codec, DictionaryScratch, Rows, specialize_constant, unpack_rows};
 
 use super::codecs::Codecs;
 use super::projection::Projection;
@@ -165,6 +165,16 @@ fn copy_columns(
     (target, target_start): (Rows<&mut [u64]>, usize),
     length: usize,
 ) {
+    if length > 2 {
+        let rows = target
+            .words
+            .chunks_exact_mut(target.stride)
+            .zip(source.words.chunks_exact(source.stride));
+        return specialize_constant!(length, LENGTH in 3 | 4 | 5 | 6 | 7 | 8 => {
+            let length = if LENGTH == 0 { length } else { LENGTH };
+            rows.for_each(|(row, source)| row[target_start..][..length].copy_from_slice(&source[source_start..][..length]))
+        });
+    }
     for offset in 0..length {
         let values = source.iterate_column(source_start + offset);
         for (row, value) in target.words.chunks_exact_mut(target.stride).zip(values) {

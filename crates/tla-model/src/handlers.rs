@@ -5,6 +5,7 @@ use std::sync::Arc;
 use fleetcheck_tla::{Binder, Builtin, DefinitionId};
 
 use crate::code::{Closure, Code, Node, NodeKind};
+use crate::compiler::is_pattern_test;
 use crate::system::Rule;
 
 /// A disjunct, and the definitions that enclose it, outermost first.
@@ -42,6 +43,14 @@ fn list_handlers(code: &Code) -> Vec<Handler> {
         }),
         NodeKind::Scope(registers, body) => {
             wrap_handlers(body, &|body| NodeKind::Scope(registers.clone(), body))
+        }
+        NodeKind::Case(arms, None)
+            if let [(test, body)] = &arms[..]
+                && is_pattern_test(test) =>
+        {
+            wrap_handlers(body, &|body| {
+                NodeKind::Case(vec![(test.clone(), body)], None)
+            })
         }
         NodeKind::Deferred(_, body) if code.facts.has_primes => list_handlers(body),
         NodeKind::Action(definition, body) => {

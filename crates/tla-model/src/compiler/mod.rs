@@ -33,6 +33,15 @@ pub struct Compiler<'a> {
     last_step_id: usize,
 }
 
+/// Whether `test` has the form of the condition of [`Compiler::check_pattern`].
+pub fn is_pattern_test(test: &Code) -> bool {
+    matches!(&test.kind, NodeKind::Builtin(Builtin::Equal, operands)
+    if matches!(
+        (&operands[0].kind, &operands[1].kind),
+        (NodeKind::Builtin(Builtin::Domain, _), NodeKind::Constant(_))
+    ))
+}
+
 impl<'a> Compiler<'a> {
     pub fn new(specification: &'a Specification) -> Self {
         Self {

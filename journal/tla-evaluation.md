@@ -51,6 +51,52 @@ mechanism passes partial functions, infinite sets, primed variables and actions,
 - Of 580 of TLC's regression models that it finishes in 10 s, 446 agree, 119 are refused and one is too slow. TLC declines 6
   that are checked here. In the other 8 TLC is wrong: 3 collisions of strings, and 5 liveness checks under a symmetry.
 
+## Errors in sets that are only tested
+
+Membership follows the structure of a set, so `<<>> \in Seq(1..(4 \div 0))` never reached the division and was true, where
+TLC fails. The first guess was that only tests without an element are affected. A comparison of 84 expressions with TLC showed
+more: the second operand of a union, a filter or difference over an interval, which TLC applies to every element, and the later
+bounds of a quantifier whose first set is empty.
+
+| Option | Result |
+|---|---|
+| Enumerate the set | Not tried: it is impossible for `Seq(S)`, and exponential for a type invariant |
+| Treat a filter over an interval as a plain value | Not tried: it refuses `i \in {j \in 1..2000000000 : P(j)}`, which worked |
+| Validate once per test, before the first element: evaluate the operands of each constructor, and ignore limits | Chosen. A constant set is validated once per thread |
+
+On 316 specifications (one thread, flat, shared machine) no exit code or count changed, and the geometric mean of the user
+time of the 109 longest was 1.007 times the earlier one.
+
+## Evaluations that ignored the limits
+
+30 sites of endless or huge evaluations ran under a deadline and 256 MiB, and 27 of them were cancelled on a cluster. On one machine
+the end of the process hid most defects. A worker kept the abandoned thread, which after `ToString` of a value with 2^50
+parts grew to 25 GiB.
+
+| Site | Remedy |
+|---|---|
+| `SYMMETRY` and the bounds of a temporal formula, evaluated while loading | The deadline and the memory limit start before the input is validated |
+| `Print` and error messages | Formatting ends at the last character that is shown |
+| `ToString`, and a state whose parts recur | A limit of 2^24 parts or characters |
+| `SUBSET`, function sets, products, `Permutations` | They test the stop flag per element. A worker had kept 1,541 MiB after `Permutations` of 10 elements, and now keeps 269 |
+
+One `\o` can still double the memory before the flag is tested, and the interpreter compares values with recurring parts as trees.
+
+## Large constants
+
+Each thread copied the store of values, with the constants in it. A store of 16 MiB or more is now shared once sampling
+ends, and a thread adds values to a second one. With a constant function of a million records (peak MiB, one run each):
+
+| Threads | Copied | Shared |
+|---|---|---|
+| 1 | 821 | 658 |
+| 4 | 1,497 | 743 |
+| 16 | 4,927 | 814 |
+
+Under 768 MiB all three runs had ended as out of memory, and now finish. The second store alone cost 3% and 8% in two passes over the corpus,
+mostly in comparisons, which looked each entry up three times. With one lookup it cost 1% in one pass, which is within the noise of a shared machine.
+A constant that sampling never evaluates is still evaluated by each thread.
+
 ## Print
 
 The search evaluates an expression once per distinct input, and native code is built from combinations of inputs that

@@ -1,5 +1,7 @@
 //! The ways in which evaluation can end without a result.
 
+use fleetcheck_tla::TREE_SIZE_LIMIT;
+
 /// The reference interpreter supplies the message and the location of an evaluation error.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Fault {
@@ -9,7 +11,7 @@ pub enum Fault {
     Overflow,
     /// A predicate is false.
     Refuted,
-    /// A set has more than [`MAX_SET_SIZE`] elements.
+    /// A set has more than [`MAX_SET_SIZE`] elements, or a value exceeds [`TREE_SIZE_LIMIT`].
     SetSize,
     /// An infinite set is used as a value.
     InfiniteSet,
@@ -55,7 +57,8 @@ impl Fault {
             Self::Overflow => "a value lies outside the inferred layout".to_owned(),
             Self::Refuted => "a step violates a property".to_owned(),
             Self::SetSize => format!(
-                "a set, or the set of initial states, has more than {MAX_SET_SIZE} elements"
+                "a set, or the set of initial states, has more than {MAX_SET_SIZE} elements, or \
+                 the value of a variable has more than {TREE_SIZE_LIMIT} parts"
             ),
             Self::InfiniteSet => "an infinite set cannot be enumerated or stored".to_owned(),
             Self::CallDepth => format!("recursion is deeper than {MAX_CALL_DEPTH} calls"),

@@ -27,7 +27,7 @@ mod value;
 
 pub use builtin::*;
 pub use interpreter::*;
-pub use limits::SET_SIZE_LIMIT;
+pub use limits::{SET_SIZE_LIMIT, TREE_SIZE_LIMIT};
 pub use load::*;
 pub use modules::ModuleFinder;
 pub use operators::*;

@@ -8,6 +8,8 @@ pub(crate) const EXPANSION_LIMIT: usize = 200_000;
 pub(crate) const RECURSION_LIMIT: usize = 100_000;
 /// Elements of a set that is enumerated.
 pub const SET_SIZE_LIMIT: usize = 1 << 22;
+/// Parts of the value of a variable, and characters of a value that `ToString` formats.
+pub const TREE_SIZE_LIMIT: usize = 1 << 24;
 
 /// Runs `body` on a new stack segment if the current one is nearly full.
 pub(crate) fn grow_stack<T>(body: impl FnOnce() -> T) -> T {

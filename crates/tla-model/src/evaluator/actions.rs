@@ -15,7 +15,7 @@ use crate::code::{Code, Node, NodeKind, Register};
 use crate::fault::{Fallible, Fault, grow_stack, require};
 use crate::lazy::record_writes;
 use crate::memo::Stamp;
-use crate::value::{Value, sets};
+use crate::value::Value;
 
 /// What remains to do after a node has succeeded.
 #[derive(Clone, Copy)]
@@ -248,7 +248,7 @@ fn run_action(evaluator: &mut Evaluator, node: &Node, rest: &Continuation) -> Fa
             }
             if *builtin == Builtin::SubsetEq {
                 value = evaluator.reader.force_value(value)?;
-                value = sets::create_power_set(evaluator.get_store(), value)?;
+                value = evaluator.create_power_set(value)?;
             }
             return run_action_branches(
                 evaluator,

@@ -258,7 +258,7 @@ fn evaluate_comprehension(
         let factors = bounds.iter().map(|(_, set)| evaluator.evaluate(set));
         let factors = factors.collect::<Fallible<Vec<_>>>()?;
         let indexes = evaluator.get_store().get_index_set(factors.len());
-        sets::create_product(evaluator.get_store(), indexes, &factors)?
+        evaluator.create_product(indexes, &factors)?
     };
     Ok(evaluator.reader.finish_function(domain, start))
 }

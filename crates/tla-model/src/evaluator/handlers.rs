@@ -81,7 +81,7 @@ pub fn select_handler(kind: &NodeKind) -> Handler {
         }),
         Product(..) => create_handler!(evaluator, Product(domain, factors) => {
             let factors = evaluator.evaluate_all(factors)?;
-            sets::create_product(evaluator.get_store(), *domain, &factors)
+            evaluator.create_product(*domain, &factors)
         }),
         Except(..) => create_handler!(evaluator, Except(function, updates) => {
             let function = evaluator.evaluate_lazily(function)?;

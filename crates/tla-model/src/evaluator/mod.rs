@@ -29,7 +29,7 @@ use crate::layout::Dictionary;
 use crate::lazy::StateReader;
 use crate::memo::{Stamp, StepBuilder};
 use crate::symmetry::Asymmetries;
-use crate::value::{Store, Value, copy_value};
+use crate::value::{Store, Value, copy_value, sets};
 
 /// The number of evaluated nodes between two checks of the step limit.
 const POLL_INTERVAL: u64 = 1 << 16;
@@ -182,6 +182,23 @@ impl Evaluator {
             return Err(Fault::Stopped);
         }
         Ok(())
+    }
+
+    /// Runs an operation on the store that ends early once the stop flag is set.
+    fn run_stoppable(
+        &mut self,
+        operation: impl FnOnce(&mut Store, &AtomicBool) -> Fallible<Value>,
+    ) -> Fallible<Value> {
+        let result = operation(self.reader.get_store(), &self.stop);
+        self.check_stop_flag().and(result)
+    }
+
+    fn create_power_set(&mut self, set: Value) -> Fallible<Value> {
+        self.run_stoppable(|store, stop| sets::create_power_set(store, set, stop))
+    }
+
+    fn create_product(&mut self, domain: Value, factors: &[Value]) -> Fallible<Value> {
+        self.run_stoppable(|store, stop| sets::create_product(store, domain, factors, stop))
     }
 
     /// Runs `body` with `value` in `register`.

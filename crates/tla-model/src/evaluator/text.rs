@@ -1,12 +1,12 @@
 //! `ToString`, and the messages of `Print` and `Assert`.
 
-use fleetcheck_tla::format_interval;
+use fleetcheck_tla::format_value;
 use itertools::Itertools;
 
 use super::{Evaluator, calls};
 use crate::code::{Node, NodeKind};
 use crate::fault::{Fallible, Fault};
-use crate::value::export_value;
+use crate::value::{check_tree_size, export_value};
 
 /// As in TLC, a set that is written as `a..b` or as `DOMAIN` of a sequence is shown as an interval.
 pub(super) fn format_node(evaluator: &mut Evaluator, node: &Node) -> Fallible<String> {
@@ -21,11 +21,13 @@ pub(super) fn format_node(evaluator: &mut Evaluator, node: &Node) -> Fallible<St
         return items.process_results(|mut items| format!("<<{}>>", items.join(", ")));
     }
     let value = evaluator.evaluate(node)?;
+    check_tree_size(evaluator.get_store(), value)?;
     let value = export_value(evaluator.get_store(), value);
-    Ok(match node.kind {
-        NodeKind::Builtin(builtin, _) => format_interval(builtin, &value),
-        _ => value.to_string(),
-    })
+    let builtin = match node.kind {
+        NodeKind::Builtin(builtin, _) => Some(builtin),
+        _ => None,
+    };
+    format_value(builtin, &value).map_err(|_| Fault::SetSize)
 }
 
 /// Fails if `message` has an evaluation error. It may use an unsupported feature.

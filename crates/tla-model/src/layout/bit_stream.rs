@@ -9,13 +9,27 @@ pub fn count_index_bits(count: usize) -> u32 {
     count.next_power_of_two().ilog2()
 }
 
-#[derive(Default)]
 pub struct BitWriter {
     pub bytes: Encoding,
     bit_count: usize,
+    byte_limit: usize,
 }
 
 impl BitWriter {
+    pub fn new(byte_limit: usize) -> Self {
+        Self {
+            bytes: Encoding::new(),
+            bit_count: 0,
+            byte_limit,
+        }
+    }
+
+    /// Whether more than `byte_limit` bytes are written.
+    #[inline]
+    pub fn is_full(&self) -> bool {
+        self.bit_count / 8 > self.byte_limit
+    }
+
     /// `width` is at most 56.
     pub fn write_bits(&mut self, value: u64, width: u32) {
         let (first_byte, shift) = (self.bit_count / 8, self.bit_count % 8);

@@ -80,9 +80,17 @@ impl Dictionary {
         self.encodings.len() * 96
     }
 
-    /// Returns the code of a value that has none yet.
-    pub(super) fn add_value(&mut self, formats: &Formats, store: &Store, value: Value) -> u32 {
-        self.add_entry(value, formats.encode_value(store, self.format, value))
+    /// Returns the code of a value that has none yet, unless it is too large to encode.
+    pub(super) fn add_value(
+        &mut self,
+        formats: &Formats,
+        store: &Store,
+        value: Value,
+    ) -> Option<u32> {
+        Some(self.add_entry(
+            value,
+            formats.encode_small_value(store, self.format, value)?,
+        ))
     }
 
     /// Returns the local code of an encoding, or else the first free tag of its hash.

@@ -15,6 +15,8 @@ pub const UNIVERSAL_FORMAT: usize = 0;
 
 /// Functions with at most this many distinct domains get one case per domain.
 const MAX_DOMAIN_COUNT: usize = 16;
+/// Far more than a state holds. It ends the encoding of a value that is huge as a tree.
+const MAX_ENCODING_BYTES: usize = 1 << 20;
 
 /// Nested values have the format with the given index.
 #[derive(Clone)]
@@ -153,7 +155,28 @@ impl Formats {
 
     /// The result is never empty.
     pub fn encode_value(&self, store: &Store, format: usize, value: Value) -> Encoding {
-        let mut writer = BitWriter::default();
+        self.encode_prefix(store, format, value, usize::MAX)
+    }
+
+    /// Returns `None` if the encoding would exceed [`MAX_ENCODING_BYTES`].
+    pub fn encode_small_value(
+        &self,
+        store: &Store,
+        format: usize,
+        value: Value,
+    ) -> Option<Encoding> {
+        let bytes = self.encode_prefix(store, format, value, MAX_ENCODING_BYTES);
+        (bytes.len() <= MAX_ENCODING_BYTES).then_some(bytes)
+    }
+
+    fn encode_prefix(
+        &self,
+        store: &Store,
+        format: usize,
+        value: Value,
+        byte_limit: usize,
+    ) -> Encoding {
+        let mut writer = BitWriter::new(byte_limit);
         self.write_value(store, format, value, &mut writer);
         writer.bytes
     }
@@ -163,6 +186,9 @@ impl Formats {
     }
 
     fn write_value(&self, store: &Store, format: usize, value: Value, writer: &mut BitWriter) {
+        if writer.is_full() {
+            return;
+        }
         let mut cases = self.formats[format].iter().enumerate();
         let found = cases.find(|(_, case)| case.is_match(store, value));
         let (case_index, case) = found.expect("every format matches every value");

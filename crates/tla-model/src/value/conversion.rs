@@ -1,10 +1,10 @@
 //! Conversion from and to the values of the front end.
 
-use fleetcheck_tla::Value as SourceValue;
+use fleetcheck_tla::{TREE_SIZE_LIMIT, Value as SourceValue};
 use rustc_hash::FxHashMap;
 
 use super::{Kind, Store, Value};
-use crate::fault::grow_stack;
+use crate::fault::{Fallible, Fault, grow_stack};
 
 pub fn import_value(store: &mut Store, value: &SourceValue) -> Value {
     let start = store.stack.len();
@@ -34,6 +34,24 @@ pub fn import_value(store: &mut Store, value: &SourceValue) -> Value {
             store.finish_function(domain, start)
         }
     }
+}
+
+/// Fails if `value` is too large as a tree, which it can be in little memory if parts recur.
+pub fn check_tree_size(store: &Store, value: Value) -> Fallible<()> {
+    fn visit(store: &Store, value: Value, free_count: &mut usize) -> Option<()> {
+        *free_count = free_count.checked_sub(1)?;
+        if store.get_kind(value) < Kind::Set {
+            return Some(());
+        }
+        let domain = store
+            .get_domain(value)
+            .ok()
+            .filter(|_| !store.is_indexed(value));
+        let mut parts = store.get_items(value).iter().chain(&domain);
+        grow_stack(|| parts.try_for_each(|&part| visit(store, part, free_count)))
+    }
+    let mut free_count = TREE_SIZE_LIMIT;
+    visit(store, value, &mut free_count).ok_or(Fault::SetSize)
 }
 
 /// Returns `value` of `source` as a value of `target`. `copies` has the results of earlier calls.

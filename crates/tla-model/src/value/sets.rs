@@ -1,11 +1,30 @@
 //! Operators that test or build finite sets.
 
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use itertools::Itertools;
+
 use super::{Store, Value};
 use crate::fault::{Fallible, Fault, MAX_SET_SIZE};
+
+/// The number of built elements between two checks of the load of the store's table.
+const GROWTH_INTERVAL: usize = 1 << 12;
 
 fn check_size(size: Option<usize>) -> Fallible<usize> {
     size.filter(|&size| size <= MAX_SET_SIZE)
         .ok_or(Fault::SetSize)
+}
+
+/// Runs before each element of a set that may take seconds to build.
+#[inline]
+fn poll_stop(store: &mut Store, stop: &AtomicBool) -> Fallible<()> {
+    if store.stack.len().is_multiple_of(GROWTH_INTERVAL) {
+        store.grow_large_table(stop);
+    }
+    match stop.load(Ordering::Relaxed) {
+        true => Err(Fault::Stopped),
+        false => Ok(()),
+    }
 }
 
 /// Fails if `element` is incomparable with an element of `set`.
@@ -132,23 +151,27 @@ pub fn create_range(store: &mut Store, low: i32, high: i32) -> Fallible<Value> {
     Ok(store.finish_sorted_set(start))
 }
 
-pub fn create_power_set(store: &mut Store, set: Value) -> Fallible<Value> {
-    let length = store.get_elements(set)?.len();
-    let size = check_size(1usize.checked_shl(length as u32))?;
+pub fn create_power_set(store: &mut Store, set: Value, stop: &AtomicBool) -> Fallible<Value> {
+    let elements = store.get_elements(set)?.to_vec();
+    check_size(1usize.checked_shl(elements.len() as u32))?;
     let start = store.stack.len();
-    for mask in 0..size {
+    for subset in elements.into_iter().powerset() {
+        poll_stop(store, stop)?;
         let subset_start = store.stack.len();
-        for index in (0..length).filter(|index| mask >> index & 1 != 0) {
-            store.push_items(set, index..index + 1);
-        }
+        store.stack.extend(subset);
         let subset = store.finish_sorted_set(subset_start);
         store.stack.push(subset);
     }
-    Ok(store.finish_set(start))
+    Ok(store.finish_sorted_set(start))
 }
 
 /// Returns the functions on `domain` whose item at each index is an element of that factor.
-pub fn create_product(store: &mut Store, domain: Value, factors: &[Value]) -> Fallible<Value> {
+pub fn create_product(
+    store: &mut Store,
+    domain: Value,
+    factors: &[Value],
+    stop: &AtomicBool,
+) -> Fallible<Value> {
     let mut size = Some(1usize);
     for &factor in factors {
         let length = store.get_elements(factor)?.len();
@@ -159,6 +182,7 @@ pub fn create_product(store: &mut Store, domain: Value, factors: &[Value]) -> Fa
     }
     let start = store.stack.len();
     for mut number in 0..check_size(size)? {
+        poll_stop(store, stop)?;
         let function_start = store.stack.len();
         for &factor in factors.iter().rev() {
             let elements = store.get_items(factor);
@@ -211,4 +235,20 @@ pub fn update_set(store: &mut Store, set: Value, added: Value, removed: Value) -
         }
     }
     store.finish_sorted_set(start)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_stop_flag_ends_the_construction_of_a_set() {
+        let (store, stop) = (&mut Store::default(), &AtomicBool::new(true));
+        let set = store.get_index_set(3);
+        assert_eq!(create_power_set(store, set, stop), Err(Fault::Stopped));
+        assert_eq!(
+            create_product(store, set, &[set; 3], stop),
+            Err(Fault::Stopped)
+        );
+    }
 }

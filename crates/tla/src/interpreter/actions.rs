@@ -114,9 +114,9 @@ fn solve_builtin(
         {
             let mut values = evaluate_set(right, environment)?;
             if builtin == Builtin::SubsetEq {
-                let symbols = &environment.evaluator.specification.symbols;
-                let subsets =
-                    crate::apply_builtin(Builtin::PowerSet, &[Value::Set(values)], symbols)?;
+                let subsets = environment
+                    .evaluator
+                    .apply_builtin(Builtin::PowerSet, &[Value::Set(values)])?;
                 values = subsets.expect_set()?.clone();
             }
             test_any(values.iter(), |it| {

@@ -1,7 +1,6 @@
 //! The state of one evaluation: limits, identifiers and the caching of lazy values.
 
 use std::cell::Cell;
-use std::sync::atomic::Ordering;
 
 use super::Interpreter;
 use super::environment::{
@@ -12,7 +11,7 @@ use crate::limits::{RECURSION_LIMIT, grow_stack};
 use crate::source::is_builtin_source;
 use crate::{
     Builtin, Diagnostic, ErrorKind, Expr, ExprKind, Level, Result, Span, Specification, Value,
-    VariableId,
+    VariableId, apply_builtin, check_stop,
 };
 
 /// The levels of evaluation between two checks of the remaining stack.
@@ -65,6 +64,15 @@ impl<'a> Evaluator<'a> {
         }
     }
 
+    pub fn apply_builtin(&self, builtin: Builtin, operands: &[Value]) -> Result<Value> {
+        apply_builtin(
+            builtin,
+            operands,
+            &self.specification.symbols,
+            &self.interpreter.stop,
+        )
+    }
+
     /// Runs `body` one level deeper, and gives `span` to an error that has none.
     pub fn run_nested<T>(&self, span: Span, body: impl FnOnce() -> Result<T>) -> Result<T> {
         let depth = self.depth.get();
@@ -73,9 +81,7 @@ impl<'a> Evaluator<'a> {
                 format!("evaluation exceeds the limit of {RECURSION_LIMIT} nested levels");
             return Err(Diagnostic::create(ErrorKind::Exhausted, span, message));
         }
-        if self.interpreter.stop.load(Ordering::Relaxed) {
-            return Err(Diagnostic::create(ErrorKind::Exhausted, span, "stopped"));
-        }
+        check_stop(&self.interpreter.stop)?;
         self.depth.set(depth + 1);
         self.step_count.update(|count| count + 1);
         let result = match depth % STACK_CHECK_INTERVAL {

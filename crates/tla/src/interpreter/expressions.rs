@@ -13,7 +13,7 @@ use super::functions::apply_lazily;
 use super::sets::{contains_all, contains_value, is_finite_set, select_elements};
 use super::text::{evaluate_message, format_expression, print_message};
 use crate::{
-    Builtin, Diagnostic, ErrorKind, Expr, ExprKind, Result, Symbol, Update, Value, apply_builtin,
+    Builtin, Diagnostic, ErrorKind, Expr, ExprKind, Result, Symbol, Update, Value, collect_set,
     find_element, list_combinations, test_equality,
 };
 
@@ -47,11 +47,10 @@ pub fn evaluate(expression: &Expr, environment: Environment) -> Result<Value> {
                 .map(|it| it.expect_set().cloned())
                 .try_collect()?;
             let records = list_combinations(&sets)?;
-            Ok(Value::Set(
-                records
-                    .map(|it| Value::create_function(keys.clone(), it))
-                    .collect(),
-            ))
+            collect_set(
+                records.map(|it| Value::create_function(keys.clone(), it)),
+                &environment.evaluator.interpreter.stop,
+            )
         }
         ExprKind::Except(function, updates) => (updates.iter())
             .try_fold(evaluate(function, environment)?, |function, update| {
@@ -312,16 +311,13 @@ fn evaluate_builtin(
             return Err(Diagnostic::unsupported(None, feature.as_str()));
         }
         (_, [left, right]) => {
-            let symbols = &environment.evaluator.specification.symbols;
-            return apply_builtin(builtin, &[get_value(left)?, get_value(right)?], symbols);
+            return environment
+                .evaluator
+                .apply_builtin(builtin, &[get_value(left)?, get_value(right)?]);
         }
         _ => {
             let values: Vec<_> = operands.iter().map(get_value).try_collect()?;
-            return apply_builtin(
-                builtin,
-                &values,
-                &environment.evaluator.specification.symbols,
-            );
+            return environment.evaluator.apply_builtin(builtin, &values);
         }
     }))
 }

@@ -7,7 +7,7 @@ use super::evaluator::Environment;
 use super::expressions::evaluate;
 use super::sets::enter_selection;
 use crate::source::is_builtin_source;
-use crate::{Builtin, ErrorKind, Expr, ExprKind, Result, Value, abbreviate_text, format_interval};
+use crate::{Builtin, ErrorKind, Expr, ExprKind, Result, Value, abbreviate_text, format_value};
 
 const MAX_LINE_COUNT: usize = 200;
 const MAX_LINE_CHARACTERS: usize = 2000;
@@ -36,11 +36,10 @@ pub fn format_expression(expression: &Expr, environment: Environment) -> Result<
             let items = items.iter().map(|it| format_expression(it, environment));
             items.process_results(|mut items| format!("<<{}>>", items.join(", ")))
         }
-        ExprKind::Builtin(builtin, _) => Ok(format_interval(
-            *builtin,
-            &evaluate(expression, environment)?,
-        )),
-        _ => Ok(evaluate(expression, environment)?.to_string()),
+        ExprKind::Builtin(builtin, _) => {
+            format_value(Some(*builtin), &evaluate(expression, environment)?)
+        }
+        _ => format_value(None, &evaluate(expression, environment)?),
     }
 }
 

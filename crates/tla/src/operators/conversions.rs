@@ -3,7 +3,7 @@
 use std::fmt::{self, Display, Write};
 use std::sync::Arc;
 
-use crate::{Builtin, Diagnostic, Result, Value};
+use crate::{Builtin, Diagnostic, Result, TREE_SIZE_LIMIT, Value};
 
 /// Characters of a value that an error message shows.
 const VALUE_CHARACTERS: usize = 120;
@@ -26,13 +26,18 @@ impl Write for BoundedWriter {
 
 /// Formats the first `max_length` characters of `item`, whose whole text may be huge.
 pub fn abbreviate_text(item: impl Display, max_length: usize) -> String {
+    format_bounded(item, max_length).unwrap_or_else(|prefix| prefix + "...")
+}
+
+/// Fails with the first `max_length` characters if `item` has more.
+fn format_bounded(item: impl Display, max_length: usize) -> std::result::Result<String, String> {
     let mut writer = BoundedWriter {
         text: String::new(),
         free_count: max_length,
     };
     match write!(writer, "{item}") {
-        Ok(()) => writer.text,
-        Err(_) => writer.text + "...",
+        Ok(()) => Ok(writer.text),
+        Err(_) => Err(writer.text),
     }
 }
 
@@ -83,13 +88,16 @@ impl Value {
 }
 
 /// Returns the text of `value`, the result of `builtin`, which is `a..b` where TLC has an interval.
-pub fn format_interval(builtin: Builtin, value: &Value) -> String {
+pub fn format_value(builtin: Option<Builtin>, value: &Value) -> Result<String> {
     if let Value::Set(elements) = value
         && let (Some(Value::Int(low)), Some(Value::Int(high))) = (elements.first(), elements.last())
-        && (builtin == Builtin::Range
-            || builtin == Builtin::Domain && (*low, *high as usize) == (1, elements.len()))
+        && (builtin == Some(Builtin::Range)
+            || builtin == Some(Builtin::Domain) && (*low, *high as usize) == (1, elements.len()))
     {
-        return format!("{low}..{high}");
+        return Ok(format!("{low}..{high}"));
     }
-    value.to_string()
+    format_bounded(value, TREE_SIZE_LIMIT).map_err(|_| {
+        let feature = format!("ToString of more than {TREE_SIZE_LIMIT} characters");
+        Diagnostic::unsupported(None, feature)
+    })
 }

@@ -5,13 +5,14 @@ mod conversions;
 mod sequences;
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use itertools::Itertools;
 
 pub use self::comparison::*;
-pub use self::conversions::{abbreviate_text, format_interval};
+pub use self::conversions::{abbreviate_text, format_value};
 use self::sequences::{apply_sequence_operator, apply_string_operator};
-use crate::{Builtin, Diagnostic, Result, SET_SIZE_LIMIT, SymbolTable, Value};
+use crate::{Builtin, Diagnostic, ErrorKind, Result, SET_SIZE_LIMIT, SymbolTable, Value};
 
 /// Refuses to enumerate a set of `size` elements if that exceeds the limit.
 pub fn check_set_size(size: f64) -> Result<()> {
@@ -33,8 +34,30 @@ pub fn list_combinations(sets: &[Arc<[Value]>]) -> Result<impl Iterator<Item = V
         .multi_cartesian_product())
 }
 
+/// Fails once `stop` is set.
+pub(crate) fn check_stop(stop: &AtomicBool) -> Result<()> {
+    match stop.load(Ordering::Relaxed) {
+        true => Err(Diagnostic::create(ErrorKind::Exhausted, None, "stopped")),
+        false => Ok(()),
+    }
+}
+
+/// Returns the set of `elements`, which are ascending, unless `stop` is set meanwhile.
+pub(crate) fn collect_set(
+    elements: impl Iterator<Item = Value>,
+    stop: &AtomicBool,
+) -> Result<Value> {
+    let elements = elements.map(|element| check_stop(stop).map(|()| element));
+    Ok(Value::Set(elements.try_collect()?))
+}
+
 /// Applies any `builtin` that evaluates all of its operands to values and has no operator argument.
-pub fn apply_builtin(builtin: Builtin, operands: &[Value], symbols: &SymbolTable) -> Result<Value> {
+pub fn apply_builtin(
+    builtin: Builtin,
+    operands: &[Value],
+    symbols: &SymbolTable,
+    stop: &AtomicBool,
+) -> Result<Value> {
     use Builtin::*;
     let get_set = |index: usize| operands[index].expect_set();
     Ok(match (builtin, operands) {
@@ -47,7 +70,7 @@ pub fn apply_builtin(builtin: Builtin, operands: &[Value], symbols: &SymbolTable
         (PowerSet, _) => {
             check_set_size((get_set(0)?.len() as f64).exp2())?;
             let subsets = get_set(0)?.iter().cloned().powerset();
-            Value::Set(subsets.map(|it| Value::Set(it.into())).collect())
+            collect_set(subsets.map(|it| Value::Set(it.into())), stop)?
         }
         (BigUnion, _) => {
             let sets: Vec<_> = get_set(0)?.iter().map(Value::expect_set).try_collect()?;
@@ -57,31 +80,28 @@ pub fn apply_builtin(builtin: Builtin, operands: &[Value], symbols: &SymbolTable
             let sets: Vec<_> = (0..operands.len())
                 .map(|it| get_set(it).cloned())
                 .try_collect()?;
-            Value::Set(
-                list_combinations(&sets)?
-                    .map(|it| Value::Tuple(it.into()))
-                    .collect(),
-            )
+            collect_set(
+                list_combinations(&sets)?.map(|it| Value::Tuple(it.into())),
+                stop,
+            )?
         }
         (FunctionSet, _) => {
             let keys = get_set(0)?;
             let sets = vec![get_set(1)?.clone(); keys.len()];
             let functions = list_combinations(&sets)?;
-            Value::Set(
-                functions
-                    .map(|it| Value::create_function(keys.clone(), it))
-                    .collect(),
-            )
+            collect_set(
+                functions.map(|it| Value::create_function(keys.clone(), it)),
+                stop,
+            )?
         }
         (Permutations, _) => {
             let keys = get_set(0)?;
             check_set_size((1..=keys.len()).map(|factor| factor as f64).product())?;
             let images = keys.iter().cloned().permutations(keys.len());
-            Value::Set(
-                images
-                    .map(|it| Value::create_function(keys.clone(), it))
-                    .collect(),
-            )
+            collect_set(
+                images.map(|it| Value::create_function(keys.clone(), it)),
+                stop,
+            )?
         }
         (Range, [low, high]) => {
             let (low, high) = (low.expect_int()?, high.expect_int()?);

@@ -16,7 +16,7 @@ mod portable;
 mod processor;
 mod rows;
 mod sample;
-mod slots;
+pub mod slots;
 mod table;
 mod terms;
 

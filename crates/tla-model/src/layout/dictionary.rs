@@ -4,11 +4,11 @@ use std::cmp::Ordering;
 use std::hash::BuildHasher;
 
 use fleetcheck_flat::prefetch_element;
-use rustc_hash::{FxBuildHasher, FxHashMap};
+use rustc_hash::FxBuildHasher;
 
 use super::bit_stream::Encoding;
 use super::format::Formats;
-use crate::tables::MaskedTable;
+use crate::hash_index::{HashIndex, spread_hash};
 use crate::value::{Store, Value};
 
 /// The codes below `size` are part of the layout. The others are local to one thread: they cache
@@ -18,22 +18,29 @@ pub struct Dictionary {
     pub size: u32,
     pub(super) format: usize,
     values: Vec<Value>,
-    codes: FxHashMap<Value, u32>,
+    /// Of `values`. Equal hashes imply equal values.
+    codes: HashIndex,
     /// By local code, from `size`.
     encodings: Vec<Encoding>,
-    /// From the hash of an encoding to its code, plus 1. The tag counts the encodings with that hash.
-    encoding_codes: MaskedTable,
+    encoding_index: HashIndex,
+}
+
+#[inline(always)]
+fn hash_encoding(bytes: &[u8]) -> u64 {
+    spread_hash(FxBuildHasher.hash_one(bytes) as u32)
 }
 
 impl Dictionary {
     pub(super) fn new(values: Vec<Value>, format: usize) -> Self {
+        let mut codes = HashIndex::default();
+        (values.iter()).for_each(|value| codes.push_entry(spread_hash(value.0)));
         Self {
             size: values.len() as u32,
             format,
-            codes: values.iter().copied().zip(0..).collect(),
+            codes,
             values,
             encodings: Vec::new(),
-            encoding_codes: MaskedTable::new(&[u64::MAX]),
+            encoding_index: HashIndex::default(),
         }
     }
 
@@ -49,7 +56,7 @@ impl Dictionary {
 
     #[inline]
     pub fn find_code(&self, value: Value) -> Option<u32> {
-        self.codes.get(&value).copied()
+        self.codes.find_entry(spread_hash(value.0), |_| true)
     }
 
     /// Returns the encoding of a local code.
@@ -77,7 +84,7 @@ impl Dictionary {
     }
 
     pub fn count_bytes(&self) -> usize {
-        self.encodings.len() * 96
+        self.encodings.len() * 48 + self.encoding_index.count_bytes()
     }
 
     /// Returns the code of a value that has none yet, unless it is too large to encode.
@@ -93,31 +100,19 @@ impl Dictionary {
         ))
     }
 
-    /// Returns the local code of an encoding, or else the first free tag of its hash.
-    #[inline]
-    fn find_encoding(&self, bytes: &[u8]) -> Result<u32, u32> {
-        let (hash, mut tag) = (FxBuildHasher.hash_one(bytes), 0);
-        loop {
-            let code = (self.encoding_codes.find_value(tag, &[hash]).checked_sub(1)).ok_or(tag)?;
-            if self.get_encoding(code) == bytes {
-                return Ok(code);
-            }
-            tag += 1;
-        }
-    }
-
     /// Returns the hash of an encoding, and prefetches what `guess_code` reads.
     #[inline(always)]
     pub(super) fn prefetch_bytes(&self, bytes: &[u8]) -> u64 {
-        let hash = FxBuildHasher.hash_one(bytes);
-        self.encoding_codes.prefetch_bucket(0, &[hash]);
+        let hash = hash_encoding(bytes);
+        self.encoding_index.prefetch_slot(hash);
         hash
     }
 
     /// Returns the probable code of the encoding with `hash`, and prefetches what `has_encoding` reads.
     #[inline(always)]
     pub(super) fn guess_code(&self, hash: u64) -> u32 {
-        let code = self.encoding_codes.find_value(0, &[hash]).wrapping_sub(1);
+        let code = (self.encoding_index.find_entry(hash, |_| true))
+            .map_or(u32::MAX, |index| self.size + index);
         self.prefetch_encoding(code);
         code
     }
@@ -136,9 +131,13 @@ impl Dictionary {
         store: &mut Store,
         bytes: &[u8],
     ) -> u32 {
-        match self.find_encoding(bytes) {
-            Ok(code) => code,
-            Err(_) => self.add_entry(
+        let is_match = |index| self.has_encoding(self.size + index, bytes);
+        match self
+            .encoding_index
+            .find_entry(hash_encoding(bytes), is_match)
+        {
+            Some(index) => self.size + index,
+            None => self.add_entry(
                 formats.decode_value(store, self.format, bytes),
                 bytes.into(),
             ),
@@ -148,11 +147,8 @@ impl Dictionary {
     fn add_entry(&mut self, value: Value, encoding: Encoding) -> u32 {
         let code = self.values.len() as u32;
         self.values.push(value);
-        self.codes.insert(value, code);
-        let tag = self
-            .find_encoding(&encoding)
-            .expect_err("the encoding is new");
-        (self.encoding_codes).insert_value(tag, &[FxBuildHasher.hash_one(&encoding[..])], code + 1);
+        self.codes.push_entry(spread_hash(value.0));
+        self.encoding_index.push_entry(hash_encoding(&encoding));
         self.encodings.push(encoding);
         code
     }

@@ -118,13 +118,11 @@ pub struct TaskTables {
     groups: Groups,
     /// The items that the last groups have reached.
     reached: Firings,
-    /// Those of a group before its inner groups are looked up.
-    previous: Vec<Firing>,
+    /// A buffer for the lookups of inner groups.
+    guesses: Vec<(Firing, u32)>,
     /// The rows in which the tables do not decide the current group.
     undecided_rows: Vec<u32>,
     lookups: Lookups,
-    /// The keys, and then the guessed values, of the groups in `previous`.
-    keys: Vec<u64>,
     /// The rows of all batches so far.
     row_count: u64,
 }
@@ -153,10 +151,9 @@ impl TaskTables {
         Self {
             groups: Groups::new(tasks, kind),
             reached: Firings::default(),
-            previous: Vec::new(),
+            guesses: Vec::new(),
             undecided_rows: Vec::new(),
             lookups: Lookups::default(),
-            keys: Vec::new(),
             row_count: 0,
         }
     }
@@ -168,7 +165,7 @@ impl TaskTables {
     pub fn count_bytes(&self) -> usize {
         self.groups.count_bytes()
             + self.reached.count_bytes()
-            + 8 * (self.previous.capacity() + self.keys.len())
+            + size_of_val(&self.guesses[..])
             + self.lookups.count_bytes()
     }
 
@@ -333,34 +330,17 @@ impl TaskTables {
         batch: Batch,
     ) -> Result<bool, Halt> {
         let (reached, groups) = (&mut self.reached, &mut self.groups);
-        reached.get_slice()[start..].clone_into(&mut self.previous);
+        let guesses =
+            groups.guess_inner_values(&reached.get_slice()[start..], batch, &mut self.guesses);
         reached.truncate(start);
-        let keys = reserve_buffer(&mut self.keys, self.previous.len());
-        for (key, firing) in keys.iter_mut().zip(&self.previous) {
-            if let Some(id) = firing.item.get_group() {
-                *key = groups[id]
-                    .table
-                    .prefetch_bucket(0, batch.get_row(firing.row));
-            }
-        }
-        // A miss can change the mask of a table, so all keys are used before the first one.
-        for (key, firing) in keys.iter_mut().zip(&self.previous) {
-            if let Some(id) = firing.item.get_group() {
-                *key = (groups[id]
-                    .table
-                    .guess_value(batch.get_row(firing.row), *key))
-                .into();
-            }
-        }
         let mut has_groups = false;
-        for (&value, &Firing { row, item }) in keys.iter().zip(&self.previous) {
+        for &(Firing { row, item }, value) in guesses {
             let Some(id) = item.get_group() else {
                 reached.push(row, item);
                 continue;
             };
-            groups[id].lookup_count += 1;
             has_groups |= if value != 0 {
-                groups.item_lists.append_items(value as u32, row, reached)
+                groups.item_lists.append_items(value, row, reached)
             } else {
                 let result = groups.find_items(id, context, batch, row, reached);
                 record_result(result, row, &mut self.undecided_rows)?

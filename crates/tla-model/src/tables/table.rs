@@ -17,7 +17,7 @@ const MAX_CACHED_WORD_COUNT: usize = 1 << 11;
 const MIN_COLUMN_LENGTH: usize = 6;
 
 /// Some bits of a row that belong to the key.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Default)]
 struct Part {
     mask: u64,
     word: u32,
@@ -153,6 +153,8 @@ fn transpose_rows(batch: Batch, row_count: usize, columns: &mut [u64]) {
 #[derive(Clone)]
 pub struct MaskedTable {
     parts: Vec<Part>,
+    /// Those of a folded key with few parts, so that no branch depends on their number.
+    padded_parts: Option<[Part; 4]>,
     /// A key is *folded* into one word if it fits, which saves cache misses. Otherwise it has one
     /// word per part.
     key_length: usize,
@@ -184,7 +186,10 @@ impl MaskedTable {
             },
             |parts| (1, parts),
         );
+        let get_part = |index| parts.get(index).copied().unwrap_or_default();
         let mut table = Self {
+            padded_parts: (key_length == 1 && parts.len() <= 4)
+                .then(|| std::array::from_fn(get_part)),
             parts,
             key_length,
             buckets: Vec::new(),
@@ -238,23 +243,19 @@ impl MaskedTable {
         (self.parts.iter()).any(|part| mask[part.word as usize] & part.mask != 0)
     }
 
-    /// Starts loading the first buckets of `tag` and `row`. Returns the key for `guess_value`.
+    /// Like `find_value` in a table without tags, but may return 0 unless the entry is in one of its
+    /// first two buckets. That needs no branch on loaded data.
     #[inline(always)]
-    pub fn prefetch_bucket(&self, tag: u32, row: &[u64]) -> u64 {
-        let key = fold_key(&self.parts, row);
-        prefetch_element(&self.buckets, 2 * self.find_home(tag, [key].into_iter()));
-        key
-    }
-
-    /// Like `find_value` in a table without tags, but returns 0 unless the entry is in one of its first
-    /// two buckets. That needs no branch on loaded data. `key` is the result of `prefetch_bucket`.
-    #[inline(always)]
-    pub fn guess_value(&self, row: &[u64], key: u64) -> u32 {
-        let index = self.find_home(0, [key].into_iter()) / 2;
-        match self.key_length {
-            1 => search_pair(&self.buckets.as_chunks().0[index], None, key),
-            _ => self.find_value(0, row),
-        }
+    pub fn guess_value(&self, row: &[u64]) -> u32 {
+        let Some(parts) = &self.padded_parts else {
+            return self.find_value(0, row);
+        };
+        let key = fold_key(parts, row);
+        search_pair(
+            &self.buckets.as_chunks().0[self.find_home(0, [key].into_iter()) / 2],
+            None,
+            key,
+        )
     }
 
     /// Overwrites the start of `lookups.values` with the result of `guess_value` in each row of `batch`.

@@ -62,7 +62,13 @@ impl Strategies {
         let memory_limit = storage.budget.get_available_bytes() / 6 * share;
         let memory_limit =
             (self.compiled.problem.hooks.get_set_memory_limit()).unwrap_or(memory_limit);
-        let space = LayeredSpace::new(&compiled, &model, &plan, strategy.order, memory_limit);
+        let space = LayeredSpace::new(
+            &compiled,
+            &model,
+            &plan,
+            strategy.order,
+            (&storage.budget.lease, memory_limit),
+        );
         let saved_shards = std::mem::take(saved_shards);
         Ok(Box::new(ShardExecutor::new(
             space,

@@ -49,6 +49,8 @@ const DESCENT_SHARE: f64 = 0.1;
 const SIFTING_SHARE: f64 = 0.15;
 /// With less work, a plan is fitted to a few cores, and is often worse on the others.
 const DESCENT_WORK_RANGE: (u64, u64) = (2_000_000, 20_000_000);
+/// The memory of one thread for the least of that work.
+pub const MIN_REFINEMENT_BYTES: u64 = 2 * BYTES_PER_WORK * DESCENT_WORK_RANGE.0;
 
 pub type Trials = Vec<(Submodel, Measurement)>;
 

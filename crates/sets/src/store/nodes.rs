@@ -9,13 +9,14 @@ use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 
 use parking_lot::Mutex;
-use rustc_hash::FxHashSet;
 
 use super::{UniqueTable, mix_bits};
 use crate::SetError;
 
 const CHUNK_BITS: u32 = 16;
 const CHUNK_WORDS: u32 = 1 << CHUNK_BITS;
+/// Shorter gaps between live nodes stay unused.
+const MIN_SPAN_LENGTH: usize = 16;
 const MAX_CHUNK_COUNT: u64 = (1 << (32 - CHUNK_BITS)) - 1;
 
 /// A set of values of the layers from some layer down. Equal ids denote equal sets.
@@ -116,6 +117,13 @@ struct FreeSpace {
     chunks: Vec<usize>,
 }
 
+impl FreeSpace {
+    fn add_span(&mut self, span: Span) {
+        self.spans
+            .extend((span.len() >= MIN_SPAN_LENGTH).then_some(span));
+    }
+}
+
 pub struct NodeStore {
     /// An id is the index of a chunk and an offset. A node that exceeds a chunk gets a larger one.
     chunks: Box<[OnceLock<Box<[AtomicU64]>>]>,
@@ -211,32 +219,38 @@ impl NodeStore {
         self.used_word_count.load(Relaxed) * (8 + UniqueTable::ENTRY_BYTES / 6)
     }
 
-    /// Lists the nodes that `roots` reach.
-    pub fn list_nodes(&self, roots: impl IntoIterator<Item = SetId>) -> Vec<SetId> {
-        let mut seen = FxHashSet::default();
-        let mut is_new = |node: &SetId| node.is_node() && seen.insert(*node);
-        let mut nodes = Vec::from_iter(roots.into_iter().filter(&mut is_new));
-        let mut index = 0;
-        while let Some(&node) = nodes.get(index) {
-            nodes.extend((self.get_edges(node).map(|edge| edge.1)).filter(&mut is_new));
-            index += 1;
+    /// Returns for each chunk a bit set of the offsets of the nodes that `roots` reach. It is empty
+    /// if there are none.
+    fn mark_nodes(&self, roots: impl IntoIterator<Item = SetId>) -> Vec<Vec<u64>> {
+        let mut marks = vec![Vec::new(); self.chunks.len()];
+        let mut mark_node = |node: &SetId| {
+            let (bits, offset) = (
+                &mut marks[(node.0 >> CHUNK_BITS) as usize],
+                node.0 % CHUNK_WORDS,
+            );
+            bits.resize(CHUNK_WORDS as usize / 64, 0);
+            let (word, mask) = (&mut bits[offset as usize / 64], 1 << (offset % 64));
+            std::mem::replace(word, *word | mask) & mask == 0
+        };
+        let mut is_new = |node: &SetId| node.is_node() && mark_node(node);
+        let mut pending = Vec::from_iter(roots.into_iter().filter(&mut is_new));
+        while let Some(node) = pending.pop() {
+            pending.extend((self.get_edges(node).map(|edge| edge.1)).filter(&mut is_new));
         }
-        nodes
+        marks
     }
 
     /// Frees every node that `roots` do not reach. The spans that threads hold become invalid.
     pub fn retain_nodes(&mut self, roots: impl IntoIterator<Item = SetId>) {
         self.unique = UniqueTable::new(self.unique.shards.len());
-        let mut nodes = self.list_nodes(roots);
-        nodes.sort_unstable();
+        let marks = self.mark_nodes(roots);
         let mut free_space = FreeSpace::default();
-        let mut is_used = vec![false; self.chunks.len()];
         let mut used_word_count = 0;
-        for nodes in nodes.chunk_by(|left, right| left.0 >> CHUNK_BITS == right.0 >> CHUNK_BITS) {
-            let chunk = nodes[0].0 >> CHUNK_BITS;
-            is_used[chunk as usize] = true;
+        for (bits, chunk) in marks.iter().zip(0..).filter(|(bits, _)| !bits.is_empty()) {
             let mut start = chunk << CHUNK_BITS;
-            for &node in nodes {
+            let offsets = (0..CHUNK_WORDS)
+                .filter(|offset| bits[*offset as usize / 64] >> (offset % 64) & 1 == 1);
+            for node in offsets.map(|offset| SetId(chunk << CHUNK_BITS | offset)) {
                 let edges = self.get_edges(node);
                 let hash = hash_edges(edges.map(|(label, child)| Edge::new(label, child)));
                 let Ok(_) = (self.unique).find_or_insert(
@@ -244,16 +258,15 @@ impl NodeStore {
                     |_| false,
                     || Ok::<_, std::convert::Infallible>(node.0),
                 );
-                free_space.spans.push(start..node.0);
+                free_space.add_span(start..node.0);
                 start = node.0 + edges.len() as u32 + 1;
                 used_word_count += edges.len() as u64 + 1;
             }
-            free_space.spans.push(start..(chunk + 1) << CHUNK_BITS);
+            free_space.add_span(start..(chunk + 1) << CHUNK_BITS);
         }
-        free_space.spans.retain(|span| span.len() >= 16);
         for chunk in (1..self.chunks.len())
             .rev()
-            .filter(|&chunk| !is_used[chunk])
+            .filter(|&chunk| marks[chunk].is_empty())
         {
             self.chunks[chunk].take();
             free_space.chunks.push(chunk);

@@ -20,11 +20,12 @@ use super::{CompiledProblem, StateSpace, Visit};
 use crate::error::{RoundResult, ensure};
 use crate::search::findings::{Findings, RankedState, Statistics};
 use crate::search::report::AuditReport;
-use crate::{SearchOrder, Tally};
+use crate::{MemoryLease, SearchOrder, Tally};
 
 pub struct LayeredSpace {
     compiled: Arc<CompiledProblem>,
     sets: Arc<SetSpace>,
+    lease: Arc<MemoryLease>,
     core_mask: Vec<u64>,
     order: SearchOrder,
     group_order: u128,
@@ -52,12 +53,13 @@ impl LayeredSpace {
         model: &Arc<SymbolicModel>,
         plan: &Plan,
         order: SearchOrder,
-        memory_limit: u64,
+        (lease, memory_limit): (&Arc<MemoryLease>, u64),
     ) -> Self {
         let stop = Arc::clone(&compiled.stop.flag);
         Self {
             compiled: Arc::clone(compiled),
             sets: Arc::new(SetSpace::new(Arc::clone(model), plan, memory_limit, stop)),
+            lease: Arc::clone(lease),
             core_mask: plan.get_core_mask(compiled.get_description()),
             order,
             group_order: model.get_group_order(),
@@ -265,7 +267,7 @@ impl StateSpace for LayeredSpace {
 
     fn prepare_level(&self, context: &mut Context, table: &mut CoreTable) -> RoundResult<bool> {
         while self.order == SearchOrder::Closure && table.close_next_core(&mut context.sets)? {
-            if self.sets.should_collect_garbage() {
+            if self.should_collect_garbage() {
                 return Ok(false);
             }
         }
@@ -390,7 +392,7 @@ impl StateSpace for LayeredSpace {
     }
 
     fn should_collect_garbage(&self) -> bool {
-        self.sets.should_collect_garbage()
+        self.sets.should_collect_garbage(self.lease.is_congested())
     }
 
     fn list_sets(&self, table: &CoreTable, sets: &mut Vec<SetId>) {

@@ -13,9 +13,14 @@ use crate::work::executor::Executor;
 use crate::work::member::ShardExecutor;
 use crate::{EngineError, Resources, Strategy};
 
+/// A thread on sets has uncharged memory: its caches, its pages in the allocator, and the copies of the
+/// sets that it spills. Where that matters, collecting garbage takes most of the time, on one thread.
+const MIN_SET_THREAD_BYTES: u64 = 40 << 20;
+
 pub struct Strategies {
     compiled: Arc<CompiledProblem>,
     capacity: Capacity,
+    set_thread_count: u64,
     storage: Storage,
 }
 
@@ -26,6 +31,11 @@ impl Strategies {
             capacity: Capacity {
                 thread_count: resources.thread_count as u32,
                 memory_limit: resources.memory_limit,
+            },
+            set_thread_count: match resources.memory_lease {
+                Some(_) => (resources.memory_limit / MIN_SET_THREAD_BYTES)
+                    .clamp(1, resources.thread_count as u64),
+                None => resources.thread_count as u64,
             },
             storage: storage.clone(),
         }
@@ -38,6 +48,10 @@ impl Strategies {
         saved_shards: &mut Vec<SavedShard>,
     ) -> Result<Box<dyn Executor>, EngineError> {
         let (storage, capacity) = (&self.storage.clone(), self.capacity);
+        storage.budget.set_thread_count(match strategy.plan {
+            None => capacity.thread_count.into(),
+            Some(_) => self.set_thread_count,
+        });
         if strategy.plan.is_none() {
             let (space, saved_shards) =
                 (FlatSpace::new(&self.compiled), std::mem::take(saved_shards));

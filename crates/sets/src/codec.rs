@@ -5,13 +5,24 @@
 //! Positions 0 and 1 are the empty and the unit set. All numbers are variable-length integers.
 
 use rustc_hash::FxHashMap;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use smallvec::SmallVec;
 
 use crate::operations::Scope;
 use crate::{SetContext, SetError, SetId, SetResult};
 
 const FIRST_NODE_POSITION: u32 = 2;
 
-type EncodedNode = Vec<(u32, u32)>;
+fn write_value(value: &(impl Serialize + ?Sized), bytes: &mut Vec<u8>) {
+    *bytes = postcard::to_extend(value, std::mem::take(bytes)).expect("a vector accepts all bytes");
+}
+
+fn read_value<T: DeserializeOwned>(bytes: &mut &[u8]) -> SetResult<T> {
+    let value;
+    (value, *bytes) = postcard::take_from_bytes(bytes).map_err(|_| SetError::Malformed)?;
+    Ok(value)
+}
 
 /// Writes the sets of one stream. It must not outlive a garbage collection.
 #[derive(Default)]
@@ -26,20 +37,17 @@ impl SetEncoder {
         set: SetId,
         bytes: &mut Vec<u8>,
     ) -> SetResult<()> {
-        let mut nodes = Vec::new();
+        let (previous_count, mut nodes) = (self.positions.len(), Vec::new());
         let root =
-            context.run_operation(|scope, _| Ok(self.list_new_nodes(scope, set, &mut nodes)))?;
-        postcard::to_io(&(nodes, root), bytes).expect("a vector accepts all bytes");
+            context.run_operation(|scope, _| Ok(self.write_new_nodes(scope, set, &mut nodes)))?;
+        write_value(&(self.positions.len() - previous_count), bytes);
+        bytes.extend(nodes);
+        write_value(&root, bytes);
         Ok(())
     }
 
     /// Returns the position of `set`.
-    fn list_new_nodes(
-        &mut self,
-        scope: &mut Scope,
-        set: SetId,
-        nodes: &mut Vec<EncodedNode>,
-    ) -> u32 {
+    fn write_new_nodes(&mut self, scope: &mut Scope, set: SetId, bytes: &mut Vec<u8>) -> u32 {
         if set.0 < FIRST_NODE_POSITION {
             return set.0;
         }
@@ -49,10 +57,10 @@ impl SetEncoder {
         let mut previous_label = 0;
         let edges = scope.get_edges(set).map(|(label, child)| {
             let increase = label - std::mem::replace(&mut previous_label, label);
-            (increase, self.list_new_nodes(scope, child, nodes))
+            (increase, self.write_new_nodes(scope, child, bytes))
         });
-        let edges = edges.collect();
-        nodes.push(edges);
+        let edges = SmallVec::<[(u32, u32); 16]>::from_iter(edges);
+        write_value(&edges[..], bytes);
         let position = FIRST_NODE_POSITION + self.positions.len() as u32;
         self.positions.insert(set, position);
         position
@@ -69,16 +77,17 @@ pub struct SetDecoder {
 impl SetDecoder {
     /// Reads one set from the start of `bytes`, which may hold anything, and advances past it.
     pub fn decode_set(&mut self, context: &mut SetContext, bytes: &mut &[u8]) -> SetResult {
-        let ((nodes, root), rest): ((Vec<EncodedNode>, u32), _) =
-            postcard::take_from_bytes(bytes).map_err(|_| SetError::Malformed)?;
-        *bytes = rest;
         context.run_operation(|scope, set_layer| {
-            for edges in nodes {
-                let node = self
-                    .decode_node(scope, &edges)
-                    .ok_or(SetError::Malformed)??;
+            let mut edges = Vec::new();
+            for _ in 0..read_value::<usize>(bytes)? {
+                edges.clear();
+                for _ in 0..read_value::<usize>(bytes)? {
+                    edges.push(read_value(bytes)?);
+                }
+                let node = (self.decode_node(scope, &edges)).ok_or(SetError::Malformed)??;
                 self.nodes.push(node);
             }
+            let root = read_value(bytes)?;
             match self.get_node(scope, root) {
                 _ if root == SetId::EMPTY.0 => Ok(SetId::EMPTY),
                 Some((node, layer)) if layer == set_layer => Ok(node),

@@ -41,10 +41,10 @@ pub struct MemoryBudget {
     pub lease: Arc<MemoryLease>,
     /// Replaces the available bytes in the decision to spill.
     spill_threshold: Option<u64>,
-    /// The memory limit, less what the threads need.
-    max_spill_threshold: u64,
+    memory_limit: u64,
     can_spill: bool,
-    thread_count: u64,
+    /// The threads of the current search.
+    thread_count: AtomicU64,
     /// Charges are rounded to 2 to this power, which keeps most updates away from the shared counter.
     granule_shift: u32,
     /// The workspace that all threads would need for shards of the size that was seen last.
@@ -65,14 +65,12 @@ impl MemoryBudget {
     pub fn new(resources: &Resources, spill_threshold: Option<u64>) -> Self {
         let create_lease = || Arc::new(MemoryLease::create_unmonitored(resources.memory_limit));
         let scale = spill_threshold.unwrap_or(resources.memory_limit);
-        let thread_bytes = THREAD_BYTES * resources.thread_count as u64;
         Self {
-            max_spill_threshold: resources.memory_limit
-                - thread_bytes.min(resources.memory_limit / 3 * 2),
+            memory_limit: resources.memory_limit,
             lease: resources.memory_lease.clone().unwrap_or_else(create_lease),
             spill_threshold,
             can_spill: resources.directory.is_some(),
-            thread_count: resources.thread_count as u64,
+            thread_count: AtomicU64::new(resources.thread_count as u64),
             granule_shift: (scale / GRANULE_DIVISOR)
                 .clamp(1, MAX_GRANULE_BYTES)
                 .ilog2(),
@@ -80,6 +78,14 @@ impl MemoryBudget {
             reserved_workspace_bytes: Mutex::new(0),
             workspace_released: Condvar::new(),
         }
+    }
+
+    pub fn get_thread_count(&self) -> u64 {
+        self.thread_count.load(Relaxed)
+    }
+
+    pub fn set_thread_count(&self, thread_count: u64) {
+        self.thread_count.store(thread_count, Relaxed);
     }
 
     pub fn get_available_bytes(&self) -> u64 {
@@ -93,8 +99,11 @@ impl MemoryBudget {
 
     /// Returns the bytes that shards and inboxes divide among themselves.
     fn get_spill_threshold(&self) -> u64 {
-        (self.spill_threshold)
-            .unwrap_or_else(|| self.get_available_bytes().min(self.max_spill_threshold))
+        let thread_bytes = (THREAD_BYTES * self.get_thread_count()).min(self.memory_limit / 3 * 2);
+        (self.spill_threshold).unwrap_or_else(|| {
+            self.get_available_bytes()
+                .min(self.memory_limit - thread_bytes)
+        })
     }
 
     pub fn get_block_bytes(&self) -> u64 {
@@ -128,7 +137,7 @@ impl MemoryBudget {
     pub fn reserve_workspace(self: &Arc<Self>, mut bytes: u64) -> Option<Workspace> {
         bytes += (BUFFER_FACTOR * bytes).min(MAX_BUFFER_BYTES);
         bytes = bytes >> self.granule_shift << self.granule_shift;
-        let expected_bytes = bytes * self.thread_count;
+        let expected_bytes = bytes * self.get_thread_count();
         if self.expected_workspace_bytes.load(Relaxed) != expected_bytes {
             self.expected_workspace_bytes.store(expected_bytes, Relaxed);
         }
@@ -163,7 +172,7 @@ impl MemoryTracker for MemoryBudget {
         let difference = round(bytes).wrapping_sub(round(previous_bytes));
         if difference != 0 {
             let charged_bytes = self.lease.charged_bytes.fetch_add(difference, Relaxed);
-            if charged_bytes * self.thread_count > MIN_HUGE_PAGE_USAGE {
+            if charged_bytes * self.get_thread_count() > MIN_HUGE_PAGE_USAGE {
                 self.lease.request_huge_pages();
             }
             self.lease.enforce_unmonitored_limit();
@@ -179,7 +188,7 @@ impl MemoryTracker for MemoryBudget {
     }
 
     fn get_thread_cache_limit(&self) -> u64 {
-        self.get_cache_limit() / self.thread_count
+        self.get_cache_limit() / self.get_thread_count()
     }
 
     fn should_spill(&self) -> bool {

@@ -69,7 +69,7 @@ impl<S: StateSpace> ShardExecutor<S> {
             numbers: LevelNumbers::default(),
             saved_shards,
             capacity,
-            threads: Threads::new(capacity.thread_count as usize),
+            threads: Threads::new(storage.budget.get_thread_count() as usize),
             shared_memory: MemoryAccount::new(&storage.budget),
             effort: Effort::default(),
             early_report: Report::default(),

@@ -97,7 +97,7 @@ pub struct LowerRequest {
     pub witness: Option<usize>,
     pub checks_liveness: bool,
     pub uses_symmetry: bool,
-    /// The model is for a search on sets. See [`Lowered::has_set_layout`].
+    /// The model is for a search on sets. See [`SetLayout`].
     pub is_for_sets: bool,
     /// The model has been lowered before, so its assumptions are known to hold.
     pub is_repeated: bool,
@@ -114,11 +114,21 @@ pub struct LowerRequest {
 pub struct Lowered {
     pub executable: Executable,
     pub encoding: Box<dyn Encoding>,
-    /// Sets need another layout, which [`LowerRequest::is_for_sets`] selects.
-    pub has_set_layout: bool,
+    pub set_layout: SetLayout,
     pub symmetry: LoweredSymmetry,
     /// Why some or all of the model's symmetry is not used.
     pub symmetry_off_reason: Option<String>,
+}
+
+/// Whether sets need another layout, which [`LowerRequest::is_for_sets`] selects.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum SetLayout {
+    /// They use this one, or cannot run.
+    None,
+    /// The samples seem to hold all of its values.
+    Sampled,
+    /// Its values must be searched for.
+    Unsampled,
 }
 
 pub enum Executable {

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use fleetcheck_codegen::{CompiledModel, compile_program_until};
 use fleetcheck_engine::{Counterexample, DeadlockMode, Problem, Reduction, Space, ViolationKind};
 use fleetcheck_frontend::{
-    Encoding, Executable, LowerRequest, Lowered, LoweredSymmetry, SourceModel, StopFlag,
+    Encoding, Executable, LowerRequest, Lowered, LoweredSymmetry, SetLayout, SourceModel, StopFlag,
 };
 use fleetcheck_model::{FailureId, Model, Outcome, PropertyKind, Symmetry, Throttle};
 use fleetcheck_reduction::{GuardedStubbornSets, ScalarsetGroup, StubbornError};
@@ -19,8 +19,8 @@ pub struct Compiled {
     /// The same model, if it is native code.
     native: Option<Arc<CompiledModel>>,
     pub encoding: Box<dyn Encoding>,
-    /// See [`Lowered::has_set_layout`], and [`LowerRequest::is_for_sets`].
-    pub has_set_layout: bool,
+    pub set_layout: SetLayout,
+    /// See [`LowerRequest::is_for_sets`].
     pub is_for_sets: bool,
     reduction: Reduction,
     pub symmetry: Option<Arc<dyn Symmetry>>,
@@ -100,7 +100,7 @@ impl Compiled {
             model,
             native,
             encoding: lowered.encoding,
-            has_set_layout: lowered.has_set_layout,
+            set_layout: lowered.set_layout,
             is_for_sets: false,
             reduction: Reduction::None,
             symmetry,

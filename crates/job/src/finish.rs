@@ -3,7 +3,7 @@
 use std::sync::atomic::Ordering::Relaxed;
 
 use fleetcheck_engine::{Counterexample, Space, Summary, ViolationKind};
-use fleetcheck_frontend::{Notation, PrintedText};
+use fleetcheck_frontend::{Notation, PrintedText, SetLayout};
 use fleetcheck_model::Instance;
 use itertools::Either::{Left, Right};
 use itertools::Itertools;
@@ -27,7 +27,7 @@ impl Job {
             || self.violating_prefix.is_some()
             || self.model.get_source().has_postcondition();
         let is_on_sets = (summary.execution.as_ref()).is_some_and(|it| it.space == Space::Sets);
-        let result = match is_on_sets && self.compiled.has_set_layout {
+        let result = match is_on_sets && self.compiled.set_layout != SetLayout::None {
             true => {
                 (self.create_set_job(&self.stop, None)).and_then(|job| job.convert_summary(summary))
             }

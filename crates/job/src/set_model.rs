@@ -5,7 +5,7 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
 use fleetcheck_engine::SetModelFactory;
-use fleetcheck_frontend::StopFlag;
+use fleetcheck_frontend::{SetLayout, StopFlag};
 use fleetcheck_model::Throttle;
 
 use crate::compile::{Compiled, compile_model};
@@ -24,7 +24,7 @@ impl SetModelCache {
 impl Job {
     pub(crate) fn create_set_model_factory(&self) -> Option<SetModelFactory> {
         let adjustments = &self.spec.adjustments;
-        let is_usable = self.compiled.has_set_layout
+        let is_usable = self.compiled.set_layout != SetLayout::None
             && self.spec.options.tuning.space.is_none()
             && self.violating_prefix.is_none()
             && !adjustments.needs_flat_space;
@@ -35,6 +35,7 @@ impl Job {
                 let job = job.map_err(|error| error.to_string())?;
                 Ok((job.compiled.model.clone(), job.create_oracle()))
             }),
+            is_cheap: self.compiled.set_layout == SetLayout::Sampled,
             is_preferred: adjustments.set_layout_hint.is_some(),
         })
     }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use fleetcheck_frontend::{
     Encoding, Executable, LowerRequest, Lowered, LoweredSymmetry, Oracle, Outline, PrintedText,
-    SourceError, SourceModel, StopFlag, Value, Violation,
+    SetLayout, SourceError, SourceModel, StopFlag, Value, Violation,
 };
 use fleetcheck_model::{FailureId, Instance, multiply_checksums};
 use fleetcheck_tla::frontend::{CheckedSpecification, export_value};
@@ -107,7 +107,11 @@ impl SourceModel for TlaSource {
         }
         Ok(Lowered {
             executable: Executable::Model(lowered.get_model()),
-            has_set_layout: !request.is_for_sets && lowered.is_learnable(),
+            set_layout: match lowered.has_late_values {
+                _ if request.is_for_sets || !lowered.is_learnable => SetLayout::None,
+                false => SetLayout::Sampled,
+                true => SetLayout::Unsampled,
+            },
             encoding: Box::new(TlaEncoding {
                 checked: checked.clone(),
                 lowered,

@@ -113,7 +113,7 @@ impl MemberPlanner {
         }
         Ok(match preparation.get_outcome() {
             // Probes learn about as much as the first version has.
-            Some(Ok(prepared)) => preparation.get_spent_time() + prepared.learning_time <= budget,
+            Some(Ok(prepared)) => prepared.learning_time < budget,
             outcome => outcome.is_some(),
         })
     }

@@ -15,13 +15,16 @@ use super::report::Merge;
 use crate::error::Interruption;
 use crate::{EngineError, Hook, Problem, Reduction, SearchOrder, Strategy};
 
-/// A separate model for sets is prepared once the flat search has this many states, or this age.
-const MIN_TRIAL_STATE_COUNT: u128 = 50_000;
+/// A separate model for sets is prepared once the flat search has this age, or this many states. A
+/// model that is not [cheap](crate::SetModelFactory::is_cheap) needs the second number.
 const MIN_TRIAL_SECONDS: f64 = 2.0;
+const MIN_TRIAL_STATE_COUNTS: [u128; 2] = [20_000, 100_000];
 /// That and the first planning round may delay the flat search by these shares of its age, and of
 /// the time that it is expected to need still.
 const TRIAL_AGE_SHARE: f64 = 0.1;
 const TRIAL_REMAINDER_SHARE: f64 = 0.25;
+/// That expectation counts at most this much for a state, since sets gain little on few costly states.
+const MAX_SECONDS_PER_STATE: f64 = 3e-6;
 /// The age of the search grows by this factor before a postponed round is repeated.
 const POSTPONEMENT_FACTOR: f64 = 1.15;
 
@@ -288,8 +291,10 @@ impl PlanningSchedule {
     /// Returns the time by which that model and its first planning may delay the search.
     pub fn compute_trial_budget(&self, ledger: &Ledger, problem: &Problem) -> Option<Duration> {
         self.is_trial_due(ledger, problem).then(|| {
-            let share = TRIAL_AGE_SHARE + TRIAL_REMAINDER_SHARE * estimate_growth(ledger);
-            Duration::from_micros(ledger.elapsed_micros).mul_f64(share)
+            let age = ledger.elapsed_micros as f64 / 1e6;
+            let max_age = MAX_SECONDS_PER_STATE * ledger.total.count as f64;
+            let remainder = estimate_growth(ledger) * age.min(max_age);
+            Duration::from_secs_f64(TRIAL_AGE_SHARE * age + TRIAL_REMAINDER_SHARE * remainder)
         })
     }
 
@@ -303,7 +308,9 @@ impl PlanningSchedule {
         problem: &Problem,
     ) -> Decision {
         let age = ledger.elapsed_micros as f64 / 1e6;
-        let is_early = ledger.total.count < MIN_TRIAL_STATE_COUNT && age < MIN_TRIAL_SECONDS
+        let is_cheap = problem.set_model.as_ref().is_some_and(|it| it.is_cheap);
+        let is_early = ledger.total.count < MIN_TRIAL_STATE_COUNTS[usize::from(!is_cheap)]
+            && age < MIN_TRIAL_SECONDS
             || age < POSTPONEMENT_FACTOR * self.postponed_seconds;
         if !problem.may_use_sets()
             || self.has_large_trees

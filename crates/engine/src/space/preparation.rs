@@ -68,10 +68,6 @@ impl SetPreparation {
     pub fn get_outcome(&self) -> Option<&Result<Prepared, String>> {
         self.shared.outcome.get()
     }
-
-    pub fn get_spent_time(&self) -> Duration {
-        self.shared.throttle.get_spent_time()
-    }
 }
 
 impl Drop for SetPreparation {

@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use fleetcheck_frontend::{
     Declaration, Executable, Location, LowerRequest, Lowered, LoweredSymmetry, Notation, Oracle,
-    Outline, Parameter, SourceError, SourceModel, Sources, StopFlag,
+    Outline, Parameter, SetLayout, SourceError, SourceModel, Sources, StopFlag,
 };
 use fleetcheck_model::DeadlockMode;
 use fleetcheck_model::ir::Program;
@@ -91,7 +91,7 @@ impl SourceModel for MurphiModel {
             format!("{}: {reason}", format_scalarset(model, scalarset))
         });
         Ok(Lowered {
-            has_set_layout: false,
+            set_layout: SetLayout::None,
             executable: Executable::Program(program.into()),
             encoding: Box::new(StateEncoding(self.schema.clone())),
             symmetry,

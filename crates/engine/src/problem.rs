@@ -51,10 +51,8 @@ type CreateSetModel = dyn Fn(&Arc<AtomicBool>, &Arc<Throttle>) -> SetModelResult
 pub struct SetModelFactory {
     /// Takes a stop flag. Its result depends on the problem alone.
     pub create_model: Arc<CreateSetModel>,
-    /// Samples suggest that the model has few values, so it is quick to create and likely to suit sets.
-    pub is_cheap: bool,
-    /// An earlier search of the run has moved to sets, so this one does not wait for evidence.
-    pub is_preferred: bool,
+    /// The states that the flat search finds first. With 0, it moves to sets without a trial.
+    pub min_state_count: u128,
 }
 
 /// What to search. Identical on every member.

@@ -76,7 +76,10 @@ impl Job {
         };
         if let Some(hint) = self.widen_layout(counterexample)? {
             match self.compiled.is_for_sets {
-                true => adjustments.set_layout_hint = Some(hint),
+                true => {
+                    adjustments.set_layout_hint = Some(hint);
+                    adjustments.set_state_count = Some(summary.states.count);
+                }
                 false => adjustments.layout_hint = Some(hint),
             }
             return self.request_restart(adjustments, "a value lies outside the state layout");

@@ -11,6 +11,14 @@ use fleetcheck_model::Throttle;
 use crate::compile::{Compiled, compile_model};
 use crate::{Job, JobError};
 
+/// The states that a flat search finds before it tries sets, by [`SetLayout`].
+const MIN_SAMPLED_STATE_COUNT: u128 = 20_000;
+const MIN_UNSAMPLED_STATE_COUNT: u128 = 100_000;
+/// If sets overflow with at least this many states, the next search moves to them at once. Otherwise
+/// it first finds this multiple of their states.
+const LARGE_STATE_COUNT: u128 = 1 << 20;
+const RETRY_FACTOR: u128 = 4;
+
 /// The model with the stop flag of its lowering, which makes it unusable once it is set.
 #[derive(Default)]
 pub(crate) struct SetModelCache(Mutex<Option<(Arc<Compiled>, StopFlag)>>);
@@ -35,8 +43,12 @@ impl Job {
                 let job = job.map_err(|error| error.to_string())?;
                 Ok((job.compiled.model.clone(), job.create_oracle()))
             }),
-            is_cheap: self.compiled.set_layout == SetLayout::Sampled,
-            is_preferred: adjustments.set_layout_hint.is_some(),
+            min_state_count: match (adjustments.set_state_count, self.compiled.set_layout) {
+                (Some(LARGE_STATE_COUNT..), _) => 0,
+                (Some(count), _) => RETRY_FACTOR * count.max(MIN_UNSAMPLED_STATE_COUNT),
+                (None, SetLayout::Sampled) => MIN_SAMPLED_STATE_COUNT,
+                (None, _) => MIN_UNSAMPLED_STATE_COUNT,
+            },
         })
     }
 

@@ -45,6 +45,9 @@ pub struct Adjustments {
     /// The same for the layout of a search on sets.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub set_layout_hint: Option<String>,
+    /// The states that the last search on sets had found when its layout overflowed.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub set_state_count: Option<u128>,
     /// Sets have found a counterexample that their layout selected, so the flat space finds it again.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub needs_flat_space: bool,

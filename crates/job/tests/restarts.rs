@@ -24,8 +24,8 @@ fn run_searches(config: &str, space: Option<Space>) -> (RunResult, usize) {
         name: "Late.cfg".into(),
         text: format!("INIT Init NEXT Next CHECK_DEADLOCK FALSE {config}"),
     });
-    // A hint makes the search move to sets at once. This one has no state.
-    spec.adjustments.set_layout_hint = Some(String::new());
+    // That makes the search move to sets at once.
+    spec.adjustments.set_state_count = Some(u64::MAX.into());
     spec.options.tuning.space = space;
     for search_count in 1.. {
         let job = prepare(&spec).unwrap();

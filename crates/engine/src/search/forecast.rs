@@ -18,6 +18,8 @@ const MAX_WINDOW_COUNT: usize = 100;
 /// levels, up to the maximum.
 const GROWTH_EXPONENT: i32 = 8;
 const MAX_GROWTH: f64 = 40.0;
+/// Growth is steady if it also shows between two windows of this many levels.
+const STEADY_LEVEL_COUNT: usize = 3;
 
 /// Returns the entries that remain, as a multiple of those of `ledger`. While the levels show no end,
 /// it continues their growth: a bell curve has most of its area ahead for as long as it is steep.
@@ -35,6 +37,20 @@ pub fn estimate_growth(ledger: &Ledger) -> f64 {
         }
         (None, _) => MAX_GROWTH,
     }
+}
+
+/// Like [`estimate_growth`], but one large level among small ones does not count as growth.
+pub fn estimate_steady_growth(ledger: &Ledger) -> f64 {
+    let sizes = ledger.levels.iter().rev().map(|it| it.entry_count as f64);
+    let [last, previous] = [0, STEADY_LEVEL_COUNT].map(|age| {
+        sizes
+            .clone()
+            .skip(age)
+            .take(STEADY_LEVEL_COUNT)
+            .sum::<f64>()
+    });
+    let growth = (last / previous).powf(f64::from(GROWTH_EXPONENT) / STEADY_LEVEL_COUNT as f64);
+    estimate_growth(ledger).min(growth.max(1.0))
 }
 
 /// `get_size` returns the entries of a level below `level_count`. Returns `None` while the levels

@@ -5,7 +5,7 @@ use std::time::Duration;
 use fleetcheck_sets::{Plan, SetError};
 use serde::{Deserialize, Serialize};
 
-use super::forecast::estimate_growth;
+use super::forecast::estimate_steady_growth;
 use super::ledger::Ledger;
 use super::placement::Capacity;
 use super::policy::{
@@ -15,10 +15,8 @@ use super::report::Merge;
 use crate::error::Interruption;
 use crate::{EngineError, Hook, Problem, Reduction, SearchOrder, Strategy};
 
-/// A separate model for sets is prepared once the flat search has this age, or this many states. A
-/// model that is not [cheap](crate::SetModelFactory::is_cheap) needs the second number.
+/// A separate model for sets is prepared once the flat search has its least state count, or this age.
 const MIN_TRIAL_SECONDS: f64 = 2.0;
-const MIN_TRIAL_STATE_COUNTS: [u128; 2] = [20_000, 100_000];
 /// That and the first planning round may delay the flat search by these shares of its age, and of
 /// the time that it is expected to need still.
 const TRIAL_AGE_SHARE: f64 = 0.1;
@@ -217,6 +215,8 @@ impl PlanningSchedule {
                 + self.strategy.current.seconds
                 + self.planning_seconds,
             planning_seconds: self.planning_seconds,
+            learned_growth: (problem.set_model.as_ref())
+                .map_or(0.0, |_| estimate_steady_growth(ledger)),
             lag_count: self.lag_count,
             shortage_count: self.shortage_count,
             needs_plan: self.needs_plan || self.is_first_round(ledger) && prefers_sets(problem),
@@ -293,7 +293,7 @@ impl PlanningSchedule {
         self.is_trial_due(ledger, problem).then(|| {
             let age = ledger.elapsed_micros as f64 / 1e6;
             let max_age = MAX_SECONDS_PER_STATE * ledger.total.count as f64;
-            let remainder = estimate_growth(ledger) * age.min(max_age);
+            let remainder = estimate_steady_growth(ledger) * age.min(max_age);
             Duration::from_secs_f64(TRIAL_AGE_SHARE * age + TRIAL_REMAINDER_SHARE * remainder)
         })
     }
@@ -308,9 +308,11 @@ impl PlanningSchedule {
         problem: &Problem,
     ) -> Decision {
         let age = ledger.elapsed_micros as f64 / 1e6;
-        let is_cheap = problem.set_model.as_ref().is_some_and(|it| it.is_cheap);
-        let is_early = ledger.total.count < MIN_TRIAL_STATE_COUNTS[usize::from(!is_cheap)]
-            && age < MIN_TRIAL_SECONDS
+        let min_state_count = problem
+            .set_model
+            .as_ref()
+            .map_or(0, |it| it.min_state_count);
+        let is_early = ledger.total.count < min_state_count && age < MIN_TRIAL_SECONDS
             || age < POSTPONEMENT_FACTOR * self.postponed_seconds;
         if !problem.may_use_sets()
             || self.has_large_trees
@@ -441,7 +443,7 @@ impl PlanningSchedule {
 }
 
 fn prefers_sets(problem: &Problem) -> bool {
-    (problem.set_model.as_ref()).is_some_and(|factory| factory.is_preferred)
+    (problem.set_model.as_ref()).is_some_and(|factory| factory.min_state_count == 0)
 }
 
 pub fn decode_plan(strategy: &Strategy) -> Option<Plan> {

@@ -44,6 +44,9 @@ const MAX_TRIAL_DEPTH: u32 = 400;
 /// A probe must be this much faster than the flat search, and a running plan this much slower.
 const PROBE_MARGIN: f64 = 2.0;
 const LAG_MARGIN: f64 = 1.5;
+/// New versions slow the probe of a learned model, so it needs no margin if the search is expected to take
+/// this many times as long as a futile move to sets.
+const LONG_REMAINDER_FACTOR: f64 = 4.0;
 /// Sets of a deep model slow down as its counter grows, so a probe overrates them about this much.
 const DEEP_PROBE_MARGIN: f64 = 8.0;
 /// A plan that lags is kept if its trend overtakes the flat search by this multiple of its age.
@@ -125,6 +128,8 @@ pub struct Observation {
     /// share of its states.
     pub entry_growth: f64,
     pub last_level_share: f64,
+    /// If the rules are learned, the expected remainder of the search as a multiple of its age.
+    pub learned_growth: f64,
     /// The flat search that has come furthest, which may be the current one.
     pub flat: Position,
     /// The most states that a search on sets has found, and the probe rate of the latest plan.
@@ -247,7 +252,13 @@ impl Observation {
         if self.is_on_sets || self.requires_sets() {
             return (0.0, 0.0);
         }
-        let probe_rate = PROBE_MARGIN * self.estimate_flat_rate() / self.estimate_speedup(has_key);
+        let margin = match self.learned_growth * self.current.seconds
+            > LONG_REMAINDER_FACTOR * (self.current.seconds + YOUNG_SECONDS)
+        {
+            true => 1.0,
+            false => PROBE_MARGIN,
+        };
+        let probe_rate = margin * self.estimate_flat_rate() / self.estimate_speedup(has_key);
         let trusts_trials = self.screened_seconds.unwrap_or(self.flat.seconds) < YOUNG_SECONDS
             && self.lag_count + self.shortage_count == 0;
         let trial_rate = match trusts_trials {

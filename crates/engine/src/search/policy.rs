@@ -44,8 +44,9 @@ const MAX_TRIAL_DEPTH: u32 = 400;
 /// A probe must be this much faster than the flat search, and a running plan this much slower.
 const PROBE_MARGIN: f64 = 2.0;
 const LAG_MARGIN: f64 = 1.5;
-/// New versions slow the probe of a learned model, so it needs no margin if the search is expected to take
-/// this many times as long as a futile move to sets.
+/// New versions slow the probe of a learned model. So it needs no margin over flat threads below this rate,
+/// if the search is expected to take this many times as long as a futile move to sets.
+const SLOW_THREAD_RATE: f64 = 1e6;
 const LONG_REMAINDER_FACTOR: f64 = 4.0;
 /// Sets of a deep model slow down as its counter grows, so a probe overrates them about this much.
 const DEEP_PROBE_MARGIN: f64 = 8.0;
@@ -252,11 +253,13 @@ impl Observation {
         if self.is_on_sets || self.requires_sets() {
             return (0.0, 0.0);
         }
-        let margin = match self.learned_growth * self.current.seconds
-            > LONG_REMAINDER_FACTOR * (self.current.seconds + YOUNG_SECONDS)
-        {
-            true => 1.0,
-            false => PROBE_MARGIN,
+        let is_long = self.learned_growth * self.current.seconds
+            > LONG_REMAINDER_FACTOR * (self.current.seconds + YOUNG_SECONDS);
+        let is_slow = self.estimate_flat_thread_rate() < SLOW_THREAD_RATE;
+        let margin = if is_long && is_slow {
+            1.0
+        } else {
+            PROBE_MARGIN
         };
         let probe_rate = margin * self.estimate_flat_rate() / self.estimate_speedup(has_key);
         let trusts_trials = self.screened_seconds.unwrap_or(self.flat.seconds) < YOUNG_SECONDS

@@ -94,6 +94,28 @@ Next == \/ \E p \in 1..9 : count[p] < 9 /\ count' = [count EXCEPT ![p] = @ + 1] 
     }
 }
 
+/// `Release` would have a path for each of the 2^40 values of `held` if it read them.
+#[test]
+fn learned_sets_filter_a_set_without_reading_it() {
+    let sandbox = Sandbox::new("");
+    sandbox.write_file(
+        "Locks.tla",
+        r"---- MODULE Locks ----
+EXTENDS Naturals
+VARIABLES held, turn
+Init == held = {} /\ turn = 0
+Release == held' = {lock \in held : lock % 4 # turn} /\ turn' = (turn + 1) % 4
+Next == Release \/ \E lock \in 1..40 : held' = held \cup {lock} /\ UNCHANGED turn
+====
+",
+    );
+    sandbox.write_file("Locks.cfg", "INIT Init NEXT Next");
+    let result = sandbox
+        .run_command("check Locks.tla --json", 0)
+        .parse_json();
+    assert_eq!(result["states"], 4_u64 << 40);
+}
+
 /// Every state has its own value of `log`, so no evaluation of `IsBounded` recurs.
 #[test]
 fn a_flat_search_names_the_variable_and_the_formula_that_slow_it() {

@@ -37,9 +37,11 @@ pub fn test_membership(store: &Store, element: Value, set: Value) -> Fallible<bo
 
 /// Fails if `element`, which is not in `set`, is incomparable with an element of `set`.
 pub fn check_absent(store: &Store, element: Value, set: Value) -> Fallible<()> {
-    let elements = store.get_items(set);
-    let index = elements.partition_point(|&other| store.compare_values(other, element).is_lt());
-    check_insertion(store, element, elements, index)
+    store.comparable_pairs.check_pair(element, set, || {
+        let elements = store.get_items(set);
+        let index = elements.partition_point(|&other| store.compare_values(other, element).is_lt());
+        check_insertion(store, element, elements, index)
+    })
 }
 
 fn check_insertion(
@@ -71,10 +73,12 @@ pub fn check_sets(store: &Store, left: Value, right: Value) -> Fallible<()> {
 /// Like [`Store::finish_set`], but fails if two of the items are incomparable.
 pub fn finish_checked_set(store: &mut Store, start: usize) -> Fallible<Value> {
     let set = store.finish_set(start);
-    let elements = store.get_items(set);
-    for (index, &element) in elements.iter().enumerate() {
-        store.check_neighbors(element, &elements[index + 1..])?;
-    }
+    store.comparable_pairs.check_pair(Value::NONE, set, || {
+        let elements = store.get_items(set);
+        (elements.iter().enumerate()).try_for_each(|(index, &element)| {
+            store.check_neighbors(element, &elements[index + 1..])
+        })
+    })?;
     Ok(set)
 }
 

@@ -19,21 +19,29 @@ const LOOKUP_COST: f64 = 1.5;
 /// The price of the time of moving one column.
 const COLUMN_COST: f64 = 0.5;
 /// The price of the time of a lookup in a dictionary that is much larger than `CACHE_BYTES`.
-const CACHE_MISS_COST: f64 = 3.0;
+const CACHE_MISS_COST: f64 = 6.0;
 const CACHE_BYTES: f64 = 4e6;
-/// Threads insert into a dictionary one at a time, so it may have at most this many entries per state.
-const MAX_ENTRY_RATIO: f64 = 0.25;
+/// The price of the time of an insertion, for which other threads wait.
+const INSERTION_COST: f64 = 30.0;
 /// Estimates fall short by up to about this factor where almost no value of the sample recurs.
 const MAX_SKEW_FACTOR: f64 = 8.0;
+/// The growth until the next choice of a dictionary that the last choice created.
+const DEFAULT_GROWTH: f64 = 2.0;
 /// The slots and the hash of a dictionary entry.
 const SLOT_BYTES: f64 = 20.0;
 /// A new codec re-encodes every table, so it must cost at most this share of the current one.
 const MAX_COST_RATIO: f64 = 0.85;
 
 /// Returns a codec that is markedly cheaper than `current` for states like `sample`, if there is
-/// one. Its dictionaries are expected to fit `max_bytes`.
-pub fn propose_codec(current: &Codec, sample: &StateSample, max_bytes: u64) -> Option<Codec> {
-    let estimator = Estimator::new(current, sample, max_bytes);
+/// one. Its dictionaries are expected to fit `max_bytes`. `previous_counts` are the dictionaries that the
+/// last choice found.
+pub fn propose_codec(
+    current: &Codec,
+    previous_counts: &[(Range<usize>, usize)],
+    sample: &StateSample,
+    max_bytes: u64,
+) -> Option<Codec> {
+    let estimator = Estimator::new(current, previous_counts, sample, max_bytes);
     let boundaries = &estimator.boundaries;
     // Per boundary, the cheapest way to encode the bits before it.
     let mut best: Vec<(f64, Vec<Range<usize>>)> = vec![(0.0, Vec::new())];
@@ -62,6 +70,7 @@ pub fn propose_codec(current: &Codec, sample: &StateSample, max_bytes: u64) -> O
 
 struct Estimator<'a> {
     codec: &'a Codec,
+    previous_counts: &'a [(Range<usize>, usize)],
     sample: &'a StateSample,
     max_bytes: f64,
     /// Ascending bit positions, from 0 to the end of the state.
@@ -73,7 +82,12 @@ struct Estimator<'a> {
 }
 
 impl<'a> Estimator<'a> {
-    fn new(codec: &'a Codec, sample: &'a StateSample, max_bytes: u64) -> Self {
+    fn new(
+        codec: &'a Codec,
+        previous_counts: &'a [(Range<usize>, usize)],
+        sample: &'a StateSample,
+        max_bytes: u64,
+    ) -> Self {
         let boundaries = choose_boundaries(codec, sample);
         let mut prefix_sums = vec![vec![0u64; sample.iterate_states().len()]];
         for (index, pair) in boundaries.windows(2).enumerate() {
@@ -88,6 +102,7 @@ impl<'a> Estimator<'a> {
         }
         let mut estimator = Self {
             codec,
+            previous_counts,
             sample,
             max_bytes: max_bytes as f64,
             boundaries,
@@ -111,17 +126,34 @@ impl<'a> Estimator<'a> {
     fn estimate_interned_cost(&self, bits: Range<usize>) -> f64 {
         let [seen, unseen] = self.estimate_entry_counts(&bits);
         let (entry_count, state_count) = (
-            seen + unseen * self.correction,
+            (self.extrapolate_entry_count(&bits))
+                .map_or(seen + unseen * self.correction, |count| count.max(seen)),
             self.sample.estimate_state_count(),
         );
         let bytes = entry_count * (SLOT_BYTES + 8.0 * split_at_words(bits.clone()).count() as f64);
         let max_bytes =
             self.max_bytes * bits.len() as f64 / (64 * self.codec.get_word_count()) as f64;
-        if bytes > max_bytes || entry_count > MAX_ENTRY_RATIO * state_count {
+        if bytes > max_bytes {
             return f64::INFINITY;
         }
         let time_cost = LOOKUP_COST + COLUMN_COST + CACHE_MISS_COST * bytes / (bytes + CACHE_BYTES);
-        time_cost + KEY_BIT_COST * (1.0 + entry_count.log2()) + bytes / state_count
+        time_cost
+            + KEY_BIT_COST * (1.0 + entry_count.log2())
+            + (bytes + INSERTION_COST * entry_count) / state_count
+    }
+
+    /// Returns the size that the dictionary of `bits`, if there is one, reaches if it grows as it did since the
+    /// last choice. A sample of a long search cannot tell thousands of values from millions.
+    fn extrapolate_entry_count(&self, bits: &Range<usize>) -> Option<f64> {
+        let (_, count) = self
+            .codec
+            .list_dictionaries()
+            .find(|(other, _)| other == bits)?;
+        let previous = self.previous_counts.iter().find(|(other, _)| other == bits);
+        let growth = previous.map_or(DEFAULT_GROWTH, |(_, previous)| {
+            count as f64 / (*previous).max(1) as f64
+        });
+        Some((count as f64 * growth).min(count as f64 + self.sample.estimate_state_count()))
     }
 
     /// Returns the number of values of `bits` in the sample, and an estimate of the others. That is

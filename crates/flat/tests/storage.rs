@@ -293,7 +293,7 @@ fn only_recurring_parts_are_interned_and_only_within_the_budget() {
             index += sample.add_state(state) as usize;
         }
         let raw = Codec::new(layout.get_fields(), layout.get_word_count());
-        let codec = propose_codec(&raw, &sample, max_bytes);
+        let codec = propose_codec(&raw, &[], &sample, max_bytes);
         assert_eq!(
             codec.is_some(),
             is_interned,

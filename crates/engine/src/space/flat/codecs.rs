@@ -1,5 +1,6 @@
 //! The codecs of a member. It starts without compression, and chooses again as the search grows.
 
+use std::ops::Range;
 use std::sync::OnceLock;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::{Acquire, Release};
@@ -38,7 +39,8 @@ struct Version {
 struct Chooser {
     sample: StateSample,
     next_state_count: f64,
-    /// The size of the dictionaries at the last choice.
+    /// The sizes of the dictionaries at the last choice.
+    entry_counts: Vec<(Range<usize>, usize)>,
     used_bytes: u64,
 }
 
@@ -46,6 +48,7 @@ impl Codecs {
     pub fn new(fields: &[Field], word_count: usize) -> Self {
         let chooser = Chooser {
             sample: StateSample::new(word_count),
+            entry_counts: Vec::new(),
             used_bytes: 0,
             next_state_count: FIRST_CHOICE_WORDS / word_count as f64,
         };
@@ -129,6 +132,7 @@ impl Codecs {
         let Some(Chooser {
             sample,
             next_state_count,
+            entry_counts,
             used_bytes,
         }) = &mut *chooser
         else {
@@ -148,8 +152,10 @@ impl Codecs {
         if (has_grown || is_due) && next_index + 1 < MAX_VERSION_COUNT {
             *used_bytes = self.get_used_bytes() as u64;
             *next_state_count = CHOICE_GROWTH_FACTOR * state_count;
-            if let Some(codec) = propose_codec(current, sample, free_bytes / 2) {
-                tracing::debug!(state_count, dictionaries = ?Vec::from_iter(codec.list_dictionaries()), "chose a codec");
+            let previous_counts =
+                std::mem::replace(entry_counts, current.list_dictionaries().collect());
+            if let Some(codec) = propose_codec(current, &previous_counts, sample, free_bytes / 2) {
+                tracing::debug!(state_count, previous = ?entry_counts, dictionaries = ?Vec::from_iter(codec.list_dictionaries()), "chose a codec");
                 self.set_version(next_index, codec);
             }
         }

@@ -25,8 +25,8 @@ const MIN_TIMED_MICROS: u64 = 60_000;
 const MIN_STRAGGLER_MICROS: u64 = 400_000;
 /// The share of its time for which the average member waits however the shards are sized, and
 /// its increase with each doubling of the members: the slowest of many is slower by chance alone.
-const UNAVOIDABLE_WAIT_SHARE: f64 = 0.2;
-const WAIT_SHARE_PER_DOUBLING: f64 = 0.04;
+const UNAVOIDABLE_WAIT_SHARE: f64 = 0.15;
+const WAIT_SHARE_PER_DOUBLING: f64 = 0.03;
 /// Resizing shards costs this share of exploring all stored entries.
 const RESIZING_COST: f64 = 0.3;
 /// Speeds are noisy, so shards are resized again only once the search has grown by this factor, or for

@@ -59,6 +59,11 @@ impl Forecast {
             + REBUILD_SHARE * self.elapsed
     }
 
+    /// Returns the time that it takes to repeat `share` of the work so far, beyond what any eviction costs.
+    pub fn estimate_repeated_seconds(self, share: f64) -> f64 {
+        (share - 1.0 / self.member_count).max(0.0) * self.elapsed
+    }
+
     /// Whether the eviction of a member that wastes `wasted_share` of the time saves more than it
     /// costs.
     pub fn is_eviction_profitable(self, wasted_share: f64) -> bool {

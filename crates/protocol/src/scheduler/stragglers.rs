@@ -22,6 +22,8 @@ const WINDOW_HEARTBEAT_COUNT: u32 = 3;
 const TOLERATED_SHARE: f64 = 0.1;
 /// The debt that a member may have beyond the cost of its eviction, so that a stall evicts nobody.
 const TOLERATED_SECONDS: f64 = 4.0;
+/// A member that computes for less than this share of the time spends its CPU time on random walks.
+const MIN_COMPUTE_SHARE: f64 = 0.05;
 /// Round-trip times below this are never slow.
 const MIN_SLOW_ROUND_TRIP_SECONDS: f64 = 0.3;
 const SLOW_ROUND_TRIP_FACTOR: f64 = 20.0;
@@ -51,6 +53,12 @@ impl Samples {
             |metrics: &WorkerMetrics| metrics.compute_time.saturating_add(metrics.wait_time);
         let span = get_total(&self.last).saturating_sub(get_total(&self.first));
         (!span.is_zero()).then(|| time.div_duration_f64(span))
+    }
+
+    fn count_search_cores(&self) -> Option<f64> {
+        let is_idle = self.compute_growth(|metrics| metrics.compute_time)? < MIN_COMPUTE_SHARE;
+        let cores = self.compute_growth(|metrics| metrics.cpu_time)?;
+        Some(if is_idle { 0.0 } else { cores })
     }
 
     fn compute_growth(&self, select: fn(&WorkerMetrics) -> Duration) -> Option<f64> {
@@ -105,11 +113,17 @@ impl StragglerDetector {
         }
         let seconds = (now - std::mem::replace(&mut self.window_started_at, now)).as_secs_f64();
         let max_debt = TOLERATED_SECONDS + forecast.estimate_eviction_seconds();
+        let count_states = |samples: &Samples| samples.last.owned_state_count as f64;
+        let state_count: f64 = self.samples.values().map(count_states).sum();
         let mut stragglers = Vec::new();
         for (worker, wasted_share) in self.measure_wasted_shares() {
             let debt = self.debts.entry(worker).or_default();
             *debt = (*debt + (wasted_share - TOLERATED_SHARE) * seconds).max(0.0);
-            if *debt > max_debt && forecast.is_eviction_profitable(wasted_share) {
+            let owned_share = count_states(&self.samples[&worker]) / state_count.max(1.0);
+            let repeated_seconds =
+                forecast.estimate_repeated_seconds(owned_share * (1.0 - wasted_share));
+            if *debt > max_debt + repeated_seconds && forecast.is_eviction_profitable(wasted_share)
+            {
                 stragglers.push(worker);
             }
         }
@@ -138,7 +152,7 @@ impl StragglerDetector {
     /// Returns the share of the time that the run would have saved without each member.
     fn measure_wasted_shares(&self) -> Vec<(WorkerId, f64)> {
         let member_count = self.samples.len() as f64;
-        let get_cores = |samples: &Samples| samples.compute_growth(|metrics| metrics.cpu_time);
+        let get_cores = Samples::count_search_cores;
         let get_round_trip = |samples: &Samples| samples.min_round_trip_time.as_secs_f64();
         let all = || self.samples.values();
         let median_cores = find_median(all().filter_map(get_cores));
@@ -177,4 +191,57 @@ fn find_median(values: impl Iterator<Item = f64>) -> f64 {
     values.sort_by(f64::total_cmp);
     let index = values.len().saturating_sub(1) / 2;
     values.get(index).copied().unwrap_or(0.0)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::status::RunStatus;
+
+    /// Returns whether a member that searches alone with `cores` is evicted within a minute, while the
+    /// others wait for it and use `idle_cores`.
+    fn is_sole_owner_evicted(cores: f64, idle_cores: f64) -> bool {
+        let mut detector = StragglerDetector::new(Duration::ZERO);
+        let interval = Duration::from_millis(500);
+        let status = RunStatus {
+            member_count: 16,
+            ..RunStatus::default()
+        };
+        (1..=120).any(|index| {
+            let now = index * interval;
+            for node in 0..16 {
+                let mut metrics = WorkerMetrics::default();
+                let mut waits = Vec::new();
+                if node == 0 {
+                    (metrics.compute_time, metrics.cpu_time) = (now, now.mul_f64(cores));
+                    metrics.owned_state_count = 1000;
+                } else {
+                    (metrics.wait_time, metrics.cpu_time) = (now, now.mul_f64(idle_cores));
+                    waits.push(NeighborWait {
+                        node: 0,
+                        stage: 0,
+                        time: interval,
+                    });
+                }
+                detector.record_heartbeat(
+                    WorkerId {
+                        node,
+                        incarnation: 0,
+                    },
+                    &metrics,
+                    &waits,
+                );
+            }
+            !(detector.select_evictions(now, interval, Forecast::new(&status, now))).is_empty()
+        })
+    }
+
+    #[test]
+    fn a_member_that_searches_alone_is_evicted_only_if_a_restart_pays() {
+        for idle_cores in [0.0, 1.0] {
+            assert!(!is_sole_owner_evicted(1.0, idle_cores));
+            assert!(!is_sole_owner_evicted(0.6, idle_cores));
+            assert!(is_sole_owner_evicted(0.1, idle_cores));
+        }
+    }
 }

@@ -163,7 +163,7 @@ pub fn list_failing_productions(kind: Type) -> &'static [&'static str] {
             "$S # {$M}",
             "$Q \\in Seq(0..(2 \\div $I))",
             "$V \\in [$T -> 0..(2 \\div $I)]",
-            "$T \\subseteq {%P \\in Process : $B} \\cup (1..(2 \\div $I) \\ Nat)",
+            "$T \\subseteq ((1..(2 \\div $I)) \\ Nat) \\cup {%P \\in Process : $B}",
             "$I \\in (0..1) \\cup {2 \\div $I}",
             "$I \\in {%I \\in 0..2 : 2 \\div % > $I}",
             "$I \\in UNION {0..(2 \\div item) : item \\in {1, $I}}",

@@ -103,7 +103,6 @@ struct StrategyHistory {
     /// Two earlier ones, each at least twice as old as the one before.
     milestones: [Position; 2],
     planned_seconds: Option<f64>,
-    screened_seconds: Option<f64>,
     screening: Screening,
     has_overrun: bool,
     /// The level count when its sets last ran out of memory.
@@ -170,7 +169,7 @@ impl PlanningSchedule {
         }
         if is_on_sets {
             self.max_set_state_count = self.max_set_state_count.max(current.state_count);
-        } else if current.seconds > self.flat.seconds {
+        } else if current.seconds > self.flat.seconds && history.screening == Screening::None {
             self.flat = current;
         }
     }
@@ -203,7 +202,6 @@ impl PlanningSchedule {
             current: self.strategy.current,
             earlier: self.strategy.milestones[0],
             planned_seconds: self.strategy.planned_seconds,
-            screened_seconds: self.strategy.screened_seconds,
             lacks_key: self.lacks_key,
             has_key: decode_plan(&ledger.strategy).is_some_and(|plan| plan.has_key()),
             entry_growth: last.entry_count as f64 / previous.entry_count as f64,
@@ -340,7 +338,6 @@ impl PlanningSchedule {
             Decision::Screen(task) => {
                 self.task = task;
                 self.strategy.screening = Screening::Running { member: proposer };
-                self.strategy.screened_seconds = Some(self.strategy.current.seconds);
             }
             Decision::Continue => self.cancel_screening(),
             Decision::ReturnToFlat => self.lag_count += 1,

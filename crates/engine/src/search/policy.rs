@@ -31,6 +31,9 @@ const PLANNING_INTERVAL_FACTOR: f64 = 4.0;
 const YOUNG_SECONDS: f64 = 0.3;
 /// Either space needs this long for each member to spread over a fleet, so sets are judged only later.
 const SECONDS_PER_MEMBER: f64 = 0.005;
+/// Up to this age, the mean rate of a flat search is far below what it will reach on its fleet.
+const RAMP_SECONDS_PER_MEMBER: f64 = 0.04;
+const MAX_RAMP_SECONDS: f64 = 5.0;
 /// A young flat search occupies one more thread in each such period.
 const SECONDS_PER_THREAD: f64 = 0.01;
 /// A lower rate of one thread shows its start-up or a busy machine, not what it can do.
@@ -123,15 +126,14 @@ pub struct Observation {
     /// The same search at no more than half of its age, and when its last planning round or screening ended.
     pub earlier: Position,
     pub planned_seconds: Option<f64>,
-    /// Its age when its last screening began.
-    pub screened_seconds: Option<f64>,
     /// The entries of its last level divided by those of the level before, and the last level's
     /// share of its states.
     pub entry_growth: f64,
     pub last_level_share: f64,
     /// If the rules are learned, the expected remainder of the search as a multiple of its age.
     pub learned_growth: f64,
-    /// The flat search that has come furthest, which may be the current one.
+    /// The flat search that has come furthest, which may be the current one. It stands still during a
+    /// screening, whose plan is thus judged by the rates that it was asked for.
     pub flat: Position,
     /// The most states that a search on sets has found, and the probe rate of the latest plan.
     pub max_set_state_count: f64,
@@ -214,18 +216,21 @@ impl Observation {
     }
 
     fn estimate_flat_thread_rate(&self) -> f64 {
-        let max_thread_count = match self.flat.seconds < YOUNG_SECONDS {
-            true => self.fleet.max_thread_count,
-            false => self.fleet.total_thread_count,
-        };
-        let thread_count = (self.flat.seconds / SECONDS_PER_THREAD).clamp(1.0, max_thread_count);
+        let thread_count =
+            (self.flat.seconds / SECONDS_PER_THREAD).clamp(1.0, self.fleet.max_thread_count);
         (self.flat.state_count / self.flat.seconds / thread_count).max(MIN_THREAD_RATE)
     }
 
     fn estimate_flat_rate(&self) -> f64 {
+        let mean_rate = self.flat.state_count / self.flat.seconds;
+        let ramp_seconds =
+            (RAMP_SECONDS_PER_MEMBER * (self.fleet.count_members() - 1.0)).min(MAX_RAMP_SECONDS);
         match self.flat.seconds < YOUNG_SECONDS {
             true => self.estimate_flat_thread_rate() * self.estimate_speedup(true),
-            false => self.flat.state_count / self.flat.seconds,
+            false if self.flat.seconds < ramp_seconds => {
+                mean_rate.max(MIN_THREAD_RATE * self.estimate_speedup(true))
+            }
+            false => mean_rate,
         }
     }
 
@@ -262,8 +267,8 @@ impl Observation {
             PROBE_MARGIN
         };
         let probe_rate = margin * self.estimate_flat_rate() / self.estimate_speedup(has_key);
-        let trusts_trials = self.screened_seconds.unwrap_or(self.flat.seconds) < YOUNG_SECONDS
-            && self.lag_count + self.shortage_count == 0;
+        let trusts_trials =
+            self.flat.seconds < YOUNG_SECONDS && self.lag_count + self.shortage_count == 0;
         let trial_rate = match trusts_trials {
             true => (TRIAL_MARGIN * self.estimate_flat_thread_rate()).max(MIN_TRIAL_RATE),
             false => f64::INFINITY,
@@ -370,13 +375,8 @@ fn schedule_planning(observation: &Observation) -> Option<Decision> {
     }
     // A screening stops nobody, so it needs no allowance, and one unlucky screening decides nothing.
     if is_flat && observation.fleet.total_thread_count > 1.0 {
-        let screening = Observation {
-            screened_seconds: Some(age),
-            ..*observation
-        };
-        return Some(Decision::Screen(
-            screening.create_task(observation.get_flat_budget()),
-        ));
+        let task = observation.create_task(observation.get_flat_budget());
+        return Some(Decision::Screen(task));
     }
     let get_allowance = |remainder: f64| {
         FIRST_BUDGET_SECONDS + PLANNING_SHARE * (observation.run_seconds + remainder * age)

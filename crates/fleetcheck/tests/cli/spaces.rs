@@ -1,5 +1,6 @@
 //! The choice between the flat space and sets.
 
+use std::io::{BufRead, BufReader};
 use std::process::Stdio;
 
 use rustix::process::{Pid, Signal, kill_process};
@@ -58,7 +59,12 @@ fn a_search_on_sets_shows_its_progress_and_what_holds_when_it_is_stopped() {
     let mut command = sandbox.create_command(&format!("check model.m {options}"));
     command.stdout(Stdio::piped()).stderr(Stdio::piped());
     let mut child = command.spawn().unwrap();
-    let progress = read_after_marker(child.stderr.take().unwrap(), "exploring: ");
+    // A line has a rate and a forecast only once the count has risen twice.
+    let lines = BufReader::new(child.stderr.as_mut().unwrap()).lines();
+    let progress = (lines
+        .map(Result::unwrap)
+        .find(|line| line.contains(" states/s")))
+    .unwrap();
     kill_process(Pid::from_child(&child), Signal::INT).unwrap();
     let output = Output::from(child.wait_with_output().unwrap());
     assert_contains(&progress, "distinct (on sets)");

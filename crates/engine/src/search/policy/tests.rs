@@ -69,7 +69,6 @@ fn the_space_follows_observed_progress() {
         ..observe_flat(1.0, 10.0, 1e6)
     };
     let screened = Observation {
-        screened_seconds: Some(0.02),
         planned_seconds: Some(0.2),
         planning_seconds: 5.0,
         ..old
@@ -129,7 +128,7 @@ fn the_space_follows_observed_progress() {
         ("the last screening is recent", Observation { planned_seconds: Some(5.0), ..screened }, Continue),
         ("a promising screening", screen_plan(young, 1e8, None), PLAN),
         ("a mediocre one", screen_plan(young, 5e6, None), Continue),
-        ("one that was delayed by load", screen_plan(screened, 1e8, None), PLAN),
+        ("one that was delayed by load", screen_plan(Observation { flat: young.flat, ..old }, 1e8, None), PLAN),
         ("one that has found all states", screen_plan(young, 1e8, Some(1e9)), AdoptPlan),
         ("a screening expects a key", screen_plan(threaded, 2e7, None), PLAN),
         ("unless a round found none", screen_plan(Observation { lacks_key: true, ..threaded }, 2e7, None), Continue),
@@ -147,6 +146,8 @@ fn the_space_follows_observed_progress() {
         ("nor twice", propose_plan(Observation { lag_count: 1, ..young }, 1e5, 1e8), Continue),
         ("an old search keeps its work", propose_plan(old, 2e7, 1e10), Continue),
         ("unless a probe beats it", propose_plan(old, 1e8, 0.0), AdoptPlan),
+        ("a flat search that is still spreading", propose_plan(observe_flat(64.0, 1.0, 5e5), 5e6, 0.0), Continue),
+        ("one that stays slow", propose_plan(observe_flat(64.0, 10.0, 5e5), 5e6, 0.0), AdoptPlan),
         ("sets that the fleet outruns", slow, ReturnToFlat),
         ("the same on one machine", observe_sets(1.0, 1.0, [4e5, 1e6]), Continue),
         ("the same when forced", force_space(Space::Sets, slow), Continue),

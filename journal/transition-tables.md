@@ -73,8 +73,8 @@ Batches of up to 16 times the length gave no clear gain in single runs: Neon rec
 but Kafka from 5.2 to 6.8.
 
 CCF's benchmark is up to a fifth slower: 30 to 33 s against 25 to 31. Its ledger has over 280,000 values, so a table on it is used a few times per entry.
-Letting the tables of elements try as long as those of rules made it 37 s. Returning to the trees sooner took 36 s, and trees alone 34 s, beside 26 s with the tables. A slot per position of a sequence should remove the cause,
-and was not built.
+Letting the tables of elements try as long as those of rules made it 37 s. Returning to the trees sooner took 36 s, and trees alone 34 s, beside 26 s with the tables. A slot per position of a sequence
+[made it worse](flat-tla-speed.md).
 
 Neon's static model with three entries has 46 MB of tables per thread, and was only 1.5 times as fast in its first 15 s. It still takes
 about 60 bytes per state. Describing the real slots to the engine's compression, instead of whole words, took the model with two entries from

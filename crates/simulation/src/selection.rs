@@ -12,8 +12,10 @@ use rustc_hash::{FxBuildHasher, FxHashMap};
 
 /// The least weight that is assigned, which leaves room for [`RuleSelector::halve_weight`].
 const MIN_ASSIGNED_WEIGHT: u64 = 256;
-/// A walk with preferences takes the best of so many random instances.
-const TOURNAMENT_SIZE: usize = 6;
+/// A walk with preferences takes the best of several random instances, which it draws from these bits
+/// of two random words.
+const DRAW_SHIFTS: [u32; 3] = [0, DRAW_BITS, 2 * DRAW_BITS];
+const DRAW_BITS: u32 = 21;
 
 struct Action {
     /// Its instances are in `RuleSelector::rules` from this index on.
@@ -22,6 +24,8 @@ struct Action {
     /// The first so many of them have not been tried in the current state.
     open_count: u32,
     weight: u64,
+    /// Whether `RuleSelector::ranks` is current for its instances.
+    has_ranks: bool,
 }
 
 pub struct RuleSelector {
@@ -37,6 +41,10 @@ pub struct RuleSelector {
     parameter_hashes: Vec<Vec<u64>>,
     /// Ranks the parameter hashes. With `None`, all instances are equally likely.
     preference_seed: Option<u64>,
+    /// By rule instance, under `preference_seed`.
+    ranks: Vec<u32>,
+    /// All instances, in the order of `actions`.
+    instances: Vec<u32>,
     pub random: Rng,
 }
 
@@ -80,11 +88,14 @@ impl RuleSelector {
                 instance_count: instances.len() as u32,
                 open_count: 0,
                 weight: 1,
+                has_ranks: false,
             }
         });
         Self {
             actions: actions.collect(),
             action_indexes,
+            ranks: vec![0; rules.len()],
+            instances: rules.clone(),
             rules,
             open_actions: Vec::new(),
             open_weight: 0,
@@ -101,6 +112,7 @@ impl RuleSelector {
         let mut random = Rng::with_seed(seed.into());
         let spread = [0, 2, 4, 4][random.usize(..4)];
         for action in &mut self.actions {
+            action.has_ranks = false;
             action.weight = MIN_ASSIGNED_WEIGHT << (spread * random.u32(..3));
         }
         self.preference_seed = (random.u32(..4) > 0).then(|| random.u64(..));
@@ -143,18 +155,25 @@ impl RuleSelector {
             is_selected
         })?;
         let index = self.open_actions.swap_remove(position) as usize;
-        self.open_weight -= self.actions[index].weight;
+        let action = &mut self.actions[index];
+        self.open_weight -= action.weight;
+        if let Some(seed) = self.preference_seed
+            && !std::mem::replace(&mut action.has_ranks, true)
+        {
+            for &rule in &self.instances[action.start as usize..][..action.instance_count as usize]
+            {
+                self.ranks[rule as usize] =
+                    rank_parameters(&self.parameter_hashes[rule as usize], seed);
+            }
+        }
         Some(index)
     }
 }
 
-#[inline]
-fn rank_parameters(hashes: &[u64], seed: u64) -> u64 {
+fn rank_parameters(hashes: &[u64], seed: u64) -> u32 {
     const GOLDEN_RATIO: u64 = 0x9e37_79b9_7f4a_7c15;
-    (hashes
-        .iter()
-        .map(|hash| (hash ^ seed).wrapping_mul(GOLDEN_RATIO) >> 32))
-    .sum()
+    let get_rank = |hash: &u64| ((hash ^ seed).wrapping_mul(GOLDEN_RATIO) >> 48) as u32;
+    hashes.iter().map(get_rank).sum()
 }
 
 impl Iterator for RuleSelector {
@@ -172,16 +191,20 @@ impl Iterator for RuleSelector {
         action.open_count -= 1;
         let last = action.open_count as usize;
         if last > 0 {
-            let mut draw_index =
-                || ((u64::from(self.random.u32(..)) * rules.len() as u64) >> 32) as usize;
             let index = match self.preference_seed {
-                None => draw_index(),
-                Some(seed) => {
-                    let get_rank = |&index: &usize| {
-                        rank_parameters(&self.parameter_hashes[rules[index] as usize], seed)
-                    };
-                    let indexes = (0..TOURNAMENT_SIZE).map(|_| draw_index());
-                    indexes.max_by_key(get_rank).unwrap_or(last)
+                None => ((u64::from(self.random.u32(..)) * rules.len() as u64) >> 32) as usize,
+                Some(_) => {
+                    let mut best = 0;
+                    for word in [self.random.u64(..), self.random.u64(..)] {
+                        for shift in DRAW_SHIFTS {
+                            let index = ((word >> shift) % (1 << DRAW_BITS) * rules.len() as u64)
+                                >> DRAW_BITS;
+                            best = best.max(
+                                u64::from(self.ranks[rules[index as usize] as usize]) << 32 | index,
+                            );
+                        }
+                    }
+                    best as u32 as usize
                 }
             };
             rules.swap(index, last);

@@ -61,7 +61,10 @@ impl StepLabeler {
     }
 
     pub fn count_bytes(&self) -> usize {
-        self.generators.count_bytes() + self.update_cache.count_bytes() + 8 * self.rows.capacity()
+        self.generators.count_bytes()
+            + self.update_cache.count_bytes()
+            + 8 * self.rows.capacity()
+            + 12 * self.transitions.capacity()
     }
 
     fn generate_steps(&mut self, context: &mut TableContext, sources: Batch) -> Result<(), Halt> {

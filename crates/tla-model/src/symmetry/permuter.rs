@@ -99,7 +99,10 @@ impl Permuter {
 
     pub fn count_bytes(&self) -> usize {
         let count_bytes = |chunk: &Chunk| chunk.table.count_bytes() + 8 * chunk.images.len();
-        self.code_images.count_bytes() + self.chunks.iter().map(count_bytes).sum::<usize>()
+        self.code_images.count_bytes()
+            + self.lookups.count_bytes()
+            + 8 * (self.sources.capacity() + self.moved_rows.len())
+            + self.chunks.iter().map(count_bytes).sum::<usize>()
     }
 
     #[inline]

@@ -51,9 +51,24 @@ that each table costs one memory latency per batch was wrong: the loops were bou
 
 **Moving a found entry to its first bucket** still left 1.3 s of second lookups on Notebook with symmetry. Pairs of buckets replaced it.
 
+## Result
+
+Whole process with default options and link-time optimization, in wall seconds: the median and the range of three alternating runs.
+Where tlx has no range, it ran once.
+
+| | Now | 164760f | tlx |
+|---|---|---|---|
+| Neon reconfig | 3.5 (3.4 to 3.9) | 26.0 (23.0 to 29.9) | 49.2 |
+| Kafka | 4.6 (3.8 to 5.0) | 19.9 (15.8 to 24.8) | 82.2 |
+| CCF | 17.6 (15.4 to 21.7) | 29.8 (25.9 to 36.5) | 11.3 (11.1 to 11.5) |
+| Notebook, medium | 3.9 (3.8 to 5.1) | 12.8 (8.7 to 16.0) | |
+| Notebook, refinement | 6.3 (5.8 to 6.5) | 25.0 (22.3 to 26.3) | |
+
+The single shard did not change the time of two flat Murphi searches, and raised their peak memory by 10 and 20%.
+
 ## What remains
 
 CCF's profile is flat: trees 3 s, page faults 2.5, tables 1.9, interning 1.4 and the visited set 1.3. `NotLinearizable` expands the
 whole level of its violation, because `transitions` counts that level, while TLC stops at the first violating state.
 
-Neon's `t3_l3` takes 39 bytes per state. By estimate, its history with origins takes about 14 of them, and the unpacked open level about 16.
+Neon's `t3_l3` takes 39 to 42 bytes per state. By estimate, its history with origins takes about 14 of them, and the unpacked open level about 16.

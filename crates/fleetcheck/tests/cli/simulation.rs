@@ -285,12 +285,12 @@ fn walks_prefer_values_of_parameters() {
     );
     simulate_model(
         &sandbox,
-        "--walks 4000 --deadlock off --strategy weighted",
+        "--walks 40000 --deadlock off --strategy weighted",
         1,
     );
     simulate_model(
         &sandbox,
-        "--walks 4000 --deadlock off --strategy uniform",
+        "--walks 40000 --deadlock off --strategy uniform",
         3,
     );
 }

@@ -95,7 +95,30 @@ Wrong guesses: speculation on message payloads made the first version exceed its
 partial functions by key took 5.2 and 5.8 s against 1.5 and 1.6, with two restarts. Functions are therefore split only if their
 values are too many to predict. With cells for bags, Raft took 11.3 s instead of 4.6, so bags stay whole.
 
+## Shared subtrees and filters
+
+A new specification, an outbox with partitioned queues and 31,565,051 states, could not run on sets: its first version exceeded the budget.
+It removes a row with `{row \in outbox : row.id # id}`, which read every flag. Two changes followed, measured only together:
+
+- The export gives equal subtrees one address, and merges the codes that lead to them. Translations are cached by that address and by
+  the writes that the subtree reads, across versions.
+- A learner filters a set by testing every element that its slots can hold, and reads no flag. If the test fails on one of them, which
+  may be absent, it reads the set as before.
+
+| One thread, single runs | Before | After |
+|---|--:|--:|
+| That outbox | flat, 8.3M states after 16 s | 1.7 s |
+| Slush, first version | 228 ms | 5 ms |
+| `Notebook_medium`, tenth version | 156 ms | 5 ms |
+| `Notebook_medium`, sets forced | 7.0 s | 4.3 s |
+
+Wrong guesses, in two or three runs each with sets forced. Exploring until 4,096 states in a row teach nothing, instead of 256, cut the versions of
+`Notebook_medium` from 47 to 19, but took 6.1 to 6.8 s against 3.1 to 5.4; 32,768 took 4.1 to 4.3 s, and was slower on two larger models.
+Speculation on message payloads now fits the budget, and took 7.1 to 8.1 s. A pilot of a quarter of the length made `Wave_large` take
+7.6 to 11.4 s against 4.7 to 7.2.
+
 ## Left
 
-A version of `Notebook_large` takes 0.5 s to translate under one lock, because the reads of independent assignments multiply in
-a handler's tree. One subtree per assignment was not tried.
+- The reads of independent assignments multiply in a handler's tree. One subtree per assignment was not tried.
+- The plan matters more than the learner now: equal runs of `Wave_large` took from 3.8 s to over 25 s on one thread.
+- A fair action that is no disjunct of the next-state action keeps a specification flat. That is 26 rows of the corpus.

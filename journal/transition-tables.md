@@ -53,8 +53,8 @@ Side by side at the end, three runs each:
 **Warm-up.** A short search does not repay its tables, so each thread follows the trees for its first 16,384 rows. In a trial with 20,000
 rows (best of three), Zen with two nodes went from 0.39 to 0.19 s and LeastCircularSubstring from 0.16 to 0.10 s; 164760f took 0.27 and 0.10 s.
 
-**Probe.** A pilot costs more than a small search. So a breadth-first search of at most 16,384 states runs first, on the open layout
-of the first sample. If it ends, that layout is used. It is deterministic, so all members agree. Single runs, in seconds:
+**Probe.** A pilot costs more than a small search. So a breadth-first search of at most 16,384 states ran first, on the open layout
+of the first sample. If it ended, that layout was used. [Two layouts](two-layouts.md) replaced it. Single runs, in seconds:
 
 | | 164760f | Pilot | Probe |
 |---|---|---|---|

@@ -1,0 +1,71 @@
+# One layout for each space
+
+## Problem
+
+A TLA+ run had one layout. Sets need a closed one, so every specification paid for a pilot before its first state, and a flat search
+restarted at each value that the pilot had missed. Learning and planning then stopped the search, whatever remained of it. On one
+thread Slush took 2.5 s where its flat search takes 0.3, and CCF's commit reachability 3.5 s where `164760f` takes 0.3: it ran over
+twenty pilots, because a counterexample also derived its layout again in level order.
+
+All figures are single runs on a shared machine, where equal runs differed by up to 2 times.
+
+## Options
+
+| Option | Result |
+|---|---|
+| A short flat search before the pilot | Built first. It searched small models twice, and did not help above 16,384 states. |
+| Restart the run on a closed layout once sets look promising | Not built. It repeats the pilot and the learning, and needs a second policy. |
+| **The engine has two models, and a strategy selects one** | The flat search keeps its work, and the policy stays as it was. |
+
+The second model is a function of the specification and the hints, so members prepare it independently. A throttle pauses its thread between
+pilots. With one thread, or little memory, the search waits for it.
+
+## The budget
+
+A tenth of the age alone would keep PaxosCommit flat for 3 s, while sets need 0.3 s. So the expected remainder counts too, with a quarter.
+
+| Forecast of the remainder | Result |
+|---|---|
+| A parabola through the logarithms of the levels | Useless before the peak: at 30,000 states it gave factors of 8 and over 999 where 368 and 27 were right. |
+| The eighth power of the ratio of the last two levels | The B-tree has one large level among small ones. It moved to sets, overflowed, and took 3.7 to 6.6 s. |
+| **The same, unless windows of three levels grow less** | With the retry below, the B-tree takes 0.4 to 0.6 s. |
+
+A state counts with at most 3 µs, since Raft, with 267,000 costly states, otherwise spent 0.6 to 1.6 s on pilots. After an overflow with few states,
+the next search first finds four times as many state by state.
+
+Screening on submodels rejected Hermes and Notebook, which gain 2 times or more on sets, so a prepared model always gets a contest. That costs
+exactly-once and Elasticsearch's consensus about 0.4 s each. The early levels of the latter look like those of Hermes, and it ends at 123,000 states.
+
+## Counterexamples
+
+Timing now selects the layout, and the least state of a level depends on the layout.
+
+| Option | Why not |
+|---|---|
+| Always derive the schedule in the flat space | It cannot hold the states of a large search on sets. |
+| Always derive it in the closed layout | A deep defect of a flat model would be searched for twice. |
+| A decision that depends only on counts | The planner is timed. |
+
+The exponent of the digest is a sum over the atoms of a state, and the same in every layout up to a constant. So the least exponent is a shortest
+path in a diagram, and it selects the violating state and each predecessor. A lasso, and states that a declared symmetry exchanges, are still selected
+by their words. The flat space repeats such a search up to 2^26 states; beyond that, timing can select among the counterexamples.
+
+## Result
+
+Release builds, whole process, one thread, three alternating runs, in seconds. The gains also include other changes to the flat search.
+
+| Case | `164760f` | After |
+|---|---|---|
+| Slush | 0.6 to 0.8 | 0.3 to 0.4 |
+| B-tree | 1.8 to 2.1 | 0.6 |
+| Raft | 3.1 to 4.5 | 2.8 to 3.7 |
+| ReplicaEngine | 14.2 to 17.6 | 1.0 to 1.3 |
+| `Wave_medium` | 2.9 to 3.1 | 1.0 to 1.2 |
+| `Notebook_medium` | 13.1 to 13.6 | 4.2 and 4.3 on sets, 6.0 flat |
+| `Notebook_refinement` | 24.1 to 24.5 | 5.2 on sets, 6.0 and 6.7 flat |
+| Hermes | 1.0 to 1.5 | 1.6 to 2.1 |
+| PaxosCommit | 0.2 to 0.5 | 0.3 to 1.2 |
+| Elasticsearch's consensus | 0.8 to 0.9 | 1.2 to 1.4 |
+
+The last three are losses. The first two of them ran as native code from the start, and now wait for the flat search, a pilot and the learner.
+Notebook's probes are about as fast as its flat search, so timing decides: with three documents it took 8.6 s, 27.6 s and over 30 s.

@@ -33,7 +33,11 @@ Two more defects were written after all tuning. With 20 seeds each, and TLC conf
 | A sequence number is reused behind a backlog | 0.55 s | 2 of 20 seeds | Announced at 2 s |
 | No version check from version 3 and token 4 on | 7 of 20 seeds | None | Not found |
 
-The last needs a race after two counters are both high. Guidance rewards single values, not pairs; pairs are not tried.
+The last needs a race after two counters are both high.
+
+Those edits were not kept. `benches/defects.toml` has them rewritten from these descriptions, so their details differ, and nine more.
+Nine serve for tuning, and 13 are held out. The held-out ones ran once with 4 seeds before the [second tuning](#the-second-tuning), to see that
+they can be found, and then only after it. [Performance](../docs/performance.md#simulation) has their results.
 
 ## Choosing a step
 
@@ -69,20 +73,70 @@ the half of the steps that it takes; that is the price of the lock.
 Tried without a gain beyond the noise of 8 seeds, and removed: weights that suppress a few actions a thousandfold, new weights in the
 middle of a walk, a new archive every 32 walks, and preferring the path with the fewest distinct actions.
 
+## The second tuning
+
+Five tuning defects took from 2 s to a minute. The table gives the thousands of steps per finding, from runs of 4 to 6 s on 8 to 24 seeds.
+Each row adds to the one above it. Most cells rest on fewer than 10 findings, so a factor of 2 is noise.
+
+| Change | Version modulo 3 | Saturated mark | Aged records | Late resignation |
+|---|---|---|---|---|
+| Before | 651 | 4,053 | 38,303 | 16,422 |
+| Half of the walks prefer values of parameters | 89 | none | 12,375 | 4,689 |
+| Three in four do, and a walk ends after 16 returns to recent states | 24 | 2,439 | 5,573 | 1,514 |
+| A continuation may be idle for 32 steps, not 8 | | | 3,491 | 3,029 |
+| Two thirds of the steps continue; a return halves its action's weight; 32 returns | 114 | 4,835 | 1,811 | 2,861 |
+| A value keeps the path that changes the fewest counters, not the shortest (chosen) | 32 | 2,680 | 1,194 | 2,143 |
+
+The first change helps because defects need several steps on one document, which no weight of an action expresses. The second came from the
+counts of the rules: 64% of the steps sent and dropped messages after the model's bounds were used up.
+
+| Tried and removed | Result |
+|---|---|
+| Pairs of values of counters as features, which was the expected cure | Saturated mark 902 against 2,680, but aged records 2,414 against 1,194, and both Murphi defects took twice the time |
+| Four fifths of the steps continue, before walks ended in cycles | 2 to 5 times worse |
+| One step in 17 continues | Late resignation was never found |
+| A changed counter prolongs a walk; continuing only from counters; replacing a value's node at random; other spreads of the weights | No gain beyond the noise |
+| A suffix of fair actions before the test for a lasso | 368 against 309 on the liveness defect |
+
+The test for a lasso fires every rule in every state. Restricting it to the last 32 states gained nothing by itself, but made it
+affordable on more walks: one in 4 instead of 16 took the liveness defect from 309 to 158. One in 8 was chosen, as a compromise with models that
+have only a safety defect.
+
+The strategies of the final code, as findings of 12 seeds within 4 s:
+
+| Strategy | Version modulo 3 | Saturated mark | Late version check | Rows not resent | Aged records | Late resignation |
+|---|---|---|---|---|---|---|
+| Uniform | 0 | 0 | 0 | 0 | 0 | 0 |
+| Weights and preferences | 12 | 1 | 12 | 9 | 1 | 1 |
+| Guided | 12 | 3 | 12 | 10 | 11 | 11 |
+
+The saturated mark stays hard, and so does the held-out delayed commit. Each needs an action that is enabled all along to wait for one late moment.
+
+The tuning cost about a tenth of the steps a second: 407,000 and 422,000 against 457,000 and 476,000 on the nine benchmark specifications, in runs of 5 s.
+Ranking an action's instances once per walk then took the walker's own share of the time from 49% to 34% on the specification where it was greatest.
+The final code takes 407,000 to 438,000, and TLC 50,000 (traces times their mean length, over 60 s), both on a loaded machine.
+So the ratio is 8 to 9, and misses the target of 10. Most of the time goes to trying disabled rules one by one.
+
+## Other walks
+
+The planner and the TLA+ layout sampler have random walks too, and do not use this walker. The planner walks the rules of the symbolic
+model, which for TLA+ are learned alternatives that the executable model lacks. The sampler walks a graph of values before any layout, and
+so any executable model, exists. What the three have in common is the line that draws the weights, and an interface for it would be longer.
+
 ## Shrinking
 
 Removing runs of steps, and skipping those that become disabled, cannot remove an action whose steps alternate with the needed ones:
 675 steps became 568 where 321 suffice. Removing one action at a time fixed that. Four of the library's 37 defects were then still over
 1.5 times the shortest for some of 20 seeds, because the walk had met the defect in another way. Further walks that are bounded by the
 current length, and a bounded breadth-first search, brought all within it. The outbox's deep defect at 4 updates keeps 63 steps, and its shortest
-schedule at those bounds is unknown.
+schedule at those bounds is unknown. After the second tuning, the worst of 20 seeds on the 37 defects has 1.08 times the shortest length.
 
 ## Many members
 
 Shared queues and stealing would make the result depend on timing, or need a ledger. Instead batches are striped over the threads, a round
 is a time slice, and a report holds counts. With a number of walks, a batch's counts are added only once all earlier batches are finished,
 so the members agree on a prefix, and a new epoch continues after it. Killing 6 of 16 workers in a run of 823,256 walks changed neither its
-schedule nor its counts. A slow member delays the end of such a run, because its stripe is not redistributed.
+schedule nor its counts, nor did it in one of 776,439 walks after the second tuning. A slow member delays the end of such a run, because its stripe is not redistributed.
 
 ## Beside a search
 

@@ -86,14 +86,54 @@ runs, so the default stayed.
 The network is no longer the limit. In the large levels on 495 workers the slowest member takes 1.6 to 2 times the median, and it is a different
 one in each level, so no placement removes that wait.
 
-## An open defect
+## Stragglers (set C)
 
-One of two runs of Neon `t4_l4` on 495 workers lost 50 of them within 11 s of the first rebalancing for memory, at level 39. They missed their heartbeats.
-On the inspected one, the run had 0.7 GB charged when the pool stopped it at 3.3 GB, and the kernel killed it at 3.9 GB. The other run rebalanced at levels 38
-and 43 and stayed near 1 GB, except for one worker that grew by 0.9 GB in levels 49 and 50, perhaps through a change of its codec. Neither
-was reproduced on one machine.
+The last sentence above was a wrong guess. Timers on every member showed that most stragglers last for many levels, and that the engine caused them.
+*Large log* has `KEY_COUNT=2` (688 million states), and *huge log* also `MAX_TERM=4` (3.7 billion). Figures are single runs.
 
-## Not built
+| Cause | Evidence | Remedy |
+|---|---|---|
+| Stealing | A victim must encode each stolen state, and then receive the successors that would have been local. In the large log one member lost all its states to thieves in 11 levels, and still took twice the mean. | Steal only if the measured costs save the victim 60%. Neon passes, the log mostly does not. |
+| Checkpoints | All members wrote for 1 s in every 10. | Write while waiting, and for 0.1 s when a checkpoint is due |
+| Changes of the codec | In the huge log on 300 workers, four late levels of under 1 s took 2 to 4.5 s, each through another member. | Members change together, and only while two thirds of the search remain |
+| A bad codec | On 32 machines of 8 cores, members replaced five small dictionaries by two huge ones, and back: levels of 16 and 20 s. On one machine the producer dropped a dictionary of 23,000 entries, because a sample of 4,096 states suggested millions. | Judge an existing dictionary by its size and growth; price insertions, and cache misses twice as high |
+| A large value of the key | One of 300 members spent 7 times the median on receiving, with an average share of the states. Probably many steps lead to its states. | A third of the sample are successors, and no value may hold over a third of a member's load |
+| A late epoch | The run kept 64 of 300 workers for 3 s. The epoch that added the rest interrupted a move, so they got only the lost ranges, for 6 s more. | A steep search asks for all workers at once, and widens also after a partial loss |
 
-Time slices, and a recovery that never rolls back, were neither built nor measured. Slices would average the noise above over many levels.
-They need a ledger without reproducible levels, and do not apply under `VIEW` or `SYMMETRY`.
+Without stealing and checkpoints together, the large log on 64 workers fell from 57 to 43 s. With all remedies it takes 43 to 46 s, with checkpoints. The other
+remedies were not measured by themselves on a cluster. On 8 threads of one loaded machine, the prices of dictionaries took the log from 29.9 to 20.5-23.6 s.
+
+| Also tried | Result |
+|---|---|
+| Two dimensions of the grid instead of three, on 300 workers | 15.8 s against 20.3. It is now the default up to 800. |
+| Shares up to 2.5 times the mean, resized after each doubling | Unfinished after 80 s, against 57. Moving a state costs about as much as exploring it, and speeds change. |
+| Shares up to 1.5 times, without stealing | 46 s against 43 |
+| A sender does not intern a successor for another member | No gain in processor time on 8 or 32 local workers: those lookups hit the cache. It stays, because dictionaries then hold only what a member stores or steals. |
+
+## Time slices
+
+Commit `0f60965` ends a round after 0.5 s and keeps the unexpanded states in a queue per member. It has no recovery, and the merge
+that follows it leaves it out. Large log, 64 workers, single runs:
+
+| Variant | Peak, million states a second | Seconds |
+|---|---|---|
+| Levels, with stealing and checkpoints | 18 | 57 |
+| Slices | 27 | 57 |
+| Slices, shares up to 1.8 times | | Unfinished after 60 |
+| The same with a coarse key (deviation 0.25) | 44 | 60 |
+
+Slices keep everyone busy until the fast members run out of states. The slowest then holds the whole queue, and the last third of the run waits for it: thieves cannot
+help, for the reason above, and by then a move costs more than it saves. The slowest member's total work was 1.35 times the mean, and levels take 1.6 times the mean.
+So slices could gain about 15% over today's levels, or more with coarse keys if moves were cheap. They would give up levels that a recovery can
+rebuild and compare, and do not apply under `VIEW` or `SYMMETRY`. They were not adopted.
+
+A recovery that never rolls back was neither built nor measured. Survivors could keep the level that they have closed, which would save one of the two
+repeated levels, but the ledger has not yet checked that level's traffic when a member is lost.
+
+## Two faults without a fault
+
+One of two runs of Neon `t4_l4` on 495 workers lost 50 of them to a lack of memory, right after a move of shards. The next level was ranked, and the stride of its
+sample came from the entries in flight, of which a move leaves none. So every member received every origin of the level. That was found by reading, and not
+reproduced; each member now samples 64 of its own.
+
+A member that searched `deep_counters.m` alone was evicted as too slow every 8 s. The idle members ran random walks, whose processor time hid its own.

@@ -55,10 +55,47 @@ The commit "Judge plans on paths through the large cores" used only those paths 
 machine, `three-updates` then took 8.1 s, 13.2 s and twice over 15 s, against 8.9, 9.6, 10.7 and 15.0 s, so the commit was reverted. Contests of 0.4 s on `four-updates` had only 15 to
 23 challengers, which may limit the plans more than the measure does.
 
+## Refining an order
+
+[Sifting](planner.md) had failed on a partial diagram. A key gives a better one: a *descent* closes one core after another from a start state, and reaches late states
+at once. Fields are sifted on a copy of those sets with one level per field, where an exchange needs no reference counts. Layers are then cut by their real
+nodes and edges. The table has the geometric mean of the total work of five first plans, in millions, on one thread. `fifo` was cut off at 200 for two plans, and `three-updates` at 700.
+
+| Change | `typical` | `skew` | `split-compute` | `fifo` | `three-updates` |
+|---|--:|--:|--:|--:|--:|
+| First plans | 25.5 | 53.9 | 40.4 | 147 | 508 |
+| New cuts alone | 22.5 | 44.9 | 34.0 | 127 | |
+| Sifting for 1 s, always kept | 22.3 | 30.9 | 44.2 | 98 | |
+| Six siftings of 0.1 s, kept if the descents need less work | 19.8 | 30.3 | 32.0 | | |
+| A contest and a refinement, 1 s in all | 20.1 | 39.5 | 30.4 | | 384 |
+| The same, 3 s | 19.1 | 35.3 | 26.2 | | 316 |
+
+A smaller diagram can need more work, as on `split-compute`, so every sifting is measured. The cost of a node against an edge, from 0.7 to 12, changed nothing. Drawing
+cores uniformly instead of by their states gave 394 against 384, with about twice the cores for the same work; the last figure above uses the power 0.3, which was kept.
+
+Short descents failed. With 0.5M units, which is 5 to 8 cores of `three-updates`, plans that claimed gains of 1.25 and 1.64 made a round 1.8 and 1.4 times slower. Refining
+every first plan in 45 ms gained 13% in the table's setting, but real runs of `typical` got slower, once 5.2 s instead of 1.2, so it was removed. Descents now take at
+least 2M units, and a ratio from few cores is discounted.
+
+The remainder of a run is estimated as its age times the growth of the cores to the power 2.5, which fits five runs of `three-updates` within a factor of 2. On 5 threads
+that model then took 5.1, 6.6, 6.7, 7.9 and 11.3 s, against 6.5, 9.7, 12.2, 12.6 and 16.2 s. Only one of those runs changed its plan, so most of that difference is chance.
+That run planned for a fifth of its time, so a round now takes at most 0.6 s and 0.3 of the age.
+
 ## Memory
 
 `stretch` ran out of 96 MiB with 10 MB of live nodes: garbage was collected only between shards. A closure now pauses between cores, and the audit
 takes one shard at a time once garbage has been collected.
+
+With 8 threads on 5 cores, the memory monitor still stopped 3 of 9 runs, while the sets held under 50 MB.
+
+| Change, each with those above it | Runs stopped | Seconds of the others |
+|---|---|---|
+| No planning round without memory for it; marks in a bit set; collect when the process nears its limit | 7 of 12, with four runs at a time | 11 to 58 |
+| One thread, and no vector per encoded node | 0 of 15 | 20 to 68; 6 were unfinished after 70 |
+| Two threads, with the old encoder | 0 of 5 | 5 to 39; one was unfinished after 45 |
+
+Wrong guess: all stopped runs had planned again, but they ended seconds after that. The threads are the cause. Each has megabytes of uncharged memory and lowers the threshold for
+spilling, and spilling copies sets. Sets now get one thread per 40 MiB. The time still varies with the plan: a bad one has 28 MB of live nodes, and collects garbage 200 times.
 
 ## Not done
 

@@ -86,7 +86,38 @@ only 2 of 7 runs on 5 threads planned for 0.1 s, and the others for 0.3 to 0.4 s
 The delay before narrowing grew by 400 µs with each level, while a needlessly wide level loses about 200 µs. So a deep search that had widened early never narrowed.
 The delay now grows by 25 µs. This was found by reading the code. It may explain the 50 s of the deep counters on 8 machines, which 4 local workers did not reproduce.
 
+## Screening in the background
+
+Every planning round stopped all members and waited for the slowest: 1.3 to 5 s of a flat run of 10 s on 64 one-core machines. Now one member screens on a
+thread of its own, and the result travels in the report of a later level. A round follows only for a plan that has passed. Seconds for the replicated log, on
+5 cores of a loaded machine:
+
+| Version | `auto` | `--space flat` |
+|---|---|---|
+| Rounds that stop the search | 2.56, 2.70, 2.83 | 1.98, 2.06, 2.21 |
+| Screening on a quarter of the threads | 2.13, 2.35, 2.48 | The same runs |
+| With those threads reserved, and with longer and more probes | 2.87, 2.89, 3.25 | 2.45, 2.55, 2.70 |
+| On an eighth of the threads, and repeated at four times its end instead of its start | 2.76, 2.89, 3.20 | 2.69, 2.86, 2.89 |
+| The same on 5 local workers | 4.39, 4.57, 4.71 | 4.04, 4.41, 4.44 |
+
+- Without reserved threads, a screening needed 100 ms to reach its first submodel, which a model that suits sets loses. The gain of reserving them was not measured alone.
+- With fewer threads in its contest, chain replication stayed flat in 4 of 11 runs, at twice the time. A screening's last probe now doubles while its rate
+  rises by a fifth; 6 of 6 runs then moved to sets.
+- `hot-counters` finishes within a probe under a few orders. Trying 8 before giving up found one in only 1 of 6 runs, as often as 5 orders had before.
+
+## Bad luck on a fleet
+
+On 64 machines one run of `typical` took 9.8 s instead of 2.7. Its screening passed twice, and the policy rejected it both times: the flat search had spread
+meanwhile, so the required rate had risen, and a screening stops as soon as it meets the old one. A plan is now judged by the flat search as it was when its screening
+began. The same logs showed the opposite risk: after 1 to 2 s of spreading, the mean flat rate asked for probes of only 60,000 to 220,000 states a second. It now has a floor for that time.
+
+Two more causes were found by reading the code, and not reproduced. Sets were judged after 0.3 s against the flat rate of a whole fleet, which they had not reached
+yet; that age now grows by 5 ms a member. And a slow first round used up the allowance for a second one; screenings need none.
+
+Twenty runs of `typical` then took 0.91 to 1.58 s on 5 threads, and 2.06 to 3.31 s and once 5.56 s on 8 local workers on the same cores.
+
 ## Not done
 
-- Idle members do not plan in the background, so a planning round still stops all of them, within its budget.
+- Members that have no shards do not screen, and a planning round on sets still stops all members.
+- A run on a cluster starts on one worker. If that has one thread, its first round stops the search, and is repeated when more workers join.
 - A probe can overrate a plan for a deep model, whose cost grows with the depth. The run then loses up to about a second before it returns to the flat space.

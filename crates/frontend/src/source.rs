@@ -99,8 +99,6 @@ pub struct LowerRequest {
     pub uses_symmetry: bool,
     /// The model is for a search on sets. See [`SetLayout`].
     pub is_for_sets: bool,
-    /// The model has been lowered before, so its assumptions are known to hold.
-    pub is_repeated: bool,
     /// Paces a lowering that runs beside a search.
     pub throttle: Option<Arc<Throttle>>,
     /// Names from [`LoweredSymmetry::Scalarsets`] that must not be permuted, each with the reason.

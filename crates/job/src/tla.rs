@@ -10,7 +10,9 @@ use fleetcheck_frontend::{
 use fleetcheck_model::{FailureId, Instance, multiply_checksums};
 use fleetcheck_tla::frontend::{CheckedSpecification, export_value};
 use fleetcheck_tla::{Diagnostic, ErrorKind, SearchCounts};
-use fleetcheck_tla_model::{LoweredSpecification, LoweringOptions, lower_specification};
+use fleetcheck_tla_model::{
+    LoweredSpecification, LoweringOptions, is_print_sampled, lower_specification,
+};
 
 /// See [`LoweringOptions::warmup_row_count`], and `journal/transition-tables.md` for the measurements.
 const WARMUP_ROW_COUNT: u64 = 1 << 14;
@@ -60,9 +62,7 @@ impl SourceModel for TlaSource {
 
     fn lower_model(&self, request: &LowerRequest, stop: &StopFlag) -> Result<Lowered, SourceError> {
         let checked = &self.0;
-        if !request.is_repeated {
-            checked.check_assumptions(stop)?;
-        }
+        checked.check_assumptions(stop)?;
         #[allow(clippy::needless_update, reason = "tests add fields")]
         let options = LoweringOptions {
             checks_liveness: request.checks_liveness,
@@ -171,7 +171,13 @@ impl Encoding for TlaEncoding {
     ) -> PrintedText {
         let last_states = path[path.len().saturating_sub(2)..].iter();
         let last_states = Vec::from_iter(last_states.map(|it| self.lowered.decode_state(it)));
-        (self.checked).collect_printed_text(max_depth, (&last_states, has_failed), stop)
+        let may_print_later = || is_print_sampled(&self.checked.specification, stop);
+        (self.checked).collect_printed_text(
+            max_depth,
+            (&last_states, has_failed),
+            &may_print_later,
+            stop,
+        )
     }
 
     fn is_overflow(&self, failure: FailureId) -> bool {

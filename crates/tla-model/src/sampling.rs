@@ -25,6 +25,8 @@ struct SampledState {
     values: Value,
     /// The number of expansions before its discovery.
     discovery_time: usize,
+    /// The length of the shortest known path from a root.
+    depth: u32,
     /// Per successor, the rule and the index. `None` until the state is expanded.
     successors: Option<Vec<(u32, u32)>>,
 }
@@ -39,6 +41,9 @@ pub struct Sampler<'a> {
     /// Includes every state that is not expanded.
     frontier: Vec<usize>,
     pub expansion_count: usize,
+    /// The least depths of a state with a failed invariant or step, and of one without a successor.
+    failure_depth: u32,
+    deadlock_depth: u32,
     random: fastrand::Rng,
     byte_limit: usize,
     /// The evaluator before the first expansion, unless it is large.
@@ -132,15 +137,17 @@ impl<'a> Sampler<'a> {
             roots: Vec::new(),
             frontier: Vec::new(),
             expansion_count: 0,
+            failure_depth: u32::MAX,
+            deadlock_depth: u32::MAX,
             random: fastrand::Rng::with_seed(0),
             byte_limit: 0,
         };
         sampler.roots = (initial_states.iter())
-            .filter_map(|&state| sampler.add_state(state))
+            .filter_map(|&state| sampler.add_state(state, 0))
             .collect();
         let copy_count = sampler.roots.len().div_ceil(witnesses.len().max(1));
         for &witness in witnesses {
-            if let Some(index) = sampler.add_state(witness) {
+            if let Some(index) = sampler.add_state(witness, 0) {
                 sampler.roots.extend(std::iter::repeat_n(index, copy_count));
                 sampler.expand_state(index, true);
             }
@@ -154,9 +161,18 @@ impl<'a> Sampler<'a> {
         self.evaluator.count_bytes() > self.byte_limit
     }
 
+    /// Returns an upper bound on the depth of the first violation, which is `u32::MAX` if none is known.
+    pub fn get_violation_depth(&self, checks_deadlock: bool) -> u32 {
+        match checks_deadlock {
+            true => self.failure_depth.min(self.deadlock_depth),
+            false => self.failure_depth,
+        }
+    }
+
     /// Where the view fails, `state` gets the derived values of the first state, if there is one.
-    fn add_state(&mut self, state: Value) -> Option<usize> {
+    fn add_state(&mut self, state: Value, depth: u32) -> Option<usize> {
         if let Some(&index) = self.indexes.get(&state) {
+            self.states[index].depth = self.states[index].depth.min(depth);
             return Some(index);
         }
         let index = self.states.len();
@@ -172,11 +188,31 @@ impl<'a> Sampler<'a> {
         self.states.push(SampledState {
             values,
             discovery_time: self.expansion_count,
+            depth,
             successors: None,
         });
         self.indexes.insert(state, index);
         self.frontier.push(index);
         Some(index)
+    }
+
+    /// Samples `target` in any case. Returns its index if the action constraints admit the step.
+    fn add_successor(&mut self, source: Value, target: Value, depth: u32) -> Option<usize> {
+        let (constraints, evaluator) = (&self.system.action_constraints, &mut self.evaluator);
+        if constraints.is_empty() {
+            return self.add_state(target, depth);
+        }
+        load_state(evaluator, Some(source), &[]);
+        (evaluator.primed).copy_from_slice(evaluator.reader.get_store().get_items(target));
+        let is_admitted =
+            (constraints.iter()).all(|it| evaluator.evaluate_condition(it) == Ok(true));
+        let frontier_length = self.frontier.len();
+        let index = self
+            .add_state(target, if is_admitted { depth } else { u32::MAX })
+            .filter(|_| is_admitted);
+        self.frontier.truncate(frontier_length);
+        self.frontier.extend(index);
+        index
     }
 
     /// The search ends at a state that violates an invariant, so such a state gets no successors.
@@ -188,16 +224,28 @@ impl<'a> Sampler<'a> {
         let state = store.finish_sequence(0);
         let mut is_true =
             |predicates| test_predicates(&mut self.evaluator, predicates, state) == Ok(true);
-        let mut successors = Vec::new();
-        if is_forced || is_true(&system.constraints) && is_true(&system.invariants) {
+        let (mut successors, depth) = (Vec::new(), self.states[index].depth);
+        let is_kept = is_forced || is_true(&system.constraints);
+        let mut has_failed = is_kept && !is_forced && !is_true(&system.invariants);
+        if is_kept && !has_failed {
             self.expansion_count += 1;
+            let mut is_deadlock = true;
             for (rule, rule_index) in system.rules.iter().zip(0..) {
-                let (targets, _) = list_successors(&mut self.evaluator, &rule.action, Some(state));
-                let targets = targets.into_iter().filter(|&target| target != state);
-                successors.extend(
-                    targets.filter_map(|target| Some((rule_index, self.add_state(target)? as u32))),
-                );
+                let (targets, result) =
+                    list_successors(&mut self.evaluator, &rule.action, Some(state));
+                has_failed |= result == Err(Fault::Evaluation);
+                is_deadlock &= result.is_ok() && targets.is_empty();
+                for target in targets.into_iter().filter(|&target| target != state) {
+                    let index = self.add_successor(state, target, depth + 1);
+                    successors.extend(index.map(|index| (rule_index, index as u32)));
+                }
             }
+            if is_deadlock {
+                self.deadlock_depth = self.deadlock_depth.min(depth);
+            }
+        }
+        if has_failed {
+            self.failure_depth = self.failure_depth.min(depth);
         }
         self.states[index].successors = Some(successors);
     }
@@ -290,16 +338,19 @@ impl<'a> Sampler<'a> {
 
     /// Returns the samples of each variable. With `are_all_early`, no value counts as late.
     pub fn collect_samples(&mut self, variable_count: usize, are_all_early: bool) -> Vec<Samples> {
-        let mut samples = vec![Samples::default(); variable_count];
+        let (mut samples, mut previous) = (vec![FxHashMap::default(); variable_count], &[][..]);
+        let store = &*self.evaluator.get_store();
+        // The early states come first, so the first occurrence of a value decides.
         for state in &self.states {
             let is_early = are_all_early || state.discovery_time * 2 <= self.expansion_count;
-            for (samples, &value) in samples
-                .iter_mut()
-                .zip(self.evaluator.get_store().get_items(state.values))
-            {
-                samples.add_value(value, is_early);
+            let values = store.get_items(state.values);
+            for (variable, (samples, value)) in samples.iter_mut().zip(values).enumerate() {
+                if previous.get(variable) != Some(value) {
+                    samples.entry(*value).or_insert(is_early);
+                }
             }
+            previous = values;
         }
-        samples
+        samples.into_iter().map(Samples::from).collect()
     }
 }

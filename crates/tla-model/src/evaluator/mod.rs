@@ -68,6 +68,8 @@ pub struct Evaluator {
     pub stop: Arc<AtomicBool>,
     /// The stop flag has ended an evaluation, so the caches may hold a partial result.
     pub was_stopped: bool,
+    /// A `Print` has been evaluated.
+    pub has_printed: bool,
 }
 
 impl AsMut<StateReader> for Evaluator {
@@ -101,6 +103,7 @@ impl Evaluator {
             constant_guards: Default::default(),
             stop,
             was_stopped: false,
+            has_printed: false,
         }
     }
 
@@ -136,7 +139,7 @@ impl Evaluator {
             .flatten()
             .for_each(move_value);
         (self.cells, self.asymmetries) = (previous.cells, previous.asymmetries);
-        self.step_count = previous.step_count;
+        (self.step_count, self.has_printed) = (previous.step_count, previous.has_printed);
     }
 
     /// Returns a running total of the steps and of the growth of trees, in steps of equal cost.

@@ -6,7 +6,7 @@ use itertools::Itertools;
 use super::{Evaluator, calls};
 use crate::code::{Node, NodeKind};
 use crate::fault::{Fallible, Fault};
-use crate::value::{check_tree_size, export_value};
+use crate::value::{check_tree_sizes, export_value};
 
 /// As in TLC, a set that is written as `a..b` or as `DOMAIN` of a sequence is shown as an interval.
 pub(super) fn format_node(evaluator: &mut Evaluator, node: &Node) -> Fallible<String> {
@@ -21,7 +21,7 @@ pub(super) fn format_node(evaluator: &mut Evaluator, node: &Node) -> Fallible<St
         return items.process_results(|mut items| format!("<<{}>>", items.join(", ")));
     }
     let value = evaluator.evaluate(node)?;
-    check_tree_size(evaluator.get_store(), value)?;
+    check_tree_sizes(evaluator.get_store(), [value])?;
     let value = export_value(evaluator.get_store(), value);
     let builtin = match node.kind {
         NodeKind::Builtin(builtin, _) => Some(builtin),

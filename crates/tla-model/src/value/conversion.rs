@@ -6,6 +6,9 @@ use rustc_hash::FxHashMap;
 use super::{Kind, Store, Value};
 use crate::fault::{Fallible, Fault, grow_stack};
 
+/// A smaller tree is counted again wherever it recurs.
+const MIN_CACHED_NODE_COUNT: usize = 8;
+
 pub fn import_value(store: &mut Store, value: &SourceValue) -> Value {
     let start = store.stack.len();
     let push_items = |store: &mut Store, items: &[SourceValue]| {
@@ -36,22 +39,37 @@ pub fn import_value(store: &mut Store, value: &SourceValue) -> Value {
     }
 }
 
-/// Fails if `value` is too large as a tree, which it can be in little memory if parts recur.
-pub fn check_tree_size(store: &Store, value: Value) -> Fallible<()> {
-    fn visit(store: &Store, value: Value, free_count: &mut usize) -> Option<()> {
-        *free_count = free_count.checked_sub(1)?;
+/// Fails if one of `values` is too large as a tree, which it can be in little memory if parts recur.
+pub fn check_tree_sizes(store: &Store, values: impl IntoIterator<Item = Value>) -> Fallible<()> {
+    fn count_nodes(
+        store: &Store,
+        value: Value,
+        counts: &mut FxHashMap<Value, usize>,
+    ) -> Option<usize> {
         if store.get_kind(value) < Kind::Set {
-            return Some(());
+            return Some(1);
+        }
+        if let Some(&count) = counts.get(&value) {
+            return Some(count);
         }
         let domain = store
             .get_domain(value)
             .ok()
             .filter(|_| !store.is_indexed(value));
         let mut parts = store.get_items(value).iter().chain(&domain);
-        grow_stack(|| parts.try_for_each(|&part| visit(store, part, free_count)))
+        let add_part = |count: usize, &part| {
+            Some(count + count_nodes(store, part, counts)?).filter(|&it| it <= TREE_SIZE_LIMIT)
+        };
+        let count = grow_stack(|| parts.try_fold(1, add_part))?;
+        counts.extend((count >= MIN_CACHED_NODE_COUNT).then_some((value, count)));
+        Some(count)
     }
-    let mut free_count = TREE_SIZE_LIMIT;
-    visit(store, value, &mut free_count).ok_or(Fault::SetSize)
+    let counts = &mut FxHashMap::default();
+    let check_size = |value| count_nodes(store, value, counts).map(drop);
+    values
+        .into_iter()
+        .try_for_each(check_size)
+        .ok_or(Fault::SetSize)
 }
 
 /// Returns `value` of `source` as a value of `target`. `copies` has the results of earlier calls.

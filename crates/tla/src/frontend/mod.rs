@@ -8,10 +8,12 @@ mod values;
 
 use std::collections::BTreeMap;
 use std::path::Path;
+use std::sync::OnceLock;
 
 use fleetcheck_frontend::{
     Oracle, Outline, PropertyKind, SourceError, Sources, StopFlag, Violation,
 };
+use indexmap::IndexSet;
 use itertools::Itertools;
 
 pub use self::values::{export_value, import_value};
@@ -28,6 +30,8 @@ pub struct CheckedSpecification {
     pub outline: Outline,
     /// Parallel to `outline.rules`.
     actions: Vec<ActionId>,
+    /// What the assumptions have printed, once they are known to hold.
+    assumption_lines: OnceLock<IndexSet<String>>,
 }
 
 impl CheckedSpecification {
@@ -63,6 +67,7 @@ impl CheckedSpecification {
             outline: outline::create_outline(&specification, &interpreter, &actions),
             specification,
             actions,
+            assumption_lines: OnceLock::new(),
         })
     }
 
@@ -109,9 +114,16 @@ impl CheckedSpecification {
         normalized
     }
 
+    /// Evaluates the assumptions, unless an earlier call has succeeded.
     pub fn check_assumptions(&self, stop: &StopFlag) -> Result<(), SourceError> {
-        let interpreter = Interpreter::with_stop_flag(&self.specification, stop.clone());
-        (interpreter.check_assumptions()).map_err(|error| self.specification.report_error(&error))
+        if self.assumption_lines.get().is_none() {
+            let interpreter = Interpreter::with_stop_flag(&self.specification, stop.clone())
+                .record_output(IndexSet::new());
+            (interpreter.check_assumptions())
+                .map_err(|error| self.specification.report_error(&error))?;
+            _ = self.assumption_lines.set(interpreter.take_output());
+        }
+        Ok(())
     }
 
     /// Returns the first postcondition that does not hold after a search with `counts`.

@@ -1,6 +1,8 @@
 //! Runs `Print` and `PrintT`. The search memoizes its evaluations, so the interpreter repeats the
 //! first of them in TLC's order.
 
+use std::cell::LazyCell;
+
 use fleetcheck_frontend::{PrintedText, StopFlag};
 use indexmap::IndexSet;
 
@@ -9,6 +11,8 @@ use crate::{Builtin, Expr, ExprKind, Interpreter, Named, Specification, State};
 
 /// The evaluated expressions after which no further state is expanded. They take about 0.1 s.
 const MAX_STEP_COUNT: u64 = 2_000_000;
+/// The same if those states print nothing, and no later one is known to print.
+const MAX_SILENT_STEP_COUNT: u64 = 50_000;
 
 struct Printer<'a> {
     specification: &'a Specification,
@@ -54,7 +58,11 @@ impl Printer<'_> {
     }
 
     /// Evaluates the states through `max_depth`. Returns their number if a limit left some out.
-    fn search_states(&self, max_depth: usize) -> Option<usize> {
+    fn search_states(&self, max_depth: usize, may_print_later: &dyn Fn() -> bool) -> Option<usize> {
+        let line_count = self.interpreter.count_output_lines();
+        let is_silent = LazyCell::new(|| {
+            self.interpreter.count_output_lines() == line_count && !may_print_later()
+        });
         let (mut states, mut depths) = (IndexSet::<State>::new(), Vec::new());
         for index in std::iter::once(None).chain((0..).map(Some)) {
             let depth = index
@@ -62,7 +70,9 @@ impl Printer<'_> {
                 .filter(|&it| it <= max_depth)?;
             let source = index.map(|it| states[it].clone());
             for state in self.list_successors(source.as_ref()) {
-                if self.interpreter.count_steps() > MAX_STEP_COUNT
+                let step_count = self.interpreter.count_steps();
+                if step_count > MAX_STEP_COUNT
+                    || step_count > MAX_SILENT_STEP_COUNT && *is_silent
                     || self.interpreter.is_output_full()
                 {
                     return Some(states.len());
@@ -79,10 +89,12 @@ impl Printer<'_> {
 impl CheckedSpecification {
     /// Returns what the assumptions and the states through `max_depth` print, and then the last
     /// step of `path`, which leads to a violation. With `has_failed`, that step has no successor.
+    /// [`Self::check_assumptions`] must have succeeded.
     pub fn collect_printed_text(
         &self,
         max_depth: usize,
         (path, has_failed): (&[State], bool),
+        may_print_later: &dyn Fn() -> bool,
         stop: &StopFlag,
     ) -> PrintedText {
         let specification = &self.specification;
@@ -102,19 +114,19 @@ impl CheckedSpecification {
             .map(|it| &it.formula)
             .chain(behavior);
         let is_print = |node: &Expr| matches!(node.kind, ExprKind::Builtin(Builtin::Print, _));
-        let interpreter = Interpreter::with_stop_flag(specification, stop.clone()).record_output();
+        let lines = self
+            .assumption_lines
+            .get()
+            .expect("the assumptions were checked");
+        let interpreter =
+            Interpreter::with_stop_flag(specification, stop.clone()).record_output(lines.clone());
         let printer = Printer {
             specification,
             interpreter,
         };
-        for Named { formula, .. } in &specification.assumptions {
-            if specification.find_used_node([formula], is_print).is_some() {
-                _ = printer.interpreter.evaluate_predicate(formula, None, None);
-            }
-        }
         let has_print = specification.find_used_node(formulas, is_print).is_some();
         let state_count = has_print
-            .then(|| printer.search_states(max_depth))
+            .then(|| printer.search_states(max_depth, may_print_later))
             .flatten();
         let mut lines = printer.interpreter.take_output();
         if let Some((last, others)) = path.split_last().filter(|_| has_print) {

@@ -58,10 +58,13 @@ impl<'a> Interpreter<'a> {
         }
     }
 
-    /// Makes the interpreter record the distinct lines of `Print`, and count its steps.
-    pub fn record_output(self) -> Self {
+    /// Makes the interpreter add the distinct lines of `Print` to `lines`, and count its steps.
+    pub fn record_output(self, lines: IndexSet<String>) -> Self {
         Self {
-            output: Some(Mutex::default()),
+            output: Some(Mutex::new(text::Output {
+                lines,
+                step_count: 0,
+            })),
             ..self
         }
     }
@@ -80,6 +83,10 @@ impl<'a> Interpreter<'a> {
             .lock_output()
             .map(|mut it| std::mem::take(&mut it.lines)))
         .unwrap_or_default()
+    }
+
+    pub fn count_output_lines(&self) -> usize {
+        self.lock_output().map_or(0, |it| it.lines.len())
     }
 
     pub fn is_output_full(&self) -> bool {

@@ -89,6 +89,8 @@ pub struct DecisionTrees {
     /// Every reachable state satisfies them. A successor that does not is pruned, and its step
     /// fails unless it satisfies the invariants.
     pub constraints: Vec<SharedTree>,
+    /// By field, in ascending order. They include the codes of every state that was learned.
+    pub reached_codes: Vec<Vec<u32>>,
 }
 
 /// Why the trees cannot be extended.
@@ -104,7 +106,7 @@ pub trait Learner: Send {
     fn list_code_counts(&self) -> Vec<u32>;
 
     /// Makes all trees known on the concatenated `states`, and on some states near them. Returns
-    /// whether a tree has grown.
+    /// whether a tree or the reached codes have grown.
     fn learn_states(
         &mut self,
         states: &[u64],

@@ -2,6 +2,7 @@
 
 use std::time::Instant;
 
+use itertools::Itertools;
 use parking_lot::MutexGuard;
 
 use super::Scope;
@@ -9,13 +10,10 @@ use super::cores::get_lower_events;
 use super::events::Source;
 use super::saturation::saturate_set;
 use super::selection::select_states;
-use crate::symbolic::Session;
 use crate::{Predicate, RuleSelection, SetId, SetResult};
 
-/// Unknown states are drawn in batches of this many, until they have taught nothing for this
-/// fraction of the time that the last version took.
+/// Unknown states are drawn in batches of this many, until one teaches nothing.
 const WITNESS_COUNT: usize = 64;
-const QUIET_TIME_DIVISOR: u32 = 16;
 /// Converts the time of learning, so that the work limit of a probe covers it.
 const WORK_PER_SECOND: f64 = 5e5;
 
@@ -34,9 +32,8 @@ fn extend_model(scope: &mut Scope, labels: &[u32], set: SetId) -> SetResult<bool
     };
     let (mut was_exact, is_probe) = (true, scope.local.work_limit.is_some());
     loop {
-        let events = get_lower_events(scope, Source::Disjuncts(Predicate::Unknown), labels);
-        let unknown = select_states(scope, events, set, false)?;
-        if unknown.is_empty() {
+        let unknown_sets = select_unknown_states(scope, labels, set)?;
+        if unknown_sets.is_empty() {
             return Ok(was_exact);
         }
         was_exact = false;
@@ -46,22 +43,13 @@ fn extend_model(scope: &mut Scope, labels: &[u32], set: SetId) -> SetResult<bool
         }
         let start = Instant::now();
         let mut random = fastrand::Rng::with_seed(scope.local.get_work());
-        let mut learn_batch = |session: &mut Session| {
-            let states = draw_states(scope, labels, unknown, &mut random);
-            session.learn_states(&states, &scope.tables.stop)
-        };
-        learn_batch(&mut session)?;
-        // A probe cannot afford more.
-        let (mut quiet_start, quiet_time) =
-            (Instant::now(), session.version_time / QUIET_TIME_DIVISOR);
-        if !is_probe {
-            loop {
-                match learn_batch(&mut session)? {
-                    true => quiet_start = Instant::now(),
-                    false if quiet_start.elapsed() >= quiet_time => break,
-                    false => {}
-                }
-            }
+        for &unknown in &unknown_sets {
+            // A probe cannot afford more than one batch.
+            while session.learn_states(
+                &draw_states(scope, labels, unknown, WITNESS_COUNT, &mut random),
+                &scope.tables.stop,
+            )? && !is_probe
+            {}
         }
         // The waiting threads learn their states too, so that one version serves all.
         MutexGuard::bump(&mut session);
@@ -74,19 +62,34 @@ fn extend_model(scope: &mut Scope, labels: &[u32], set: SetId) -> SetResult<bool
             session.complete_trees();
         }
         // The trees may have been discarded meanwhile.
-        let states = draw_states(scope, labels, unknown, &mut random);
+        let states = draw_states(scope, labels, unknown_sets[0], 1, &mut random);
         session.learn_states(&states, &scope.tables.stop)?;
         learning.publish_version(&mut session, &previous)?;
         adopt_latest_version(scope);
         assert_ne!(
-            scope.get_model().list_disjuncts(Predicate::Unknown),
-            previous.list_disjuncts(Predicate::Unknown),
+            scope.get_model().get_unknown_groups(),
+            previous.get_unknown_groups(),
             "the learner regards states as known that its trees do not cover"
         );
         scope.local.learning_time += start.elapsed();
         scope.add_work((start.elapsed().as_secs_f64() * WORK_PER_SECOND) as usize);
         scope.poll_limits()?;
     }
+}
+
+/// Returns the non-empty subsets of `set` that the groups of [`Predicate::Unknown`] select.
+fn select_unknown_states(scope: &mut Scope, labels: &[u32], set: SetId) -> SetResult<Vec<SetId>> {
+    let (model, mut subsets) = (scope.get_model(), Vec::new());
+    for group in model
+        .get_unknown_groups()
+        .iter()
+        .positions(|it| !it.is_empty())
+    {
+        let events = get_lower_events(scope, Source::Disjuncts(Predicate::Unknown(group)), labels);
+        subsets.push(select_states(scope, events, set, false)?);
+    }
+    subsets.retain(|subset| !subset.is_empty());
+    Ok(subsets)
 }
 
 /// Returns whether the thread had an older version. Threads share memos only within a version.
@@ -121,15 +124,16 @@ pub fn close_set(scope: &mut Scope, labels: &[u32], set: SetId) -> SetResult {
     }
 }
 
-/// Returns `WITNESS_COUNT` concatenated random states of the non-empty `set`.
+/// Returns `state_count` concatenated random states of the non-empty `set`.
 fn draw_states(
     scope: &mut Scope,
     labels: &[u32],
     set: SetId,
+    state_count: usize,
     random: &mut fastrand::Rng,
 ) -> Vec<u64> {
     let tables = scope.tables;
-    let mut states = vec![0; WITNESS_COUNT * tables.model.word_count];
+    let mut states = vec![0; state_count * tables.model.word_count];
     for state in states.chunks_mut(tables.model.word_count) {
         let mut node = set;
         for (index, layer) in tables.layers.iter().enumerate() {

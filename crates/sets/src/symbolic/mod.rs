@@ -18,7 +18,6 @@ use fleetcheck_model::{Field, PropertyKind, ScalarsetLayout, StateChecksum};
 pub use self::commands::RuleTerms;
 use self::commands::{ConditionTerms, Translator};
 pub use self::cycles::CycleClasses;
-pub use self::learned::Session;
 use self::learned::{Learning, Version};
 pub use self::obstacle::Obstacle;
 use self::obstacle::check_field_count;
@@ -71,7 +70,8 @@ pub enum Predicate {
     /// One of the rules has a successor that differs from the state.
     RuleChangesState(RuleSelection),
     /// A learned rule or property has not been evaluated on a state like this one.
-    Unknown,
+    /// The index selects one of the groups into which that condition is divided.
+    Unknown(usize),
 }
 
 /// The rules and properties of a model, in the form that operations on sets need.
@@ -213,10 +213,10 @@ impl SymbolicModel {
                 let conditions = covers.chain(temporal.filter(|_| checks_liveness));
                 conditions.map(|condition| condition.fails).collect()
             }
-            Predicate::Unknown => self
+            Predicate::Unknown(group) => self
                 .version
                 .as_ref()
-                .map_or(Vec::new(), |it| it.unknown.clone()),
+                .map_or(Vec::new(), |it| it.unknown[group].clone()),
             Predicate::RuleFailed => self.rules.iter().map(|rule| rule.fails).collect(),
             Predicate::Deadlock { is_stuttering } => {
                 let steps = self.rules.iter().flat_map(|rule| match is_stuttering {

@@ -88,11 +88,17 @@ pub struct Exporter<'a> {
     pub forest: &'a Forest,
     pub inputs: &'a Inputs,
     pub interner: &'a mut TreeInterner,
+    /// By cell, its last export.
+    pub exported: &'a mut Vec<Option<SharedTree>>,
 }
 
 impl Exporter<'_> {
     /// With `hides_exits`, the exits are unknown, except those of the tests of conditions.
-    pub fn export_tree(&mut self, cell: usize, hides_exits: bool) -> SharedTree {
+    /// Since its last export, the tree has grown only on the paths of `states`.
+    pub fn export_tree(&mut self, cell: usize, hides_exits: bool, states: &[&[u64]]) -> SharedTree {
+        if let (Some(tree), []) = (&self.exported[cell], states) {
+            return tree.clone();
+        }
         let (fields, inputs) = (self.fields, self.inputs);
         let tree = grow_stack(|| match self.forest.describe_cell(cell, inputs) {
             TreeNode::Unknown => DecisionTree::Unknown,
@@ -104,15 +110,20 @@ impl Exporter<'_> {
             TreeNode::Step(step) => DecisionTree::Step(fields.list_writes(self.forest, step)),
             TreeNode::Query(node, bits) => {
                 let field = fields.find_field(bits.word, bits.shift);
-                let cases = self.export_cases(node, fields.fields[field as usize].1, hides_exits);
+                let cases = self.export_cases(
+                    node,
+                    Some(fields.fields[field as usize]),
+                    hides_exits,
+                    states,
+                );
                 DecisionTree::Switch(Selector::Code(field), cases)
             }
             TreeNode::Occupancy(node, shape) => DecisionTree::Switch(
                 Selector::Occupancy(fields.find_fields(inputs, shape)),
-                self.export_cases(node, 0, hides_exits),
+                self.export_cases(node, None, hides_exits, states),
             ),
             TreeNode::Fork(cells) => {
-                let branches = cells.map(|cell| self.export_tree(cell, hides_exits));
+                let branches = cells.map(|cell| self.export_tree(cell, hides_exits, states));
                 DecisionTree::Fork(branches.filter(|it| **it != DecisionTree::Empty).collect())
             }
             TreeNode::Each(shape, first_cell) => {
@@ -120,30 +131,43 @@ impl Exporter<'_> {
                 let branches = flags.map(|(field, cell)| {
                     let cases = vec![
                         (vec![0], self.interner.intern_tree(DecisionTree::Empty)),
-                        (vec![1], self.export_tree(cell, hides_exits)),
+                        (vec![1], self.export_tree(cell, hides_exits, states)),
                     ];
                     (self.interner).intern_tree(DecisionTree::Switch(Selector::Code(field), cases))
                 });
                 DecisionTree::Fork(branches.collect())
             }
             TreeNode::Condition(test) => DecisionTree::Condition(
-                [0, 1, 2, 3].map(|part| self.export_tree(test + part, hides_exits && part > 0)),
+                [0, 1, 2, 3]
+                    .map(|part| self.export_tree(test + part, hides_exits && part > 0, states)),
             ),
         });
-        self.interner.intern_tree(match tree {
+        let tree = self.interner.intern_tree(match tree {
             DecisionTree::Fork(branches) if branches.is_empty() => DecisionTree::Empty,
             tree => tree,
-        })
+        });
+        self.exported[cell].insert(tree).clone()
     }
 
     /// Codes with equal subtrees share a case. The cases ascend by their least code.
+    /// `field` is the entry of [`FieldTable::fields`] on whose code `node` branches, if it does.
     fn export_cases(
         &mut self,
         node: usize,
-        code_count: u32,
+        field: Option<(Bits, u32)>,
         hides_exits: bool,
+        states: &[&[u64]],
     ) -> Vec<(Vec<u32>, SharedTree)> {
-        let mut cells = self.forest.list_code_cells(node, code_count);
+        let mut cells = self
+            .forest
+            .list_code_cells(node, field.map_or(0, |it| it.1));
+        let states_by_code = field.map(|(bits, _)| {
+            let mut groups = FxHashMap::<u32, Vec<&[u64]>>::default();
+            for &state in states {
+                groups.entry(bits.read_code(state)).or_default().push(state);
+            }
+            groups
+        });
         cells.sort_unstable_by_key(|&(code, cell)| (cell, code));
         let mut cases = FxHashMap::<SharedTree, Vec<u32>>::default();
         for group in cells.chunk_by(|left, right| left.1 == right.1) {
@@ -151,7 +175,17 @@ impl Exporter<'_> {
                 self.forest.describe_cell(group[0].1, self.inputs),
                 TreeNode::Unknown
             ) {
-                let codes = cases.entry(self.export_tree(group[0].1, hides_exits));
+                let own_states = states_by_code.as_ref().map(|states| {
+                    Vec::from_iter(
+                        group
+                            .iter()
+                            .flat_map(|it| states.get(&it.0))
+                            .flatten()
+                            .copied(),
+                    )
+                });
+                let states = own_states.as_deref().unwrap_or(states);
+                let codes = cases.entry(self.export_tree(group[0].1, hides_exits, states));
                 codes.or_default().extend(group.iter().map(|it| it.0));
             }
         }

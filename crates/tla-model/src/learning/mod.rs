@@ -1,6 +1,7 @@
 //! Records the decision trees from which a search on sets derives its rules.
 
 mod export;
+mod reached;
 mod speculation;
 
 use std::ops::Range;
@@ -10,7 +11,8 @@ use std::sync::atomic::AtomicBool;
 use fleetcheck_model::{DecisionTrees, Learner, LearningError, SharedTree};
 
 use self::export::{Exporter, FieldTable, TreeInterner};
-use self::speculation::Speculator;
+use self::reached::ReachedCodes;
+use self::speculation::{CutOff, Speculator};
 use crate::fault::{Fallible, Fault};
 use crate::layout::ShapeKind;
 use crate::memo::Stop;
@@ -20,7 +22,7 @@ use crate::tasks::TaskRunner;
 
 /// A call explores other states than its own until this many in a row teach nothing, or until it
 /// has done this much work, in evaluated nodes and tree traversals.
-const QUIET_STATE_COUNT: usize = 1 << 8;
+const QUIET_STATE_COUNT: usize = 1 << 9;
 const MAX_EXPLORATION_WORK: u64 = 1 << 21;
 const MAX_FOREST_BYTES: usize = 32 << 20;
 
@@ -49,8 +51,10 @@ pub struct TreeLearner {
     template: TaskRunner,
     runner: TaskRunner,
     fields: FieldTable,
-    /// By task, unless its tree has grown since.
+    /// See [`Exporter::exported`].
     exported: Vec<Option<SharedTree>>,
+    /// By task, the concatenated states on which its tree has grown since the last export.
+    growth_states: Vec<Vec<u64>>,
     interner: TreeInterner,
     growth_count: u64,
     traversal_count: u64,
@@ -58,6 +62,7 @@ pub struct TreeLearner {
     frontier: Frontier,
     /// Concatenated reachable states, which the first call also learns.
     seeds: Vec<u64>,
+    reached: ReachedCodes,
     speculator: Option<Speculator>,
     /// By rule or invariant. Until it fails in a state that was no speculation, its exits count as unknown.
     has_failed: Vec<bool>,
@@ -76,12 +81,13 @@ impl TreeLearner {
             matches!(&shape.kind, ShapeKind::Cells(map) if map.cell_keys.iter().any(|it| it.len() > 1))
         });
         Self {
-            speculator: (!has_shared_cells)
-                .then(|| Speculator::new(fields.fields.len(), task_count)),
+            speculator: (!has_shared_cells).then(|| Speculator::new(task_count)),
             has_failed: vec![false; task_count],
+            reached: ReachedCodes::new(&fields),
             fields,
             seeds,
             exported: Vec::new(),
+            growth_states: vec![Vec::new(); runner.task_work.len()],
             interner: TreeInterner::default(),
             frontier: Frontier::new(runner.evaluator.reader.inputs.codec.layout.clone()),
             template: runner.clone(),
@@ -112,11 +118,6 @@ impl TreeLearner {
             .traverse(root, &reader.inputs, &mut self.steps)
     }
 
-    fn mark_grown(&mut self, task: usize) {
-        self.growth_count += 1;
-        self.exported.get_mut(task).map(Option::take);
-    }
-
     fn discard_trees(&mut self) {
         (self.runner, self.exported) = (self.template.clone(), Vec::new());
     }
@@ -125,7 +126,9 @@ impl TreeLearner {
     fn run_task(&mut self, task: usize) -> Fallible<()> {
         let mut result = self.traverse_tree(task);
         if result == Err(Stop::Unknown) {
-            self.mark_grown(task);
+            let reader = &self.runner.evaluator.reader;
+            self.growth_states[task].extend(&reader.inputs.words[..reader.get_layout().word_count]);
+            self.growth_count += 1;
             // The tree records the outcome.
             let _ = self.runner.extend_tree(task);
             result = self.traverse_tree(task);
@@ -135,7 +138,8 @@ impl TreeLearner {
         }
         if result.is_err() && self.has_failed.get(task) == Some(&false) {
             self.has_failed[task] = true;
-            self.mark_grown(task);
+            self.growth_count += 1;
+            self.exported.clear();
         }
         result.map_err(|stop| match stop {
             Stop::Fault(fault) => fault,
@@ -179,8 +183,9 @@ impl TreeLearner {
         successors
     }
 
-    /// Learns `state`, and adds its successors to the frontier. Returns whether a tree has grown.
-    fn explore_state(&mut self, state: &[u64]) -> Result<bool, LearningError> {
+    /// Learns `state`, and adds its successors to the frontier, unless it `is_given` by the caller and
+    /// teaches nothing. Returns whether it has taught something.
+    fn explore_state(&mut self, state: &[u64], is_given: bool) -> Result<bool, LearningError> {
         let previous_count = self.growth_count;
         let successors = self.learn_state(state);
         if self.runner.evaluator.was_stopped {
@@ -191,16 +196,15 @@ impl TreeLearner {
         if self.runner.get_forest().count_bytes() > MAX_FOREST_BYTES {
             return Err(LearningError::TooLarge);
         }
-        let has_grown = self.growth_count > previous_count;
-        if let Some(speculator) = self.speculator.as_mut().filter(|_| has_grown) {
-            speculator.add_state(&self.fields, state);
+        let is_novel = is_given && self.reached.add_state(&self.fields, state);
+        let has_grown = is_novel || self.growth_count > previous_count;
+        if is_given && !has_grown {
+            return Ok(false);
         }
         self.frontier.set_source(state);
         for successor in successors {
-            if self.frontier.push_state(&successor, has_grown)
-                && let Some(speculator) = &mut self.speculator
-            {
-                speculator.add_state(&self.fields, &successor);
+            if self.frontier.push_state(&successor, has_grown) {
+                self.reached.add_state(&self.fields, &successor);
             }
         }
         Ok(has_grown)
@@ -225,7 +229,7 @@ impl Learner for TreeLearner {
             .concat()
             .chunks(word_count)
         {
-            has_grown |= self.explore_state(state)?;
+            has_grown |= self.explore_state(state, true)?;
         }
         let (mut state, mut quiet_count) = (Vec::new(), 0);
         while has_grown
@@ -233,7 +237,7 @@ impl Learner for TreeLearner {
             && self.count_work() < work_limit
             && self.frontier.pop_states(1, &mut state) > 0
         {
-            quiet_count = if self.explore_state(&state)? {
+            quiet_count = if self.explore_state(&state, false)? {
                 0
             } else {
                 quiet_count + 1
@@ -242,15 +246,25 @@ impl Learner for TreeLearner {
         Ok(has_grown)
     }
 
-    /// Completes only the rules that have grown since their export.
+    /// Without a new code, this completes only the rules that have grown since their export.
     fn complete_trees(&mut self) {
-        let mut rules = (0..self.has_failed.len())
-            .filter(|&rule| !matches!(self.exported.get(rule), Some(Some(_))));
+        let has_new_codes = std::mem::take(&mut self.reached.has_grown);
         let result = (self.speculator.as_mut()).map(|speculator| {
-            rules
-                .try_for_each(|rule| speculator.complete_tree(&mut self.runner, &self.fields, rule))
+            (0..self.has_failed.len()).try_for_each(|rule| {
+                let states = &mut self.growth_states[rule];
+                if has_new_codes || !states.is_empty() {
+                    let (fields, codes) = (&self.fields, &self.reached.codes);
+                    states.extend(speculator.complete_tree(
+                        &mut self.runner,
+                        fields,
+                        codes,
+                        rule,
+                    )?);
+                }
+                Ok(())
+            })
         });
-        if let Some(Err(_)) = result {
+        if let Some(Err(CutOff)) = result {
             self.speculator = None;
             self.discard_trees();
         }
@@ -259,7 +273,12 @@ impl Learner for TreeLearner {
     fn export_trees(&mut self) -> DecisionTrees {
         let (runner, tasks) = (&self.runner, &self.runner.tasks);
         self.interner.remove_unused_trees();
+        let is_first = self.exported.is_empty();
+        self.exported
+            .resize(runner.get_forest().count_cells(), None);
+        let word_count = runner.evaluator.reader.get_layout().word_count;
         let mut exporter = Exporter {
+            exported: &mut self.exported,
             fields: &self.fields,
             forest: runner.get_forest(),
             inputs: &runner.evaluator.reader.inputs,
@@ -272,12 +291,11 @@ impl Learner for TreeLearner {
             &tasks.constraints,
         ];
         let [rules, invariants, predicates, constraints] = lists.map(|list| {
-            self.exported
-                .resize(self.exported.len().max(list.end), None);
             let export_task = |task: usize| {
                 let hides_exits = self.has_failed.get(task) == Some(&false);
-                let export = || exporter.export_tree(runner.get_root(task), hides_exits);
-                self.exported[task].get_or_insert_with(export).clone()
+                let states = std::mem::take(&mut self.growth_states[task]);
+                let states = Vec::from_iter(states.chunks(word_count).filter(|_| !is_first));
+                exporter.export_tree(runner.get_root(task), hides_exits, &states)
             };
             list.clone().map(export_task).collect()
         });
@@ -286,6 +304,7 @@ impl Learner for TreeLearner {
             invariants,
             predicates,
             constraints,
+            reached_codes: self.reached.codes.clone(),
         }
     }
 }

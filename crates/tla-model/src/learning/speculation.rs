@@ -3,7 +3,6 @@
 //! That makes guards regular, and saves most versions of a model. A combination may be unreachable,
 //! which is harmless: a tree is exact on any state.
 
-use std::collections::BTreeSet;
 use std::ops::Range;
 
 use itertools::Itertools;
@@ -22,8 +21,6 @@ const EVALUATIONS_PER_MISS: usize = 64;
 const MAX_BUDGET: usize = 1 << 12;
 
 pub struct Speculator {
-    /// By field.
-    reached_codes: Vec<BTreeSet<u32>>,
     /// By rule.
     works: Vec<u64>,
     /// By rule, the evaluations that it may still have.
@@ -37,15 +34,16 @@ struct Walk<'a> {
     speculator: &'a mut Speculator,
     runner: &'a mut TaskRunner,
     fields: &'a FieldTable,
+    reached_codes: &'a [Vec<u32>],
     rule: usize,
     /// The fields that the current path has read, each with the codes that it allows.
     path: Vec<(usize, Vec<u32>)>,
+    evaluated_states: Vec<u64>,
 }
 
 impl Speculator {
-    pub fn new(field_count: usize, rule_count: usize) -> Self {
+    pub fn new(rule_count: usize) -> Self {
         Self {
-            reached_codes: vec![BTreeSet::default(); field_count],
             works: vec![0; rule_count],
             budgets: vec![1; rule_count],
         }
@@ -58,28 +56,26 @@ impl Speculator {
         }
     }
 
-    pub fn add_state(&mut self, fields: &FieldTable, state: &[u64]) {
-        for (codes, (bits, _)) in self.reached_codes.iter_mut().zip(&fields.fields) {
-            codes.insert(bits.read_code(state));
-        }
-    }
-
-    /// Extends the tree of `rule` from the loaded state, which it overwrites.
+    /// Extends the tree of `rule` from the loaded state, which it overwrites. Returns the
+    /// concatenated states on which it has grown.
     pub fn complete_tree(
         &mut self,
         runner: &mut TaskRunner,
         fields: &FieldTable,
+        reached_codes: &[Vec<u32>],
         rule: usize,
-    ) -> Result<(), CutOff> {
+    ) -> Result<Vec<u64>, CutOff> {
         let root = runner.get_root(rule);
-        Walk {
+        let mut walk = Walk {
             speculator: self,
             runner,
             fields,
+            reached_codes,
             rule,
             path: Vec::new(),
-        }
-        .visit_cell(root)
+            evaluated_states: Vec::new(),
+        };
+        walk.visit_cell(root).map(|()| walk.evaluated_states)
     }
 }
 
@@ -102,6 +98,7 @@ impl Walk<'_> {
         {
             return Ok(());
         }
+        (self.evaluated_states).extend(&reader.inputs.words[..reader.get_layout().word_count]);
         evaluator.step_limit = first_step + MAX_EVALUATION_WORK;
         // The tree records the outcome.
         let _ = self.runner.extend_tree(self.rule);
@@ -160,10 +157,7 @@ impl Walk<'_> {
     fn list_codes(&self, field: usize) -> Vec<u32> {
         match self.path.iter().rfind(|read| read.0 == field) {
             Some((_, codes)) => codes.clone(),
-            None => self.speculator.reached_codes[field]
-                .iter()
-                .copied()
-                .collect(),
+            None => self.reached_codes[field].clone(),
         }
     }
 

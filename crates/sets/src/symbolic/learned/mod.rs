@@ -3,6 +3,7 @@
 //! Each *version* is a whole [`SymbolicModel`] that is exact on the states in which
 //! [`Predicate::Unknown`](super::Predicate::Unknown) does not hold. All versions share their terms.
 
+mod gaps;
 mod rules;
 mod trees;
 mod updates;
@@ -29,7 +30,7 @@ const MAX_TRANSLATION_WORK: usize = 1 << 25;
 /// What distinguishes the versions of a learned model, besides their rules and properties.
 pub struct Version {
     pub number: u32,
-    pub unknown: Vec<TermId>,
+    pub unknown: Vec<Vec<TermId>>,
     /// Per rule of the version, the rule of the description of which it is an alternative.
     pub rule_indexes: Vec<usize>,
     /// Every step of this version, and of the earlier ones, is a step of the model.
@@ -232,6 +233,11 @@ impl SymbolicModel {
 
     pub(crate) fn get_version_number(&self) -> u32 {
         self.version.as_ref().map_or(0, |version| version.number)
+    }
+
+    /// Returns the disjuncts of each [`Predicate::Unknown`](super::Predicate::Unknown).
+    pub(crate) fn get_unknown_groups(&self) -> &[Vec<TermId>] {
+        self.version.as_ref().map_or(&[], |it| &it.unknown)
     }
 
     /// Returns the index in the description of `self.rules[rule]`.

@@ -7,19 +7,25 @@ use fleetcheck_model::{DecisionTree, DecisionTrees, Exit, Selector, SharedTree};
 use itertools::Itertools;
 use rustc_hash::FxHashMap;
 
+use super::gaps::GapTranslator;
 use super::trees::{Alternative, Outcomes, TreeCache, TreeTranslator};
-use super::updates::simplify_updates;
+use super::updates::{RuleUpdates, simplify_updates};
 use crate::symbolic::commands::{ConditionTerms, RuleTerms};
 use crate::symbolic::execution::disjoin_all;
 use crate::term::{TermId, Terms};
 
 /// A larger cache is cleared before the next version.
 const MAX_CACHE_ENTRY_COUNT: usize = 1 << 19;
+/// The residuals of the conditions in a group multiply, and a change of one discards the memos of all.
+const TREES_PER_GROUP: usize = 8;
 
 /// What the next version can reuse.
 #[derive(Default)]
 pub struct VersionCache {
     trees: TreeCache,
+    gaps: GapTranslator,
+    /// By tree.
+    updates: Vec<RuleUpdates>,
     /// The translation of each whole tree of the last version.
     roots: FxHashMap<SharedTree, Arc<Outcomes>>,
 }
@@ -30,8 +36,8 @@ pub struct LearnedTerms {
     pub rules: Vec<(usize, RuleTerms)>,
     pub invariants: Vec<Vec<TermId>>,
     pub predicates: Vec<ConditionTerms>,
-    /// The other terms are exact where none of these holds.
-    pub unknown: Vec<TermId>,
+    /// The other terms are exact where none of these holds. A tree has the same group in every version.
+    pub unknown: Vec<Vec<TermId>>,
 }
 
 impl LearnedTerms {
@@ -42,9 +48,21 @@ impl LearnedTerms {
         cache: &mut VersionCache,
         max_work: usize,
     ) -> Option<Self> {
-        if cache.trees.count_entries() > MAX_CACHE_ENTRY_COUNT {
-            cache.trees = TreeCache::default();
+        let update_count: usize = cache.updates.iter().map(RuleUpdates::count_entries).sum();
+        let entry_counts = [
+            cache.trees.count_entries(),
+            cache.gaps.count_entries(),
+            update_count,
+        ];
+        if entry_counts
+            .iter()
+            .any(|&count| count > MAX_CACHE_ENTRY_COUNT)
+        {
+            (cache.trees, cache.gaps, cache.updates) = Default::default();
         }
+        cache
+            .gaps
+            .set_reached_codes(&cache.trees, &trees.reached_codes);
         let budget = &Cell::new(max_work);
         let translator = TreeTranslator {
             terms,
@@ -59,12 +77,16 @@ impl LearnedTerms {
             &trees.predicates,
             &trees.constraints,
         ];
+        (cache.updates).resize_with(lists.into_iter().map(Vec::len).sum(), RuleUpdates::default);
         let [rules, invariants, predicates, _] = lists.map(|list| {
             let translate = |tree: &SharedTree| {
+                let updates = &mut cache.updates[result.unknown.len()];
                 let outcomes = (cache.roots.get(tree).cloned())
-                    .unwrap_or_else(|| translate_root(translator, tree).into());
+                    .unwrap_or_else(|| translate_root(translator, tree, updates).into());
                 roots.insert(tree.clone(), outcomes.clone());
-                result.unknown.push(outcomes.is_unknown);
+                result
+                    .unknown
+                    .push(vec![cache.gaps.translate_tree(translator, tree)]);
                 outcomes
             };
             list.iter().map(translate).collect_vec()
@@ -87,13 +109,28 @@ impl LearnedTerms {
             for alternative in
                 alternatives.chain(&disabled[..outcomes.alternatives.is_empty().into()])
             {
-                let terms =
-                    result.create_rule(translator, trees, alternative, outcomes.has_exit(terms));
+                let terms = result.create_rule(
+                    translator,
+                    trees,
+                    rule,
+                    alternative,
+                    outcomes.has_exit(terms),
+                );
                 (budget.get() > 0).then_some(())?;
                 result.rules.push((rule, terms));
             }
         }
-        result.unknown.retain(|&term| term != TermId::FALSE);
+        let fields = lists
+            .into_iter()
+            .flatten()
+            .flat_map(|tree| cache.trees.list_read_fields(tree).to_vec());
+        let novelties =
+            (fields.sorted_unstable().dedup()).map(|field| cache.gaps.create_novelty(terms, field));
+        let groups = result.unknown.chunks(TREES_PER_GROUP).map(<[_]>::concat);
+        result.unknown = groups.chain([novelties.collect()]).collect();
+        for group in &mut result.unknown {
+            group.retain(|&term| term != TermId::FALSE);
+        }
         (budget.get() > 0).then_some(())?;
         cache.roots = roots;
         Some(result)
@@ -103,6 +140,7 @@ impl LearnedTerms {
         &mut self,
         translator: TreeTranslator,
         trees: &DecisionTrees,
+        rule: usize,
         alternative @ Alternative { guard, writes, .. }: &Alternative,
         rule_fails: TermId,
     ) -> RuleTerms {
@@ -128,18 +166,21 @@ impl LearnedTerms {
             is_unknown = add_case(is_unknown, invariant.is_unknown);
         }
         let is_reached = terms.conjoin_terms(*guard, terms.negate_term(rule_fails));
-        self.unknown
-            .push(terms.conjoin_terms(is_reached, is_unknown));
+        self.unknown[rule].push(terms.conjoin_terms(is_reached, is_unknown));
         let fails = terms.disjoin_terms(rule_fails, terms.conjoin_terms(*guard, step_fails));
         let is_kept = terms.negate_term(terms.disjoin_terms(is_excluded, constraints.is_unknown));
         RuleTerms::new(terms, *guard, fails, is_kept, writes.clone())
     }
 }
 
-fn translate_root(translator: TreeTranslator, tree: &SharedTree) -> Outcomes {
+fn translate_root(
+    translator: TreeTranslator,
+    tree: &SharedTree,
+    updates: &mut RuleUpdates,
+) -> Outcomes {
     let mut outcomes = Arc::unwrap_or_clone(translator.translate_tree(tree));
     if translator.budget.get() > 0 && !outcomes.alternatives.is_empty() {
-        simplify_updates(translator.terms, tree, &mut outcomes.alternatives);
+        simplify_updates(translator.terms, tree, updates, &mut outcomes.alternatives);
     }
     outcomes
 }

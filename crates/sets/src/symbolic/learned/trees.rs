@@ -43,6 +43,18 @@ impl Outcomes {
     pub fn has_exit(&self, terms: &Terms) -> TermId {
         disjoin_all(terms, self.exits)
     }
+
+    /// Returns the conditions that the test of a [`DecisionTree::Condition`] fails fatally, has an
+    /// error, and hits. The first that holds applies.
+    pub fn list_test_cases(&self, terms: &Terms) -> [TermId; 3] {
+        let [is_refuted, has_error, is_fatal] = self.exits;
+        let has_step = disjoin_all(terms, self.alternatives.iter().map(|it| it.guard));
+        [
+            is_fatal,
+            has_error,
+            terms.disjoin_terms(is_refuted, has_step),
+        ]
+    }
 }
 
 type Writes = Vec<(u32, TermId)>;
@@ -61,7 +73,7 @@ impl TreeCache {
         self.outcomes.borrow().len()
     }
 
-    fn list_read_fields(&self, tree: &SharedTree) -> Arc<[u32]> {
+    pub fn list_read_fields(&self, tree: &SharedTree) -> Arc<[u32]> {
         if let Some(fields) = self.read_fields.borrow().get(tree) {
             return fields.clone();
         }
@@ -105,7 +117,7 @@ pub struct TreeTranslator<'a> {
 
 impl TreeTranslator<'_> {
     /// Returns whether some of the budget is left.
-    fn charge_work(&self, work: usize) -> bool {
+    pub fn charge_work(&self, work: usize) -> bool {
         self.budget.update(|budget| budget.saturating_sub(work));
         self.budget.get() > 0
     }
@@ -193,14 +205,19 @@ impl TreeTranslator<'_> {
         )
     }
 
-    fn translate_switch(&self, selector: &Selector, cases: &[(Vec<u32>, SharedTree)]) -> Outcomes {
+    /// Returns the value of `selector`, and its upper bound.
+    pub fn translate_selector(&self, selector: &Selector) -> (TermId, u32) {
         let terms = self.terms;
-        let (value, max_code) = match selector {
+        match selector {
             &Selector::Code(field) => (self.create_code(field), terms.get_position(field).max_code),
             Selector::Occupancy(fields) => {
                 (self.create_occupancy(fields.clone()), fields.len() as u32)
             }
-        };
+        }
+    }
+
+    fn translate_switch(&self, selector: &Selector, cases: &[(Vec<u32>, SharedTree)]) -> Outcomes {
+        let (terms, (value, max_code)) = (self.terms, self.translate_selector(selector));
         let outcomes = cases
             .iter()
             .map(|case| self.translate_tree(&case.1))
@@ -225,19 +242,12 @@ impl TreeTranslator<'_> {
     fn translate_condition(&self, parts: &[SharedTree; 4]) -> Outcomes {
         let terms = self.terms;
         let test = self.translate_tree(&parts[0]);
-        let [is_refuted, has_error, is_fatal] = test.exits;
-        let has_step = disjoin_all(terms, test.alternatives.iter().map(|it| it.guard));
+        let [is_fatal, has_error, has_hit] = test.list_test_cases(terms);
         let [unknown, fatal] = [DecisionTree::Unknown, DecisionTree::Exit(Exit::Fatal)]
             .map(|leaf| Arc::new(self.translate_node(&leaf)));
         let [error, hit, miss] = [3, 2, 1].map(|part| self.translate_tree(&parts[part]));
         // The first case whose test holds applies.
-        let tests = [
-            test.is_unknown,
-            is_fatal,
-            has_error,
-            terms.disjoin_terms(is_refuted, has_step),
-            TermId::TRUE,
-        ];
+        let tests = [test.is_unknown, is_fatal, has_error, has_hit, TermId::TRUE];
         let outcomes = [unknown, fatal, error, hit, miss];
         merge_cases(&outcomes, |case_terms, default| {
             let cases = (0..tests.len()).rev().filter_map(|case| {

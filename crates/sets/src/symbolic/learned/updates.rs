@@ -4,8 +4,8 @@
 
 use std::collections::BTreeMap;
 
-use fleetcheck_model::{DecisionTree, Selector};
-use rustc_hash::FxHashMap;
+use fleetcheck_model::{DecisionTree, Selector, SharedTree};
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::trees::{Alternative, create_table, list_runs};
 use crate::term::{Shape, TermId, Terms};
@@ -19,25 +19,51 @@ struct Update {
     max_growth: i32,
 }
 
+/// Deeper subtrees are small, so they are visited again whenever their parent has changed.
+const MAX_REMEMBERED_DEPTH: usize = 8;
+
+/// The steps of all versions of one rule.
 #[derive(Default)]
+pub struct RuleUpdates {
+    /// By the fields that a step writes, the update of each.
+    updates: FxHashMap<Vec<u32>, Vec<Update>>,
+    /// From the id of a path and one more read to the id of that path. The empty path has the id 0.
+    path_ids: FxHashMap<(u32, u32, Vec<u32>), u32>,
+    /// The subtrees whose steps `updates` has, each with the id of its path.
+    visited: FxHashSet<(u32, SharedTree)>,
+}
+
 struct Collector<'a> {
     /// The fields that the current path has read, each with the codes that it may have.
     path: Vec<(u32, &'a [u32])>,
-    /// By the fields that a step writes, the update of each.
-    updates: FxHashMap<Vec<u32>, Vec<Update>>,
+    rule: &'a mut RuleUpdates,
 }
 
-/// `alternatives` are those of `tree`.
-pub fn simplify_updates(terms: &Terms, tree: &DecisionTree, alternatives: &mut [Alternative]) {
-    let mut collector = Collector::default();
-    collector.visit_tree(tree);
+impl RuleUpdates {
+    pub fn count_entries(&self) -> usize {
+        self.visited.len()
+    }
+}
+
+/// `alternatives` are those of `tree`, which is the latest version of `rule`.
+pub fn simplify_updates(
+    terms: &Terms,
+    tree: &DecisionTree,
+    rule: &mut RuleUpdates,
+    alternatives: &mut [Alternative],
+) {
+    Collector {
+        path: Vec::new(),
+        rule,
+    }
+    .visit_tree(tree, 0);
     for Alternative {
         writes,
         max_growths,
         ..
     } in alternatives
     {
-        let updates = &collector.updates[&Vec::from_iter(writes.iter().map(|write| write.0))];
+        let updates = &rule.updates[&Vec::from_iter(writes.iter().map(|write| write.0))];
         *max_growths = updates.iter().map(|update| update.max_growth).collect();
         for ((field, value), update) in writes.iter_mut().zip(updates) {
             if let Some(update) = &update.codes {
@@ -55,27 +81,44 @@ pub fn simplify_updates(terms: &Terms, tree: &DecisionTree, alternatives: &mut [
 }
 
 impl<'a> Collector<'a> {
-    fn visit_tree(&mut self, tree: &'a DecisionTree) {
+    fn visit_tree(&mut self, tree: &'a DecisionTree, path_id: u32) {
         match tree {
             DecisionTree::Step(writes) => self.add_step(writes),
             DecisionTree::Switch(Selector::Occupancy(_), cases) => {
-                cases.iter().for_each(|case| self.visit_tree(&case.1));
+                cases
+                    .iter()
+                    .for_each(|case| self.visit_tree(&case.1, path_id));
             }
             DecisionTree::Switch(Selector::Code(field), cases) => {
                 for (codes, case) in cases {
                     self.path.push((*field, codes));
-                    self.visit_tree(case);
+                    let is_leaf = matches!(**case, DecisionTree::Empty | DecisionTree::Step(_));
+                    if is_leaf || self.path.len() > MAX_REMEMBERED_DEPTH {
+                        self.visit_tree(case, path_id);
+                    } else {
+                        let next_id = self.rule.path_ids.len() as u32 + 1;
+                        let entry = self.rule.path_ids.entry((path_id, *field, codes.clone()));
+                        let path_id = *entry.or_insert(next_id);
+                        if self.rule.visited.insert((path_id, case.clone())) {
+                            self.visit_tree(case, path_id);
+                        }
+                    }
                     self.path.pop();
                 }
             }
-            DecisionTree::Fork(branches) => branches.iter().for_each(|it| self.visit_tree(it)),
-            DecisionTree::Condition(parts) => parts[1..].iter().for_each(|it| self.visit_tree(it)),
+            DecisionTree::Fork(branches) => {
+                branches.iter().for_each(|it| self.visit_tree(it, path_id))
+            }
+            DecisionTree::Condition(parts) => parts[1..]
+                .iter()
+                .for_each(|it| self.visit_tree(it, path_id)),
             _ => {}
         }
     }
 
     fn add_step(&mut self, writes: &[(u32, u32)]) {
         let updates = self
+            .rule
             .updates
             .entry(writes.iter().map(|write| write.0).collect());
         let updates = updates.or_insert_with(|| {

@@ -2,9 +2,9 @@
 
 use fleetcheck_tla::{Binder, Builtin};
 
-use super::validation::validate_set;
+use super::validation::{is_listed, validate_set};
 use super::{Evaluator, binders, branches, calls};
-use crate::code::{Code, Node, NodeKind};
+use crate::code::{Node, NodeKind};
 use crate::fault::{Fallible, Fault, require};
 use crate::lazy::{self, test_value};
 use crate::value::{Kind, Value, sets};
@@ -56,13 +56,16 @@ fn test_failed_set(
     let set = evaluator.resolve_node(set, |_| true)?;
     if let NodeKind::Builtin(Builtin::SetLiteral, members) = &set.kind {
         let members = evaluator.evaluate_all(members)?;
-        let element = element
-            .map(|it| evaluator.reader.force_value(it))
-            .transpose()?;
-        return element
-            .is_none_or(|it| members.contains(&it))
-            .then_some(true)
-            .ok_or(fault);
+        let Some(element) = element else {
+            return Ok(true);
+        };
+        let element = evaluator.reader.force_value(element)?;
+        for member in members {
+            if evaluator.get_store().test_equality(element, member)? {
+                return Ok(true);
+            }
+        }
+        return Err(fault);
     }
     let visit = |evaluator: &mut Evaluator, set: &Node| match element {
         Some(element) => test_membership(evaluator, element, set),
@@ -163,7 +166,14 @@ fn test_structure(evaluator: &mut Evaluator, element: Value, set: &Node) -> Fall
     };
     let mut test_operand = |index: usize| test_validated(evaluator, element, &operands[index]);
     match builtin {
-        Builtin::Union => test_members(evaluator, element, operands),
+        Builtin::Union => {
+            let (mut first, mut second) = (&operands[0], &operands[1]);
+            if is_listed(evaluator, second)? && !is_listed(evaluator, first)? {
+                (first, second) = (second, first);
+            }
+            Ok(test_validated(evaluator, element, first)?
+                || test_validated(evaluator, element, second)?)
+        }
         Builtin::Intersection => Ok(test_operand(0)? && test_operand(1)?),
         Builtin::Difference => Ok(test_operand(0)? && !test_operand(1)?),
         Builtin::AnySet => Ok(true),
@@ -201,32 +211,24 @@ fn test_structure(evaluator: &mut Evaluator, element: Value, set: &Node) -> Fall
     }
 }
 
-/// Tests whether `element` is in one of `sets`. It may have the wrong kind for the others.
-fn test_members(evaluator: &mut Evaluator, element: Value, sets: &[Code]) -> Fallible<bool> {
-    let mut outcome = Ok(false);
-    for set in sets {
-        match evaluator.attempt_evaluation(|evaluator| test_validated(evaluator, element, set)) {
-            Ok(false) => {}
-            Err(Fault::Evaluation) => outcome = Err(Fault::Evaluation),
-            result => return result,
-        }
-    }
-    outcome
-}
-
-/// Evaluates `element \in UNION sets`.
+/// Evaluates `element \in UNION sets`. The sets have no order, so `element` must have the kind of each.
 fn test_union_membership(evaluator: &mut Evaluator, element: Value, sets: &Node) -> Fallible<bool> {
+    let mut is_member = false;
     match &evaluator.resolve_node(sets, |_| true)?.kind {
         NodeKind::Builtin(Builtin::SetLiteral, members) => {
-            test_members(evaluator, element, members)
+            for set in members {
+                is_member |= test_validated(evaluator, element, set)?;
+            }
         }
         NodeKind::Binder(Binder::Map, bounds, body) => {
             binders::find_binding(evaluator, bounds, &mut |evaluator| {
-                test_validated(evaluator, element, body)
-            })
+                is_member |= test_validated(evaluator, element, body)?;
+                Ok(false)
+            })?;
         }
         _ => unreachable!("the compiler marks only these unions as symbolic"),
     }
+    Ok(is_member)
 }
 
 /// Evaluates `subset \subseteq set`. `subset` may be lazy.

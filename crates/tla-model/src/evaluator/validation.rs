@@ -32,6 +32,23 @@ pub(super) fn validate_bounds(evaluator: &mut Evaluator, bounds: &Bounds) -> Fal
     Ok(())
 }
 
+/// Whether TLC holds `set` as a list of elements or an interval. A union tests such an operand first.
+pub(super) fn is_listed(evaluator: &mut Evaluator, set: &Node) -> Fallible<bool> {
+    let set = evaluator.resolve_node(set, |node| node.is_symbolic)?;
+    let mut test = |operand| is_listed(evaluator, operand);
+    Ok(match &set.kind {
+        _ if !set.is_symbolic => true,
+        NodeKind::Builtin(Builtin::Range, _) => true,
+        NodeKind::Builtin(Builtin::Union, operands) => test(&operands[1])? && test(&operands[0])?,
+        NodeKind::Builtin(Builtin::Intersection, operands) => {
+            test(&operands[0])? || test(&operands[1])?
+        }
+        NodeKind::Builtin(Builtin::Difference, operands) => test(&operands[0])?,
+        NodeKind::Binder(Binder::Filter, bounds, _) => test(&bounds[0].1)?,
+        _ => false,
+    })
+}
+
 /// Returns whether TLC lists the elements of `set`, and so applies a filter to all of them.
 fn validate_operand(evaluator: &mut Evaluator, set: &Node) -> Fallible<bool> {
     if !set.is_symbolic {
@@ -64,7 +81,8 @@ fn validate_operand(evaluator: &mut Evaluator, set: &Node) -> Fallible<bool> {
             let is_right_listed = validate_operand(evaluator, &operands[1])?;
             match (builtin, is_left_listed, is_right_listed) {
                 // TLC tests every listed element against the other operand.
-                (Builtin::Intersection, false, true)
+                (Builtin::Union, true, true)
+                | (Builtin::Intersection, false, true)
                 | (Builtin::Intersection | Builtin::Difference, true, false) => {
                     validate_value(evaluator, set)
                 }

@@ -131,6 +131,9 @@ impl TemporalChecks {
                 enabled: None,
                 taken: None,
             };
+            if action.variables.is_some() {
+                self.unevaluated_actions.push(action.taken.clone());
+            }
             match own_rules.zip(action.variables.clone()) {
                 Some((own_rules, variables)) => {
                     fairness.rules = own_rules

@@ -24,6 +24,8 @@ pub struct TemporalChecks {
     /// Actions, each with a step predicate that holds on exactly the steps of its actions that change
     /// the state.
     pub step_generators: Vec<(Closure, usize)>,
+    /// Each `<<A>>_v` of a fairness condition whose steps come from rules or generators.
+    pub unevaluated_actions: Vec<Code>,
     pub fairness: Vec<Fairness>,
     /// `Instance::declaration` indexes `Specification::temporal_properties`.
     pub queries: Vec<CycleQuery>,

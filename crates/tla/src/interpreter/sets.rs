@@ -10,7 +10,7 @@ use super::evaluator::Environment;
 use super::expressions::{
     evaluate, evaluate_bool, evaluate_set, select_arm, select_branch, test_all, test_any,
 };
-use super::validation::validate_set;
+use super::validation::{is_listed, validate_set};
 use crate::{
     Binder, Bound, Builtin, ErrorKind, Expr, ExprKind, Result, Value, test_equality,
     test_membership,
@@ -104,7 +104,7 @@ fn contains_explicitly(set: &Expr, value: &Value, environment: Environment) -> R
     contains_all_explicitly(set, slice::from_ref(value), environment)
 }
 
-/// The listed elements of a literal such as `{1, "a"}` are in it, although it has no value.
+/// A literal such as `{1, "a"}` has no value. As in TLC, its members are compared from left to right.
 fn contains_all_explicitly(set: &Expr, values: &[Value], environment: Environment) -> Result<bool> {
     match evaluate_set(set, environment) {
         Ok(elements) => test_all(values, |it| test_membership(it, &elements)),
@@ -117,7 +117,9 @@ fn are_listed(set: &Expr, values: &[Value], environment: Environment) -> Result<
     if let ExprKind::Builtin(Builtin::SetLiteral, members) = &set.kind {
         let members = members.iter().map(|member| evaluate(member, environment));
         let members: Vec<_> = members.try_collect()?;
-        return Ok(values.iter().all(|value| members.contains(value)));
+        return test_all(values, |value| {
+            test_any(&members, |member| test_equality(value, member))
+        });
     }
     let is_recursive = (environment.find_callee(set)).is_some_and(|(it, _)| it.is_recursive);
     let visit = |body: &Expr, inner: Environment| are_listed(body, values, inner);
@@ -200,8 +202,11 @@ fn contains_symbolically(set: &Expr, value: &Value, environment: Environment) ->
                     && test_all(values, |it| contains(range, it))?),
                 None => reject_kind("a function"),
             },
-            (Builtin::Union, ..) => {
-                contains_in_any(operands.iter().map(|set| contains(set, value)))
+            (Builtin::Union, [left, right], _) => {
+                match is_listed(right, environment)? && !is_listed(left, environment)? {
+                    true => test_any([right, left], |set| contains(set, value)),
+                    false => test_any([left, right], |set| contains(set, value)),
+                }
             }
             (Builtin::Intersection, ..) => test_all(operands, |set| contains(set, value)),
             (Builtin::Difference, [left, right], _) => {
@@ -214,39 +219,32 @@ fn contains_symbolically(set: &Expr, value: &Value, environment: Environment) ->
     }
 }
 
-/// A value of the wrong kind for one operand of a union may be in another operand.
-fn contains_in_any(results: impl Iterator<Item = Result<bool>>) -> Result<bool> {
-    let mut outcome = Ok(false);
-    for result in results {
-        match result {
-            Ok(true) => return result,
-            Err(error) if error.is_limit() => return Err(error),
-            Err(_) if outcome.is_ok() => outcome = result,
-            _ => {}
-        }
-    }
-    outcome
-}
-
-/// `value \in UNION sets`.
+/// `value \in UNION sets`. The sets have no order, so `value` must have the kind of each.
 fn is_in_some_member(sets: &Expr, value: &Value, environment: Environment) -> Result<bool> {
     let visit = |body: &Expr, inner: Environment| is_in_some_member(body, value, inner);
-    enter_selection(sets, environment, visit).unwrap_or_else(|| match &sets.kind {
-        ExprKind::Builtin(Builtin::SetLiteral, members) => contains_in_any(
-            members
-                .iter()
-                .map(|set| contains_validated(set, value, environment)),
-        ),
+    if let Some(result) = enter_selection(sets, environment, visit) {
+        return result;
+    }
+    let mut is_member = false;
+    let mut add_result = |result: Result<bool>| {
+        is_member |= result?;
+        Ok(false)
+    };
+    match &sets.kind {
+        ExprKind::Builtin(Builtin::SetLiteral, members) => test_any(members, |set| {
+            add_result(contains_validated(set, value, environment))
+        }),
         ExprKind::Binder(Binder::Map, bounds, set) => {
             let sets = evaluate_bounds(bounds, environment)?;
-            visit_bindings(bounds, &sets, environment, &mut |it| {
-                contains_validated(set, value, it)
+            visit_bindings(bounds, &sets, environment, &mut |inner| {
+                add_result(contains_validated(set, value, inner))
             })
         }
         _ => test_any(evaluate_set(sets, environment)?.iter(), |set| {
-            test_membership(value, set.expect_set()?)
+            add_result(test_membership(value, set.expect_set()?))
         }),
-    })
+    }?;
+    Ok(is_member)
 }
 
 /// Evaluates an intersection or a difference, of which one operand may be infinite.

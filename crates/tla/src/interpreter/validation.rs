@@ -3,7 +3,7 @@
 
 use super::binders::{evaluate_bounds, visit_bindings};
 use super::evaluator::Environment;
-use super::expressions::evaluate;
+use super::expressions::{evaluate, test_all, test_any};
 use super::sets::{enter_selection, is_symbolic};
 use crate::{Binder, Builtin, ErrorKind, Expr, ExprKind, Result};
 
@@ -14,6 +14,22 @@ pub fn validate_set(set: &Expr, environment: Environment) -> Result<bool> {
         validate_structure(set, environment)?;
     }
     Ok(is_symbolic)
+}
+
+/// Whether TLC holds `set` as a list of elements or an interval. A union tests such an operand first.
+pub fn is_listed(set: &Expr, environment: Environment) -> Result<bool> {
+    if !is_symbolic(set, environment, &mut 0) {
+        return Ok(true);
+    }
+    let test = |operand| is_listed(operand, environment);
+    enter_selection(set, environment, is_listed).unwrap_or_else(|| match &set.kind {
+        ExprKind::Builtin(Builtin::Range, _) => Ok(true),
+        ExprKind::Builtin(Builtin::Union, operands) => test_all(operands.iter().rev(), test),
+        ExprKind::Builtin(Builtin::Intersection, operands) => test_any(operands, test),
+        ExprKind::Builtin(Builtin::Difference, operands) => test(&operands[0]),
+        ExprKind::Binder(Binder::Filter, bounds, _) => test(&bounds[0].set),
+        _ => Ok(false),
+    })
 }
 
 /// Returns whether TLC lists the elements of `set`, and so applies a filter to all of them.
@@ -38,7 +54,8 @@ fn validate_structure(set: &Expr, environment: Environment) -> Result<bool> {
             (Builtin::Union | Builtin::Intersection | Builtin::Difference, [left, right]) => {
                 match (builtin, validate(left)?, validate(right)?) {
                     // TLC tests every listed element against the other operand.
-                    (Builtin::Intersection, false, true)
+                    (Builtin::Union, true, true)
+                    | (Builtin::Intersection, false, true)
                     | (Builtin::Intersection | Builtin::Difference, true, false) => {
                         validate_value(set, environment)
                     }

@@ -63,8 +63,19 @@ shards at a time. Without a limit the whole check takes 22 to 31 s, and its live
 `deep_counters.m` has one shard of 520 MiB, and stalled near level 57,000 under 1 GiB: each level spilled the table and read it
 back. Skipping that between levels still ended as out of memory. The guess that the copy of a widening table was the cause
 was wrong: freeing it block by block changed nothing here. It was the spill after the audit. A sole shard now has no spill file,
-and the search takes 6.7 s and 699 MiB. A narrow search of over 4,096 levels whose table does not fit ends as out of memory.
-It would need lookups on disk.
+and the search takes 6.7 s and 699 MiB.
+
+A narrow search whose table did not fit still ended as out of memory, and past its limit: 1,000 states a level reached 2,157 MiB under
+2 GiB with 951 MiB charged, because a growing table exists twice and polls nothing.
+
+| Option | Outcome |
+|---|---|
+| Many shards, which spill | Not built. Each of 320,000 levels would read all tables, and add a chunk to each shard. |
+| Map the table from a file | Not built. Each new state would dirty a page. |
+| Empty the table, and index its part of the history on disk | Chosen. The index is written once, and a Bloom filter of 10 bits a state avoids 99% of the reads. |
+
+Emptying at a quarter of the memory still passed a limit of 128 MiB, so it is a sixth. The filters may take a third; beyond that
+the oldest are dropped, and each lookup reads a page per generation without one.
 
 ## Wide evaluations
 
@@ -72,3 +83,21 @@ The sampler now moves its states and constants to an empty store after an oversi
 rest. That took `WideStep.tla` to 228 MiB under 256, but it reached 214 MiB under 180, while the store's hash table doubled.
 That growth now polls the stop flag. Triggering it where the step limit is checked did not work, since one enumeration never
 gets there.
+
+## A late monitor
+
+On a loaded machine the wide step reached 321 MiB under 256. One operator could also pass the limit on an idle one: `UNION` of 36 million
+integers reached 528 MiB, and a sequence that doubles 335.
+
+| Option | Outcome |
+|---|---|
+| Check in the allocator | Not built. It cannot fail or take the pool's locks, and it does not see writes into a vector that has capacity. |
+| A size limit on sequences and unions | Not built. It would refuse values that fit in a large memory, and not protect a small one. |
+| Computing threads run the monitor's check if it is overdue, and announce copies of 1 MiB or more | Chosen. `UNION` now peaks at 235 MiB. |
+
+## Planning in 28 MiB
+
+The outbox model on two workers of 28 MiB needs sets, since the flat search has 18 MiB of uncharged memory there. With 40 processes on
+4 cores, 9 of 48 runs ended as out of memory, those examined during planning, which took up to 14 MiB. Its threads never returned their free
+memory. They do now, and the pool cancels the planner before it stops a run: 4 of 48 failed. The guess that no plan was
+adopted in those was wrong. The slowed sets had been given up for the flat search, which the policy no longer does below 32 MiB a member.

@@ -105,3 +105,24 @@ repeats the start of the search, and the last step of a violation, where `P \/ P
 
 `TLCGet("level")` needed no engine support: it is a variable that a view hides, and the search already keeps the first
 state of each view.
+
+## Unions of different kinds
+
+`1 \in Nat \cup {"a"}` was true, because the language defines it, and TLC fails on `1 = "a"`. Of 1,500 random tests of membership, TLC failed
+on 121 that had a value here. Membership now follows TLC's order: the members of a literal from left to right, and the enumerated operand of a
+union first. TLC sorts the members of a `UNION`, which needs their values, so there the element must have the kind of each.
+
+Of 2,500 further expressions, TLC fails on 83 that have a value here. Those inspected need no comparison between kinds, such as
+`<<1, 2>> \in [a : S]`, or have a mixed literal that TLC sorts and in which the value precedes the other kind. It gives a value for 31 that fail here, all of mixed kinds.
+
+## Fair actions on the steps of other actions
+
+TLC evaluates `<<A>>_v` on every step, and the search only runs `A` from every state. Each path of the first evaluation is a path
+of the second, so no step and no error is missed, except where `x' = e` compares instead of assigning. Four small
+specifications were verified on which TLC fails for that reason, three of them with `A` as a rule.
+
+| Option | Outcome |
+|---|---|
+| Always evaluate `A` on all steps | Not tried again: pairs of states rarely recur, and sets cannot do it. |
+| Infer types statically | Not built. Records with variants would take the slow path. |
+| Each thread tracks the kinds in its dictionaries, and evaluates `A` only on the steps of a state whose successors differ in kind | Chosen. It costs one pass over each new value. A closed layout with mixed kinds is not searched as sets. |

@@ -8,6 +8,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock, Weak};
 use std::time::{Duration, Instant};
 
+use fleetcheck_model::{MemoryMonitor, add_memory_monitor};
 use parking_lot::Mutex;
 
 use crate::allocator::{allow_huge_pages, measure_anonymous_bytes, release_free_memory};
@@ -19,6 +20,8 @@ const MEASUREMENT_INTERVALS: (Duration, Duration) =
     (Duration::from_millis(2), Duration::from_millis(200));
 /// Free memory is returned to the system above this percentage of a limit.
 const RELEASE_PERCENT: u64 = 85;
+/// Above this percentage, work that only speeds a run up is cancelled.
+const OPTIONAL_WORK_PERCENT: u64 = 97;
 /// Far below the limit, it is returned once it may exceed this share of the charged memory, and a minimum.
 const RETAINED_DIVISOR: u64 = 4;
 const MIN_RETAINED_BYTES: u64 = 32 << 20;
@@ -44,6 +47,9 @@ pub struct MemoryPool {
     /// Whether the process was near a limit even after it had returned its free memory.
     is_congested: AtomicBool,
     within_limits_at: Mutex<Instant>,
+    /// Half of the bytes that remained below the nearest limit, less those announced since, and the
+    /// time after which the monitor's next measurement is overdue.
+    allowance: Mutex<(u64, Instant)>,
     monitor: OnceLock<std::thread::Thread>,
 }
 
@@ -62,6 +68,8 @@ pub struct MemoryLease {
     has_huge_pages: AtomicBool,
     job_stop: Arc<AtomicBool>,
     search_stop: Mutex<Weak<StopSignal>>,
+    /// The stop flag of work that only speeds the run up.
+    optional_stop: Mutex<Weak<AtomicBool>>,
     /// When the run was stopped, and the limit that it reached.
     exhaustion: OnceLock<(Instant, u64)>,
 }
@@ -69,14 +77,17 @@ pub struct MemoryLease {
 impl MemoryPool {
     /// `limit` bounds the process in bytes, unless a run has a higher limit.
     pub fn new(limit: u64) -> Arc<Self> {
-        Arc::new(Self {
+        let pool = Arc::new(Self {
             limit,
             leases: Mutex::default(),
             release_count: AtomicU64::new(0),
             is_congested: AtomicBool::new(false),
             within_limits_at: Mutex::new(Instant::now()),
+            allowance: Mutex::new((0, Instant::now())),
             monitor: OnceLock::new(),
-        })
+        });
+        add_memory_monitor(Arc::<Self>::downgrade(&pool));
+        pool
     }
 
     /// Adds a run that may use `limit` bytes. `stop` is set if it runs out of memory.
@@ -91,7 +102,7 @@ impl MemoryPool {
         lease.uncharged_bytes = process_bytes.into();
         let lease = Arc::new(lease);
         self.leases.lock().push(Arc::downgrade(&lease));
-        self.check_limits();
+        self.check_limits(0);
         let pool = Arc::downgrade(self);
         let spawn_monitor = || {
             std::thread::spawn(move || run_monitor(&pool))
@@ -126,12 +137,13 @@ impl MemoryPool {
         leases.iter().filter_map(Weak::upgrade).collect()
     }
 
-    /// Updates the share of each run, and stops one that has reached a limit. Returns the bytes that
-    /// remain below the nearest limit, or `None` if there is no run.
-    fn check_limits(&self) -> Option<u64> {
+    /// Updates the share of each run, and stops one that reaches a limit with `announced_bytes` more.
+    /// Returns the time until the next measurement, or `None` if there is no run.
+    fn check_limits(&self, announced_bytes: u64) -> Option<Duration> {
         let leases = self.list_leases();
         let limit = (leases.iter().map(|lease| lease.limit).max()?).max(self.limit);
-        let list_usages = |process_bytes| {
+        let list_usages = |measured_bytes: u64| {
+            let process_bytes = measured_bytes + announced_bytes;
             let charged_bytes = leases.iter().map(|lease| lease.get_charged_bytes()).sum();
             let process = ProcessUsage {
                 bytes: process_bytes,
@@ -170,12 +182,22 @@ impl MemoryPool {
             );
         }
         (self.is_congested).store(is_above(&usages, RELEASE_PERCENT), Relaxed);
+        let mut is_cancelling = false;
+        if is_above(&usages, OPTIONAL_WORK_PERCENT) {
+            for stop in leases
+                .iter()
+                .filter_map(|lease| lease.optional_stop.lock().upgrade())
+            {
+                stop.store(true, Relaxed);
+                is_cancelling = true;
+            }
+        }
         let within_limits_at = &mut *self.within_limits_at.lock();
         if !is_above(&usages, 100) {
             *within_limits_at = Instant::now();
         }
         let may_overdraw = within_limits_at.elapsed() < OVERDRAFT_TIMEOUT
-            && 3 * process.charged_bytes > process.bytes;
+            && (is_cancelling || 3 * process.charged_bytes > process.bytes);
         (leases.iter()).for_each(|lease| lease.update_share(process, is_released));
         let is_stopping = (leases.iter().filter_map(|lease| lease.exhaustion.get()))
             .any(|(time, _)| time.elapsed() < STOP_TIMEOUT);
@@ -192,7 +214,24 @@ impl MemoryPool {
                 }
             }
         }
-        Some(headroom)
+        let (min_interval, max_interval) = MEASUREMENT_INTERVALS;
+        let interval = Duration::from_secs_f64(headroom as f64 / MAX_GROWTH_RATE);
+        let interval = interval.clamp(min_interval, max_interval);
+        *self.allowance.lock() = (headroom / 2, Instant::now() + 2 * interval);
+        Some(interval)
+    }
+}
+
+impl MemoryMonitor for MemoryPool {
+    fn check_growth(&self, bytes: u64) {
+        self.release_thread_memory();
+        let mut allowance = self.allowance.lock();
+        if bytes <= allowance.0 && Instant::now() < allowance.1 {
+            allowance.0 -= bytes;
+            return;
+        }
+        drop(allowance);
+        self.check_limits(bytes);
     }
 }
 
@@ -203,10 +242,9 @@ impl Drop for MemoryPool {
 }
 
 fn run_monitor(pool: &Weak<MemoryPool>) {
-    while let Some(headroom) = pool.upgrade().map(|pool| pool.check_limits()) {
-        let (min_interval, max_interval) = MEASUREMENT_INTERVALS;
-        match headroom.map(|bytes| Duration::from_secs_f64(bytes as f64 / MAX_GROWTH_RATE)) {
-            Some(interval) => std::thread::park_timeout(interval.clamp(min_interval, max_interval)),
+    while let Some(interval) = pool.upgrade().map(|pool| pool.check_limits(0)) {
+        match interval {
+            Some(interval) => std::thread::park_timeout(interval),
             None => std::thread::park(),
         }
     }
@@ -240,6 +278,7 @@ impl MemoryLease {
             has_huge_pages: AtomicBool::new(false),
             job_stop: Arc::default(),
             search_stop: Mutex::default(),
+            optional_stop: Mutex::default(),
             exhaustion: OnceLock::new(),
         }
     }
@@ -274,6 +313,11 @@ impl MemoryLease {
         if self.exhaustion.get().is_some() {
             signal.set_exhausted();
         }
+    }
+
+    /// Makes the pool set `stop` before the uncharged memory of its work can end the run.
+    pub(crate) fn attach_optional_work(&self, stop: &Arc<AtomicBool>) {
+        *self.optional_stop.lock() = Arc::downgrade(stop);
     }
 
     /// Allows huge pages in the process until the run ends, unless its limit is small.

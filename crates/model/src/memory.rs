@@ -1,6 +1,53 @@
 //! The interface through which a crate charges memory to a run and learns the run's share.
 
-use std::sync::Arc;
+use std::cell::Cell;
+use std::sync::{Arc, RwLock, Weak};
+use std::time::{Duration, Instant};
+
+/// A smaller allocation fits in the margin below a memory limit.
+const MIN_ANNOUNCED_BYTES: usize = 1 << 20;
+const MIN_POLL_INTERVAL: Duration = Duration::from_millis(1);
+
+static MONITORS: RwLock<Vec<Weak<dyn MemoryMonitor>>> = RwLock::new(Vec::new());
+
+/// Enforces the memory limits of the runs in a process.
+pub trait MemoryMonitor: Send + Sync {
+    /// Sets the stop flag of a run if `bytes` more would take the process past a limit.
+    fn check_growth(&self, bytes: u64);
+}
+
+/// Makes [`poll_memory`] and [`announce_allocation`] call `monitor` until that is dropped.
+pub fn add_memory_monitor(monitor: Weak<dyn MemoryMonitor>) {
+    let mut monitors = MONITORS.write().expect("a monitor does not panic");
+    monitors.retain(|monitor| monitor.strong_count() > 0);
+    monitors.push(monitor);
+}
+
+/// Lets the monitors stop a run although their own threads are late, and release the free memory of the
+/// calling thread. A long computation calls it regularly, and then tests its stop flag.
+pub fn poll_memory() {
+    thread_local!(static NEXT_POLL: Cell<Option<Instant>> = const { Cell::new(None) });
+    let now = Instant::now();
+    if NEXT_POLL.get().is_none_or(|time| now >= time) {
+        NEXT_POLL.set(Some(now + MIN_POLL_INTERVAL));
+        check_growth(0);
+    }
+}
+
+#[cold]
+fn check_growth(bytes: usize) {
+    let monitors = MONITORS.read().expect("a monitor does not panic");
+    (monitors.iter().filter_map(Weak::upgrade)).for_each(|it| it.check_growth(bytes as u64));
+}
+
+/// Precedes an operation that needs `bytes` of uncharged memory, and cannot be interrupted. The caller
+/// then tests its stop flag.
+#[inline]
+pub fn announce_allocation(bytes: usize) {
+    if bytes >= MIN_ANNOUNCED_BYTES {
+        check_growth(bytes);
+    }
+}
 
 /// The memory budget of one run on one worker. Its answers choose speed, never a result. They
 /// change while the run is active, because runs share a process, so callers do not store them.

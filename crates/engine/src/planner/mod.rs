@@ -21,6 +21,8 @@ const KEY_HEADROOM: usize = 2;
 const MAX_KEYED_DEPTH: u32 = 400;
 /// Each thread of the planner has uncharged memory, so it needs this much of the free memory.
 const FREE_BYTES_PER_THREAD: u64 = 64 << 20;
+/// What the planner needs beside the sets of its trials: samples, submodels and private caches.
+const FIXED_BYTES: u64 = 8 << 20;
 /// With less free memory, the search must not grow during a screening.
 const MIN_BACKGROUND_FREE_BYTES: u64 = 512 << 20;
 /// A screening takes one in this many of a member's threads.
@@ -182,7 +184,11 @@ impl MemberPlanner {
             plan_directory: self.plan_directory.clone(),
         };
         let sequence = search.ledger.strategy.sequence;
+        let lease = Arc::downgrade(&self.budget.lease);
         BackgroundTask::spawn(move |stop: &Arc<AtomicBool>| {
+            lease
+                .upgrade()
+                .inspect(|lease| lease.attach_optional_work(stop));
             let Some(compiled) = compiled.get_set_problem()? else {
                 return Ok(None);
             };
@@ -236,7 +242,8 @@ impl MemberPlanner {
             min_probe_rate: planning.task.min_probe_rate,
             min_trial_rate: planning.task.min_trial_rate,
             // Trials are not charged, so they must fit beside the shards.
-            memory_limit: (free_bytes / 4).max(self.budget.get_available_bytes() / 16),
+            memory_limit: (free_bytes.saturating_sub(FIXED_BYTES) / 4)
+                .max(self.budget.get_available_bytes() / 16),
             thread_count: ((free_bytes / FREE_BYTES_PER_THREAD) as usize).clamp(1, thread_count),
             is_deep,
             key_thread_count: (!is_deep && !is_screening).then_some(total_thread_count * headroom),

@@ -37,6 +37,7 @@ impl<T: Send + 'static> BackgroundTask<T> {
     ) -> Result<Option<T>, EngineError> {
         let start = Instant::now();
         loop {
+            fleetcheck_model::poll_memory();
             let remaining = timeout.saturating_sub(start.elapsed());
             match self.receiver.recv_timeout(remaining.min(POLL_INTERVAL)) {
                 Ok(result) => return result.map(Some),

@@ -59,6 +59,8 @@ const TREND_HORIZON: f64 = 8.0;
 const LEVEL_ORDER_COST: f64 = 6.0;
 /// The flat space can hold a state for each byte in this multiple of the memory, since it spills.
 const MAX_SPILL_FACTOR: f64 = 4.0;
+/// The buffers of a flat search leave little of a smaller limit to spill with, so slow sets are kept.
+const MIN_FLAT_MEMBER_BYTES: f64 = (32 << 20) as f64;
 /// A run tries this many other plans when its sets do not fit, and only the first if it can go flat.
 const MAX_SHORTAGE_COUNT: u32 = 6;
 
@@ -353,6 +355,8 @@ fn is_lagging(observation: &Observation) -> bool {
         + SECONDS_PER_MEMBER * (observation.fleet.count_members() - 1.0);
     observation.is_on_sets
         && observation.can_flat_space_hold_states()
+        && observation.fleet.total_memory_limit
+            >= MIN_FLAT_MEMBER_BYTES * observation.fleet.count_members()
         && current.seconds >= min_seconds
         && LAG_MARGIN * (trend * state_count).max(observation.max_set_state_count)
             < observation.estimate_flat_rate() * current.seconds

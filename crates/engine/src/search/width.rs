@@ -42,7 +42,7 @@ const MEMORY_DIVISOR: u64 = 3;
 /// a single thread widens only at this part of its memory, which leaves room for the growth of one level.
 const SEQUENTIAL_MEMORY_DIVISOR: u64 = 12;
 /// Each level reads all spilled visited sets, so a narrow search of more levels would never end. It
-/// keeps its single shard, which may fill the memory.
+/// keeps its single shard, which looks old states up on disk.
 const MAX_SPILLED_LEVEL_COUNT: u64 = 4096;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq)]

@@ -126,6 +126,11 @@ pub trait StateSpace: Send + Sync + Sized + 'static {
         target: &[u64],
     ) -> RoundResult<Option<RankedState>>;
 
+    /// Like `hash_cores`, but in the flat space the result does not depend on the ownership key.
+    fn hash_states(&self, context: &mut Self::Context, entries: &[u64], hashes: &mut Vec<u64>) {
+        self.hash_cores(context, entries, hashes);
+    }
+
     fn create_table(&self) -> Self::Table;
     fn get_table_bytes(&self, table: &Self::Table) -> usize;
     /// Adds the states that `table` lacks to its open level.

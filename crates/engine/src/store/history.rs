@@ -108,6 +108,11 @@ impl History {
         self.entry_count
     }
 
+    pub fn count_entries(&self, chunks: Range<usize>) -> u64 {
+        let counts = self.chunks[chunks].iter().map(|it| it.header.entry_count);
+        counts.map(u64::from).sum()
+    }
+
     pub fn get_packed_bytes(&self) -> usize {
         self.packed_bytes
     }

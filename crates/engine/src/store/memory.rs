@@ -98,7 +98,7 @@ impl MemoryBudget {
     }
 
     /// Returns the bytes that shards and inboxes divide among themselves.
-    fn get_spill_threshold(&self) -> u64 {
+    pub fn get_spill_threshold(&self) -> u64 {
         let thread_bytes = (THREAD_BYTES * self.get_thread_count()).min(self.memory_limit / 3 * 2);
         (self.spill_threshold).unwrap_or_else(|| {
             self.get_available_bytes()

@@ -1,5 +1,6 @@
 //! A member's shards, in memory and on disk.
 
+pub mod archive;
 pub mod batch_store;
 pub mod checkpoint;
 pub mod directory;
@@ -16,6 +17,7 @@ use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 
 use parking_lot::Mutex;
 
+use archive::Archive;
 use directory::RunDirectory;
 use inbox::Inbox;
 use memory::MemoryBudget;
@@ -74,6 +76,7 @@ impl Storage {
             (self.directory.as_ref()).map(|directory| RecordFile::new(directory, &name, identity));
         let create_file =
             |extension| self.create_temporary_file(&name.replace("segment", extension));
+        let is_sole = range == (0..HASH_LIMIT);
         Arc::new(OwnedShard {
             level_count: AtomicU32::new(0),
             states: Mutex::new(Shard::new(
@@ -81,7 +84,10 @@ impl Storage {
                 &self.budget,
                 segment,
                 // Every level would read the visited set of a sole shard back at once.
-                create_file("table").filter(|_| range != (0..HASH_LIMIT)),
+                create_file("table").filter(|_| !is_sole),
+                create_file("archive")
+                    .filter(|_| is_sole && S::CAN_SPILL_PACKED)
+                    .map(Archive::new),
             )),
             inbox: Mutex::new(Inbox::new(create_file("inbox"), &self.budget)),
             range,

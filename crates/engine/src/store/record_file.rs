@@ -87,26 +87,17 @@ impl RecordFile {
 
     /// Reads the record at `offset`, and advances `offset` past it.
     pub fn read_record(&self, offset: &mut u64) -> io::Result<Vec<u8>> {
+        self.open_reader()?.read_record(offset)
+    }
+
+    pub fn open_reader(&self) -> io::Result<RecordReader<'_>> {
         let file = File::open(&self.path)?;
-        let mut header = [[0; 8]; 2];
-        file.read_exact_at(header.as_flattened_mut(), *offset)?;
-        let [length, checksum] = header.map(u64::from_le_bytes);
-        let describe_corruption = || {
-            io::Error::other(format!(
-                "corrupt record at {offset} of {}",
-                self.path.display()
-            ))
-        };
-        if length > file.metadata()?.len() {
-            return Err(describe_corruption());
-        }
-        let mut payload = vec![0; length as usize];
-        file.read_exact_at(&mut payload, *offset + HEADER_SIZE)?;
-        if xxh3_64_with_seed(&payload, self.seed ^ *offset) != checksum {
-            return Err(describe_corruption());
-        }
-        *offset += HEADER_SIZE + length;
-        Ok(payload)
+        let size = file.metadata()?.len();
+        Ok(RecordReader {
+            view: self,
+            file,
+            size,
+        })
     }
 
     /// Whether the file is long enough for the records of this view.
@@ -128,6 +119,36 @@ impl RecordFile {
         if std::mem::take(&mut self.length) > 0 {
             self.directory.remove_file(&self.path);
         }
+    }
+}
+
+/// Reads several of the records that a file had when it was opened.
+pub struct RecordReader<'a> {
+    view: &'a RecordFile,
+    file: File,
+    size: u64,
+}
+
+impl RecordReader<'_> {
+    /// See [`RecordFile::read_record`].
+    pub fn read_record(&self, offset: &mut u64) -> io::Result<Vec<u8>> {
+        let mut header = [[0; 8]; 2];
+        (self.file).read_exact_at(header.as_flattened_mut(), *offset)?;
+        let [length, checksum] = header.map(u64::from_le_bytes);
+        let describe_corruption = || {
+            let path = self.view.path.display();
+            io::Error::other(format!("corrupt record at {offset} of {path}"))
+        };
+        if length > self.size {
+            return Err(describe_corruption());
+        }
+        let mut payload = vec![0; length as usize];
+        (self.file).read_exact_at(&mut payload, *offset + HEADER_SIZE)?;
+        if xxh3_64_with_seed(&payload, self.view.seed ^ *offset) != checksum {
+            return Err(describe_corruption());
+        }
+        *offset += HEADER_SIZE + length;
+        Ok(payload)
     }
 }
 

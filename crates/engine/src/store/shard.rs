@@ -1,20 +1,29 @@
 //! A shard's states: its visited set and its history, each in memory or on disk.
 
+use std::ops::Range;
 use std::sync::Arc;
 
+use super::archive::Archive;
 use super::directory::Importance;
 use super::history::{ChunkSource, History};
 use super::memory::{MemoryAccount, MemoryBudget, Pressure, Workspace, describe_spill_error};
 use super::record_file::RecordFile;
 use crate::error::{Interruption, RoundResult};
 use crate::search::ledger::Level;
+use crate::search::report::{AuditReport, Merge};
 use crate::space::StateSpace;
 use crate::{Hook, Tally};
 
 /// A visited set is copied when it is read, grows or is written, and its new level is unpacked.
 const WORKSPACE_FACTOR: u64 = 3;
+/// A search of fewer levels moves to several shards instead of using an archive.
+const MIN_ARCHIVED_LEVEL: u32 = 256;
+/// A visited set is archived at this share of the memory, because it triples while it grows.
+const ARCHIVE_DIVISOR: usize = 6;
+const MIN_ARCHIVED_BYTES: usize = 16 << 10;
 
-/// Apart from its open level, the visited set holds exactly the states of the history.
+/// Apart from its open level, the visited set holds exactly the states of the history that are not
+/// in the archive.
 pub struct Shard<S: StateSpace> {
     space: Arc<S>,
     /// `None` while it is spilled, or after an operation on it failed. It is then read from the
@@ -25,6 +34,7 @@ pub struct Shard<S: StateSpace> {
     open_count: u64,
     spill_file: Option<RecordFile>,
     is_spill_current: bool,
+    archive: Option<Archive>,
     memory: MemoryAccount,
 }
 
@@ -34,6 +44,7 @@ impl<S: StateSpace> Shard<S> {
         budget: &Arc<MemoryBudget>,
         segment: Option<RecordFile>,
         spill_file: Option<RecordFile>,
+        archive: Option<Archive>,
     ) -> Self {
         Self {
             space: Arc::clone(space),
@@ -42,6 +53,7 @@ impl<S: StateSpace> Shard<S> {
             open_count: 0,
             spill_file,
             is_spill_current: false,
+            archive,
             memory: MemoryAccount::new(budget),
         }
     }
@@ -67,9 +79,18 @@ impl<S: StateSpace> Shard<S> {
         if let Some(file) = self.spill_file.as_ref().filter(|_| self.is_spill_current) {
             return self.space.decode_table(context, &file.read_record(&mut 0)?);
         }
+        let chunks = self.count_archived_chunks()..self.history.get_chunk_count();
+        self.build_table(context, chunks)
+    }
+
+    fn count_archived_chunks(&self) -> usize {
+        self.archive.as_ref().map_or(0, Archive::get_chunk_count)
+    }
+
+    fn build_table(&self, context: &mut S::Context, chunks: Range<usize>) -> RoundResult<S::Table> {
         let (space, mut entries) = (&*self.space, Vec::new());
         let mut table = space.create_table();
-        for index in 0..self.history.get_chunk_count() {
+        for index in chunks {
             space.get_compiled().check_abort()?;
             (self.history.get_chunk(index)).read_entries(space, context, &mut entries)?;
             space.insert_entries(context, &mut table, &entries)?;
@@ -78,10 +99,16 @@ impl<S: StateSpace> Shard<S> {
         Ok(table)
     }
 
-    /// Returns the visited set, which is read back first if it was spilled.
-    pub fn load_table(&mut self, context: &mut S::Context) -> RoundResult<&S::Table> {
+    /// Scans the visited set, and that of each generation of the archive.
+    pub fn audit_states(&mut self, context: &mut S::Context) -> RoundResult<AuditReport> {
         let table = self.take_table(context)?;
-        Ok(self.table.insert(table))
+        let mut audit = self.space.audit_table(context, self.table.insert(table))?;
+        for chunks in (self.archive.as_ref()).map_or_else(Vec::new, Archive::list_chunk_ranges) {
+            self.discard_table();
+            let table = self.build_table(context, chunks)?;
+            audit.merge(self.space.audit_table(context, &table)?);
+        }
+        Ok(audit)
     }
 
     /// Frees the visited set, which has no open level. It is rebuilt when it is needed again.
@@ -99,7 +126,13 @@ impl<S: StateSpace> Shard<S> {
         let table = self.table.as_mut().expect("the table was just loaded");
         self.is_spill_current = false;
         self.open_count += (entries.len() / self.space.get_entry_length()) as u64;
-        self.space.insert_entries(context, table, entries)?;
+        let new_entries = match &self.archive {
+            Some(archive) => {
+                archive.select_new_entries((&*self.space, context), &self.history, entries)?
+            }
+            None => None,
+        };
+        (self.space).insert_entries(context, table, new_entries.as_deref().unwrap_or(entries))?;
         self.account_memory();
         Ok(())
     }
@@ -153,6 +186,14 @@ impl<S: StateSpace> Shard<S> {
         if indexes.is_empty() {
             return Ok(());
         }
+        if let Some(archive) =
+            (self.archive.as_mut()).filter(|it| kept_count < it.get_chunk_count())
+        {
+            archive.truncate_generations(kept_count);
+            self.history.truncate_chunks(kept_count);
+            self.discard_table();
+            return Ok(());
+        }
         let (mut table, mut entries) = (self.take_table(context)?, Vec::new());
         self.is_spill_current = false;
         let is_skipped = (self.space.get_compiled().problem.hooks).contains(Hook::SkipRollback);
@@ -192,6 +233,7 @@ impl<S: StateSpace> Shard<S> {
                 Ok(level) if (restored_count..level_count).contains(&level) => {
                     (restored_count, kept_count) = (level + 1, self.history.get_chunk_count());
                     self.spill_history(context)?;
+                    self.archive_large_table(context)?;
                 }
                 Err(error) if !error.is_data_loss() => return Err(error),
                 _ => {
@@ -250,9 +292,30 @@ impl<S: StateSpace> Shard<S> {
         Ok(())
     }
 
-    /// The same, and then for the visited set.
+    /// Moves the states of the visited set to the archive, if the set has no room to grow.
+    fn archive_large_table(&mut self, context: &mut S::Context) -> RoundResult {
+        let (Some(archive), Some(table), 0) = (&mut self.archive, &self.table, self.open_count)
+        else {
+            return Ok(());
+        };
+        let threshold = self.memory.budget.get_spill_threshold() as usize;
+        let max_bytes = (threshold / ARCHIVE_DIVISOR).max(MIN_ARCHIVED_BYTES);
+        let (table_bytes, history) = (self.space.get_table_bytes(table), &self.history);
+        if table_bytes > max_bytes
+            && history.count_chunks_below(MIN_ARCHIVED_LEVEL) < history.get_chunk_count()
+            && archive.saves_memory(history, table_bytes)
+        {
+            self.table = None;
+            archive.add_generation((&*self.space, context), history, max_bytes)?;
+            self.account_memory();
+        }
+        Ok(())
+    }
+
+    /// Like [`Self::spill_history`], and then for the visited set.
     pub fn spill_if_over_budget(&mut self, context: &mut S::Context) -> RoundResult {
         self.spill_history(context)?;
+        self.archive_large_table(context)?;
         if self.memory.budget.get_pressure() >= Pressure::Tables
             && self.open_count == 0
             && let (Some(table), Some(file)) = (&self.table, &mut self.spill_file)
@@ -285,7 +348,8 @@ impl<S: StateSpace> Shard<S> {
     fn account_memory(&mut self) {
         let table_bytes =
             (self.table.as_ref()).map_or(0, |table| self.space.get_table_bytes(table));
-        (self.memory).set_bytes(table_bytes + self.history.get_byte_count());
+        let archive_bytes = self.archive.as_ref().map_or(0, Archive::get_byte_count);
+        (self.memory).set_bytes(table_bytes + archive_bytes + self.history.get_byte_count());
     }
 
     /// Appends the sets that the shard holds in memory.
@@ -307,6 +371,14 @@ impl<S: StateSpace> Shard<S> {
     pub fn clear(&mut self) {
         let (mut segment, mut spill_file) = (self.history.segment.take(), self.spill_file.take());
         (segment.iter_mut().chain(&mut spill_file)).for_each(RecordFile::remove);
-        *self = Self::new(&self.space, &self.memory.budget, segment, spill_file);
+        let mut archive = self.archive.take();
+        (archive.iter_mut()).for_each(|archive| archive.truncate_generations(0));
+        *self = Self::new(
+            &self.space,
+            &self.memory.budget,
+            segment,
+            spill_file,
+            archive,
+        );
     }
 }

@@ -6,7 +6,7 @@ use std::path::Path;
 use fleetcheck_engine::{EngineError, Hook, LedgerEntry, Problem, Summary, Tuning};
 
 use fleetcheck_testkit::members::models::{
-    FAILING_INVARIANT, FAILING_LIVENESS, HOLDING_LIVENESS, create_counters,
+    FAILING_INVARIANT, FAILING_LIVENESS, HOLDING_LIVENESS, create_counters, create_problem,
 };
 use fleetcheck_testkit::members::{Cluster, assert_same_result, search_alone};
 
@@ -330,6 +330,53 @@ fn the_disk_limit_first_drops_accelerators_and_then_ends_the_search() {
         finish_within_limit(&mut cluster, DISK_LIMIT).err(),
         "--disk-limit",
     );
+}
+
+/// 1,600 levels of 40 wide states, with steps back to the first, a middle and the previous level.
+const DEEP_MODEL: &str = "
+    var depth: 0 .. 1599; lane: 0 .. 39; noise: array [0 .. 3] of 0 .. 1000002;
+    procedure move(target: 0 .. 1599); begin
+      depth := target;
+      for i: 0 .. 3 do noise[i] := (target * 40 + lane) * (7919 + i) % 1000003; end;
+    end;
+    ruleset i: 0 .. 39 do startstate lane := i; move(0); end; end;
+    rule begin move((depth + 1) % 1600); end;
+    rule begin move(depth / 2); end;
+    rule depth > 0 ==> move(depth - 1); end;
+    liveness depth = 1599;";
+
+#[test]
+fn a_deep_search_looks_its_old_states_up_on_disk() {
+    let mut problem = create_problem(DEEP_MODEL, create_plain_problem().tuning);
+    (problem.tuning.widening_threshold, problem.full_width) = (Some(u64::MAX), false);
+    let expected = search_alone(&problem);
+    assert_eq!(expected.states.count, 64_000);
+    problem.hooks.spill_threshold = Some(0);
+    problem.hooks.enabled.extend([Hook::RandomCodecs]);
+    let faults: [fn(&mut Cluster); 5] = [
+        |_| {},
+        |cluster| damage_files(cluster, "archive", DAMAGES[0]),
+        |cluster| damage_files(cluster, "archive", DAMAGES[2]),
+        |cluster| {
+            cluster.members[0].engine.save_checkpoint();
+            cluster.restart_members();
+        },
+        // Some of these epochs roll a new generation back.
+        |cluster| {
+            for level_count in 1001..1100 {
+                cluster.compute_round().unwrap();
+                cluster.begin_epoch();
+                cluster.run_levels(level_count);
+            }
+        },
+    ];
+    for inject_fault in faults {
+        let mut cluster = Cluster::new(&problem, 1);
+        cluster.run_levels(1000);
+        assert_eq!(cluster.list_files(0, "archive").len(), 1);
+        inject_fault(&mut cluster);
+        cluster.expect_result(&expected);
+    }
 }
 
 #[test]

@@ -239,14 +239,30 @@ fn read_status_bytes(pid: u32, label: &str) -> u64 {
 
 #[test]
 fn one_evaluation_cannot_take_a_worker_past_its_memory_limit() {
+    assert_step_keeps_memory_limit(
+        r"Cardinality({[a |-> a + x, b |-> {b, a + x}] : a \in 1..2000, b \in 1..2000})",
+    );
+}
+
+#[test]
+fn one_operator_cannot_take_a_worker_past_its_memory_limit() {
+    assert_step_keeps_memory_limit("Len(Double(<<x>>))");
+    assert_step_keeps_memory_limit(r"Cardinality(UNION {(i + x)..3000000 : i \in 1..12})");
+}
+
+fn assert_step_keeps_memory_limit(expression: &str) {
     let sandbox = Sandbox::new(COUNTER);
-    let module = "---- MODULE Wide ----
-        EXTENDS Integers, FiniteSets
+    let module = format!(
+        r"---- MODULE Wide ----
+        EXTENDS Integers, FiniteSets, Sequences
         VARIABLE x
+        RECURSIVE Double(_)
+        Double(s) == IF Len(s) > 1000000000 THEN s ELSE Double(s \o s)
         Init == x = 0
-        Next == x' = Cardinality({[a |-> a + x, b |-> {b, a + x}] : a \\in 1..2000, b \\in 1..2000})
-        ====";
-    sandbox.write_file("Wide.tla", module);
+        Next == x' = {expression}
+        ===="
+    );
+    sandbox.write_file("Wide.tla", &module);
     sandbox.write_file("Wide.cfg", "INIT Init NEXT Next");
     let cluster = TestCluster::start(&sandbox, 1);
     for limit_mib in [96, 128, 192, 256] {

@@ -246,6 +246,7 @@ impl<'a> Scope<'a> {
 
     #[cold]
     fn check_limits(&mut self) -> SetResult<()> {
+        fleetcheck_model::poll_memory();
         let (tables, memos) = (self.tables, &self.tables.memos);
         self.local.next_poll = self.local.work + POLL_INTERVAL;
         let [narrow_count, wide_count] = [0, 1].map(|index| {

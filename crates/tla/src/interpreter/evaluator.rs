@@ -16,6 +16,8 @@ use crate::{
 
 /// The levels of evaluation between two checks of the remaining stack.
 const STACK_CHECK_INTERVAL: usize = 16;
+/// The number of evaluated expressions between two checks of the memory limit.
+const MEMORY_CHECK_INTERVAL: u64 = 1 << 14;
 
 pub struct Evaluator<'a> {
     pub specification: &'a Specification,
@@ -80,6 +82,9 @@ impl<'a> Evaluator<'a> {
             let message =
                 format!("evaluation exceeds the limit of {RECURSION_LIMIT} nested levels");
             return Err(Diagnostic::create(ErrorKind::Exhausted, span, message));
+        }
+        if self.step_count.get() % MEMORY_CHECK_INTERVAL == MEMORY_CHECK_INTERVAL - 1 {
+            fleetcheck_model::poll_memory();
         }
         check_stop(&self.interpreter.stop)?;
         self.depth.set(depth + 1);

@@ -7,6 +7,7 @@ mod sequences;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
+use fleetcheck_model::announce_allocation;
 use itertools::Itertools;
 
 pub use self::comparison::*;
@@ -51,6 +52,29 @@ pub(crate) fn collect_set(
     Ok(Value::Set(elements.try_collect()?))
 }
 
+/// Estimates how many elements `builtin` copies at once, if that can far exceed the size of an operand.
+fn count_copied_elements(builtin: Builtin, operands: &[Value]) -> usize {
+    let count_items = |values: &[Value]| -> usize {
+        let lengths = values.iter().map(|value| match value {
+            Value::Set(elements) => elements.len(),
+            Value::String(text) => text.as_str().len(),
+            _ => value.get_function_values().map_or(0, <[_]>::len),
+        });
+        lengths.sum()
+    };
+    match (builtin, operands) {
+        (Builtin::Range, [Value::Int(low), Value::Int(high)]) => {
+            let size = usize::try_from(i64::from(*high) - i64::from(*low));
+            size.ok().filter(|&size| size < SET_SIZE_LIMIT).unwrap_or(0)
+        }
+        (Builtin::BigUnion, [Value::Set(sets)]) => 2 * count_items(sets),
+        (Builtin::Concat, [Value::String(_), _]) => 3 * count_items(operands),
+        (Builtin::Union | Builtin::Concat, _) => 2 * count_items(operands),
+        (Builtin::MergeFunctions, _) => 5 * count_items(operands),
+        _ => 0,
+    }
+}
+
 /// Applies any `builtin` that evaluates all of its operands to values and has no operator argument.
 pub fn apply_builtin(
     builtin: Builtin,
@@ -59,6 +83,8 @@ pub fn apply_builtin(
     stop: &AtomicBool,
 ) -> Result<Value> {
     use Builtin::*;
+    announce_allocation(count_copied_elements(builtin, operands) * size_of::<Value>());
+    check_stop(stop)?;
     let get_set = |index: usize| operands[index].expect_set();
     Ok(match (builtin, operands) {
         (Not, [operand]) => Value::Bool(!operand.expect_bool()?),

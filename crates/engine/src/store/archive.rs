@@ -1,0 +1,195 @@
+//! Finds states in the old levels of a history, which the visited set no longer holds.
+//!
+//! A deep search with small levels has one shard, and cannot read a spilled visited set back for each
+//! level. So it empties the set whenever that is large, and indexes those chunks as a *generation*: a
+//! Bloom filter in memory, and a hash table on disk that names the chunk of each state.
+
+use std::collections::BTreeSet;
+use std::ops::Range;
+
+use fastbloom::BloomFilter;
+use foldhash::HashSet;
+
+use super::directory::Importance;
+use super::history::History;
+use super::memory::describe_spill_error;
+use super::record_file::RecordFile;
+use crate::error::RoundResult;
+use crate::space::StateSpace;
+
+const FILTER_BITS_PER_ENTRY: usize = 10;
+const MEAN_PAGE_LENGTH: usize = 256;
+/// A page is allocated with this many slots, which it rarely exceeds.
+const PAGE_CAPACITY: usize = MEAN_PAGE_LENGTH / 4 * 5;
+
+/// The low bits of a state's hash, and the index of its chunk.
+type PageSlot = [u32; 2];
+
+struct Generation {
+    chunks: Range<usize>,
+    entry_count: usize,
+    /// `None` once newer filters have needed its memory. Every lookup then reads a page.
+    filter: Option<BloomFilter>,
+    /// The offset of each page's record. The high bits of a hash select the page.
+    page_offsets: Vec<u64>,
+}
+
+fn select_page(hash: u64, page_count: usize) -> usize {
+    ((u128::from(hash) * page_count as u128) >> 64) as usize
+}
+
+/// The generations cover a prefix of the chunks.
+pub struct Archive {
+    file: RecordFile,
+    generations: Vec<Generation>,
+}
+
+impl Archive {
+    pub fn new(file: RecordFile) -> Self {
+        let generations = Vec::new();
+        Self { file, generations }
+    }
+
+    /// Whether a generation of the remaining chunks of `history` needs less memory than `table_bytes`.
+    pub fn saves_memory(&self, history: &History, table_bytes: usize) -> bool {
+        let archived_count: usize = self.generations.iter().map(|it| it.entry_count).sum();
+        let entry_count = history.get_entry_count() as usize - archived_count;
+        (1..8 * table_bytes / FILTER_BITS_PER_ENTRY).contains(&entry_count)
+    }
+
+    pub fn get_chunk_count(&self) -> usize {
+        self.generations.last().map_or(0, |it| it.chunks.end)
+    }
+
+    pub fn list_chunk_ranges(&self) -> Vec<Range<usize>> {
+        Vec::from_iter(self.generations.iter().map(|it| it.chunks.clone()))
+    }
+
+    pub fn get_byte_count(&self) -> usize {
+        let count_bytes = |generation: &Generation| {
+            generation.filter.as_ref().map_or(0, |it| it.num_bits() / 8)
+                + size_of_val(&generation.page_offsets[..])
+        };
+        self.generations.iter().map(count_bytes).sum()
+    }
+
+    /// Removes the generations that have a chunk from `chunk_count` on.
+    pub fn truncate_generations(&mut self, chunk_count: usize) {
+        while let Some(generation) = self.generations.pop_if(|it| it.chunks.end > chunk_count) {
+            match self.generations.is_empty() {
+                true => self.file.remove(),
+                false => self.file.length = generation.page_offsets[0],
+            }
+        }
+    }
+
+    /// Indexes the remaining chunks of `history`. The pages under construction take at most `max_bytes`
+    /// of memory, and all filters together twice that.
+    pub fn add_generation<S: StateSpace>(
+        &mut self,
+        (space, context): (&S, &mut S::Context),
+        history: &History,
+        max_bytes: usize,
+    ) -> RoundResult {
+        let chunks = self.get_chunk_count()..history.get_chunk_count();
+        let entry_count = history.count_entries(chunks.clone()) as usize;
+        let page_count = entry_count.div_ceil(MEAN_PAGE_LENGTH);
+        let mut filter = BloomFilter::with_num_bits(entry_count * FILTER_BITS_PER_ENTRY)
+            .expected_items(entry_count);
+        let (mut page_offsets, mut entries, mut hashes) = (Vec::new(), Vec::new(), Vec::new());
+        let pass_length = (max_bytes / size_of::<[PageSlot; PAGE_CAPACITY]>()).max(1);
+        while page_offsets.len() < page_count {
+            let indexes = page_offsets.len()..page_count.min(page_offsets.len() + pass_length);
+            let mut pages =
+                Vec::from_iter(indexes.clone().map(|_| Vec::with_capacity(PAGE_CAPACITY)));
+            for chunk in chunks.clone() {
+                space.get_compiled().check_abort()?;
+                (history.get_chunk(chunk)).read_entries(space, context, &mut entries)?;
+                space.hash_states(context, &entries, &mut hashes);
+                hashes.retain(|&hash| indexes.contains(&select_page(hash, page_count)));
+                for &hash in &hashes {
+                    let slot: PageSlot = [hash as u32, chunk as u32];
+                    pages[select_page(hash, page_count) - indexes.start].push(slot);
+                    filter.insert_hash(hash);
+                }
+            }
+            let records = Vec::from_iter(pages.iter().map(|it| bytemuck::cast_slice::<_, u8>(it)));
+            let offsets = self.file.append_records(&records, Importance::Required);
+            page_offsets.extend(offsets.map_err(describe_spill_error)?);
+        }
+        tracing::debug!(entry_count, ?chunks, "archived a visited set");
+        self.generations.push(Generation {
+            chunks,
+            entry_count,
+            filter: Some(filter),
+            page_offsets,
+        });
+        for index in 0..self.generations.len() {
+            if self.get_byte_count() > 2 * max_bytes {
+                self.generations[index].filter = None;
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns the chunks that may hold a state with one of `hashes`.
+    fn find_chunks(&self, hashes: &HashSet<u64>) -> RoundResult<BTreeSet<usize>> {
+        let mut chunks = BTreeSet::new();
+        let reader = self.file.open_reader()?;
+        for Generation {
+            filter,
+            page_offsets,
+            ..
+        } in &self.generations
+        {
+            for &hash in hashes {
+                if filter.as_ref().is_none_or(|it| it.contains_hash(hash)) {
+                    let mut offset = page_offsets[select_page(hash, page_offsets.len())];
+                    let page = reader.read_record(&mut offset)?;
+                    let slots = page.chunks_exact(size_of::<PageSlot>());
+                    let slots = slots.map(bytemuck::pod_read_unaligned::<PageSlot>);
+                    chunks.extend(
+                        slots
+                            .filter(|it| it[0] == hash as u32)
+                            .map(|it| it[1] as usize),
+                    );
+                }
+            }
+        }
+        Ok(chunks)
+    }
+
+    /// Returns those of `entries` whose states no generation holds, or `None` if that is all of them.
+    pub fn select_new_entries<S: StateSpace>(
+        &self,
+        (space, context): (&S, &mut S::Context),
+        history: &History,
+        entries: &[u64],
+    ) -> RoundResult<Option<Vec<u64>>> {
+        if self.generations.is_empty() {
+            return Ok(None);
+        }
+        let (mut hashes, mut archived) = (Vec::new(), Vec::new());
+        space.hash_states(context, entries, &mut hashes);
+        let searched_hashes = HashSet::from_iter(hashes.iter().copied());
+        let chunks = self.find_chunks(&searched_hashes)?;
+        if chunks.is_empty() {
+            return Ok(None);
+        }
+        // Hashes only select the candidates. A visited set of those decides.
+        let mut table = space.create_table();
+        for chunk in chunks {
+            space.get_compiled().check_abort()?;
+            (history.get_chunk(chunk)).read_entries(space, context, &mut archived)?;
+            space.hash_states(context, &archived, &mut hashes);
+            for (entry, hash) in archived.chunks_exact(space.get_entry_length()).zip(&hashes) {
+                if searched_hashes.contains(hash) {
+                    space.insert_entries(context, &mut table, entry)?;
+                }
+            }
+        }
+        space.close_level(context, &mut table, true)?;
+        space.insert_entries(context, &mut table, entries)?;
+        space.close_level(context, &mut table, true).map(Some)
+    }
+}

@@ -11,9 +11,9 @@ use serde::{Deserialize, Serialize};
 use crate::codec::split_at_words;
 use crate::dictionary::{Dictionary, DictionaryScratch};
 use crate::hash::create_word_keys;
-use crate::packed_rows::validate_packed_rows;
 use crate::portable::MAX_WORD_COUNT;
-use crate::{Rows, create_mask, pack_rows, read_rows, unpack_rows, write_rows};
+use crate::sorted_rows::{read_sorted_rows, write_sorted_rows};
+use crate::{Rows, create_mask, read_rows, write_rows};
 
 /// The values of all parts take at most this many words, since every member receives and holds them.
 const MAX_VALUE_WORDS: usize = 1 << 18;
@@ -102,17 +102,18 @@ impl AgreedParts {
                 part.values = BTreeSet::from_iter(values).into_iter().flatten().collect();
                 part
             });
-        let mut codec = WireCodec::default();
-        codec.add_values(&Self {
+        let agreed = Self {
             word_count,
             parts: parts.collect(),
-        });
+        };
+        let mut codec = WireCodec::default();
+        codec.add_values(&agreed);
         let length = sample.words.len().min(TYPICAL_BATCH_LENGTH * sample.stride);
         let batch = Rows::new(&sample.words[..length], sample.stride);
         let (mut with_ids, mut without_ids) = (Vec::new(), Vec::new());
         codec.write_rows(batch, &mut with_ids, &mut NewValues::default());
         write_rows(batch, &mut without_ids);
-        (with_ids.len() as f64 <= MAX_SIZE_RATIO * without_ids.len() as f64).then_some(codec.agreed)
+        (with_ids.len() as f64 <= MAX_SIZE_RATIO * without_ids.len() as f64).then_some(agreed)
     }
 
     /// Gives ids to `new_values`, as far as there is room.
@@ -179,7 +180,11 @@ fn cut_parts(sample: Rows<&[u64]>, word_count: usize, divisor: usize) -> Vec<Ran
 /// dictionaries give the same ids.
 #[derive(Default)]
 pub struct WireCodec {
+    /// Without values, which are in `dictionaries`.
     agreed: AgreedParts,
+    /// Per part, the words of its values that have been adopted.
+    adopted_lengths: Vec<usize>,
+    is_full: bool,
     dictionaries: Vec<Dictionary>,
 }
 
@@ -190,7 +195,8 @@ impl WireCodec {
             let word_keys = create_word_keys(agreed.word_count);
             self.agreed = agreed.clone();
             for part in &mut self.agreed.parts {
-                part.values.clear();
+                part.values = Vec::new();
+                self.adopted_lengths.push(0);
                 self.dictionaries.push(Dictionary::new(
                     part.first_word,
                     part.masks.clone(),
@@ -199,10 +205,11 @@ impl WireCodec {
             }
         }
         let (mut row, mut scratch) = (vec![0; agreed.word_count], DictionaryScratch::default());
-        let parts = self.agreed.parts.iter_mut().zip(&self.dictionaries);
-        for ((part, dictionary), source) in parts.zip(&agreed.parts) {
-            for value in source.values[part.values.len()..].chunks_exact(part.masks.len()) {
-                part.values.extend(value);
+        self.is_full = agreed.is_full();
+        let parts = agreed.parts.iter().zip(&self.dictionaries);
+        for ((part, dictionary), adopted_length) in parts.zip(&mut self.adopted_lengths) {
+            let start = std::mem::replace(adopted_length, part.values.len());
+            for value in part.values[start..].chunks_exact(part.masks.len()) {
                 row[part.first_word..][..value.len()].copy_from_slice(value);
                 dictionary.intern_values(&row, row.len(), &mut [0], &mut scratch);
             }
@@ -210,20 +217,14 @@ impl WireCodec {
     }
 
     pub fn get_used_bytes(&self) -> usize {
-        let dictionary_bytes: usize = self
-            .dictionaries
-            .iter()
-            .map(Dictionary::get_used_bytes)
-            .sum();
-        dictionary_bytes + 8 * self.agreed.count_value_words()
+        (self.dictionaries.iter().map(Dictionary::get_used_bytes)).sum()
     }
 
     fn get_coded_stride(&self, stride: usize) -> usize {
         self.agreed.parts.len() + stride - self.agreed.word_count
     }
 
-    /// Appends `rows` in any order: the word count of the packed rows of ids, those rows, and the other
-    /// rows in the self-contained form.
+    /// Appends `rows` in any order: the rows of ids, and then the other rows in the self-contained form.
     pub fn write_rows(&self, rows: Rows<&[u64]>, bytes: &mut Vec<u8>, new_values: &mut NewValues) {
         let AgreedParts { word_count, parts } = &self.agreed;
         if parts.is_empty() {
@@ -242,7 +243,6 @@ impl WireCodec {
             }
         }
         let (mut others, mut length) = (Vec::new(), 0);
-        let is_full = self.agreed.is_full();
         for (position, row) in rows.words.chunks_exact(rows.stride).enumerate() {
             let coded_row = &mut coded[position * stride..][..stride];
             let Some(index) = coded_row[..parts.len()].iter().position(|&id| id == NO_ID) else {
@@ -256,15 +256,13 @@ impl WireCodec {
             };
             others.extend(row);
             for index in (index..parts.len()).filter(|&index| coded_row[index] == NO_ID) {
-                if !is_full && new_values.0.len() < MAX_NEW_VALUE_COUNT {
+                if !self.is_full && new_values.0.len() < MAX_NEW_VALUE_COUNT {
                     (new_values.0).insert((index as u32, parts[index].select_words(row).collect()));
                 }
             }
         }
         coded.truncate(length);
-        let packed = pack_rows(&[], Rows::new(&coded, stride));
-        bytes.extend((packed.len() as u32).to_le_bytes());
-        bytes.extend(bytemuck::cast_slice(&packed));
+        write_sorted_rows(Rows::new(&coded, stride), bytes);
         if !others.is_empty() {
             write_rows(Rows::new(&others, rows.stride), bytes);
         }
@@ -276,15 +274,11 @@ impl WireCodec {
         if parts.is_empty() {
             return read_rows(bytes, stride);
         }
-        let (length, bytes) = bytes.split_first_chunk()?;
-        let (packed, others) = bytes.split_at_checked(8 * u32::from_le_bytes(*length) as usize)?;
-        let packed: Vec<u64> = bytemuck::pod_collect_to_vec(packed);
-        let (coded_stride, mut coded) = (self.get_coded_stride(stride), Vec::new());
+        let coded_stride = self.get_coded_stride(stride);
         let max_row_count = MAX_WORD_COUNT / stride.max(coded_stride);
-        let row_count = validate_packed_rows(&packed, coded_stride, max_row_count)?;
-        unpack_rows(&packed, coded_stride, 0..row_count, &mut coded);
-        let mut rows = vec![0; row_count * stride];
+        let (coded, others) = read_sorted_rows(bytes, coded_stride, max_row_count)?;
         let coded = Rows::new(&coded[..], coded_stride);
+        let mut rows = vec![0; coded.get_row_count() * stride];
         for (index, dictionary) in self.dictionaries.iter().enumerate() {
             let ids = coded.words.chunks_exact(coded_stride).map(|row| row[index]);
             if ids.clone().fold(0, u64::max) > dictionary.get_entry_count() as u64 {

@@ -7,6 +7,7 @@
 mod agreed;
 mod codec;
 mod dictionary;
+mod duplicates;
 mod hash;
 mod least_rows;
 mod ownership;
@@ -17,12 +18,14 @@ mod processor;
 mod rows;
 mod sample;
 pub mod slots;
+mod sorted_rows;
 mod table;
 mod terms;
 
 pub use agreed::{AgreedParts, NewValues, WireCodec};
 pub use codec::Codec;
 pub use dictionary::DictionaryScratch;
+pub use duplicates::DuplicateFilter;
 pub use least_rows::LeastRows;
 pub use ownership::{KeyBits, StepSample};
 pub use packed_rows::{pack_rows, unpack_rows};

@@ -105,3 +105,31 @@ fn a_key_spreads_the_successors_of_steps_that_reset_a_field() {
         "{message_counts:?}"
     );
 }
+
+#[test]
+fn the_filter_drops_only_successors_that_its_batch_already_has() {
+    let (random, mut filter) = (&mut Rng::with_seed(4), DuplicateFilter::default());
+    let (mut duplicate_count, mut dropped_count) = (0, 0);
+    for _ in 0..200 {
+        let stride = random.usize(1..9);
+        let [states, successors] = [100, 600].map(|max_count| {
+            Vec::from_iter((0..stride * random.usize(..max_count)).map(|_| random.u64(..3) << 62))
+        });
+        let (kept, indexes) =
+            (filter.filter_successors(Rows::new(&states, stride), &successors, 0.0)).unwrap();
+        let mut kept = indexes
+            .iter()
+            .copied()
+            .zip(kept.chunks_exact(stride))
+            .peekable();
+        let mut known = std::collections::HashSet::<&[u64]>::from_iter(states.chunks_exact(stride));
+        for (index, row) in (0..).zip(successors.chunks_exact(stride)) {
+            let (is_new, is_kept) = (known.insert(row), kept.next_if_eq(&(index, row)).is_some());
+            assert!(is_kept || !is_new, "row {index} was lost");
+            duplicate_count += usize::from(!is_new);
+            dropped_count += usize::from(!is_kept);
+        }
+        assert_eq!(kept.next(), None);
+    }
+    assert!(dropped_count > duplicate_count * 9 / 10);
+}

@@ -55,6 +55,16 @@ impl Costs {
         self.received_count += other.received_count;
     }
 
+    /// Keeps the ratios until newer measurements outweigh them. The first level after a move receives nothing, so
+    /// it alone would make stealing seem free.
+    pub fn halve_weight(&mut self) {
+        self.expansion_nanos /= 2;
+        self.expanded_count /= 2;
+        self.local_count /= 2;
+        self.reception_nanos /= 2;
+        self.received_count /= 2;
+    }
+
     /// Returns the share of an entry's expansion that its owner saves if a thief takes it. The owner must
     /// encode the entry, and receive the successors that would have been local.
     pub fn estimate_stealing_gain(self) -> f64 {

@@ -106,3 +106,50 @@ fn a_returning_member_with_a_newer_key_discards_no_progress() {
     cluster.expect_result(&search_alone(&problem));
     assert_eq!(cluster.count_rounds("rebuilding"), 1);
 }
+
+/// Plants a fault: the first batch of a round is delivered `copy_count` times.
+struct FaultyOutbox<'a> {
+    cluster: &'a Cluster,
+    copy_count: usize,
+    batch_count: AtomicUsize,
+}
+
+impl Outbox for FaultyOutbox<'_> {
+    fn send_batch(&self, member: usize, batch: Vec<u8>) -> Result<(), EngineError> {
+        let is_first = self.batch_count.fetch_add(1, Relaxed) == 0;
+        (0..if is_first { self.copy_count } else { 1 })
+            .try_for_each(|_| self.cluster.send_batch(member, batch.clone()))
+    }
+}
+
+#[test]
+fn the_ledger_catches_a_lost_or_doubled_batch_of_any_level_or_move() {
+    let problem = create_changing_problem("");
+    let mut fault_free = Cluster::new(&problem, 3);
+    fault_free.finish_search().unwrap();
+    let mut faulty_phases = Vec::new();
+    for (round, phase) in fault_free.phases.iter().enumerate() {
+        for copy_count in [0, 2] {
+            let mut cluster = Cluster::new(&problem, 3);
+            cluster.run_until(|cluster| cluster.phases.len() == round);
+            let outbox = FaultyOutbox {
+                cluster: &cluster,
+                copy_count,
+                batch_count: AtomicUsize::new(0),
+            };
+            let report = cluster.compute_round_through(&outbox).unwrap();
+            if outbox.batch_count.into_inner() > 0 {
+                let result = cluster
+                    .close_round(&report)
+                    .and_then(|_| cluster.finish_search());
+                let message = result.unwrap_err().to_string();
+                assert!(
+                    message.contains("ledger imbalance"),
+                    "round {round}: {message}"
+                );
+                faulty_phases.push(phase.as_str());
+            }
+        }
+    }
+    assert!(faulty_phases.contains(&"exploring") && faulty_phases.contains(&"rebalancing"));
+}

@@ -244,7 +244,7 @@ fn check_tallies(
     );
 
     let entries = Vec::from_iter(all.iter().map(|(core, &set)| (&core[..], set)));
-    let statistics = context.compute_statistics(&entries, true).unwrap();
+    let statistics = context.compute_statistics(&entries, true, true).unwrap();
     let rule_counts = (0..model.get_description().rules.len()).map(|rule| {
         let outcomes = graph.values().map(|steps| steps[rule].0);
         outcomes

@@ -174,6 +174,7 @@ pub trait StateSpace: Send + Sync + Sized + 'static {
         &self,
         _context: &mut Self::Context,
         _is_complete: bool,
+        _has_violation: bool,
     ) -> RoundResult<Option<Findings>> {
         Ok(None)
     }

@@ -68,7 +68,10 @@ pub fn run_step<S: StateSpace>(
             round.visit_shards(|state, shard| transfer::install_shard(state, shard, space))?;
             StepResult::None
         }
-        Step::Audit => StepResult::Audit(audit::audit_shards(round)?),
+        Step::Audit => StepResult::Audit(audit::audit_shards(
+            round,
+            input.search.ledger.violation.is_some(),
+        )?),
         Step::FindPredecessor { level, target } => {
             StepResult::Predecessor(round.find_predecessor(*level, target)?)
         }

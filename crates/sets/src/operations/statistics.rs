@@ -5,11 +5,10 @@ use rustc_hash::FxHashMap;
 use super::Scope;
 use super::action::apply_action;
 use super::algebra::subtract_sets;
-use super::cores::{Labels, get_lower_events, get_lower_term};
+use super::cores::{Labels, get_lower_term};
 use super::counting::count_states;
-use super::events::Source;
+use super::filter::select_by_predicate;
 use super::learning::learn_set;
-use super::selection::select_states;
 use crate::term::TermId;
 use crate::{Predicate, SetError, SetId, SetResult};
 
@@ -31,6 +30,7 @@ pub fn compute_statistics(
     scope: &mut Scope,
     entries: &[(Labels, SetId)],
     is_expanded: bool,
+    may_violate: bool,
 ) -> SetResult<SetStatistics> {
     let tables = scope.tables;
     // One version must be exact on all entries.
@@ -46,9 +46,8 @@ pub fn compute_statistics(
     let rules = if is_expanded { &model.rules[..] } else { &[] };
 
     let mut has_failure = false;
-    for (labels, set) in entries.iter().filter(|_| is_expanded) {
-        let events = get_lower_events(scope, Source::Disjuncts(Predicate::RuleFailed), labels);
-        has_failure |= !select_states(scope, events, *set, false)?.is_empty();
+    for (labels, set) in entries.iter().filter(|_| is_expanded && may_violate) {
+        has_failure |= !select_by_predicate(scope, Predicate::RuleFailed, labels, *set)?.is_empty();
     }
     let mut conditions = vec![TermId::TRUE];
     conditions.extend(rules.iter().map(|rule| match has_failure {
@@ -67,7 +66,7 @@ pub fn compute_statistics(
     let sums = sum_weights(scope, &weighted, &conditions)?;
 
     let mut covers = vec![0; model.cover_count];
-    hit_state_covers(scope, entries, &mut covers)?;
+    hit_state_covers(scope, entries, may_violate, &mut covers)?;
     for (cover, condition) in rules.iter().flat_map(|rule| rule.covers.iter().copied()) {
         let condition = import(condition);
         for (labels, set) in entries {
@@ -94,6 +93,7 @@ pub fn compute_statistics(
 fn hit_state_covers(
     scope: &mut Scope,
     entries: &[(Labels, SetId)],
+    may_violate: bool,
     covers: &mut [u8],
 ) -> SetResult<()> {
     let tables = scope.tables;
@@ -102,13 +102,12 @@ fn hit_state_covers(
         if conditions.iter().all(|(cover, _)| covers[*cover] != 0) {
             break;
         }
-        let events = get_lower_events(
-            scope,
-            Source::Disjuncts(Predicate::AnyInvariantViolated),
-            labels,
-        );
-        let violations = select_states(scope, events, *set, false)?;
-        let mut set = subtract_sets(scope, *set, violations)?;
+        let mut set = *set;
+        if may_violate {
+            let violations =
+                select_by_predicate(scope, Predicate::AnyInvariantViolated, labels, set)?;
+            set = subtract_sets(scope, set, violations)?;
+        }
         for (cover, condition) in conditions {
             if covers[*cover] == 0 && !set.is_empty() {
                 let holds = get_lower_term(scope, tables.import_term(condition.holds), labels, 0);

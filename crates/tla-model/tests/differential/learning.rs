@@ -164,7 +164,7 @@ impl Sets {
         Level {
             rule_counts: self
                 .context
-                .compute_statistics(&entries, true)
+                .compute_statistics(&entries, true, true)
                 .unwrap()
                 .rule_counts,
             violations: self.list_states(violations),

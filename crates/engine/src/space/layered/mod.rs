@@ -94,9 +94,10 @@ impl LayeredSpace {
         sets: &mut SetContext,
         entries: &[u64],
         is_expanded: bool,
+        may_violate: bool,
     ) -> RoundResult<Findings> {
         let entries = Vec::from_iter(self.iterate_entries(entries));
-        let statistics = sets.compute_statistics(&entries, is_expanded)?;
+        let statistics = sets.compute_statistics(&entries, is_expanded, may_violate)?;
         Ok(Findings {
             state_weight: statistics.stabilizer_sum,
             statistics: Statistics {
@@ -214,6 +215,7 @@ impl StateSpace for LayeredSpace {
                 &mut context.sets,
                 entries,
                 is_expanded,
+                true,
             )?);
         }
         Ok(())
@@ -322,10 +324,12 @@ impl StateSpace for LayeredSpace {
         &self,
         context: &mut Context,
         is_complete: bool,
+        has_violation: bool,
     ) -> RoundResult<Option<Findings>> {
         let entries = std::mem::take(&mut context.audited);
         let is_needed = is_complete && self.counts_in_audit();
-        (is_needed.then(|| self.compute_findings(&mut context.sets, &entries, true))).transpose()
+        (is_needed.then(|| self.compute_findings(&mut context.sets, &entries, true, has_violation)))
+            .transpose()
     }
 
     fn encode_entries(

@@ -20,11 +20,6 @@ pub fn read_labels(scope: &Scope, core: &[u64]) -> Labels {
 /// Returns the event set of the actions that leave the core with `labels` unchanged.
 pub fn get_lower_events(scope: &mut Scope, source: Source, labels: &[u32]) -> u32 {
     let top = get_top_events(scope, source);
-    pass_core(scope, top, labels)
-}
-
-/// The same for the actions of the event set `top`.
-pub fn pass_core(scope: &mut Scope, top: u32, labels: &[u32]) -> u32 {
     (labels.iter()).fold(top, |events, &label| {
         get_dispatch(scope, events, label).lower
     })

@@ -13,7 +13,7 @@ use rustc_hash::FxHashMap;
 
 use super::action::{Step, get_step, resolve_step};
 use super::scope::create_key;
-use super::{Memos, Scope, Tables};
+use super::{Scope, Tables};
 use crate::store::{Interner, Operation};
 use crate::symbolic::RuleTerms;
 use crate::term::{NO_LAYER, Shape, TermId, Terms};
@@ -95,12 +95,7 @@ impl EventStore {
     }
 
     /// Returns the event set of the top layer.
-    fn create_top_events(
-        &self,
-        terms: &Terms,
-        keeps_conditions: bool,
-        mut actions: Vec<TermId>,
-    ) -> u32 {
+    fn create_top_events(&self, terms: &Terms, source: Source, mut actions: Vec<TermId>) -> u32 {
         actions.sort_unstable();
         actions.dedup();
         let mut layers: Vec<Vec<TermId>> = Vec::new();
@@ -112,6 +107,7 @@ impl EventStore {
             }
         }
         let intern_table = |lower, actions: &[TermId]| {
+            let keeps_conditions = matches!(source, Source::Disjuncts(_));
             let create_table = || SourceTable {
                 keeps_conditions,
                 actions: actions.into(),
@@ -187,9 +183,9 @@ fn import_term(
     imported
 }
 
-/// Returns conditions with the same disjunction as `pending`, each of which touches few layers.
-pub fn split_disjunction(terms: &Terms, mut pending: Vec<TermId>) -> Vec<TermId> {
-    let mut disjuncts = Vec::new();
+/// Appends conditions whose disjunction is `term`, so that each touches few layers.
+fn split_disjunction(terms: &Terms, term: TermId, disjuncts: &mut Vec<TermId>) {
+    let mut pending = vec![term];
     let mut seen = rustc_hash::FxHashSet::default();
     while let Some(term) = pending.pop() {
         match terms.get_shape(term) {
@@ -201,15 +197,17 @@ pub fn split_disjunction(terms: &Terms, mut pending: Vec<TermId>) -> Vec<TermId>
             _ => disjuncts.push(term),
         }
     }
-    disjuncts
 }
 
 fn has_writes(terms: &Terms, action: TermId) -> bool {
     matches!(terms.get_shape(action), Shape::Guarded(..))
 }
 
-/// Returns the top event set of those `rules` that write a field.
-fn get_rule_events<'a>(tables: &Tables, rules: impl IntoIterator<Item = &'a RuleTerms>) -> u32 {
+/// Returns the actions of those `rules` that write a field.
+fn list_rule_actions<'a>(
+    tables: &Tables,
+    rules: impl IntoIterator<Item = &'a RuleTerms>,
+) -> Vec<TermId> {
     let terms = &tables.memos.terms;
     let actions = rules.into_iter().map(|rule| {
         let mut writes = rule.writes.clone();
@@ -219,36 +217,38 @@ fn get_rule_events<'a>(tables: &Tables, rules: impl IntoIterator<Item = &'a Rule
         });
         terms.create_term(Shape::Guarded(tables.import_term(rule.fires), writes))
     });
-    let actions = actions.filter(|&action| has_writes(terms, action));
-    (tables.memos.events).create_top_events(terms, false, actions.collect())
+    actions
+        .filter(|&action| has_writes(terms, action))
+        .collect()
 }
 
 pub fn get_top_events(scope: &mut Scope, source: Source) -> u32 {
     if let Some(&events) = scope.local.top_events.get(&source) {
         return events;
     }
-    let (tables, model) = (scope.tables, scope.get_model());
-    let events = match source {
-        Source::Rules(selection) => get_rule_events(tables, model.select_rules(selection)),
+    let (tables @ Tables { memos, .. }, model) = (scope.tables, scope.get_model());
+    let actions = match source {
+        Source::Rules(selection) => list_rule_actions(tables, model.select_rules(selection)),
         Source::Disjuncts(predicate) => {
-            get_condition_events(tables, model.list_disjuncts(predicate))
+            let mut actions = Vec::new();
+            for disjunct in model.list_disjuncts(predicate) {
+                split_disjunction(&memos.terms, tables.import_term(disjunct), &mut actions);
+            }
+            actions
         }
     };
+    let events = memos
+        .events
+        .create_top_events(&memos.terms, source, actions);
     scope.local.top_events.insert(source, events);
     events
 }
 
 /// Returns the event set of only `rules`.
 pub fn get_subset_events(scope: &Scope, rules: &[usize]) -> u32 {
-    let tables = scope.tables;
-    get_rule_events(tables, rules.iter().map(|&rule| &tables.model.rules[rule]))
-}
-
-/// Returns the top event set of the `disjuncts`, which are terms of the model.
-pub fn get_condition_events(tables: &Tables, disjuncts: Vec<TermId>) -> u32 {
-    let Memos { terms, events, .. } = &tables.memos;
-    let disjuncts = disjuncts.into_iter().map(|term| tables.import_term(term));
-    events.create_top_events(terms, true, split_disjunction(terms, disjuncts.collect()))
+    let tables @ Tables { model, memos, .. } = scope.tables;
+    let actions = list_rule_actions(tables, rules.iter().map(|&rule| &model.rules[rule]));
+    (memos.events).create_top_events(&memos.terms, Source::Rules(RuleSelection::All), actions)
 }
 
 #[inline(always)]

@@ -125,7 +125,7 @@ pub fn close_set(scope: &mut Scope, labels: &[u32], set: SetId) -> SetResult {
 }
 
 /// Returns `state_count` concatenated random states of the non-empty `set`.
-pub fn draw_states(
+fn draw_states(
     scope: &mut Scope,
     labels: &[u32],
     set: SetId,

@@ -6,7 +6,6 @@ pub mod backward;
 pub mod cores;
 pub mod counting;
 pub mod events;
-pub mod filter;
 pub mod learning;
 pub mod saturation;
 mod scope;

@@ -8,11 +8,10 @@ use rustc_hash::FxHashMap;
 
 use super::algebra::unite_sets;
 use super::events::{EventStore, Source};
-use super::filter::{Filters, LocalFilter};
 use crate::plan::Layer;
 use crate::store::{Cache, Edge, Edges, NodeStore, Operation, Span, mix_bits};
 use crate::term::{Position, Substitution, TermId, Terms};
-use crate::{Plan, Predicate, SetError, SetId, SetResult, SymbolicModel};
+use crate::{Plan, SetError, SetId, SetResult, SymbolicModel};
 
 /// The work between two checks of the stop flag, the memory and the size of the caches.
 const POLL_INTERVAL: u64 = 2048;
@@ -27,7 +26,6 @@ pub struct Tables {
     pub layers: Vec<Layer>,
     pub nodes: NodeStore,
     pub memos: Memos,
-    pub filters: Filters,
     pub memory_limit: u64,
     pub shard_count: usize,
     pub stop: Arc<AtomicBool>,
@@ -105,7 +103,6 @@ pub struct Local {
     pub steps: FrontCache,
     pub dispatches: FrontCache,
     pub top_events: FxHashMap<Source, u32>,
-    pub filters: FxHashMap<Predicate, LocalFilter>,
     /// The version of a learned model that replaces the first one.
     pub version: Option<Arc<SymbolicModel>>,
     pub learning_time: std::time::Duration,

@@ -5,10 +5,11 @@ use rustc_hash::FxHashMap;
 use super::Scope;
 use super::action::apply_action;
 use super::algebra::subtract_sets;
-use super::cores::{Labels, get_lower_term};
+use super::cores::{Labels, get_lower_events, get_lower_term};
 use super::counting::count_states;
-use super::filter::select_by_predicate;
+use super::events::Source;
 use super::learning::learn_set;
+use super::selection::select_states;
 use crate::term::TermId;
 use crate::{Predicate, SetError, SetId, SetResult};
 
@@ -47,7 +48,8 @@ pub fn compute_statistics(
 
     let mut has_failure = false;
     for (labels, set) in entries.iter().filter(|_| is_expanded && may_violate) {
-        has_failure |= !select_by_predicate(scope, Predicate::RuleFailed, labels, *set)?.is_empty();
+        let events = get_lower_events(scope, Source::Disjuncts(Predicate::RuleFailed), labels);
+        has_failure |= !select_states(scope, events, *set, false)?.is_empty();
     }
     let mut conditions = vec![TermId::TRUE];
     conditions.extend(rules.iter().map(|rule| match has_failure {
@@ -104,8 +106,9 @@ fn hit_state_covers(
         }
         let mut set = *set;
         if may_violate {
-            let violations =
-                select_by_predicate(scope, Predicate::AnyInvariantViolated, labels, set)?;
+            let source = Source::Disjuncts(Predicate::AnyInvariantViolated);
+            let events = get_lower_events(scope, source, labels);
+            let violations = select_states(scope, events, set, false)?;
             set = subtract_sets(scope, set, violations)?;
         }
         for (cover, condition) in conditions {

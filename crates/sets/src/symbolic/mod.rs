@@ -18,14 +18,13 @@ use fleetcheck_model::{Field, PropertyKind, ScalarsetLayout, StateChecksum};
 pub use self::commands::RuleTerms;
 use self::commands::{ConditionTerms, Translator};
 pub use self::cycles::CycleClasses;
-pub use self::execution::conjoin_all;
 use self::learned::{Learning, Version};
 pub use self::obstacle::Obstacle;
 use self::obstacle::check_field_count;
 use self::slices::Slices;
 pub use self::slices::list_slices;
 pub use self::symmetry::ConjugacyClass;
-use crate::term::{Shape, TermId, Terms};
+use crate::term::{TermId, Terms};
 
 /// Operations on terms recurse as deep as terms nest, and as deep as there are layers.
 const MAX_TERM_DEPTH: u32 = 8192;
@@ -146,30 +145,6 @@ impl SymbolicModel {
         }
         let is_shallow = depths.iter().all(|&depth| depth <= MAX_TERM_DEPTH);
         is_shallow.then_some(()).ok_or(Obstacle::DeepTerm)
-    }
-
-    /// Returns the value of `shape` in `state`. `evaluate` gives that of an operand.
-    #[inline]
-    pub(crate) fn evaluate_shape(
-        &self,
-        shape: Shape,
-        state: &[u64],
-        evaluate: impl Fn(TermId) -> i64,
-    ) -> i64 {
-        match shape {
-            Shape::Constant(value) => value,
-            Shape::Field(field) => self.fields[field as usize].get_code(state) as i64,
-            Shape::Binary(operator, left, right) => operator
-                .evaluate(evaluate(left), evaluate(right))
-                .unwrap_or(0),
-            Shape::Not(operand) => (evaluate(operand) == 0).into(),
-            Shape::And(left, right) => (evaluate(left) != 0 && evaluate(right) != 0).into(),
-            Shape::Or(left, right) => (evaluate(left) != 0 || evaluate(right) != 0).into(),
-            Shape::Select(test, then, other) => {
-                evaluate(if evaluate(test) != 0 { then } else { other })
-            }
-            shape => unreachable!("{shape:?} is an action"),
-        }
     }
 
     /// Returns the number of permutations in the symmetry group; 1 without symmetry.

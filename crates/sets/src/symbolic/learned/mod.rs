@@ -272,8 +272,20 @@ impl SymbolicModel {
     }
 
     fn evaluate_term(&self, term: TermId, state: &[u64]) -> i64 {
-        self.evaluate_shape(self.terms.get_shape(term), state, |operand| {
-            self.evaluate_term(operand, state)
-        })
+        let evaluate = |term| self.evaluate_term(term, state);
+        match self.terms.get_shape(term) {
+            Shape::Constant(value) => value,
+            Shape::Field(field) => self.fields[field as usize].get_code(state) as i64,
+            Shape::Binary(operator, left, right) => operator
+                .evaluate(evaluate(left), evaluate(right))
+                .unwrap_or(0),
+            Shape::Not(operand) => (evaluate(operand) == 0).into(),
+            Shape::And(left, right) => (evaluate(left) != 0 && evaluate(right) != 0).into(),
+            Shape::Or(left, right) => (evaluate(left) != 0 || evaluate(right) != 0).into(),
+            Shape::Select(test, then, other) => {
+                evaluate(if evaluate(test) != 0 { then } else { other })
+            }
+            shape => unreachable!("{shape:?} is an action"),
+        }
     }
 }

@@ -82,6 +82,7 @@ impl Strategies {
             &plan,
             strategy.order,
             (&storage.budget.lease, memory_limit),
+            self.set_thread_count as usize,
         );
         let saved_shards = std::mem::take(saved_shards);
         Ok(Box::new(ShardExecutor::new(

@@ -294,6 +294,7 @@ fn operations_agree_with_explicit_states() {
             &plan,
             1 << 30,
             Arc::default(),
+            1,
         ));
         let harness = &mut Harness {
             context: space.create_context(),

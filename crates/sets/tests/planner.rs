@@ -165,6 +165,7 @@ fn a_node_larger_than_a_chunk_survives_collection_and_encoding() {
         &postcard::from_bytes(&plan).unwrap(),
         1 << 30,
         Arc::default(),
+        1,
     ));
     let (context, mut state) = (&mut space.create_context(), [0]);
     native.run_start_state(0, &mut state, &mut []);

@@ -16,7 +16,9 @@ use crate::space::CompiledProblem;
 use crate::store::memory::MemoryBudget;
 use crate::{EngineError, Resources, Strategy};
 
-const KEY_HEADROOM: usize = 2;
+/// A key is chosen for at least this many threads if the run has several members, since more may join.
+/// On a large fleet, such headroom only makes the members repeat each other's work.
+const MIN_FLEET_KEY_THREAD_COUNT: usize = 16;
 /// A deeper search has a long counter, for which the analysis of cycles takes up to a second.
 const MAX_KEYED_DEPTH: u32 = 400;
 /// Each thread of the planner has uncharged memory, so it needs this much of the free memory.
@@ -221,10 +223,11 @@ impl MemberPlanner {
         let capacities = &search.balancer.capacities;
         let thread_counts = capacities.iter().map(|member| member.thread_count as usize);
         let total_thread_count = thread_counts.clone().sum::<usize>();
-        // A run may get more members after it has planned. Smaller cores leave less garbage.
-        let headroom = match capacities.len() > 1 || planning.shortage_count > 0 {
-            true => KEY_HEADROOM,
-            false => 1,
+        let key_thread_count = match capacities.len() {
+            // Smaller cores leave less garbage.
+            _ if planning.shortage_count > 0 => 2 * total_thread_count,
+            1 => total_thread_count,
+            _ => total_thread_count.max(MIN_FLEET_KEY_THREAD_COUNT),
         };
         let is_screening = matches!(purpose, Purpose::Screening);
         let thread_count = match is_screening {
@@ -246,7 +249,7 @@ impl MemberPlanner {
                 .max(self.budget.get_available_bytes() / 16),
             thread_count: ((free_bytes / FREE_BYTES_PER_THREAD) as usize).clamp(1, thread_count),
             is_deep,
-            key_thread_count: (!is_deep && !is_screening).then_some(total_thread_count * headroom),
+            key_thread_count: (!is_deep && !is_screening).then_some(key_thread_count),
             prefix_thread_count: match self.compiled.problem.full_width
                 || planning.shortage_count > 0
             {

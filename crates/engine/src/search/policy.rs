@@ -16,10 +16,16 @@ const PLANNING_SHARE: f64 = 0.07;
 const FLAT_PLANNING_SHARE: f64 = 0.02;
 /// A shorter round rarely finds a plan that repays a restart of sets.
 const MIN_REPLANNING_SECONDS: f64 = 0.6;
+/// The same for a plan with a key, which a round improves less.
+const MIN_REFINEMENT_SECONDS: f64 = 1.0;
 /// The rest of a search with a key takes about this power of the growth of its cores per round, as a
 /// multiple of its age.
 const REMAINDER_EXPONENT: f64 = 2.5;
-const MAX_REMAINDER: f64 = 24.0;
+const MAX_REMAINDER: f64 = 10.0;
+/// The first rounds leave most of a fleet idle, so that multiple falls with this power of its members.
+const IDLENESS_EXPONENT: f64 = 0.25;
+/// The best of many refinements claims about this power of its real gain.
+const CLAIM_EXPONENT: i32 = 2;
 /// A restart with a refined plan must be expected to end this many times sooner.
 const RESTART_MARGIN: f64 = 1.1;
 /// A round adds at most this share of the age to that, because a better plan shortens the remainder.
@@ -245,7 +251,10 @@ impl Observation {
             _ if !self.has_key || self.is_level_order => {
                 (self.last_level_share > 0.2).then_some(1.0)
             }
-            growth @ 1.7.. => Some(growth.powf(REMAINDER_EXPONENT).min(MAX_REMAINDER)),
+            growth @ 1.7.. => Some(
+                growth.powf(REMAINDER_EXPONENT).min(MAX_REMAINDER)
+                    / self.fleet.count_members().powf(IDLENESS_EXPONENT),
+            ),
             _ => None,
         }
     }
@@ -309,7 +318,7 @@ impl Observation {
             min_probe_rate,
             min_trial_rate,
             min_work_ratio: RESTART_MARGIN
-                * (1.0 + self.estimate_remainder().map_or(1.0, f64::recip)),
+                * (1.0 + self.estimate_remainder().map_or(1.0, f64::recip)).powi(CLAIM_EXPONENT),
         }
     }
 }
@@ -388,11 +397,15 @@ fn schedule_planning(observation: &Observation) -> Option<Decision> {
     };
     let max_budget =
         (MIN_REPLANNING_SECONDS + MAX_REPLANNING_AGE_SHARE * age).min(MAX_BUDGET_SECONDS);
+    let min_budget = match observation.has_key {
+        true => MIN_REFINEMENT_SECONDS,
+        false => MIN_REPLANNING_SECONDS,
+    };
     let seconds = match is_flat {
         true if is_first => Some(observation.get_first_budget()),
         true => Some(observation.get_flat_budget()).filter(|&it| it <= get_allowance(0.0)),
         false => Some(get_allowance(observation.estimate_remainder()?).min(max_budget))
-            .filter(|&seconds| seconds >= MIN_REPLANNING_SECONDS),
+            .filter(|&seconds| seconds >= min_budget),
     };
     Some(Decision::Plan(observation.create_task(seconds?)))
 }

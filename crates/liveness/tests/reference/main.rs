@@ -85,6 +85,7 @@ impl Case<'_> {
                 &plan,
                 1 << 30,
                 Arc::default(),
+                1,
             ));
             Setup {
                 space: LayeredNodes::new(

@@ -11,7 +11,7 @@ use super::Scope;
 use super::algebra::unite_sets;
 use super::scope::create_key;
 use crate::store::Operation;
-use crate::term::{Shape, TermId, Terms};
+use crate::term::{Shape, Support, TermId, Terms};
 use crate::{SetId, SetResult};
 
 const PENDING: u32 = 1 << 31;
@@ -47,17 +47,22 @@ pub fn get_step(scope: &mut Scope, action: TermId, layer: usize, label: u32) -> 
             residual: action,
         };
     }
-    get_local_step(
-        scope,
-        action,
-        layer,
-        label & (support.read_mask | support.write_mask),
-    )
+    get_local_step(scope, action, support, label)
 }
 
-/// `action` touches `layer`, and `label` has only the bits that it touches.
+/// `label` belongs to the layer of `support`, which is that of `action`.
 #[inline(always)]
-fn get_local_step(scope: &mut Scope, action: TermId, layer: usize, label: u32) -> Step {
+fn get_local_step(scope: &mut Scope, action: TermId, support: Support, label: u32) -> Step {
+    if !support.pattern.matches_label(label) {
+        return Step {
+            bits: 0,
+            residual: TermId::FALSE,
+        };
+    }
+    let (layer, label) = (
+        support.layer.into(),
+        label & (support.read_mask | support.write_mask),
+    );
     let key = create_key(action.0, label);
     let packed = match scope.local.steps.get_value(key) {
         Some(packed) => packed,
@@ -239,16 +244,15 @@ fn apply_to_node(scope: &mut Scope, action: TermId, node: SetId, layer: usize) -
                     apply_to_node(scope, action, child, layer + 1)
                 });
             }
-            let mask = support.read_mask | support.write_mask;
             if support.write_mask == 0 {
                 return scope.map_children(node, |scope, label, child| {
-                    let residual = get_local_step(scope, action, layer, label & mask).residual;
+                    let residual = get_local_step(scope, action, support, label).residual;
                     apply_action(scope, residual, child, layer + 1)
                 });
             }
             let start = scope.begin_node();
             for (label, child) in scope.get_edges(node) {
-                let step = get_local_step(scope, action, layer, label & mask);
+                let step = get_local_step(scope, action, support, label);
                 visit_outcomes(
                     scope,
                     step,

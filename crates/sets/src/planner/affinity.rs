@@ -152,7 +152,7 @@ fn add_pairs(matrix: &mut Matrix, rows: &[usize], columns: &[usize], weight: f32
 }
 
 /// Lists the fields that `roots` read.
-fn list_fields(model: &SymbolicModel, roots: impl IntoIterator<Item = TermId>) -> Vec<usize> {
+pub fn list_fields(model: &SymbolicModel, roots: impl IntoIterator<Item = TermId>) -> Vec<usize> {
     let (mut fields, mut seen) = (Vec::new(), FxHashSet::default());
     let mut pending = Vec::from_iter(roots);
     while let Some(term) = pending.pop() {

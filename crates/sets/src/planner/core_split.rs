@@ -15,6 +15,8 @@ use crate::{Plan, SymbolicModel};
 const MAX_PREFIX_THREAD_COUNT: usize = 32;
 /// A search waits for about this many mean slices, one after another.
 const SERIAL_SLICE_COUNT: f64 = 8.0;
+/// Further threads count half, since a diagram does not show the residual rules that each core repeats.
+const MAX_EFFICIENT_THREAD_COUNT: usize = 24;
 /// A key must make at least this many members faster than one.
 const MIN_KEY_MEMBER_COUNT: usize = 16;
 
@@ -28,6 +30,7 @@ pub fn select_key(probe: &mut Probe, thread_count: Option<usize>) -> Option<Vec<
     let steps = probe.rank_key_fields(0.1 / SERIAL_SLICE_COUNT / member_count as f64);
     tracing::debug!(?steps, "ranked the fields of a key");
     (steps.iter()).find(|step| estimate_time(step, member_count) < 1.0)?;
+    let thread_count = thread_count.min(thread_count.midpoint(MAX_EFFICIENT_THREAD_COUNT));
     let times = steps.iter().map(|step| estimate_time(step, thread_count));
     let last = times.position_min_by(f64::total_cmp)?;
     Some(steps[..=last].iter().map(|step| step.field).collect())

@@ -3,9 +3,11 @@
 //! A *slice* is the part of a diagram with one value of the key. A member needs the slices of its
 //! cores, so the next field is the one that shrinks the slices most for the edges that it duplicates.
 
+use itertools::Itertools;
 use rayon::prelude::*;
 use rustc_hash::FxHashMap;
 
+use super::affinity::list_fields;
 use crate::SetId;
 use crate::operations::Tables;
 
@@ -17,6 +19,9 @@ const WORD_COUNT: usize = 4;
 const MIN_REDUCTION: f64 = 1.1;
 /// The cost of more cores, as a logarithm of duplication. It favours the fields that divide most.
 const FIELD_COST: f64 = 0.02;
+/// The further cost of a field that no guard reads. A field that decides which rules apply removes work
+/// from each core, while one that only holds data turns more steps into exchanges between cores.
+const DATA_FIELD_COST: f64 = 1.0;
 /// Slices beyond this many are sampled.
 const MAX_SLICE_COUNT: usize = 96;
 /// Bound on the estimated number of cores.
@@ -157,6 +162,8 @@ fn count_codes(sets: &[CodeSet]) -> Vec<u64> {
 struct Candidate {
     field: u32,
     bits: std::ops::Range<usize>,
+    /// What the diagram does not show, as a logarithm of duplication.
+    cost: f64,
 }
 
 /// Returns the fields that no cycle changes and that have few codes, the narrowest first.
@@ -170,12 +177,17 @@ fn list_candidates(tables: &Tables) -> Vec<Candidate> {
                 .is_frozen(&model.fields[field as usize])
     }));
     fields.sort_by_key(|&field| count_codes(field));
+    let guard_counts = (model.rules.iter())
+        .flat_map(|rule| list_fields(model, [rule.is_enabled]))
+        .counts();
     let mut end = 0;
     let candidates = fields.into_iter().map_while(|field| {
         end += count_codes(field);
+        let guard_count = guard_counts.get(&(field as usize)).unwrap_or(&0);
         (end <= 64 * WORD_COUNT).then(|| Candidate {
             field,
             bits: end - count_codes(field)..end,
+            cost: FIELD_COST + DATA_FIELD_COST / (1 + guard_count) as f64,
         })
     });
     candidates.collect()
@@ -220,7 +232,7 @@ pub fn rank_fields(tables: &Tables, root: SetId, min_share: f64) -> Vec<KeyStep>
             let (growth, reduction) = (new_total / total, mean / new_mean);
             (reduction > MIN_REDUCTION).then(|| {
                 (
-                    (growth.ln() + FIELD_COST) / reduction.ln(),
+                    (growth.ln() + candidate.cost) / reduction.ln(),
                     candidate,
                     growth,
                     reduction,

@@ -237,7 +237,7 @@ impl<'a> Round<'a> {
         let plan = split_core(model, order, &self.sample.states, PROBE_THREAD_COUNT);
         let thread_count = rayon::current_num_threads();
         let memory_limit = self.setup.memory_limit * thread_count.div_ceil(MAX_PROBE_COUNT) as u64;
-        let space = SetSpace::new(Arc::clone(model), &plan, memory_limit, stop);
+        let space = SetSpace::new(Arc::clone(model), &plan, memory_limit, stop, 1);
         Probe::new(
             space,
             &plan.get_core_mask(self.description),

@@ -6,9 +6,11 @@
 //! after another leaves a *residual* action, which equal residuals of other paths share.
 
 mod construction;
+mod pattern;
 mod substitution;
 
 use fleetcheck_model::ir::{Interval, Operator};
+use pattern::Pattern;
 pub use substitution::Substitution;
 
 use crate::store::Interner;
@@ -101,6 +103,8 @@ pub struct Support {
     pub layer: u16,
     pub read_mask: u32,
     pub write_mask: u32,
+    /// The term is [`TermId::FALSE`] for every label of that layer that does not match.
+    pub pattern: Pattern,
 }
 
 impl Support {
@@ -108,6 +112,7 @@ impl Support {
         layer: NO_LAYER as u16,
         read_mask: 0,
         write_mask: 0,
+        pattern: Pattern::ANY,
     };
 
     #[inline(always)]
@@ -199,6 +204,7 @@ impl Terms {
                 }
             }
             shape.visit_operands(|operand| support.merge(self.get_support(operand)));
+            support.pattern = self.compute_pattern(shape, support.layer);
             Term {
                 shape,
                 range,

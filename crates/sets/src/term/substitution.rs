@@ -38,6 +38,9 @@ impl Substitution {
         if usize::from(support.layer) > layer || support.read_mask == 0 {
             return term;
         }
+        if !support.pattern.matches_label(label) {
+            return TermId::FALSE;
+        }
         let label = label & support.read_mask;
         let key = u64::from(term.0) << 32 | u64::from(label);
         let index = mix_bits(key) as usize % MEMO_LENGTH;

@@ -114,7 +114,7 @@ impl Sets {
         let plan = Plan::create_random(&symbolic, seed);
         Some(Self {
             core_mask: plan.get_core_mask(model.get_description()),
-            context: Arc::new(SetSpace::new(symbolic, &plan, 256 << 20, Arc::default()))
+            context: Arc::new(SetSpace::new(symbolic, &plan, 256 << 20, Arc::default(), 1))
                 .create_context(),
         })
     }

@@ -158,6 +158,7 @@ fn the_space_follows_observed_progress() {
         ("a long closure with a fast probe", Observation { probe_rate: 1e9, ..overran }, Continue),
         ("fast sets that still grow", Observation { last_level_share: 0.5, ..fast }, PLAN),
         ("a key whose rounds grow", Observation { entry_growth: 2.0, ..keyed }, PLAN),
+        ("a young one on a fleet", Observation { has_key: true, entry_growth: 5.0, ..observe_sets(64.0, 1.0, [1e9, 1e10]) }, Continue),
         ("a key past its widest round", Observation { entry_growth: 0.5, ..keyed }, Continue),
         ("fast sets near their end", fast, Continue),
         ("the first shortage", full, ReplacePlan),

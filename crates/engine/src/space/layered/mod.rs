@@ -54,11 +54,18 @@ impl LayeredSpace {
         plan: &Plan,
         order: SearchOrder,
         (lease, memory_limit): (&Arc<MemoryLease>, u64),
+        thread_count: usize,
     ) -> Self {
         let stop = Arc::clone(&compiled.stop.flag);
         Self {
             compiled: Arc::clone(compiled),
-            sets: Arc::new(SetSpace::new(Arc::clone(model), plan, memory_limit, stop)),
+            sets: Arc::new(SetSpace::new(
+                Arc::clone(model),
+                plan,
+                memory_limit,
+                stop,
+                thread_count,
+            )),
             lease: Arc::clone(lease),
             core_mask: plan.get_core_mask(compiled.get_description()),
             order,

@@ -3,6 +3,7 @@
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
+use std::time::Duration;
 
 use fleetcheck_model::{Model, Oracle, StubbornSets, Symmetry, Throttle};
 use fleetcheck_sets::SymbolicModel;
@@ -53,6 +54,8 @@ pub struct SetModelFactory {
     pub create_model: Arc<CreateSetModel>,
     /// The states that the flat search finds first. With 0, it moves to sets without a trial.
     pub min_state_count: u128,
+    /// The creation does not begin with a smaller budget, since it would probably not end.
+    pub min_budget: Duration,
 }
 
 /// What to search. Identical on every member.

@@ -20,7 +20,7 @@ fn load_source(spec: &RunSpec, stop: &StopFlag) -> Result<Box<dyn SourceModel>, 
             let mut checked = CheckedSpecification::load(&sources, stop)?;
             // A view identifies states for a search. Walks identify none.
             (checked.specification.view).take_if(|_| spec.options.simulation.is_some());
-            Box::new(TlaSource(checked.into()))
+            Box::new(TlaSource::new(checked))
         }
         None => Box::new(fleetcheck_murphi::load_model(&sources)?),
     })

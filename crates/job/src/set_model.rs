@@ -14,6 +14,8 @@ use crate::{Job, JobError};
 /// The states that a flat search finds before it tries sets, by [`SetLayout`].
 const MIN_SAMPLED_STATE_COUNT: u128 = 20_000;
 const MIN_UNSAMPLED_STATE_COUNT: u128 = 100_000;
+/// The latter layout needs a long pilot, and its rules many versions.
+const MIN_UNSAMPLED_BUDGET_MILLIS: u64 = 400;
 /// If sets overflow with at least this many states, the next search moves to them at once. Otherwise
 /// it first finds this multiple of their states.
 const LARGE_STATE_COUNT: u128 = 1 << 20;
@@ -43,6 +45,10 @@ impl Job {
                 let job = job.map_err(|error| error.to_string())?;
                 Ok((job.compiled.model.clone(), job.create_oracle()))
             }),
+            min_budget: match self.compiled.set_layout {
+                SetLayout::Sampled => Duration::ZERO,
+                _ => Duration::from_millis(MIN_UNSAMPLED_BUDGET_MILLIS),
+            },
             min_state_count: match (adjustments.set_state_count, self.compiled.set_layout) {
                 (Some(LARGE_STATE_COUNT..), _) => 0,
                 (Some(count), _) => RETRY_FACTOR * count.max(MIN_UNSAMPLED_STATE_COUNT),

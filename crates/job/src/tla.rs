@@ -11,29 +11,41 @@ use fleetcheck_model::{FailureId, Instance, multiply_checksums};
 use fleetcheck_tla::frontend::{CheckedSpecification, export_value};
 use fleetcheck_tla::{Diagnostic, ErrorKind, SearchCounts};
 use fleetcheck_tla_model::{
-    LoweredSpecification, LoweringOptions, is_print_sampled, lower_specification,
+    LoweredSpecification, LoweringOptions, SurveyCache, is_print_sampled, lower_specification,
 };
 
 /// See [`LoweringOptions::warmup_row_count`], and `journal/transition-tables.md` for the measurements.
 const WARMUP_ROW_COUNT: u64 = 1 << 14;
 
-pub(crate) struct TlaSource(pub Arc<CheckedSpecification>);
+pub(crate) struct TlaSource {
+    checked: Arc<CheckedSpecification>,
+    survey_cache: Arc<SurveyCache>,
+}
+
+impl TlaSource {
+    pub fn new(checked: CheckedSpecification) -> Self {
+        Self {
+            checked: checked.into(),
+            survey_cache: Arc::default(),
+        }
+    }
+}
 
 impl SourceModel for TlaSource {
     fn get_outline(&self) -> &Outline {
-        &self.0.outline
+        &self.checked.outline
     }
 
     fn has_symmetry(&self) -> bool {
-        !self.0.specification.symmetry.is_empty()
+        !self.checked.specification.symmetry.is_empty()
     }
 
     fn normalize_declarations(&self) -> BTreeMap<String, String> {
-        self.0.normalize_definitions()
+        self.checked.normalize_definitions()
     }
 
     fn has_postcondition(&self) -> bool {
-        !self.0.specification.postconditions.is_empty()
+        !self.checked.specification.postconditions.is_empty()
     }
 
     fn check_postcondition(
@@ -53,15 +65,15 @@ impl SourceModel for TlaSource {
             distinct: convert(state_count)?,
             diameter: convert(level_count as u128)?,
         };
-        self.0.check_postconditions(counts, stop)
+        self.checked.check_postconditions(counts, stop)
     }
 
     fn create_interpreter(&self, stop: &StopFlag) -> Box<dyn Oracle + '_> {
-        self.0.create_oracle(stop)
+        self.checked.create_oracle(stop)
     }
 
     fn lower_model(&self, request: &LowerRequest, stop: &StopFlag) -> Result<Lowered, SourceError> {
-        let checked = &self.0;
+        let checked = &self.checked;
         checked.check_assumptions(stop)?;
         #[allow(clippy::needless_update, reason = "tests add fields")]
         let options = LoweringOptions {
@@ -70,6 +82,7 @@ impl SourceModel for TlaSource {
             layout_hint: request.layout_hint.clone().unwrap_or_default(),
             warmup_row_count: WARMUP_ROW_COUNT,
             skips_pilot: !request.is_for_sets,
+            survey_cache: self.survey_cache.clone(),
             throttle: request.throttle.clone(),
             stop: stop.clone(),
             ..LoweringOptions::default()

@@ -51,7 +51,7 @@ pub struct System {
     pub labels: SourceLabels,
 }
 
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq)]
 pub struct SystemOptions {
     pub checks_liveness: bool,
     pub uses_symmetry: bool,

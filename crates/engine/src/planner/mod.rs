@@ -36,6 +36,8 @@ const SOLE_THREAD_TIMEOUT: Duration = Duration::from_millis(150);
 /// the work that no budget shortens.
 const ROUND_TIMEOUT_FACTOR: f64 = 1.5;
 const FIXED_ROUND_SECONDS: f64 = 0.15;
+/// Probes and the later versions of a learned model take about this multiple of the time of its first.
+const LEARNING_TIME_FACTOR: u32 = 5;
 
 type PlanTask = BackgroundTask<Option<Proposal>>;
 
@@ -111,13 +113,15 @@ impl MemberPlanner {
         };
         let contest_time = Duration::from_secs_f64(search.planning.task.seconds);
         let budget = (budget.saturating_mul(thread_count)).saturating_sub(contest_time);
+        if (compiled.problem.set_model.as_ref()).is_some_and(|it| budget < it.min_budget) {
+            return Ok(false);
+        }
         preparation.set_budget(compiled, budget);
         if thread_count == 1 {
             preparation.wait_until_idle(compiled)?;
         }
         Ok(match preparation.get_outcome() {
-            // Probes learn about as much as the first version has.
-            Some(Ok(prepared)) => prepared.learning_time < budget,
+            Some(Ok(prepared)) => LEARNING_TIME_FACTOR * prepared.learning_time < budget,
             outcome => outcome.is_some(),
         })
     }

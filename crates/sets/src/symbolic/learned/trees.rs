@@ -64,6 +64,8 @@ type Writes = Vec<(u32, TermId)>;
 pub struct TreeCache {
     /// By a tree, and by the writes to fields that it reads.
     outcomes: RefCell<FxHashMap<(SharedTree, Writes), Arc<Outcomes>>>,
+    /// The terms of [`Selector::Occupancy`], by its fields and the writes to them.
+    occupancies: RefCell<FxHashMap<(Range<u32>, Writes), TermId>>,
     /// The fields that each tree reads, in ascending order.
     read_fields: RefCell<FxHashMap<SharedTree, Arc<[u32]>>>,
 }
@@ -211,7 +213,13 @@ impl TreeTranslator<'_> {
         match selector {
             &Selector::Code(field) => (self.create_code(field), terms.get_position(field).max_code),
             Selector::Occupancy(fields) => {
-                (self.create_occupancy(fields.clone()), fields.len() as u32)
+                let writes = self.writes.iter().filter(|write| fields.contains(&write.0));
+                let mut occupancies = self.cache.occupancies.borrow_mut();
+                let entry = occupancies.entry((fields.clone(), writes.copied().collect()));
+                (
+                    *entry.or_insert_with(|| self.create_occupancy(fields.clone())),
+                    fields.len() as u32,
+                )
             }
         }
     }

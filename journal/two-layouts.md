@@ -47,7 +47,7 @@ Timing now selects the layout, and the least state of a level depends on the lay
 | A decision that depends only on counts | The planner is timed. |
 
 The exponent of the digest is a sum over the atoms of a state, and the same in every layout up to a constant. So the least exponent is a shortest
-path in a diagram, and it selects the violating state and each predecessor. A lasso, and states that a declared symmetry exchanges, are still selected
+path in a diagram, and it selects the violating state and each predecessor, and the states of a lasso: 58 of 58 liveness violations have the same schedule in both spaces. States that a declared symmetry exchanges are still selected
 by their words. The flat space repeats such a search up to 2^26 states; beyond that, timing can select among the counterexamples.
 
 ## Result

@@ -17,8 +17,7 @@ IsSmall == Cardinality({p \in 1..8 : count[p] = 4}) < 4
 StaysSmall == <>[](count[1] < 4 \/ count[5] < 3)
 ====";
 
-/// Returns the result, and the number of searches.
-fn run_searches(config: &str, space: Option<Space>) -> (RunResult, usize) {
+fn run_searches(config: &str, space: Option<Space>) -> RunResult {
     let mut spec = RunSpec::new("Late.tla", LATE_VALUES);
     spec.config = Some(SourceFile {
         name: "Late.cfg".into(),
@@ -27,23 +26,22 @@ fn run_searches(config: &str, space: Option<Space>) -> (RunResult, usize) {
     // That makes the search move to sets at once.
     spec.adjustments.set_state_count = Some(u64::MAX.into());
     spec.options.tuning.space = space;
-    for search_count in 1.. {
+    loop {
         let job = prepare(&spec).unwrap();
         let engine = Engine::new(job.get_problem(), Resources::new(1, u64::MAX)).unwrap();
         let result = job.finish(run_alone(&engine, &[], drop).unwrap()).unwrap();
         match result.restart {
             Some(adjustments) => spec.adjustments = adjustments,
-            None => return (result, search_count),
+            None => return result,
         }
     }
-    unreachable!()
 }
 
 #[test]
 fn the_counts_and_the_counterexample_do_not_depend_on_the_encoding() {
-    for config in ["", "INVARIANT IsSmall"] {
+    for config in ["", "INVARIANT IsSmall", "PROPERTY StaysSmall"] {
         let [flat, sets, automatic] = [Some(Space::Flat), Some(Space::Sets), None].map(|space| {
-            let result = run_searches(config, space).0;
+            let result = run_searches(config, space);
             let schedule = result.violation.map(|violation| violation.schedule);
             assert_eq!(schedule.is_some(), !config.is_empty());
             (result.states, result.state_digest, schedule)
@@ -51,15 +49,4 @@ fn the_counts_and_the_counterexample_do_not_depend_on_the_encoding() {
         assert_eq!(flat, sets);
         assert_eq!(flat, automatic);
     }
-}
-
-#[test]
-fn a_lasso_that_sets_find_is_derived_again_in_the_flat_space() {
-    let (expected, _) = run_searches("PROPERTY StaysSmall", Some(Space::Flat));
-    let (actual, search_count) = run_searches("PROPERTY StaysSmall", None);
-    assert!(search_count > 1);
-    assert_eq!(
-        actual.violation.unwrap().schedule,
-        expected.violation.unwrap().schedule
-    );
 }

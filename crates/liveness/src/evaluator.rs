@@ -82,6 +82,10 @@ pub struct Evaluator {
 }
 
 impl Evaluator {
+    pub(crate) fn compute_rank(&mut self, state: &[u64]) -> i64 {
+        self.expander.compute_rank(state)
+    }
+
     pub(crate) fn new(problem: &Problem) -> Self {
         let description = problem.get_description();
         let mut expander = Arc::clone(&problem.model).create_expander();

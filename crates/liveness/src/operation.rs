@@ -174,7 +174,8 @@ pub struct Report {
     pub is_taken: bool,
     /// A deterministic measure of the time spent on sets.
     pub work: u64,
-    pub least_state: Option<Vec<u64>>,
+    /// After its rank.
+    pub least_state: Option<(i64, Vec<u64>)>,
 }
 
 fn merge_least<T: Ord>(least: &mut Option<T>, other: Option<T>) {

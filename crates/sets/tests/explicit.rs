@@ -228,7 +228,7 @@ fn check_tallies(
         };
         context.visit_states(core, set, add_state).unwrap();
         assert_eq!(
-            context.find_least_state(core, set).ok().as_ref(),
+            Some(&context.find_least_ranked_state(core, set).unwrap().1),
             states.first()
         );
         visited.extend(states);

@@ -138,12 +138,12 @@ impl NodeSpace for FlatNodes {
 
     fn find_least_state(
         &self,
-        _: &mut FlatContext,
+        context: &mut FlatContext,
         core: &[u64],
         _: bool,
         _: bool,
-    ) -> Result<Vec<u64>> {
-        Ok(core.to_vec())
+    ) -> Result<(i64, Vec<u64>)> {
+        Ok((context.evaluator.compute_rank(core), core.to_vec()))
     }
 
     #[inline]

@@ -93,8 +93,8 @@ impl NodeSpace for LayeredNodes {
         core: &[u64],
         set: SetId,
         is_symmetric: bool,
-    ) -> Result<Vec<u64>> {
-        let mut least = context.find_least_state(core, set)?;
+    ) -> Result<(i64, Vec<u64>)> {
+        let (rank, mut least) = context.find_least_ranked_state(core, set)?;
         if is_symmetric && self.problem.canonicalizer.is_some() {
             self.problem.canonicalize_state(&mut least);
             let mut representative = least.clone();
@@ -107,7 +107,7 @@ impl NodeSpace for LayeredNodes {
                 ControlFlow::Continue(())
             })?;
         }
-        Ok(least)
+        Ok((rank, least))
     }
 
     fn list_edges(

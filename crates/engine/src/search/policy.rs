@@ -65,7 +65,7 @@ const TREND_HORIZON: f64 = 8.0;
 const LEVEL_ORDER_COST: f64 = 6.0;
 /// The flat space can hold a state for each byte in this multiple of the memory, since it spills.
 const MAX_SPILL_FACTOR: f64 = 4.0;
-/// The buffers of a flat search leave little of a smaller limit to spill with, so slow sets are kept.
+/// The buffers of a flat search leave little of a smaller limit to spill with, so slower sets are preferred.
 const MIN_FLAT_MEMBER_BYTES: f64 = (32 << 20) as f64;
 /// A run tries this many other plans when its sets do not fit, and only the first if it can go flat.
 const MAX_SHORTAGE_COUNT: u32 = 6;
@@ -113,6 +113,10 @@ pub struct Fleet {
 }
 
 impl Fleet {
+    fn is_too_small_for_flat_search(&self) -> bool {
+        self.total_memory_limit < MIN_FLAT_MEMBER_BYTES * self.count_members()
+    }
+
     /// Returns how many members with `max_thread_count` threads the fleet is worth.
     fn count_members(&self) -> f64 {
         self.total_thread_count / self.max_thread_count
@@ -266,7 +270,8 @@ impl Observation {
 
     /// Returns what a plan must promise to replace the search, if it `has_key` or not.
     fn compute_min_rates(&self, has_key: bool) -> (f64, f64) {
-        if self.is_on_sets || self.requires_sets() {
+        let prefers_sets = self.shortage_count == 0 && self.fleet.is_too_small_for_flat_search();
+        if self.is_on_sets || self.requires_sets() || prefers_sets {
             return (0.0, 0.0);
         }
         let is_long = self.learned_growth * self.current.seconds
@@ -364,8 +369,7 @@ fn is_lagging(observation: &Observation) -> bool {
         + SECONDS_PER_MEMBER * (observation.fleet.count_members() - 1.0);
     observation.is_on_sets
         && observation.can_flat_space_hold_states()
-        && observation.fleet.total_memory_limit
-            >= MIN_FLAT_MEMBER_BYTES * observation.fleet.count_members()
+        && !observation.fleet.is_too_small_for_flat_search()
         && current.seconds >= min_seconds
         && LAG_MARGIN * (trend * state_count).max(observation.max_set_state_count)
             < observation.estimate_flat_rate() * current.seconds

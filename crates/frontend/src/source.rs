@@ -169,6 +169,12 @@ pub trait Encoding: Send + Sync {
         Vec::new()
     }
 
+    /// Names the parts of rules that a finished search has not fired. `rule_counts` are by lowered rule.
+    /// It removes those of the search's `remarks` that only tell which have fired.
+    fn list_unfired_parts(&self, _rule_counts: &[u128], _remarks: &mut Vec<String>) -> Vec<String> {
+        Vec::new()
+    }
+
     /// Returns the state digest of the states whose checksum in the search is `checksum`.
     fn compute_digest(&self, checksum: u128) -> u128 {
         checksum

@@ -84,10 +84,8 @@ impl Job {
             }
             return self.request_restart(adjustments, "a value lies outside the state layout");
         }
-        // Ranks select neither a lasso, nor one of the states that a symmetry exchanges.
-        let depends_on_layout = matches!(counterexample.kind, ViolationKind::FairCycle { .. })
-            || self.model.get_source().has_symmetry();
-        if depends_on_layout
+        // Ranks do not tell apart the states that a symmetry exchanges.
+        if self.model.get_source().has_symmetry()
             && self.compiled.is_for_sets
             && self.spec.options.tuning.space.is_none()
             && summary.states.count <= MAX_REPEATED_STATE_COUNT
@@ -203,7 +201,7 @@ impl Job {
         })
     }
 
-    fn create_result(&self, summary: Summary, violation: Option<Violation>) -> RunResult {
+    fn create_result(&self, mut summary: Summary, violation: Option<Violation>) -> RunResult {
         let outline = self.model.get_outline();
         let verdict = match &violation {
             None => Verdict::Verified,
@@ -228,6 +226,9 @@ impl Job {
             (common.warnings)
                 .push("the POSTCONDITION was not checked, because of --max-depth".to_owned());
         }
+        let encoding = &self.compiled.encoding;
+        (common.rules_never_fired)
+            .extend(encoding.list_unfired_parts(&summary.rule_counts, &mut summary.remarks));
         common.bounds.assumptions.extend(summary.remarks);
         common.bounds.safety_only = settings.is_safety_only();
         common.bounds.reached_max_depth = summary.reached_depth_bound;

@@ -171,6 +171,10 @@ impl Encoding for TlaEncoding {
         view.into_iter().chain(symmetry).collect()
     }
 
+    fn list_unfired_parts(&self, rule_counts: &[u128], remarks: &mut Vec<String>) -> Vec<String> {
+        self.lowered.list_unfired_handlers(rule_counts, remarks)
+    }
+
     fn compute_digest(&self, checksum: u128) -> u128 {
         multiply_checksums(checksum, self.lowered.get_digest_factor())
     }

@@ -1,73 +1,188 @@
-//! Splits `\E m \in S : A(m) \/ B(m)` into one rule per action, so that each has its own coverage.
+//! Splits an action into its *handlers*, so that each has its own coverage: `A` and `B` in
+//! `\E m \in S : A(m) \/ B(m)`, in `P /\ (A \/ B)` and in `IF P THEN A ELSE B`.
 
 use std::sync::Arc;
 
-use fleetcheck_tla::{Binder, Builtin, DefinitionId};
+use fleetcheck_tla::{Binder, Builtin, DefinitionId, Specification};
+use itertools::Itertools;
 
 use crate::code::{Closure, Code, Node, NodeKind};
 use crate::compiler::is_pattern_test;
-use crate::system::Rule;
+use crate::compiler::nodes::{create_builtin, create_constant, create_node, list_operands};
+use crate::system::{Rule, System};
+use crate::value::Value;
 
-/// A disjunct, and the definitions that enclose it, outermost first.
+/// Each handler repeats the guards before it, so an action with more is not split there.
+const MAX_GUARDED_HANDLER_COUNT: usize = 32;
+/// Begins the remark that a handler has fired.
+const REMARK_PREFIX: &str = "fired: ";
+
+/// An alternative, and the definitions that enclose it, outermost first.
 type Handler = (Code, Vec<DefinitionId>);
 
-pub fn split_handlers(rule: &Rule) -> Vec<Rule> {
-    let create_rule = |(code, definitions): Handler| Rule {
-        action: Closure {
-            code,
-            bindings: rule.action.bindings.clone(),
-        },
-        definitions: [rule.definitions.clone(), definitions].concat(),
-    };
-    list_handlers(&rule.action.code)
-        .into_iter()
-        .map(create_rule)
-        .collect()
+fn replace_code(rule: &Rule, code: Code) -> Rule {
+    let bindings = rule.action.bindings.clone();
+    Rule {
+        action: Closure { code, bindings },
+        ..rule.clone()
+    }
 }
 
-fn list_handlers(code: &Code) -> Vec<Handler> {
-    // The facts of the whole also cover each part.
-    let wrap_handlers = |body: &Code, create_kind: &dyn Fn(Code) -> NodeKind| {
-        let wrap = |(body, definitions): Handler| {
-            let kind = create_kind(body);
-            (Arc::new(Node { kind, ..**code }), definitions)
-        };
-        list_handlers(body)
-            .into_iter()
-            .map(wrap)
-            .collect::<Vec<_>>()
+/// Splits `rule` into the handlers that name a step, which are those behind no guard.
+pub fn split_handlers(rule: &Rule) -> Vec<Rule> {
+    let create_rule = |(code, definitions): Handler| Rule {
+        definitions: [rule.definitions.clone(), definitions].concat(),
+        ..replace_code(rule, code)
     };
-    match &code.kind {
+    Vec::from_iter(
+        list_handlers(&rule.action.code, false)
+            .into_iter()
+            .map(create_rule),
+    )
+}
+
+/// Splits `rule` into all of its handlers, which keep its name.
+pub fn split_guarded_handlers(rule: &Rule, specification: &Specification) -> Vec<Rule> {
+    let handlers = list_handlers(&rule.action.code, true);
+    if !(2..=MAX_GUARDED_HANDLER_COUNT).contains(&handlers.len()) {
+        return vec![rule.clone()];
+    }
+    // A definition that is a mere conjunct of another handler may fire there.
+    let is_handler = |id: &&DefinitionId| {
+        let mut others = handlers.iter().filter(|it| !it.1.contains(id)).peekable();
+        others.peek().is_some() && others.all(|(code, _)| !uses_action(code, **id))
+    };
+    let get_name = |id: &DefinitionId| specification.definitions[*id].name.as_str();
+    let step_name = rule.definitions.last().map_or("Next", get_name);
+    let create_rule = |(code, definitions): &Handler| Rule {
+        handler_names: (definitions.iter().filter(is_handler))
+            .map(|id| format!("{} in {step_name}", get_name(id)))
+            .collect(),
+        ..replace_code(rule, code.clone())
+    };
+    let rules = Vec::from_iter(handlers.iter().map(create_rule));
+    match rules.iter().all(|rule| rule.handler_names.is_empty()) {
+        true => vec![rule.clone()],
+        false => rules,
+    }
+}
+
+fn uses_action(code: &Code, definition: DefinitionId) -> bool {
+    matches!(code.kind, NodeKind::Action(id, _) if id == definition)
+        || (list_operands(&code.kind).into_iter())
+            .any(|operand| operand.facts.has_primes && uses_action(operand, definition))
+}
+
+fn list_handlers(code: &Code, enters_guards: bool) -> Vec<Handler> {
+    let wrap_handlers = |body: &Code, wrap: &dyn Fn(Code) -> Code| {
+        let handlers = list_handlers(body, enters_guards).into_iter();
+        Vec::from_iter(handlers.map(|(body, definitions)| (wrap(body), definitions)))
+    };
+    // The facts of the whole also cover each part.
+    let replace_kind = |kind| Arc::new(Node { kind, ..**code });
+    let disabled = || create_constant(Value::FALSE);
+    let handlers = match &code.kind {
+        _ if !code.facts.has_primes => Vec::new(),
         NodeKind::Binder(Binder::Exists, bounds, body) => wrap_handlers(body, &|body| {
-            NodeKind::Binder(Binder::Exists, bounds.clone(), body)
+            replace_kind(NodeKind::Binder(Binder::Exists, bounds.clone(), body))
         }),
-        NodeKind::Scope(registers, body) => {
-            wrap_handlers(body, &|body| NodeKind::Scope(registers.clone(), body))
-        }
-        NodeKind::Case(arms, None)
-            if let [(test, body)] = &arms[..]
-                && is_pattern_test(test) =>
-        {
-            wrap_handlers(body, &|body| {
-                NodeKind::Case(vec![(test.clone(), body)], None)
-            })
-        }
-        NodeKind::Deferred(_, body) if code.facts.has_primes => list_handlers(body),
+        NodeKind::Scope(registers, body) => wrap_handlers(body, &|body| {
+            replace_kind(NodeKind::Scope(registers.clone(), body))
+        }),
+        NodeKind::Deferred(_, body) => list_handlers(body, enters_guards),
         NodeKind::Action(definition, body) => {
-            let mut handlers = list_handlers(body);
+            let mut handlers = list_handlers(body, enters_guards);
             for (_, definitions) in &mut handlers {
                 definitions.insert(0, *definition);
             }
             handlers
         }
-        NodeKind::Builtin(Builtin::Or, disjuncts)
-            if let handlers = disjuncts.iter().flat_map(list_handlers).collect::<Vec<_>>()
-                && handlers
-                    .iter()
-                    .any(|(_, definitions)| !definitions.is_empty()) =>
+        NodeKind::Builtin(Builtin::Or, disjuncts) => Vec::from_iter(
+            disjuncts
+                .iter()
+                .flat_map(|it| list_handlers(it, enters_guards)),
+        ),
+        NodeKind::Builtin(Builtin::And, conjuncts)
+            if let [guards @ .., action] = &conjuncts[..]
+                && enters_guards
+                && !guards.iter().any(|guard| guard.facts.has_primes) =>
         {
-            handlers
+            wrap_handlers(action, &|action| {
+                create_builtin(Builtin::And, [guards, &[action]].concat())
+            })
         }
-        _ => vec![(code.clone(), Vec::new())],
+        NodeKind::Builtin(Builtin::If, operands) if enters_guards => {
+            let select_branch = |index: usize, body| {
+                let mut operands = [operands[0].clone(), disabled(), disabled()];
+                operands[index] = body;
+                create_builtin(Builtin::If, operands)
+            };
+            [1, 2]
+                .map(|index| wrap_handlers(&operands[index], &|body| select_branch(index, body)))
+                .concat()
+        }
+        NodeKind::Case(arms, other)
+            if enters_guards
+                || matches!((&arms[..], other), ([(test, _)], None) if is_pattern_test(test)) =>
+        {
+            let select_arm = |selected: usize, body: Code| {
+                let get_body = |index| {
+                    if index == selected {
+                        body.clone()
+                    } else {
+                        disabled()
+                    }
+                };
+                let tests = arms.iter().map(|(test, _)| test.clone());
+                let other = other.as_ref().map(|_| get_body(arms.len()));
+                create_node(NodeKind::Case(
+                    tests.zip((0..).map(get_body)).collect(),
+                    other,
+                ))
+            };
+            let bodies = arms.iter().map(|(_, body)| body).chain(other).enumerate();
+            Vec::from_iter(
+                bodies.flat_map(|(index, body)| wrap_handlers(body, &|it| select_arm(index, it))),
+            )
+        }
+        _ => Vec::new(),
+    };
+    match handlers
+        .iter()
+        .any(|(_, definitions)| !definitions.is_empty())
+    {
+        true => handlers,
+        false => vec![(code.clone(), Vec::new())],
     }
+}
+
+/// Returns the remarks that the handlers of `probe` have fired.
+pub fn create_remarks(probe: &Rule) -> Vec<String> {
+    Vec::from_iter(
+        probe
+            .handler_names
+            .iter()
+            .map(|name| format!("{REMARK_PREFIX}{name}")),
+    )
+}
+
+/// Lists the handlers that name no step and have not fired, and removes the others from `remarks`.
+pub fn list_unfired_handlers(
+    system: &System,
+    rule_counts: &[u128],
+    remarks: &mut Vec<String>,
+) -> Vec<String> {
+    let remarks = Vec::from_iter(remarks.extract_if(.., |it| it.starts_with(REMARK_PREFIX)));
+    let fired_rules = (system.rules.iter().zip(rule_counts)).filter(|(_, count)| **count > 0);
+    let fired_names = (fired_rules
+        .flat_map(|(rule, _)| &rule.handler_names)
+        .map(String::as_str))
+    .chain(remarks.iter().map(|remark| &remark[REMARK_PREFIX.len()..]));
+    let fired_names = rustc_hash::FxHashSet::from_iter(fired_names);
+    let rules = (system.rules.iter()).chain(system.handler_probes.iter().flatten());
+    let names = rules.flat_map(|rule| &rule.handler_names).unique();
+    names
+        .filter(|name| !fired_names.contains(name.as_str()))
+        .cloned()
+        .collect()
 }

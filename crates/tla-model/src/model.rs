@@ -282,6 +282,7 @@ impl Expander for TlaExpander {
     fn take_remarks(&mut self) -> Vec<String> {
         if let Some(machine) = &mut self.machine {
             (self.remarks).append(&mut machine.runner.evaluator.asymmetries.remarks);
+            self.remarks.append(&mut machine.runner.remarks);
         }
         std::mem::take(&mut self.remarks)
     }

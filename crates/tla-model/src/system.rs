@@ -11,7 +11,7 @@ use crate::code::{Closure, Code, NodeKind};
 use crate::compiler::Compiler;
 use crate::compiler::nodes::{create_builtin, create_node, remove_caches};
 use crate::evaluator::Evaluator;
-use crate::handlers::split_handlers;
+use crate::handlers::{split_guarded_handlers, split_handlers};
 use crate::profile::SourceLabels;
 use crate::symmetry::Asymmetries;
 use crate::temporal::{TemporalChecks, compile_temporal_checks};
@@ -26,6 +26,8 @@ pub struct Rule {
     pub action: Closure,
     /// The definitions that enclose the disjunct, outermost first.
     pub definitions: Vec<DefinitionId>,
+    /// The handlers that fire with this rule, and name no step.
+    pub handler_names: Vec<String>,
 }
 
 /// Two states are duplicates if they agree in `variables` and in the values of `expressions`.
@@ -39,6 +41,8 @@ pub struct System {
     /// An action on a state in which no variable has a value.
     pub init: Code,
     pub rules: Vec<Rule>,
+    /// By rule, the handlers into which it could not be split. They run only to tell whether they fire.
+    pub handler_probes: Vec<Vec<Rule>>,
     pub invariants: Vec<Code>,
     pub initial_properties: Vec<Code>,
     pub action_properties: Vec<Code>,
@@ -79,6 +83,7 @@ pub fn compile_system(
     let mut system = System {
         init: compiler.compile_primed_formula(&behavior.init)?,
         rules: Vec::new(),
+        handler_probes: Vec::new(),
         invariants: compile_formulas(&mut compiler, &specification.invariants)?,
         initial_properties: compile_formulas(&mut compiler, &specification.initial_properties)?,
         action_properties: (compile_formulas(&mut compiler, &specification.action_properties)?
@@ -127,18 +132,26 @@ pub fn compile_system(
             Rule {
                 action,
                 definitions,
+                handler_names: Vec::new(),
             },
             MAX_RULE_COUNT,
             &mut rules,
         );
         match splits_handlers {
-            true => rules.iter().flat_map(split_handlers).collect(),
+            true => (rules.iter().flat_map(split_handlers))
+                .flat_map(|rule| split_guarded_handlers(&rule, specification))
+                .collect(),
             false => rules,
         }
     };
     let mut rules = split_action(next);
     (system.temporal).resolve_fairness(&mut rules, &mut split_action, has_constraints);
     system.labels = SourceLabels::new(specification, &rules);
+    for rule in rules.iter().filter(|_| !splits_handlers) {
+        let mut probes = split_guarded_handlers(rule, specification);
+        probes.retain(|probe| !probe.handler_names.is_empty());
+        system.handler_probes.push(probes);
+    }
     system.rules = rules;
     Ok((system, evaluator))
 }

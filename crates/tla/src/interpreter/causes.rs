@@ -22,6 +22,8 @@ pub struct FalsePart {
     pub step: Option<(Span, String)>,
     /// The true conjuncts beside it. Of several steps, the one with the most is reported.
     true_count: usize,
+    /// Those of them that precede it, which break a tie.
+    true_prefix_length: usize,
 }
 
 /// `formula` must be false. Disjunctions are entered only if `is_action`.
@@ -35,8 +37,12 @@ pub fn find_false_part(
         span: formula.span,
         ..FalsePart::default()
     };
-    let select_closest =
-        |parts: Vec<FalsePart>| parts.into_iter().rev().max_by_key(|it| it.true_count);
+    let select_closest = |parts: Vec<FalsePart>| {
+        parts
+            .into_iter()
+            .rev()
+            .max_by_key(|it| (it.true_count, it.true_prefix_length))
+    };
     let specification = environment.evaluator.specification;
     Ok(match &formula.kind {
         ExprKind::Builtin(Builtin::And, _) => {
@@ -49,6 +55,7 @@ pub fn find_false_part(
                 return Ok(whole);
             };
             let mut part = descend(conjuncts[index], environment)?;
+            part.true_prefix_length += index;
             part.true_count += values.iter().filter(|&&it| it == Some(true)).count();
             part
         }

@@ -28,6 +28,8 @@ pub struct Node {
     /// Of the path to the node. [`Archive::record_features`] adds that of the last step.
     pub cost: u32,
     pub weight_seed: u32,
+    /// Whether its state is known to have no step.
+    pub is_terminal: bool,
 }
 
 /// One value of one part.
@@ -121,12 +123,16 @@ impl Archive {
         self.nodes.len() as u32 - 1
     }
 
+    pub fn mark_terminal(&mut self, index: u32) {
+        self.nodes[index as usize].is_terminal = true;
+    }
+
     /// Records the values that the step to the last node has set.
     #[inline]
     pub fn record_features(&mut self) -> Novelty {
         let index = self.nodes.len() - 1;
         let (node, mut novelty) = (self.nodes[index], Novelty::default());
-        let has_room = self.kept_count * self.word_count < MAX_KEPT_WORDS;
+        let has_capacity = self.kept_count * self.word_count < MAX_KEPT_WORDS;
         for word in 0..self.word_count {
             let value = self.states[index * self.word_count + word];
             let mut changes = value ^ self.states[node.parent as usize * self.word_count + word];
@@ -140,7 +146,7 @@ impl Archive {
                 );
                 let feature = match self.feature_indexes.get(&key) {
                     Some(&feature) => &mut self.features[feature as usize],
-                    None if has_room => {
+                    None if has_capacity => {
                         self.changed_parts
                             .extend(part.features.is_empty().then_some(part_index));
                         part.features.push(self.features.len() as u32);
@@ -159,7 +165,7 @@ impl Archive {
                 part.is_counter &=
                     feature.last_walk.replace(self.walk_index) != Some(self.walk_index);
                 novelty.has_changed_counter |= part.is_counter;
-                if node.cost < feature.cost && has_room {
+                if node.cost < feature.cost && has_capacity {
                     (feature.node, feature.cost) = (index as u32, node.cost);
                     self.kept_count = index + 1;
                 }
@@ -194,10 +200,26 @@ impl Archive {
         let feature = &mut self.features[feature];
         feature.hit_count = feature.hit_count.saturating_add(1);
         let mut index = feature.node;
-        for _ in 0..random.u32(..=self.nodes[index as usize].depth) >> random.u32(..16) {
+        let Node {
+            depth, is_terminal, ..
+        } = self.get_node(index);
+        let distance = random.u32(..=depth) >> random.u32(..16);
+        for _ in 0..distance.max(is_terminal.into()) {
             index = self.nodes[index as usize].parent;
         }
         Some(index)
+    }
+
+    /// Selects a step on the path to node `index`, with a probability that is proportional to its
+    /// cost. Returns the node before it, and appends the rules after it to `rules`, last first.
+    pub fn split_path(&self, mut index: u32, rules: &mut Vec<u32>, random: &mut Rng) -> u32 {
+        let offset = random.u32(..self.get_node(index).cost.max(1));
+        while self.get_node(index).cost > offset {
+            rules.push(self.get_node(index).rule);
+            index = self.get_node(index).parent;
+        }
+        rules.pop();
+        index
     }
 
     /// Returns the path to node `index`. Its `kind` has no meaning yet.

@@ -24,8 +24,6 @@ use crate::{BATCH_WALK_COUNT, WalkContext, WalkProblem, WalkStatistics, WalkStra
 const MIN_IDLE_STEPS: u32 = 32;
 /// A walk also ends after this many returns to a recent state, without a new value or a changed counter.
 const MAX_REVISIT_COUNT: u32 = 32;
-/// The walks that continue an earlier one get this many times the steps of the others.
-const CONTINUED_STEP_RATIO: i64 = 2;
 /// The liveness checks fire every rule in every state that a loop may have. So one walk in
 /// `TAIL_CHECK_INTERVAL` is checked for a loop in its last states, and one in `FULL_CHECK_INTERVAL` in all.
 const TAIL_CHECK_INTERVAL: u64 = 8;
@@ -49,15 +47,29 @@ impl Finding {
     }
 }
 
+/// Each kind gets an equal share of the steps.
+#[derive(Clone, Copy)]
+enum WalkKind {
+    /// Begins in a start state.
+    Initial,
+    /// Begins in a state of the archive.
+    Continuation,
+    /// Replays the path to such a state without one of its steps, and continues from there. That
+    /// delays the step, or leaves a bounded fault for later.
+    Mutation,
+}
+
 pub(crate) struct Batch {
     pub index: u64,
     pub statistics: WalkStatistics,
     pub finding: Option<Finding>,
     walk_limit: u64,
-    /// The steps of the walks that continue an earlier one, less their share.
-    continued_excess: i64,
+    /// By [`WalkKind`], the states on its walks.
+    state_counts: [u64; 3],
     selector: RuleSelector,
     archive: Archive,
+    /// The rules that the current walk fires before it selects any, last first. It skips disabled ones.
+    replayed_rules: Vec<u32>,
 }
 
 /// Runs batches on one thread, a walk at a time.
@@ -84,10 +96,11 @@ impl Walker {
             index,
             statistics: WalkStatistics::new(description),
             finding: None,
-            continued_excess: 0,
+            state_counts: [0; 3],
             walk_limit: remaining_count.unwrap_or(u64::MAX).min(BATCH_WALK_COUNT),
             selector: RuleSelector::new(description, Rng::with_seed(seed)),
             archive: Archive::new(description),
+            replayed_rules: Vec::new(),
         });
         self.stepper.covers.fill(0);
     }
@@ -153,14 +166,7 @@ struct Walk<'a> {
 impl Walk<'_> {
     fn run_walk(&mut self) -> Option<Counterexample> {
         let options = self.stepper.problem.options;
-        let (random, archive) = (&mut self.batch.selector.random, &mut self.batch.archive);
-        let origin = (self.batch.continued_excess < 0)
-            .then(|| archive.select_node(random))
-            .flatten();
-        let weight_seed = match origin {
-            Some(node) if random.bool() => archive.get_node(node).weight_seed,
-            _ => random.u32(..),
-        };
+        let (kind, origin, weight_seed) = self.select_origin();
         if options.strategy != WalkStrategy::Uniform {
             self.batch.selector.assign_weights(weight_seed);
         }
@@ -179,22 +185,51 @@ impl Walk<'_> {
         let Batch {
             archive,
             statistics,
-            continued_excess,
+            state_counts,
             ..
         } = self.batch;
         let depth = archive.get_node(node).depth;
-        let work = i64::from(depth - first_depth) + 1;
-        *continued_excess += if origin.is_some() {
-            work
-        } else {
-            -CONTINUED_STEP_RATIO * work
-        };
+        state_counts[kind as usize] += u64::from(depth - first_depth) + 1;
         statistics.total_depth += u64::from(depth);
         statistics.max_depth = statistics.max_depth.max(depth);
         if let Err(ending) = result {
             return Some(ending.end_path(&archive.create_path(node), depth as usize + 1));
         }
         self.check_liveness(node)
+    }
+
+    /// Returns the kind of the next walk, its first node unless it needs a start state, and the seed
+    /// of its weights.
+    fn select_origin(&mut self) -> (WalkKind, Option<u32>, u32) {
+        let Batch {
+            archive,
+            selector: RuleSelector { random, .. },
+            replayed_rules,
+            state_counts,
+            ..
+        } = self.batch;
+        replayed_rules.clear();
+        let kinds = [
+            WalkKind::Initial,
+            WalkKind::Continuation,
+            WalkKind::Mutation,
+        ];
+        let kind = kinds
+            .into_iter()
+            .min_by_key(|&it| state_counts[it as usize]);
+        if let Some(kind @ (WalkKind::Continuation | WalkKind::Mutation)) = kind
+            && let Some(mut node) = archive.select_node(random)
+        {
+            let weight_seed = match random.bool() {
+                true => archive.get_node(node).weight_seed,
+                false => random.u32(..),
+            };
+            if let WalkKind::Mutation = kind {
+                node = archive.split_path(node, replayed_rules, random);
+            }
+            return (kind, Some(node), weight_seed);
+        }
+        (WalkKind::Initial, None, random.u32(..))
     }
 
     /// Returns `None` if the model has no start state.
@@ -216,6 +251,7 @@ impl Walk<'_> {
                         depth: 0,
                         cost: 0,
                         weight_seed,
+                        is_terminal: false,
                     };
                     return Ok(Some(self.batch.archive.push_node(node, &state)));
                 }
@@ -238,6 +274,7 @@ impl Walk<'_> {
         let Batch {
             archive,
             selector,
+            replayed_rules,
             statistics,
             ..
         } = self.batch;
@@ -251,9 +288,16 @@ impl Walk<'_> {
             && stepper.check_stop().is_ok()
         {
             let state = archive.get_state(*node);
-            let has_candidates = (stepper.expander).list_candidate_rules(state, self.candidates);
-            selector.begin_state(has_candidates.then_some(self.candidates));
-            stepper.fire_first_rule(state, selector)?;
+            let is_replaying = !replayed_rules.is_empty();
+            if is_replaying {
+                let mut rules = std::iter::from_fn(|| Some(replayed_rules.pop()? as usize));
+                stepper.fire_first_rule(state, &mut rules)?;
+            } else {
+                let has_candidates =
+                    (stepper.expander).list_candidate_rules(state, self.candidates);
+                selector.begin_state(has_candidates.then_some(self.candidates));
+                stepper.fire_first_rule(state, selector)?;
+            }
             let expansion = &stepper.expansion;
             for transition in expansion.get_transitions().iter().chain(&expansion.pruned) {
                 statistics.rules_fired[transition.rule as usize] = true;
@@ -266,7 +310,12 @@ impl Walk<'_> {
             let select_step =
                 |left, right| std::cmp::min_by_key(left, right, |&step| (get_rank(step), step));
             let Some((rule, successor)) = stepper.iterate_steps(state).reduce(select_step) else {
-                return stepper.check_deadlock(state);
+                if is_replaying {
+                    continue;
+                }
+                stepper.check_deadlock(state)?;
+                archive.mark_terminal(*node);
+                break;
             };
             depth += 1;
             statistics.step_counts[rule as usize] += 1;
@@ -276,10 +325,11 @@ impl Walk<'_> {
                 depth,
                 cost: archive.get_node(*node).cost,
                 weight_seed,
+                is_terminal: false,
             };
             *node = archive.push_node(step, successor);
             stepper.check_state(archive.get_state(*node))?;
-            idle_count += 1;
+            idle_count += u32::from(!is_replaying);
             if is_guided {
                 let novelty = archive.record_features();
                 if novelty.has_new_value {

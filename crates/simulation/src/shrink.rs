@@ -37,11 +37,11 @@ pub fn shrink_counterexample(
     };
     if shrinker.best.states.len() > 1 {
         let mut walk_steps = MAX_WALKED_STEPS[is_native];
-        shrinker.remove_all();
+        shrinker.apply_removals();
         while shrinker.search_shortcut(MAX_SEARCHED_STATES[is_native])
             || shrinker.walk_again(context, &mut walk_steps)
         {
-            shrinker.remove_all();
+            shrinker.apply_removals();
         }
     }
     shrinker.stepper.check_stop().map(|()| shrinker.best)
@@ -71,7 +71,7 @@ impl Shrinker {
         is_real
     }
 
-    fn remove_all(&mut self) {
+    fn apply_removals(&mut self) {
         if self.best.states.len() < 2 {
             return;
         }

@@ -30,7 +30,7 @@ mod store;
 mod strategies;
 mod work;
 
-pub use allocator::{Allocator, configure_process};
+pub use allocator::{Allocator, configure_process, measure_anonymous_bytes};
 pub use alone::run_alone;
 pub use engine::Engine;
 pub use error::catch_panic;

@@ -91,11 +91,7 @@ fn add_progress(
         };
         match reason {
             None => result.properties_checked.push(property),
-            Some(reason) => unchecked.push(UncheckedProperty {
-                kind: property.kind,
-                name: property.name,
-                reason: reason.to_owned(),
-            }),
+            Some(reason) => unchecked.push(UncheckedProperty::new(property, reason)),
         }
     }
     result.properties_not_checked = unchecked;

@@ -165,6 +165,20 @@ pub struct UncheckedProperty {
     pub kind: PropertyKind,
     pub name: String,
     pub reason: String,
+    /// As [`Violation::is_safety_part`].
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_safety_part: bool,
+}
+
+impl UncheckedProperty {
+    pub(crate) fn new(property: CheckedProperty, reason: impl Into<String>) -> Self {
+        Self {
+            kind: property.kind,
+            name: property.name,
+            reason: reason.into(),
+            is_safety_part: property.is_safety_part,
+        }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

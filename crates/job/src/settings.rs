@@ -207,11 +207,7 @@ impl Settings {
         let properties = invariants.chain(liveness).chain(covers).chain(implicit);
         properties.partition_map(|(property, reason)| match reason.map(str::to_owned) {
             None => Left(property),
-            Some(reason) => Right(UncheckedProperty {
-                kind: property.kind,
-                name: property.name,
-                reason,
-            }),
+            Some(reason) => Right(UncheckedProperty::new(property, reason)),
         })
     }
 }

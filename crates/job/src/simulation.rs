@@ -76,11 +76,9 @@ impl Job {
                 PropertyKind::Cover => "no walk hits it",
                 _ => "random walks do not prove it",
             };
-            result.properties_not_checked.push(UncheckedProperty {
-                kind: property.kind,
-                name: property.name,
-                reason: reason.to_owned(),
-            });
+            result
+                .properties_not_checked
+                .push(UncheckedProperty::new(property, reason));
         }
         (result.depth, result.level_counts) = (None, None);
         result.simulation = Some(SimulationSummary {

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use fleetcheck_engine::{
     Advance, EngineError, LedgerEntry, LedgerUpdate, MemoryLease, Outbox, Participant, Progress,
-    Resources, STACK_SIZE, StealReply, StopSignal, Summary, catch_panic,
+    Resources, STACK_SIZE, StealReply, StopSignal, Summary, catch_panic, measure_anonymous_bytes,
 };
 use parking_lot::Mutex;
 
@@ -303,6 +303,7 @@ impl Participant for Simulation {
     fn get_progress(&self) -> Progress {
         Progress {
             phase: "simulating".to_owned(),
+            memory_bytes: measure_anonymous_bytes(),
             is_handed_over: self.is_leaving.load(Relaxed),
             ..Progress::default()
         }

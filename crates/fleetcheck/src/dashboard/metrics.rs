@@ -10,6 +10,8 @@ use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::registry::Registry;
 
+use crate::progress::get_simulation_progress;
+
 /// The name of a gauge, its help text, and its value for one item.
 type Metric<T> = (&'static str, &'static str, fn(&T) -> f64);
 type Labels = Vec<(&'static str, String)>;
@@ -32,6 +34,8 @@ const RUN_METRICS: &[Metric<RunStatus>] = &[
     ("run_states", "Distinct states", |run| run.progress.state_count as f64),
     ("run_queued_states", "Successors or sets of them that were sent for the next level, with duplicates", |run| run.progress.queued_count as f64),
     ("run_transitions", "Rule firings, or NaN until they are counted", |run| run.progress.transition_count.map_or(f64::NAN, |count| count as f64)),
+    ("run_walks", "Random walks of a simulation", |run| get_simulation_progress(&run.progress).map_or(0.0, |walks| walks.walk_count as f64)),
+    ("run_steps", "Steps of a simulation", |run| get_simulation_progress(&run.progress).map_or(0.0, |walks| walks.step_count as f64)),
     ("run_epochs", "Epochs under this leader", |run| run.epoch_count.into()),
     ("run_evictions", "Workers evicted under this leader", |run| run.eviction_count.into()),
 ];

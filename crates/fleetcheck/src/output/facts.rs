@@ -155,7 +155,7 @@ fn list_coverage_facts(result: &RunResult) -> Vec<Fact> {
                 &mut undecided
             }
             PropertyKind::Invariant if has_liveness_part(result, name) => {
-                property = format!("the safety part of property {name:?}");
+                property = format_safety_part(name);
                 &mut holding
             }
             PropertyKind::Deadlock => {
@@ -184,7 +184,12 @@ fn list_coverage_facts(result: &RunResult) -> Vec<Fact> {
         group.push(property);
     }
     let unchecked = result.properties_not_checked.iter().map(|entry| {
-        let property = format_property(entry.kind, false, &entry.name);
+        let property = match entry.kind {
+            PropertyKind::Invariant if has_liveness_part(result, &entry.name) => {
+                format_safety_part(&entry.name)
+            }
+            kind => format_property(kind, entry.is_safety_part, &entry.name),
+        };
         format!("{property}: {}", entry.reason)
     });
     vec![
@@ -205,6 +210,10 @@ fn has_liveness_part(result: &RunResult, name: &str) -> bool {
     checked
         .chain(unchecked)
         .contains(&(PropertyKind::Liveness, name))
+}
+
+fn format_safety_part(name: &str) -> String {
+    format!("the safety part of property {name:?}")
 }
 
 fn list_fairness(result: &RunResult) -> Vec<String> {

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use fleetcheck_job::{Binding, RunOptions};
+use fleetcheck_job::{Binding, DEFAULT_MAX_DEPTH, RunOptions, WalkOptions};
 use itertools::Itertools;
 use serde_json::{Value, json};
 
@@ -15,7 +15,7 @@ pub fn format_overrides(constants: &BTreeMap<String, String>) -> impl Iterator<I
     (constants.iter()).map(|(name, value)| format!("{name}={value}"))
 }
 
-/// Lists the options that can change a result and differ from their defaults, as `check` takes them.
+/// Lists the options that can change a result and differ from their defaults, as on the command line.
 pub fn list_changed_options(options: &RunOptions) -> Vec<String> {
     let [values, defaults] = [options, &RunOptions::default()].map(|options| json!(options));
     let names = [
@@ -35,5 +35,18 @@ pub fn list_changed_options(options: &RunOptions) -> Vec<String> {
         (_, value) => format!("--{} {value}", name.replace('_', "-")),
     };
     let changed = (names.into_iter()).filter(|name| values[name] != defaults[name]);
-    changed.map(format_option).collect()
+    let Some(walks) = &options.simulation else {
+        return changed.map(format_option).collect();
+    };
+    let changed = changed.filter(|name| ["deadlock", "skip_liveness"].contains(name));
+    Vec::from_iter(iterate_walk_options(walks).chain(changed.map(format_option)))
+}
+
+fn iterate_walk_options(walks: &WalkOptions) -> impl Iterator<Item = String> {
+    let options = [
+        walks.walk_count.map(|count| format!("--walks {count}")),
+        Some(format!("--seed {}", walks.seed)),
+        (walks.max_depth != DEFAULT_MAX_DEPTH).then(|| format!("--max-depth {}", walks.max_depth)),
+    ];
+    options.into_iter().flatten()
 }

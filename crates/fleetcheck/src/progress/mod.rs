@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use fleetcheck_cluster::NodeId;
 use fleetcheck_cluster::log::Run;
-use fleetcheck_engine::{Execution, Progress, Space};
+use fleetcheck_engine::{Execution, Progress, Space, WalkProgress};
 use fleetcheck_job::escape_controls;
 use fleetcheck_protocol::status::{LiveStatus, WorkerState};
 use indicatif::{HumanBytes, ProgressBar, ProgressStyle};
@@ -163,7 +163,15 @@ pub fn format_duration(seconds: f64) -> String {
     format!("{:.0} {name}", seconds / size)
 }
 
-fn get_announcement(progress: &Progress) -> Option<&str> {
+/// Returns the walks of a simulation. Those beside a search are reported only with a violation.
+pub fn get_simulation_progress(progress: &Progress) -> Option<&WalkProgress> {
+    progress
+        .walks
+        .as_deref()
+        .filter(|it| it.violation.is_none())
+}
+
+pub fn get_announcement(progress: &Progress) -> Option<&str> {
     progress.walks.as_ref()?.violation.as_deref()
 }
 
@@ -202,13 +210,12 @@ pub fn list_execution_details(execution: Option<&Execution>) -> Vec<String> {
 /// Formats the phase of a search and how far it is.
 pub fn format_extent(progress: &Progress) -> String {
     let finding = format_finding(progress).map_or_else(String::new, |text| format!(", {text}"));
-    match &progress.walks {
-        Some(walks) if walks.violation.is_none() => {
-            let [walks, steps] = [walks.walk_count, walks.step_count].map(HumanCount);
-            return format!("{}: {walks} walks, {steps} steps", progress.phase);
-        }
-        _ if progress.state_count == 0 => return format!("{}{finding}", progress.phase),
-        _ => {}
+    if let Some(walks) = get_simulation_progress(progress) {
+        let [walks, steps] = [walks.walk_count, walks.step_count].map(HumanCount);
+        return format!("{}: {walks} walks, {steps} steps", progress.phase);
+    }
+    if progress.state_count == 0 {
+        return format!("{}{finding}", progress.phase);
     }
     let unit = if progress.has_levels {
         "depth"

@@ -2,6 +2,7 @@
 
 use std::process::Stdio;
 
+use crate::simulation::DEEP_COUNTER;
 use crate::support::{
     COUNTER, ChildGuard, LONG_RUNNING, Sandbox, assert_contains, read_after_marker, wait_until,
 };
@@ -113,6 +114,36 @@ fn long_runs_have_their_own_metrics_and_are_listed_first_once_they_end() {
     assert_eq!(status, 200);
     assert_contains(&report, "cancelled");
     assert_eq!(fetch_url(&format!("{url}runs/1-00000000"), &[]).0, 404);
+}
+
+#[test]
+fn live_page_shows_the_walks_of_a_simulation_and_an_announced_violation() {
+    let sandbox = Sandbox::new(DEEP_COUNTER);
+    let (_launcher, url) = start_cluster(&sandbox, "--workers 2");
+    let options = "--walks 1000000000000 --seed 7 --max-depth 50 --skip-liveness";
+    let mut command = sandbox.create_command(&format!("simulate model.m {options} {CLUSTER}"));
+    let _client = ChildGuard(
+        command
+            .stdout(Stdio::null())
+            .stderr(Stdio::null())
+            .spawn()
+            .unwrap(),
+    );
+    let wait_for_match = |path: &str, pattern: &str| {
+        let pattern = regex::Regex::new(pattern).unwrap();
+        wait_until(|| pattern.is_match(&fetch_url(&format!("{url}{path}"), &[]).1));
+    };
+    wait_for_match("", r#"data-fact="walks"><div>[1-9]"#);
+    wait_for_match("metrics", r#"fleetcheck_run_steps\{run="1"\} [1-9]"#);
+    wait_for_match("metrics", r"fleetcheck_worker_memory_bytes\S+ [1-9]");
+    assert_contains(&fetch_url(&url, &[]).1, &format!("<div>{options}</div>"));
+
+    sandbox.run_command(&format!("cancel 1 {CLUSTER}"), 0);
+    sandbox.run_command(&format!("submit model.m --space flat {CLUSTER}"), 0);
+    wait_for_match(
+        "",
+        "A random walk found a violation: [^<]*counter does not wrap",
+    );
 }
 
 #[test]

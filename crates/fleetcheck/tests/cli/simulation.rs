@@ -13,7 +13,7 @@ use crate::support::{
 
 /// No search gets to depth 200, because `noise` has a new value after almost every step. A crash
 /// resets the counter, so uniform walks do not get there either.
-const DEEP_COUNTER: &str = r#"
+pub const DEEP_COUNTER: &str = r#"
 var count: 0 .. 200; noise: 0 .. 2147483646;
 startstate count := 0; noise := 1; end;
 rule "commit" count < 200 ==> count := count + 1; noise := noise * 48271 % 2147483647; end;
@@ -179,14 +179,14 @@ fn killing_a_third_of_the_workers_changes_neither_the_schedule_nor_the_counts() 
     let cluster = TestCluster::start(&sandbox, 3);
     let result = std::thread::scope(|scope| {
         let command = format!("simulate model.m --full-width --keep-slow-workers {options}");
-        let (cluster, victim) = (&cluster, cluster.workers[0]);
+        let (cluster, worker) = (&cluster, cluster.workers[0]);
         let simulation = scope.spawn(move || cluster.run_command(&command, 1));
         wait_until(|| !cluster.get_status().queue.is_empty());
-        cluster.step_run_until(victim, |run| {
+        cluster.step_run_until(worker, |run| {
             let walks = run.progress.walks.as_ref();
             run.member_count == 3 && walks.is_some_and(|walks| walks.walk_count > 1000)
         });
-        cluster.kill_node(victim);
+        cluster.kill_node(worker);
         simulation.join().unwrap()
     });
     assert_same_walks(&result, &expected);

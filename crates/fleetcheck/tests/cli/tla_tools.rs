@@ -172,4 +172,6 @@ fn a_property_of_steps_is_not_called_an_invariant() {
     let output = sandbox.run_command("check Bag.tla", 0);
     assert_contains(&output.stdout, "property \"IsAlwaysTyped\"");
     assert_contains(&output.stdout, "invariant \"IsTyped\"");
+    let output = sandbox.run_command("simulate Bag.tla --walks 10", 3);
+    assert_contains(&output.stdout, "property \"IsAlwaysTyped\": random walks");
 }

@@ -12,8 +12,8 @@ use crate::dashboard::monitor::{ListedRun, Monitor};
 use crate::output::facts::Fact;
 use crate::output::html::render_facts;
 use crate::progress::{
-    ProgressHistory, Sample, format_duration, format_finding, format_forecast,
-    list_execution_details,
+    ProgressHistory, Sample, format_duration, format_finding, format_forecast, get_announcement,
+    get_simulation_progress, list_execution_details,
 };
 
 const SHOWN_LEVEL_COUNT: usize = 12;
@@ -21,27 +21,45 @@ const SHOWN_LEVEL_COUNT: usize = 12;
 /// Renders the figures of `run`, if the leader has any yet.
 pub fn render_progress(run: &ListedRun, monitor: &Monitor, live: &LiveStatus) -> Markup {
     let id = run.summary.id;
-    let status =
-        (live.runs.iter()).find(|status| status.run == id && status.progress.state_count > 0);
+    let status = live.runs.iter().find(|status| status.run == id);
+    if let Some(facts) = status.and_then(list_simulation_facts) {
+        return render_facts(&facts);
+    }
+    let status = status.filter(|status| status.progress.state_count > 0);
     let Some((status, history)) = status.zip(monitor.progress.get(&id)) else {
         return html! { p { "Its workers have not reported progress yet." } };
     };
     html! {
+        @if let Some(violation) = get_announcement(&status.progress) {
+            p.failure { b { "A random walk found a violation: " (violation) } }
+        }
         div.columns {
-            (render_facts(&list_facts(status, history)))
+            (render_facts(&list_search_facts(status, history)))
             (render_chart(history.get_samples()))
         }
         details { summary { "Where the time of the recent levels went" } (render_levels(&status.levels)) }
     }
 }
 
-fn list_facts(run: &RunStatus, history: &ProgressHistory) -> Vec<Fact> {
+/// Returns `None` unless `run` is a simulation.
+fn list_simulation_facts(run: &RunStatus) -> Option<Vec<Fact>> {
+    let walks = get_simulation_progress(&run.progress)?;
+    let facts = [
+        ("phase", run.progress.phase.clone()),
+        ("time", format_duration(run.elapsed.as_secs_f64())),
+        ("walks", HumanCount(walks.walk_count).to_string()),
+        ("steps", HumanCount(walks.step_count).to_string()),
+        ("workers", run.member_count.to_string()),
+    ];
+    Some(facts.map(|(label, value)| (label, vec![value])).into())
+}
+
+fn list_search_facts(run: &RunStatus, history: &ProgressHistory) -> Vec<Fact> {
     let progress = &run.progress;
     let rate = history.compute_rate();
     let rate = rate.map(|rate| format!("{} states per second", HumanCount(rate)));
     let finding = format_finding(progress).unwrap_or_else(|| "no violation".to_owned());
-    let walks = progress.walks.iter().filter(|it| it.violation.is_none());
-    let walks = walks.map(|it| HumanCount(it.walk_count).to_string());
+    let finding = get_announcement(progress).is_none().then_some(finding);
     vec![
         ("phase", vec![progress.phase.clone()]),
         ("time", vec![format_duration(run.elapsed.as_secs_f64())]),
@@ -57,13 +75,12 @@ fn list_facts(run: &RunStatus, history: &ProgressHistory) -> Vec<Fact> {
             "distinct states",
             vec![HumanCount(progress.state_count).to_string()],
         ),
-        ("walks", walks.collect()),
         ("rate", Vec::from_iter(rate)),
         (
             "forecast",
             Vec::from_iter(format_forecast(progress, history)),
         ),
-        ("so far", vec![finding]),
+        ("so far", Vec::from_iter(finding)),
         (
             "search",
             list_execution_details(progress.execution.as_deref()),

@@ -103,8 +103,10 @@ fn render_work(worker: &WorkerStatus) -> Markup {
         div { "load " (format_percent(compute_ms, total_ms)) }
         (render_bar(compute_ms, total_ms))
         div title=(tooltip) {
-            (HumanCount(metrics.owned_state_count)) " states"
-            @if let Some(run) = worker.runs.first() { " of run " (run) }
+            @if let Some(run) = worker.runs.first() {
+                @if metrics.owned_state_count > 0 { (HumanCount(metrics.owned_state_count)) " states of " } @else { "in " }
+                "run " (run)
+            }
             @if worker.runs.len() > 1 { ", also in run " (worker.runs[1..].iter().join(", ")) }
         }
     }

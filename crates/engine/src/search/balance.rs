@@ -37,7 +37,7 @@ const URGENT_RESIZING_GAIN: f64 = 0.3;
 const MIN_TIMED_CORE_COUNT: u64 = 10_000;
 /// Stealing must save a victim this share of an expansion. With less it stays the straggler, while the
 /// thieves add work; see `journal/flat-scale-out.md`.
-const MIN_STEALING_GAIN: f64 = 0.6;
+const MIN_STEALING_GAIN: f64 = 0.35;
 const MIN_STEALING_GAIN_MICROS: u64 = 20_000;
 /// In a shorter level, the round trips of the thieves take longer than the work.
 const MIN_STEALING_LEVEL_MICROS: u64 = 20_000;
@@ -58,17 +58,22 @@ pub struct Balancer {
     has_straggler: bool,
     /// Those of the last survey or sample, until they are adopted.
     efforts: Vec<(u32, Effort)>,
-    /// Per member, its share by speed divided by its share by capacity; empty while unknown.
-    speed_factors: Vec<f64>,
+    /// Per member, its share by speed divided by its share by capacity.
+    pub speed_factors: Vec<f64>,
     pub fastest_member: u32,
     /// Of the search since it was last moved.
     pub costs: Costs,
 }
 
 impl Balancer {
-    pub fn new(capacities: Vec<Capacity>) -> Self {
+    /// Takes the capacity and the speed factor of each member.
+    pub fn new(members: impl IntoIterator<Item = (Capacity, f64)>) -> Self {
+        let (capacities, mut speed_factors): (_, Vec<_>) = members.into_iter().unzip();
+        let mean = speed_factors.iter().sum::<f64>() / speed_factors.len() as f64;
+        speed_factors.iter_mut().for_each(|factor| *factor /= mean);
         Self {
             capacities,
+            speed_factors,
             ..Self::default()
         }
     }
@@ -294,7 +299,7 @@ mod tests {
             thread_count: 1,
             memory_limit: 1 << 30,
         };
-        let mut balancer = Balancer::new(vec![capacity; seconds.len()]);
+        let mut balancer = Balancer::new(vec![(capacity, 1.0); seconds.len()]);
         balancer.select_members(usize::MAX, BTreeSet::new());
         let levels = level_counts.iter().map(|&entry_count| Level {
             entry_count,
@@ -336,6 +341,18 @@ mod tests {
         seconds[3] = 4.0;
         let shares = compute_shares(&seconds, &[10, 20, 40]);
         assert_eq!([shares[0], shares[3]], [1.07, 0.53]);
+    }
+
+    #[test]
+    fn the_survivors_of_an_epoch_keep_the_ratios_of_their_shares() {
+        let capacity = Capacity {
+            thread_count: 1,
+            memory_limit: 1 << 30,
+        };
+        let mut balancer = Balancer::new([(capacity, 0.25), (capacity, 0.75)]);
+        balancer.select_members(usize::MAX, BTreeSet::new());
+        assert_eq!(balancer.weights, [512, 1536]);
+        assert_eq!([0, 1].map(|member| balancer.is_slow(member)), [true, false]);
     }
 
     #[test]

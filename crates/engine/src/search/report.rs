@@ -151,8 +151,17 @@ pub struct InventoryReport {
     pub wire_generation: u32,
     /// The shards of the ledger's strategy, by their key.
     pub shards: BTreeMap<OwnershipKey, Vec<Assignment>>,
-    /// Each member with its capacity and its program's fingerprint.
-    pub members: Vec<(u32, Capacity, u64)>,
+    pub members: Vec<MemberInventory>,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct MemberInventory {
+    pub index: u32,
+    pub capacity: Capacity,
+    /// The factor by which its speed scaled its share in the last epoch.
+    pub speed_factor: f64,
+    /// Of its compiled problem.
+    pub fingerprint: u64,
 }
 
 impl InventoryReport {

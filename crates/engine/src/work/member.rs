@@ -22,7 +22,7 @@ use crate::search::distribution::OwnershipKey;
 use crate::search::findings::Findings;
 use crate::search::load::{Effort, Load};
 use crate::search::placement::Capacity;
-use crate::search::report::{InventoryReport, LevelReport, Report, StepResult};
+use crate::search::report::{InventoryReport, LevelReport, MemberInventory, Report, StepResult};
 use crate::search::step::{LevelStep, Step};
 use crate::space::StateSpace;
 use crate::store::Storage;
@@ -41,6 +41,8 @@ pub struct ShardExecutor<S: StateSpace> {
     /// A checkpoint that the next inventory loads.
     saved_shards: Vec<SavedShard>,
     capacity: Capacity,
+    /// That of the current map. The next epoch has other indexes, so each member reports its own.
+    speed_factor: f64,
     threads: Threads<S>,
     log: SenderLog,
     liveness_graph: Option<LivenessGraph<S>>,
@@ -69,6 +71,7 @@ impl<S: StateSpace> ShardExecutor<S> {
             numbers: LevelNumbers::default(),
             saved_shards,
             capacity,
+            speed_factor: 1.0,
             threads: Threads::new(storage.budget.get_thread_count() as usize),
             shared_memory: MemoryAccount::new(&storage.budget),
             effort: Effort::default(),
@@ -287,7 +290,12 @@ impl<S: StateSpace> ShardExecutor<S> {
                 self.shards.list_assignments(input.member),
             )]
             .into(),
-            members: vec![(input.member, self.capacity, fingerprint)],
+            members: vec![MemberInventory {
+                index: input.member,
+                capacity: self.capacity,
+                speed_factor: self.speed_factor,
+                fingerprint,
+            }],
         })
     }
 
@@ -297,6 +305,7 @@ impl<S: StateSpace> ShardExecutor<S> {
         let is_new_map = !Arc::ptr_eq(&search.map, &self.shards.map);
         if is_new_map {
             self.effort = Effort::default();
+            self.speed_factor = search.balancer.speed_factors[input.member as usize];
             if self.shards.key != search.ledger.key {
                 self.log.forget_levels();
             }

@@ -12,6 +12,8 @@ const MAX_WORD_COUNT: usize = 1 << u16::BITS;
 /// The share of dropped successors is measured over this many. If it is too low, the filter pauses for the second count.
 const TRIAL_LENGTH: usize = 1 << 14;
 const PAUSE_LENGTH: usize = 1 << 19;
+/// The cost of the filter grows faster with the words of a state than its gain, so wider states need a larger share.
+const TYPICAL_STRIDE: f64 = 3.0;
 
 #[derive(Default)]
 pub struct DuplicateFilter {
@@ -54,7 +56,9 @@ impl DuplicateFilter {
         self.tried_count += successor_count;
         self.dropped_count += successor_count - self.kept_indexes.len();
         if self.tried_count >= TRIAL_LENGTH {
-            if (self.dropped_count as f64) < min_dropped_share * self.tried_count as f64 {
+            let min_share =
+                min_dropped_share * (states.stride as f64 / TYPICAL_STRIDE).sqrt().max(1.0);
+            if (self.dropped_count as f64) < min_share * self.tried_count as f64 {
                 self.remaining_pause = PAUSE_LENGTH;
             }
             (self.tried_count, self.dropped_count) = (0, 0);

@@ -315,7 +315,9 @@ impl<'a> Sampler<'a> {
             if self.states[index].successors.is_none() {
                 self.expand_state(index, false);
             }
-            self.evaluator.step_count += SUCCESSOR_STEP_COUNT;
+            // The draw visits every successor.
+            let successor_count = self.states[index].successors.as_ref().map_or(0, Vec::len);
+            self.evaluator.step_count += SUCCESSOR_STEP_COUNT.max(successor_count as u64 / 8);
             let draw_priority = |&&(rule, target): &&(u32, u32)| {
                 let definition = self.system.rules[rule as usize].definitions.last();
                 let weight = *weights

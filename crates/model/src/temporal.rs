@@ -166,7 +166,7 @@ pub enum QueryKind {
     /// A path that matches the stages is a violation, whatever follows it.
     FinitePrefix,
     /// A match is no violation, but shows that the fairness conditions admit a behaviour. Such
-    /// queries come last, and constrain only the loop. A model needs none if its fairness
+    /// queries come last. A model needs none if its fairness
     /// constraints consist of rules: then every bottom component of its graph is a fair loop.
     FairnessWitness,
 }

@@ -96,9 +96,29 @@ pub enum Temporal {
 }
 
 impl Temporal {
+    /// Whether the form of the formula shows that no finite prefix of a behaviour makes it false.
+    pub(crate) fn is_liveness_condition(&self) -> bool {
+        self.is_eventuality()
+            || self.is_fairness_condition()
+            || match self {
+                Self::And(operands) => operands.iter().all(Self::is_liveness_condition),
+                Self::Or(operands) => operands.iter().any(Self::is_liveness_condition),
+                Self::Always(operand) => operand.is_eventuality(),
+                _ => false,
+            }
+    }
+
+    fn is_eventuality(&self) -> bool {
+        match self {
+            Self::And(operands) => operands.iter().all(Self::is_eventuality),
+            Self::Or(operands) => operands.iter().any(Self::is_eventuality),
+            _ => matches!(self, Self::Eventually(_)),
+        }
+    }
+
     /// Whether the formula is a Boolean combination of `[]<>F` and `<>[]F`, so that no finite prefix
     /// of a behaviour affects its value.
-    pub(crate) fn is_fairness_condition(&self) -> bool {
+    fn is_fairness_condition(&self) -> bool {
         match self {
             Self::State(_) | Self::Action(_) => false,
             Self::And(operands) | Self::Or(operands) => {

@@ -87,7 +87,7 @@ impl<'a> Decomposer<'a> {
                     return Err(self.specification.refuse_conjunct(span));
                 }
                 let formula = self.convert_formula(conjunct)?;
-                if !formula.is_fairness_condition() {
+                if !formula.is_liveness_condition() {
                     return Err(self.specification.refuse_conjunct(span));
                 }
                 temporal_assumptions.push((span, formula));

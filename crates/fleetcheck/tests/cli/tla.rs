@@ -21,7 +21,7 @@ Symmetry == Permutations(Clients)
 Summary == [length |-> Len(queue)]
 NeverShrinks == [][\A client \in Clients : served'[client] >= served[client]]_served
 IsShallow == queue = <<>> \/ TLCGet("queue") < 5
-IsNatural == Len(queue) \in [length |-> Nat].length
+IsNatural == \E n \in Nat : Len(queue) = n
 IsSecondSmall == queue = <<>> \/ queue[2].size = 1
 Spec == Init /\ [][Next]_<<queue, served>> /\ WF_queue(Serve)
 HasRoom == []<>(Len(queue) < Capacity)
@@ -237,11 +237,17 @@ fn a_temporal_conjunct_of_the_specification_is_applied_or_refused_by_name() {
     check_conjunct("TRUE", "PROPERTY IsSet", 1);
     check_conjunct("[]<>(x = 1)", "PROPERTY IsSet", 0);
     check_conjunct(r"[]<>(x = 0 /\ <>(x = 1))", "PROPERTY IsSet", 0);
+    check_conjunct(r"<>(x = 0 /\ <>(x = 1))", "PROPERTY IsSet", 0);
+    let output = check_conjunct("(x = 0 ~> x = 1)", "PROPERTY IsSet", 0);
+    assert_contains(&output.stdout, "x = 0 ~> x = 1 (for liveness)");
+    check_conjunct("(x = 1 ~> x = 0)", "PROPERTY IsSet", 1);
+    check_conjunct("<>(x = 0)", "PROPERTY IsSet", 1);
+    let output = check_conjunct("<>(x = 2)", "PROPERTY IsSet", 2);
+    assert_contains(&output.stderr, "no behaviour satisfies");
     let cases = [
         ("[](x < 1)", ""),
         ("~<>(x = 1)", ""),
-        ("<>(x = 1)", "PROPERTY IsSet"),
-        (r"<>(x = 0 /\ <>(x = 1))", "PROPERTY IsSet"),
+        ("[](x = 1 => [](x = 1))", "PROPERTY IsSet"),
     ];
     for (conjunct, entries) in cases {
         let output = check_conjunct(conjunct, entries, 2);

@@ -217,7 +217,10 @@ impl QueryCheck {
                     Next::Finished(true) => {}
                 }
                 let pattern = create_pattern();
-                if pattern.query.kind == QueryKind::FairnessWitness {
+                if pattern.query.kind == QueryKind::FairnessWitness
+                    && pattern.query.stages.is_empty()
+                    && pattern.query.suffix == Default::default()
+                {
                     progress.has_fair_behaviour = true;
                     return Ok(Next::Finished(None));
                 }
@@ -238,6 +241,12 @@ impl QueryCheck {
             Phase::Trace(trace) => {
                 return Ok(match trace.advance(report, &create_pattern, problem)? {
                     Next::Run(operations) => Next::Run(operations),
+                    Next::Finished(Some(_))
+                        if create_pattern().query.kind == QueryKind::FairnessWitness =>
+                    {
+                        progress.has_fair_behaviour = true;
+                        Next::Finished(None)
+                    }
                     Next::Finished(lasso) => Next::Finished(lasso.map(|(states, loop_start)| {
                         let query = self.index;
                         let kind = ViolationKind::FairCycle { query, loop_start };

@@ -4,6 +4,7 @@ use fleetcheck_tla::{Binder, Builtin};
 use smallvec::SmallVec;
 
 use super::handlers::apply_update;
+use super::validation::validate_set;
 use super::{Evaluator, calls, membership};
 use crate::code::{Code, Node, NodeKind, Register};
 use crate::fault::{Fallible, Fault, grow_stack, require};
@@ -117,6 +118,23 @@ fn apply_pointwise(
         .or_else(|| enter_item(evaluator, function, keys, &apply_keys))
 }
 
+/// Runs `visit` on the node of the item of `function` at `keys`, which may be an infinite set. Fails with
+/// `fault` unless constructors lead to that node.
+pub(super) fn enter_applied_item(
+    evaluator: &mut Evaluator,
+    (function, keys): (&Node, &[Value]),
+    fault: Fault,
+    visit: &dyn Fn(&mut Evaluator, &Node) -> Fallible<bool>,
+) -> Fallible<bool> {
+    let descend = |evaluator: &mut Evaluator, item: &Node, keys: &[Value]| match keys {
+        [] => visit(evaluator, item),
+        _ => enter_applied_item(evaluator, (item, keys), fault, visit),
+    };
+    calls::enter_reference(evaluator, function, |it, body| descend(it, body, keys))
+        .or_else(|| enter_item(evaluator, function, keys, &descend))
+        .unwrap_or(Err(fault))
+}
+
 /// Moves one step from `function` towards the node of its item at `keys`. Returns `None` if
 /// `function` is no constructor, application, conditional or wrapper.
 pub(super) fn enter_item<T>(
@@ -154,12 +172,17 @@ pub(super) fn enter_item<T>(
     })
 }
 
-/// Evaluates an item of a record or tuple, except for its function constructors.
+/// Evaluates an item of a record or tuple, except for its function constructors and infinite sets.
 fn check_item(evaluator: &mut Evaluator, item: &Node) -> Fallible<()> {
     match &item.kind {
         NodeKind::Binder(Binder::Function, ..) => Ok(()),
         NodeKind::Record(_, items) => items.iter().try_for_each(|it| check_item(evaluator, it)),
         _ => match evaluator.attempt_evaluation(|evaluator| evaluator.evaluate_lazily(item)) {
+            Err(Fault::InfiniteSet | Fault::SetSize)
+                if item.is_symbolic && !evaluator.is_aborted =>
+            {
+                validate_set(evaluator, item)
+            }
             Err(fault) if evaluator.is_recoverable(fault) => match evaluator
                 .find_inner_node(item)?
             {

@@ -2,6 +2,7 @@
 
 use fleetcheck_tla::{Binder, Builtin};
 
+use super::application::enter_applied_item;
 use super::validation::{is_listed, validate_set};
 use super::{Evaluator, binders, branches, calls};
 use crate::code::{Node, NodeKind};
@@ -41,8 +42,8 @@ pub(super) fn test_validated(
 }
 
 /// Evaluates `element \in set` for a `set` whose evaluation failed with `fault`: an argument that is
-/// passed by name, or a literal such as `{1, "a"}` that lists `element`. Without `element`, fails
-/// only if `set` is neither.
+/// passed by name, an item that is infinite, or a literal such as `{1, "a"}` that lists `element`. Without `element`, fails
+/// only if `set` is none of these.
 #[cold]
 fn test_failed_set(
     evaluator: &mut Evaluator,
@@ -73,6 +74,9 @@ fn test_failed_set(
             .and_then(|()| open_superset(evaluator, set))
             .map(|_| true),
     };
+    if fault.is_limit() && matches!(set.kind, NodeKind::Builtin(Builtin::Apply, _)) {
+        return enter_applied_item(evaluator, (set, &[]), fault, &visit);
+    }
     calls::enter_thunk(evaluator, set, visit).unwrap_or(Err(fault))
 }
 

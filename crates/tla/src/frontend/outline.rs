@@ -131,6 +131,9 @@ pub fn create_outline(
         ),
         false => constraint.name.clone(),
     });
+    let behaviors = specification.behavior.iter().filter(|_| has_liveness);
+    let temporal_assumptions = (behaviors.flat_map(|it| &it.temporal_assumptions))
+        .map(|(span, _)| format!("{} (for liveness)", specification.get_source_line(*span)));
     let mut invariant_names = specification
         .get_declared_invariants()
         .iter()
@@ -169,7 +172,7 @@ pub fn create_outline(
         notation: Notation::Tla,
         variables: specification.variables.clone(),
         constants: constants.collect(),
-        assumptions: constraints.collect(),
+        assumptions: constraints.chain(temporal_assumptions.unique()).collect(),
         has_constraints: !(specification.constraints.is_empty()
             && specification.action_constraints.is_empty()),
         start_states: vec![start_state],

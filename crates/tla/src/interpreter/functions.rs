@@ -5,6 +5,7 @@ use std::slice;
 use super::evaluator::Environment;
 use super::expressions::{apply_update, evaluate, test_all};
 use super::sets::{contains_value, enter_selection, evaluate_at};
+use super::validation::validate_set;
 use crate::operators::report_missing_key;
 use crate::{
     Binder, Bound, Builtin, Diagnostic, ErrorKind, Expr, ExprKind, Result, Value, test_equality,
@@ -71,6 +72,31 @@ fn is_cached(function: &Expr, environment: Environment) -> bool {
         })
 }
 
+/// Runs `visit` on the expression that `application` selects, if constructors lead to one. So the item of
+/// a function or record may be an infinite set.
+pub fn enter_applied_item(
+    application: &Expr,
+    environment: Environment,
+    visit: &dyn Fn(&Expr, Environment) -> Result<bool>,
+) -> Option<Result<bool>> {
+    fn descend(
+        function: &Expr,
+        keys: &[Value],
+        environment: Environment,
+        visit: &dyn Fn(&Expr, Environment) -> Result<bool>,
+    ) -> Result<Option<bool>> {
+        let visit_item = &mut |item: &Expr, keys: &[Value], inner: Environment| {
+            inner.evaluator.run_nested(item.span, || match keys {
+                [] => visit(item, inner).map(Some),
+                _ => descend(item, keys, inner, visit),
+            })
+        };
+        enter_item(function, keys, environment, visit_item).unwrap_or(Ok(None))
+    }
+    matches!(application.kind, ExprKind::Builtin(Builtin::Apply, _))
+        .then(|| descend(application, &[], environment, visit).transpose())?
+}
+
 /// Moves one step from `function` towards the expression of its item at `keys`. Returns `None` if
 /// `function` is no constructor and leads to none.
 pub fn enter_item<T>(
@@ -111,7 +137,7 @@ pub fn enter_item<T>(
     Some(checked.and_then(|()| visit(items[index], &keys[1..], environment)))
 }
 
-/// Evaluates an item of a record or tuple, except for its function constructors.
+/// Evaluates an item of a record or tuple, except for its function constructors and infinite sets.
 fn check_item(item: &Expr, environment: Environment) -> Result<()> {
     let check = |item| check_item(item, environment);
     match &item.kind {
@@ -119,6 +145,11 @@ fn check_item(item: &Expr, environment: Environment) -> Result<()> {
         ExprKind::Record(fields) => fields.iter().try_for_each(|(_, item)| check(item)),
         ExprKind::Builtin(Builtin::Tuple, items) => items.iter().try_for_each(check),
         _ => match evaluate(item, environment) {
+            Err(error)
+                if error.kind == ErrorKind::Unsupported && validate_set(item, environment)? =>
+            {
+                Ok(())
+            }
             Err(error) if error.kind != ErrorKind::Exhausted => {
                 enter_selection(item, environment, check_item).unwrap_or(Err(error))
             }

@@ -10,6 +10,7 @@ use super::evaluator::Environment;
 use super::expressions::{
     evaluate, evaluate_bool, evaluate_set, select_arm, select_branch, test_all, test_any,
 };
+use super::functions::enter_applied_item;
 use super::validation::{is_listed, validate_set};
 use crate::{
     Binder, Bound, Builtin, ErrorKind, Expr, ExprKind, Result, Value, test_equality,
@@ -109,6 +110,10 @@ fn contains_all_explicitly(set: &Expr, values: &[Value], environment: Environmen
     match evaluate_set(set, environment) {
         Ok(elements) => test_all(values, |it| test_membership(it, &elements)),
         Err(error) if !error.is_limit() && are_listed(set, values, environment)? => Ok(true),
+        Err(error) if error.kind == ErrorKind::Unsupported => {
+            let visit = |item: &Expr, inner: Environment| contains_all(item, values, inner);
+            enter_applied_item(set, environment, &visit).unwrap_or(Err(error))
+        }
         Err(error) => Err(error),
     }
 }

@@ -18,11 +18,15 @@ pub struct Dictionary {
     pub size: u32,
     pub(super) format: usize,
     values: Vec<Value>,
-    /// Of `values`. Equal hashes imply equal values.
+    /// The greatest handle in `values`. A value that the store has just created has a greater one.
+    max_value: Option<Value>,
+    /// Of `values`. Equal hashes imply equal values. Both indexes lack the last local code, whose slots
+    /// are still being prefetched.
     codes: HashIndex,
     /// By local code, from `size`.
     encodings: Vec<Encoding>,
     encoding_index: HashIndex,
+    last_encoding_hash: u64,
 }
 
 #[inline(always)]
@@ -38,6 +42,8 @@ impl Dictionary {
             size: values.len() as u32,
             format,
             codes,
+            max_value: values.iter().copied().max(),
+            last_encoding_hash: 0,
             values,
             encodings: Vec::new(),
             encoding_index: HashIndex::default(),
@@ -56,7 +62,16 @@ impl Dictionary {
 
     #[inline]
     pub fn find_code(&self, value: Value) -> Option<u32> {
-        self.codes.find_entry(spread_hash(value.0), |_| true)
+        if Some(value) > self.max_value {
+            return None;
+        }
+        (self.codes.find_entry(spread_hash(value.0), |_| true))
+            .or_else(|| (self.values.last() == Some(&value)).then(|| self.get_last_code()))
+    }
+
+    #[inline]
+    fn get_last_code(&self) -> u32 {
+        (self.values.len() as u32).wrapping_sub(1)
     }
 
     /// Returns the encoding of a local code.
@@ -137,6 +152,7 @@ impl Dictionary {
             .find_entry(hash_encoding(bytes), is_match)
         {
             Some(index) => self.size + index,
+            None if self.has_encoding(self.get_last_code(), bytes) => self.get_last_code(),
             None => self.add_entry(
                 formats.decode_value(store, self.format, bytes),
                 bytes.into(),
@@ -145,11 +161,16 @@ impl Dictionary {
     }
 
     fn add_entry(&mut self, value: Value, encoding: Encoding) -> u32 {
-        let code = self.values.len() as u32;
+        if !self.encodings.is_empty() {
+            let previous = self.get_value(self.get_last_code());
+            self.codes.push_entry(spread_hash(previous.0));
+            self.encoding_index.push_entry(self.last_encoding_hash);
+        }
+        self.codes.prefetch_slot(spread_hash(value.0));
+        self.last_encoding_hash = self.prefetch_bytes(&encoding);
+        self.max_value = self.max_value.max(Some(value));
         self.values.push(value);
-        self.codes.push_entry(spread_hash(value.0));
-        self.encoding_index.push_entry(hash_encoding(&encoding));
         self.encodings.push(encoding);
-        code
+        self.get_last_code()
     }
 }

@@ -178,7 +178,7 @@ impl Formats {
     ) -> Encoding {
         let mut writer = BitWriter::new(byte_limit);
         self.write_value(store, format, value, &mut writer);
-        writer.bytes
+        writer.into_bytes()
     }
 
     pub fn decode_value(&self, store: &mut Store, format: usize, bytes: &[u8]) -> Value {
@@ -190,6 +190,13 @@ impl Formats {
             return;
         }
         let mut cases = self.formats[format].iter().enumerate();
+        if let Case::Listed(values, indexes) = &self.formats[format][0] {
+            if let Some(&index) = indexes.get(&value) {
+                writer.write_unary(0);
+                return writer.write_bits(index as u64, count_index_bits(values.len()));
+            }
+            cases.next();
+        }
         let found = cases.find(|(_, case)| case.is_match(store, value));
         let (case_index, case) = found.expect("every format matches every value");
         writer.write_unary(case_index);
@@ -199,9 +206,7 @@ impl Formats {
             }
         };
         match case {
-            Case::Listed(values, indexes) => {
-                writer.write_bits(indexes[&value] as u64, count_index_bits(values.len()));
-            }
+            Case::Listed(..) => unreachable!("only the first case lists values"),
             Case::Integer => {
                 let integer = store.get_integer(value).expect("the case matches");
                 writer.write_gamma(u64::from((integer << 1 ^ integer >> 31) as u32));

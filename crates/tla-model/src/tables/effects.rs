@@ -157,12 +157,15 @@ impl TableContext<'_> {
             ]
         };
         let indexes = indexes[..count].iter().map(|&index| index as usize);
-        for index in indexes.clone() {
-            if let Ok([update, ..]) = effects.get_updates(firings[index].item, stride) {
-                cache.prefetch_entry(create_key(update, &rows[index * stride..][..stride]));
-            }
-        }
+        let first_keys = indexes.clone().filter_map(|index| {
+            let update = effects.get_updates(firings[index].item, stride).ok()?.first()?;
+            Some(create_key(update, &rows[index * stride..][..stride]))
+        });
+        first_keys.clone().for_each(|key| cache.prefetch_entry(key));
         let (codec, mut faults) = (&mut self.runner.evaluator.reader.inputs.codec, Vec::new());
+        if cache.is_large() {
+            first_keys.for_each(|key| cache.prefetch_result(codec, key));
+        }
         for index in indexes {
             let row = &mut rows[index * stride..][..stride];
             let mut apply_updates = || {

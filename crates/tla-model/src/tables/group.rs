@@ -85,9 +85,6 @@ impl Group {
     /// The table is judged by its size, and after `miss_window` misses. Tests lower the limits on the size by
     /// `limit_divisor`.
     pub fn count_miss(&mut self, miss_window: u64, limit_divisor: usize) {
-        if self.is_direct {
-            return;
-        }
         self.miss_count += 1;
         let (entry_count, mut is_thrashing) = (self.table.count_entries(), false);
         if self.miss_count >= miss_window {

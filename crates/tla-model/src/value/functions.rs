@@ -48,6 +48,20 @@ pub fn permute_value(store: &mut Store, permutation: Value, value: Value) -> Val
 
 /// `key :> item @@ function`.
 pub fn set_item(store: &mut Store, function: Value, key: Value, item: Value) -> Value {
+    let start = store.stack.len();
+    let domain = push_edited_items(store, function, key, item);
+    store.finish_function(domain, start)
+}
+
+/// Starts the lookup of the result of [`set_item`].
+pub fn prefetch_edit(store: &mut Store, function: Value, key: Value, item: Value) {
+    let start = store.stack.len();
+    let domain = push_edited_items(store, function, key, item);
+    store.prefetch_function(domain, start);
+}
+
+/// Pushes the items of `key :> item @@ function`, and returns its domain.
+fn push_edited_items(store: &mut Store, function: Value, key: Value, item: Value) -> Value {
     let mut domain = store.get_domain(function).expect("the value is a function");
     let (start, length) = (store.stack.len(), store.get_items(function).len());
     store.push_items(function, 0..length);
@@ -55,7 +69,7 @@ pub fn set_item(store: &mut Store, function: Value, key: Value, item: Value) -> 
         store.stack[start + index] = item;
     } else if store.is_indexed(domain) && store.get_integer(key) == Ok(length as i32 + 1) {
         store.stack.push(item);
-        return store.finish_sequence(start);
+        domain = store.get_index_set(length + 1);
     } else {
         let index = (store.get_items(domain))
             .partition_point(|&other| store.compare_values(other, key).is_lt());
@@ -64,5 +78,5 @@ pub fn set_item(store: &mut Store, function: Value, key: Value, item: Value) -> 
         store.stack.insert(start + length + 1 + index, key);
         domain = store.finish_sorted_set(start + length + 1);
     }
-    store.finish_function(domain, start)
+    domain
 }

@@ -123,8 +123,6 @@ pub struct TaskTables {
     /// The rows in which the tables do not decide the current group.
     undecided_rows: Vec<u32>,
     lookups: Lookups,
-    /// The rows of all batches so far.
-    row_count: u64,
 }
 
 /// What the tasks of some tables are.
@@ -154,7 +152,6 @@ impl TaskTables {
             guesses: Vec::new(),
             undecided_rows: Vec::new(),
             lookups: Lookups::default(),
-            row_count: 0,
         }
     }
 
@@ -170,9 +167,8 @@ impl TaskTables {
     }
 
     /// Counts the rows of `batch`. Returns whether it belongs to the warm-up, which uses no tables.
-    fn count_warmup_rows(&mut self, context: &TableContext, batch: Batch) -> bool {
-        self.row_count += batch.count_rows() as u64;
-        self.row_count < context.runner.warmup_row_count
+    fn count_warmup_rows(&self, context: &TableContext, batch: Batch) -> bool {
+        (context.runner).count_warmup_rows(self.groups.tasks.start, batch.count_rows())
     }
 
     /// Calls `consume` with runs of the firings of all tasks in `batch`. The firings of one task in one

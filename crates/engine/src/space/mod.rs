@@ -140,6 +140,15 @@ pub trait StateSpace: Send + Sync + Sized + 'static {
         table: &mut Self::Table,
         entries: &[u64],
     ) -> RoundResult;
+    /// Whether a thread should expand the entries that it has inserted. They must not change afterwards.
+    fn uses_frontiers(&self) -> bool {
+        false
+    }
+    /// If the space [uses frontiers](Self::uses_frontiers), returns the indexes of the entries that were
+    /// new in the last insertion with `context`.
+    fn list_new_rows<'a>(&self, _context: &'a Self::Context) -> &'a [u32] {
+        &[]
+    }
     /// Does part of the work of [`Self::close_level`]. Returns false if garbage should be collected
     /// before the rest.
     fn prepare_level(&self, _: &mut Self::Context, _: &mut Self::Table) -> RoundResult<bool> {

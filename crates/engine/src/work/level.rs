@@ -5,6 +5,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use parking_lot::Mutex;
 
+use super::frontier::{Frontier, TaskQueues};
 use super::ranking::LevelNumbers;
 use super::round::Round;
 use super::router::Destinations;
@@ -21,6 +22,7 @@ use crate::space::{Form, StateSpace, Visit};
 use crate::store::OwnedShard;
 use crate::store::history::ChunkSlice;
 use crate::store::inbox::Channel;
+use crate::store::memory::{MemoryAccount, Pressure};
 use crate::store::sender_log::Replay;
 
 /// A search on a single shard ends its round after about this many entries, so that it reports
@@ -234,7 +236,16 @@ pub fn explore_level<S: StateSpace>(
     if sends_every_successor && shards.map.get_sole_owner().is_none() {
         destinations.log.open_level(&shards.map, shards.member);
     }
-    let result = expand_chunks(round, chunks, step, numbers, queue);
+    let frontiers = take_frontiers(round, level, inserted.entry_count);
+    let uses_frontiers = destinations.space.uses_frontiers()
+        && destinations.table.is_all_local
+        && shards.owned.len() > 1
+        && !step.is_replay
+        && destinations.budget.get_pressure() == Pressure::None;
+    let result = match uses_frontiers {
+        true => expand_frontiers(round, frontiers, chunks, step),
+        false => expand_chunks(round, chunks, step, numbers, queue),
+    };
     let stolen_chunks = queue.take_stolen_chunks();
     for chunk in stolen_chunks.iter().flatten() {
         destinations.log.append_batch(shards.member as usize, chunk);
@@ -242,6 +253,60 @@ pub fn explore_level<S: StateSpace>(
     (destinations.log).close_level(level, result.is_ok() && stolen_chunks.is_some());
     expanded += result?;
     Ok(create_report(round, inserted, expanded))
+}
+
+/// Removes the frontier of each thread. Returns them if they hold all `entry_count` entries of `level`.
+fn take_frontiers<S: StateSpace>(
+    round: &mut Round<S>,
+    level: u32,
+    entry_count: u64,
+) -> Option<Vec<Option<Frontier>>> {
+    let mut frontiers = Vec::from_iter((0..round.threads.get_thread_count()).map(|_| None));
+    for state in round.threads.iterate_states() {
+        frontiers[state.index] = state.frontier.take().filter(|it| it.level == level);
+    }
+    let tasks = frontiers.iter().flatten().flat_map(|it| &it.tasks);
+    (tasks.map(|task| task.range.len() as u64).sum::<u64>() == entry_count).then_some(frontiers)
+}
+
+/// Expands `frontiers`, or else `chunks`, and records the next frontiers. Returns the tally of the level.
+fn expand_frontiers<S: StateSpace>(
+    round: &mut Round<S>,
+    mut frontiers: Option<Vec<Option<Frontier>>>,
+    chunks: Vec<ChunkSlice>,
+    step: LevelStep,
+) -> RoundResult<Tally> {
+    let (destinations, space) = (round.destinations, round.destinations.space);
+    let mut lists = vec![Vec::new(); round.threads.get_thread_count()];
+    match &mut frontiers {
+        None => lists[0] = round.split_chunks(chunks),
+        Some(frontiers) => {
+            for (list, frontier) in lists.iter_mut().zip(frontiers) {
+                list.extend(frontier.iter_mut().flat_map(|it| it.tasks.drain(..)));
+            }
+        }
+    }
+    let (queues, shards) = (TaskQueues::new(lists.into_iter()), destinations.shards);
+    let has_started = Vec::from_iter((0..round.threads.get_thread_count()).map(|_| AtomicBool::new(false)));
+    let result = (round.threads).run_until_idle(usize::MAX, destinations, |state| {
+        let (task, mut entries) = (queues.pop_task(state.index)?, Vec::new());
+        if !has_started[state.index].swap(true, Relaxed) {
+            let memory = MemoryAccount::new(&shards.storage.budget);
+            state.router.frontier = Some(Frontier::new(step.level + 1, shards.owned.len(), memory));
+        }
+        let mut expand_task = || {
+            if (state.router.frontier.as_ref()).is_some_and(Frontier::is_run_full) {
+                (state.router).flush_all_buffers(&mut state.context, destinations)?;
+            }
+            task.read_entries(space, &mut state.context, &mut entries)?;
+            expand_entries(state, &entries, step, destinations)
+        };
+        Some(expand_task())
+    });
+    for state in round.threads.iterate_states() {
+        state.frontier = state.router.frontier.take().filter(|_| result.is_ok());
+    }
+    result
 }
 
 /// Expands `chunks`, except those that thieves take from `queue` meanwhile. Returns their tally.

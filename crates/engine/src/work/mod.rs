@@ -3,6 +3,7 @@
 
 mod audit;
 pub mod executor;
+mod frontier;
 mod level;
 mod level_sample;
 mod liveness;

@@ -6,6 +6,7 @@
 use fleetcheck_flat::specialize_constant;
 use fleetcheck_model::MemoryTracker;
 
+use super::frontier::Frontier;
 use super::owned_shards::OwnedShards;
 use super::wire;
 use crate::error::{RoundResult, ensure};
@@ -35,7 +36,7 @@ pub struct RoutingTable<'a> {
     buffer_indexes: Vec<u32>,
     owned_count: usize,
     member_count: usize,
-    is_all_local: bool,
+    pub is_all_local: bool,
     is_skewed: bool,
 }
 
@@ -116,6 +117,8 @@ pub struct Router {
     /// The messages for local shards that are not entries yet, and the buffer of each.
     local_messages: Vec<u64>,
     local_indexes: Vec<u32>,
+    /// Present only while a level is expanded into local shards.
+    pub frontier: Option<Frontier>,
     /// The messages that were sent to other members.
     pub remote_count: u64,
     pub sent: Traffic,
@@ -189,6 +192,9 @@ impl Router {
         let mut indexes = std::mem::take(&mut self.indexes);
         indexes.clear();
         indexes.extend(hashes.iter().map(|&hash| table.find_buffer(hash) as u32));
+        if let Some(frontier) = &mut self.frontier {
+            frontier.record_successors(&indexes);
+        }
         match self.form {
             Form::Entries => self.append_rows(&indexes, rows),
             Form::Messages => {
@@ -336,6 +342,9 @@ impl Router {
         }
         self.full_indexes.clear();
         self.channel = None;
+        if let Some(frontier) = &mut self.frontier {
+            frontier.finish_run(destinations.space, context);
+        }
         Ok(())
     }
 
@@ -368,9 +377,17 @@ impl Router {
                     return Ok(false);
                 }
             }
-            match states.filter(|states| states.is_loaded()) {
+            let states = states.filter(|states| states.is_loaded());
+            let is_inserted = states.is_some();
+            match states {
                 Some(mut states) => states.insert_entries(context, rows)?,
                 None => (shard.inbox.lock()).push_buffer(space, context, channel, rows)?,
+            }
+            match &mut self.frontier {
+                Some(frontier) if is_inserted && destinations.budget.get_pressure() == Pressure::None => {
+                    frontier.record_insertion(index, rows, space.list_new_rows(context));
+                }
+                frontier => *frontier = None,
             }
         } else if index < table.owned_count + table.member_count {
             let member = index - table.owned_count;

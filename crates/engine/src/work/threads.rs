@@ -7,6 +7,7 @@ use parking_lot::Mutex;
 use rayon::slice::ParallelSliceMut;
 use rayon::{Scope, ThreadPool, ThreadPoolBuilder};
 
+use super::frontier::Frontier;
 use super::pacer::Pacer;
 use super::router::{Destinations, Router};
 use super::sampler::Sampler;
@@ -26,8 +27,11 @@ const MIN_WORK_PER_THREAD: Duration = Duration::from_micros(200);
 /// their own.
 #[repr(align(128))]
 pub struct ThreadState<S: StateSpace> {
+    pub index: usize,
     pub context: S::Context,
     pub router: Router,
+    /// What the router has recorded in the last level.
+    pub frontier: Option<Frontier>,
     pub pacer: Pacer,
     pub sampler: Sampler,
     pub findings: Findings,
@@ -36,12 +40,14 @@ pub struct ThreadState<S: StateSpace> {
 }
 
 impl<S: StateSpace> ThreadState<S> {
-    fn new(space: &S, is_first: bool) -> Self {
+    fn new(space: &S, index: usize) -> Self {
         Self {
+            index,
             context: space.create_context(),
             router: Router::default(),
+            frontier: None,
             pacer: Pacer::new(),
-            sampler: Sampler::new(is_first),
+            sampler: Sampler::new(index == 0),
             costs: Costs::default(),
             task_count: 0,
             findings: Findings::new(space.get_compiled().get_description()),
@@ -85,7 +91,7 @@ impl<S: StateSpace> Threads<S> {
 
     /// Returns the state of the calling thread.
     pub fn get_first_state(&mut self, space: &S) -> &mut ThreadState<S> {
-        (self.states[0].get_mut()).get_or_insert_with(|| ThreadState::new(space, true))
+        (self.states[0].get_mut()).get_or_insert_with(|| ThreadState::new(space, 0))
     }
 
     /// Sorts `values`, on the other threads if they have started.
@@ -132,10 +138,10 @@ impl<S: StateSpace> Threads<S> {
                 results: Mutex::default(),
             };
             match (execution.states, &self.pool) {
-                ([first, _, ..], Some(pool)) => {
-                    pool.in_place_scope(|scope| execution.run_thread(first, Some(scope)));
+                ([_, _, ..], Some(pool)) => {
+                    pool.in_place_scope(|scope| execution.run_thread(0, Some(scope)));
                 }
-                (states, _) => (states.iter()).for_each(|state| execution.run_thread(state, None)),
+                (states, _) => (0..states.len()).for_each(|index| execution.run_thread(index, None)),
             }
             let (is_paused, mut results) = (
                 execution.is_stopping.into_inner(),
@@ -178,14 +184,14 @@ where
 {
     fn run_thread<'scope>(
         &'scope self,
-        slot: &Mutex<Option<ThreadState<S>>>,
+        index: usize,
         scope: Option<&Scope<'scope>>,
     ) {
         let (start, space) = (Instant::now(), self.destinations.space);
         let collects_often = (space.get_compiled().problem.hooks).contains(Hook::CollectGarbage);
-        let (is_first, mut slot) = (std::ptr::eq(slot, &self.states[0]), slot.lock());
+        let mut slot = self.states[index].lock();
         let result = catch_panic(|| {
-            let state = slot.get_or_insert_with(|| ThreadState::new(space, is_first));
+            let state = slot.get_or_insert_with(|| ThreadState::new(space, index));
             state.router.reset();
             let mut merged = R::default();
             while !self.is_stopping.load(Relaxed) {
@@ -197,7 +203,9 @@ where
                 };
                 merged.merge(result?);
                 state.task_count += 1;
-                if collects_often && state.task_count % 61 == 0 || space.should_collect_garbage() {
+                if collects_often && state.task_count.is_multiple_of(61)
+                    || space.should_collect_garbage()
+                {
                     self.is_stopping.store(true, Relaxed);
                 }
             }
@@ -220,7 +228,7 @@ where
         let increment = |count| (count < limit).then_some(count + 1);
         let claim_index = || (self.started_count.try_update(Relaxed, Relaxed, increment)).ok();
         for index in std::iter::from_fn(claim_index) {
-            scope.spawn(move |scope| self.run_thread(&self.states[index], Some(scope)));
+            scope.spawn(move |scope| self.run_thread(index, Some(scope)));
         }
     }
 }

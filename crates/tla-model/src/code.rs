@@ -102,6 +102,7 @@ pub struct Update {
 
 /// A recursive operator. Its parameters are its first registers, and are passed by value unless
 /// their evaluation fails.
+#[derive(Clone)]
 pub struct Function {
     pub registers: Range<Register>,
     pub body: Code,
@@ -110,7 +111,7 @@ pub struct Function {
 }
 
 /// What all compiled expressions of a specification share.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Routines {
     pub functions: Vec<Function>,
     pub register_count: usize,

@@ -228,6 +228,7 @@ impl TlaExpander {
         self.machine.get_or_insert_with(|| {
             let mut machine = Machine::clone(&self.template);
             machine.runner.evaluator.stop = self.stop.clone();
+            machine.runner.evaluator.unshare_references();
             machine
         })
     }

@@ -112,6 +112,12 @@ impl Evaluator {
         self.reader.get_store()
     }
 
+    /// Copies the shared data whose reference counts evaluation changes, so that threads do not contend for them.
+    pub fn unshare_references(&mut self) {
+        Arc::make_mut(&mut self.routines);
+        Arc::make_mut(&mut self.reader.inputs.codec.layout);
+    }
+
     /// Estimates the memory of the caches.
     pub fn count_bytes(&self) -> usize {
         let codec = &self.reader.inputs.codec;

@@ -74,6 +74,7 @@ impl BitWriter {
     }
 }
 
+#[derive(Clone)]
 pub struct BitReader<'a> {
     bytes: &'a [u8],
     bit_index: usize,

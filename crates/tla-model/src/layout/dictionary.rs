@@ -16,7 +16,7 @@ use crate::value::{Store, Value};
 #[derive(Clone)]
 pub struct Dictionary {
     pub size: u32,
-    pub(super) format: usize,
+    pub format: usize,
     values: Vec<Value>,
     /// The greatest handle in `values`. A value that the store has just created has a greater one.
     max_value: Option<Value>,

@@ -61,10 +61,28 @@ pub struct Escape {
     hash: u64,
 }
 
+impl Escape {
+    /// In place of the code of an encoding that was not found.
+    pub const NO_CODE: u32 = u32::MAX;
+
+    #[inline(always)]
+    pub fn get_encoding<'a>(&self, states: &'a [u64]) -> &'a [u8] {
+        &bytemuck::cast_slice(states)[self.start as usize..self.end as usize]
+    }
+}
+
 impl Codec {
-    /// Overwrites `escapes` with those of `states`. Each has `length` words, and may end after
-    /// its key. Each pass prefetches what the next one reads.
+    /// Overwrites `escapes` with those of `states`. Each has `length` words, and may end after its key.
     pub fn decode_escapes(&mut self, states: &[u64], length: usize, escapes: &mut Vec<Escape>) {
+        self.find_escapes(states, length, escapes);
+        for escape in escapes.iter_mut().filter(|it| it.code == Escape::NO_CODE) {
+            let (formats, encoding) = (&self.layout.formats, escape.get_encoding(states));
+            escape.code = self.dictionaries[escape.dictionary as usize].intern_bytes(formats, &mut self.store, encoding);
+        }
+    }
+
+    /// Like `decode_escapes`, but adds no code, and may miss one. Each pass prefetches what the next one reads.
+    pub fn find_escapes(&self, states: &[u64], length: usize, escapes: &mut Vec<Escape>) {
         escapes.clear();
         let (layout, bytes) = (&*self.layout, bytemuck::cast_slice::<_, u8>(states));
         let is_present =
@@ -98,10 +116,9 @@ impl Codec {
             escape.code = self.dictionaries[escape.dictionary as usize].guess_code(escape.hash);
         }
         for escape in escapes {
-            let dictionary = &mut self.dictionaries[escape.dictionary as usize];
-            let encoding = &bytes[escape.start as usize..escape.end as usize];
-            if !dictionary.has_encoding(escape.code, encoding) {
-                escape.code = dictionary.intern_bytes(&layout.formats, &mut self.store, encoding);
+            let dictionary = &self.dictionaries[escape.dictionary as usize];
+            if !dictionary.has_encoding(escape.code, escape.get_encoding(states)) {
+                escape.code = Escape::NO_CODE;
             }
         }
     }

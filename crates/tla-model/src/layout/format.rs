@@ -235,7 +235,21 @@ impl Formats {
         }
     }
 
-    fn read_value(&self, store: &mut Store, format: usize, reader: &mut BitReader) -> Value {
+    /// If the next value is written as a set or a sequence of items, reads up to those. Returns its kind,
+    /// their format and their number.
+    #[inline]
+    pub fn read_header(&self, format: usize, reader: &mut BitReader) -> Option<(Kind, usize, u64)> {
+        let mut next = reader.clone();
+        let header = match self.formats[format][next.read_unary()] {
+            Case::Set(format) => (Kind::Set, format, next.read_gamma()),
+            Case::Sequence(format) => (Kind::Function, format, next.read_gamma()),
+            _ => return None,
+        };
+        *reader = next;
+        Some(header)
+    }
+
+    pub fn read_value(&self, store: &mut Store, format: usize, reader: &mut BitReader) -> Value {
         let start = store.stack.len();
         let push_items = |store: &mut Store, format, count, reader: &mut BitReader| {
             for _ in 0..count {

@@ -31,6 +31,8 @@ pub use ownership::{KeyBits, StepSample};
 pub use packed_rows::{pack_rows, unpack_rows};
 pub use partition::propose_codec;
 pub use portable::{read_rows, write_rows};
+#[cfg(feature = "planted-faults")]
+pub use processor::ALLOWS_AVX512;
 pub use processor::{prefetch_element, run_vectorized};
 pub use rows::Rows;
 pub use sample::StateSample;

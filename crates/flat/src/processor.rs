@@ -25,7 +25,11 @@ pub fn run_vectorized<T>(body: impl FnOnce() -> T) -> T {
         fn run_with_avx512<T>(body: impl FnOnce() -> T) -> T {
             body()
         }
-        if *HAS_AVX512 {
+        let is_allowed = cfg_select! {
+            feature = "planted-faults" => ALLOWS_AVX512.get(),
+            _ => true,
+        };
+        if is_allowed && *HAS_AVX512 {
             // SAFETY: The processor has every feature that the function enables.
             return unsafe { run_with_avx512(body) };
         }
@@ -42,3 +46,9 @@ static HAS_AVX512: std::sync::LazyLock<bool> = std::sync::LazyLock::new(|| {
         && is_x86_feature_detected!("bmi1")
         && is_x86_feature_detected!("bmi2")
 });
+
+#[cfg(feature = "planted-faults")]
+thread_local! {
+    /// A test clears it to run the portable copy of [`run_vectorized`] on its thread.
+    pub static ALLOWS_AVX512: std::cell::Cell<bool> = const { std::cell::Cell::new(true) };
+}

@@ -287,7 +287,8 @@ fn expand_frontiers<S: StateSpace>(
         }
     }
     let (queues, shards) = (TaskQueues::new(lists.into_iter()), destinations.shards);
-    let has_started = Vec::from_iter((0..round.threads.get_thread_count()).map(|_| AtomicBool::new(false)));
+    let has_started =
+        Vec::from_iter((0..round.threads.get_thread_count()).map(|_| AtomicBool::new(false)));
     let result = (round.threads).run_until_idle(usize::MAX, destinations, |state| {
         let (task, mut entries) = (queues.pop_task(state.index)?, Vec::new());
         if !has_started[state.index].swap(true, Relaxed) {

@@ -384,7 +384,9 @@ impl Router {
                 None => (shard.inbox.lock()).push_buffer(space, context, channel, rows)?,
             }
             match &mut self.frontier {
-                Some(frontier) if is_inserted && destinations.budget.get_pressure() == Pressure::None => {
+                Some(frontier)
+                    if is_inserted && destinations.budget.get_pressure() == Pressure::None =>
+                {
                     frontier.record_insertion(index, rows, space.list_new_rows(context));
                 }
                 frontier => *frontier = None,

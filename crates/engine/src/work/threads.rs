@@ -141,7 +141,9 @@ impl<S: StateSpace> Threads<S> {
                 ([_, _, ..], Some(pool)) => {
                     pool.in_place_scope(|scope| execution.run_thread(0, Some(scope)));
                 }
-                (states, _) => (0..states.len()).for_each(|index| execution.run_thread(index, None)),
+                (states, _) => {
+                    (0..states.len()).for_each(|index| execution.run_thread(index, None))
+                }
             }
             let (is_paused, mut results) = (
                 execution.is_stopping.into_inner(),
@@ -182,11 +184,7 @@ where
     R: Merge,
     F: Fn(&mut ThreadState<S>) -> Option<RoundResult<R>> + Sync,
 {
-    fn run_thread<'scope>(
-        &'scope self,
-        index: usize,
-        scope: Option<&Scope<'scope>>,
-    ) {
+    fn run_thread<'scope>(&'scope self, index: usize, scope: Option<&Scope<'scope>>) {
         let (start, space) = (Instant::now(), self.destinations.space);
         let collects_often = (space.get_compiled().problem.hooks).contains(Hook::CollectGarbage);
         let mut slot = self.states[index].lock();

@@ -77,7 +77,11 @@ impl Codec {
         self.find_escapes(states, length, escapes);
         for escape in escapes.iter_mut().filter(|it| it.code == Escape::NO_CODE) {
             let (formats, encoding) = (&self.layout.formats, escape.get_encoding(states));
-            escape.code = self.dictionaries[escape.dictionary as usize].intern_bytes(formats, &mut self.store, encoding);
+            escape.code = self.dictionaries[escape.dictionary as usize].intern_bytes(
+                formats,
+                &mut self.store,
+                encoding,
+            );
         }
     }
 

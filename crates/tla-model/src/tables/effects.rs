@@ -158,7 +158,10 @@ impl TableContext<'_> {
         };
         let indexes = indexes[..count].iter().map(|&index| index as usize);
         let first_keys = indexes.clone().filter_map(|index| {
-            let update = effects.get_updates(firings[index].item, stride).ok()?.first()?;
+            let update = effects
+                .get_updates(firings[index].item, stride)
+                .ok()?
+                .first()?;
             Some(create_key(update, &rows[index * stride..][..stride]))
         });
         first_keys.clone().for_each(|key| cache.prefetch_entry(key));

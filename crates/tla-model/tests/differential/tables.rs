@@ -145,6 +145,14 @@ const MIXED: &str = "INIT Init NEXT MixedNext";
 const FAIR: &str = "SPECIFICATION FairSpec PROPERTY Drains CONSTRAINT Bound";
 
 #[test]
+fn tables_agree_with_evaluation_without_avx512() {
+    fleetcheck_flat::ALLOWS_AVX512.set(false);
+    tables_agree_with_evaluation_on_message_sets();
+    crate::compare_random_specifications(0..90);
+    fleetcheck_flat::ALLOWS_AVX512.set(true);
+}
+
+#[test]
 fn tables_agree_with_evaluation_on_message_sets() {
     let reduced = format!("{BOUNDED} SYMMETRY Symmetry VIEW View ACTION_CONSTRAINT StepBound");
     for config in [BOUNDED, MIXED, FAIR, &reduced] {

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use fleetcheck_tla::{Binder, Builtin, DefinitionId};
 
-use crate::evaluator::Evaluator;
+use crate::evaluator::{AccessPath, Evaluator};
 use crate::fault::Fallible;
 use crate::value::Value;
 
@@ -19,6 +19,7 @@ pub struct Node {
     /// Evaluates the node lazily.
     pub handler: Handler,
     pub kind: NodeKind,
+    pub access_path: Option<AccessPath>,
     pub facts: Facts,
     /// A set that membership tests do not enumerate.
     pub is_symbolic: bool,
@@ -59,6 +60,8 @@ impl Facts {
     }
 }
 
+/// An explicit tag is faster to test than a niche.
+#[repr(u8)]
 pub enum NodeKind {
     Constant(Value),
     Local(Register),

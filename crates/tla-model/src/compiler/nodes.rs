@@ -5,7 +5,7 @@ use std::sync::Arc;
 use fleetcheck_tla::{Binder, Builtin};
 
 use crate::code::{Code, Facts, Node, NodeKind, Register, Routines};
-use crate::evaluator::select_handler;
+use crate::evaluator::{AccessPath, select_handler};
 use crate::value::Value;
 
 pub fn list_operands(kind: &NodeKind) -> Vec<&Code> {
@@ -151,6 +151,7 @@ fn derive_facts(kind: &NodeKind) -> Facts {
 pub fn create_node(kind: NodeKind) -> Code {
     Arc::new(Node {
         handler: select_handler(&kind),
+        access_path: AccessPath::from_kind(&kind),
         facts: derive_facts(&kind),
         is_symbolic: is_symbolic(&kind),
         is_pointwise: is_pointwise(&kind),
@@ -180,6 +181,7 @@ pub fn finish_node(
     }
     let node = Arc::new(Node {
         handler: select_handler(&kind),
+        access_path: AccessPath::from_kind(&kind),
         is_symbolic: is_symbolic(&kind),
         is_pointwise: is_pointwise(&kind),
         kind,

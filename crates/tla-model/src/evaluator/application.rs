@@ -39,7 +39,7 @@ pub(super) fn apply_function(
 }
 
 #[inline(always)]
-fn read_item(evaluator: &mut Evaluator, function: Value, key: Value) -> Fallible<Value> {
+pub(super) fn read_item(evaluator: &mut Evaluator, function: Value, key: Value) -> Fallible<Value> {
     match function.is_lazy() {
         true => projection::read_item(&mut evaluator.reader, function, key),
         false => evaluator.get_store().apply_function(function, key),

@@ -4,7 +4,7 @@ use fleetcheck_tla::Builtin;
 
 use super::application::apply_function;
 use super::summaries::{is_summary, read_summary};
-use super::{Evaluator, binders, builtins, calls};
+use super::{AccessPath, Evaluator, binders, builtins, calls};
 use crate::code::{Handler, Node, NodeKind, Update};
 use crate::fault::{Fallible, Fault, grow_stack, require};
 use crate::lazy::{projection, test_equality};
@@ -58,9 +58,11 @@ pub fn select_handler(kind: &NodeKind) -> Handler {
                 .expect("the node has an inner node");
             evaluator.evaluate_lazily(body)
         },
-        Builtin(fleetcheck_tla::Builtin::Apply, _) => {
-            create_handler!(evaluator, Builtin(_, operands) => apply_function(evaluator, &operands[0], &operands[1]))
-        }
+        _ if AccessPath::from_kind(kind).is_some() => |evaluator, node| {
+            let result = (node.access_path.as_ref()).and_then(|path| path.evaluate(evaluator));
+            result.unwrap_or_else(|| evaluate_application(evaluator, node))
+        },
+        Builtin(fleetcheck_tla::Builtin::Apply, _) => evaluate_application,
         Builtin(builtin, _) => select_common_handler(*builtin),
         HigherOrder(..) => {
             create_handler!(evaluator, HigherOrder(builtin, registers, body, operands) => {
@@ -108,6 +110,14 @@ pub fn select_handler(kind: &NodeKind) -> Handler {
             create_handler!(evaluator, Changed(variables) => test_change(evaluator, variables).map(Value::from_boolean))
         }
     }
+}
+
+#[inline(never)]
+fn evaluate_application(evaluator: &mut Evaluator, node: &Node) -> Fallible<Value> {
+    let NodeKind::Builtin(_, operands) = &node.kind else {
+        unreachable!("the node is an application");
+    };
+    apply_function(evaluator, &operands[0], &operands[1])
 }
 
 fn select_common_handler(builtin: Builtin) -> Handler {

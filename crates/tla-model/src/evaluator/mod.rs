@@ -10,6 +10,7 @@ mod filters;
 mod guards;
 mod handlers;
 mod membership;
+mod paths;
 pub mod predicates;
 mod set_operators;
 mod summaries;
@@ -17,6 +18,7 @@ mod text;
 mod validation;
 
 pub use handlers::select_handler;
+pub use paths::AccessPath;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -49,6 +51,7 @@ pub struct Evaluator {
     pub cell_limit: usize,
     pub asymmetries: Asymmetries,
     next_poll: u64,
+    next_growth_check: u64,
     routines: Arc<Routines>,
     /// The stamp tells whether the value of a deferred expression is valid.
     registers: Vec<(Value, Stamp)>,
@@ -91,6 +94,7 @@ impl Evaluator {
             cell_limit: usize::MAX,
             asymmetries: Asymmetries::default(),
             next_poll: 0,
+            next_growth_check: 0,
             registers: vec![(Value::NONE, Stamp::default()); routines.register_count],
             trail: Vec::new(),
             cells: vec![None; routines.cell_count],
@@ -272,7 +276,9 @@ impl Evaluator {
             }
             _ => {
                 self.step_count += 1;
-                if self.step_count.is_multiple_of(GROWTH_INTERVAL) {
+                if self.step_count >= self.next_growth_check {
+                    std::hint::cold_path();
+                    self.next_growth_check = self.step_count + GROWTH_INTERVAL;
                     self.reader.get_store().grow_large_table(&self.stop);
                 }
                 self.check_stop_flag()?;

@@ -5,6 +5,8 @@ pub const DEFAULT_MISS_WINDOW: u64 = 1 << 13;
 const TYPICAL_STEP_COUNT: u64 = 256;
 /// With fewer runs per miss, a tree restarts with projections.
 const PROJECTION_THRESHOLD: u64 = 8;
+/// So does one that is below a stricter threshold after a part of a window: the divisor, and that threshold.
+const EARLY_THRESHOLDS: [(u64, u64); 2] = [(16, 2), (4, 4)];
 /// Every tree misses often at first, so in these windows it may cost three times as much.
 const WARMUP_WINDOW_COUNT: u64 = 4;
 /// One in this many misses gets the other treatment, which measures its cost.
@@ -70,6 +72,15 @@ impl TreePolicy {
         cost.evaluation_count += 1;
         cost.step_count += step_count;
         let miss_count = self.count_misses();
+        let can_restart = self.may_project && !self.is_projecting;
+        let is_below = |&(divisor, threshold): &(u64, u64)| {
+            miss_count == self.miss_window / divisor && self.run_count < miss_count * threshold
+        };
+        if can_restart && EARLY_THRESHOLDS.iter().any(is_below) {
+            *self = Self::new(self.miss_window, true);
+            self.is_projecting = true;
+            return true;
+        }
         let is_costly = self.recorded.step_count + self.direct.step_count
             >= self.miss_window * TYPICAL_STEP_COUNT;
         if miss_count < self.miss_window && !(is_costly && miss_count >= PROBE_INTERVAL) {
@@ -88,9 +99,7 @@ impl TreePolicy {
         };
         self.is_thrashing = recorded.compute_mean() * miss_count as f64
             > direct.compute_mean() * run_count as f64 * tolerance;
-        let is_restarted = self.may_project
-            && !self.is_projecting
-            && run_count < miss_count * PROJECTION_THRESHOLD;
+        let is_restarted = can_restart && run_count < miss_count * PROJECTION_THRESHOLD;
         self.is_projecting |= is_restarted;
         is_restarted
     }

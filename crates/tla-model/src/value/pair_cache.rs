@@ -1,4 +1,4 @@
-//! Remembers some pairs of values that have passed a check.
+//! Remembers some pairs of values with a small result for each.
 
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
@@ -29,6 +29,26 @@ impl Clone for PairCache {
 }
 
 impl PairCache {
+    /// Returns the result of `compute`, which is below 8, for two entries of a store.
+    #[inline(always)]
+    pub fn get_result(&self, left: Value, right: Value, compute: impl FnOnce() -> u8) -> u8 {
+        let key = create_key(left, right);
+        let cell = self.get_cell(key);
+        match cell.load(Relaxed) ^ key << 3 {
+            result @ ..8 => result as u8,
+            _ => {
+                let result = compute();
+                cell.store(key << 3 | u64::from(result), Relaxed);
+                result
+            }
+        }
+    }
+
+    #[inline(always)]
+    fn get_cell(&self, key: u64) -> &AtomicU64 {
+        &self.0[(key.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> (64 - INDEX_WIDTH)) as usize]
+    }
+
     /// Runs `check`, unless it is known to succeed for the pair.
     #[inline(always)]
     pub fn check_pair(
@@ -38,8 +58,7 @@ impl PairCache {
         check: impl FnOnce() -> Fallible<()>,
     ) -> Fallible<()> {
         let key = create_key(left, right);
-        let cell =
-            &self.0[(key.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> (64 - INDEX_WIDTH)) as usize];
+        let cell = self.get_cell(key);
         if cell.load(Relaxed) != key {
             check()?;
             cell.store(key, Relaxed);

@@ -17,6 +17,8 @@ const MAX_INLINE_ENTRY_COUNT: usize = 1 << 10;
 /// A table with more entries is cut: its paths end once they have read this many bits.
 const MAX_UNCUT_ENTRY_COUNT: usize = 1 << 15;
 const CUT_WIDTH: u32 = 8;
+/// A wider key would rarely stay folded, and its lookup costs more than several folded ones.
+const MAX_MERGED_WIDTH: u32 = 56;
 
 /// How much of its subtrees a table leaves to inner groups. Each step shortens its key, and costs lookups.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -129,7 +131,7 @@ impl Group {
 /// The mask of a group, and its expected entries.
 type Estimate = (Vec<u64>, usize);
 
-/// Gives each root of a direct group a new table. Merges each other group with one of the
+/// Gives each root of a direct or unfolded group a new table. Merges each other group with one of the
 /// `max_distance` before it, if their table is expected to have at most `max_entry_count` entries.
 pub fn regroup_roots(
     groups: Vec<Group>,
@@ -141,7 +143,7 @@ pub fn regroup_roots(
     for group in groups {
         let (mut mask, count) = (vec![0; word_count], group.table.count_entries());
         group.table.add_to_mask(&mut mask);
-        if group.is_direct {
+        if group.is_direct || group.roots.len() > 1 && !group.table.is_folded() {
             merged.extend(
                 group
                     .roots
@@ -167,12 +169,14 @@ pub fn regroup_roots(
                     true => count.max(*other_count),
                     false => (count * other_count).min(1 << width.min(31)),
                 };
-                (is_nested || estimate <= max_entry_count).then_some((
-                    estimate - estimate.min(*other_count),
-                    other,
-                    known,
-                    (union, estimate),
-                ))
+                (width <= MAX_MERGED_WIDTH && (is_nested || estimate <= max_entry_count)).then_some(
+                    (
+                        estimate - estimate.min(*other_count),
+                        other,
+                        known,
+                        (union, estimate),
+                    ),
+                )
             });
         match candidates.min_by_key(|candidate| candidate.0) {
             Some((_, other, known, union)) => {

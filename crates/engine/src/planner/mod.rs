@@ -240,6 +240,7 @@ impl MemberPlanner {
         };
         let free_bytes = self.budget.get_free_bytes();
         let is_deep = ledger.get_level_count() >= MAX_KEYED_DEPTH;
+        let is_full_width = self.compiled.problem.full_width || planning.shortage_count > 0;
         PlanRequest {
             purpose,
             seconds: planning.task.seconds,
@@ -254,9 +255,8 @@ impl MemberPlanner {
             thread_count: ((free_bytes / FREE_BYTES_PER_THREAD) as usize).clamp(1, thread_count),
             is_deep,
             key_thread_count: (!is_deep && !is_screening).then_some(key_thread_count),
-            prefix_thread_count: match self.compiled.problem.full_width
-                || planning.shortage_count > 0
-            {
+            is_full_width,
+            prefix_thread_count: match is_full_width {
                 true => total_thread_count,
                 false => thread_counts.max().unwrap_or(1),
             },

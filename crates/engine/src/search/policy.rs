@@ -391,9 +391,14 @@ fn schedule_planning(observation: &Observation) -> Option<Decision> {
         return None;
     }
     // A screening stops nobody, so it needs no allowance, and one unlucky screening decides nothing.
-    if is_flat && observation.fleet.total_thread_count > 1.0 {
-        let task = observation.create_task(observation.get_flat_budget());
-        return Some(Decision::Screen(task));
+    // On a single thread, the first one ends before more members join, which would abort a round.
+    let is_first_of_program = is_first && observation.learned_growth == 0.0;
+    if is_flat && (observation.fleet.total_thread_count > 1.0 || is_first_of_program) {
+        let seconds = match observation.fleet.total_thread_count > 1.0 {
+            true => observation.get_flat_budget(),
+            false => observation.get_first_budget(),
+        };
+        return Some(Decision::Screen(observation.create_task(seconds)));
     }
     let get_allowance = |remainder: f64| {
         FIRST_BUDGET_SECONDS + PLANNING_SHARE * (observation.run_seconds + remainder * age)

@@ -34,7 +34,7 @@ const MIN_SUBMODEL_COUNT: usize = 3;
 /// The bytes that a trial needs per unit of work.
 const BYTES_PER_WORK: u64 = 12;
 /// The core of a probe is the prefix for this many threads. It spreads the probe over the top layers.
-const PROBE_THREAD_COUNT: usize = 2;
+pub const PROBE_THREAD_COUNT: usize = 2;
 const MIN_PATH_COUNT: f64 = 2.0;
 /// A path may take this many times the work of another submodel.
 const PATH_WORK_FACTOR: f64 = 3.0;

@@ -132,7 +132,8 @@ fn the_space_follows_observed_progress() {
         ("one that has found all states", screen_plan(young, 1e8, Some(1e9)), AdoptPlan),
         ("a screening expects a key", screen_plan(threaded, 2e7, None), PLAN),
         ("unless a round found none", screen_plan(Observation { lacks_key: true, ..threaded }, 2e7, None), Continue),
-        ("the first round of a single thread", observe_flat(1.0, 0.02, 1e6), PLAN),
+        ("the first screening of a single thread", observe_flat(1.0, 0.02, 1e6), SCREEN),
+        ("a learned model skips it", Observation { learned_growth: 5.0, ..observe_flat(1.0, 0.02, 1e6) }, PLAN),
         ("a later round", planned, PLAN),
         ("no allowance is left", Observation { planning_seconds: 0.8, ..planned }, Continue),
         ("the last round is recent", Observation { planned_seconds: Some(5.0), ..planned }, Continue),
@@ -183,7 +184,7 @@ fn planning_takes_at_most_a_tenth_of_a_long_run() {
     for step in 1..100_000 {
         observation.current.seconds = f64::from(step) * 0.02;
         observation.run_seconds = observation.current.seconds + observation.planning_seconds;
-        if let Plan(task) = select_space(&observation) {
+        if let Plan(task) | Screen(task) = select_space(&observation) {
             observation.planning_seconds += task.seconds;
             observation.planned_seconds = Some(observation.current.seconds);
         }

@@ -130,6 +130,52 @@ rebuild and compare, and do not apply under `VIEW` or `SYMMETRY`. They were not 
 A recovery that never rolls back was neither built nor measured. Survivors could keep the level that they have closed, which would save one of the two
 repeated levels, but the ledger has not yet checked that level's traffic when a member is lost.
 
+## Fewer and smaller messages (set D)
+
+The network took a fifth of a member's processor time on the producer: 9% in the tunnel, 8% in TLS and the kernel, and 3% in LZ4. Sixteen machines each ran
+one case alone. At their mean rate the log takes 196 s and Neon `t3_l3` 113 s. Ten finished the producer in 188 to 299 s, and six were slower.
+The rows of each pair ran alternately on 64 workers, with default options.
+
+| Change | Log | Producer | Bytes per state: log; producer |
+|---|---|---|---|
+| Before | 11.1, 13.1, 13.9 | 15.7, 16.3, 18.8 | 23-31; 38-40 |
+| A successor that its batch already has is dropped | 10.9, 11.0, 13.6 | 11.8, 12.4, 14.2 | 18-22; 27-38 |
+| The same, ten minutes later | 12.2, 13.7, 16.9 | 14.0, 14.6, 17.1 | 19-30; 26-37 |
+| Rows of ids sorted and sent as differences; the estimates of stealing corrected | 11.8, 13.0, 13.9 | 12.6, 13.3, 14.9 | 12-21; 10-21 |
+
+The two changes of the last row were not timed separately. Sorting shrinks a row from 6-9 bytes to 2-4, before LZ4, and a batch of a few rows fivefold.
+
+The filter drops 20 to 35% of the producer's successors, and 10 to 15% of the log's. On one machine it gains nothing: the dropped ones would have hit the cache, and it
+costs 8 ns each. On the log, with 17 words a state, it took 10% of the profile. So it pauses unless its share is large enough for the width and the number of members.
+
+The first level after a move receives nothing, so its costs made stealing seem free. The victim's time without thieves was then estimated at three times the real one,
+which caused the next move: up to six in one run of the log. Costs now survive a move. With that, stealing pays from a gain of 35% instead of 60%.
+
+| Also tried | Result |
+|---|---|
+| Stealing always, against never | `producer-5`: 39.4 s and 39.3 s, although its large levels took 15% less. Large log: 47.6 s and 50.0 s. |
+| Dictionaries priced for a search of 8 times the size | The producer took 21 s instead of 12: members interned whole states |
+| Shares up to 1.4 times the mean, with the corrected estimates | Within the noise on four cases |
+| A load deviation of 0.05 | Large log: 55 and 62 s against 47 and 53, with twice the bytes |
+| Direct links instead of the grid | Producer 15.4 s, log 16.8 s, in single runs |
+| An ownership key between the 7 threads of one machine | Up to 10% less processor time, but mostly a longer run: 34 s against 28 on the producer |
+
+Speeds are not constant. Two members got a third of a share for a slow start, and later needed 0.7 and 0.9 s for a level that took the others 3 to 5 s.
+
+## The cost of a loss
+
+`producer-5` takes 37 to 39 s on 64 workers. Single runs, with the fault after 22 s:
+
+| Seconds | One worker paused | A third killed |
+|---|---|---|
+| From the last closed level to the new epoch, with the aborted level | 3.4 | 2.6 |
+| Rebuilding the lost ranges | 3.5 | 13.4 |
+| The last closed level again | 2.3 | 3.8 |
+| The whole run | 52 | 80 |
+
+A recovery without rollback could save at most the first row, without its timeout, and the third: about 8% of either run. In the second run the slowest member then took
+twice the mean in every level, partly because an epoch forgot the members' speeds. They are now kept.
+
 ## Two faults without a fault
 
 One of two runs of Neon `t4_l4` on 495 workers lost 50 of them to a lack of memory, right after a move of shards. The next level was ranked, and the stride of its

@@ -157,6 +157,8 @@ which caused the next move: up to six in one run of the log. Costs now survive a
 | Dictionaries priced for a search of 8 times the size | The producer took 21 s instead of 12: members interned whole states |
 | Shares up to 1.4 times the mean, with the corrected estimates | Within the noise on four cases |
 | A load deviation of 0.05 | Large log: 55 and 62 s against 47 and 53, with twice the bytes |
+| A deviation of 0.17 | Large log: 38 s against 51. The log and both producers were within the noise, and Neon 0.4 to 1.1 s slower. The default is now 0.15. |
+| The same, with equal shares | Large log: 53 s. Log: 12.4 and 14.2 s against 10.7. |
 | Direct links instead of the grid | Producer 15.4 s, log 16.8 s, in single runs |
 | An ownership key between the 7 threads of one machine | Up to 10% less processor time, but mostly a longer run: 34 s against 28 on the producer |
 

@@ -10,7 +10,7 @@ use crate::Rows;
 use crate::hash::hash_words;
 
 /// Bits are added until the predicted relative standard deviation of the members' loads is this.
-const MAX_LOAD_DEVIATION: f64 = 0.1;
+const MAX_LOAD_DEVIATION: f64 = 0.15;
 /// Bits are also added until no value of the key has more than this share of a member's load, or more than the
 /// count, which a sample has by chance. Among many members, the deviation hardly shows a single such value.
 const MAX_VALUE_SHARE: f64 = 0.35;

@@ -36,7 +36,7 @@ Two more defects were written after all tuning. With 20 seeds each, and TLC conf
 The last needs a race after two counters are both high.
 
 Those edits were not kept. `benches/defects.toml` has them rewritten from these descriptions, so their details differ, and nine more.
-Nine serve for tuning, and 13 are held out. The held-out ones ran once with 4 seeds before the [second tuning](#the-second-tuning), to see that
+Nine served for tuning, and 13 were held out. The held-out ones ran once with 4 seeds before the [second tuning](#the-second-tuning), to see that
 they can be found, and then only after it. [Performance](../docs/performance.md#simulation) has their results.
 
 ## Choosing a step
@@ -116,6 +116,46 @@ The tuning cost about a tenth of the steps a second: 407,000 and 422,000 against
 Ranking an action's instances once per walk then took the walker's own share of the time from 49% to 34% on the specification where it was greatest.
 The final code takes 407,000 to 438,000, and TLC 50,000 (traces times their mean length, over 60 s), both on a loaded machine.
 So the ratio is 8 to 9, and misses the target of 10. Most of the time goes to trying disabled rules one by one.
+
+## Mutating paths
+
+The saturated mark needs a crash to remain when a counter is high, and the delayed commit needs a message to wait. The delayed commit served in
+these trials, so it is now a tuning defect. Findings of 16 seeds within 3 s:
+
+| Change | Saturated mark | Aged records | Late resignation | Delayed commit |
+|---|---|---|---|---|
+| None | 3 | 15 | 11 | 1 |
+| Some actions wait for a random number of steps, and then fire first (three settings) | 0 to 2 | 15 to 16 | 12 to 13 | 0 to 4 |
+| Replay a path of the archive without a random step and the later ones of its rule | 13 | 16 | 15 | 2 |
+| The same, and a step that changes a counter is 16 times as likely to go | 16 | 16 | 15 | 2 |
+| Omit only that one step (chosen) | 16 | 16 | 15 | 4 |
+
+Waiting was the expected cure, but it must guess the action before the path is known. A replay costs the length of its path, so mutations get a
+third of the steps instead of a share of the walks. They slow the shallow version modulo 3, from a median of 0.5 to 0.9 s.
+
+Five new held-out defects were written before any result of these trials was known, and ran only afterwards. Four were found by every seed. No seed found the fifth, a version
+check modulo 5. It was removed because by inspection it is unreachable: only the 3 edits can change a version under one lease.
+
+All 16 held-out defects are found by 20 of 20 seeds within 10 s, and the delayed commit by 8. `check --deadline 20s` on 4 threads gives the walks 4 s. It
+misses the delayed commit and `late-release-wakes-nobody`, whose median is 2.7 s.
+
+## Disabled rules
+
+Trying disabled rules looked like half of the time. Thousands of steps per second of processor time, with the versions sharing one core:
+
+| Version | Nine benchmark specifications | Three commit specifications |
+|---|---|---|
+| Before | 569 | |
+| A rule stays disabled until a bit changes that its tree has read | 565; 569 after tuning | 0 to 26% more |
+| Before, in another run | 538 | |
+| Selecting the action without branches, and no continuation from a state without steps | 544 | Equal |
+
+The cache needs an order of the rules that does not depend on it, for which exponential variates were hashed from the step and the rule. That and
+the tracing of the reads cost what the cache saved, so it was removed, as was the selection without branches.
+
+The final code takes 741,000 steps a second with link-time optimization, in one run of 20 s per row with compilation. TLC takes 63,000 and 65,000 after its
+first 20 s, on one core and with its stuttering steps. The ratio is 11 to 12, and from 5 to 30 by row. A third of our steps are now replays, which select no rule.
+Before them, in runs of 5 s and without link-time optimization, the ratio was 9.6.
 
 ## Other walks
 

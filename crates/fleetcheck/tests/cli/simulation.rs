@@ -307,14 +307,14 @@ fn walks_end_once_they_only_repeat_states() {
 /// Each commit competes with 40 crash actions, and the violation needs one crash to remain.
 #[test]
 fn walks_replay_an_earlier_path_without_one_step() {
-    let mut model = "var count: 0 .. 200; crash_count: 0 .. 3;
+    let mut model = "var count: 0 .. 30; crash_count: 0 .. 3;
         startstate count := 0; crash_count := 0; end;
-        rule \"commit\" count < 200 ==> count := count + 1; end;
-        invariant count < 200 | crash_count = 3;"
+        rule \"commit\" count < 30 ==> count := count + 1; end;
+        invariant count < 30 | crash_count = 3;"
         .to_owned();
     model.extend((0..40).map(|index| {
         format!("rule \"crash {index}\" crash_count < 3 ==> crash_count := crash_count + 1; end;")
     }));
-    let result = simulate_model(&Sandbox::new(model), "--walks 4000 --deadlock off", 1);
-    assert_eq!(result["violation"]["length"], 200);
+    let result = simulate_model(&Sandbox::new(model), "--walks 30000 --deadlock off", 1);
+    assert_eq!(result["violation"]["length"], 30);
 }

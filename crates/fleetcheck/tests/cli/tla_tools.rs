@@ -175,3 +175,11 @@ fn a_property_of_steps_is_not_called_an_invariant() {
     let output = sandbox.run_command("simulate Bag.tla --walks 10", 3);
     assert_contains(&output.stdout, "property \"IsAlwaysTyped\": random walks");
 }
+
+#[test]
+fn failed_refinement_names_the_closest_abstract_step() {
+    let path = concat!(env!("CARGO_MANIFEST_DIR"), "/../../models/Outbox.tla");
+    let command = format!("check {path} --const FenceCommits=FALSE");
+    let output = Sandbox::new("").run_command(&command, 1);
+    assert_contains(&output.stdout, "in which `applied[u] = 0` is false");
+}

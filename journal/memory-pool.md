@@ -74,7 +74,8 @@ A narrow search whose table did not fit still ended as out of memory, and past i
 | Map the table from a file | Not built. Each new state would dirty a page. |
 | Empty the table, and index its part of the history on disk | Chosen. The index is written once, and a Bloom filter of 10 bits a state avoids 99% of the reads. |
 
-Emptying at a quarter of the memory still passed a limit of 128 MiB, so it is a sixth. The filters may take a third; beyond that
+A search of 40 million states still passed a limit of 128 MiB. Emptying at a sixth of the memory instead of a quarter did not cure that:
+the lookups had made the search slow enough to move to many shards, with all its levels in their inboxes. It now stays. The filters may take a third; beyond that
 the oldest are dropped, and each lookup reads a page per generation without one.
 
 ## Wide evaluations

@@ -110,7 +110,10 @@ fn select_width(observation: Observation) -> usize {
                 observation.search_micros / observation.level_count >= MIN_SHARED_LEVEL_MICROS / 2;
             let should_spill =
                 stored_bytes > 2 * capacity && observation.level_count <= MAX_SPILLED_LEVEL_COUNT;
-            usize::from(is_slow && is_divisible || should_spill)
+            // Lookups on disk make a search slow too, but its levels would not fit through the inboxes.
+            let can_move =
+                observation.level_count <= MAX_SPILLED_LEVEL_COUNT || stored_bytes < capacity / 2;
+            usize::from(is_slow && is_divisible && can_move || should_spill)
         }
         Storage::Flat if stored_bytes / used_count > capacity => wider,
         Storage::Flat

@@ -48,7 +48,7 @@ Timing now selects the layout, and the least state of a level depends on the lay
 
 The exponent of the digest is a sum over the atoms of a state, and the same in every layout up to a constant. So the least exponent is a shortest
 path in a diagram, and it selects the violating state and each predecessor, and the states of a lasso: 58 of 58 liveness violations have the same schedule in both spaces. States that a declared symmetry exchanges are still selected
-by their words. The flat space repeats such a search up to 2^26 states; beyond that, timing can select among the counterexamples.
+by their words. The flat space repeats such a search at any size. An earlier limit of 2^26 states let timing select among the counterexamples.
 
 ## Result
 

@@ -16,10 +16,6 @@ use crate::{
     Adjustments, Binding, Job, JobError, PropertyKind, RuleCoverage, RunResult, Verdict, Violation,
 };
 
-/// A larger search is not repeated only to make the choice among equally short counterexamples
-/// independent of timing.
-const MAX_REPEATED_STATE_COUNT: u128 = 1 << 26;
-
 impl Job {
     /// Creates the result of a finished search. Replays its counterexample with the interpreter.
     pub fn finish(&self, summary: Summary) -> Result<RunResult, JobError> {
@@ -88,7 +84,6 @@ impl Job {
         if self.model.get_source().has_symmetry()
             && self.compiled.is_for_sets
             && self.spec.options.tuning.space.is_none()
-            && summary.states.count <= MAX_REPEATED_STATE_COUNT
         {
             adjustments.needs_flat_space = true;
             return self.request_restart(adjustments, "the schedule needs a search state by state");

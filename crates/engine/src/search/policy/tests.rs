@@ -48,6 +48,14 @@ fn observe_sets(member_count: f64, seconds: f64, [earlier, current]: [f64; 2]) -
     }
 }
 
+#[test]
+fn slow_sets_are_kept_where_the_flat_space_has_too_little_memory() {
+    let mut observation = observe_sets(2.0, 1.0, [1e3, 2e3]);
+    assert_eq!(select_space(&observation), ReturnToFlat);
+    observation.fleet.total_memory_limit = 50e6;
+    assert_ne!(select_space(&observation), ReturnToFlat);
+}
+
 fn propose_plan(observation: Observation, probe_rate: f64, trial_rate: f64) -> Observation {
     let promise = Promise {
         probe_rate,

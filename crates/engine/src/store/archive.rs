@@ -21,6 +21,8 @@ const FILTER_BITS_PER_ENTRY: usize = 10;
 const MEAN_PAGE_LENGTH: usize = 256;
 /// A page is allocated with this many slots, which it rarely exceeds.
 const PAGE_CAPACITY: usize = MEAN_PAGE_LENGTH / 4 * 5;
+/// The first generations had more memory than is left at the end.
+const RANGES_PER_GENERATION: usize = 8;
 
 /// The low bits of a state's hash, and the index of its chunk.
 type PageSlot = [u32; 2];
@@ -61,8 +63,13 @@ impl Archive {
         self.generations.last().map_or(0, |it| it.chunks.end)
     }
 
+    /// Divides the chunks into ranges whose visited sets fit beside the filters.
     pub fn list_chunk_ranges(&self) -> Vec<Range<usize>> {
-        Vec::from_iter(self.generations.iter().map(|it| it.chunks.clone()))
+        let divide_chunks = |Generation { chunks, .. }: &Generation| {
+            let (length, end) = (chunks.len().div_ceil(RANGES_PER_GENERATION), chunks.end);
+            (chunks.clone().step_by(length)).map(move |start| start..end.min(start + length))
+        };
+        self.generations.iter().flat_map(divide_chunks).collect()
     }
 
     pub fn get_byte_count(&self) -> usize {

@@ -99,7 +99,7 @@ impl<S: StateSpace> Shard<S> {
         Ok(table)
     }
 
-    /// Scans the visited set, and that of each generation of the archive.
+    /// Scans the visited set, and rebuilt ones for the states of the archive.
     pub fn audit_states(&mut self, context: &mut S::Context) -> RoundResult<AuditReport> {
         let table = self.take_table(context)?;
         let mut audit = self.space.audit_table(context, self.table.insert(table))?;

@@ -18,6 +18,11 @@ const MAX_WALK_LENGTH: usize = 160;
 const MAX_SAMPLE_BYTES: usize = 6 << 20;
 /// The work for one successor besides evaluation, in evaluated nodes.
 const SUCCESSOR_STEP_COUNT: u64 = 16;
+/// Until one fails, invariants are tested only in this many first states, up to this depth, and once
+/// in each interval.
+const MIN_TESTED_STATE_COUNT: usize = 256;
+pub const MAX_TRIVIAL_DEPTH: u32 = 4;
+const TEST_INTERVAL: usize = 8;
 
 /// A *state* here is the tuple of the values of its variables.
 struct SampledState {
@@ -44,6 +49,12 @@ pub struct Sampler<'a> {
     /// The least depths of a state with a failed invariant or step, and of one without a successor.
     failure_depth: u32,
     deadlock_depth: u32,
+    /// The work of the last test of the invariants.
+    test_step_count: u64,
+    /// By rule, a dense index of the action of which it is an instance.
+    action_indexes: Vec<usize>,
+    /// By that index, the weight in the current walk. 0 until it is drawn.
+    action_weights: Vec<u64>,
     random: fastrand::Rng,
     byte_limit: usize,
     /// The evaluator before the first expansion, unless it is large.
@@ -128,7 +139,15 @@ impl<'a> Sampler<'a> {
         initial_states: &[Value],
         witnesses: &[Value],
     ) -> Self {
+        let mut actions = FxHashMap::default();
+        let action_indexes = system.rules.iter().map(|rule| {
+            let next_index = actions.len();
+            *actions.entry(rule.definitions.last()).or_insert(next_index)
+        });
         let mut sampler = Self {
+            action_indexes: action_indexes.collect(),
+            action_weights: vec![0; actions.len()],
+            test_step_count: 0,
             system,
             base: (evaluator.count_bytes() < MAX_SAMPLE_BYTES).then(|| evaluator.clone()),
             evaluator,
@@ -215,6 +234,23 @@ impl<'a> Sampler<'a> {
         index
     }
 
+    /// Tests the invariants in some of the states. A skipped test is charged like the last one, so that
+    /// a budget buys the same sample in less time.
+    fn detect_violation(&mut self, state: Value, depth: u32) -> bool {
+        if self.expansion_count >= MIN_TESTED_STATE_COUNT
+            && !self.expansion_count.is_multiple_of(TEST_INTERVAL)
+            && depth > MAX_TRIVIAL_DEPTH
+            && self.failure_depth == u32::MAX
+        {
+            self.evaluator.step_count += self.test_step_count;
+            return false;
+        }
+        let first_step = self.evaluator.step_count;
+        let result = test_predicates(&mut self.evaluator, &self.system.invariants, state);
+        self.test_step_count = self.evaluator.step_count - first_step;
+        result != Ok(true)
+    }
+
     /// The search ends at a state that violates an invariant, so such a state gets no successors.
     fn expand_state(&mut self, index: usize, is_forced: bool) {
         let (system, variable_count) = (self.system, self.evaluator.variables.len());
@@ -222,11 +258,10 @@ impl<'a> Sampler<'a> {
         store.stack.clear();
         store.push_items(self.states[index].values, 0..variable_count);
         let state = store.finish_sequence(0);
-        let mut is_true =
-            |predicates| test_predicates(&mut self.evaluator, predicates, state) == Ok(true);
         let (mut successors, depth) = (Vec::new(), self.states[index].depth);
-        let is_kept = is_forced || is_true(&system.constraints);
-        let mut has_failed = is_kept && !is_forced && !is_true(&system.invariants);
+        let is_kept = is_forced
+            || test_predicates(&mut self.evaluator, &system.constraints, state) == Ok(true);
+        let mut has_failed = is_kept && !is_forced && self.detect_violation(state, depth);
         if is_kept && !has_failed {
             self.expansion_count += 1;
             let mut is_deadlock = true;
@@ -307,7 +342,7 @@ impl<'a> Sampler<'a> {
 
     /// Each walk weights the actions differently, so that some avoid those that end a protocol early.
     fn run_walk(&mut self, mut index: usize, step_count: u64) {
-        let mut weights = FxHashMap::default();
+        self.action_weights.fill(0);
         for _ in 0..MAX_WALK_LENGTH >> self.random.u32(0..4) {
             if self.evaluator.step_count >= step_count || self.is_full() {
                 return;
@@ -319,12 +354,12 @@ impl<'a> Sampler<'a> {
             let successor_count = self.states[index].successors.as_ref().map_or(0, Vec::len);
             self.evaluator.step_count += SUCCESSOR_STEP_COUNT.max(successor_count as u64 / 8);
             let draw_priority = |&&(rule, target): &&(u32, u32)| {
-                let definition = self.system.rules[rule as usize].definitions.last();
-                let weight = *weights
-                    .entry(definition)
-                    .or_insert_with(|| 1u64 << (4 * self.random.u32(0..3)));
+                let weight = &mut self.action_weights[self.action_indexes[rule as usize]];
+                if *weight == 0 {
+                    *weight = 1 << (4 * self.random.u32(0..3));
+                }
                 let is_new = self.states[target as usize].successors.is_none();
-                self.random.u64(..weight << (20 + usize::from(is_new)))
+                self.random.u64(..*weight << (20 + usize::from(is_new)))
             };
             match self.states[index]
                 .successors

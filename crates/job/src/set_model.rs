@@ -15,7 +15,7 @@ use crate::{Job, JobError};
 const MIN_SAMPLED_STATE_COUNT: u128 = 20_000;
 const MIN_UNSAMPLED_STATE_COUNT: u128 = 100_000;
 /// The latter layout needs a long pilot, and its rules many versions.
-const MIN_UNSAMPLED_BUDGET_MILLIS: u64 = 400;
+const MIN_UNSAMPLED_BUDGET_MILLIS: u64 = 650;
 /// If sets overflow with at least this many states, the next search moves to them at once. Otherwise
 /// it first finds this multiple of their states.
 const LARGE_STATE_COUNT: u128 = 1 << 20;

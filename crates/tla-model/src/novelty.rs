@@ -11,9 +11,11 @@ use rustc_hash::{FxBuildHasher, FxHashSet};
 
 use crate::layout::Layout;
 
-/// Pairs with equal hashes share a counter, and states a bit.
+/// Pairs with equal hashes share a counter.
 const PAIR_COUNTER_BITS: u32 = 19;
+/// The visited states are a Bloom filter. One false positive can end the ascent of a counter.
 const VISITED_BITS: u32 = 23;
+const BITS_PER_STATE: u32 = 5;
 /// A state is dropped if its rarest pair has occurred this often.
 const MAX_PAIR_COUNT: u8 = 127;
 const MAX_QUEUE_WORDS: usize = 1 << 19;
@@ -94,13 +96,14 @@ impl Frontier {
 
     /// Adds a successor of the source. Returns whether it has a new atom.
     pub fn push_state(&mut self, state: &[u64], is_urgent: bool) -> bool {
-        let bit =
-            xxhash_rust::xxh3::xxh3_64(bytemuck::cast_slice(state)) as usize >> (64 - VISITED_BITS);
-        let was_visited = self.visited[bit / 64] >> (bit % 64) & 1 != 0;
-        if was_visited && !is_urgent {
+        let hash = xxhash_rust::xxh3::xxh3_64(bytemuck::cast_slice(state));
+        let word = &mut self.visited[(hash >> (64 + 6 - VISITED_BITS)) as usize];
+        let mask =
+            (0..BITS_PER_STATE).fold(0, |mask, index| mask | 1 << (hash >> (6 * index) & 63));
+        if *word & mask == mask && !is_urgent {
             return false;
         }
-        self.visited[bit / 64] |= 1 << (bit % 64);
+        *word |= mask;
         self.list_changed_atoms(state);
         let (mut has_new_atom, mut least_count) = (false, MAX_PAIR_COUNT);
         for &atom in &self.changed_atoms {

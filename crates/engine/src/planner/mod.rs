@@ -36,6 +36,8 @@ const SOLE_THREAD_TIMEOUT: Duration = Duration::from_millis(150);
 /// the work that no budget shortens.
 const ROUND_TIMEOUT_FACTOR: f64 = 1.5;
 const FIXED_ROUND_SECONDS: f64 = 0.15;
+/// The first round for a separate model for sets is shortened to its budget, but not below this.
+const MIN_TRIAL_ROUND_SECONDS: f64 = 0.04;
 /// Probes and the later versions of a learned model take about this multiple of the time of its first.
 const LEARNING_TIME_FACTOR: u32 = 5;
 
@@ -111,7 +113,8 @@ impl MemberPlanner {
             true => 1,
             false => self.thread_count as u32,
         };
-        let contest_time = Duration::from_secs_f64(search.planning.task.seconds);
+        let contest_time =
+            Duration::from_secs_f64(search.planning.task.seconds.min(MIN_TRIAL_ROUND_SECONDS));
         let budget = (budget.saturating_mul(thread_count)).saturating_sub(contest_time);
         if (compiled.problem.set_model.as_ref()).is_some_and(|it| budget < it.min_budget) {
             return Ok(false);
@@ -243,7 +246,11 @@ impl MemberPlanner {
         let is_full_width = self.compiled.problem.full_width || planning.shortage_count > 0;
         PlanRequest {
             purpose,
-            seconds: planning.task.seconds,
+            seconds: (planning.compute_trial_budget(ledger, &self.compiled.problem))
+                .map_or(f64::INFINITY, |budget| {
+                    budget.as_secs_f64() * self.thread_count as f64
+                })
+                .min(planning.task.seconds),
             shared_seed: ledger.elapsed_micros ^ planning.planning_seconds.to_bits(),
             member_seed: if is_screening { 0 } else { member.into() },
             min_work_ratio: planning.task.min_work_ratio,

@@ -57,6 +57,9 @@ const LAG_MARGIN: f64 = 1.5;
 /// if the search is expected to take this many times as long as a futile move to sets.
 const SLOW_THREAD_RATE: f64 = 1e6;
 const LONG_REMAINDER_FACTOR: f64 = 4.0;
+/// They also slow its first levels on sets, for about this multiple of the time of its planning.
+const LEARNING_FACTOR: f64 = 3.0;
+const MAX_LEARNING_SECONDS: f64 = 5.0;
 /// Sets of a deep model slow down as its counter grows, so a probe overrates them about this much.
 const DEEP_PROBE_MARGIN: f64 = 8.0;
 /// A plan that lags is kept if its trend overtakes the flat search by this multiple of its age.
@@ -365,7 +368,11 @@ fn is_lagging(observation: &Observation) -> bool {
     let exponent =
         (state_count / earlier.state_count).ln() / (current.seconds / earlier.seconds).ln();
     let trend = TREND_HORIZON.powf(exponent - 1.0).max(1.0);
-    let min_seconds = YOUNG_SECONDS * observation.get_order_cost()
+    let learning_seconds = match observation.learned_growth > 0.0 {
+        true => (LEARNING_FACTOR * observation.planning_seconds).min(MAX_LEARNING_SECONDS),
+        false => 0.0,
+    };
+    let min_seconds = (YOUNG_SECONDS * observation.get_order_cost()).max(learning_seconds)
         + SECONDS_PER_MEMBER * (observation.fleet.count_members() - 1.0);
     observation.is_on_sets
         && observation.can_flat_space_hold_states()

@@ -8,6 +8,10 @@ use itertools::Itertools;
 
 use crate::value::{Kind, Store, Value};
 
+/// A range of this length is that of a counter whose limit is probably far, so it grows faster.
+const MIN_COUNTER_LENGTH: i32 = 64;
+const COUNTER_MARGIN_FACTOR: i32 = 3;
+
 /// How far a prediction goes beyond the samples.
 #[derive(Clone, Copy)]
 struct Reach {
@@ -107,7 +111,15 @@ impl Generalizer<'_> {
         if low == high || high.abs_diff(low) as usize > 2 * integers.len() {
             return Vec::new();
         }
-        let margin = i32::from(reach.has_margin) * (1 + (high - low) / 2);
+        let free_count = self.max_count as i32 - (high - low) - 1;
+        let margin = match high - low {
+            _ if !reach.has_margin => 0,
+            length @ MIN_COUNTER_LENGTH.. => length
+                .saturating_mul(COUNTER_MARGIN_FACTOR)
+                .min(free_count / 2)
+                .max(0),
+            length => 1 + length / 2,
+        };
         // A counter that counts down ends at 0, unless it is negative already.
         let low = match low {
             -1..=1 => low,

@@ -117,6 +117,34 @@ Wrong guesses, in two or three runs each with sets forced. Exploring until 4,096
 Speculation on message payloads now fits the budget, and took 7.1 to 8.1 s. A pilot of a quarter of the length made `Wave_large` take
 7.6 to 11.4 s against 4.7 to 7.2.
 
+## The test for unknown states
+
+Timers around it showed 30 to 50% of a search on sets. A tree that speculation had completed was still unknown on every predicted code that never occurs, so its
+term was as large as its guard. Terms now ignore the codes that no state has had, and one condition per field finds those. On the attempt guard, 22 of 31 rules then need no test.
+All figures are single runs on one thread of a shared machine, with sets forced, and each has another plan.
+
+| Seconds in the test | Before | Reached codes only | And in groups of 8 trees | Groups of 1 |
+|---|--:|--:|--:|--:|
+| Attempt guard | 0.37, 0.41 | 0.09 | 0.05 | 0.08 |
+| `Wave_large` | 1.89, 0.62 | 0.44 | 0.30 | 0.43 |
+| Hermes | 0.30, 0.11 | 0.09 | 0.11 | 0.10 |
+
+I expected the groups to gain most, since a version then keeps the memos of the others. They are within the noise. They stay because each gives its own witnesses.
+
+With three documents, Notebook has about 100 versions, which took 3 s, because each exported every grown tree whole and collected its updates again. Both now follow only the paths
+of the new evaluations: 0.9 s. Exploring until 16 states in a row teach nothing, instead of 256, gave 175 to 363 versions on three Notebook models, and 2,048 gave 6 to 60 at no lower total. It is 512.
+
+## Cliffs
+
+A sweep of 39 bounds of the three workloads found these, on one thread.
+
+| Case | Cause | Before | After |
+|---|---|--:|--:|
+| Notebook, `MaxWaves=3`, 120,634,496 states | Sets were judged after 0.7 s, most of it learning, and given up. They now get three times the time of their planning. | 9.7M states in 30 s | 11.2 s |
+| Notebook, `MaxEdits=2` | The same | 7.6 s | 2.4 s |
+| Counters, `Limit=3000` | Predictions grew by half per pilot, and one false positive of its visited bits can end the ascent of a counter. Long ranges now grow fourfold, and a state has 5 bits. | flat, over 30 s | 4.6 s |
+| Counters, `Limit=5` | The budget never covered a whole contest. | 0.42 s | 0.06 s |
+
 ## Left
 
 - The reads of independent assignments multiply in a handler's tree. One subtree per assignment was not tried.

@@ -26,6 +26,7 @@ HasCounts == TLCGet("distinct") = 8 /\ TLCGet("stats").diameter = 4
 OnlyGrows == Init /\ [][items \subseteq items']_items
 IsAlwaysTyped == [][IsTyped']_items
 HasGenerated == TLCGet("generated") > 0
+ShowFull == IsFull => PrintT("full")
 ====
 "#;
 
@@ -51,6 +52,12 @@ fn printed_lines_are_shown_in_the_order_of_the_search() {
     let output = create_sandbox("INVARIANT ShowPairs").run_command("check Bag.tla", 0);
     let expected = "Printed:\n  <<\"size\", 3>>\n  {1, 2}\n  {1, 3}\n  {2, 3}\n";
     assert_contains(&output.stdout, expected);
+}
+
+#[test]
+fn a_line_is_shown_that_only_a_late_state_prints() {
+    let printed = &check_json("INVARIANT ShowFull", "--const Size=11", 0)["printed"];
+    assert_eq!(printed["lines"], json!(["<<\"size\", 11>>", "\"full\""]));
 }
 
 #[test]
@@ -106,7 +113,7 @@ fn configuration_may_follow_the_module() {
     write_module("INVARIANT IsMissing");
     assert_contains(
         &sandbox.run_command("check Bag.tla", 2).stderr,
-        "Bag.tla:26:11",
+        "Bag.tla:27:11",
     );
 }
 

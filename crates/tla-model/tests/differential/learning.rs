@@ -10,6 +10,7 @@ use fleetcheck_model::{
     SharedTree,
 };
 use fleetcheck_sets::{Plan, Predicate, SetContext, SetId, SetSpace, SymbolicModel};
+use fleetcheck_tla::Value;
 use fleetcheck_tla_model::{LoweringOptions, lower_specification};
 
 use crate::load_specification;
@@ -233,4 +234,30 @@ fn a_planted_missing_read_is_caught() {
     let model = lowered.unwrap().get_model();
     assert_eq!(compare_learned_model(&model, 0, false), Some(true));
     assert_eq!(compare_learned_model(&model, 0, true), Some(false));
+}
+
+const COUNTERS: &str = r"---- MODULE Random ----
+    EXTENDS Naturals
+    VARIABLE count
+    Init == count = [p \in {1, 2} |-> 0]
+    Next == \E p \in {1, 2} : count[p] < 3000 /\ count' = [count EXCEPT ![p] = @ + 1]
+    ====";
+
+#[test]
+fn a_closed_layout_holds_long_counters_and_is_equal_with_cached_samples() {
+    let specification = load_specification(COUNTERS, "INIT Init NEXT Next");
+    let options = LoweringOptions::default();
+    let encode_last_state = |skips_pilot| {
+        let options = LoweringOptions {
+            skips_pilot,
+            ..options.clone()
+        };
+        let lowered =
+            lower_specification(&specification, &options, &|_| Instance::default()).unwrap();
+        assert_eq!(lowered.get_model().has_learner(), !skips_pilot);
+        lowered.encode_state(&[Value::Tuple(vec![Value::Int(3000); 2].into())])
+    };
+    let [uncached, _, cached] = [false, true, false].map(encode_last_state);
+    assert!(uncached.is_some());
+    assert_eq!(cached, uncached);
 }

@@ -7,7 +7,7 @@ use fleetcheck_model::Field;
 use fleetcheck_model::analysis::{Analysis, merge_masks};
 use fleetcheck_model::ir::{Command, Expr, Program};
 
-use crate::filter::{evaluate_expr, find_input_bits};
+use crate::filter_plan::{evaluate_expr, find_input_bits};
 use crate::start_states::StartStates;
 
 /// Constant words are worth skipping if there are this many, and they are most of the state.

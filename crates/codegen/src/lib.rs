@@ -12,12 +12,15 @@ mod edge_lean;
 mod emit;
 mod expander;
 mod filter;
+mod filter_plan;
 mod model;
 mod native;
 mod row_sort;
+mod row_table;
 mod runtime;
 mod start_states;
 
 pub use filter::Predicates;
 pub use model::{CompiledModel, compile_program, compile_program_until};
-pub use row_sort::{BitPosition, Column, RowSorter, RowTable};
+pub use row_sort::RowSorter;
+pub use row_table::{BitPosition, Column, RowTable};

@@ -15,9 +15,9 @@ use fleetcheck_model::analysis::Analysis;
 use fleetcheck_model::ir::{Command, Condition, Program};
 
 use crate::backend::{compile_routine, create_host_isa, load_codes};
-use crate::emit::{Emitter, Status};
-use crate::filter::{Check, Plan};
-use crate::row_sort::{Column, RowTable};
+use crate::emit::{Emitter, Status, emit_filter, emit_row_routine};
+use crate::filter_plan::{Check, Plan};
+use crate::row_table::{Column, RowTable};
 use crate::runtime::Runtime;
 use rayon::prelude::*;
 
@@ -109,7 +109,7 @@ impl Compiler {
     }
 
     pub fn compile_filters(&self, plans: Vec<Plan>) -> Result<Vec<NativeFilter>, CompileError> {
-        let routines = self.compile_routines(&plans, |emitter, plan| emitter.emit_filter(plan))?;
+        let routines = self.compile_routines(&plans, emit_filter)?;
         Ok(routines
             .into_iter()
             .zip(plans)
@@ -119,7 +119,7 @@ impl Compiler {
 
     pub fn compile_row_sorter(&self, tables: &[RowTable]) -> Result<NativeRowSorter, CompileError> {
         let routines = self.compile_routines(&[true, false], |emitter, &is_sorting| {
-            emitter.emit_row_routine(tables, is_sorting)
+            emit_row_routine(emitter, tables, is_sorting)
         })?;
         let columns = tables.iter().flat_map(|table| &table.columns);
         let positions = columns.flat_map(Column::get_positions);

@@ -8,41 +8,13 @@ use fleetcheck_model::ir::Program;
 
 use crate::backend::create_thread_pool;
 use crate::native::{Compiler, NativeRowSorter};
-
-/// Bits of a row index or rank.
-pub(crate) const INDEX_BITS: u32 = 4;
-pub(crate) const INDEX_MASK: u64 = (1 << INDEX_BITS) - 1;
+use crate::row_table::RowTable;
 
 /// Bound on the rows of all tables together, so that their ranks fit in one word.
-pub(crate) const MAX_ROW_COUNT: usize = 16;
+const MAX_ROW_COUNT: usize = 16;
 
 /// Bound on the columns of a table times its rows, which limits the compilation time.
 const MAX_CELL_COUNT: usize = 512;
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct BitPosition {
-    pub word: usize,
-    pub shift: u32,
-}
-
-#[derive(Clone, Debug)]
-pub enum Column {
-    /// `width` bits at one position per row.
-    Bits {
-        positions: Vec<BitPosition>,
-        width: u32,
-    },
-    /// One field that holds 0, or 1 plus the index of a row. It sorts as a flag in each row, and
-    /// refers to the same row afterwards.
-    Reference { position: BitPosition, width: u32 },
-}
-
-/// Rows are ordered by the columns, the first being the most significant.
-#[derive(Clone, Debug)]
-pub struct RowTable {
-    pub row_count: usize,
-    pub columns: Vec<Column>,
-}
 
 /// Sorts the tables of a state in place.
 pub struct RowSorter(NativeRowSorter);
@@ -75,14 +47,5 @@ impl RowSorter {
     #[inline]
     pub fn find_ties(&self, state: &[u64]) -> u16 {
         self.0.find_ties(state) as u16
-    }
-}
-
-impl Column {
-    pub(crate) fn get_positions(&self) -> &[BitPosition] {
-        match self {
-            Self::Bits { positions, .. } => positions,
-            Self::Reference { position, .. } => std::slice::from_ref(position),
-        }
     }
 }

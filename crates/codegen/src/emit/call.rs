@@ -70,7 +70,7 @@ impl Emitter<'_> {
             let callee = emitter.ins().load(I64, MemFlagsData::trusted(), entry, 0);
             let covers = emitter.get_covers();
             let implicit = [
-                emitter.get_state_pointer(),
+                emitter.state.get_pointer(),
                 covers,
                 emitter.get_budget(),
                 call_depth,
@@ -101,7 +101,7 @@ impl Emitter<'_> {
             callee,
             &[
                 runtime,
-                self.get_state_pointer(),
+                self.state.get_pointer(),
                 reference,
                 operand,
                 length,

@@ -6,7 +6,8 @@ use fleetcheck_model::analysis::Analysis;
 use fleetcheck_model::ir::{Effects, Expr};
 
 use super::Emitter;
-use crate::filter::Check;
+use super::filter::emit_any_candidate;
+use crate::filter_plan::Check;
 
 impl Emitter<'_> {
     /// The routine takes the state.
@@ -26,7 +27,7 @@ impl Emitter<'_> {
         self.covers = Some(covers);
         let false_block = self.builder.create_block();
         if let Some(plan) = &check.violations {
-            let (is_violated, next) = (self.emit_any_candidate(plan), self.builder.create_block());
+            let (is_violated, next) = (emit_any_candidate(self, plan), self.builder.create_block());
             self.ins().brif(is_violated, false_block, &[], next, &[]);
             self.enter_block(next);
         }

@@ -10,6 +10,7 @@ mod call;
 mod condition;
 mod control;
 mod filter;
+mod locals;
 mod operand;
 mod patterns;
 mod routine;
@@ -27,9 +28,11 @@ use fleetcheck_model::FailureId;
 use fleetcheck_model::ir::{Expr, Kind, Label};
 
 use self::call::Budget;
-use self::operand::Locals;
+pub use self::filter::emit_filter;
+use self::locals::Locals;
+pub use self::row_sort::emit_row_routine;
 use self::speculation::Speculation;
-use self::state::StateStorage;
+use self::state::{StateAccess, StateStorage};
 use crate::runtime::Runtime;
 
 /// How a routine ended.
@@ -111,6 +114,14 @@ impl<'a> Emitter<'a> {
 
     fn ins(&mut self) -> FuncInstBuilder<'_, 'a> {
         self.builder.ins()
+    }
+
+    fn access_state(&mut self) -> StateAccess<'_, 'a> {
+        StateAccess {
+            builder: &mut self.builder,
+            state: &self.state,
+            speculation: self.speculation.as_ref(),
+        }
     }
 
     fn emit_constant(&mut self, value: i64) -> Value {

@@ -2,23 +2,12 @@
 
 use cranelift_codegen::ir::types::I64;
 use cranelift_codegen::ir::{InstBuilder, MemFlagsData, Value};
-use cranelift_frontend::Variable;
 use fleetcheck_model::ir::{Base, Expr, Location};
-use rustc_hash::FxHashMap;
 
 use super::Emitter;
-use super::access::needs_references;
+use super::locals::Locals;
 use super::state::Position;
 use crate::runtime;
-
-/// Locals are variables, except those that need an address.
-#[derive(Default)]
-pub struct Locals {
-    variables: FxHashMap<usize, Variable>,
-    /// Maps each local in the frame to its index there. Adjacent locals stay adjacent.
-    frame_indexes: FxHashMap<usize, usize>,
-    frame: Option<Value>,
-}
 
 /// A location whose indexes have been evaluated.
 pub(super) struct Operand {
@@ -32,34 +21,9 @@ pub(super) struct Operand {
 impl Emitter<'_> {
     /// Starts a set of locals, all 0, for `exprs`.
     pub(super) fn begin_locals(&mut self, exprs: &[&Expr]) {
-        let mut in_frame = Vec::new();
-        for expr in exprs {
-            expr.visit_nodes(&mut |node| {
-                for access in node
-                    .get_kind()
-                    .get_accesses()
-                    .filter(|access| access.location.base == Base::Local)
-                {
-                    if !access.location.is_static() || needs_references(node.get_kind()) {
-                        let slots = access.location.list_slots();
-                        in_frame.push(slots[0]..slots[slots.len() - 1] + access.length);
-                    }
-                }
-            });
-        }
-        in_frame.sort_unstable_by_key(|locals| locals.start);
-        self.locals = Locals::default();
-        let mut end = 0;
-        for locals in in_frame {
-            for local in locals.start.max(end)..locals.end {
-                self.locals
-                    .frame_indexes
-                    .insert(local, self.locals.frame_indexes.len());
-            }
-            end = end.max(locals.end);
-        }
-        if !self.locals.frame_indexes.is_empty() {
-            let length = self.locals.frame_indexes.len();
+        self.locals = Locals::new(exprs);
+        let length = self.locals.get_frame_length();
+        if length > 0 {
             let frame = self.allocate_words(length);
             self.clear_words(frame, length);
             self.locals.frame = Some(frame);
@@ -115,21 +79,9 @@ impl Emitter<'_> {
     }
 
     fn find_local_address(&mut self, operand: &Operand, offset: usize) -> Option<Value> {
-        let index = *self
-            .locals
-            .frame_indexes
-            .get(&(operand.slots[0] + offset))?;
-        let frame = self.locals.frame?;
+        let (frame, index) = self.locals.find_in_frame(operand.slots[0] + offset)?;
         let first = self.ins().iadd_imm_u(frame, 8 * index as i64);
         Some(self.sum_indexes(operand, first, |stride| 8 * stride as u64))
-    }
-
-    fn get_variable(&mut self, local: usize) -> Variable {
-        *self
-            .locals
-            .variables
-            .entry(local)
-            .or_insert_with(|| self.builder.declare_var(I64))
     }
 
     /// Splits `length` slots into `(offset, count)` pairs that move as one value. Fields move
@@ -212,13 +164,15 @@ impl Emitter<'_> {
         match source.base {
             Base::State => {
                 let (position, width) = self.locate_run(source, offset, count);
-                self.load_bits(&position, width)
+                self.access_state().load_bits(&position, width)
             }
             Base::Local if let Some(address) = self.find_local_address(source, offset) => {
                 self.ins().load(I64, MemFlagsData::trusted(), address, 0)
             }
             Base::Local => {
-                let variable = self.get_variable(source.slots[0] + offset);
+                let variable = self
+                    .locals
+                    .get_variable(&mut self.builder, source.slots[0] + offset);
                 self.builder.use_var(variable)
             }
             Base::Reference(_) => {
@@ -238,7 +192,7 @@ impl Emitter<'_> {
         match target.base {
             Base::State => {
                 let (position, width) = self.locate_run(target, offset, count);
-                self.store_bits(&position, width, value);
+                self.access_state().store_bits(&position, width, value);
             }
             Base::Local => {
                 let value =
@@ -246,7 +200,9 @@ impl Emitter<'_> {
                 if let Some(address) = self.find_local_address(target, offset) {
                     self.ins().store(MemFlagsData::trusted(), value, address, 0);
                 } else {
-                    let variable = self.get_variable(target.slots[0] + offset);
+                    let variable = self
+                        .locals
+                        .get_variable(&mut self.builder, target.slots[0] + offset);
                     self.builder.def_var(variable, value);
                 }
             }

@@ -44,7 +44,7 @@ impl Emitter<'_> {
         }
         for (word, (mask, bits)) in patterns {
             let [mask, bits] = [mask, bits].map(|value| self.emit_constant(value as i64));
-            self.update_word(word, mask, bits);
+            self.access_state().update_word(word, mask, bits);
         }
         count
     }
@@ -110,7 +110,7 @@ impl Emitter<'_> {
             IntCC::NotEqual
         };
         let compare_word = |(word, (mask, bits))| {
-            let word = self.load_word(word);
+            let word = self.access_state().load_word(word);
             let masked = self.ins().band_imm_s(word, mask as i64);
             self.ins().icmp_imm_s(code, masked, bits as i64)
         };

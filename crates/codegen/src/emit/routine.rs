@@ -110,7 +110,10 @@ impl Emitter<'_> {
     }
 
     fn move_word_to_register(&mut self, word: usize) {
-        let (value, variable) = (self.load_word(word), self.builder.declare_var(I64));
+        let (value, variable) = (
+            self.access_state().load_word(word),
+            self.builder.declare_var(I64),
+        );
         self.builder.def_var(variable, value);
         self.state.registers.insert(word, variable);
     }
@@ -123,7 +126,7 @@ impl Emitter<'_> {
     }
 
     fn copy_state_to(&mut self, target: Value, constant_words: &[Option<u64>]) {
-        let (source, word_count) = (self.get_state_pointer(), self.runtime.word_count);
+        let (source, word_count) = (self.state.get_pointer(), self.runtime.word_count);
         let is_varying = |&word: &usize| constant_words.get(word).is_none_or(Option::is_none);
         let mut words: Vec<_> = (0..word_count).filter(is_varying).collect();
         if words.len() > MAX_UNROLLED_WORDS {
@@ -144,7 +147,7 @@ impl Emitter<'_> {
             }
         }
         for word in words {
-            let value = self.load_word(word);
+            let value = self.access_state().load_word(word);
             self.ins()
                 .store(MemFlagsData::trusted(), value, target, 8 * word as i32);
         }

@@ -1,6 +1,6 @@
 //! The keys that a row sort compares, and the order of its comparisons.
 
-use crate::row_sort::{BitPosition, Column, INDEX_BITS, RowTable};
+use crate::row_table::{BitPosition, Column, INDEX_BITS, RowTable};
 
 /// Where the columns of a table lie in its keys.
 pub struct KeyLayout<'a> {

@@ -11,23 +11,21 @@ use fleetcheck_model::create_low_mask;
 
 use super::Emitter;
 use super::row_keys::{KeyLayout, list_comparators};
-use crate::row_sort::{BitPosition, Column, INDEX_BITS, INDEX_MASK, RowTable};
+use crate::row_table::{BitPosition, Column, INDEX_BITS, INDEX_MASK, RowTable};
 
-impl Emitter<'_> {
-    /// The routine takes the state, and sorts it only if `is_sorting`. Otherwise it finds the ties.
-    pub fn emit_row_routine(&mut self, tables: &[RowTable], is_sorting: bool) {
-        let [address, ..] = self.begin_entry();
-        let mut emitter = RowEmitter {
-            builder: &mut self.builder,
-            address,
-            words: BTreeMap::new(),
-        };
-        let result = match is_sorting {
-            true => emitter.emit_sort(tables),
-            false => emitter.emit_ties(tables),
-        };
-        self.ins().return_(&[result]);
-    }
+/// The routine takes the state, and sorts it only if `is_sorting`. Otherwise it finds the ties.
+pub fn emit_row_routine(emitter: &mut Emitter, tables: &[RowTable], is_sorting: bool) {
+    let [address, ..] = emitter.begin_entry();
+    let mut rows = RowEmitter {
+        builder: &mut emitter.builder,
+        address,
+        words: BTreeMap::new(),
+    };
+    let result = match is_sorting {
+        true => rows.emit_sort(tables),
+        false => rows.emit_ties(tables),
+    };
+    emitter.ins().return_(&[result]);
 }
 
 struct RowEmitter<'a, 'b> {

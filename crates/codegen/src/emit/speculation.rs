@@ -3,7 +3,9 @@
 //! Consecutive states differ in unpredictable ways, and one mispredicted branch costs as much as
 //! dozens of instructions. So small conditionals compute both sides.
 
+use cranelift_codegen::ir::condcodes::IntCC;
 use cranelift_codegen::ir::{InstBuilder, Value};
+use cranelift_frontend::FunctionBuilder;
 use fleetcheck_model::ir::{Effects, Expr, Kind, Label};
 
 use super::Emitter;
@@ -22,6 +24,17 @@ struct SpeculativeBlock {
     label: Label,
     /// The flag that an exit was taken, and the value of that exit.
     exit: Option<(Value, Value)>,
+}
+
+impl Speculation {
+    /// Returns the flag that the conditions hold and no exit was taken, or `None` if that is certain.
+    pub fn emit_predicate(&self, builder: &mut FunctionBuilder) -> Option<Value> {
+        let exits = self.blocks.iter().filter_map(|block| block.exit);
+        exits.fold(self.condition, |predicate, (has_exited, _)| {
+            let is_inside = builder.ins().icmp_imm_s(IntCC::Equal, has_exited, 0);
+            Some(predicate.map_or(is_inside, |flag| builder.ins().band(flag, is_inside)))
+        })
+    }
 }
 
 /// Returns whether `expr` can be emitted without branches.
@@ -50,18 +63,7 @@ impl Emitter<'_> {
 
     /// Returns the flag that the current code applies, or `None` if it always does.
     pub(super) fn get_predicate(&mut self) -> Option<Value> {
-        let speculation = self.speculation.as_ref()?;
-        let exit_flags: Vec<_> = speculation
-            .blocks
-            .iter()
-            .filter_map(|block| Some(block.exit?.0))
-            .collect();
-        exit_flags
-            .into_iter()
-            .fold(speculation.condition, |predicate, has_exited| {
-                let is_inside = self.negate_flag(has_exited);
-                Some(self.conjoin_flags(predicate, is_inside))
-            })
+        self.speculation.as_ref()?.emit_predicate(&mut self.builder)
     }
 
     pub(super) fn apply_predicate(&mut self, flag: Value) -> Value {

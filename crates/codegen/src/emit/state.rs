@@ -6,11 +6,11 @@ use std::ops::Range;
 use cranelift_codegen::ir::condcodes::IntCC;
 use cranelift_codegen::ir::types::I64;
 use cranelift_codegen::ir::{InstBuilder, MemFlagsData, Value};
-use cranelift_frontend::Variable;
+use cranelift_frontend::{FuncInstBuilder, FunctionBuilder, Variable};
 
 use fleetcheck_model::create_low_mask;
 
-use super::Emitter;
+use super::speculation::Speculation;
 
 /// Where the words of the current state are.
 #[derive(Clone, Default)]
@@ -39,11 +39,23 @@ pub enum Position {
     },
 }
 
-impl Emitter<'_> {
-    pub(super) fn get_state_pointer(&self) -> Value {
-        self.state
-            .pointer
-            .expect("the prologue sets the state pointer")
+impl StateStorage {
+    pub fn get_pointer(&self) -> Value {
+        self.pointer.expect("the prologue sets the state pointer")
+    }
+}
+
+/// Emits loads and stores of the state at the builder's position.
+pub struct StateAccess<'e, 'a> {
+    pub builder: &'e mut FunctionBuilder<'a>,
+    pub state: &'e StateStorage,
+    /// Its predicate masks every store.
+    pub speculation: Option<&'e Speculation>,
+}
+
+impl<'a> StateAccess<'_, 'a> {
+    fn ins(&mut self) -> FuncInstBuilder<'_, 'a> {
+        self.builder.ins()
     }
 
     fn get_load_flags(&self) -> MemFlagsData {
@@ -53,16 +65,16 @@ impl Emitter<'_> {
         }
     }
 
-    pub(super) fn load_word(&mut self, word: usize) -> Value {
+    pub fn load_word(&mut self, word: usize) -> Value {
         if let Some(&variable) = self.state.registers.get(&word) {
             return self.builder.use_var(variable);
         }
-        let (flags, pointer) = (self.get_load_flags(), self.get_state_pointer());
+        let (flags, pointer) = (self.get_load_flags(), self.state.get_pointer());
         self.ins().load(I64, flags, pointer, 8 * word as i32)
     }
 
     /// Replaces the bits under `mask` by `bits`, if the predicate holds.
-    pub(super) fn update_word(&mut self, word: usize, mask: Value, bits: Value) {
+    pub fn update_word(&mut self, word: usize, mask: Value, bits: Value) {
         let old = self.load_word(word);
         let new = self.merge_bits(old, mask, bits);
         if let Some(&variable) = self.state.registers.get(&word) {
@@ -72,7 +84,7 @@ impl Emitter<'_> {
             self.state.is_writable,
             "word {word} is outside the write set"
         );
-        let pointer = self.get_state_pointer();
+        let pointer = self.state.get_pointer();
         self.ins()
             .store(MemFlagsData::trusted(), new, pointer, 8 * word as i32);
     }
@@ -80,7 +92,10 @@ impl Emitter<'_> {
     fn merge_bits(&mut self, old: Value, mask: Value, bits: Value) -> Value {
         let kept = self.ins().band_not(old, mask);
         let new = self.ins().bor(kept, bits);
-        self.select_if_active(new, |_| old)
+        let predicate = self
+            .speculation
+            .and_then(|speculation| speculation.emit_predicate(self.builder));
+        predicate.map_or(new, |predicate| self.ins().select(predicate, new, old))
     }
 
     fn list_register_words(&self, words: &Range<usize>) -> Vec<usize> {
@@ -91,11 +106,11 @@ impl Emitter<'_> {
     /// Returns the index and the address of the word that contains `bit`.
     fn locate_word(&mut self, bit: Value) -> (Value, Value) {
         let index = self.ins().ushr_imm_u(bit, 6);
-        let (offset, pointer) = (self.ins().ishl_imm_u(index, 3), self.get_state_pointer());
+        let (offset, pointer) = (self.ins().ishl_imm_u(index, 3), self.state.get_pointer());
         (index, self.ins().iadd(pointer, offset))
     }
 
-    pub(super) fn load_bits(&mut self, position: &Position, width: u32) -> Value {
+    pub fn load_bits(&mut self, position: &Position, width: u32) -> Value {
         let shifted = match *position {
             Position::Static { word, shift } => {
                 let word = self.load_word(word);
@@ -122,12 +137,12 @@ impl Emitter<'_> {
             .band_imm_s(shifted, create_low_mask(width) as i64)
     }
 
-    pub(super) fn store_bits(&mut self, position: &Position, width: u32, value: Value) {
+    pub fn store_bits(&mut self, position: &Position, width: u32, value: Value) {
         let shift = match *position {
-            Position::Static { shift, .. } => self.emit_constant(shift.into()),
+            Position::Static { shift, .. } => self.ins().iconst(I64, i64::from(shift)),
             Position::InWord { shift, .. } | Position::Dynamic { bit: shift, .. } => shift,
         };
-        let low_mask = self.emit_constant(create_low_mask(width) as i64);
+        let low_mask = self.ins().iconst(I64, create_low_mask(width) as i64);
         let (mask, bits) = (
             self.ins().ishl(low_mask, shift),
             self.ins().ishl(value, shift),
@@ -143,7 +158,7 @@ impl Emitter<'_> {
                 self.ins().store(MemFlagsData::trusted(), new, address, 0);
             }
             Position::Dynamic { ref words, bit } => {
-                let ((index, _), zero) = (self.locate_word(bit), self.emit_constant(0));
+                let ((index, _), zero) = (self.locate_word(bit), self.ins().iconst(I64, 0));
                 for word in self.list_register_words(words) {
                     let is_selected = self.ins().icmp_imm_u(IntCC::Equal, index, word as i64);
                     let [mask, bits] =

@@ -7,9 +7,9 @@ use indexmap::IndexSet;
 use rayon::prelude::*;
 use rustc_hash::FxBuildHasher;
 
-use super::plan::{self, Guard};
-use super::{SetFilter, check};
+use super::SetFilter;
 use crate::emit::Status;
+use crate::filter_plan::{Guard, can_fail, create_checks};
 use crate::native::{Compiler, NativeCheck};
 
 /// A guard conjunct with more nodes than this is left to the rule, which evaluates it lazily.
@@ -47,7 +47,7 @@ impl FusedFilters {
             .cover_conditions
             .iter()
             .map(|(index, cover)| (*index, &cover.value));
-        let checks = check::create_checks(program.layout.get_fields(), clauses, covers.collect());
+        let checks = create_checks(program.layout.get_fields(), clauses, covers.collect());
         let (guards, checks) = rayon::join(
             || SetFilter::compile(compiler, program, &guards),
             || compiler.compile_checks(analysis, checks),
@@ -93,7 +93,7 @@ fn select_conjuncts(analysis: &Analysis, rule: &Command) -> (Guard, bool) {
             && (index == 0 || !footprint.effects.contains(Effects::REPEAT));
         if footprint.is_pure() && is_cheap {
             conjuncts.push(conjunct.clone());
-        } else if !footprint.is_pure() || plan::can_fail(conjunct) {
+        } else if !footprint.is_pure() || can_fail(conjunct) {
             break;
         }
     }

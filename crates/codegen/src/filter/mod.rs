@@ -1,20 +1,14 @@
 //! Guards and properties, fused into few routines.
 
-mod check;
 mod fused;
-mod plan;
-mod table;
 
-pub use check::Check;
 pub use fused::FusedFilters;
-pub use plan::{Column, Plan, RuleWord, Test, get_word_mask};
-pub use table::{Table, evaluate_expr, find_input_bits};
 
 use fleetcheck_model::CompileError;
 use fleetcheck_model::analysis::Analysis;
 use fleetcheck_model::ir::{Expr, Program};
 
-use self::plan::Guard;
+use crate::filter_plan::{Guard, create_plans, get_word_mask};
 use crate::native::{Compiler, NativeFilter};
 
 /// Evaluates one guard per bit of a set.
@@ -26,7 +20,7 @@ impl SetFilter {
         program: &Program,
         guards: &[Guard],
     ) -> Result<Self, CompileError> {
-        let plans = plan::create_plans(program.layout.get_fields(), guards);
+        let plans = create_plans(program.layout.get_fields(), guards);
         compiler.compile_filters(plans).map(Self)
     }
 

@@ -10,6 +10,7 @@ use fleetcheck_model::ir::{Effects, Expr};
 use indexmap::IndexMap;
 use rustc_hash::FxBuildHasher;
 
+use super::conjunct::{RuleWord, Test};
 use super::table::{self, Table};
 use rayon::prelude::*;
 
@@ -18,37 +19,6 @@ const MAX_PLAN_WORDS: usize = 8;
 
 /// A routine takes no further word once its conjuncts have this many nodes.
 const MAX_PLAN_SIZE: usize = 20_000;
-
-/// A rule is possible if it is outside `NotTrue`, and failing if it is in `Failed` but outside
-/// `Disabled`.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Column {
-    /// A conjunct is false or fails.
-    NotTrue,
-    /// A conjunct fails.
-    Failed,
-    /// A conjunct is false, and none before it can fail.
-    Disabled,
-}
-
-/// The rules in one word of a rule set that a conjunct can add to each column.
-pub struct RuleWord {
-    /// Relative to the first word of the plan.
-    pub word: usize,
-    masks: [u64; 3],
-}
-
-impl RuleWord {
-    pub fn get_mask(&self, column: Column) -> u64 {
-        self.masks[column as usize]
-    }
-}
-
-/// A distinct conjunct and the rules that contain it.
-pub struct Test {
-    pub conjunct: Expr,
-    pub rules: Vec<RuleWord>,
-}
 
 /// The conjuncts of one rule that a filter evaluates.
 #[derive(Default)]

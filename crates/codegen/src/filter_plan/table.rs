@@ -6,7 +6,7 @@ use std::ops::Range;
 use fleetcheck_model::Field;
 use fleetcheck_model::ir::{Base, Expr, Kind};
 
-use super::plan::{Column, Test};
+use super::conjunct::{Column, Test};
 
 /// A table is indexed by at most this many bits.
 const MAX_TABLE_WIDTH: u32 = 8;

@@ -16,7 +16,7 @@ use crate::command::{COMMAND_TIMEOUT, Program, format_cluster_option, format_pat
 use crate::disk::{CLUSTER_FILE, DATA_DIRECTORY, Disk};
 use crate::history::{Event, Recorder};
 use crate::network::Network;
-use crate::node::{Node, Role};
+use crate::node::{NodeProcess, Role};
 use crate::status::Status;
 
 /// A change of the membership waits for a leader through the faults of an episode.
@@ -45,7 +45,7 @@ impl Topology {
 
 pub struct Cluster<'a> {
     /// By index in the cluster file, which keeps the removed nodes.
-    pub nodes: Vec<Node>,
+    pub nodes: Vec<NodeProcess>,
     pub network: Option<Network>,
     /// The binary, in the namespace of the clients.
     pub client_binary: Program,
@@ -143,7 +143,7 @@ impl<'a> Cluster<'a> {
         command
             .arg("--data-dir")
             .arg(directory.join(DATA_DIRECTORY));
-        let node = Node::new(role, disk, command, directory.with_extension("log"))?;
+        let node = NodeProcess::new(role, disk, command, directory.with_extension("log"))?;
         self.nodes.push(node);
         Ok(address)
     }

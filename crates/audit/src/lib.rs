@@ -17,5 +17,6 @@ mod membership;
 mod namespace;
 mod network;
 mod node;
+pub mod seed;
 mod status;
 pub mod workload;

@@ -10,10 +10,11 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result};
 use clap::{Args, Parser};
 use fleetcheck_audit::campaign::{Campaign, Scenario};
-use fleetcheck_audit::check::{Report, check_history};
+use fleetcheck_audit::check::{AuditReport, check_history};
 use fleetcheck_audit::client::Session;
 use fleetcheck_audit::command::{Program, format_cluster_option};
 use fleetcheck_audit::history::{Recorder, read_history};
+use fleetcheck_audit::seed::record_seed;
 use fleetcheck_audit::workload::{References, compute_references, read_workloads};
 use rayon::prelude::*;
 
@@ -136,7 +137,7 @@ fn record_history(options: &RecordOptions) -> Result<()> {
     )
 }
 
-fn run_campaign(options: &CampaignOptions) -> Result<Vec<Result<Report>>> {
+fn run_campaign(options: &CampaignOptions) -> Result<Vec<Result<AuditReport>>> {
     rayon::ThreadPoolBuilder::new()
         .num_threads(options.job_count)
         .build_global()?;
@@ -157,7 +158,7 @@ fn run_campaign(options: &CampaignOptions) -> Result<Vec<Result<Report>>> {
     let run_seed = |seed| {
         let start = Instant::now();
         let directory = options.output_directory.join(format!("seed-{seed}"));
-        let report = check_file(&campaign.record_seed(seed, &directory)?, &references)?;
+        let report = check_file(&record_seed(&campaign, seed, &directory)?, &references)?;
         println!(
             "seed {seed}: {} violations in {:.0?}",
             report.violations.len(),
@@ -174,7 +175,7 @@ fn run_campaign(options: &CampaignOptions) -> Result<Vec<Result<Report>>> {
         .collect())
 }
 
-fn check_file(path: &Path, references: &References) -> Result<Report> {
+fn check_file(path: &Path, references: &References) -> Result<AuditReport> {
     let report = check_history(&read_history(path)?, references);
     for violation in &report.violations {
         println!("{}: {violation}", path.display());
@@ -182,7 +183,7 @@ fn check_file(path: &Path, references: &References) -> Result<Report> {
     Ok(report)
 }
 
-fn print_summary(reports: &[Result<Report>]) -> ExitCode {
+fn print_summary(reports: &[Result<AuditReport>]) -> ExitCode {
     let mut counts = BTreeMap::<&str, usize>::new();
     let mut passed_count = 0;
     for report in reports {

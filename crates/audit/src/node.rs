@@ -15,7 +15,7 @@ pub enum Role {
     Worker,
 }
 
-pub struct Node {
+pub struct NodeProcess {
     pub role: Role,
     pub disk: Disk,
     pub is_removed: bool,
@@ -23,7 +23,7 @@ pub struct Node {
     process: Option<Child>,
 }
 
-impl Node {
+impl NodeProcess {
     /// Prepares a node that is not running. It appends its standard error to `log_path`.
     pub fn new(role: Role, disk: Disk, mut command: Command, log_path: PathBuf) -> Result<Self> {
         command
@@ -86,7 +86,7 @@ impl Node {
     }
 }
 
-impl Drop for Node {
+impl Drop for NodeProcess {
     fn drop(&mut self) {
         // An error means that the process is already gone.
         let _ = self.kill();

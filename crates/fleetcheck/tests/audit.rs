@@ -8,6 +8,7 @@ use fleetcheck_audit::campaign::{Campaign, Scenario};
 use fleetcheck_audit::check::{Promise, check_history};
 use fleetcheck_audit::command::Program;
 use fleetcheck_audit::history::read_history;
+use fleetcheck_audit::seed::record_seed;
 use fleetcheck_audit::workload::{compute_references, read_workloads};
 
 fn run_campaign(scenario: Scenario, seeds: Range<u64>, has_partitions: bool) {
@@ -29,7 +30,7 @@ fn run_campaign(scenario: Scenario, seeds: Range<u64>, has_partitions: bool) {
     for seed in seeds {
         // A seed that fails keeps its history and logs.
         let directory = tempfile::tempdir().unwrap().keep();
-        let history = read_history(&campaign.record_seed(seed, &directory).unwrap()).unwrap();
+        let history = read_history(&record_seed(&campaign, seed, &directory).unwrap()).unwrap();
         let violations = check_history(&history, &references).violations;
         assert!(
             violations.is_empty(),

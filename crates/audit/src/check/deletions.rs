@@ -1,6 +1,6 @@
 //! Checks that a run disappears only on request, and then for good.
 
-use super::{Operation, Promise, Report};
+use super::{AuditReport, Operation, Promise};
 use crate::history::{Request, RunId, is_deletion_error};
 
 pub(super) struct Deletions<'a>(Vec<&'a Operation<'a>>);
@@ -22,7 +22,7 @@ impl<'a> Deletions<'a> {
         (self.iterate_attempts(run)).any(|attempt| attempt.start < operation.end)
     }
 
-    pub fn check_operation(&self, operation: &Operation, report: &mut Report) {
+    pub fn check_operation(&self, operation: &Operation, report: &mut AuditReport) {
         if is_deletion_error(&operation.response.output)
             && !(operation.get_requested_run()).is_some_and(|run| self.may_precede(run, operation))
         {

@@ -3,13 +3,15 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::deletions::Deletions;
-use super::{Operation, Promise, Report, Submission, Submissions, list_acknowledgements, order};
+use super::{
+    AuditReport, Operation, Promise, Submission, Submissions, list_acknowledgements, order,
+};
 use crate::history::{Entry, Request, RunId, get_run_id, is_final_phase};
 
 /// Groups the attempts by key, and checks that keys and runs correspond one to one.
 pub(super) fn collect_submissions<'a>(
     operations: &'a [Operation<'a>],
-    report: &mut Report,
+    report: &mut AuditReport,
 ) -> Submissions<'a> {
     let mut submissions = Submissions::new();
     let mut keys = BTreeMap::new();
@@ -42,7 +44,7 @@ pub(super) fn check_log(
     submissions: &Submissions,
     deletions: &Deletions,
     out_of_disk_runs: &BTreeSet<RunId>,
-    report: &mut Report,
+    report: &mut AuditReport,
 ) {
     let final_phases = check_final_phases(operations, report);
     let listings: Vec<_> = operations
@@ -83,7 +85,7 @@ pub(super) fn check_log(
 /// Returns the final phase of each run, with the first operation that showed it.
 fn check_final_phases<'a>(
     operations: &'a [Operation<'a>],
-    report: &mut Report,
+    report: &mut AuditReport,
 ) -> BTreeMap<RunId, (&'a str, &'a Operation<'a>)> {
     let mut final_phases: BTreeMap<RunId, (&str, &Operation)> = BTreeMap::new();
     for operation in operations {
@@ -110,7 +112,7 @@ fn check_end_cause(
     phase: &str,
     operation: &Operation,
     operations: &[Operation],
-    report: &mut Report,
+    report: &mut AuditReport,
 ) {
     let is_expected = match phase {
         "verified" | "violation" | "witness" => true,
@@ -129,7 +131,7 @@ fn check_listings(
     submissions: &Submissions,
     deletions: &Deletions,
     mut known_runs: BTreeSet<RunId>,
-    report: &mut Report,
+    report: &mut AuditReport,
 ) {
     let acknowledgements = list_acknowledgements(submissions);
     known_runs.extend(acknowledgements.keys());
@@ -155,7 +157,7 @@ fn check_listings(
 }
 
 /// Checks that no submission began and was acknowledged within an interval without a quorum.
-pub(super) fn check_quorum(interval: &Entry, submissions: &Submissions, report: &mut Report) {
+pub(super) fn check_quorum(interval: &Entry, submissions: &Submissions, report: &mut AuditReport) {
     for submission in submissions.values() {
         if let Some((run, reply)) = submission.acknowledgement
             && interval.start < submission.first_attempt.start

@@ -55,13 +55,13 @@ impl fmt::Display for Violation {
 }
 
 #[derive(Debug, Default)]
-pub struct Report {
+pub struct AuditReport {
     pub violations: Vec<Violation>,
     /// What the history covers: commands, runs by final phase, and faults by kind.
     pub counts: BTreeMap<String, usize>,
 }
 
-impl Report {
+impl AuditReport {
     fn add_violation(&mut self, promise: Promise, line: usize, message: String) {
         self.violations.push(Violation {
             promise,
@@ -130,8 +130,8 @@ fn list_acknowledgements<'a>(submissions: &Submissions<'a>) -> BTreeMap<RunId, &
     acknowledgements.flatten().collect()
 }
 
-pub fn check_history(entries: &[Entry], references: &References) -> Report {
-    let mut report = Report::default();
+pub fn check_history(entries: &[Entry], references: &References) -> AuditReport {
+    let mut report = AuditReport::default();
     let operations = collect_operations(entries);
     let submissions = log::collect_submissions(&operations, &mut report);
     results::check_results(&operations, &submissions, references, &mut report);
@@ -172,7 +172,7 @@ fn collect_operations(entries: &[Entry]) -> Vec<Operation<'_>> {
     operations
 }
 
-fn check_exit_code(operation: &Operation, report: &mut Report) {
+fn check_exit_code(operation: &Operation, report: &mut AuditReport) {
     let Response {
         exit,
         output,
@@ -199,7 +199,7 @@ fn check_events(
     entries: &[Entry],
     submissions: &Submissions,
     full_disks: &FullDisks,
-    report: &mut Report,
+    report: &mut AuditReport,
 ) {
     for (entry, line) in entries.iter().zip(1..) {
         match &entry.event {
@@ -252,7 +252,7 @@ fn count_runs(
     entries: &[Entry],
     operations: &[Operation],
     submissions: &Submissions,
-    report: &mut Report,
+    report: &mut AuditReport,
 ) {
     let affected_runs: BTreeSet<_> = entries
         .iter()

@@ -2,10 +2,10 @@
 
 use std::collections::BTreeMap;
 
-use super::{Operation, Promise, Report, Submissions, list_acknowledgements};
+use super::{AuditReport, Operation, Promise, Submissions, list_acknowledgements};
 use crate::history::get_run_id;
 
-pub(super) fn check_id_order(submissions: &Submissions, report: &mut Report) {
+pub(super) fn check_id_order(submissions: &Submissions, report: &mut AuditReport) {
     let acknowledgements = list_acknowledgements(submissions);
     for later in submissions.values() {
         let Some((later_run, later_reply)) = later.acknowledgement else {
@@ -27,7 +27,7 @@ pub(super) fn check_id_order(submissions: &Submissions, report: &mut Report) {
 pub(super) fn check_start_order(
     listing: &Operation,
     submissions: &Submissions,
-    report: &mut Report,
+    report: &mut AuditReport,
 ) {
     let acknowledgements = list_acknowledgements(submissions);
     let rows = listing.response.output.as_array().into_iter().flatten();

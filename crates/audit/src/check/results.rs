@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde_json::Value;
 
-use super::{Operation, Promise, Report, Submissions};
+use super::{AuditReport, Operation, Promise, Submissions};
 use crate::history::{Request, RunId, get_run_id};
 use crate::workload::References;
 
@@ -36,7 +36,7 @@ pub(super) fn check_results(
     operations: &[Operation],
     submissions: &Submissions,
     references: &References,
-    report: &mut Report,
+    report: &mut AuditReport,
 ) {
     let workloads: BTreeMap<RunId, &str> = submissions
         .values()
@@ -82,7 +82,7 @@ fn check_result(
     run: RunId,
     is_cancelled: bool,
     reference: &Value,
-    report: &mut Report,
+    report: &mut AuditReport,
 ) {
     let output = &operation.response.output;
     if output["saved"] != true {
@@ -113,7 +113,7 @@ fn check_result(
 }
 
 /// The levels that an incomplete run has finished are those of the fault-free run.
-fn check_progress(operation: &Operation, reference: &Value, report: &mut Report) {
+fn check_progress(operation: &Operation, reference: &Value, report: &mut AuditReport) {
     let level_counts = get_numbers(&operation.response.output["level_counts"]);
     if !get_numbers(&reference["level_counts"]).starts_with(&level_counts) {
         let message =
@@ -126,7 +126,7 @@ fn check_schedule(
     operation: &Operation,
     workload: &str,
     operations: &[Operation],
-    report: &mut Report,
+    report: &mut AuditReport,
 ) {
     let response = operation.response;
     let schedule = response.output["violation"]["schedule"].as_str();

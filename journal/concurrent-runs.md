@@ -14,11 +14,11 @@ The first three were rejected on paper, and have no measurements.
 | Each worker has one run; a small run preempts or uses a reserved pool | A hand-over takes longer than the small run. A pool of one worker is a quarter of a small cluster. |
 | Every run on every worker, shared by the kernel | It needs no hand-over, but each large run gets a fraction of the memory, and each round waits for the most loaded worker. |
 | A process per run | It isolates memory and crashes best, but every batch crosses another socket, or every run needs its own port. |
-| **Guests and shares** | Chosen. |
+| **Small runs and shares** | Chosen. |
 
 ## Design
 
-A worker has one slot and one compute thread per run. Every run starts as the *guest* of one worker, beside
+A worker has one slot and one compute thread per run. Every run starts as a *small run* on one worker, beside
 whatever runs there. A run that keeps its members busy asks for 16 times as many, and gets a *share*: workers that
 no other large run is allotted. The allocator only states which workers each run should have. Each run then
 converges by itself: newcomers compile the model before the epoch that adds them, and leaving members hand their
@@ -26,9 +26,9 @@ shards over before the epoch that drops them. Until then two runs share a worker
 
 - Demand follows measured busy time, not the frontier's size, because a frontier of sets says nothing about work.
 - A run younger than 2 s takes only free workers. Otherwise a check of 0.5 s would cost a long run two epochs.
-- A guest without a share returns to the queue after 3 s. Keeping it would block the slot for small checks, and
+- A small run without a share returns to the queue after 3 s. Keeping it would block the slot for small checks, and
   pausing it would keep its memory.
-- A guest on a member of a wide run delays every round, so one worker in 16 then stays free for a minute.
+- A small run on a member of a wide run delays every round, so one worker in 16 then stays free for a minute.
 - Memory is a limit on the process, so a run cannot tell whether it or its neighbor exhausted it. It is repeated
   with a share, and then with the whole cluster, before it ends as incomplete.
 
@@ -79,13 +79,13 @@ a damaged index could hide a saved run.
 ## No run waits for a much longer one
 
 Two rules starved runs. A share never shrank below twice its memory, so a spilling run kept every worker, whatever its
-priority. And a guest without a share went to the queue after 3 s until a large run ended, so a check of 2 s on a shared
+priority. And a small run without a share went to the queue after 3 s until a large run ended, so a check of 2 s on a shared
 core waited behind three long runs.
 
 | Option | Outcome |
 |---|---|
-| The newest guest displaces the oldest | Rejected on paper: in a burst of checks of 4 s, each displaces the one before it, and those wait as before. |
-| Suspend a share for the guest | Rejected on paper: it loses up to a checkpoint interval of a wide run for a check of seconds. |
+| The newest small run displaces the oldest | Rejected on paper: in a burst of checks of 4 s, each displaces the one before it, and those wait as before. |
+| Suspend a share for the small run | Rejected on paper: it loses up to a checkpoint interval of a wide run for a check of seconds. |
 | One more slot per worker, by least attained service | Chosen. An incumbent yields only to a run with a quarter of its service, so the work that suspensions lose is geometric. |
 
 The memory floor no longer applies against a higher priority, since the memory pool lets a run spill beside another.

@@ -22,7 +22,7 @@ Every process draws a random incarnation. Until it is admitted it answers Raft's
 number only. The leader commits one blank entry for all waiting incarnations, and sends each its
 admission. A node votes once its log reaches that entry. Nothing about this is stored.
 
-Without a majority of such confirmed voters, the candidate's pre-vote survey does the recovery, so it
+Without a majority of such confirmed voters, the candidate's pre-vote poll does the recovery, so it
 costs one round and not one per node. With v voters and f a third of the nodes, a candidate with the
 longest log may admit the voters that answered if one of these holds:
 
@@ -37,9 +37,9 @@ power loss from which a third of the machines never returns. Rule 3 treats the m
 loses an entry only if every member of a majority that stored it is missing or rolled back. We chose
 that over a manual override, and `docs/operations.md` states it.
 
-A first start is a recovery in which nobody has a log. The first version surveyed only the founding
+A first start is a recovery in which nobody has a log. The first version polled only the founding
 voters. That let wiped founders form a second cluster beside nodes that were added later, so a
-coordinator without a log surveys every node in the cluster file.
+coordinator without a log polls every node in the cluster file.
 
 ## Old disks and changes of the nodes
 
@@ -74,7 +74,7 @@ node renames it and starts empty.
 Generations were first counters. A fork that changed its own nodes could then pass the current number, and
 its log replaced the current one. A generation is now the list of one random id per change. Ids derived from
 the change would not do, because an operator with the old file is likely to add the same nodes again. If
-two settled lists conflict, both sides ignore each other, surveys included: an answer from the fork would
+two settled lists conflict, both sides ignore each other, polls included: an answer from the fork would
 make every current candidate wait. Nothing in the logs shows which side is current, so the operator decides
 by copying the cluster file. The lists grow by about 5 bytes a change, so they travel once in each frame and
 not once for each relayed target.

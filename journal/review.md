@@ -11,7 +11,7 @@ times come from the dev profile on a loaded machine.
 
 | Finding | How it was shown | Change |
 |---|---|---|
-| Founders that were rolled back to before later nodes joined surveyed only each other, and elected a leader. | 4 founders of 12 nodes answered "the log has no run 2" for a saved result. | A candidate asks every node in the cluster file, and defers to a voter with a longer log. |
+| Founders that were rolled back to before later nodes joined polled only each other, and elected a leader. | 4 founders of 12 nodes answered "the log has no run 2" for a saved result. | A candidate asks every node in the cluster file, and defers to a voter with a longer log. |
 | A cover in a start state was reported only by a later round of the thread that hit it. That member may own no state. | A model of one state gave "never hit" on 2, 3 and 5 workers with `--full-width`. | The round of the start states adds its covers to the ledger. |
 | Any failure to compile the symmetric model turned symmetry off, even a failure local to one member. Nothing compared the members' plans. | By reading. A test gives one member another rule order. | Only an invalid model turns it off. Inventories and file checksums include a hash of the plan. |
 | A run from `submit` that symmetry could not decide ended incomplete. | Known. | The log restarts the run under its id, without symmetry, and refuses the epochs of the first search. |

@@ -25,12 +25,12 @@ overloaded machine:
 
 - Fixed timeouts deposed each leader before its first commit. They now grow, up to five times, while
   terms change often.
-- A second candidate deposed the winner of an election that was still being counted. A survey now waits
+- A second candidate deposed the winner of an election that was still being counted. A poll now waits
   while any voter has just voted.
 - A timeout on an overloaded leader counted against the relays, so it called its followers directly:
   975 and 1,323 messages a second in two runs, instead of about 105. Only a relay's own report now changes
   a route.
-- A survey whose relays timed out called every voter directly. Hundreds of candidates then starved each
+- A poll whose relays timed out called every voter directly. Hundreds of candidates then starved each
   other for over 30 s. Relayed calls no longer fall back, and workers' delays widen while no leader
   emerges.
 - Without that fallback, the test that stops the first 8 nodes of a group hung: relays were tried in
@@ -46,7 +46,7 @@ overloaded machine:
   that its relay cannot reach is called directly. openraft still sees one call per follower. A model's
   text leaves the leader 26 times instead of 604.
 - **Elections.** openraft's timer is off. Coordinators campaign first, in order. The delays of workers
-  are exponentially distributed, so that about one starts before its survey postpones the others.
+  are exponentially distributed, so that about one starts before its poll postpones the others.
 - **Formation.** The first entry lists every node of the cluster file, so there is one membership
   entry and not 600.
 - **Handover.** A leading worker first handed over only when the queue was empty at a check every 5 s.

@@ -14,6 +14,7 @@ mod scheduler;
 mod server;
 mod store;
 pub mod text;
+mod wire;
 mod worker;
 
 pub use fleetcheck_protocol::{NodeId, RunId};

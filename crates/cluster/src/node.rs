@@ -19,11 +19,11 @@ use crate::NodeId;
 use crate::config::{ClusterConfig, Role};
 use crate::log::get_unix_time_ms;
 use crate::net::{Acceptor, BuildCheck, Network, Principal, Service};
-use crate::raft::{Disk, Member, OutdatedLog};
+use crate::raft::{Disk, LogMember, OutdatedLog};
 use crate::scheduler::Scheduler;
 use crate::server::Server;
 use crate::store::Store;
-use crate::worker::{Worker, WorkerContext};
+use crate::worker::{WorkerContext, WorkerHandle};
 
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(50);
@@ -44,17 +44,17 @@ pub struct NodeOptions {
 struct Services {
     acceptor: Acceptor,
     server: Server,
-    worker: Option<Worker>,
+    worker: Option<WorkerHandle>,
 }
 
 /// A node that has loaded its log and accepts connections.
-pub struct Node {
+pub struct ClusterNode {
     runtime: Runtime,
-    member: Arc<Member>,
+    member: Arc<LogMember>,
     log_path: PathBuf,
 }
 
-impl Node {
+impl ClusterNode {
     pub fn start(options: NodeOptions) -> Result<Self> {
         raise_file_limit();
         let memory_pool = MemoryPool::new(options.memory_limit);
@@ -107,7 +107,7 @@ async fn start_services(
     options: NodeOptions,
     log_path: &Path,
     memory_pool: Arc<MemoryPool>,
-) -> Result<Arc<Member>> {
+) -> Result<Arc<LogMember>> {
     let (config, node_id) = (options.config, options.node_id);
     let node = (config.get_node(node_id).cloned())
         .with_context(|| format!("the cluster file has no node {node_id}"))?;
@@ -119,10 +119,11 @@ async fn start_services(
     let acceptor = Acceptor::load(config.get_directory(), principal, network.clone())?;
     let cluster_id = config.cluster_id.clone();
     let (disk, builds) = (Disk::start(store)?, network.builds.clone());
-    let member = Member::load(node_id, config, disk, Arc::new(network.clone()), builds).await?;
+    let member = LogMember::load(node_id, config, disk, Arc::new(network.clone()), builds).await?;
     tracing::info!(node_id, role = %node.role, address = node.address, build = options.build_id, "started");
     tokio::spawn(
         member
+            .membership
             .clone()
             .revoke_removed_nodes(network.revocations.clone()),
     );
@@ -140,7 +141,7 @@ async fn start_services(
     };
     let services = Services {
         acceptor,
-        worker: (node.role == Role::Worker).then(|| Worker::start(context)),
+        worker: (node.role == Role::Worker).then(|| WorkerHandle::start(context)),
         server: Server {
             member: member.clone(),
             scheduler: Scheduler::start(member.clone()),
@@ -172,12 +173,15 @@ async fn accept_connections(listener: TcpListener, services: Arc<Services>) {
 
 impl Services {
     async fn serve_connection(&self, socket: TcpStream) -> io::Result<()> {
-        let removed_nodes = self.server.member.list_retired_nodes();
+        let removed_nodes = self.server.member.membership.list_retired_nodes();
         let handshake = self.acceptor.accept_connection(socket, &removed_nodes);
         let (service, stream) = timeout(HANDSHAKE_TIMEOUT, handshake).await??;
         match (service, &self.worker) {
             (Service::Client, _) => self.server.serve_connection(stream).await?,
-            (Service::Log, _) => self.server.member.clone().serve_connection(stream).await?,
+            (Service::Log, _) => {
+                let log_service = self.server.member.service.clone();
+                log_service.serve_connection(stream).await?
+            }
             (Service::Scheduler, _) => self.server.scheduler.serve_session(stream),
             (Service::Exchange, Some(worker)) => worker.serve_exchange(stream),
             (Service::Exchange, None) => return Err(io::ErrorKind::Unsupported.into()),

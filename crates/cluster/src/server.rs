@@ -15,29 +15,17 @@ use crate::api::{
     summarize_run,
 };
 use crate::log::{
-    Command, Ending, LogState, ProposeError, Rejection, RunHandle, Selection, Submission,
-    get_unix_time_ms,
+    Command, Ending, LogState, ProposeError, Rejection, RequestError, RunHandle, Selection,
+    Submission, get_unix_time_ms,
 };
 use crate::net::{Stream, split_into_frames};
-use crate::raft::Member;
+use crate::raft::LogMember;
 use crate::scheduler::Scheduler;
 
 const IDLE_TIMEOUT: Duration = Duration::from_secs(120);
 
-#[derive(Debug, thiserror::Error)]
-pub enum RequestError {
-    #[error(transparent)]
-    Log(#[from] ProposeError),
-    #[error("the log has no run {0}")]
-    UnknownRun(RunHandle),
-    #[error("{0}")]
-    Invalid(String),
-    #[error(transparent)]
-    Storage(#[from] io::Error),
-}
-
 pub struct Server {
-    pub member: Arc<Member>,
+    pub member: Arc<LogMember>,
     pub scheduler: Scheduler,
 }
 
@@ -119,11 +107,15 @@ impl Server {
             }
             Request::ListRuns { max_count } => self.list_runs(max_count).await,
             Request::GetStatus => self.get_status().await,
-            Request::AddNodes(nodes) => {
-                self.member.add_nodes(nodes).await.map(Response::Generation)
-            }
+            Request::AddNodes(nodes) => self
+                .member
+                .membership
+                .add_nodes(nodes)
+                .await
+                .map(Response::Generation),
             Request::RemoveNode(node) => self
                 .member
+                .membership
                 .remove_node(node)
                 .await
                 .map(Response::Generation),
@@ -213,7 +205,7 @@ impl Server {
             leader: leader.ok_or(ProposeError::NotLeader)?,
             build_id: self.member.get_build_id().to_owned(),
             voters: self.member.get_cluster_config().voters,
-            members: self.member.list_members(),
+            members: self.member.membership.list_members(),
             queue: state
                 .queue
                 .iter()

@@ -1,7 +1,7 @@
 //! Messages and sans-IO state machines of the data plane.
 //!
 //! The [`Scheduler`] runs on the leader and decides who the members of each epoch are. A
-//! [`Worker`] drives one [`Participant`](fleetcheck_engine::Participant) through the rounds of an
+//! [`WorkerMachine`] drives one [`Participant`](fleetcheck_engine::Participant) through the rounds of an
 //! epoch and exchanges batches with its neighbors in the [`Grid`]. Neither reads a clock, opens a
 //! socket or starts a thread: a driver passes in the time and the inputs, and executes the outputs.
 
@@ -17,9 +17,9 @@ mod worker;
 pub use grid::Grid;
 pub use ledger::extend_ledger;
 pub use options::ClusterOptions;
-pub use scheduler::{Proposal, RunRecord, Scheduler, SchedulerOutput};
+pub use scheduler::{LogProposal, RunRecord, Scheduler, SchedulerOutput};
 pub use timeouts::{StallFreeClock, Timeouts};
-pub use worker::{Backend, BatchRefusal, Search, Task, TaskResult, Worker, WorkerOutput};
+pub use worker::{Backend, BatchRefusal, Search, Task, TaskResult, WorkerMachine, WorkerOutput};
 
 /// Identifies a node across restarts.
 pub type NodeId = u64;

@@ -32,3 +32,16 @@ pub enum ProposeError {
     #[error(transparent)]
     Rejected(#[from] Rejection),
 }
+
+/// Why the request of a client failed.
+#[derive(Debug, thiserror::Error)]
+pub enum RequestError {
+    #[error(transparent)]
+    Log(#[from] ProposeError),
+    #[error("the log has no run {0}")]
+    UnknownRun(RunHandle),
+    #[error("{0}")]
+    Invalid(String),
+    #[error(transparent)]
+    Storage(#[from] std::io::Error),
+}

@@ -7,8 +7,8 @@
 //! - A leader learns the node's incarnation and then commits an entry without the node. Whatever an
 //!   earlier incarnation acknowledged precedes that entry, and no election in which an earlier
 //!   incarnation voted can still succeed.
-//! - Without a leader, a candidate surveys so many nodes that one of them must hold every committed
-//!   entry, and finds its own log to be the longest. See the `survey` module.
+//! - Without a leader, a candidate polls so many nodes that one of them must hold every committed
+//!   entry, and finds its own log to be the longest. See the `poll` module.
 //!
 //! `journal/restarted-members.md` has the argument.
 
@@ -18,8 +18,8 @@ use std::sync::OnceLock;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
-use super::Member;
 use super::messages::{Admission, Incarnation};
+use super::state_machine::Raft;
 use super::types::LogId;
 use crate::NodeId;
 
@@ -94,6 +94,20 @@ impl Issuer {
         self.has_waiting.notify_one();
     }
 
+    /// Admits restarted nodes, all that are waiting with one entry.
+    pub async fn admit_nodes(&self, raft: &Raft) -> anyhow::Error {
+        loop {
+            let waiting = self.take_waiting().await;
+            if let Ok(response) = raft.write_blank().await {
+                let nodes: Vec<NodeId> = waiting.keys().copied().collect();
+                tracing::info!(node_count = nodes.len(), "admitted restarted nodes");
+                self.issue(waiting, Some(response.log_id));
+                _ = raft.trigger().reset_backoff(nodes).await;
+                _ = raft.trigger().heartbeat().await;
+            }
+        }
+    }
+
     /// Returns the waiting incarnations that have no admission yet, once there are any.
     async fn take_waiting(&self) -> BTreeMap<NodeId, Incarnation> {
         loop {
@@ -104,23 +118,6 @@ impl Issuer {
             });
             if !waiting.is_empty() {
                 return waiting;
-            }
-        }
-    }
-}
-
-impl Member {
-    /// Admits restarted nodes, all that are waiting with one entry.
-    pub(super) async fn admit_nodes(&self) -> anyhow::Error {
-        let issuer = &self.transport.issuer;
-        loop {
-            let waiting = issuer.take_waiting().await;
-            if let Ok(response) = self.raft.write_blank().await {
-                let nodes: Vec<NodeId> = waiting.keys().copied().collect();
-                tracing::info!(node_count = nodes.len(), "admitted restarted nodes");
-                issuer.issue(waiting, Some(response.log_id));
-                _ = self.raft.trigger().reset_backoff(nodes).await;
-                _ = self.raft.trigger().heartbeat().await;
             }
         }
     }

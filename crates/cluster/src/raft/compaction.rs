@@ -1,11 +1,15 @@
 //! Takes snapshots, and purges the entries that they replace.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use openraft::async_runtime::WatchReceiver;
+use tokio::sync::watch;
 use tokio::time::sleep;
 
-use super::Member;
+use super::disk::Disk;
+use super::state_machine::Raft;
+use crate::log::LogState;
 
 /// A snapshot needs this many new entries, and as many entries before it are kept.
 const MIN_ENTRY_COUNT: u64 = 64;
@@ -14,44 +18,43 @@ const ENTRIES_PER_QUEUED_RUN: u64 = 4;
 /// Entries outlive their snapshot by this long, so that a follower that lags needs no snapshot.
 const PURGE_DELAY: Duration = Duration::from_secs(1);
 
-impl Member {
-    pub(super) async fn compact_log(&self) -> anyhow::Error {
-        let mut states = self.watch_state();
-        let mut deleted_runs = states.borrow().deleted_runs.clone();
-        loop {
-            let state = states.borrow_and_update().clone();
-            let entry_count = self
-                .get_applied_index()
-                .saturating_sub(self.get_snapshot_index());
-            let has_deletion = state.deleted_runs != deleted_runs;
-            let queue_cost = ENTRIES_PER_QUEUED_RUN * state.queue.len() as u64;
-            if !has_deletion && entry_count < MIN_ENTRY_COUNT.max(queue_cost) {
-                // Entries that change no run count too.
-                _ = tokio::time::timeout(PURGE_DELAY, states.changed()).await;
-                continue;
-            }
-            deleted_runs.clone_from(&state.deleted_runs);
-            _ = self.raft.trigger().snapshot().await;
+pub async fn compact_log(
+    raft: &Raft,
+    disk: &Disk,
+    mut states: watch::Receiver<Arc<LogState>>,
+) -> anyhow::Error {
+    let mut deleted_runs = states.borrow().deleted_runs.clone();
+    loop {
+        let state = states.borrow_and_update().clone();
+        let entry_count = get_applied_index(raft).saturating_sub(get_snapshot_index(raft));
+        let has_deletion = state.deleted_runs != deleted_runs;
+        let queue_cost = ENTRIES_PER_QUEUED_RUN * state.queue.len() as u64;
+        if !has_deletion && entry_count < MIN_ENTRY_COUNT.max(queue_cost) {
+            // Entries that change no run count too.
+            _ = tokio::time::timeout(PURGE_DELAY, states.changed()).await;
+            continue;
+        }
+        deleted_runs.clone_from(&state.deleted_runs);
+        _ = raft.trigger().snapshot().await;
+        sleep(PURGE_DELAY).await;
+        // The entries of a deleted run hold its model and its result.
+        let kept_count = if has_deletion { 0 } else { MIN_ENTRY_COUNT };
+        if let Some(index) = get_snapshot_index(raft).checked_sub(kept_count) {
+            _ = raft.trigger().purge_log(index).await;
+        }
+        if has_deletion {
             sleep(PURGE_DELAY).await;
-            // The entries of a deleted run hold its model and its result.
-            let kept_count = if has_deletion { 0 } else { MIN_ENTRY_COUNT };
-            if let Some(index) = self.get_snapshot_index().checked_sub(kept_count) {
-                _ = self.raft.trigger().purge_log(index).await;
-            }
-            if has_deletion {
-                sleep(PURGE_DELAY).await;
-                _ = self.disk.run_task(|store| store.shrink_file()).await;
-            }
+            _ = disk.run_task(|store| store.shrink_file()).await;
         }
     }
+}
 
-    fn get_applied_index(&self) -> u64 {
-        let last_applied = self.raft.data_metrics().borrow_watched().last_applied;
-        last_applied.map_or(0, |log_id| log_id.index)
-    }
+fn get_applied_index(raft: &Raft) -> u64 {
+    let last_applied = raft.data_metrics().borrow_watched().last_applied;
+    last_applied.map_or(0, |log_id| log_id.index)
+}
 
-    fn get_snapshot_index(&self) -> u64 {
-        let snapshot = self.raft.data_metrics().borrow_watched().snapshot;
-        snapshot.map_or(0, |log_id| log_id.index)
-    }
+fn get_snapshot_index(raft: &Raft) -> u64 {
+    let snapshot = raft.data_metrics().borrow_watched().snapshot;
+    snapshot.map_or(0, |log_id| log_id.index)
 }

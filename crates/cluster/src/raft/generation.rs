@@ -8,55 +8,49 @@
 //!
 //! `journal/restarted-members.md` has the argument.
 
+use std::sync::{Arc, Once};
+
 use openraft::async_runtime::WatchReceiver;
-use serde::{Deserialize, Serialize};
+use parking_lot::Mutex;
+use tokio::sync::Notify;
 use tokio::task::JoinHandle;
 
-use super::Member;
+use super::messages::Generations;
+use super::replica::Replica;
 use crate::Generation;
-
-/// What a node knows of the generations. Every request and every worker's session carries it.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct Generations {
-    /// The generation of the last membership in the node's log.
-    pub stored: Generation,
-    /// A committed generation that every member has stored, except those that were down.
-    pub settled: Generation,
-}
-
-impl Generations {
-    pub fn is_outdated_by(&self, other: &Self) -> bool {
-        !self.stored.includes(&other.settled)
-    }
-}
 
 /// The cause with which a member stops so that its log can be replaced.
 #[derive(Debug, thiserror::Error)]
 #[error("the log lacks an addition or a removal of nodes")]
 pub struct OutdatedLog;
 
-impl Member {
-    pub fn get_generations(&self) -> Generations {
-        Generations {
-            stored: self.get_membership().membership().generation.clone(),
-            settled: self.transport.generations.borrow().settled.clone(),
-        }
-    }
+pub struct GenerationFence {
+    replica: Arc<Replica>,
+    /// The settled generation that this process learned while its log was empty.
+    joined_generation: Mutex<Generation>,
+    conflict_warning: Once,
+    log_outdated: Notify,
+}
 
-    pub(super) fn settle_generation(&self, generation: &Generation) {
-        (self.transport.generations)
-            .send_if_modified(|current| current.settled.advance_to(generation));
+impl GenerationFence {
+    pub fn new(replica: Arc<Replica>) -> Self {
+        Self {
+            replica,
+            joined_generation: Mutex::default(),
+            conflict_warning: Once::new(),
+            log_outdated: Notify::new(),
+        }
     }
 
     /// Adopts the settled generation of `sender`. If it shows that this node's log is outdated, the
     /// member stops instead: that log may hold entries which a quorum of outdated nodes committed.
     /// Returns whether the member may answer the sender.
-    pub(super) fn try_adopt_generation(&self, sender: &Generations) -> bool {
+    pub fn try_adopt_generation(&self, sender: &Generations) -> bool {
         // Only the sender's log is evidence, because its cluster file may have been edited.
         let settled = sender.settled.find_common_ancestor(&sender.stored);
         // Held to the end, so that concurrent requests cannot adopt conflicting generations.
         let mut joined = self.joined_generation.lock();
-        let own = self.get_generations();
+        let own = self.replica.get_generations();
         if settled.conflicts_with(&own.settled) {
             self.conflict_warning.call_once(|| {
                 tracing::warn!(
@@ -66,10 +60,10 @@ impl Member {
             });
             return false;
         }
-        if self.get_last_log_id().is_none() {
+        if self.replica.get_last_log_id().is_none() {
             joined.advance_to(&settled);
         }
-        self.settle_generation(&settled);
+        self.replica.settle_generation(&settled);
         let is_current = own.stored.includes(&settled) || joined.includes(&settled);
         if !is_current {
             self.log_outdated.notify_one();
@@ -79,16 +73,19 @@ impl Member {
 
     /// Keeps the generations of outgoing requests and of the cluster file current. Returns once the
     /// log is known to be outdated.
-    pub(super) async fn track_generations(&self) -> anyhow::Error {
-        let mut server_metrics = self.raft.server_metrics();
-        let mut generations = self.transport.generations.subscribe();
-        let mut saved_generation = self.config.generation.clone();
+    pub async fn track_generations(&self) -> anyhow::Error {
+        let mut server_metrics = self.replica.raft.server_metrics();
+        let mut generations = self.replica.transport.generations.subscribe();
+        let mut saved_generation = self.replica.config.generation.clone();
         loop {
-            let Generations { stored, settled } = self.get_generations();
-            self.transport.generations.send_if_modified(|current| {
-                current.stored = stored;
-                false
-            });
+            let Generations { stored, settled } = self.replica.get_generations();
+            self.replica
+                .transport
+                .generations
+                .send_if_modified(|current| {
+                    current.stored = stored;
+                    false
+                });
             if saved_generation.advance_to(&settled) {
                 self.spawn_file_update(settled);
             }
@@ -100,12 +97,14 @@ impl Member {
             }
         }
         // With an empty log and the old file, this node could form the old cluster again.
-        _ = self.spawn_file_update(self.get_generations().settled).await;
+        _ = self
+            .spawn_file_update(self.replica.get_generations().settled)
+            .await;
         OutdatedLog.into()
     }
 
     fn spawn_file_update(&self, settled: Generation) -> JoinHandle<()> {
-        let config = self.config.clone();
+        let config = self.replica.config.clone();
         tokio::task::spawn_blocking(move || {
             if let Err(error) = config.record_change(&settled, &[]) {
                 tracing::warn!("{error:#}; copy the current cluster file to this node");

@@ -6,11 +6,10 @@ use std::time::Duration;
 use openraft::raft::{AppendEntriesRequest, TransferLeaderRequest, VoteRequest, VoteResponse};
 use serde::{Deserialize, Serialize};
 
-use super::generation::Generations;
 use super::types::{Applied, LogId, SnapshotMeta, Types, Vote};
 use crate::config::NodeConfig;
 use crate::log::{Leader, Run};
-use crate::{NodeId, RunId};
+use crate::{Generation, NodeId, RunId};
 
 pub const MAX_FRAME_BYTES: usize = 1 << 30;
 
@@ -43,8 +42,8 @@ pub enum Request {
     StoreRuns(Vec<Run>),
     InstallSnapshot(Vote, SnapshotMeta, Applied),
     TransferLeader(TransferLeaderRequest<Types>),
-    /// Asks for a [`Position`]. A survey of a candidate postpones the receiver's own candidacy.
-    Survey {
+    /// Asks for a [`Position`]. A poll of a candidate postpones the receiver's own candidacy.
+    Poll {
         is_candidate: bool,
     },
     /// Asks the receiver to start an election, because it has the longest log.
@@ -75,7 +74,7 @@ pub enum Reply {
     Refused(String),
 }
 
-/// A node's answer to a survey.
+/// A node's answer to a poll.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Position {
     pub incarnation: Incarnation,
@@ -112,3 +111,18 @@ pub struct CallFrame {
 
 /// Replies to some earlier calls. `None` means that the target did not answer.
 pub type ReplyFrame = Vec<(CallId, Option<Reply>)>;
+
+/// What a node knows of the generations. Every request and every worker's session carries it.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Generations {
+    /// The generation of the last membership in the node's log.
+    pub stored: Generation,
+    /// A committed generation that every member has stored, except those that were down.
+    pub settled: Generation,
+}
+
+impl Generations {
+    pub fn is_outdated_by(&self, other: &Self) -> bool {
+        !self.stored.includes(&other.settled)
+    }
+}

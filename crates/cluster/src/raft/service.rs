@@ -11,10 +11,13 @@ use redb::Durability;
 use tokio::sync::mpsc;
 use tokio::time::{Instant, timeout, timeout_at};
 
-use super::Member;
+use super::election::Elections;
+use super::generation::GenerationFence;
+use super::membership_manager::MembershipManager;
 use super::messages::{
     Admission, CallFrame, MAX_FRAME_BYTES, Message, Reply, ReplyFrame, Request, Target,
 };
+use super::replica::Replica;
 use super::types::{LogId, Snapshot, Types, Vote};
 use crate::log::Leader;
 use crate::net::{Stream, split_into_frames};
@@ -25,7 +28,14 @@ const REPLY_LINGER: Duration = Duration::from_millis(25);
 /// Callers close idle connections earlier; this removes those of dead machines.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
 
-impl Member {
+pub struct LogService {
+    pub(super) replica: Arc<Replica>,
+    pub(super) fence: Arc<GenerationFence>,
+    pub(super) elections: Arc<Elections>,
+    pub(super) membership: Arc<MembershipManager>,
+}
+
+impl LogService {
     /// Serves one connection of the log service until it fails.
     pub async fn serve_connection(self: Arc<Self>, stream: Stream) -> io::Result<()> {
         let (mut reader, mut writer) = split_into_frames(stream, MAX_FRAME_BYTES);
@@ -54,15 +64,16 @@ impl Member {
         frame: CallFrame,
         replies: mpsc::UnboundedSender<ReplyFrame>,
     ) {
-        let (member, message) = (&self, &frame.message);
-        let mut must_acknowledge = (frame.calls.iter()).any(|call| call.1.node_id != self.node_id);
+        let (service, message) = (&self, &frame.message);
+        let mut must_acknowledge =
+            (frame.calls.iter()).any(|call| call.1.node_id != self.replica.node_id);
         let answer_call = async |(call_id, target): (_, Target)| {
-            let reply = if target.node_id == member.node_id {
-                member.answer_call(message, &target).await
-            } else if target.address == member.transport.own_address {
+            let reply = if target.node_id == service.replica.node_id {
+                service.answer_call(message, &target).await
+            } else if target.address == service.replica.transport.own_address {
                 None
             } else {
-                let links = &member.transport.router.links;
+                let links = &service.replica.transport.router.links;
                 (links.call_directly(target, message.clone(), frame.timeout)).await
             };
             (call_id, reply)
@@ -86,8 +97,8 @@ impl Member {
             sender_generations: sender,
             request,
         } = message;
-        let own = &self.get_generations();
-        if !self.try_adopt_generation(sender) {
+        let own = &self.replica.get_generations();
+        if !self.fence.try_adopt_generation(sender) {
             return None;
         }
         match request {
@@ -97,7 +108,7 @@ impl Member {
             _ if !sender.is_outdated_by(own) => {
                 self.answer_request(request, target.admission).await
             }
-            Request::Survey { .. } => Some(Reply::Position(self.get_position())),
+            Request::Poll { .. } => Some(Reply::Position(self.replica.get_position())),
             _ => None,
         }
     }
@@ -108,8 +119,8 @@ impl Member {
         request: &Request,
         admission: Option<Admission>,
     ) -> Option<Reply> {
-        let admission = self.gate.validate(admission);
-        let may_store = admission.is_some() || self.gate.is_admitted();
+        let admission = self.replica.gate.validate(admission);
+        let may_store = admission.is_some() || self.replica.gate.is_admitted();
         Some(match request {
             Request::Append {
                 request,
@@ -121,12 +132,12 @@ impl Member {
                         .await;
                 }
                 self.record_leader(request, leader_address);
-                Reply::NotAdmitted(self.gate.incarnation)
+                Reply::NotAdmitted(self.replica.gate.incarnation)
             }
             Request::ListRuns | Request::StoreRuns(_) | Request::InstallSnapshot(..)
                 if !may_store =>
             {
-                Reply::NotAdmitted(self.gate.incarnation)
+                Reply::NotAdmitted(self.replica.gate.incarnation)
             }
             Request::ListRuns => {
                 let list = |store: &Store| {
@@ -134,12 +145,12 @@ impl Member {
                     store.write(Durability::Immediate, |_| Ok(()))?;
                     store.list_checksums()
                 };
-                Reply::StoredRuns(self.disk.run_task(list).await.ok()?)
+                Reply::StoredRuns(self.replica.disk.run_task(list).await.ok()?)
             }
             Request::StoreRuns(runs) => {
                 let runs = runs.clone();
                 let insert = move |store: &Store| store.insert_runs(&runs, Durability::Immediate);
-                self.disk.run_task(insert).await.ok()?;
+                self.replica.disk.run_task(insert).await.ok()?;
                 Reply::Done
             }
             Request::InstallSnapshot(vote, meta, applied) => {
@@ -149,27 +160,37 @@ impl Member {
                     meta: meta.clone(),
                     snapshot: applied.clone(),
                 };
-                let response = self.raft.install_full_snapshot(*vote, snapshot).await;
+                let response = self
+                    .replica
+                    .raft
+                    .install_full_snapshot(*vote, snapshot)
+                    .await;
                 Reply::SnapshotInstalled(response.ok()?.vote)
             }
             Request::Vote(request) => self.answer_vote(request, admission).await?,
-            Request::TransferLeader(request) if self.is_confirmed() => {
-                self.transport.issuer.revoke_all();
-                _ = self.raft.handle_transfer_leader(request.clone()).await;
+            Request::TransferLeader(request) if self.replica.is_confirmed() => {
+                self.replica.transport.issuer.revoke_all();
+                _ = self
+                    .replica
+                    .raft
+                    .handle_transfer_leader(request.clone())
+                    .await;
                 Reply::Done
             }
-            Request::TransferLeader(_) => Reply::NotAdmitted(self.gate.incarnation),
-            Request::Survey { is_candidate } => {
+            Request::TransferLeader(_) => Reply::NotAdmitted(self.replica.gate.incarnation),
+            Request::Poll { is_candidate } => {
                 if *is_candidate {
-                    self.leadership.postpone_candidacy();
+                    self.replica.leadership.postpone_candidacy();
                 }
-                Reply::Position(self.get_position())
+                Reply::Position(self.replica.get_position())
             }
             Request::Campaign => {
-                self.campaign_requested.notify_one();
+                self.elections.request_campaign();
                 Reply::Done
             }
-            Request::Announce(node_id, node) => self.answer_announcement(*node_id, node).await,
+            Request::Announce(node_id, node) => {
+                self.membership.answer_announcement(*node_id, node).await
+            }
         })
     }
 
@@ -179,15 +200,21 @@ impl Member {
         admission: Option<Admission>,
         leader_address: &str,
     ) -> Option<Reply> {
-        let reply = match self.raft.append_entries(request.clone()).await.ok()? {
+        let reply = match self
+            .replica
+            .raft
+            .append_entries(request.clone())
+            .await
+            .ok()?
+        {
             Ok(log_id) => Reply::Appended {
                 log_id,
-                is_disk_low: self.disk.store.is_disk_low(),
+                is_disk_low: self.replica.disk.store.is_disk_low(),
             },
             Err(AppendError::Conflict { log_id, .. }) => Reply::Conflict(log_id),
             Err(AppendError::HigherVote(vote)) => return Some(Reply::HigherVote(vote)),
         };
-        self.gate.admit(admission);
+        self.replica.gate.admit(admission);
         self.record_leader(request, leader_address);
         Some(reply)
     }
@@ -201,6 +228,7 @@ impl Member {
     ) -> Option<()> {
         let snapshot_log_id = snapshot_log_id?;
         while let Some(last) = self
+            .replica
             .raft
             .with_raft_state(|state| state.log_ids.last().copied())
             .await
@@ -214,7 +242,12 @@ impl Member {
                 entries: Vec::new(),
                 leader_commit: None,
             };
-            let result = self.raft.append_entries(conflicting_request).await.ok()?;
+            let result = self
+                .replica
+                .raft
+                .append_entries(conflicting_request)
+                .await
+                .ok()?;
             if !matches!(result, Err(AppendError::Conflict { .. })) {
                 break;
             }
@@ -230,7 +263,7 @@ impl Member {
             term: leader_id.term,
         };
         let is_ready = (request.leader_commit).is_some_and(|log_id| log_id.leader_id == leader_id);
-        self.leadership.record_contact(leader, is_ready);
+        self.replica.leadership.record_contact(leader, is_ready);
     }
 
     async fn answer_vote(
@@ -238,13 +271,13 @@ impl Member {
         request: &VoteRequest<Types>,
         admission: Option<Admission>,
     ) -> Option<Reply> {
-        if admission.is_none() && !self.is_confirmed() {
-            return Some(Reply::NotAdmitted(self.gate.incarnation));
+        if admission.is_none() && !self.replica.is_confirmed() {
+            return Some(Reply::NotAdmitted(self.replica.gate.incarnation));
         }
-        let response = self.raft.vote(request.clone()).await.ok()?;
+        let response = self.replica.raft.vote(request.clone()).await.ok()?;
         if response.vote_granted {
-            self.gate.admit(admission);
-            self.leadership.record_vote();
+            self.replica.gate.admit(admission);
+            self.replica.leadership.record_vote();
         }
         Some(Reply::Vote(response))
     }

@@ -21,6 +21,8 @@ use crate::{NodeId, RunId};
 
 const SNAPSHOT_RECORD: &str = "snapshot";
 
+pub type Raft = openraft::Raft<Types, StateMachine>;
+
 pub struct StateMachine {
     disk: Disk,
     meta: SnapshotMeta,

@@ -16,8 +16,7 @@ use tokio::sync::watch;
 
 use super::admission::Issuer;
 use super::disk::Disk;
-use super::generation::Generations;
-use super::messages::{Message, Reply, Request, Target};
+use super::messages::{Generations, Message, Reply, Request, Target};
 use super::router::Router;
 use super::state_machine::read_snapshot;
 use super::timing::Timing;

@@ -8,7 +8,6 @@ use openraft::type_config::alias;
 use serde::{Deserialize, Serialize};
 
 use super::membership::Membership;
-use super::state_machine::StateMachine;
 use crate::config::NodeConfig;
 use crate::log::{Command, LogState, Rejection};
 use crate::{NodeId, RunId};
@@ -21,7 +20,6 @@ openraft::declare_raft_types!(
         Membership = Membership,
 );
 
-pub type Raft = openraft::Raft<Types, StateMachine>;
 pub type Entry = alias::EntryOf<Types>;
 pub type LogId = alias::LogIdOf<Types>;
 pub type Vote = alias::VoteOf<Types>;

@@ -10,11 +10,10 @@ use fleetcheck_protocol::status::LiveStatus;
 use tokio::sync::{mpsc, watch};
 use tokio::time::timeout;
 
-pub(crate) use self::records::{convert_job_error, decode_spec};
 use self::term::Term;
 use crate::RunId;
 use crate::net::Stream;
-use crate::raft::Member;
+use crate::raft::LogMember;
 
 /// How long a new session waits for its first message, and for this node to become the leader.
 const HELLO_TIMEOUT: Duration = Duration::from_secs(10);
@@ -26,7 +25,7 @@ pub struct Scheduler {
 
 impl Scheduler {
     /// Starts the scheduler on the current runtime.
-    pub fn start(log: Arc<Member>) -> Self {
+    pub fn start(log: Arc<LogMember>) -> Self {
         let (publisher, terms) = watch::channel(None);
         tokio::spawn(lead_terms(log, publisher));
         Self { terms }
@@ -51,7 +50,7 @@ impl Scheduler {
     }
 }
 
-async fn lead_terms(log: Arc<Member>, publisher: watch::Sender<Option<Arc<Term>>>) {
+async fn lead_terms(log: Arc<LogMember>, publisher: watch::Sender<Option<Arc<Term>>>) {
     let mut leaders = log.watch_leader();
     let is_local = |leader: &_| log.is_self(leader);
     while let Ok(Some(leader)) = (leaders.wait_for(is_local).await).map(|leader| leader.clone()) {

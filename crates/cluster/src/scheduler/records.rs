@@ -4,36 +4,13 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use fleetcheck_job::{JobError, RunResult, RunSpec, check_format_version};
-use fleetcheck_protocol::message::{self, RunEpoch, decode_message, encode_message};
-use fleetcheck_protocol::{Proposal, RunRecord};
+use fleetcheck_job::{JobError, RunResult};
+use fleetcheck_protocol::message::{self, RunEpoch, decode_message};
+use fleetcheck_protocol::{LogProposal, RunRecord};
 
 use crate::RunId;
 use crate::log::{Command, Ending, LogState, Outcome, Run, get_unix_time_ms};
-
-/// The leader sends the specification to every worker, so it is compressed.
-fn encode_spec(spec: &RunSpec) -> Arc<[u8]> {
-    lz4_flex::compress_prepend_size(&encode_message(spec)).into()
-}
-
-pub(crate) fn decode_spec(bytes: &[u8]) -> Result<RunSpec, message::Outcome> {
-    let spec: RunSpec = lz4_flex::decompress_size_prepended(bytes)
-        .ok()
-        .and_then(|bytes| decode_message(&bytes).ok())
-        .ok_or_else(|| {
-            message::Outcome::Internal("a worker cannot decode the run's specification".into())
-        })?;
-    check_format_version("run specification", spec.format_version).map_err(convert_job_error)?;
-    Ok(spec)
-}
-
-pub(crate) fn convert_job_error(error: JobError) -> message::Outcome {
-    match error {
-        JobError::Invalid(message) => message::Outcome::InvalidModel(message),
-        JobError::Internal(message) => message::Outcome::Internal(message),
-        JobError::Stopped => message::Outcome::Incomplete(error.to_string()),
-    }
-}
+use crate::wire::encode_spec;
 
 /// The runs that have not ended, as the scheduler last saw them.
 #[derive(Default)]
@@ -80,9 +57,9 @@ impl RecordCache {
     }
 }
 
-pub(super) fn create_command(proposal: Proposal, state: &LogState, build_id: &str) -> Command {
+pub(super) fn create_command(proposal: LogProposal, state: &LogState, build_id: &str) -> Command {
     match proposal {
-        Proposal::StartEpoch {
+        LogProposal::StartEpoch {
             run_epoch: RunEpoch { run, epoch },
             members,
         } => Command::StartEpoch {
@@ -92,11 +69,11 @@ pub(super) fn create_command(proposal: Proposal, state: &LogState, build_id: &st
             build_id: build_id.to_owned(),
             started_at_ms: Some(get_unix_time_ms()),
         },
-        Proposal::AppendLedger {
+        LogProposal::AppendLedger {
             run_epoch: RunEpoch { run, epoch },
             update,
         } => Command::AppendLedger { run, epoch, update },
-        Proposal::EndRun {
+        LogProposal::EndRun {
             run_epoch: RunEpoch { run, epoch },
             outcome,
             elapsed,

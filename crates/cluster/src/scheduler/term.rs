@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use fleetcheck_protocol::message::{LeaderMessage, WorkerId, WorkerMessage};
 use fleetcheck_protocol::status::LiveStatus;
-use fleetcheck_protocol::{self as protocol, Epoch, Proposal, SchedulerOutput, StallFreeClock};
+use fleetcheck_protocol::{self as protocol, Epoch, LogProposal, SchedulerOutput, StallFreeClock};
 use futures::StreamExt;
 use futures::future::ready;
 use parking_lot::Mutex;
@@ -19,15 +19,15 @@ use super::records::{RecordCache, create_command};
 use crate::config::Role;
 use crate::log::{Command, Leader, Outcome};
 use crate::net::{MessageSender, Stream, create_message_queue, split_into_frames};
-use crate::raft::{Generations, Member};
-use crate::worker::MAX_FRAME_BYTES;
+use crate::raft::{Generations, LogMember};
+use crate::wire::MAX_FRAME_BYTES;
 use crate::{NodeId, RunId};
 
 pub struct Term {
-    log: Arc<Member>,
+    log: Arc<LogMember>,
     started_at: Instant,
     cache: Mutex<RecordCache>,
-    proposals: mpsc::UnboundedSender<Proposal>,
+    proposals: mpsc::UnboundedSender<LogProposal>,
     state: Mutex<State>,
 }
 
@@ -49,11 +49,18 @@ struct Session {
 }
 
 impl Term {
-    pub fn new(log: Arc<Member>, term: u64, proposals: mpsc::UnboundedSender<Proposal>) -> Self {
+    pub fn new(
+        log: Arc<LogMember>,
+        term: u64,
+        proposals: mpsc::UnboundedSender<LogProposal>,
+    ) -> Self {
         let mut cache = RecordCache::default();
         let (records, _) = cache.take_changes(&log.watch_state().borrow(), log.get_build_id());
         let mut machine = protocol::Scheduler::new(Duration::ZERO, term, records);
-        let (nodes, retired_nodes) = (&log.get_cluster_config().nodes, log.list_retired_nodes());
+        let (nodes, retired_nodes) = (
+            &log.get_cluster_config().nodes,
+            log.membership.list_retired_nodes(),
+        );
         let workers = (0..)
             .zip(nodes)
             .filter(|(id, node)| node.role == Role::Worker && !retired_nodes.contains(id));
@@ -204,9 +211,9 @@ impl Term {
     }
 
     /// Commands enter the log in the order of their proposals, so runs start in queue order.
-    pub async fn commit_proposals(&self, mut proposals: mpsc::UnboundedReceiver<Proposal>) {
+    pub async fn commit_proposals(&self, mut proposals: mpsc::UnboundedReceiver<LogProposal>) {
         let proposals = futures::stream::poll_fn(|context| proposals.poll_recv(context));
-        let commit = async |proposal: Proposal| {
+        let commit = async |proposal: LogProposal| {
             let ended_epoch = find_ended_epoch(&proposal);
             let log_state = self.log.watch_state().borrow().clone();
             let mut command = create_command(proposal, &log_state, self.log.get_build_id());
@@ -232,9 +239,9 @@ impl Term {
     }
 }
 
-fn find_ended_epoch(proposal: &Proposal) -> Option<Epoch> {
+fn find_ended_epoch(proposal: &LogProposal) -> Option<Epoch> {
     match proposal {
-        Proposal::EndRun { run_epoch, .. } => Some(run_epoch.epoch),
+        LogProposal::EndRun { run_epoch, .. } => Some(run_epoch.epoch),
         _ => None,
     }
 }

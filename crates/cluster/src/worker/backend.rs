@@ -10,10 +10,10 @@ use fleetcheck_protocol::{Backend, RunId, Search};
 
 use super::WorkerContext;
 use crate::log::remove_long_trace;
-use crate::scheduler::{convert_job_error, decode_spec};
+use crate::wire::{MAX_FRAME_BYTES, convert_job_error, decode_spec};
 
 /// A result must fit in one frame, or its worker would resend it forever.
-const MAX_RESULT_BYTES: usize = super::MAX_FRAME_BYTES - (1 << 10);
+const MAX_RESULT_BYTES: usize = MAX_FRAME_BYTES - (1 << 10);
 
 pub(super) struct EngineBackend {
     context: WorkerContext,

@@ -7,7 +7,7 @@ use fleetcheck_engine::MemoryPool;
 
 use crate::NodeId;
 use crate::net::Network;
-use crate::raft::Member;
+use crate::raft::LogMember;
 
 #[derive(Clone)]
 pub struct WorkerContext {
@@ -24,5 +24,5 @@ pub struct WorkerContext {
     pub memory_limit: u64,
     pub memory_pool: Arc<MemoryPool>,
     pub network: Network,
-    pub log: Arc<Member>,
+    pub log: Arc<LogMember>,
 }

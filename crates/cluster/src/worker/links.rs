@@ -10,11 +10,12 @@ use futures::future::ready;
 use serde::{Deserialize, Serialize};
 use tokio::sync::oneshot;
 
-use super::{CONNECT_TIMEOUT, Driver, MAX_FRAME_BYTES, State};
+use super::{CONNECT_TIMEOUT, Driver, State};
 use crate::net::{
     FrameReader, FrameWriter, MessageSender, Service, Stream, create_message_queue,
     split_into_frames,
 };
+use crate::wire::MAX_FRAME_BYTES;
 
 /// An unused link stays open for this long, because its peer may already be in a later epoch.
 const UNUSED_LINK_TIMEOUT: Duration = Duration::from_secs(60);

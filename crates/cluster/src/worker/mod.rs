@@ -28,12 +28,10 @@ use self::links::LinkTable;
 use crate::RunId;
 use crate::net::{MessageSender, Stream};
 
-/// The limit on a frame of the data plane. Results with long schedules are the largest.
-pub(crate) const MAX_FRAME_BYTES: usize = 256 << 20;
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(20);
 
 /// A handle of the node's worker.
-pub struct Worker(Arc<Driver>);
+pub struct WorkerHandle(Arc<Driver>);
 
 struct Driver {
     id: WorkerId,
@@ -46,7 +44,7 @@ struct Driver {
 }
 
 struct State {
-    machine: protocol::Worker,
+    machine: protocol::WorkerMachine,
     clock: StallFreeClock,
     links: LinkTable,
     /// The runs that have a compute thread.
@@ -56,7 +54,7 @@ struct State {
     tick_interval: Duration,
 }
 
-impl Worker {
+impl WorkerHandle {
     /// Starts the worker on the current runtime.
     pub fn start(context: WorkerContext) -> Self {
         let id = WorkerId {
@@ -69,7 +67,7 @@ impl Worker {
         };
         let backend = EngineBackend::new(context.clone());
         let stored_runs = backend.list_stored_runs();
-        let machine = protocol::Worker::new(
+        let machine = protocol::WorkerMachine::new(
             peer,
             context.thread_count,
             context.memory_limit,

@@ -6,9 +6,10 @@ use std::time::{Duration, Instant};
 
 use futures::future::ready;
 
-use super::{CONNECT_TIMEOUT, Driver, MAX_FRAME_BYTES};
+use super::{CONNECT_TIMEOUT, Driver};
 use crate::log::Leader;
 use crate::net::{Service, create_message_queue, split_into_frames};
+use crate::wire::MAX_FRAME_BYTES;
 
 /// The minimum time between two connection attempts to the same leader.
 const RECONNECT_INTERVAL: Duration = Duration::from_millis(300);

@@ -12,8 +12,8 @@ use crate::local_cluster::TestCluster;
 use crate::replicated_log::wait_for_voters;
 use crate::support::{COUNTER, Sandbox, assert_contains, wait_until};
 
-/// A valid frame of the log service: a survey of node 0 with a timeout of one second.
-const SURVEY_FRAME: [u8; 15] = [0, 0, 0, 11, 0, 0, 5, 0, 1, 0, 0, 0, 0, 1, 0];
+/// A valid frame of the log service: a poll of node 0 with a timeout of one second.
+const POLL_FRAME: [u8; 15] = [0, 0, 0, 11, 0, 0, 5, 0, 1, 0, 0, 0, 0, 1, 0];
 
 fn load_network(sandbox: &Sandbox, principal: Principal) -> Network {
     let mut network = Network::load(&sandbox.get_path("cluster"), principal).unwrap();
@@ -21,9 +21,9 @@ fn load_network(sandbox: &Sandbox, principal: Principal) -> Network {
     network
 }
 
-/// Sends `SURVEY_FRAME` on `stream`, and reads the whole answer.
-async fn exchange_survey(stream: &mut Stream) -> std::io::Result<()> {
-    stream.write_all(&SURVEY_FRAME).await?;
+/// Sends `POLL_FRAME` on `stream`, and reads the whole answer.
+async fn exchange_poll(stream: &mut Stream) -> std::io::Result<()> {
+    stream.write_all(&POLL_FRAME).await?;
     stream.flush().await?;
     let mut answer = vec![0; stream.read_u32().await? as usize];
     assert!(stream.read_exact(&mut answer).await? > 0);
@@ -84,7 +84,7 @@ async fn invalid_frames_close_only_their_connection() {
     let connect = async |network: &Network| network.connect(coordinator, Service::Log).await;
     assert!(connect(&client_network).await.is_err());
     let mut stream = connect(&node_network).await.unwrap();
-    exchange_survey(&mut stream).await.unwrap();
+    exchange_poll(&mut stream).await.unwrap();
 
     let run = cluster.submit_run("");
     assert_eq!(cluster.wait_for_result(run, 0)["states"], 4);
@@ -122,7 +122,7 @@ fn removing_a_node_closes_its_open_connections() {
     let cluster = TestCluster::start(&sandbox, 2);
     wait_for_voters(&mut cluster.create_client(), 5);
     let runtime = tokio::runtime::Runtime::new().unwrap();
-    let is_answered = |stream: &mut Stream| runtime.block_on(exchange_survey(stream)).is_ok();
+    let is_answered = |stream: &mut Stream| runtime.block_on(exchange_poll(stream)).is_ok();
     let [mut removed_streams, mut kept_streams] = [3, 4].map(|node| {
         let network = load_network(&sandbox, Principal::SingleNode(node));
         [0, 1, 2, 4].map(|target| {

@@ -6,11 +6,11 @@ use std::time::Duration;
 use super::claim::Class;
 use super::context::Context;
 use super::epochs::Phase;
-use super::guests::{Load, measure_loads};
-use super::long_guests::{MAX_SHORT_GUEST_AGE, rotate_long_guests};
 use super::queue::compute_queue_time;
 use super::run::{ActiveRun, Runs};
 use super::shares::{Request, divide_workers};
+use super::small_runs::{Load, measure_loads};
+use super::time_slicing::{MAX_SMALL_RUN_AGE, rotate_time_sliced_runs};
 use crate::message::WorkerId;
 use crate::{NodeId, RunId};
 
@@ -113,7 +113,7 @@ pub fn adjust_shares(runs: &mut Runs, context: &mut Context) {
         }
     }
     let unserved = list_unserved_runs(runs, &targets);
-    rotate_long_guests(runs, unserved, &loads, context);
+    rotate_time_sliced_runs(runs, unserved, &loads, context);
 }
 
 /// Returns the runs of `targets` that get no share. A run that is not computing is left out while
@@ -142,11 +142,11 @@ fn compute_targets(runs: &Runs, context: &Context, worker_count: usize) -> Vec<(
         .filter(|run| run.claim.class != Class::Small)
         .filter(|run| run.claim.has_share || run.is_computing() || run.is_waiting(context))
         .collect();
-    // A guest that may end soon takes nothing from a run of lower priority.
+    // A small run that may end soon takes nothing from a run of lower priority.
     let is_lasting = |run: &ActiveRun| {
         !run.is_computing()
             || run.claim.has_share
-            || run.get_service_time(context.now) >= MAX_SHORT_GUEST_AGE
+            || run.get_service_time(context.now) >= MAX_SMALL_RUN_AGE
     };
     let find_top_priority = |is_selected: &dyn Fn(&ActiveRun) -> bool| {
         let selected = large.iter().filter(|run| is_selected(run));
@@ -226,7 +226,7 @@ fn extend_share(
     workers.truncate(count);
     if !std::mem::replace(&mut run.claim.has_share, true) {
         run.claim.workers.clear();
-        run.claim.is_long_guest = false;
+        run.claim.is_time_sliced = false;
     }
     workers.iter().for_each(|worker| _ = free.remove(worker));
     run.claim.workers.extend(&workers);

@@ -34,7 +34,7 @@ pub fn select_demand(member_count: usize, progress: &Progress) -> usize {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Class {
-    /// Every run starts as a guest of one worker, beside whatever else runs there.
+    /// Every run starts on one worker, beside whatever else runs there.
     Small,
     /// The run competes for a share: workers that no other large run is allotted.
     Large,
@@ -48,11 +48,11 @@ pub struct Claim {
     pub demand: usize,
     /// The workers that should be the members.
     pub workers: BTreeSet<WorkerId>,
-    /// Whether `workers` is a share. If not, it holds at most the host of a guest.
+    /// Whether `workers` is a share. If not, it holds at most one worker, the host.
     pub has_share: bool,
-    /// The run is too large to be a guest.
+    /// The run is too large for a worker that other runs use.
     pub needs_share: bool,
-    pub is_long_guest: bool,
+    pub is_time_sliced: bool,
     /// The time for which the run computed before it last left the queue.
     pub earlier_service_time: Duration,
     /// When the run last left the queue.
@@ -76,7 +76,7 @@ impl Claim {
             workers: BTreeSet::new(),
             has_share: false,
             needs_share: false,
-            is_long_guest: false,
+            is_time_sliced: false,
             earlier_service_time: Duration::ZERO,
             started_at: Duration::ZERO,
             has_shared_worker: false,
@@ -92,7 +92,7 @@ impl Claim {
 
     pub fn clear_workers(&mut self) {
         self.workers.clear();
-        (self.has_share, self.is_long_guest) = (false, false);
+        (self.has_share, self.is_time_sliced) = (false, false);
     }
 
     pub fn record_rounds(&mut self, timing: &LevelTiming) {

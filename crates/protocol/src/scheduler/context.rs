@@ -3,13 +3,14 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use super::exhaustion::RETURN_TIMEOUT;
-use super::proposals::Proposal;
+use super::proposals::LogProposal;
 use super::registry::WorkerRegistry;
 use crate::message::{Directive, LeaderMessage, Role, WorkerId};
 use crate::status::{Event, EventKind};
 use crate::{Epoch, RunId, Timeouts};
 
+/// A lost worker is expected to return for this long, and a run waits at most this long in all.
+pub const RETURN_TIMEOUT: Duration = Duration::from_secs(300);
 const MAX_EVENT_COUNT: usize = 1000;
 
 /// What the driver must do, in order.
@@ -17,7 +18,7 @@ const MAX_EVENT_COUNT: usize = 1000;
 pub enum SchedulerOutput {
     Send(WorkerId, LeaderMessage),
     CloseSession(WorkerId),
-    Propose(Proposal),
+    Propose(LogProposal),
     /// Also part of the status; for the process log.
     Log(Event),
 }

@@ -6,10 +6,9 @@ mod context;
 mod epochs;
 mod exhaustion;
 mod forecast;
-mod guests;
 mod link_failures;
-mod long_guests;
 mod members;
+mod precompilation;
 mod proposals;
 mod queue;
 mod registry;
@@ -17,8 +16,10 @@ mod resizing;
 mod run;
 mod sessions;
 mod shares;
+mod small_runs;
 mod status;
 mod stragglers;
+mod time_slicing;
 
 use std::time::Duration;
 
@@ -26,7 +27,7 @@ use self::claim::Class;
 use self::context::Context;
 pub use self::context::SchedulerOutput;
 use self::epochs::Phase;
-pub use self::proposals::{Proposal, RunRecord};
+pub use self::proposals::{LogProposal, RunRecord};
 use self::run::{ActiveRun, Runs};
 use crate::RunId;
 use crate::ledger::extend_ledger;
@@ -146,9 +147,10 @@ impl Scheduler {
             }
         }
         if self.context.has_quorum {
-            (self.runs.values_mut()).for_each(|run| exhaustion::poll_wait(run, &self.context));
+            (self.runs.values_mut())
+                .for_each(|run| run.exhaustion.poll_wait(&mut run.epochs, &self.context));
             allocation::adjust_shares(&mut self.runs, &mut self.context);
-            resizing::prepare_idle_workers(&mut self.runs, &mut self.context);
+            precompilation::prepare_idle_workers(&mut self.runs, &mut self.context);
         }
         self.reconcile_runs(self.runs.keys().copied().collect());
     }
@@ -158,7 +160,10 @@ impl Scheduler {
         if !self.context.has_quorum {
             return;
         }
-        ids.extend(guests::place_guests(&mut self.runs, &mut self.context));
+        ids.extend(small_runs::assign_small_runs(
+            &mut self.runs,
+            &mut self.context,
+        ));
         for id in ids {
             if let Some(run) = self.runs.get_mut(&id) {
                 run.reconcile_state(&mut self.context);

@@ -30,7 +30,7 @@ pub struct RunRecord {
 
 /// A command for the replicated log. It may be lost, refused or applied twice.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub enum Proposal {
+pub enum LogProposal {
     /// To be refused unless the epoch exceeds the one in the log.
     StartEpoch {
         run_epoch: RunEpoch,
@@ -65,7 +65,7 @@ impl Proposer {
         epochs: &Epochs,
         now: Duration,
         ledger_interval: Duration,
-    ) -> Option<Proposal> {
+    ) -> Option<LogProposal> {
         let run_epoch = epochs.run_epoch;
         if record.epoch < run_epoch.epoch {
             if self.proposed_epoch == 0 {
@@ -76,7 +76,7 @@ impl Proposer {
             }
             let members = || epochs.members.iter().map(|worker| worker.node).collect();
             return restart_timer(&mut self.next_epoch_proposal_at, now).then(|| {
-                Proposal::StartEpoch {
+                LogProposal::StartEpoch {
                     run_epoch,
                     members: members(),
                 }
@@ -94,10 +94,10 @@ impl Proposer {
             }
             self.ledger_proposed_at = now;
             let update = copy_ledger_suffix(&epochs.ledger, record.ledger.len());
-            return Some(Proposal::AppendLedger { run_epoch, update });
+            return Some(LogProposal::AppendLedger { run_epoch, update });
         }
         let outcome = epochs.outcome.as_ref()?;
-        restart_timer(&mut self.next_outcome_proposal_at, now).then(|| Proposal::EndRun {
+        restart_timer(&mut self.next_outcome_proposal_at, now).then(|| LogProposal::EndRun {
             run_epoch,
             outcome: outcome.clone(),
             elapsed: epochs.get_elapsed_time(now),

@@ -6,7 +6,7 @@ use std::time::Duration;
 use super::claim::{Claim, Class};
 use super::context::{Context, SchedulerOutput};
 use super::epochs::{Epochs, Phase};
-use super::exhaustion::{Exhaustion, handle_exhaustion};
+use super::exhaustion::{Exhaustion, ExhaustionAction};
 use super::forecast::Forecast;
 use super::members::{find_resumed_members, send_assignments};
 use super::proposals::{Proposer, RunRecord};
@@ -197,7 +197,20 @@ impl ActiveRun {
             return;
         }
         match outcome {
-            Outcome::Exhausted(_) => handle_exhaustion(self, outcome, context),
+            Outcome::Exhausted(_) => {
+                let member_count = self.epochs.survivors.len();
+                match (self.exhaustion).record_failure(
+                    &mut self.claim,
+                    member_count,
+                    outcome,
+                    context,
+                ) {
+                    ExhaustionAction::End(outcome) => self.epochs.outcome = Some(outcome),
+                    ExhaustionAction::Retry { keeps_files } => {
+                        self.suspend_run(keeps_files, context)
+                    }
+                }
+            }
             _ => self.epochs.outcome = Some(outcome),
         }
     }

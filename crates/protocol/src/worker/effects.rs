@@ -8,21 +8,21 @@ use crate::status::WorkerMetrics;
 /// What the driver must do, in order.
 #[derive(Debug)]
 pub enum WorkerOutput {
-    /// Send reliably and in order, or else call `Worker::handle_link_closed`.
+    /// Send reliably and in order, or else call `WorkerMachine::handle_link_closed`.
     SendToPeer(WorkerId, Envelope),
     /// Send on the current session, if there is one.
     SendToLeader(WorkerMessage),
     /// Connect to these peers, where no link exists. Links to others are no longer needed.
     SetPeers(Vec<Peer>),
     CloseLink(WorkerId),
-    /// Close the session, find the leader and call `Worker::open_session`.
+    /// Close the session, find the leader and call `WorkerMachine::open_session`.
     CloseSession,
 }
 
-/// Why `Worker::send_batch` did not take a batch.
+/// Why `WorkerMachine::send_batch` did not take a batch.
 #[derive(Debug)]
 pub enum BatchRefusal {
-    /// Retry with this batch once `Worker::is_send_blocked` is false.
+    /// Retry with this batch once `WorkerMachine::is_send_blocked` is false.
     NoCredit(Vec<u8>),
     EpochEnded,
 }

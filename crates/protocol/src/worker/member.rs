@@ -11,7 +11,7 @@ use super::effects::Effects;
 use super::links::Links;
 use super::reporter::Reporter;
 use super::router::Router;
-use super::task::{Step, StepResult};
+use super::task::{RoundStep, StepResult};
 use super::thief::Thief;
 use super::waits::{Cause, Waits};
 use crate::Timeouts;
@@ -20,7 +20,7 @@ use crate::message::{
     Assignment, Batch, Envelope, Item, Marker, NeighborWait, Outcome, RoundCost, RunEpoch,
 };
 
-pub struct Member {
+pub struct EpochMember {
     pub run_epoch: RunEpoch,
     pub assignment: Assignment,
     pub links: Links,
@@ -36,7 +36,7 @@ pub struct Member {
     router: Router,
     barrier: Barrier,
     waits: Waits,
-    next_step: Option<Step>,
+    next_step: Option<RoundStep>,
     /// Received items, by link, that wait for `has_begun`. They hold their senders' credit.
     inbox: Vec<(usize, Item)>,
     /// `Some` from the end of this member's own work in a round until it has finished stealing.
@@ -54,7 +54,7 @@ pub struct Member {
     last_round_cost: RoundCost,
 }
 
-impl Member {
+impl EpochMember {
     pub fn new(run_epoch: RunEpoch, assignment: Assignment, effects: &Effects) -> Self {
         let Assignment {
             grid,
@@ -74,7 +74,7 @@ impl Member {
             is_leaving: false,
             router: Router::new(grid, member, &neighbors, assignment.packet_bytes),
             barrier: Barrier::new(grid.get_stage_count(), &neighbors),
-            next_step: Some(Step::BeginEpoch {
+            next_step: Some(RoundStep::BeginEpoch {
                 member,
                 member_count,
                 ledger: ledger.clone(),
@@ -95,23 +95,23 @@ impl Member {
     }
 
     /// Returns the next call into the engine. No step may be running.
-    pub fn take_step(&mut self, effects: &mut Effects) -> Option<Step> {
+    pub fn take_step(&mut self, effects: &mut Effects) -> Option<RoundStep> {
         if !self.has_urgent_step() && self.can_run_idle_work() {
             self.has_idle_work = false;
-            return Some(Step::RunIdleWork);
+            return Some(RoundStep::RunIdleWork);
         }
         if let Some(thief) = &mut self.thief {
             if let Some(chunk) = thief.take_chunk() {
                 effects.metrics.stolen_chunk_count += 1;
-                return Some(Step::RunChunk(chunk));
+                return Some(RoundStep::RunChunk(chunk));
             }
             return self
                 .thief
                 .take_if(|thief| thief.is_finished())
-                .map(|_| Step::TakeReport);
+                .map(|_| RoundStep::TakeReport);
         }
         let step = self.next_step.take()?;
-        self.started_round_count += u64::from(matches!(step, Step::RunRound));
+        self.started_round_count += u64::from(matches!(step, RoundStep::RunRound));
         Some(step)
     }
 
@@ -137,7 +137,7 @@ impl Member {
         match result {
             StepResult::EpochBegun => {
                 self.has_begun = true;
-                self.next_step = Some(Step::RunRound);
+                self.next_step = Some(RoundStep::RunRound);
             }
             StepResult::IdleWorkDone { has_more } => self.has_idle_work |= has_more,
             StepResult::Idle => self.start_stealing(),
@@ -151,12 +151,12 @@ impl Member {
                         if let Some(reporter) = &mut self.reporter {
                             reporter.record_levels(&update)?;
                         }
-                        Some(Step::RunRound)
+                        Some(RoundStep::RunRound)
                     }
                     Advance::Finished(summary) => self
                         .reporter
                         .is_some()
-                        .then_some(Step::EncodeResult(summary)),
+                        .then_some(RoundStep::EncodeResult(summary)),
                 };
             }
             StepResult::Encoded(outcome) => return Ok(Some(outcome)),
@@ -245,7 +245,7 @@ impl Member {
         self.send_steal_requests(effects);
         if let Some(marker) = self.barrier.poll_round(participant, &mut self.router)? {
             self.last_round_cost = marker.cost;
-            self.next_step = Some(Step::AdvanceRound {
+            self.next_step = Some(RoundStep::AdvanceRound {
                 merged_report: marker.report.into_vec(),
                 needs_progress: self.reporter.is_some(),
             });

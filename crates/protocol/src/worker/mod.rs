@@ -16,7 +16,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 pub use self::effects::{BatchRefusal, WorkerOutput};
-use self::member::Member;
+use self::member::EpochMember;
 use self::session::Session;
 use self::slot::RunSlot;
 pub use self::task::{Backend, Search, Task, TaskResult};
@@ -36,8 +36,8 @@ const RAMP_UP_TIME: Duration = Duration::from_secs(1);
 const POLL_INTERVAL: Duration = Duration::from_millis(2);
 
 /// Every method takes the time of a [`StallFreeClock`](crate::StallFreeClock). After each call,
-/// the driver executes [`Worker::take_outputs`] and polls for tasks.
-pub struct Worker {
+/// the driver executes [`WorkerMachine::take_outputs`] and polls for tasks.
+pub struct WorkerMachine {
     hello: Hello,
     now: Duration,
     cpu_time: Duration,
@@ -51,7 +51,7 @@ pub struct Worker {
     outputs: Vec<WorkerOutput>,
 }
 
-impl Worker {
+impl WorkerMachine {
     /// `stored_runs` are the runs of which the worker has files.
     pub fn new(peer: Peer, thread_count: usize, memory_limit: u64, stored_runs: &[RunId]) -> Self {
         let create_slot = |&run| (run, RunSlot::new(run, Duration::ZERO));
@@ -86,7 +86,8 @@ impl Worker {
 
     /// Returns the time until the next call of [`Self::handle_tick`]. Any input may shorten it.
     pub fn get_tick_interval(&self) -> Duration {
-        let is_polling = |member: &Member| member.has_steal_requests() && member.outcome.is_none();
+        let is_polling =
+            |member: &EpochMember| member.has_steal_requests() && member.outcome.is_none();
         match self.iterate_members().any(is_polling) {
             true => POLL_INTERVAL,
             false => self.get_update_interval(),
@@ -261,7 +262,7 @@ impl Worker {
         }
     }
 
-    fn iterate_members(&self) -> impl Iterator<Item = &Member> {
+    fn iterate_members(&self) -> impl Iterator<Item = &EpochMember> {
         self.slots.values().filter_map(|slot| slot.member.as_ref())
     }
 

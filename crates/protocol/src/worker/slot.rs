@@ -7,7 +7,7 @@ use std::time::Duration;
 use fleetcheck_engine::{EngineError, Participant, Progress, catch_panic};
 
 use super::effects::{BatchRefusal, Effects};
-use super::member::Member;
+use super::member::EpochMember;
 use super::task::{Search, Work, WorkResult};
 use crate::message::{Outcome, Role, RunEpoch, RunMetrics, WorkerMessage};
 use crate::{Epoch, RunId};
@@ -16,7 +16,7 @@ use crate::{Epoch, RunId};
 #[derive(Default)]
 pub struct RunSlot {
     pub effects: Effects,
-    pub member: Option<Member>,
+    pub member: Option<EpochMember>,
     run: RunId,
     /// The specification that the leader expects a search of.
     spec: Option<Arc<[u8]>>,
@@ -61,7 +61,7 @@ impl RunSlot {
         match role {
             Role::Member(assignment) => {
                 let run = self.run;
-                self.member = Some(Member::new(
+                self.member = Some(EpochMember::new(
                     RunEpoch { run, epoch },
                     assignment,
                     &self.effects,
@@ -99,7 +99,7 @@ impl RunSlot {
 
     /// Whether [`Self::take_work`] would return work. Without `may_prepare`, no search is created.
     pub fn has_task(&self, may_prepare: bool) -> bool {
-        let has_step = |member: &Member| member.outcome.is_none() && member.has_step();
+        let has_step = |member: &EpochMember| member.outcome.is_none() && member.has_step();
         !self.is_task_running
             && match &self.search {
                 _ if self.pending_release.is_some() => true,
@@ -308,7 +308,7 @@ impl RunSlot {
 }
 
 /// Returns the member of `run_epoch`, unless it has an outcome.
-fn find_member(member: &mut Option<Member>, run_epoch: RunEpoch) -> Option<&mut Member> {
+fn find_member(member: &mut Option<EpochMember>, run_epoch: RunEpoch) -> Option<&mut EpochMember> {
     member
         .as_mut()
         .filter(|member| member.run_epoch == run_epoch && member.outcome.is_none())

@@ -34,7 +34,7 @@ pub trait Search: Send + Sync {
 }
 
 /// One call into the engine, for a member of an epoch.
-pub(super) enum Step {
+pub(super) enum RoundStep {
     BeginEpoch {
         member: u32,
         member_count: u32,
@@ -76,7 +76,7 @@ pub(super) enum Work {
     Step {
         run_epoch: RunEpoch,
         search: Arc<dyn Search>,
-        step: Step,
+        step: RoundStep,
     },
 }
 
@@ -92,14 +92,14 @@ pub struct Task {
     pub(super) work: Work,
 }
 
-/// To be passed to [`Worker::complete_task`](super::Worker::complete_task).
+/// To be passed to [`WorkerMachine::complete_task`](super::WorkerMachine::complete_task).
 pub struct TaskResult {
     pub(super) run: RunId,
     pub(super) result: WorkResult,
 }
 
 impl Task {
-    /// Returns the epoch to pass to [`Worker::send_batch`](super::Worker::send_batch) for the
+    /// Returns the epoch to pass to [`WorkerMachine::send_batch`](super::WorkerMachine::send_batch) for the
     /// batches of this task, or `None` if it sends none.
     pub fn get_run_epoch(&self) -> Option<RunEpoch> {
         match self.work {
@@ -138,13 +138,13 @@ impl Task {
 }
 
 fn execute_step(
-    step: Step,
+    step: RoundStep,
     search: &dyn Search,
     outbox: &dyn Outbox,
 ) -> Result<StepResult, EngineError> {
     let participant = search.get_participant();
     Ok(match step {
-        Step::BeginEpoch {
+        RoundStep::BeginEpoch {
             member,
             member_count,
             ledger,
@@ -152,7 +152,7 @@ fn execute_step(
             participant.begin_epoch(member as usize, member_count as usize, &ledger)?;
             StepResult::EpochBegun
         }
-        Step::RunRound => {
+        RoundStep::RunRound => {
             participant.run_round(outbox)?;
             if participant.is_stealing_enabled() {
                 StepResult::Idle
@@ -160,24 +160,26 @@ fn execute_step(
                 StepResult::Report(participant.take_report())
             }
         }
-        Step::RunChunk(chunk) => {
+        RoundStep::RunChunk(chunk) => {
             participant.run_chunk(&chunk, outbox)?;
             StepResult::Idle
         }
-        Step::RunIdleWork => StepResult::IdleWorkDone {
+        RoundStep::RunIdleWork => StepResult::IdleWorkDone {
             has_more: participant.run_idle_work()?,
         },
-        Step::TakeReport => StepResult::Report(participant.take_report()),
-        Step::AdvanceRound {
+        RoundStep::TakeReport => StepResult::Report(participant.take_report()),
+        RoundStep::AdvanceRound {
             merged_report,
             needs_progress,
         } => {
             let advance = participant.advance_round(&merged_report)?;
             StepResult::Advanced(advance, needs_progress.then(|| participant.get_progress()))
         }
-        Step::EncodeResult(summary) => StepResult::Encoded(match search.encode_result(*summary) {
-            Ok(result) => Outcome::Result(result.into()),
-            Err(outcome) => outcome,
-        }),
+        RoundStep::EncodeResult(summary) => {
+            StepResult::Encoded(match search.encode_result(*summary) {
+                Ok(result) => Outcome::Result(result.into()),
+                Err(outcome) => outcome,
+            })
+        }
     })
 }

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use fleetcheck_protocol::message::{WorkerId, WorkerMessage};
-use fleetcheck_protocol::{ClusterOptions, NodeId, Proposal, RunId, Scheduler, SchedulerOutput};
+use fleetcheck_protocol::{ClusterOptions, LogProposal, NodeId, RunId, Scheduler, SchedulerOutput};
 use rand::Rng;
 
 use crate::faults::PlantedFault;
@@ -119,9 +119,9 @@ impl World {
     }
 
     /// Proposals are reordered, and a few are lost.
-    fn submit_proposal(&mut self, term: u64, proposal: Proposal) {
+    fn submit_proposal(&mut self, term: u64, proposal: LogProposal) {
         if let (
-            Proposal::EndRun {
+            LogProposal::EndRun {
                 run_epoch, outcome, ..
             },
             Some(PlantedFault::ReportBeforeCommit),
@@ -135,13 +135,13 @@ impl World {
         }
     }
 
-    pub fn commit_proposal(&mut self, term: u64, proposal: Proposal) {
+    pub fn commit_proposal(&mut self, term: u64, proposal: LogProposal) {
         if term != self.term {
             return;
         }
-        let (Proposal::StartEpoch { run_epoch, .. }
-        | Proposal::AppendLedger { run_epoch, .. }
-        | Proposal::EndRun { run_epoch, .. }) = proposal;
+        let (LogProposal::StartEpoch { run_epoch, .. }
+        | LogProposal::AppendLedger { run_epoch, .. }
+        | LogProposal::EndRun { run_epoch, .. }) = proposal;
         let Some(run) = self
             .runs
             .get_mut(&run_epoch.run)
@@ -151,10 +151,10 @@ impl World {
         };
         let record = &mut run.record;
         match proposal {
-            Proposal::StartEpoch { run_epoch, members } if run_epoch.epoch > record.epoch => {
+            LogProposal::StartEpoch { run_epoch, members } if run_epoch.epoch > record.epoch => {
                 (record.epoch, record.members) = (run_epoch.epoch, members);
             }
-            Proposal::AppendLedger { run_epoch, update } if run_epoch.epoch == record.epoch => {
+            LogProposal::AppendLedger { run_epoch, update } if run_epoch.epoch == record.epoch => {
                 let overlap = &record.ledger[update.first_level as usize..];
                 assert!(
                     overlap
@@ -172,7 +172,7 @@ impl World {
                         .collect::<Vec<_>>(),
                 );
             }
-            Proposal::EndRun {
+            LogProposal::EndRun {
                 run_epoch, outcome, ..
             } if run_epoch.epoch == record.epoch => {
                 run.saved_outcome = Some(outcome.clone());

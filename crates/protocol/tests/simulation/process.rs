@@ -11,7 +11,7 @@ use fleetcheck_protocol::message::{
     Envelope, Item, LeaderMessage, Outcome, Peer, RunEpoch, WorkerId,
 };
 use fleetcheck_protocol::{
-    Backend, BatchRefusal, Epoch, RunId, Search, TaskResult, Worker, WorkerOutput,
+    Backend, BatchRefusal, Epoch, RunId, Search, TaskResult, WorkerMachine, WorkerOutput,
 };
 use rand::Rng;
 use rand_chacha::ChaCha8Rng;
@@ -65,7 +65,7 @@ struct RunningTask {
 
 pub struct Process {
     pub id: WorkerId,
-    pub machine: Worker,
+    pub machine: WorkerMachine,
     pub session: Option<Endpoint>,
     pub peers: Vec<WorkerId>,
     searches: RefCell<BTreeMap<RunId, Arc<dyn SimulatedSearch>>>,
@@ -140,7 +140,7 @@ impl World {
         };
         self.processes[host] = Some(Process {
             id,
-            machine: Worker::new(
+            machine: WorkerMachine::new(
                 Peer {
                     id,
                     address: String::new(),

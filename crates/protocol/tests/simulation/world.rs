@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use fleetcheck_protocol::message::{Outcome, WorkerId};
 use fleetcheck_protocol::status;
-use fleetcheck_protocol::{ClusterOptions, Proposal, RunId, RunRecord, StallFreeClock};
+use fleetcheck_protocol::{ClusterOptions, LogProposal, RunId, RunRecord, StallFreeClock};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
@@ -92,7 +92,7 @@ pub enum Event {
     },
     Commit {
         term: u64,
-        proposal: Proposal,
+        proposal: LogProposal,
     },
     Inject(Fault),
 }

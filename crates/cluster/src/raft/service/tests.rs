@@ -10,9 +10,10 @@ use super::*;
 use crate::config::{ClusterConfig, NodeConfig, Role, VoterPolicy};
 use crate::log::{Run, Submission};
 use crate::net::{Network, Principal};
+use crate::raft::LogMember;
 use crate::raft::types::{Entry, SnapshotMeta};
 
-async fn load_follower() -> (TempDir, Arc<Member>) {
+async fn load_follower() -> (TempDir, Arc<LogMember>) {
     let directory = tempfile::tempdir().unwrap();
     let node = NodeConfig {
         role: Role::Coordinator,
@@ -22,7 +23,7 @@ async fn load_follower() -> (TempDir, Arc<Member>) {
         ClusterConfig::create(directory.path(), vec![node], VoterPolicy::All, true).unwrap();
     let store = Store::open(&directory.path().join("log.redb"), "test").unwrap();
     let network = Network::load(directory.path(), Principal::Node).unwrap();
-    let member = Member::load(
+    let member = LogMember::load(
         0,
         config,
         crate::raft::Disk::start(store).unwrap(),
@@ -68,12 +69,16 @@ fn create_admission(incarnation: u64, catch_up_index: u64) -> Option<Admission> 
 #[tokio::test]
 async fn a_node_stores_once_admitted_and_votes_once_caught_up() {
     let (_directory, member) = load_follower().await;
-    let incarnation = member.gate.incarnation;
+    let incarnation = member.replica.gate.incarnation;
     let vote = Request::Vote(VoteRequest::new(Vote::new(2, 1), Some(create_log_id(1, 9))));
     let ask = async |request: &Request, admission| {
-        let reply = member.answer_request(request, admission).await.unwrap();
+        let reply = member
+            .service
+            .answer_request(request, admission)
+            .await
+            .unwrap();
         // The metrics are current once openraft has handled one more request.
-        member.raft.with_raft_state(|_| ()).await.unwrap();
+        member.replica.raft.with_raft_state(|_| ()).await.unwrap();
         reply
     };
     for admission in [None, create_admission(incarnation ^ 1, 0)] {
@@ -100,8 +105,9 @@ async fn a_node_stores_once_admitted_and_votes_once_caught_up() {
 #[tokio::test]
 async fn a_snapshot_replaces_a_shorter_log_of_a_later_term() {
     let (_directory, member) = load_follower().await;
-    let admission = create_admission(member.gate.incarnation, 0);
+    let admission = create_admission(member.replica.gate.incarnation, 0);
     member
+        .service
         .answer_request(&create_append(&[1, 5, 5]), admission)
         .await
         .unwrap();
@@ -111,12 +117,13 @@ async fn a_snapshot_replaces_a_shorter_log_of_a_later_term() {
     };
     let request =
         Request::InstallSnapshot(Vote::new_committed(6, 1), meta.clone(), Default::default());
-    let reply = member.answer_request(&request, None).await;
+    let reply = member.service.answer_request(&request, None).await;
     assert!(
         matches!(reply, Some(Reply::SnapshotInstalled(_))),
         "{reply:?}"
     );
     let last_log_id = member
+        .replica
         .raft
         .with_raft_state(|state| state.log_ids.last().copied());
     assert_eq!(last_log_id.await.unwrap(), meta.last_log_id);
@@ -131,11 +138,22 @@ async fn a_failed_write_of_the_runs_of_a_snapshot_stops_the_node() {
         transaction.delete_table(table)?;
         Ok(transaction.open_table(table).map(drop)?)
     };
-    (member.disk.store.write(Durability::None, replace_table)).unwrap();
+    (member
+        .replica
+        .disk
+        .store
+        .write(Durability::None, replace_table))
+    .unwrap();
     let run = Run::new(1, Arc::new(Submission::new(RunSpec::new("model.m", ""))));
-    let admission = create_admission(member.gate.incarnation, 0);
+    let admission = create_admission(member.replica.gate.incarnation, 0);
     let request = Request::StoreRuns(vec![run]);
-    assert!(member.answer_request(&request, admission).await.is_none());
+    assert!(
+        member
+            .service
+            .answer_request(&request, admission)
+            .await
+            .is_none()
+    );
     let error = member.run().now_or_never().expect("the node has stopped");
     assert!(error.to_string().contains("runs"), "{error}");
 }

@@ -17,7 +17,7 @@ use crate::config::{ClusterConfig, NodeConfig};
 use crate::log::{Command, Submission};
 use crate::net::Stream;
 use crate::raft::link::Connector;
-use crate::raft::{Disk, Member, OutdatedLog};
+use crate::raft::{Disk, LogMember, OutdatedLog};
 use crate::store::Store;
 use crate::{NodeId, RunId};
 
@@ -34,7 +34,7 @@ impl Connector for SimulatedNetwork {
 /// What the hosts share with the test.
 #[derive(Default)]
 pub struct Observations {
-    pub members: BTreeMap<NodeId, Arc<Member>>,
+    pub members: BTreeMap<NodeId, Arc<LogMember>>,
     /// The key of each run that a leader acknowledged.
     pub acknowledged: BTreeMap<RunId, String>,
     pub submission_count: usize,
@@ -62,9 +62,12 @@ pub async fn run_host(
         }
     });
     let (config, network) = (ClusterConfig::load(&directory)?, Arc::new(SimulatedNetwork));
-    let member = Member::load(node, config, disk, network, Arc::default()).await?;
+    let member = LogMember::load(node, config, disk, network, Arc::default()).await?;
     (observations.borrow_mut().members).insert(node, member.clone());
-    let (listener, server) = (TcpListener::bind(("0.0.0.0", PORT)).await?, member.clone());
+    let (listener, server) = (
+        TcpListener::bind(("0.0.0.0", PORT)).await?,
+        member.service.clone(),
+    );
     tokio::spawn(async move {
         while let Ok((stream, _)) = listener.accept().await {
             tokio::spawn(server.clone().serve_connection(Box::new(stream)));
@@ -83,7 +86,7 @@ pub async fn run_host(
 }
 
 /// Uses the member whenever it leads. Returns if an answer contradicts an earlier one.
-async fn run_client(member: &Member, observations: &RefCell<Observations>) -> anyhow::Error {
+async fn run_client(member: &LogMember, observations: &RefCell<Observations>) -> anyhow::Error {
     loop {
         sleep(Duration::from_millis(fastrand::u64(..400))).await;
         if member.is_leader()
@@ -95,10 +98,13 @@ async fn run_client(member: &Member, observations: &RefCell<Observations>) -> an
     }
 }
 
-async fn use_leader(member: &Member, observations: &RefCell<Observations>) -> anyhow::Result<()> {
+async fn use_leader(
+    member: &LogMember,
+    observations: &RefCell<Observations>,
+) -> anyhow::Result<()> {
     let nodes = observations.borrow().pending_nodes.clone();
     if !nodes.is_empty()
-        && let Ok(generation) = member.add_nodes(nodes.clone()).await
+        && let Ok(generation) = member.membership.add_nodes(nodes.clone()).await
     {
         let observations = &mut *observations.borrow_mut();
         let config = observations.config.as_mut().expect("the test sets it");

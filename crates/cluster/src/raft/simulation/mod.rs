@@ -161,10 +161,10 @@ impl World {
                 && observations.pending_nodes.is_empty()
                 && observations.members.len() == config.nodes.len()
                 && leader.is_some_and(|leader| {
-                    leader.get_membership().voter_ids().count() == voter_count
+                    leader.replica.get_membership().voter_ids().count() == voter_count
                 })
                 && observations.members.values().all(|member| {
-                    member.is_confirmed()
+                    member.replica.is_confirmed()
                         && member.get_generations().settled == config.generation
                         && Some(member.watch_state().borrow().last_run_id) >= last_run
                 })
@@ -181,7 +181,7 @@ impl World {
         for (node, member) in &observations.members {
             let state = member.watch_state().borrow().clone();
             for (&id, key) in &observations.acknowledged {
-                let run = member.disk.store.find_run(&state, id).unwrap();
+                let run = member.replica.disk.store.find_run(&state, id).unwrap();
                 let actual = run.map(|run| run.submission.key.clone());
                 assert_eq!(actual.as_ref(), Some(key), "run {id} on node {node}");
             }

@@ -2,10 +2,10 @@
 
 use fleetcheck_engine::{Participant, StealReply};
 
-use super::{Effects, Member, Thief};
+use super::{Effects, EpochMember, Thief};
 use crate::message::Item;
 
-impl Member {
+impl EpochMember {
     pub(super) fn start_stealing(&mut self) {
         if self.thief.is_none() {
             // Each member starts at a different victim.

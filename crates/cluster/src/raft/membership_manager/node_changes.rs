@@ -7,30 +7,28 @@ use openraft::ChangeMembers;
 use openraft::async_runtime::WatchReceiver;
 use tokio::time::sleep;
 
-use super::Member;
-use super::generation::Generations;
-use super::messages::Reply;
-use super::types::Payload;
+use super::MembershipManager;
 use crate::config::NodeConfig;
-use crate::log::ProposeError;
+use crate::log::{ProposeError, RequestError};
 use crate::net::RevocationList;
-use crate::server::RequestError;
+use crate::raft::messages::{Generations, Reply};
+use crate::raft::types::Payload;
 use crate::{Generation, NodeId};
 
-impl Member {
+impl MembershipManager {
     /// Adds `nodes` as learners. Returns the generation that includes them.
     pub async fn add_nodes(
         &self,
         nodes: BTreeMap<NodeId, NodeConfig>,
     ) -> Result<Generation, RequestError> {
-        self.confirm_leadership().await?;
+        self.replica.confirm_leadership().await?;
         let conflict = (nodes.iter()).find_map(|(&id, node)| self.describe_conflict(id, node));
         if let Some(conflict) = conflict {
             let message = format!("{conflict}; use the current cluster file");
             return Err(RequestError::Invalid(message));
         }
         let change = ChangeMembers::AddNodes(nodes.clone());
-        let result = self.raft.change_membership(change, true).await;
+        let result = self.replica.raft.change_membership(change, true).await;
         let membership = result.ok().and_then(|response| response.membership);
         // A concurrent request may have taken one of the ids.
         let membership = membership.filter(|membership| {
@@ -42,23 +40,29 @@ impl Member {
 
     /// Bars `node` from the cluster for good. Returns the generation that lacks it.
     pub async fn remove_node(&self, node: NodeId) -> Result<Generation, RequestError> {
-        self.confirm_leadership().await?;
+        self.replica.confirm_leadership().await?;
         if !self.retired_nodes.borrow().contains(&node) {
             self.validate_removal(node)?;
-            let result = self.raft.client_write(Payload::RetireNode(node)).await;
+            let result = self
+                .replica
+                .raft
+                .client_write(Payload::RetireNode(node))
+                .await;
             result.map_err(|_| ProposeError::NotLeader)?;
         }
-        let is_removed = || self.get_membership().get_node(&node).is_none();
+        let is_removed = || self.replica.get_membership().get_node(&node).is_none();
         self.wait_for_settled_generation(is_removed).await
     }
 
     /// Adds each retired node to `revocations` once it has left the membership. Until then, the
     /// change of the voters may need its vote.
     pub async fn revoke_removed_nodes(self: Arc<Self>, revocations: RevocationList) {
-        let (mut retired_nodes, mut metrics) =
-            (self.retired_nodes.clone(), self.raft.server_metrics());
+        let (mut retired_nodes, mut metrics) = (
+            self.retired_nodes.clone(),
+            self.replica.raft.server_metrics(),
+        );
         loop {
-            let membership = self.get_membership();
+            let membership = self.replica.get_membership();
             (self.list_retired_nodes().into_iter())
                 .filter(|node| membership.get_node(node).is_none())
                 .for_each(|node| revocations.revoke_node(node));
@@ -71,26 +75,29 @@ impl Member {
     }
 
     /// Returns once this node is retired, has no vote, and has lost its connection to the leader.
-    pub(super) async fn wait_for_own_removal(&self) -> anyhow::Error {
+    pub(in crate::raft) async fn wait_for_own_removal(&self) -> anyhow::Error {
         let mut retired_nodes = self.retired_nodes.clone();
         if retired_nodes
-            .wait_for(|nodes| nodes.contains(&self.node_id))
+            .wait_for(|nodes| nodes.contains(&self.replica.node_id))
             .await
             .is_err()
         {
             return std::future::pending().await;
         }
         loop {
-            let position = self.get_position();
-            if !position.is_voter && position.leader.is_none() && !self.is_leader() {
-                return anyhow::anyhow!("node {} was removed from the cluster", self.node_id);
+            let position = self.replica.get_position();
+            if !position.is_voter && position.leader.is_none() && !self.replica.is_leader() {
+                return anyhow::anyhow!(
+                    "node {} was removed from the cluster",
+                    self.replica.node_id
+                );
             }
-            sleep(self.timing.heartbeat).await;
+            sleep(self.replica.timing.heartbeat).await;
         }
     }
 
     fn validate_removal(&self, node: NodeId) -> Result<(), RequestError> {
-        if self.get_membership().get_node(&node).is_none() {
+        if self.replica.get_membership().get_node(&node).is_none() {
             let message = format!("the cluster has no node {node}");
             return Err(RequestError::Invalid(message));
         }
@@ -110,13 +117,13 @@ impl Member {
         &self,
         is_changed: impl Fn() -> bool,
     ) -> Result<Generation, RequestError> {
-        while self.is_leader() {
+        while self.replica.is_leader() {
             let is_changed = is_changed();
-            let Generations { stored, settled } = self.get_generations();
+            let Generations { stored, settled } = self.replica.get_generations();
             if is_changed && settled.includes(&stored) {
                 return Ok(stored);
             }
-            sleep(self.timing.heartbeat / 4).await;
+            sleep(self.replica.timing.heartbeat / 4).await;
         }
         Err(ProposeError::NotLeader.into())
     }
@@ -126,7 +133,7 @@ impl Member {
         if self.retired_nodes.borrow().contains(&node_id) {
             return Some(format!("node {node_id} was removed from the cluster"));
         }
-        let membership = self.get_membership();
+        let membership = self.replica.get_membership();
         let (id, NodeConfig { role, address }) =
             membership
                 .membership()
@@ -138,17 +145,21 @@ impl Member {
         Some(format!("node {id} is the {role} at {address}"))
     }
 
-    pub(super) async fn answer_announcement(&self, node_id: NodeId, node: &NodeConfig) -> Reply {
-        if !self.is_leader() {
+    pub(in crate::raft) async fn answer_announcement(
+        &self,
+        node_id: NodeId,
+        node: &NodeConfig,
+    ) -> Reply {
+        if !self.replica.is_leader() {
             return Reply::Done;
         }
         if let Some(conflict) = self.describe_conflict(node_id, node) {
             return Reply::Refused(conflict);
         }
-        if self.get_membership().get_node(&node_id).is_none() {
+        if self.replica.get_membership().get_node(&node_id).is_none() {
             return Reply::Refused(format!("node {node_id} was not added with `cluster add`"));
         }
-        _ = self.raft.trigger().reset_backoff([node_id]).await;
+        _ = self.replica.raft.trigger().reset_backoff([node_id]).await;
         Reply::Done
     }
 }

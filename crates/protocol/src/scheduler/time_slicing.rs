@@ -5,22 +5,22 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use super::context::Context;
-use super::guests::Load;
 use super::run::{ActiveRun, Runs};
 use super::shares::compute_weight;
+use super::small_runs::Load;
 use crate::message::WorkerId;
 use crate::{NodeId, RunId};
 
-/// At this age a guest makes room for the next small run.
-pub const MAX_SHORT_GUEST_AGE: Duration = Duration::from_secs(3);
-/// A long guest yields to a run whose rank is this many times lower. A suspended run may lose its
+/// At this age a small run frees its slot for the next one, and is time-sliced.
+pub const MAX_SMALL_RUN_AGE: Duration = Duration::from_secs(3);
+/// A time-sliced run yields to a run whose rank is this many times lower. A suspended run may lose its
 /// work, so its turns grow geometrically.
 const PREEMPTION_FACTOR: f64 = 4.0;
 
 /// Returns the computing time of `run` per weight. The lowest rank has the next turn.
 fn compute_rank(run: &ActiveRun, now: Duration) -> f64 {
-    let seconds = (run.get_service_time(now).max(MAX_SHORT_GUEST_AGE)).as_secs_f64();
-    let factor = if run.claim.is_long_guest {
+    let seconds = (run.get_service_time(now).max(MAX_SMALL_RUN_AGE)).as_secs_f64();
+    let factor = if run.claim.is_time_sliced {
         PREEMPTION_FACTOR
     } else {
         1.0
@@ -29,7 +29,7 @@ fn compute_rank(run: &ActiveRun, now: Duration) -> f64 {
 }
 
 /// `ids` are the large runs that get no share now.
-pub fn rotate_long_guests(
+pub fn rotate_time_sliced_runs(
     runs: &mut Runs,
     mut ids: Vec<RunId>,
     loads: &BTreeMap<NodeId, Load>,
@@ -38,10 +38,10 @@ pub fn rotate_long_guests(
     let now = context.now;
     ids.retain(|id| {
         let run = &runs[id];
-        let is_short_guest = run.is_computing()
-            && !(run.claim.is_long_guest || run.claim.needs_share)
-            && now < run.claim.started_at + MAX_SHORT_GUEST_AGE;
-        !run.claim.has_share && run.epochs.outcome.is_none() && !is_short_guest
+        let is_small_run = run.is_computing()
+            && !(run.claim.is_time_sliced || run.claim.needs_share)
+            && now < run.claim.started_at + MAX_SMALL_RUN_AGE;
+        !run.claim.has_share && run.epochs.outcome.is_none() && !is_small_run
     });
     if ids.is_empty() {
         return;
@@ -52,7 +52,7 @@ pub fn rotate_long_guests(
     let mut hosts = context.registry.list_candidates(now);
     for run in runs
         .values()
-        .filter(|run| run.exhaustion.excludes_long_guests())
+        .filter(|run| run.exhaustion.excludes_time_sliced_runs())
     {
         hosts.retain(|host| !run.claim.workers.contains(host));
     }
@@ -99,5 +99,5 @@ pub fn rotate_long_guests(
 }
 
 fn place_run(run: &mut ActiveRun, host: WorkerId) {
-    (run.claim.workers, run.claim.is_long_guest) = ([host].into(), true);
+    (run.claim.workers, run.claim.is_time_sliced) = ([host].into(), true);
 }

@@ -1,6 +1,6 @@
 //! Decides from the positions of the voters whether a node may start an election.
 //!
-//! A survey does the work of Raft's pre-vote. It also restores a quorum when too few voters are
+//! A poll does the work of Raft's pre-vote. It also restores a quorum when too few voters are
 //! confirmed, as after a power loss on every node.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -25,7 +25,7 @@ pub enum Decision {
     Wait,
 }
 
-pub struct Survey {
+pub struct VoterPoll {
     pub candidate: NodeId,
     /// One set of voters, or two during a change of membership. Each must agree.
     pub voter_sets: Vec<BTreeSet<NodeId>>,
@@ -37,7 +37,7 @@ pub struct Survey {
     pub positions: BTreeMap<NodeId, Position>,
 }
 
-impl Survey {
+impl VoterPoll {
     /// Returns the answers of the voters. A node outside the voter sets is one if its own log says so.
     pub fn iter_voters(&self) -> impl DoubleEndedIterator<Item = (&NodeId, &Position)> {
         self.positions.iter().filter(|(node, position)| {
@@ -77,7 +77,7 @@ impl Survey {
         }
     }
 
-    /// Whether the survey needs no further answers.
+    /// Whether the poll needs no further answers.
     pub fn can_elect(&self) -> bool {
         let own = &self.positions[&self.candidate];
         own.is_confirmed
@@ -144,16 +144,16 @@ mod tests {
         }
     }
 
-    /// Node 0 surveys `voter_count` voters, of which the first `positions.len()` answer.
+    /// Node 0 polls `voter_count` voters, of which the first `positions.len()` answer.
     fn decide(voter_count: usize, positions: &[Position]) -> Decision {
-        let survey = Survey {
+        let poll = VoterPoll {
             candidate: 0,
             voter_sets: vec![(0..voter_count as NodeId).collect()],
             node_count: voter_count,
             eligible_nodes: (0..voter_count as NodeId).collect(),
             positions: (0..).zip(positions.iter().cloned()).collect(),
         };
-        survey.decide()
+        poll.decide()
     }
 
     #[test]

@@ -1,4 +1,4 @@
-//! Places each small run as the guest of one worker, whether or not that worker is in a share. So a
+//! Places each small run on one worker, whether or not that worker is in a share. So a
 //! small run never waits for a large one.
 
 use std::collections::BTreeMap;
@@ -11,14 +11,14 @@ use super::run::Runs;
 use crate::message::WorkerId;
 use crate::{NodeId, RunId};
 
-/// A guest of a wide run's member delays every round of that run. Some workers are then kept out of
+/// A small run on a wide run's member delays every round of that run. Some workers are then kept out of
 /// the shares until no small run has met a wide one for this long.
 const RESERVE_TIME: Duration = Duration::from_secs(60);
 
 /// The runs that compute on one worker.
 #[derive(Clone, Copy, Default)]
 pub struct Load {
-    guest_count: usize,
+    small_run_count: usize,
     pub run_count: usize,
     has_wide_run: bool,
 }
@@ -33,8 +33,9 @@ pub fn measure_loads(runs: &Runs) -> BTreeMap<NodeId, Load> {
         for worker in workers {
             let load = loads.entry(worker.node).or_default();
             load.run_count += 1;
-            load.guest_count +=
-                usize::from(!run.claim.has_share && !run.claim.is_long_guest && workers.len() == 1);
+            load.small_run_count += usize::from(
+                !run.claim.has_share && !run.claim.is_time_sliced && workers.len() == 1,
+            );
             load.has_wide_run |= workers.len() > 1;
         }
     }
@@ -42,17 +43,17 @@ pub fn measure_loads(runs: &Runs) -> BTreeMap<NodeId, Load> {
 }
 
 /// Returns the runs that were given a host.
-pub fn place_guests(runs: &mut Runs, context: &mut Context) -> Vec<RunId> {
+pub fn assign_small_runs(runs: &mut Runs, context: &mut Context) -> Vec<RunId> {
     let mut loads = measure_loads(runs);
     let count_vacancies = |worker: &WorkerId, load: Load| {
-        let guest_limit = context
+        let small_run_limit = context
             .registry
             .get_hello(*worker)
             .thread_count
             .div_ceil(2)
             .max(1);
-        let has_owner = load.run_count > load.guest_count;
-        (guest_limit + usize::from(!has_owner)).saturating_sub(load.guest_count)
+        let has_owner = load.run_count > load.small_run_count;
+        (small_run_limit + usize::from(!has_owner)).saturating_sub(load.small_run_count)
     };
     let mut hosts = context.registry.list_candidates(context.now);
     let get_load = |loads: &BTreeMap<_, Load>, worker: &WorkerId| {
@@ -82,7 +83,7 @@ pub fn place_guests(runs: &mut Runs, context: &mut Context) -> Vec<RunId> {
         if load.has_wide_run || has_wide_run && context.now < context.reserve_until {
             context.reserve_until = context.now + RESERVE_TIME;
         }
-        load.guest_count += 1;
+        load.small_run_count += 1;
         load.run_count += 1;
         if count_vacancies(&host, *load) == 0 {
             hosts.retain(|&worker| worker != host);

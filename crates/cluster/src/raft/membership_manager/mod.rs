@@ -1,46 +1,73 @@
 //! The leader's duties towards the members: generations and the voter set.
 
+mod node_changes;
+
 use std::collections::BTreeSet;
+use std::sync::Arc;
 use std::time::Duration;
 
 use openraft::ChangeMembers;
 use openraft::async_runtime::WatchReceiver;
+use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
 
-use super::Member;
-use super::generation::Generations;
+use super::messages::Generations;
+use super::replica::Replica;
 use crate::NodeId;
 use crate::api::MemberStatus;
 use crate::config::{NodeConfig, VoterPolicy};
+use crate::net::BuildCheck;
 
 /// A voter that is silent for this long becomes a learner, if enough voters remain.
 const DEMOTION_TIMEOUT: Duration = Duration::from_secs(60);
 /// A member that lacks more entries than this is not caught up.
 const MAX_LAG: u64 = 2;
 
-impl Member {
+pub struct MembershipManager {
+    replica: Arc<Replica>,
+    builds: Arc<BuildCheck>,
+    retired_nodes: watch::Receiver<BTreeSet<NodeId>>,
+}
+
+impl MembershipManager {
+    pub(super) fn new(
+        replica: Arc<Replica>,
+        builds: Arc<BuildCheck>,
+        retired_nodes: watch::Receiver<BTreeSet<NodeId>>,
+    ) -> Self {
+        Self {
+            replica,
+            builds,
+            retired_nodes,
+        }
+    }
+
+    pub fn list_retired_nodes(&self) -> BTreeSet<NodeId> {
+        self.retired_nodes.borrow().clone()
+    }
+
     /// Returns the members as the leader sees them.
     pub fn list_members(&self) -> Vec<MemberStatus> {
-        let metrics = self.raft.metrics().borrow_watched().clone();
+        let metrics = self.replica.raft.metrics().borrow_watched().clone();
         let voters: BTreeSet<NodeId> = metrics.membership_config.voter_ids().collect();
         let acknowledged_at = metrics.heartbeat.unwrap_or_default();
         let matched = metrics.replication.unwrap_or_default();
         let committed_index = metrics.local_committed.map_or(0, |log_id| log_id.index);
         let describe_member = |(&node_id, node): (&NodeId, &NodeConfig)| {
             let silence = match acknowledged_at.get(&node_id) {
-                _ if node_id == self.node_id => Some(Duration::ZERO),
+                _ if node_id == self.replica.node_id => Some(Duration::ZERO),
                 Some(Some(time)) => Some(openraft::Instant::elapsed(&**time)),
                 _ => None,
             };
             let matched = matched.get(&node_id).copied().flatten();
-            let admission = self.transport.issuer.get_admission(node_id);
+            let admission = self.replica.transport.issuer.get_admission(node_id);
             let is_confirmed = matched >= admission.and_then(|admission| admission.catch_up_log_id);
             MemberStatus {
                 node_id,
                 role: node.role,
                 address: node.address.clone(),
                 is_voter: voters.contains(&node_id),
-                is_up: silence.is_some_and(|silence| silence < self.timing.lease),
+                is_up: silence.is_some_and(|silence| silence < self.replica.timing.lease),
                 is_caught_up: is_confirmed
                     && matched.is_some_and(|id| id.index + MAX_LAG >= committed_index),
                 silence,
@@ -53,35 +80,36 @@ impl Member {
 
     /// Keeps the membership current while this node leads.
     pub(super) async fn maintain_membership(&self) -> anyhow::Error {
-        let mut leader = self.leadership.leader.subscribe();
+        let mut leader = self.replica.leadership.leader.subscribe();
         loop {
-            _ = leader.wait_for(|leader| self.is_self(leader)).await;
+            _ = leader.wait_for(|leader| self.replica.is_self(leader)).await;
             let elected_at = Instant::now();
-            while self.is_leader() {
+            while self.replica.is_leader() {
                 let (members, tenure) = (self.list_members(), elected_at.elapsed());
-                let Generations { stored, settled } = self.get_generations();
+                let Generations { stored, settled } = self.replica.get_generations();
                 if !settled.includes(&stored) {
                     self.settle_stored_generation(&members, tenure);
                 } else if let Some(change) = self.plan_change(&members, tenure) {
-                    let result = self.raft.change_membership(change, true).await;
+                    let result = self.replica.raft.change_membership(change, true).await;
                     tracing::info!(error = ?result.err(), "changed the membership");
                 }
-                sleep(self.timing.heartbeat).await;
+                sleep(self.replica.timing.heartbeat).await;
             }
         }
     }
 
     /// Settles the generation once every member has stored it, except those that are down.
     fn settle_stored_generation(&self, members: &[MemberStatus], tenure: Duration) {
-        let metrics = self.raft.metrics().borrow_watched().clone();
+        let metrics = self.replica.raft.metrics().borrow_watched().clone();
         let membership = metrics.membership_config;
         let matched = metrics.replication.unwrap_or_default();
         let is_awaited = |member: &MemberStatus| {
             matched.get(&member.node_id) < Some(membership.log_id())
-                && member.silence.unwrap_or(tenure) < self.timing.lease
+                && member.silence.unwrap_or(tenure) < self.replica.timing.lease
         };
         if metrics.local_committed >= *membership.log_id() && !members.iter().any(is_awaited) {
-            self.settle_generation(&membership.membership().generation);
+            self.replica
+                .settle_generation(&membership.membership().generation);
         }
     }
 
@@ -90,11 +118,17 @@ impl Member {
         members: &[MemberStatus],
         tenure: Duration,
     ) -> Option<ChangeMembers<NodeId, NodeConfig>> {
-        let retired_nodes = self.retired_nodes.borrow().clone();
+        let retired_nodes = self.list_retired_nodes();
         let (retired, kept): (Vec<_>, Vec<_>) =
             (members.iter()).partition(|member| retired_nodes.contains(&member.node_id));
-        let voters = select_voters(&kept, self.config.voters, tenure);
-        if *self.get_membership().membership().get_joint_config() != [voters.clone()] {
+        let voters = select_voters(&kept, self.replica.config.voters, tenure);
+        if *self
+            .replica
+            .get_membership()
+            .membership()
+            .get_joint_config()
+            != [voters.clone()]
+        {
             return Some(ChangeMembers::ReplaceAllVoters(voters));
         }
         let retired: BTreeSet<_> = retired.iter().map(|member| member.node_id).collect();

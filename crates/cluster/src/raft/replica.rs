@@ -1,0 +1,205 @@
+//! This node's openraft instance, with the state that all components of a member share.
+
+use std::sync::Arc;
+
+use anyhow::Result;
+use openraft::async_runtime::WatchReceiver;
+use openraft::raft::VoteRequest;
+use openraft::{ReadPolicy, SnapshotPolicy};
+use parking_lot::Mutex;
+use tokio::sync::watch;
+use tokio::time::Instant;
+
+use super::admission::{Gate, Issuer};
+use super::disk::Disk;
+use super::leadership::Leadership;
+use super::link::{Connector, Links};
+use super::log_store::LogStore;
+use super::messages::{Generations, Position, Reply, Request};
+use super::router::Router;
+use super::state_machine::{Raft, StateMachine};
+use super::timing::Timing;
+use super::transport::Transport;
+use super::types::{LogId, StoredMembership, Vote};
+use crate::config::{ClusterConfig, NodeConfig};
+use crate::log::{Leader, ProposeError};
+use crate::{Generation, NodeId};
+
+fn create_raft_config(timing: &Timing, node_count: usize) -> Result<openraft::Config> {
+    let lease_ms = timing.lease.as_millis() as u64;
+    let config = openraft::Config {
+        heartbeat_interval: timing.heartbeat.as_millis() as u64,
+        heartbeat_min_interval: Some(timing.heartbeat.as_millis() as u64 / 2),
+        election_timeout_min: lease_ms - 1,
+        election_timeout_max: lease_ms,
+        // The `election` module starts every election.
+        enable_elect: false,
+        enable_leader_restore: Some(false),
+        // The `admission` module makes a reverted log safe.
+        allow_log_reversion: Some(true),
+        backoff: Some("50ms 100ms ...2s".to_owned()),
+        // The `compaction` module takes snapshots and purges entries.
+        snapshot_policy: SnapshotPolicy::Never,
+        max_in_snapshot_log_to_keep: u64::MAX / 2,
+        max_payload_entries: 512,
+        // Each batch is a message to every node, so a large cluster collects commands for longer.
+        api_batch_linger_ms: Some((node_count as u64 / 16).min(5)),
+        ..Default::default()
+    };
+    Ok(config.validate()?)
+}
+
+pub struct Replica {
+    pub node_id: NodeId,
+    pub config: ClusterConfig,
+    pub timing: Arc<Timing>,
+    pub raft: Raft,
+    pub disk: Disk,
+    pub transport: Arc<Transport>,
+    pub gate: Gate,
+    pub leadership: Leadership,
+    /// When the last successful confirmation of this node's leadership began.
+    confirmed_at: tokio::sync::Mutex<Option<Instant>>,
+}
+
+impl Replica {
+    /// Starts openraft on the log in `disk`. `config` must list `node_id`.
+    pub async fn start(
+        node_id: NodeId,
+        config: ClusterConfig,
+        disk: Disk,
+        network: Arc<dyn Connector>,
+        state_machine: StateMachine,
+    ) -> Result<Self> {
+        let host = config.nodes[node_id as usize].get_host();
+        let local_nodes = config.nodes.iter().filter(|node| node.get_host() == host);
+        let nodes_per_core = local_nodes.count() / fleetcheck_job::get_default_thread_count();
+        let timing = Arc::new(Timing::new(config.nodes.len(), nodes_per_core));
+        let transport = Arc::new(Transport {
+            own_address: config.nodes[node_id as usize].address.clone(),
+            router: Router::start(Links::new(network)),
+            issuer: Issuer::default(),
+            generations: watch::Sender::new(Generations {
+                stored: Generation::default(),
+                settled: config.generation.clone(),
+            }),
+            low_disk_nodes: Mutex::default(),
+            disk: disk.clone(),
+            timing: timing.clone(),
+        });
+        transport.router.set_node_count(config.nodes.len());
+        let raft = Raft::new(
+            node_id,
+            Arc::new(create_raft_config(&timing, config.nodes.len())?),
+            transport.clone(),
+            LogStore::new(disk.clone()),
+            state_machine,
+        )
+        .await?;
+        // The metrics describe the stored log only once openraft's task has handled a request.
+        raft.with_raft_state(|_| ()).await?;
+        Ok(Self {
+            node_id,
+            config,
+            raft,
+            disk,
+            transport,
+            gate: Gate::new(),
+            confirmed_at: None.into(),
+            leadership: Leadership::new(timing.lease),
+            timing,
+        })
+    }
+
+    pub fn watch_leader(&self) -> watch::Receiver<Option<Leader>> {
+        self.leadership.leader.subscribe()
+    }
+
+    pub fn is_leader(&self) -> bool {
+        self.is_self(&self.leadership.leader.borrow())
+    }
+
+    pub async fn confirm_leadership(&self) -> Result<(), ProposeError> {
+        // Each confirmation is a message to every voter, so concurrent calls share one.
+        let called_at = Instant::now();
+        let mut confirmed_at = self.confirmed_at.lock().await;
+        if *confirmed_at > Some(called_at) {
+            return Ok(());
+        }
+        let started_at = Instant::now();
+        let result = self.raft.ensure_linearizable(ReadPolicy::ReadIndex).await;
+        result.map_err(|_| ProposeError::NotLeader)?;
+        *confirmed_at = Some(started_at);
+        Ok(())
+    }
+
+    pub fn is_self(&self, leader: &Option<Leader>) -> bool {
+        (leader.as_ref()).is_some_and(|leader| leader.node_id == self.node_id)
+    }
+
+    pub fn get_own_node(&self) -> &NodeConfig {
+        &self.config.nodes[self.node_id as usize]
+    }
+
+    pub fn get_last_log_id(&self) -> Option<LogId> {
+        self.raft.data_metrics().borrow_watched().last_log
+    }
+
+    pub fn get_membership(&self) -> Arc<StoredMembership> {
+        let metrics = self.raft.server_metrics();
+        metrics.borrow_watched().membership_config.clone()
+    }
+
+    pub fn is_confirmed(&self) -> bool {
+        self.gate.is_confirmed(self.get_last_log_id())
+    }
+
+    pub fn get_position(&self) -> Position {
+        let last_log_id = self.get_last_log_id();
+        let contact = self.leadership.get_contact();
+        let leaderless_time = contact.heard_at.elapsed();
+        let leader = self.leadership.leader.borrow().clone();
+        Position {
+            incarnation: self.gate.incarnation,
+            is_confirmed: self.gate.is_confirmed(last_log_id),
+            is_voter: (self.get_membership().voter_ids()).any(|node| node == self.node_id),
+            generations: self.get_generations(),
+            term: self.raft.metrics().borrow_watched().current_term,
+            last_log_id,
+            leader: leader.filter(|_| leaderless_time < self.timing.lease),
+            is_electing: (contact.voted_at).is_some_and(|time| time.elapsed() < self.timing.lease),
+            leaderless_time,
+        }
+    }
+
+    pub async fn call_directly(
+        &self,
+        node: NodeId,
+        address: &str,
+        request: Request,
+    ) -> Option<Reply> {
+        let target = self.transport.create_target(node, address);
+        let links = &self.transport.router.links;
+        let message = self.transport.create_message(request);
+        (links.call_directly(target, message, self.timing.lease)).await
+    }
+
+    pub fn get_generations(&self) -> Generations {
+        Generations {
+            stored: self.get_membership().membership().generation.clone(),
+            settled: self.transport.generations.borrow().settled.clone(),
+        }
+    }
+
+    pub fn settle_generation(&self, generation: &Generation) {
+        (self.transport.generations)
+            .send_if_modified(|current| current.settled.advance_to(generation));
+    }
+
+    /// Votes for a node that does not exist, which outranks every real leader of `term` and none of
+    /// a later term. A leader steps down, and the next candidacy has a term above `term`.
+    pub async fn abandon_term(&self, term: u64) {
+        let request = VoteRequest::new(Vote::new(term, NodeId::MAX), self.get_last_log_id());
+        _ = self.raft.vote(request).await;
+    }
+}

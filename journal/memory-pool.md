@@ -78,6 +78,13 @@ A search of 40 million states still passed a limit of 128 MiB. Emptying at a six
 the lookups had made the search slow enough to move to many shards, with all its levels in their inboxes. It now stays. The filters may take a third; beyond that
 the oldest are dropped, and each lookup reads a page per generation without one.
 
+One run each, on a shared machine, with the files in the page cache:
+
+| Case | Before | After |
+|---|---|---|
+| The infinite search, 2 GiB | Out of memory at 320 million states, 2,157 MiB | 576 million states at a deadline of 400 s, 1,738 MiB |
+| 40 million states, 128 MiB (17 s in 2 GiB) | Not run | Verified in 134 s, 131 MiB with the executable |
+
 ## Wide evaluations
 
 The sampler now moves its states and constants to an empty store after an oversized expansion, so that no thread copies the
@@ -102,3 +109,4 @@ The outbox model on two workers of 28 MiB needs sets, since the flat search has 
 4 cores, 9 of 48 runs ended as out of memory, those examined during planning, which took up to 14 MiB. Its threads never returned their free
 memory. They do now, and the pool cancels the planner before it stops a run: 4 of 48 failed. The guess that no plan was
 adopted in those was wrong. The slowed sets had been given up for the flat search, which the policy no longer does below 32 MiB a member.
+Then 1 of 96 failed, because no screening passed. With any first plan accepted there, none of 96 did.

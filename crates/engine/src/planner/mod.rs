@@ -16,9 +16,7 @@ use crate::space::CompiledProblem;
 use crate::store::memory::MemoryBudget;
 use crate::{EngineError, Resources, Strategy};
 
-/// A key is chosen for at least this many threads if the run has several members, since more may join.
-/// On a large fleet, such headroom only makes the members repeat each other's work.
-const MIN_FLEET_KEY_THREAD_COUNT: usize = 16;
+const KEY_HEADROOM: usize = 2;
 /// A deeper search has a long counter, for which the analysis of cycles takes up to a second.
 const MAX_KEYED_DEPTH: u32 = 400;
 /// Each thread of the planner has uncharged memory, so it needs this much of the free memory.
@@ -165,6 +163,7 @@ impl MemberPlanner {
         let screened = search.planning.get_screened_proposal();
         let purpose = match screened.map(decode_proposal).transpose()? {
             Some(proposal) => Purpose::ImproveScreenedPlan(proposal),
+            None if search.planning.task.needs_new_key => Purpose::FirstPlan,
             None => decode_plan(&search.ledger.strategy)
                 .map_or(Purpose::FirstPlan, Purpose::ReplacePlan),
         };
@@ -230,11 +229,10 @@ impl MemberPlanner {
         let capacities = &search.balancer.capacities;
         let thread_counts = capacities.iter().map(|member| member.thread_count as usize);
         let total_thread_count = thread_counts.clone().sum::<usize>();
-        let key_thread_count = match capacities.len() {
-            // Smaller cores leave less garbage.
-            _ if planning.shortage_count > 0 => 2 * total_thread_count,
-            1 => total_thread_count,
-            _ => total_thread_count.max(MIN_FLEET_KEY_THREAD_COUNT),
+        // Members differ in speed, and more may join. Smaller cores leave less garbage.
+        let key_thread_count = match capacities.len() > 1 || planning.shortage_count > 0 {
+            true => KEY_HEADROOM * total_thread_count,
+            false => total_thread_count,
         };
         let is_screening = matches!(purpose, Purpose::Screening);
         let thread_count = match is_screening {

@@ -125,6 +125,7 @@ pub struct PlanningSchedule {
     /// The learned rules have outgrown their limits, so the run stays flat.
     pub has_large_trees: bool,
     lacks_key: bool,
+    key_thread_count: Option<f64>,
     /// The screening or planning round that is due or running.
     pub task: PlanningTask,
     /// The age of the search when a round was last postponed.
@@ -203,6 +204,7 @@ impl PlanningSchedule {
             earlier: self.strategy.milestones[0],
             planned_seconds: self.strategy.planned_seconds,
             lacks_key: self.lacks_key,
+            key_thread_count: self.key_thread_count,
             has_key: decode_plan(&ledger.strategy).is_some_and(|plan| plan.has_key()),
             entry_growth: last.entry_count as f64 / previous.entry_count as f64,
             last_level_share: last.tally.count as f64 / ledger.total.count as f64,
@@ -365,6 +367,12 @@ impl PlanningSchedule {
             let event = Event::PlanProposed(proposal.get_promise());
             self.apply_policy(event, ledger, capacities, problem) == Decision::AdoptPlan
         });
+        if ledger.strategy.plan.is_none() || self.task.needs_new_key {
+            let thread_counts = capacities
+                .iter()
+                .map(|member| f64::from(member.thread_count));
+            self.key_thread_count = Some(thread_counts.sum());
+        }
         self.needs_plan = false;
         self.cancel_screening();
         // A refined plan has no probe of its own.

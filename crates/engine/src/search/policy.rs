@@ -31,6 +31,8 @@ const RESTART_MARGIN: f64 = 1.1;
 /// A round adds at most this share of the age to that, because a better plan shortens the remainder.
 const MAX_REPLANNING_AGE_SHARE: f64 = 0.3;
 const MAX_BUDGET_SECONDS: f64 = 40.0;
+/// A key is replaced if the run has this many times the threads for which it was chosen.
+const MAX_FLEET_GROWTH: f64 = 4.0;
 /// The age of a search grows by this factor between two planning rounds.
 const PLANNING_INTERVAL_FACTOR: f64 = 4.0;
 /// Up to this age a flat search has little to lose, and its rate does not show all threads yet.
@@ -133,6 +135,8 @@ pub struct Observation {
     pub fleet: Fleet,
     pub is_on_sets: bool,
     pub has_key: bool,
+    /// The threads of the run when its last key was chosen.
+    pub key_thread_count: Option<f64>,
     /// The last planning round found no key.
     pub lacks_key: bool,
     /// The order that a search on sets has, or would have.
@@ -172,6 +176,8 @@ pub struct PlanningTask {
     pub min_trial_rate: f64,
     /// How many times less work than the running plan it must need, if that has a key.
     pub min_work_ratio: f64,
+    /// The key of the running plan has too few values for the fleet, so any new plan replaces it.
+    pub needs_new_key: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -266,6 +272,14 @@ impl Observation {
         }
     }
 
+    /// Whether the fleet has outgrown the key before the widest round.
+    fn needs_new_key(&self) -> bool {
+        self.has_key
+            && self.entry_growth > 1.0
+            && (self.key_thread_count)
+                .is_some_and(|count| self.fleet.total_thread_count >= MAX_FLEET_GROWTH * count)
+    }
+
     fn can_flat_space_hold_states(&self) -> bool {
         self.forced_space.is_none()
             && self.max_set_state_count <= MAX_SPILL_FACTOR * self.fleet.total_memory_limit
@@ -325,6 +339,7 @@ impl Observation {
             seconds,
             min_probe_rate,
             min_trial_rate,
+            needs_new_key: self.needs_new_key(),
             min_work_ratio: RESTART_MARGIN
                 * (1.0 + self.estimate_remainder().map_or(1.0, f64::recip)).powi(CLAIM_EXPONENT),
         }
@@ -388,6 +403,11 @@ fn schedule_planning(observation: &Observation) -> Option<Decision> {
     if is_flat && observation.requires_sets() && observation.planned_seconds.is_none() {
         let seconds = observation.get_first_budget() * f64::from(1 + observation.shortage_count);
         return Some(Decision::Plan(observation.create_task(seconds)));
+    }
+    if observation.needs_new_key() {
+        return Some(Decision::Plan(
+            observation.create_task(observation.get_first_budget()),
+        ));
     }
     let is_first = observation.planning_seconds == 0.0;
     let min_age = match observation.planned_seconds {

@@ -7,6 +7,7 @@ const TASK: PlanningTask = PlanningTask {
     min_probe_rate: 0.0,
     min_trial_rate: 0.0,
     min_work_ratio: 0.0,
+    needs_new_key: false,
 };
 const PLAN: Decision = Plan(TASK);
 const SCREEN: Decision = Screen(TASK);
@@ -169,6 +170,9 @@ fn the_space_follows_observed_progress() {
         ("fast sets that still grow", Observation { last_level_share: 0.5, ..fast }, PLAN),
         ("a key whose rounds grow", Observation { entry_growth: 2.0, ..keyed }, PLAN),
         ("a young one on a fleet", Observation { has_key: true, entry_growth: 5.0, ..observe_sets(64.0, 1.0, [1e9, 1e10]) }, Continue),
+        ("a key that was chosen before the fleet joined", Observation { key_thread_count: Some(1.0), entry_growth: 1.2, ..keyed }, PLAN),
+        ("one that was chosen for half of it", Observation { key_thread_count: Some(32.0), entry_growth: 1.2, ..keyed }, Continue),
+        ("a fleet that joins late", Observation { key_thread_count: Some(1.0), entry_growth: 0.5, ..keyed }, Continue),
         ("a key past its widest round", Observation { entry_growth: 0.5, ..keyed }, Continue),
         ("fast sets near their end", fast, Continue),
         ("the first shortage", full, ReplacePlan),

@@ -84,3 +84,21 @@ That is an extrapolation.
 The wide set with relays is the default. It costs the leader the same messages as five voters whose
 workers learn the leader from the log, and about 1.5 times their commit latency.
 `--voters coordinators` keeps the narrow set.
+
+## openraft's pre-vote
+
+`abandon_term` votes for a node that does not exist, which relies on the order of openraft 0.10.2's leader ids. We
+tried `enable_pre_vote` as a replacement. The option affects only openraft's election timer, which is off, so the trial
+also added a pre-vote request to the transport and called `elect(true)`. It ran the log's simulation test unchanged, and no
+process-level fault test.
+
+| Variant | 8 default seeds | 600 seeds, one run on six cores |
+|---|---|---|
+| Voter poll only | Passed | Passed in 91 s |
+| With a pre-vote after the poll | Passed | Passed in 92 s |
+| The same without `abandon_term` | Passed | Passed in 86 s |
+| Either, with openraft's timer too | Passed | No result within the 110 s allowed |
+
+The pre-vote was not kept, because it adds a round to each election and replaces nothing. Its answers have no
+incarnation or generation, so recovery still needs the poll. It also does not make a leader without a quorum step down,
+which is the second use of `abandon_term`. The third row shows that the simulation test does not check that step.

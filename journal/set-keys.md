@@ -81,6 +81,56 @@ The remainder of a run is estimated as its age times the growth of the cores to 
 that model then took 5.1, 6.6, 6.7, 7.9 and 11.3 s, against 6.5, 9.7, 12.2, 12.6 and 16.2 s. Only one of those runs changed its plan, so most of that difference is chance.
 That run planned for a fifth of its time, so a round now takes at most 0.6 s and 0.3 of the age.
 
+## Which fields
+
+On 64 simulated members, keys of `three-updates` with 3,500 cores needed 710M to 740M, and two with 12,000 were cut off at 1,790M and 1,930M. The good ones consist of
+fields that guards read. The bad ones also hold data, such as a field of a buffered snapshot: that divides the diagram as well, but removes no rule from a core.
+A field now costs `c / (1 + guards that read it)`. The table has the geometric mean of the work of 14 first plans on 16 members. Runs were cut off after 8 s, which affects `fifo`.
+
+| `c` | `typical` | `skew` | `fifo` |
+|---|--:|--:|--:|
+| 0 | 86 | 167 | 293 |
+| 0.3 | 74 | 126 | 300 |
+| 1, kept | 67 | 122 | 278 |
+
+All three are variants of one model. These changes gained nothing on `typical`: a probe 8 times as long (120 against 103), a cost for a field's values (122), a nearly depth-first probe (98),
+and static orders that ignore the key's fields (82 against 79, without a contest).
+
+For 64 members, keys for 16, 40 and 128 threads needed 110M, 141M and 163M, with a critical time of 0.35, 0.28 and 0.34 s. So threads beyond 24 count half. On 64 machines a key
+for 44 threads then had too few cores for `four-updates`: the slowest member took 2.3 to 4 times the mean. It is now chosen for 76, which was not measured.
+
+One run there took 70 s instead of 18 to 23. Its first worker had finished planning before the others joined, so the key had 146 cores. A run with 4 times the threads of its key now plans again.
+
+## Restarts that did not pay
+
+The best of 7 refinements claimed gains of 1.12, 1.26 and 1.35 after budgets of 0.3, 1 and 3 s. The real gains on `typical` were 1.06, 1.13 and 1.18. On 64 machines the best claim nearly
+always won, and `three-updates` lost 2.5 s of 7.3 and 9.7 s to a round and a restart. A claim must now reach the square of the required gain. The estimated remainder is at most 10 times the age,
+and less on a fleet, which the first rounds leave idle.
+
+## The cost of terms
+
+With 32 local workers, half of the time went into terms and dispatches, which every member repeats. The table has the work of `typical` on 64 simulated members, for 7 fixed plans unless stated.
+
+| Change | Work | Decision |
+|---|--:|---|
+| None | 187M | |
+| The audit does not select failed rules again if no level had a violation | 158M | Kept |
+| With that: rules fire without their failure conditions, which the check covers | 152M | Dropped: too little for states that are not reachable |
+| With that: a filter of a few atoms per failure clause, learned from false positives | 170M | Removed |
+| With that: bit patterns that reject a label without a memo, and 16 locks per table instead of 1,024 on one thread; 3 plans | 121M against 136M | Kept: 5.0 and 6.0 s against 6.9 and 7.5 |
+
+The filter is in the commit "Filter violations by learned subsets of their clauses, and skip their selection in the audit". It turned 358 clauses into 125 with two atoms each. Wrong guess: without the guards, fewer
+clauses die in the upper layers, so there were 5 times as many event sets. The two parts of the last row were not timed alone. A result cache that grows at 4 insertions per entry instead of 1.5 took the same
+time in 30 to 40% less memory; it was not tried without a key, and not kept.
+
+Seconds on 64 one-core machines, with the changes of the last three sections up to the key for 44 threads. The machines differ between the columns, and the first allowed remembered plans.
+
+| Case | Before | After |
+|---|---|---|
+| `typical` | 5.5, 5.5, 5.7 | 3.2, 3.5, 3.5 |
+| `three-updates` | 7.3, 9.7 | 4.0, 5.0, 5.5 |
+| `four-updates` | 17.7 | 17.6, 23.3, 70.4 |
+
 ## Memory
 
 `stretch` ran out of 96 MiB with 10 MB of live nodes: garbage was collected only between shards. A closure now pauses between cores, and the audit
@@ -100,4 +150,5 @@ spilling, and spilling copies sets. Sets now get one thread per 40 MiB. The time
 ## Not done
 
 - An idle member does not take over a queued core. The simulation promised 1.3 times.
+- Orders still have a tail: in 20 runs on 7 threads, `shuffled-skew` took 0.5 to 3.5 s. Its contests did not show which winners were bad.
 - Without a key, spare members do not race other plans beyond their probes.

@@ -116,8 +116,16 @@ yet; that age now grows by 5 ms a member. And a slow first round used up the all
 
 Twenty runs of `typical` then took 0.91 to 1.58 s on 5 threads, and 2.06 to 3.31 s and once 5.56 s on 8 local workers on the same cores.
 
+## After a screening
+
+A probe of `hot-counters` found all states in 10 ms. The plan then got a longer core for 7 threads, with 531,441 values, and was given up as slow. A complete probe now keeps its
+core: 0.07 to 0.09 s instead of 1.3 to 1.7.
+
+On a cluster, the first worker's planning round was aborted when the others joined, and a screening followed while the flat search spread. A single thread now screens a Murphi model first too, and a flat search with
+a screened plan does not widen. Neither was measured alone on machines. With half of the first round's budget for that screening, chain replication stayed flat in 1 of 26 runs, so it has the whole.
+
 ## Not done
 
 - Members that have no shards do not screen, and a planning round on sets still stops all members.
-- A run on a cluster starts on one worker. If that has one thread, its first round stops the search, and is repeated when more workers join.
+- A run on a cluster starts on one worker. Its planning round is repeated when more workers join.
 - A probe can overrate a plan for a deep model, whose cost grows with the depth. The run then loses up to about a second before it returns to the flat space.

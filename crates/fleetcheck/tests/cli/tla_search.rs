@@ -5,6 +5,10 @@ use serde_json::Value;
 use crate::support::Sandbox;
 
 fn check_specification(definitions: &str, config: &str, exit_code: i32) -> Value {
+    check_with_options(definitions, config, "", exit_code)
+}
+
+fn check_with_options(definitions: &str, config: &str, options: &str, exit_code: i32) -> Value {
     let sandbox = Sandbox::new("");
     let module = format!("---- MODULE Search ----\nEXTENDS Naturals, TLC\n{definitions}\n====\n");
     sandbox.write_file("Search.tla", module);
@@ -13,7 +17,7 @@ fn check_specification(definitions: &str, config: &str, exit_code: i32) -> Value
         format!("SPECIFICATION Spec CHECK_DEADLOCK FALSE {config}"),
     );
     sandbox
-        .run_command("check Search.tla --json", exit_code)
+        .run_command(&format!("check Search.tla --json {options}"), exit_code)
         .parse_json()
 }
 
@@ -85,6 +89,35 @@ Property == {property}"
             result["verdict"] == "verified",
             exit_code == 0,
             "{property}"
+        );
+    }
+}
+
+/// Most logs are escaped, the levels are wide, and the order of the disjuncts changes the sampled layout.
+#[test]
+fn nested_logs_have_one_count_and_digest_for_any_layout_and_thread_count() {
+    let mut disjuncts = [
+        r"~flag /\ flag' = TRUE /\ UNCHANGED <<logs, size>>",
+        r"Grow(Append(logs, <<>>))",
+        r"\E x \in 1..3 : Grow([logs EXCEPT ![Len(logs)] = Append(@, {x, size})])",
+    ];
+    let results = [1, 4, 7].map(|thread_count| {
+        disjuncts.rotate_left(1);
+        let definitions = format!(
+            r"INSTANCE Sequences
+            VARIABLES logs, size, flag
+            Grow(new) == size < 18 /\ size' = size + 1 /\ logs' = new /\ UNCHANGED flag
+            Spec == logs = <<<<>>>> /\ size = 10 /\ flag = FALSE /\ [][({})]_<<logs, size, flag>>",
+            disjuncts.join(r") \/ (")
+        );
+        let options = format!("--space flat --threads {thread_count}");
+        check_with_options(&definitions, "", &options, 0)
+    });
+    for result in &results {
+        assert_eq!(result["states"], 2 * (4_u64.pow(9) - 1) / 3);
+        assert_eq!(
+            result["state_digest"],
+            results[0]["state_digest"].as_str().unwrap()
         );
     }
 }

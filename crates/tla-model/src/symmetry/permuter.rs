@@ -154,7 +154,20 @@ impl Permuter {
         rows.clone_into(&mut self.sources);
         self.lookups.begin_batch();
         let mut index = 0;
+        let used_bits = Batch {
+            words: rows,
+            stride,
+        }
+        .unite_rows();
         while let Some(chunk) = self.chunks.get(index) {
+            // The first chunk also clears the rows.
+            if index > 0
+                && !chunk.table.intersects_mask(&used_bits)
+                && self.maps.keeps_codes(layout, chunk.slots.clone())
+            {
+                index += 1;
+                continue;
+            }
             if chunk.slots.len() > 1 && chunk.table.count_entries() > self.max_entry_count {
                 let parts = chunk.split_slots(layout);
 

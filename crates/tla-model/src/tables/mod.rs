@@ -53,6 +53,15 @@ impl<'a> Batch<'a> {
         self.words.chunks_exact(self.stride)
     }
 
+    /// Returns the bits that are set in any row.
+    pub fn unite_rows(self) -> smallvec::SmallVec<[u64; 16]> {
+        let unite_column = |word| {
+            self.iterate_rows()
+                .fold(0, |bits, row: &[u64]| bits | row[word])
+        };
+        (0..self.stride).map(unite_column).collect()
+    }
+
     #[inline]
     pub fn get_row(self, index: u32) -> &'a [u64] {
         &self.words[index as usize * self.stride..][..self.stride]

@@ -309,7 +309,7 @@ impl MaskedTable {
         lookups: &mut Lookups,
     ) {
         let values = reserve_buffer(&mut lookups.values, queries.len());
-        specialize_constant!(self.key_length, LENGTH in 2 | 3 | 4 => {
+        specialize_constant!(self.key_length, LENGTH in 2 | 3 | 4 | 5 | 6 | 7 | 8 | 9 | 10 => {
             if LENGTH == 0 {
                 return (values.iter_mut().zip(queries)).for_each(|(value, (tag, row))| *value = self.find_value(tag, row));
             }

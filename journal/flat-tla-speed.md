@@ -66,9 +66,46 @@ Where tlx has no range, it ran once.
 
 The single shard did not change the time of two flat Murphi searches, and raised their peak memory by 10 and 20%.
 
+## A second pass
+
+Equal runs on different cores differed by up to 1.3 times. So from here on two builds ran at once on one core, which gave them the same
+disturbances. The figures are their processor seconds.
+
+| Change | Gain |
+|---|---|
+| Encodings are written and read by words; the indexes of a new code, and the result of an edit, are prefetched | CCF 13.6 to 12.2, as means of two runs on different cores |
+| Together: a chain of applications is one step, and the order and comparability of two values are cached | SlidingPuzzles 2.0 to 1.6, Sailfish 5.4 to 5.2, CCF 10.8 to 10.5 |
+| A canonical form skips the flags that no row of the batch has, and keys of up to ten words are looked up in batches | Notebook with symmetry, whose messages had become about 400 flags, 18.9 to 11.1; none on Neon |
+| AVX-512, against the portable loops | Neon reconfig 2.6 to 2.3, `t3_l2` 10.0 to 8.5, Kafka 6.9 to 6.6. It stays, and the differential tests run both. |
+
+These gained too little, and were removed:
+
+- A search for a record's field without a branch, in one vector, was up to 10% slower. The position is probably predictable.
+- Placing a large node's edges by the answer itself, so that values of similar age share cache lines, changed nothing on CCF.
+- Skipping the comparability check of an absent element that has the structure of the set's last element gained 8% on Sailfish alone.
+- Nested conditions only for filters over `1..n` gained 4% on Sailfish.
+
+**A layout is a matter of chance.** A small change of the sampler made Kafka's overflow area 2 bytes too short after 84% of the search,
+which then ran twice. It also gave `t3_l2` 14 words instead of 9, which costs 10%. With six seeds of the sampler, Kafka overflowed four times,
+by up to 63 bytes, and Neon reconfig and `t3_l2` once each. One spare word covers three of these six. Generous areas need an engine
+for which unused words cost nothing.
+
+With link-time optimization, in wall seconds on one thread:
+
+| | Now | Others |
+|---|---|---|
+| CCF | 8.3 to 10.4 (six runs) | 164760f 20.4 to 23.5 (three); tlx 6.6 to 9.1 (six) |
+| `NotLinearizable` | 21.2 to 25.7 (three) | TLC with one worker: 29.9 on one core, 24.6 on two |
+| Neon `t3_l3` | 43.7 and 46.5 | 164760f 297, once and not side by side |
+| CoffeeCan, 1,000 beans | 6.7 to 9.1 (three) | |
+
 ## What remains
 
-CCF's profile is flat: trees 3 s, page faults 2.5, tables 1.9, interning 1.4 and the visited set 1.3. `NotLinearizable` expands the
+CCF's profile is flat: trees 25%, evaluation 21%, edits 11%, the visited set 10%, the audit 5%, a pilot that fails 6%, and random walks 5%.
+Projections of the items of an item would shrink its trees, and were not tried. `NotLinearizable` expands the
 whole level of its violation, because `transitions` counts that level, while TLC stops at the first violating state.
 
-Neon's `t3_l3` takes 39 to 42 bytes per state. By estimate, its history with origins takes about 14 of them, and the unpacked open level about 16.
+Sailfish takes 1.4 to 1.6 times as long as with 164760f.
+
+Neon's `t3_l3` takes 45 bytes per state. By estimate, its history with origins takes about 14 of them, and the unpacked open level about 16.
+With `--memory-limit 450MiB` it takes 21 bytes per state, and 67 s without link-time optimization.

@@ -140,10 +140,13 @@ A sweep of 39 bounds of the three workloads found these, on one thread.
 
 | Case | Cause | Before | After |
 |---|---|--:|--:|
-| Notebook, `MaxWaves=3`, 120,634,496 states | Sets were judged after 0.7 s, most of it learning, and given up. They now get three times the time of their planning. | 9.7M states in 30 s | 11.2 s |
-| Notebook, `MaxEdits=2` | The same | 7.6 s | 2.4 s |
+| Notebook, `MaxWaves=3`, 120,634,496 states | Sets were judged after 0.7 s, most of it learning, and given up. They now get three times the time of their planning, and then a wide margin for twice as long. | 9.7M states in 30 s | 15 to 22 s |
+| Notebook, `MaxEdits=2` | The same | 7.6 s | 2.5 to 2.9 s |
+| Notebook, three documents | The same, or a probe just missed its rate and the next round came after 8 s. A probe now needs 0.6 of a slow flat rate, and the allowance counts the remainder. | 4.6, 18.4, 24.3 s | 4.2 to 8.0 s in 20 runs |
 | Counters, `Limit=3000` | Predictions grew by half per pilot, and one false positive of its visited bits can end the ascent of a counter. Long ranges now grow fourfold, and a state has 5 bits. | flat, over 30 s | 4.6 s |
 | Counters, `Limit=5` | The budget never covered a whole contest. | 0.42 s | 0.06 s |
+
+The first version of the Notebook rule never applied, because it tested a field that is 0 on sets. One lucky run of each case hid that; twelve runs showed it.
 
 ## Left
 

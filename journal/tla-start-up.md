@@ -48,4 +48,5 @@ A pilot of a quarter of the length gained nothing.
 - Elasticsearch's consensus has the early levels of Hermes, so it pays for a contest, and then ends at 123,000 states.
 - A model that `164760f` moved to sets at once first searches 20,000 states flat, which takes 10 to 30 ms.
 - `ASSUME PrintT(e)` evaluates `e`, as TLC does. `164760f` did not, so one row takes 0.35 s instead of 0.01.
+- Long assumptions take 1.5 to 1.7 times as long in the interpreter, and Sailfish 1.5 times in the evaluator. Both profiles show the checks of comparability.
 - Signatures of fair actions write shared subexpressions each time: about 30 ms on one Kafka model.

@@ -217,6 +217,7 @@ impl PlanningSchedule {
             planning_seconds: self.planning_seconds,
             learned_growth: (problem.set_model.as_ref())
                 .map_or(0.0, |_| estimate_steady_growth(ledger)),
+            is_learning: problem.model.has_learner(),
             lag_count: self.lag_count,
             shortage_count: self.shortage_count,
             needs_plan: self.needs_plan || self.is_first_round(ledger) && prefers_sets(problem),

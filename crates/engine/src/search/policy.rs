@@ -55,13 +55,17 @@ const MAX_TRIAL_DEPTH: u32 = 400;
 /// A probe must be this much faster than the flat search, and a running plan this much slower.
 const PROBE_MARGIN: f64 = 2.0;
 const LAG_MARGIN: f64 = 1.5;
-/// New versions slow the probe of a learned model. So it needs no margin over flat threads below this rate,
+/// New versions slow the probe of a learned model. So it needs only this share of the rate of a slow flat thread,
 /// if the search is expected to take this many times as long as a futile move to sets.
-const SLOW_THREAD_RATE: f64 = 1e6;
+const LEARNED_PROBE_MARGIN: f64 = 0.6;
+const SLOW_THREAD_RATE: f64 = 1.5e6;
 const LONG_REMAINDER_FACTOR: f64 = 4.0;
 /// They also slow its first levels on sets, for about this multiple of the time of its planning.
 const LEARNING_FACTOR: f64 = 3.0;
 const MAX_LEARNING_SECONDS: f64 = 5.0;
+/// Until this multiple of that age, they are given up only if they lag by the wider margin.
+const LATE_LEARNING_FACTOR: f64 = 3.0;
+const LEARNING_LAG_MARGIN: f64 = 10.0;
 /// Sets of a deep model slow down as its counter grows, so a probe overrates them about this much.
 const DEEP_PROBE_MARGIN: f64 = 8.0;
 /// A plan that lags is kept if its trend overtakes the flat search by this multiple of its age.
@@ -151,6 +155,8 @@ pub struct Observation {
     pub last_level_share: f64,
     /// If the rules are learned, the expected remainder of the search as a multiple of its age.
     pub learned_growth: f64,
+    /// The running search on sets learns its rules.
+    pub is_learning: bool,
     /// The flat search that has come furthest, which may be the current one. It stands still during a
     /// screening, whose plan is thus judged by the rates that it was asked for.
     pub flat: Position,
@@ -295,7 +301,7 @@ impl Observation {
             > LONG_REMAINDER_FACTOR * (self.current.seconds + YOUNG_SECONDS);
         let is_slow = self.estimate_flat_thread_rate() < SLOW_THREAD_RATE;
         let margin = if is_long && is_slow {
-            1.0
+            LEARNED_PROBE_MARGIN
         } else {
             PROBE_MARGIN
         };
@@ -383,9 +389,13 @@ fn is_lagging(observation: &Observation) -> bool {
     let exponent =
         (state_count / earlier.state_count).ln() / (current.seconds / earlier.seconds).ln();
     let trend = TREND_HORIZON.powf(exponent - 1.0).max(1.0);
-    let learning_seconds = match observation.learned_growth > 0.0 {
+    let learning_seconds = match observation.is_learning {
         true => (LEARNING_FACTOR * observation.planning_seconds).min(MAX_LEARNING_SECONDS),
         false => 0.0,
+    };
+    let margin = match current.seconds < LATE_LEARNING_FACTOR * learning_seconds {
+        true => LEARNING_LAG_MARGIN,
+        false => LAG_MARGIN,
     };
     let min_seconds = (YOUNG_SECONDS * observation.get_order_cost()).max(learning_seconds)
         + SECONDS_PER_MEMBER * (observation.fleet.count_members() - 1.0);
@@ -393,7 +403,7 @@ fn is_lagging(observation: &Observation) -> bool {
         && observation.can_flat_space_hold_states()
         && !observation.fleet.is_too_small_for_flat_search()
         && current.seconds >= min_seconds
-        && LAG_MARGIN * (trend * state_count).max(observation.max_set_state_count)
+        && margin * (trend * state_count).max(observation.max_set_state_count)
             < observation.estimate_flat_rate() * current.seconds
 }
 
@@ -439,7 +449,8 @@ fn schedule_planning(observation: &Observation) -> Option<Decision> {
     };
     let seconds = match is_flat {
         true if is_first => Some(observation.get_first_budget()),
-        true => Some(observation.get_flat_budget()).filter(|&it| it <= get_allowance(0.0)),
+        true => Some(observation.get_flat_budget())
+            .filter(|&it| it <= get_allowance(observation.learned_growth)),
         false => Some(get_allowance(observation.estimate_remainder()?).min(max_budget))
             .filter(|&seconds| seconds >= min_budget),
     };

@@ -159,7 +159,7 @@ fn the_space_follows_observed_progress() {
         ("a flat search that is still spreading", propose_plan(observe_flat(64.0, 1.0, 5e5), 5e6, 0.0), Continue),
         ("one that stays slow", propose_plan(observe_flat(64.0, 10.0, 5e5), 5e6, 0.0), AdoptPlan),
         ("sets that the fleet outruns", slow, ReturnToFlat),
-        ("the same while they learn", Observation { learned_growth: 1.0, planning_seconds: 1.0, ..slow }, Continue),
+        ("the same while they learn", Observation { is_learning: true, planning_seconds: 1.0, ..slow }, Continue),
         ("the same on one machine", observe_sets(1.0, 1.0, [4e5, 1e6]), Continue),
         ("the same when forced", force_space(Space::Sets, slow), Continue),
         ("sets that are too young to judge", observe_sets(64.0, 0.2, [10.0, 20.0]), Continue),

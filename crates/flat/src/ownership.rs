@@ -14,11 +14,13 @@ const MAX_LOAD_DEVIATION: f64 = 0.15;
 /// Bits are also added until no value of the key has more than this share of a member's load, or more than the
 /// count, which a sample has by chance. Among many members, the deviation hardly shows a single such value.
 const MAX_VALUE_SHARE: f64 = 0.35;
-const MAX_CHANCE_COUNT: usize = 4;
+const MAX_CHANCE_COUNT: usize = 6;
 /// The fullest member of a level is about this many deviations above the mean.
 const FULLEST_MEMBER_DEVIATIONS: f64 = 2.5;
 /// The cost of a successor that leaves its member, relative to the local cost of a state.
 const CROSSING_COST: f64 = 0.8;
+/// Without a key a member meets every value of every field, so its dictionaries and caches work worse, by this factor.
+const WHOLE_STATE_COST: f64 = 2.0;
 /// One of this many states stands for a successor. Many steps can lead to few states, such as those with empty
 /// channels, whose owner then receives several times its share.
 const TARGET_STRIDE: usize = 3;
@@ -129,18 +131,22 @@ impl<'a> StepSample<'a> {
         let crossing_count = self.steps.iter().filter(is_crossing).count() as f64
             / self.expanded_count.max(1) as f64
             * (1.0 - 1.0 / member_count as f64);
-        let keyed_states = self.iterate_states().filter(|_| !key.is_whole_state());
-        let mut hashes = Vec::from_iter(keyed_states.map(|state| key.hash_key(state)));
+        let mean_cost = 1.0 + CROSSING_COST * crossing_count;
+        if key.is_whole_state() {
+            return mean_cost * WHOLE_STATE_COST;
+        }
+        let mut hashes = Vec::from_iter(self.iterate_states().map(|state| key.hash_key(state)));
         hashes.sort_unstable();
         let groups = hashes.chunk_by(u64::eq);
-        let largest_count = groups.clone().map(<[u64]>::len).max().unwrap_or(0);
-        let excess = largest_count.saturating_sub(self.get_max_value_count(member_count)) as f64
+        let largest_count = groups.clone().map(<[u64]>::len).max().unwrap_or(0) as f64;
+        // The largest of many counts exceeds its expectation.
+        let expected_count = largest_count - largest_count.sqrt();
+        let excess = (expected_count - self.get_max_value_count(member_count) as f64).max(0.0)
             * member_count as f64
             / self.states.get_row_count().max(1) as f64;
         let colliding_count = groups.map(|group| count_pairs(group.len())).sum();
         let deviation = self.predict_deviation(colliding_count, member_count);
-        (1.0 + CROSSING_COST * crossing_count)
-            * (1.0 + FULLEST_MEMBER_DEVIATIONS * deviation + excess)
+        mean_cost * (1.0 + FULLEST_MEMBER_DEVIATIONS * deviation + excess)
     }
 
     /// Adds bits one by one: the one that most reduces the logarithm of the collisions, per step that it

@@ -308,8 +308,11 @@ impl Observation {
         let probe_rate = margin * self.estimate_flat_rate() / self.estimate_speedup(has_key);
         let trusts_trials =
             self.flat.seconds < YOUNG_SECONDS && self.lag_count + self.shortage_count == 0;
+        let fleet_margin = self.estimate_speedup(true) / self.estimate_speedup(has_key);
         let trial_rate = match trusts_trials {
-            true => (TRIAL_MARGIN * self.estimate_flat_thread_rate()).max(MIN_TRIAL_RATE),
+            true => {
+                (TRIAL_MARGIN * fleet_margin * self.estimate_flat_thread_rate()).max(MIN_TRIAL_RATE)
+            }
             false => f64::INFINITY,
         };
         // Each plan that was given up has had a good probe too.

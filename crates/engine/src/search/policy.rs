@@ -281,7 +281,7 @@ impl Observation {
     /// Whether the fleet has outgrown the key before the widest round.
     fn needs_new_key(&self) -> bool {
         self.has_key
-            && self.entry_growth > 1.0
+            && (self.entry_growth > 1.0 || self.event == Event::LevelOverran)
             && (self.key_thread_count)
                 .is_some_and(|count| self.fleet.total_thread_count >= MAX_FLEET_GROWTH * count)
     }
@@ -308,7 +308,8 @@ impl Observation {
         let probe_rate = margin * self.estimate_flat_rate() / self.estimate_speedup(has_key);
         let trusts_trials =
             self.flat.seconds < YOUNG_SECONDS && self.lag_count + self.shortage_count == 0;
-        let fleet_margin = self.estimate_speedup(true) / self.estimate_speedup(has_key);
+        // Sets without a key stay on one member, but suitable ones run far faster than their trials.
+        let fleet_margin = (self.estimate_speedup(true) / self.estimate_speedup(has_key)).sqrt();
         let trial_rate = match trusts_trials {
             true => {
                 (TRIAL_MARGIN * fleet_margin * self.estimate_flat_thread_rate()).max(MIN_TRIAL_RATE)
@@ -403,6 +404,7 @@ fn is_lagging(observation: &Observation) -> bool {
     let min_seconds = (YOUNG_SECONDS * observation.get_order_cost()).max(learning_seconds)
         + SECONDS_PER_MEMBER * (observation.fleet.count_members() - 1.0);
     observation.is_on_sets
+        && !observation.needs_new_key()
         && observation.can_flat_space_hold_states()
         && !observation.fleet.is_too_small_for_flat_search()
         && current.seconds >= min_seconds

@@ -67,7 +67,7 @@ pub(crate) struct Step<'a> {
 }
 
 /// Evaluates the model on one thread.
-pub struct Evaluator {
+pub struct PredicateEvaluator {
     problem: Problem,
     expander: Box<dyn Expander>,
     expansion: Expansion,
@@ -81,7 +81,7 @@ pub struct Evaluator {
     pub(crate) failure: Option<FailureId>,
 }
 
-impl Evaluator {
+impl PredicateEvaluator {
     pub(crate) fn compute_rank(&mut self, state: &[u64]) -> i64 {
         self.expander.compute_rank(state)
     }

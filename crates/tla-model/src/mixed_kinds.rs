@@ -9,7 +9,7 @@ use fleetcheck_model::{Expansion, FailureId, Transition};
 use itertools::Itertools;
 use rustc_hash::{FxBuildHasher, FxHashMap};
 
-use crate::layout::Codec;
+use crate::layout::ValueCodec;
 use crate::tables::{Batch, TableContext};
 use crate::value::{Kind, Store, Value};
 
@@ -83,7 +83,7 @@ impl KindChecker {
     }
 
     /// Returns whether a dictionary of `codec` may hold incomparable values.
-    pub fn has_mixed_kinds(&mut self, codec: &Codec) -> bool {
+    pub fn has_mixed_kinds(&mut self, codec: &ValueCodec) -> bool {
         self.code_counts.resize(codec.dictionaries.len(), Some(0));
         (self.types.recent).resize(RECENT_VALUE_COUNT, (0, Value::NONE));
         let dictionaries = codec.dictionaries.iter().zip(&mut self.code_counts);

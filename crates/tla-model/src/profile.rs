@@ -5,7 +5,7 @@ use std::sync::{Mutex, MutexGuard};
 use fleetcheck_tla::{Expr, Named, Span, Specification};
 use itertools::Itertools;
 
-use crate::layout::Codec;
+use crate::layout::ValueCodec;
 use crate::system::Rule;
 
 /// With fewer evaluated nodes per expanded state, the tables and the storage take most of the time.
@@ -95,7 +95,7 @@ impl Profile {
     }
 
     /// Adds the work of one thread for `state_count` states, and resets `task_work`.
-    pub fn add_counts(&self, state_count: u64, task_work: &mut [u64], codec: &Codec) {
+    pub fn add_counts(&self, state_count: u64, task_work: &mut [u64], codec: &ValueCodec) {
         let (counts, layout) = (&mut *self.lock_counts(), &codec.layout);
         counts.state_count += state_count;
         for (total, work) in counts.task_work.iter_mut().zip(task_work) {

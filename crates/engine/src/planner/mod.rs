@@ -111,9 +111,9 @@ impl MemberPlanner {
             true => 1,
             false => self.thread_count as u32,
         };
-        let contest_time =
+        let plan_search_time =
             Duration::from_secs_f64(search.planning.task.seconds.min(MIN_TRIAL_ROUND_SECONDS));
-        let budget = (budget.saturating_mul(thread_count)).saturating_sub(contest_time);
+        let budget = (budget.saturating_mul(thread_count)).saturating_sub(plan_search_time);
         if (compiled.problem.set_model.as_ref()).is_some_and(|it| budget < it.min_budget) {
             return Ok(false);
         }

@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use super::fixpoint::{get_cyclic_steps, get_target};
 use super::path::{Path, PathSearch};
 use super::trace::{extend_path, select_least_state};
-use crate::evaluator::{Evaluator, StepLabel};
+use crate::evaluator::{PredicateEvaluator, StepLabel};
 use crate::operation::{Operation, Register, Search, Sources, Target};
 use crate::{Problem, Result, create_internal_error};
 
@@ -64,7 +64,7 @@ impl CycleSearch {
         query: &CycleQuery,
         problem: &Problem,
     ) -> Result<Option<(PathSearch, Operation)>> {
-        let mut evaluator = Evaluator::new(problem);
+        let mut evaluator = PredicateEvaluator::new(problem);
         while self.evaluated_count < self.candidate.len() {
             self.evaluate_next_state(problem, &mut evaluator)?;
         }
@@ -110,7 +110,11 @@ impl CycleSearch {
     }
 
     /// Records what one more state of the candidate, and the step into it, do.
-    fn evaluate_next_state(&mut self, problem: &Problem, evaluator: &mut Evaluator) -> Result {
+    fn evaluate_next_state(
+        &mut self,
+        problem: &Problem,
+        evaluator: &mut PredicateEvaluator,
+    ) -> Result {
         let (description, index) = (problem.get_description(), self.evaluated_count);
         let state = &self.candidate[index];
         if let Some(previous) = index.checked_sub(1) {
@@ -149,7 +153,7 @@ impl CycleSearch {
 /// Lists the successors of `state` by steps that belong to all of `classes`, and are not `forbidden`.
 pub fn list_successors(
     problem: &Problem,
-    evaluator: &mut Evaluator,
+    evaluator: &mut PredicateEvaluator,
     state: &[u64],
     classes: &[StepClass],
     forbidden: &[StepPredicateId],

@@ -8,7 +8,7 @@ use super::Next;
 use super::cycle::{CycleSearch, list_successors};
 use super::path::{Path, PathSearch};
 use super::query::Pattern;
-use crate::evaluator::Evaluator;
+use crate::evaluator::PredicateEvaluator;
 use crate::operation::{Operation, Register, Report, Search, Sources, Steps, Target};
 use crate::{Problem, Result, create_internal_error};
 
@@ -149,7 +149,7 @@ impl Trace {
         let classes = Vec::from_iter(required.iter().copied().map(StepClass::Predicate));
         let mut states = list_successors(
             problem,
-            &mut Evaluator::new(problem),
+            &mut PredicateEvaluator::new(problem),
             last,
             &classes,
             forbidden,

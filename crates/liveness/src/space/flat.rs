@@ -8,7 +8,7 @@ use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 
 use super::{BitColumn, NodeSpace, Usage};
-use crate::evaluator::{Evaluator, Step, StepLabel, list_rule_labels};
+use crate::evaluator::{PredicateEvaluator, Step, StepLabel, list_rule_labels};
 use crate::operation::Steps;
 use crate::{Problem, Result};
 
@@ -28,7 +28,7 @@ pub struct FlatNodes {
 }
 
 pub struct FlatContext {
-    evaluator: Evaluator,
+    evaluator: PredicateEvaluator,
     /// A cache of the shared index.
     label_index: LabelIndex,
 }
@@ -77,7 +77,7 @@ impl FlatNodes {
     #[inline]
     fn visit_steps(
         &self,
-        evaluator: &mut Evaluator,
+        evaluator: &mut PredicateEvaluator,
         states: &[u64],
         mut visit: impl FnMut(Step),
     ) -> Result {
@@ -106,7 +106,7 @@ impl NodeSpace for FlatNodes {
 
     fn create_context(&self) -> FlatContext {
         FlatContext {
-            evaluator: Evaluator::new(&self.problem),
+            evaluator: PredicateEvaluator::new(&self.problem),
             label_index: LabelIndex::default(),
         }
     }

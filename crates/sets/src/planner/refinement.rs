@@ -131,11 +131,11 @@ impl Descents<'_> {
         Ok(())
     }
 
-    /// Returns `plan` as a candidate if it closes the cores of `champion` with less work.
-    fn challenge_champion(&self, plan: &Plan, champion: &Candidate) -> Option<Candidate> {
-        let core_count = champion.works.len();
-        let challenger = self.search_cores(plan, champion.get_work(), core_count)?;
-        (challenger.works.len() == core_count && challenger.get_work() < champion.get_work())
+    /// Returns `plan` as a candidate if it closes the cores of `best plan` with less work.
+    fn compare_with_best_plan(&self, plan: &Plan, best_plan: &Candidate) -> Option<Candidate> {
+        let core_count = best_plan.works.len();
+        let challenger = self.search_cores(plan, best_plan.get_work(), core_count)?;
+        (challenger.works.len() == core_count && challenger.get_work() < best_plan.get_work())
             .then_some(challenger)
     }
 
@@ -147,13 +147,13 @@ impl Descents<'_> {
         generator: &Generator,
         (sifting_time, deadline): (Duration, Instant),
     ) -> Candidate {
-        let (initial_work, champion) = (initial.get_work(), Mutex::new(initial));
+        let (initial_work, best_plan) = (initial.get_work(), Mutex::new(initial));
         rayon::broadcast(|context| {
             let mut generator = generator.fork_generator(context.index() as u64);
             // New cuts alone nearly always gain.
             let mut is_sifting = context.index() > 0;
             loop {
-                let parent = champion.lock().clone();
+                let parent = best_plan.lock().clone();
                 let mut diagram = parent.diagram.clone();
                 if std::mem::replace(&mut is_sifting, true) {
                     let costs = generator.affinities.draw_costs(&mut generator.random);
@@ -167,10 +167,10 @@ impl Descents<'_> {
                         .fit_layers(&cut_layers(&diagram, generator.model))
                         .layers,
                 );
-                if let Some(challenger) = self.challenge_champion(&plan, &parent) {
-                    let champion = &mut *champion.lock();
-                    if challenger.get_work() < champion.get_work() {
-                        *champion = challenger;
+                if let Some(challenger) = self.compare_with_best_plan(&plan, &parent) {
+                    let best_plan = &mut *best_plan.lock();
+                    if challenger.get_work() < best_plan.get_work() {
+                        *best_plan = challenger;
                     }
                 }
                 if Instant::now() >= deadline || self.setup.stop.load(Relaxed) {
@@ -178,9 +178,9 @@ impl Descents<'_> {
                 }
             }
         });
-        let champion = champion.into_inner();
-        let (core_count, work) = (champion.works.len(), champion.get_work());
+        let best_plan = best_plan.into_inner();
+        let (core_count, work) = (best_plan.works.len(), best_plan.get_work());
         tracing::debug!(core_count, initial_work, work, "refined a plan");
-        champion
+        best_plan
     }
 }

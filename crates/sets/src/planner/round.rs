@@ -15,9 +15,9 @@ use rustc_hash::FxHashSet;
 
 use super::affinity::Affinities;
 use super::candidates::Generator;
-use super::contest::hold_contest;
 use super::core_split::split_core;
 use super::path::create_path;
+use super::plan_search::search_plans;
 use super::probe::Probe;
 use super::refinement::{Candidate, Descents};
 use super::sample::Sample;
@@ -28,8 +28,8 @@ const SAMPLE_SIZE: usize = 384;
 const SAMPLE_TIMEOUT: Duration = Duration::from_millis(20);
 /// The work of one thread in a second, roughly.
 pub const WORK_PER_SECOND: f64 = 30e6;
-/// In the time of a contest, one thread can search a submodel this many times.
-const TRIALS_PER_CONTEST: f64 = 70.0;
+/// In the time of a plan search, one thread can search a submodel this many times.
+const TRIALS_PER_PLAN_SEARCH: f64 = 70.0;
 const MIN_SUBMODEL_COUNT: usize = 3;
 /// The bytes that a trial needs per unit of work.
 const BYTES_PER_WORK: u64 = 12;
@@ -40,7 +40,7 @@ const MIN_PATH_COUNT: f64 = 2.0;
 const PATH_WORK_FACTOR: f64 = 3.0;
 const MAX_PROBE_COUNT: usize = 8;
 const LARGE_SUBMODEL_FACTOR: f64 = 3.0;
-/// The sizes of the submodels that precede a first contest, relative to those of the contest, each with
+/// The sizes of the submodels that precede a first plan search, relative to those of the plan search, each with
 /// the nominal rate below which no larger size is tried.
 const SCREENING_STAGES: [(f64, f64); 3] = [(0.3, 0.0), (1.0, 0.25e6), (3.0, 0.0)];
 const MAX_COMPARED_RATIO: u64 = 4;
@@ -123,11 +123,11 @@ impl<'a> Round<'a> {
         }
     }
 
-    /// Returns submodels that suit a contest of `seconds` on `thread_count` threads.
+    /// Returns submodels that suit a plan search of `seconds` on `thread_count` threads.
     pub fn create_trials(&mut self, plan: &Plan, seconds: f64, thread_count: usize) -> Trials {
         // More threads afford more submodels, and larger ones.
         let factor = (thread_count as f64).powf(0.25);
-        let target_work = (seconds * WORK_PER_SECOND * factor / TRIALS_PER_CONTEST) as u64;
+        let target_work = (seconds * WORK_PER_SECOND * factor / TRIALS_PER_PLAN_SEARCH) as u64;
         let target_work = target_work.min(self.setup.memory_limit / BYTES_PER_WORK / 6);
         let seed = self.random.u64(..);
         let indexes = 0..(MIN_SUBMODEL_COUNT as f64 * factor) as usize;
@@ -169,7 +169,7 @@ impl<'a> Round<'a> {
         trials.chain(paths).collect()
     }
 
-    /// Returns the best rate of `plan` on submodels that are larger than those of a contest of
+    /// Returns the best rate of `plan` on submodels that are larger than those of a plan search of
     /// `seconds`. If a model suits sets, the rate grows with their size.
     pub fn measure_large_rate(&mut self, plan: &Plan, seconds: f64, thread_count: usize) -> f64 {
         let trials = self.create_trials(plan, LARGE_SUBMODEL_FACTOR * seconds, thread_count);
@@ -179,7 +179,7 @@ impl<'a> Round<'a> {
     }
 
     /// Returns the best rate of `plan` on submodels that grow until it reaches `sufficient_rate` or is
-    /// hopeless. This costs a small part of a contest of `seconds`.
+    /// hopeless. This costs a small part of a plan search of `seconds`.
     pub fn screen_plan(&mut self, plan: &Plan, seconds: f64, sufficient_rate: f64) -> f64 {
         let mut rate = 0.0;
         for (size, min_rate) in SCREENING_STAGES {
@@ -246,7 +246,7 @@ impl<'a> Round<'a> {
     }
 
     /// Returns how many times less work the second of `plans` needs on new submodels, which no
-    /// contest has been fitted to. A submodel tends to show the flaws of the plan that it was made
+    /// plan search has been fitted to. A submodel tends to show the flaws of the plan that it was made
     /// for, so each plan gets its own.
     pub fn compare_plans(&mut self, plans: [&Plan; 2], seconds: f64, thread_count: usize) -> f64 {
         let [loss, gain] = [0, 1].map(|side| {
@@ -299,8 +299,8 @@ impl<'a> Round<'a> {
         let deadline =
             start + Duration::from_secs_f64((1.0 - SIFTING_SHARE - 2.0 * DESCENT_SHARE) * seconds);
         let generator = self.create_generator(member_seed + 1);
-        let champion = descents.refine_plan(initial.clone(), &generator, (sifting_time, deadline));
-        Some(champion.plan)
+        let best_plan = descents.refine_plan(initial.clone(), &generator, (sifting_time, deadline));
+        Some(best_plan.plan)
     }
 
     /// Returns how many times less work the second of `plans` needs on descents that no refinement of
@@ -333,9 +333,9 @@ impl<'a> Round<'a> {
             return (plan, 1.0, 0.0);
         }
         let generator = self.create_generator(member_seed + 1);
-        let (champion, work_ratio) =
-            hold_contest(&self.setup, &generator, (plan, trials), deadline);
-        let rate = find_best_rate(&champion.measurements);
-        (champion.plan, work_ratio, rate)
+        let (best_plan, work_ratio) =
+            search_plans(&self.setup, &generator, (plan, trials), deadline);
+        let rate = find_best_rate(&best_plan.measurements);
+        (best_plan.plan, work_ratio, rate)
     }
 }

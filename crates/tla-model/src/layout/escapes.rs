@@ -1,6 +1,6 @@
 //! The overflow areas of states.
 
-use super::{Codec, Layout, Segment};
+use super::{Layout, Segment, ValueCodec};
 
 /// Finds the escaped slots of one word of a state, all at once.
 #[derive(Clone, Debug)]
@@ -71,7 +71,7 @@ impl Escape {
     }
 }
 
-impl Codec {
+impl ValueCodec {
     /// Overwrites `escapes` with those of `states`. Each has `length` words, and may end after its key.
     pub fn decode_escapes(&mut self, states: &[u64], length: usize, escapes: &mut Vec<Escape>) {
         self.find_escapes(states, length, escapes);

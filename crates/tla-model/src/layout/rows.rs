@@ -8,7 +8,7 @@
 use fleetcheck_flat::specialize_constant;
 
 use super::escapes::write_escape;
-use super::{Bits, Codec, Escape};
+use super::{Bits, Escape, ValueCodec};
 use crate::fault::Fault;
 use crate::memo::Inputs;
 use crate::tables::reserve_buffer;
@@ -109,7 +109,7 @@ pub struct RowLayout {
 
 impl RowLayout {
     /// The rows have room for all codes of `codec`.
-    pub fn new(codec: &Codec) -> Self {
+    pub fn new(codec: &ValueCodec) -> Self {
         let layout = &*codec.layout;
         let is_slot_word = |word: &usize| {
             layout.permutation_word != Some(*word)
@@ -187,7 +187,7 @@ impl RowLayout {
     /// in ascending order.
     pub fn write_states(
         &self,
-        codec: &Codec,
+        codec: &ValueCodec,
         rows: &[u64],
         writer: &mut EscapeWriter,
         states: &mut [u64],
@@ -251,7 +251,7 @@ impl RowLayout {
     /// those are too many to be cached.
     pub fn prefetch_values<'a>(
         &self,
-        codec: &Codec,
+        codec: &ValueCodec,
         rows: impl Iterator<Item = &'a [u64]> + Clone,
     ) {
         for slot in self

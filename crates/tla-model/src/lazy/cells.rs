@@ -2,18 +2,18 @@
 
 use std::sync::Arc;
 
-use super::{Draft, StateReader};
+use super::{LazyValue, StateReader};
 use crate::fault::Fallible;
 use crate::layout::{CellMap, ShapeKind, create_entry, get_keys};
 use crate::memo::Query;
 use crate::value::Value;
 
-/// A part with cells, or a draft that replaces some of them.
+/// A part with cells, or a lazy value that replaces some of them.
 #[derive(Clone, Copy)]
 pub struct Cells {
     pub shape: usize,
     pub is_set: bool,
-    /// The lazy content of each cell starts at this index of `StateReader::draft_items`.
+    /// The lazy content of each cell starts at this index of `StateReader::lazy value_items`.
     start: Option<usize>,
 }
 
@@ -28,8 +28,8 @@ pub fn find_cells(reader: &StateReader, value: Value) -> Option<Cells> {
             start: None,
         });
     }
-    match reader.drafts[value.to_draft()?] {
-        Draft::Cells(cells) => Some(cells),
+    match reader.lazy_values[value.to_lazy_value()?] {
+        LazyValue::Cells(cells) => Some(cells),
         _ => None,
     }
 }
@@ -42,8 +42,11 @@ pub fn find_function_cells(reader: &StateReader, function: Value) -> Option<Cell
 /// Returns the cells whose keys are the elements of the lazy `set`.
 #[inline]
 pub fn find_key_cells(reader: &StateReader, set: Value) -> Option<Cells> {
-    match set.to_draft().map(|draft| reader.drafts[draft]) {
-        Some(Draft::Keys(function)) => find_cells(reader, function),
+    match set
+        .to_lazy_value()
+        .map(|lazy_value| reader.lazy_values[lazy_value])
+    {
+        Some(LazyValue::Keys(function)) => find_cells(reader, function),
         _ => find_cells(reader, set).filter(|cells| cells.is_set),
     }
 }
@@ -76,7 +79,7 @@ impl Cells {
 
     fn get_lazy_cell(self, reader: &StateReader, index: usize) -> Value {
         match self.start {
-            Some(start) => reader.draft_items[start + index],
+            Some(start) => reader.lazy_items[start + index],
             None => Value::from_part(self.get_cell_shape(reader, index)),
         }
     }
@@ -94,13 +97,13 @@ impl Cells {
             .find_cell(&reader.inputs.codec.store, key)
     }
 
-    /// Returns the draft in which cell `index` has `content`. That may have several keys.
+    /// Returns the lazy value in which cell `index` has `content`. That may have several keys.
     pub fn replace_cell(self, reader: &mut StateReader, index: usize, content: Value) -> Self {
-        let start = reader.draft_items.len();
+        let start = reader.lazy_items.len();
         for index in 0..self.count_cells(reader) {
-            reader.draft_items.push(self.get_lazy_cell(reader, index));
+            reader.lazy_items.push(self.get_lazy_cell(reader, index));
         }
-        reader.draft_items[start + index] = content;
+        reader.lazy_items[start + index] = content;
         Self {
             start: Some(start),
             ..self
@@ -108,7 +111,7 @@ impl Cells {
     }
 
     pub fn into_value(self, reader: &mut StateReader) -> Value {
-        reader.add_draft(Draft::Cells(self))
+        reader.add_lazy_value(LazyValue::Cells(self))
     }
 
     pub(super) fn force_value(self, reader: &mut StateReader) -> Fallible<Value> {
@@ -135,7 +138,7 @@ impl Cells {
         let cell = self.get_cell(reader, index);
         Ok(match cell.to_part() {
             _ if !self.test_occupancy(reader, cell)? => Value::NONE,
-            Some(shape) => reader.add_draft(Draft::CellItem(shape)),
+            Some(shape) => reader.add_lazy_value(LazyValue::CellItem(shape)),
             None => reader.get_store().get_items(cell)[0],
         })
     }
@@ -167,8 +170,11 @@ impl Cells {
                 reader.get_item(value, index),
                 self.get_cell_shape(reader, cell),
             );
-            cells[cell] = match item.to_draft().map(|draft| reader.drafts[draft]) {
-                Some(Draft::CellItem(source)) if source == shape => self.get_cell(reader, cell),
+            cells[cell] = match item
+                .to_lazy_value()
+                .map(|lazy_value| reader.lazy_values[lazy_value])
+            {
+                Some(LazyValue::CellItem(source)) if source == shape => self.get_cell(reader, cell),
                 _ => {
                     let item = reader.force_value(item)?;
                     create_entry(reader.get_store(), key, Some(item))

@@ -1,6 +1,6 @@
 //! Lazy values, which make evaluation read as little of a state as it can.
 //!
-//! A *part* denotes the value of one shape of the loaded states. A *draft* is a value that is
+//! A *part* denotes the value of one shape of the loaded states. A *lazy value* is a value that is
 //! built from parts, such as a record with lazy items, or a set part with an added element. A slot is read, and the query
 //! recorded, only when a lazy value is *forced* or tested.
 
@@ -21,8 +21,8 @@ use crate::memo::{Inputs, MAX_DENSE_WIDTH, Query, Recorder, Stamp};
 use crate::value::{Store, Value};
 
 #[derive(Clone, Copy)]
-enum Draft {
-    /// The items start at an index of `StateReader::draft_items`.
+enum LazyValue {
+    /// The items start at an index of `StateReader::lazy value_items`.
     Function {
         domain: Value,
         start: usize,
@@ -50,8 +50,8 @@ pub struct StateReader {
     is_span_recorded: bool,
     /// By shape.
     forced_parts: Vec<(Value, Stamp)>,
-    drafts: Vec<Draft>,
-    draft_items: Vec<Value>,
+    lazy_values: Vec<LazyValue>,
+    lazy_items: Vec<Value>,
 }
 
 /// [`Query::Class`] has room for this many codes.
@@ -76,8 +76,8 @@ impl StateReader {
     pub fn begin_evaluation(&mut self, root: Option<usize>) {
         self.recorder.begin_evaluation(root);
         self.projections.clear();
-        self.drafts.clear();
-        self.draft_items.clear();
+        self.lazy_values.clear();
+        self.lazy_items.clear();
         self.get_store().stack.clear();
     }
 
@@ -120,16 +120,16 @@ impl StateReader {
 
     fn force_lazy_value(&mut self, value: Value) -> Fallible<Value> {
         let Some(shape) = value.to_part() else {
-            return match self.drafts[value.to_draft().expect("the value is lazy")] {
-                Draft::Function { domain, .. } => self.force_function(value, domain),
-                Draft::Set(set) => sets::force_update(self, set),
-                Draft::Cells(cells) => cells.force_value(self),
-                Draft::CellItem(shape) => {
+            return match self.lazy_values[value.to_lazy_value().expect("the value is lazy")] {
+                LazyValue::Function { domain, .. } => self.force_function(value, domain),
+                LazyValue::Set(set) => sets::force_update(self, set),
+                LazyValue::Cells(cells) => cells.force_value(self),
+                LazyValue::CellItem(shape) => {
                     let cell = self.force_value(Value::from_part(shape))?;
                     Ok(self.get_store().get_items(cell)[0])
                 }
-                Draft::Edit(edit) => projection::force_edit(self, edit),
-                Draft::Keys(function) => projection::read_domain(self, function),
+                LazyValue::Edit(edit) => projection::force_edit(self, edit),
+                LazyValue::Keys(function) => projection::read_domain(self, function),
             };
         };
         if let Some(forced) = self.find_forced_part(shape) {
@@ -173,9 +173,9 @@ impl StateReader {
                 ShapeKind::Function { domain, .. } => Some(domain),
                 _ => None,
             }
-        } else if let Some(index) = value.to_draft() {
-            match self.drafts[index] {
-                Draft::Function { domain, .. } => Some(domain),
+        } else if let Some(index) = value.to_lazy_value() {
+            match self.lazy_values[index] {
+                LazyValue::Function { domain, .. } => Some(domain),
                 _ => None,
             }
         } else {
@@ -200,10 +200,10 @@ impl StateReader {
             && let ShapeKind::Function { children, .. } = &self.get_layout().shapes[shape].kind
         {
             Value::from_part(children[index])
-        } else if let Some(draft) = function.to_draft()
-            && let Draft::Function { start, .. } = self.drafts[draft]
+        } else if let Some(lazy_value) = function.to_lazy_value()
+            && let LazyValue::Function { start, .. } = self.lazy_values[lazy_value]
         {
-            self.draft_items[start + index]
+            self.lazy_items[start + index]
         } else {
             self.inputs.codec.store.get_items(function)[index]
         }
@@ -215,9 +215,9 @@ impl StateReader {
         if !store.stack[start..].iter().any(|item| item.is_lazy()) {
             return store.finish_function(domain, start);
         }
-        let first_item = self.draft_items.len();
-        self.draft_items.extend(store.stack.drain(start..));
-        self.add_draft(Draft::Function {
+        let first_item = self.lazy_items.len();
+        self.lazy_items.extend(store.stack.drain(start..));
+        self.add_lazy_value(LazyValue::Function {
             domain,
             start: first_item,
         })
@@ -240,9 +240,9 @@ impl StateReader {
         self.finish_function(domain, start)
     }
 
-    fn add_draft(&mut self, draft: Draft) -> Value {
-        self.drafts.push(draft);
-        Value::from_draft(self.drafts.len() - 1)
+    fn add_lazy_value(&mut self, lazy_value: LazyValue) -> Value {
+        self.lazy_values.push(lazy_value);
+        Value::from_lazy_value(self.lazy_values.len() - 1)
     }
 
     /// Returns the slot of `value` if it is an unread scalar part with a small dictionary.

@@ -8,7 +8,7 @@ use itertools::Itertools;
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::fault::{Fault, grow_stack};
-use crate::layout::{Bits, Codec};
+use crate::layout::{Bits, ValueCodec};
 use crate::memo::{Forest, Inputs, TreeNode};
 
 /// The slots of a closed layout that have bits, as the fields of the description.
@@ -21,7 +21,7 @@ pub struct FieldTable {
 }
 
 impl FieldTable {
-    pub fn new(codec: &Codec) -> Self {
+    pub fn new(codec: &ValueCodec) -> Self {
         let slots = codec.layout.slots[..codec.layout.count_slots()].iter();
         let fields = (slots.filter(|slot| slot.bits.width > 0))
             .map(|slot| (slot.bits, codec.dictionaries[slot.dictionary].size))

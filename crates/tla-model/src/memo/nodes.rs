@@ -7,7 +7,7 @@ use super::Inputs;
 use super::edges::DESCRIPTOR_LENGTH;
 use super::step::join_halves;
 use crate::fault::Fault;
-use crate::layout::{Bits, Codec};
+use crate::layout::{Bits, ValueCodec};
 use crate::value::Value;
 
 /// The cell has not been evaluated yet.
@@ -196,7 +196,7 @@ pub trait Tracer {
     fn read_slot(&mut self, _slot: usize) {}
 
     /// The traversal reads whether `element` is comparable with those of the set in `slot`.
-    fn read_comparability(&mut self, _codec: &Codec, _slot: usize, _element: Value) {}
+    fn read_comparability(&mut self, _codec: &ValueCodec, _slot: usize, _element: Value) {}
 
     /// Whether the tracer's owner visits the elements of the set in `slots` itself.
     fn defers_elements(&mut self, _slots: std::ops::Range<usize>) -> bool {

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use fleetcheck_flat::{prefetch_element, specialize_constant};
 
 use super::maps::PermutationMaps;
-use crate::layout::{Codec, Halt, RowLayout};
+use crate::layout::{Halt, RowLayout, ValueCodec};
 use crate::tables::{Batch, Lookups, MaskedTable, reserve_buffer};
 use crate::value::functions::permute_value;
 
@@ -108,7 +108,7 @@ impl Permuter {
     #[inline]
     pub fn permute_code(
         &mut self,
-        codec: &mut Codec,
+        codec: &mut ValueCodec,
         permutation: u32,
         dictionary: u32,
         code: u32,
@@ -137,7 +137,7 @@ impl Permuter {
     pub fn permute_rows(
         &mut self,
         layout: &RowLayout,
-        codec: &mut Codec,
+        codec: &mut ValueCodec,
         permutations: &[u32],
         rows: &mut [u64],
     ) -> Result<(), Halt> {
@@ -195,7 +195,7 @@ impl Permuter {
     fn find_images(
         &mut self,
         layout: &RowLayout,
-        codec: &mut Codec,
+        codec: &mut ValueCodec,
         index: usize,
         count: usize,
     ) -> Result<(), Halt> {
@@ -232,7 +232,7 @@ impl Permuter {
     fn find_image(
         &mut self,
         layout: &RowLayout,
-        codec: &mut Codec,
+        codec: &mut ValueCodec,
         index: usize,
         position: usize,
     ) -> Result<u32, Halt> {

@@ -5,7 +5,7 @@
 
 use rustc_hash::{FxHashMap, FxHashSet};
 
-use crate::layout::Codec;
+use crate::layout::ValueCodec;
 use crate::value::{Store, Value};
 
 const MAX_ELEMENT_COUNT: usize = 1 << 16;
@@ -37,7 +37,7 @@ impl Elements {
     }
 
     /// Returns false if the new sets of `dictionary` have an incomparable element.
-    fn add_sets(&mut self, codec: &Codec, dictionary: usize) -> bool {
+    fn add_sets(&mut self, codec: &ValueCodec, dictionary: usize) -> bool {
         let (store, dictionary) = (&codec.store, &codec.dictionaries[dictionary]);
         let end = dictionary.size + dictionary.count_local_codes() as u32;
         (std::mem::replace(&mut self.code_count, end)..end)
@@ -61,7 +61,12 @@ impl Comparability {
 
     /// Returns true only if `element` is comparable with the elements of every set in `dictionary`,
     /// until [`Self::check_new_sets`] returns false.
-    pub fn assume_comparable(&mut self, codec: &Codec, dictionary: usize, element: Value) -> bool {
+    pub fn assume_comparable(
+        &mut self,
+        codec: &ValueCodec,
+        dictionary: usize,
+        element: Value,
+    ) -> bool {
         let elements = self.0.entry(dictionary).or_insert_with(|| {
             let mut elements = Elements::default();
             elements.add_sets(codec, dictionary).then_some(elements)
@@ -71,7 +76,7 @@ impl Comparability {
 
     /// Returns whether the assumptions also hold for the sets that got a code since the last call.
     #[inline]
-    pub fn check_new_sets(&mut self, codec: &Codec) -> bool {
+    pub fn check_new_sets(&mut self, codec: &ValueCodec) -> bool {
         let mut holds = true;
         for (&dictionary, elements) in &mut self.0 {
             holds &= elements

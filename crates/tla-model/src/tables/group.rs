@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use super::planted::PlantedFault;
 use super::{Comparability, MaskedTable};
-use crate::layout::{Bits, Codec, RowLayout};
+use crate::layout::{Bits, RowLayout, ValueCodec};
 use crate::memo::Tracer;
 use crate::value::Value;
 
@@ -231,7 +231,7 @@ impl Tracer for ReadMask<'_> {
         self.read_width += slot.bits.width + slot.extension.width;
     }
 
-    fn read_comparability(&mut self, codec: &Codec, slot: usize, element: Value) {
+    fn read_comparability(&mut self, codec: &ValueCodec, slot: usize, element: Value) {
         let dictionary = codec.layout.slots[slot].dictionary;
         if !(self.comparability).assume_comparable(codec, dictionary, element) {
             self.read_slot(slot);

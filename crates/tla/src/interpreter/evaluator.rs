@@ -19,7 +19,7 @@ const STACK_CHECK_INTERVAL: usize = 16;
 /// The number of evaluated expressions between two checks of the memory limit.
 const MEMORY_CHECK_INTERVAL: u64 = 1 << 14;
 
-pub struct Evaluator<'a> {
+pub struct ReferenceEvaluator<'a> {
     pub specification: &'a Specification,
     pub interpreter: &'a Interpreter<'a>,
     pub step_count: Cell<u64>,
@@ -32,12 +32,12 @@ pub struct Evaluator<'a> {
 /// Everything that the value of an expression depends on.
 #[derive(Clone, Copy)]
 pub struct Environment<'a> {
-    pub evaluator: &'a Evaluator<'a>,
+    pub evaluator: &'a ReferenceEvaluator<'a>,
     pub scope: Scope<'a>,
     pub context: &'a Context<'a>,
 }
 
-impl<'a> Evaluator<'a> {
+impl<'a> ReferenceEvaluator<'a> {
     pub fn new(interpreter: &'a Interpreter<'a>) -> Self {
         Self {
             specification: interpreter.specification,

@@ -23,7 +23,7 @@ use itertools::Itertools;
 
 pub use self::causes::FalsePart;
 use self::environment::{Frame, StateView};
-use self::evaluator::{Environment, Evaluator};
+use self::evaluator::{Environment, ReferenceEvaluator};
 pub use self::steps::{ActionId, ActionLabel};
 use crate::{Diagnostic, Expr, LocalId, Result, Span, Specification, State, Value};
 
@@ -104,7 +104,7 @@ impl<'a> Interpreter<'a> {
         next: StateView,
         body: impl FnOnce(Environment) -> T,
     ) -> T {
-        let evaluator = &Evaluator::new(self);
+        let evaluator = &ReferenceEvaluator::new(self);
         let result = body(Environment {
             evaluator,
             scope: None,

@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use fleetcheck_flat::{AgreedParts, KeyBits, NewValues, Rows, StepSample, WireCodec};
 
-use super::{Evaluator, FlatContext, FlatSpace};
+use super::{BatchEvaluator, FlatContext, FlatSpace};
 use crate::error::RoundResult;
 use crate::search::distribution::{DistributionProposal, WireAgreement};
 use crate::search::findings::Findings;
@@ -109,7 +109,7 @@ pub fn propose_distribution(
 /// Adds the steps from a prefix of `states` to `steps`, and returns some of the successors.
 fn sample_steps(
     space: &FlatSpace,
-    evaluator: &mut Evaluator,
+    evaluator: &mut BatchEvaluator,
     (states, tags): (&[u64], Option<&[u32]>),
     steps: &mut StepSample,
 ) -> RoundResult<Vec<u64>> {

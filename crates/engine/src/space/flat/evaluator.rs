@@ -10,7 +10,7 @@ use crate::search::findings::{Findings, Priority};
 use crate::space::{CompiledProblem, Visit};
 use crate::{DeadlockMode, Reduction, ViolationKind};
 
-pub struct Evaluator {
+pub struct BatchEvaluator {
     compiled: Arc<CompiledProblem>,
     pub expander: Box<dyn Expander>,
     pub expansion: Expansion,
@@ -27,7 +27,7 @@ pub struct Evaluator {
     ignored_covers: Vec<u8>,
 }
 
-impl Evaluator {
+impl BatchEvaluator {
     pub fn new(compiled: &Arc<CompiledProblem>, omits_repeats: bool) -> Self {
         let (description, expander) = (compiled.get_description(), compiled.create_expander());
         Self {

@@ -15,7 +15,7 @@ use fleetcheck_sets::{Plan, RuleSelection, SetContext, SetId, SetSpace, Symbolic
 use table::hash_core;
 use table::{CoreTable, push_entry, split_entry};
 
-use super::flat::Evaluator;
+use super::flat::BatchEvaluator;
 use super::{CompiledProblem, StateSpace, Visit};
 use crate::error::{RoundResult, ensure};
 use crate::search::findings::{Findings, RankedState, Statistics};
@@ -34,16 +34,16 @@ pub struct LayeredSpace {
 pub struct Context {
     sets: SetContext,
     /// Created for the first violation or sample.
-    evaluator: Option<Evaluator>,
+    evaluator: Option<BatchEvaluator>,
     entry: Vec<u64>,
     /// The audited entries that await their statistics.
     audited: Vec<u64>,
 }
 
 impl Context {
-    fn get_evaluator(&mut self, compiled: &Arc<CompiledProblem>) -> &mut Evaluator {
+    fn get_evaluator(&mut self, compiled: &Arc<CompiledProblem>) -> &mut BatchEvaluator {
         self.evaluator
-            .get_or_insert_with(|| Evaluator::new(compiled, false))
+            .get_or_insert_with(|| BatchEvaluator::new(compiled, false))
     }
 }
 

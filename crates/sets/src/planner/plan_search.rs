@@ -20,7 +20,7 @@ const FIXED_WORK: u64 = 3000;
 const STATIC_COST_WEIGHT: f64 = 1.5;
 
 #[derive(Clone)]
-pub struct Champion {
+pub struct BestPlan {
     pub plan: Plan,
     /// One per submodel.
     pub measurements: Vec<Measurement>,
@@ -28,7 +28,7 @@ pub struct Champion {
     penalty: f64,
 }
 
-impl Champion {
+impl BestPlan {
     /// Returns the mean logarithm of the work, plus the penalty.
     fn compute_cost(&self) -> f64 {
         self.measurements.iter().map(compute_cost).sum::<f64>() / self.measurements.len() as f64
@@ -40,19 +40,19 @@ fn compute_cost(measurement: &Measurement) -> f64 {
     ((measurement.work + FIXED_WORK) as f64).ln()
 }
 
-/// Threads may challenge the champion at the same time.
-struct Contest<'a> {
+/// Threads may challenge the best plan at the same time.
+struct PlanSearch<'a> {
     setup: &'a TrialSetup<'a>,
     submodels: Vec<Submodel>,
-    champion: Mutex<Champion>,
+    best_plan: Mutex<BestPlan>,
 }
 
-impl Contest<'_> {
+impl PlanSearch<'_> {
     /// Runs `plan` on the submodels from `first` on, cyclically, until it falls too far behind.
-    fn challenge_champion(&self, plan: Plan, penalty: f64, first: usize) {
+    fn compare_with_best_plan(&self, plan: Plan, penalty: f64, first: usize) {
         let (count, mut measurements) = (self.submodels.len(), Vec::new());
-        let champion = self.champion.lock().clone();
-        let (reference, handicap) = (&champion.measurements, penalty - champion.penalty);
+        let best_plan = self.best_plan.lock().clone();
+        let (reference, handicap) = (&best_plan.measurements, penalty - best_plan.penalty);
         let mut deficit = 0.0;
         for step in 0..count {
             let index = (first + step) % count;
@@ -75,28 +75,28 @@ impl Contest<'_> {
             measurements.push(measurement);
         }
         measurements.rotate_right(first % count);
-        let (challenger, champion) = (
-            Champion {
+        let (challenger, best_plan) = (
+            BestPlan {
                 plan,
                 measurements,
                 penalty,
             },
-            &mut *self.champion.lock(),
+            &mut *self.best_plan.lock(),
         );
-        if challenger.compute_cost() < champion.compute_cost() {
-            *champion = challenger;
+        if challenger.compute_cost() < best_plan.compute_cost() {
+            *best_plan = challenger;
         }
     }
 }
 
 /// Challenges `initial`, which comes with its measurement of each submodel, on every thread of the
-/// current pool until `deadline`. Returns the champion, and how many times less work it needs.
-pub fn hold_contest(
+/// current pool until `deadline`. Returns the best plan, and how many times less work it needs.
+pub fn search_plans(
     setup: &TrialSetup,
     generator: &Generator,
     (initial, trials): (Plan, Vec<(Submodel, Measurement)>),
     deadline: Instant,
-) -> (Champion, f64) {
+) -> (BestPlan, f64) {
     let (submodels, measurements) = trials.into_iter().unzip();
     let costs = generator
         .affinities
@@ -111,16 +111,16 @@ pub fn hold_contest(
             )
             .ln()
     };
-    let initial = Champion {
+    let initial = BestPlan {
         penalty: compute_penalty(&initial),
         plan: initial,
         measurements,
     };
     let initial_cost = initial.compute_cost();
-    let contest = Contest {
+    let plan_search = PlanSearch {
         setup,
         submodels,
-        champion: initial.into(),
+        best_plan: initial.into(),
     };
     let (challenge_count, duration) = (
         AtomicUsize::new(0),
@@ -136,22 +136,26 @@ pub fn hold_contest(
             {
                 generator.create_plan()
             } else {
-                let parent = contest.champion.lock().plan.clone();
+                let parent = plan_search.best_plan.lock().plan.clone();
                 generator.mutate_plan(&parent)
             };
             let penalty = compute_penalty(&plan);
-            contest.challenge_champion(plan, penalty, challenge_count.fetch_add(1, Relaxed));
+            plan_search.compare_with_best_plan(
+                plan,
+                penalty,
+                challenge_count.fetch_add(1, Relaxed),
+            );
         }
     });
-    let champion = contest.champion.into_inner();
-    let work_ratio = (initial_cost - champion.compute_cost()).exp();
+    let best_plan = plan_search.best_plan.into_inner();
+    let work_ratio = (initial_cost - best_plan.compute_cost()).exp();
     tracing::debug!(
         ?duration,
         challenge_count = challenge_count.into_inner(),
-        works = ?Vec::from_iter(champion.measurements.iter().map(|measurement| measurement.work)),
+        works = ?Vec::from_iter(best_plan.measurements.iter().map(|measurement| measurement.work)),
         work_ratio,
-        rate = find_best_rate(&champion.measurements),
-        "held a contest of plans"
+        rate = find_best_rate(&best_plan.measurements),
+        "held a plan_search of plans"
     );
-    (champion, work_ratio)
+    (best_plan, work_ratio)
 }

@@ -22,6 +22,9 @@ near saturation. With all of this, 171 rows of 25 ms to 5 s took 0.71 times as l
 
 A flag that the search itself evaluated no `Print` would have been free, but results would then depend on the member that finishes the run.
 
+Signatures of fair actions serialized a shared subexpression at each use. Nodes are now interned, and the signature of a shared node is memoized by the bindings of its free registers.
+KIP-853 takes 0.07 to 0.10 s instead of 0.15 to 0.19 (`164760f`: 0.12 to 0.17).
+
 ## Layouts depend on the seed
 
 A small change of sampling made Kafka 1.5 times slower. Five seeds then took 2.9, 4.6, 4.7, 11.6 and 13.1 s. In the slow ones over an eighth of about 90 messages were late, so a message set lost its
@@ -49,4 +52,3 @@ A pilot of a quarter of the length gained nothing.
 - A model that `164760f` moved to sets at once first searches 20,000 states flat, which takes 10 to 30 ms.
 - `ASSUME PrintT(e)` evaluates `e`, as TLC does. `164760f` did not, so one row takes 0.35 s instead of 0.01.
 - Long assumptions take 1.5 to 1.7 times as long in the interpreter, and Sailfish 1.5 times in the evaluator. Both profiles show the checks of comparability.
-- Signatures of fair actions write shared subexpressions each time: about 30 ms on one Kafka model.

@@ -140,7 +140,10 @@ impl Ord for Value {
             (Self::Bool(left), Self::Bool(right)) => left.cmp(right),
             (Self::Int(left), Self::Int(right)) => left.cmp(right),
             (Self::Set(left), Self::Set(right)) | (Self::Tuple(left), Self::Tuple(right)) => {
-                left.len().cmp(&right.len()).then_with(|| left.cmp(right))
+                match Arc::ptr_eq(left, right) {
+                    true => Ordering::Equal,
+                    false => left.len().cmp(&right.len()).then_with(|| left.cmp(right)),
+                }
             }
             _ => match (self.get_function_values(), other.get_function_values()) {
                 (Some(left), Some(right)) => (left.len().cmp(&right.len()))

@@ -99,10 +99,12 @@ impl<'a> Operator<'a> {
     }
 }
 
+#[inline(always)]
 pub fn find_local(scope: Scope<'_>, local: LocalId) -> Referent<'_> {
     search_local(scope, local).expect("every local has a binder")
 }
 
+#[inline(always)]
 pub fn search_local(mut scope: Scope<'_>, local: LocalId) -> Option<Referent<'_>> {
     let find_index = |locals: &[LocalId]| locals.iter().position(|it| *it == local);
     loop {

@@ -4,9 +4,10 @@ use std::cell::Cell;
 
 use super::Interpreter;
 use super::environment::{
-    CachedValue, Context, Frame, Operator, Referent, Scope, StateView, find_local,
+    Cache, CachedValue, Context, Frame, Operator, Referent, Scope, StateView, find_local,
 };
 use super::expressions::evaluate;
+use super::set_cache::SetCache;
 use crate::limits::{RECURSION_LIMIT, grow_stack};
 use crate::source::is_builtin_source;
 use crate::{
@@ -27,6 +28,7 @@ pub struct ReferenceEvaluator<'a> {
     last_id: Cell<u64>,
     /// Grows whenever a value depends on a partial state.
     partial_read_count: Cell<u64>,
+    set_cache: SetCache,
 }
 
 /// Everything that the value of an expression depends on.
@@ -46,6 +48,7 @@ impl<'a> ReferenceEvaluator<'a> {
             step_count: Cell::new(0),
             last_id: Cell::new(0),
             partial_read_count: Cell::new(0),
+            set_cache: SetCache::default(),
         }
     }
 
@@ -67,12 +70,14 @@ impl<'a> ReferenceEvaluator<'a> {
     }
 
     pub fn apply_builtin(&self, builtin: Builtin, operands: &[Value]) -> Result<Value> {
-        apply_builtin(
-            builtin,
-            operands,
-            &self.specification.symbols,
-            &self.interpreter.stop,
-        )
+        let (symbols, stop) = (&self.specification.symbols, &self.interpreter.stop);
+        let compute = || apply_builtin(builtin, operands, symbols, stop);
+        match builtin {
+            Builtin::FunctionSet | Builtin::PowerSet | Builtin::Product | Builtin::BigUnion => {
+                self.set_cache.get_or_compute(builtin, operands, compute)
+            }
+            _ => compute(),
+        }
     }
 
     /// Runs `body` one level deeper, and gives `span` to an error that has none.
@@ -153,6 +158,7 @@ impl<'a> Environment<'a> {
 
     /// Returns the operator and the arguments if `expression` is a call, or a local that is no
     /// bound variable.
+    #[inline]
     pub fn find_callee(self, expression: &'a Expr) -> Option<(Operator<'a>, &'a [Expr])> {
         match &expression.kind {
             ExprKind::Call(id, arguments) => {
@@ -219,17 +225,46 @@ impl<'a> Environment<'a> {
             .expect("the expression is a reference")
     }
 
+    /// Runs `read` on the value of `expression`, if that is a constant, a bound variable or a local
+    /// with a valid cache entry.
+    #[inline]
+    pub fn read_known_value<T>(
+        self,
+        expression: &Expr,
+        read: impl FnOnce(&Value) -> T,
+    ) -> Option<T> {
+        match &expression.kind {
+            ExprKind::Constant(value) => Some(read(value)),
+            ExprKind::Local(local, arguments) if arguments.is_empty() => {
+                match find_local(self.scope, *local) {
+                    Referent::Value(value) => Some(read(value)),
+                    Referent::Operator(operator) => self.read_cache(operator.cache?, read),
+                }
+            }
+            _ => None,
+        }
+    }
+
+    /// Runs `read` on the value in `cache`, if that is valid in this context.
+    #[inline]
+    fn read_cache<T>(self, cache: &Cache, read: impl FnOnce(&Value) -> T) -> Option<T> {
+        let entry = cache.borrow();
+        let cached = entry.as_ref().filter(|it| {
+            it.context_id == self.context.id
+                && (it.assignment_id).is_none_or(|id| id == self.context.get_assignment_id())
+        })?;
+        let read_count = &self.evaluator.partial_read_count;
+        read_count.update(|count| count + u64::from(cached.assignment_id.is_some()));
+        Some(read(&cached.value))
+    }
+
     fn evaluate_cached(self, operator: &Operator<'a>) -> Result<Value> {
         let cache = operator.cache.expect("a local has a cache");
+        if let Some(value) = self.read_cache(cache, Value::clone) {
+            return Ok(value);
+        }
         let read_count = &self.evaluator.partial_read_count;
         let assignment_id = self.context.get_assignment_id();
-        if let Some(cached) = &*cache.borrow()
-            && cached.context_id == self.context.id
-            && cached.assignment_id.is_none_or(|id| id == assignment_id)
-        {
-            read_count.update(|count| count + u64::from(cached.assignment_id.is_some()));
-            return Ok(cached.value.clone());
-        }
         let initial_read_count = read_count.get();
         let value = evaluate(operator.body, self.with_scope(operator.scope))?;
         cache.replace(Some(CachedValue {

@@ -197,7 +197,10 @@ fn evaluate_builtin(
     environment: Environment,
 ) -> Result<Value> {
     let test = |operand| evaluate_bool(operand, environment);
-    let get_value = |operand| evaluate(operand, environment);
+    let get_value = |operand| match environment.read_known_value(operand, Value::clone) {
+        Some(value) => Ok(value),
+        None => evaluate(operand, environment),
+    };
     let get_sequence =
         |operand| evaluate_as(operand, environment, |it| it.expect_sequence().cloned());
     Ok(Value::Bool(match (builtin, operands) {

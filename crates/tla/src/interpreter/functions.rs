@@ -19,6 +19,12 @@ pub fn apply_lazily(function: &Expr, keys: &[Value], environment: Environment) -
     if keys.is_empty() {
         return evaluate(function, environment);
     }
+    if let [key] = keys
+        && let Some(Some(item)) =
+            environment.read_known_value(function, |it| it.apply_function(key).cloned())
+    {
+        return Ok(item);
+    }
     let apply_pointwise = || {
         (environment.evaluator).run_nested(function.span, || {
             enter_item(function, keys, environment, &mut apply_lazily).transpose()

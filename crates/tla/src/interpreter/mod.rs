@@ -9,6 +9,7 @@ mod environment;
 mod evaluator;
 mod expressions;
 mod functions;
+mod set_cache;
 mod sets;
 mod steps;
 mod text;

@@ -6,23 +6,36 @@
 
 use crate::{Diagnostic, Result, Value};
 
-/// Descends to the first pair of subvalues that decides the order of two distinct values.
-fn find_difference(left: &Value, right: &Value) -> (Value, Value) {
-    let descend = |left: &[Value], right: &[Value]| {
-        let mut pairs = left.iter().zip(right).filter(|_| left.len() == right.len());
-        let (left, right) = pairs.find(|(left, right)| left != right)?;
-        Some(find_difference(left, right))
-    };
-    let inner = match (left, right) {
+/// Returns the first pair of distinct items, if `left` and `right` have the same length.
+fn find_distinct_items<'a>(
+    left: &'a [Value],
+    right: &'a [Value],
+) -> Option<(&'a Value, &'a Value)> {
+    let mut pairs = (left.len() == right.len()).then(|| left.iter().zip(right))?;
+    pairs.find(|(left, right)| left != right)
+}
+
+/// Runs `visit` on the first pair of subvalues that decides the order of two distinct values.
+fn visit_difference<T>(left: &Value, right: &Value, visit: impl FnOnce(&Value, &Value) -> T) -> T {
+    let domains;
+    let items = match (left, right) {
         (Value::Set(left), Value::Set(right)) | (Value::Tuple(left), Value::Tuple(right)) => {
-            descend(left, right)
+            find_distinct_items(left, right)
         }
-        _ => (left.get_domain().zip(right.get_domain())).and_then(|(left_keys, right_keys)| {
-            descend(&left_keys, &right_keys)
-                .or_else(|| descend(left.get_function_values()?, right.get_function_values()?))
-        }),
+        (Value::Tuple(_) | Value::Function(_), _) => {
+            domains = left.get_domain().zip(right.get_domain());
+            domains.as_ref().and_then(|(left_keys, right_keys)| {
+                find_distinct_items(left_keys, right_keys).or_else(|| {
+                    find_distinct_items(left.get_function_values()?, right.get_function_values()?)
+                })
+            })
+        }
+        _ => None,
     };
-    inner.unwrap_or_else(|| (left.clone(), right.clone()))
+    match items {
+        Some((left, right)) => visit_difference(left, right, visit),
+        None => visit(left, right),
+    }
 }
 
 /// Fails if `value` is incomparable with one of `others`, which are distinct from it, pairwise
@@ -33,21 +46,23 @@ fn check_neighbors<'a>(value: &Value, others: impl IntoIterator<Item = &'a Value
         _ => Some((value.get_kind(), 0)),
     };
     for other in others {
-        let (left, right) = find_difference(value, other);
-        match (get_type(&left), get_type(&right)) {
-            (Some(_), None) => {}
+        let is_conclusive = |left: &Value, right: &Value| match (get_type(left), get_type(right)) {
+            (Some(_), None) => Ok(false),
             (Some(left_type), Some(right_type)) if left_type != right_type => {
                 let mut message = format!(
                     "cannot compare {} with {}",
                     left.abbreviate(),
                     right.abbreviate()
                 );
-                if left != *value {
+                if left != value {
                     message += &format!(", in {} and {}", value.abbreviate(), other.abbreviate());
                 }
-                return Err(Diagnostic::invalid(None, message));
+                Err(Diagnostic::invalid(None, message))
             }
-            _ => break,
+            _ => Ok(true),
+        };
+        if visit_difference(value, other, is_conclusive)? {
+            break;
         }
     }
     Ok(())
@@ -55,6 +70,9 @@ fn check_neighbors<'a>(value: &Value, others: impl IntoIterator<Item = &'a Value
 
 /// `left = right`.
 pub fn test_equality(left: &Value, right: &Value) -> Result<bool> {
+    if let (Value::Int(left), Value::Int(right)) = (left, right) {
+        return Ok(left == right);
+    }
     Ok(left == right || check_neighbors(left, [right]).map(|()| false)?)
 }
 

@@ -81,6 +81,7 @@ impl<'a> ReferenceEvaluator<'a> {
     }
 
     /// Runs `body` one level deeper, and gives `span` to an error that has none.
+    #[inline]
     pub fn run_nested<T>(&self, span: Span, body: impl FnOnce() -> Result<T>) -> Result<T> {
         let depth = self.depth.get();
         if depth >= RECURSION_LIMIT {

@@ -76,11 +76,43 @@ fn evaluate_as<T>(
 }
 
 pub fn evaluate_bool(expression: &Expr, environment: Environment) -> Result<bool> {
+    if let ExprKind::Builtin(builtin @ (Builtin::And | Builtin::Or | Builtin::Equal), operands) =
+        &expression.kind
+    {
+        let test = || test_builtin(*builtin, operands, environment);
+        return environment.evaluator.run_nested(expression.span, test);
+    }
     evaluate_as(expression, environment, Value::expect_bool)
 }
 
+/// Evaluates a conjunction, a disjunction or an equation.
+fn test_builtin(builtin: Builtin, operands: &[Expr], environment: Environment) -> Result<bool> {
+    let test = |operand| evaluate_bool(operand, environment);
+    match (builtin, operands) {
+        (Builtin::And, _) => test_all(operands, test),
+        (Builtin::Or, _) => test_any(operands, test),
+        (Builtin::Equal, [left, right]) => test_equality(
+            &evaluate_operand(left, environment)?,
+            &evaluate_operand(right, environment)?,
+        ),
+        _ => unreachable!("{builtin:?} is no conjunction, disjunction or equation"),
+    }
+}
+
+/// Like [`evaluate`], but leaves the check of the limits to the caller if the value is known.
+#[inline(always)]
+fn evaluate_operand(operand: &Expr, environment: Environment) -> Result<Value> {
+    match environment.read_known_value(operand, Value::clone) {
+        Some(value) => Ok(value),
+        None => evaluate(operand, environment),
+    }
+}
+
 pub fn evaluate_set(expression: &Expr, environment: Environment) -> Result<Arc<[Value]>> {
-    evaluate_as(expression, environment, |value| value.expect_set().cloned())
+    match environment.read_known_value(expression, |value| value.expect_set().cloned()) {
+        Some(Ok(elements)) => Ok(elements),
+        _ => evaluate_as(expression, environment, |value| value.expect_set().cloned()),
+    }
 }
 
 /// Whether `test` holds for every item. Stops at the first one for which it does not.
@@ -197,18 +229,15 @@ fn evaluate_builtin(
     environment: Environment,
 ) -> Result<Value> {
     let test = |operand| evaluate_bool(operand, environment);
-    let get_value = |operand| match environment.read_known_value(operand, Value::clone) {
-        Some(value) => Ok(value),
-        None => evaluate(operand, environment),
-    };
+    let get_value = |operand| evaluate_operand(operand, environment);
     let get_sequence =
         |operand| evaluate_as(operand, environment, |it| it.expect_sequence().cloned());
     Ok(Value::Bool(match (builtin, operands) {
-        (Builtin::And, _) => test_all(operands, test)?,
-        (Builtin::Or, _) => test_any(operands, test)?,
+        (Builtin::And | Builtin::Or | Builtin::Equal, _) => {
+            test_builtin(builtin, operands, environment)?
+        }
         (Builtin::Implies, [premise, conclusion]) => !test(premise)? || test(conclusion)?,
         (Builtin::If, _) => return get_value(select_branch(operands, environment)?),
-        (Builtin::Equal, [left, right]) => test_equality(&get_value(left)?, &get_value(right)?)?,
         (Builtin::In, [element, set]) => contains_value(set, &get_value(element)?, environment)?,
         (Builtin::NotIn, [element, set]) => {
             !contains_value(set, &get_value(element)?, environment)?
@@ -312,6 +341,11 @@ fn evaluate_builtin(
                 unreachable!("the operand is a string constant");
             };
             return Err(Diagnostic::unsupported(None, feature.as_str()));
+        }
+        (_, [operand]) => {
+            return environment
+                .evaluator
+                .apply_builtin(builtin, &[get_value(operand)?]);
         }
         (_, [left, right]) => {
             return environment

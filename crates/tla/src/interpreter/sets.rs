@@ -64,13 +64,20 @@ pub fn is_symbolic(set: &Expr, environment: Environment, node_count: &mut usize)
             let frame = Frame::bind_values(environment.scope, &locals, &values);
             is_symbolic(body, environment.with_frame(&frame), node_count)
         }
-        _ => {
-            let is_recursive = environment
-                .find_callee(set)
-                .is_some_and(|(it, _)| it.is_recursive);
-            let visit = |body: &Expr, inner: Environment| Ok(is_symbolic(body, inner, node_count));
-            !is_recursive && matches!(environment.enter_body(set, visit), Some(Ok(true)))
-        }
+        _ => match environment.find_callee(set) {
+            Some((callee, _)) if callee.is_recursive => false,
+            Some((callee, [])) => is_symbolic(
+                callee.body,
+                environment.with_scope(callee.scope),
+                node_count,
+            ),
+            None if matches!(set.kind, ExprKind::Local(..)) => false,
+            _ => {
+                let visit =
+                    |body: &Expr, inner: Environment| Ok(is_symbolic(body, inner, node_count));
+                matches!(environment.enter_body(set, visit), Some(Ok(true)))
+            }
+        },
     }
 }
 

@@ -36,6 +36,7 @@ pub fn list_combinations(sets: &[Arc<[Value]>]) -> Result<impl Iterator<Item = V
 }
 
 /// Fails once `stop` is set.
+#[inline]
 pub(crate) fn check_stop(stop: &AtomicBool) -> Result<()> {
     match stop.load(Ordering::Relaxed) {
         true => Err(Diagnostic::create(ErrorKind::Exhausted, None, "stopped")),

@@ -126,3 +126,12 @@ specifications were verified on which TLC fails for that reason, three of them w
 | Always evaluate `A` on all steps | Not tried again: pairs of states rarely recur, and sets cannot do it. |
 | Infer types statically | Not built. Records with variants would take the slow path. |
 | Each thread tracks the kinds in its dictionaries, and evaluates `A` only on the steps of a state whose successors differ in kind | Chosen. It costs one pass over each new value. A closed layout with mixed kinds is not searched as sets. |
+
+## The cost of the checks of kinds
+
+Processor seconds on one thread of a shared machine, three runs each. The new build has no LTO.
+
+| Option | Outcome |
+|---|---|
+| The interpreter compares without copies, reads known operands directly, and caches its last 16 small products, power sets, function sets and results of `UNION` | Chosen. MCReachabilityTestAllGraphs takes 3.1 to 3.4 (164760f: 4.7 to 5.3) and TransitiveClosure 0.51 to 0.64 (0.59 to 0.66). CarTalkPuzzle Model_2 falls from 0.44 to 0.48 to between 0.35 and 0.38; 164760f does not evaluate its `PrintT`. |
+| The search skips the check of an absent element if it and the set are sequences of integers of one depth, and scans sets without an early exit | Rejected. TLCSailfish1 took 5.5 to 6.3 with it and 6.1 to 6.9 without (164760f: 3.6 to 4.0), and the ranges overlap. The traversal of conditions also takes longer than in 164760f. |

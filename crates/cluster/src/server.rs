@@ -10,6 +10,7 @@ use std::time::Duration;
 use fleetcheck_protocol::status::LiveStatus;
 use tokio::time::timeout;
 
+use crate::RunId;
 use crate::api::{
     ClusterStatus, LOCATE_WAIT, MAX_REQUEST_MIB, MAX_RESPONSE_BYTES, Request, Response, RunStatus,
     summarize_run,
@@ -98,12 +99,8 @@ impl Server {
                     run: run.id,
                     ending: Some(Ending::new(live.get_progress(run.id).cloned())),
                 };
-                match self.member.propose_command(command).await {
-                    Ok(_) | Err(ProposeError::Rejected(Rejection::InactiveRun(_))) => {
-                        self.get_run(run).await
-                    }
-                    Err(error) => Err(error.into()),
-                }
+                self.propose_if_active(command).await?;
+                self.get_run(run).await
             }
             Request::ListRuns { max_count } => self.list_runs(max_count).await,
             Request::GetStatus => self.get_status().await,
@@ -126,6 +123,31 @@ impl Server {
         self.member.watch_state().borrow().clone()
     }
 
+    /// Returns the scheduler's status once the log holds the violations that it announces. A later leader may
+    /// have to end their runs before any worker has reported to it.
+    async fn read_live_status(&self, run: Option<RunId>) -> Result<LiveStatus, RequestError> {
+        let (state, live) = (self.get_state(), self.scheduler.get_status(run));
+        for run in (state.queue.iter()).filter(|run| run.epoch != 0 && run.announcement.is_none()) {
+            let walks = live.get_progress(run.id).and_then(|it| it.walks.as_ref());
+            if let Some(walks) = walks.filter(|walks| walks.violation.is_some()) {
+                let command = Command::AnnounceViolation {
+                    run: run.id,
+                    result: Arc::clone(&walks.result),
+                };
+                self.propose_if_active(command).await?;
+            }
+        }
+        Ok(live)
+    }
+
+    /// Commits `command`, unless its run has ended.
+    async fn propose_if_active(&self, command: Command) -> Result<(), ProposeError> {
+        match self.member.propose_command(command).await {
+            Ok(_) | Err(ProposeError::Rejected(Rejection::InactiveRun(_))) => Ok(()),
+            Err(error) => Err(error),
+        }
+    }
+
     async fn get_run(&self, handle: RunHandle) -> Result<Response, RequestError> {
         let state = self.get_state();
         let run = (self.member)
@@ -140,7 +162,7 @@ impl Server {
         let run =
             (run.filter(|run| handle.matches(run))).ok_or(RequestError::UnknownRun(handle))?;
         let live = match run.outcome {
-            None => self.scheduler.get_status(Some(run.id)),
+            None => self.read_live_status(Some(run.id)).await?,
             Some(_) => LiveStatus::default(),
         };
         Ok(Response::Run(Box::new(RunStatus { run, live })))
@@ -200,7 +222,7 @@ impl Server {
     async fn get_status(&self) -> Result<Response, RequestError> {
         self.member.confirm_leadership().await?;
         let leader = self.member.watch_leader().borrow().clone();
-        let (state, live) = (self.get_state(), self.scheduler.get_status(None));
+        let (state, live) = (self.get_state(), self.read_live_status(None).await?);
         Ok(Response::Status(Box::new(ClusterStatus {
             leader: leader.ok_or(ProposeError::NotLeader)?,
             build_id: self.member.get_build_id().to_owned(),

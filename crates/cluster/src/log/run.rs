@@ -1,5 +1,6 @@
 //! A run as the log records it.
 
+use std::borrow::Cow;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::{SystemTime, UNIX_EPOCH};
@@ -106,6 +107,9 @@ pub struct Run {
     /// When the first epoch started, on the leader's clock.
     #[serde(default)]
     pub started_at_ms: Option<u64>,
+    /// The result, as JSON, with a violation of random walks that a client may have seen.
+    #[serde(default)]
+    pub announcement: Option<Arc<str>>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -169,6 +173,7 @@ impl Run {
             ending: None,
             build_id: String::new(),
             started_at_ms: None,
+            announcement: None,
         }
     }
 
@@ -196,6 +201,7 @@ impl Run {
         let progress = self.ending.as_ref().and_then(|it| it.progress.as_deref());
         let walks = progress.and_then(|progress| progress.walks.as_ref());
         walks.is_some_and(|walks| walks.violation.is_some())
+            || self.announcement.is_some()
             || self.submission.spec.adjustments.announcement.is_some()
     }
 
@@ -218,6 +224,11 @@ impl Run {
             submitted_at_ms,
             ..
         } = &*self.submission;
+        let mut spec = Cow::Borrowed(spec);
+        if self.announcement.is_some() {
+            spec.to_mut().adjustments.announcement = self.announcement.clone();
+        }
+        let spec = &*spec;
         // Earlier versions did not log when a run ended.
         let end_ms = (self.ending.as_ref().map(|ending| ending.time_ms))
             .or(self.outcome.is_none().then(get_unix_time_ms));

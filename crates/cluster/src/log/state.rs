@@ -57,6 +57,8 @@ pub enum Command {
     },
     /// Every run must have ended.
     DeleteRuns(RunIdSet),
+    /// Sets [`Run::announcement`], unless the run has one.
+    AnnounceViolation { run: RunId, result: Arc<str> },
 }
 
 fn get_version_1_queue_length() -> usize {
@@ -145,6 +147,11 @@ impl LogState {
                 (self.last_run_id, None)
             }
             Command::Cancel { run, .. } => (run, Some(Outcome::Cancelled)),
+            Command::AnnounceViolation { run, result } => {
+                let index = self.find_index(run)?;
+                (Arc::make_mut(&mut self.queue[index]).announcement).get_or_insert(result);
+                (run, None)
+            }
             Command::StartEpoch {
                 run,
                 epoch,

@@ -252,16 +252,33 @@ fn a_check_announces_the_violation_of_a_walk_and_returns_it_when_it_is_stopped()
     assert_eq!(result["violation"]["trace"].as_array().unwrap().len(), 201);
 }
 
-#[test]
-fn a_cancelled_check_on_a_cluster_saves_the_violation_of_a_walk() {
-    let sandbox = Sandbox::new(DEEP_COUNTER);
-    let cluster = TestCluster::start(&sandbox, 2);
-    let run = cluster.submit_run("--space flat");
+fn wait_for_announcement(sandbox: &Sandbox, run: u64) {
     let command = format!("status {run} --cluster cluster/cluster.toml");
     wait_until(|| {
         let status = Output::from(sandbox.create_command(&command).output().unwrap());
         (status.stdout).contains("a random walk shows that invariant \"counter does not wrap\"")
     });
+}
+
+#[test]
+fn an_announced_violation_outlives_its_worker_and_its_leader() {
+    let sandbox = Sandbox::new(DEEP_COUNTER);
+    let mut cluster = TestCluster::start(&sandbox, 2);
+    let run = cluster.submit_run("--space flat");
+    wait_for_announcement(&sandbox, run);
+    (0..5).for_each(|node| cluster.kill_node(node));
+    (0..3).for_each(|coordinator| cluster.restart_node(coordinator));
+    cluster.cancel_run(run);
+    let result = cluster.wait_for_result(run, 1);
+    assert_eq!(result["violation"]["trace"].as_array().unwrap().len(), 201);
+}
+
+#[test]
+fn a_cancelled_check_on_a_cluster_saves_the_violation_of_a_walk() {
+    let sandbox = Sandbox::new(DEEP_COUNTER);
+    let cluster = TestCluster::start(&sandbox, 2);
+    let run = cluster.submit_run("--space flat");
+    wait_for_announcement(&sandbox, run);
     let unsaved = cluster.run_command(&format!("wait {run} --timeout 1s"), 3);
     assert_eq!(unsaved["verdict"], "incomplete");
     assert_eq!(unsaved["saved"], false);

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::{SystemTime, UNIX_EPOCH};
 
 use fleetcheck_engine::{LedgerEntry, Progress, count_ledger_states};
-use fleetcheck_job::{JobError, RunResult, RunSpec, Verdict};
+use fleetcheck_job::{CHECKER_VERSION, JobError, RunResult, RunSpec, Verdict};
 use fleetcheck_protocol::ClusterOptions;
 use serde::{Deserialize, Serialize};
 
@@ -75,6 +75,13 @@ pub struct Ending {
     /// Milliseconds since the Unix epoch.
     pub time_ms: u64,
     pub progress: Option<Box<Progress>>,
+    #[serde(default = "get_first_checker_version")]
+    pub checker_version: String,
+}
+
+/// Only this version did not log itself.
+fn get_first_checker_version() -> String {
+    "0.1.0".to_owned()
 }
 
 impl Ending {
@@ -82,6 +89,7 @@ impl Ending {
         Self {
             time_ms: get_unix_time_ms(),
             progress: progress.map(Box::new),
+            checker_version: CHECKER_VERSION.to_owned(),
         }
     }
 }
@@ -233,8 +241,14 @@ impl Run {
         let end_ms = (self.ending.as_ref().map(|ending| ending.time_ms))
             .or(self.outcome.is_none().then(get_unix_time_ms));
         let create_incomplete = |reason: &str| match end_ms {
-            None => RunResult::create_incomplete(spec, &self.ledger, reason),
+            None => RunResult {
+                checker_version: get_first_checker_version(),
+                ..RunResult::create_incomplete(spec, &self.ledger, reason)
+            },
             Some(end_ms) => RunResult {
+                checker_version: (self.ending.as_ref())
+                    .map_or(CHECKER_VERSION, |it| &it.checker_version)
+                    .to_owned(),
                 elapsed_seconds: end_ms.saturating_sub(*submitted_at_ms) as f64 / 1e3,
                 ..RunResult::describe_remote_search(spec, &self.ledger, progress, reason, has_ended)
             },

@@ -267,7 +267,10 @@ fn an_announced_violation_outlives_its_worker_and_its_leader() {
     let run = cluster.submit_run("--space flat");
     wait_for_announcement(&sandbox, run);
     (0..5).for_each(|node| cluster.kill_node(node));
+    // With so little memory the workers take no walks, and so cannot find it again.
+    let options = "--cluster cluster --memory-limit 256MiB";
     (0..3).for_each(|coordinator| cluster.restart_node(coordinator));
+    (3..5).for_each(|worker| cluster.restart_node_with_options(worker, options));
     cluster.cancel_run(run);
     let result = cluster.wait_for_result(run, 1);
     assert_eq!(result["violation"]["trace"].as_array().unwrap().len(), 201);

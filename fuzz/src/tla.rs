@@ -53,7 +53,11 @@ fn check_specification(input: &[u8]) -> String {
     if let Err(error) | Ok(Some(error)) = &result {
         let is_unsafe = |character: char| character.is_control() && character != '\n';
         assert!(!error.0.contains(is_unsafe), "{error:?}");
-        assert!(error.0.contains("╭─["), "no position: {error}");
+        let has_timed_out = stop.load(Relaxed) && error.0.ends_with("stopped");
+        assert!(
+            has_timed_out || error.0.contains("╭─["),
+            "no position: {error}"
+        );
     }
     describe_acceptance(result.is_ok())
 }

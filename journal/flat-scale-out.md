@@ -164,6 +164,23 @@ which caused the next move: up to six in one run of the log. Costs now survive a
 
 Speeds are not constant. Two members got a third of a share for a slow start, and later needed 0.7 and 0.9 s for a level that took the others 3 to 5 s.
 
+With all of these and link-time optimization, from the counters of every worker's kernel:
+
+| Workers | Run | Bytes sent per state | Idle share | Time of those bytes, at 25 ns each |
+|---|---|---|---|---|
+| 8 | Log; producer; Neon `t3_l3` | 2.2; 1.5; 13 | 16%; 32%; 11% | 0.7 s of 26; 39; 14 |
+| 64 | Log; producer; Neon `t3_l3` | 12-17; 13-16; 41-45 | 46%; 34-40%; 45-50% | 0.6 s of 9; 0.8 of 10; 0.3 of 8 |
+| 64 | Large log; `producer-5` | 9-10; 17-19 | 23-31%; 8-15% | 2.5 s of 39; 4.5 of 35 |
+
+The counters of the runs on 495 workers were lost. In their large levels the slowest member took 1.7 to 3 times the mean on the huge log, and 1.3 times on Neon, which steals.
+
+## Giving up the key
+
+On 495 workers the huge log was unfinished after 100 s. It lost 7.5 s to a plan without a key, whose trials had been compared with one thread instead of the fleet.
+Then it moved from a good key to the whole state, and a state took 4 times as long. The estimate priced only the crossings of the whole state. It probably also took the largest of hundreds of
+small counts in a sample for a hot value. With the whole state priced twice as high, and that count reduced by its deviation, three runs took 36 to 40 s. The trials' margin
+was the fleet's whole speedup in those runs, and is now its square root.
+
 ## The cost of a loss
 
 `producer-5` takes 37 to 39 s on 64 workers. Single runs, with the fault after 22 s:
@@ -176,7 +193,10 @@ Speeds are not constant. Two members got a third of a share for a slow start, an
 | The whole run | 52 | 80 |
 
 A recovery without rollback could save at most the first row, without its timeout, and the third: about 8% of either run. In the second run the slowest member then took
-twice the mean in every level, partly because an epoch forgot the members' speeds. They are now kept.
+twice the mean in most levels, probably in part because an epoch forgot the members' speeds. They are now kept; that gain was not measured.
+
+Neon `t4_l4` loses more on 495 workers: 47 s for one paused worker, and 87 s for a partitioned third, of which the rebuilding took 46 s. The cause was not measured.
+Its victims must expand all their stolen chunks again, without thieves, and its late moves of shards leave gaps in the sender logs.
 
 ## Two faults without a fault
 

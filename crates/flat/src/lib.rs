@@ -62,3 +62,8 @@ macro_rules! specialize_constant {
         }
     };
 }
+
+/// Reads a parameter of the experiment.
+pub fn read_parameter(name: &str, default: f64) -> f64 {
+    std::env::var(name).map_or(default, |value| value.parse().unwrap())
+}

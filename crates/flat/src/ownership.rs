@@ -107,7 +107,7 @@ impl<'a> StepSample<'a> {
         let groups = hashes.chunk_by(u64::eq);
         let colliding_count = groups.map(|group| count_pairs(group.len())).sum();
         let deviation = self.predict_deviation(colliding_count, member_count);
-        (1.0 + CROSSING_COST * crossing_count) * (1.0 + FULLEST_MEMBER_DEVIATIONS * deviation)
+        (1.0 + CROSSING_COST * crossing_count) * (1.0 + crate::read_parameter("X_FULL", FULLEST_MEMBER_DEVIATIONS) * deviation)
     }
 
     /// Adds bits one by one: the one that most reduces the logarithm of the collisions, per step that it
@@ -120,7 +120,7 @@ impl<'a> StepSample<'a> {
         let smoothing = 1.0 + 1e-3 * self.steps.len() as f64;
         loop {
             let colliding_count: f64 = groups.iter().map(|group| count_pairs(group.len())).sum();
-            if self.predict_deviation(colliding_count, member_count) <= MAX_LOAD_DEVIATION {
+            if self.predict_deviation(colliding_count, member_count) <= crate::read_parameter("X_DEV", MAX_LOAD_DEVIATION) {
                 break;
             }
             let mut change_counts = vec![0u32; bit_count];

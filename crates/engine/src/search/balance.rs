@@ -175,7 +175,7 @@ impl Balancer {
             && (is_flat || total > MIN_TIMED_CORE_COUNT * self.used_count)
             && gain * estimate_growth(ledger) > RESIZING_COST
             && (gain > URGENT_RESIZING_GAIN
-                || total > RESIZING_GROWTH_FACTOR * self.entries_at_last_attempt);
+                || total > fleetcheck_flat::read_parameter("X_GROW", RESIZING_GROWTH_FACTOR as f64) as u64 * self.entries_at_last_attempt);
         let threshold = (tuning.rebalance_threshold).unwrap_or(DEFAULT_REBALANCE_THRESHOLD);
         let is_overfull = load.excess_percentage > MAX_EXCESS_PERCENTAGE && load.excess > threshold;
         let is_uneven = is_overfull && is_memory_scarce
@@ -212,7 +212,7 @@ impl Balancer {
             _ if load.max_effort_micros < MIN_STRAGGLER_MICROS => 0.0,
             mean_micros => {
                 1.0 - mean_micros as f64 / load.max_effort_micros as f64
-                    - UNAVOIDABLE_WAIT_SHARE
+                    - fleetcheck_flat::read_parameter("X_WAIT", UNAVOIDABLE_WAIT_SHARE)
                     - WAIT_SHARE_PER_DOUBLING * f64::from(self.used_count.ilog2())
             }
         }
@@ -262,7 +262,7 @@ impl Balancer {
             let weight = weights[member] as f64;
             // `min` ignores the NaN of an infinite speed.
             let scaled =
-                (remaining_weight * speeds[member] / remaining_speed).min(MAX_SPEED_BONUS * weight);
+                (remaining_weight * speeds[member] / remaining_speed).min(fleetcheck_flat::read_parameter("X_BONUS", MAX_SPEED_BONUS) * weight);
             remaining_weight -= scaled;
             self.speed_factors[member] = scaled.max(1.0) / weight;
         }

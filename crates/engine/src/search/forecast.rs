@@ -24,6 +24,10 @@ const MAX_GROWTH: f64 = 40.0;
 pub fn estimate_growth(ledger: &Ledger) -> f64 {
     let get_size = |level: usize| ledger.levels[level].entry_count;
     let total = ledger.entry_count.max(1) as f64;
+    if ledger.pending_count > 0 {
+        let queued = ledger.pending_count + ledger.levels.last().unwrap().entry_count;
+        return (queued as f64 / total / 0.13).powi(3).min(MAX_GROWTH);
+    }
     match (
         estimate_remaining_entries(ledger.levels.len(), get_size),
         &ledger.levels[..],

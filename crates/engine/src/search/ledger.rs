@@ -63,6 +63,7 @@ pub struct Ledger {
     pub key: OwnershipKey,
     /// The duration of the levels.
     pub elapsed_micros: u64,
+    pub pending_count: u64,
 }
 
 impl Ledger {
@@ -131,6 +132,7 @@ impl Ledger {
         report: LevelReport,
     ) -> Result<(), EngineError> {
         let previous_count = self.levels.len();
+        let was_pending = std::mem::replace(&mut self.pending_count, report.load.pending_count) > 0;
         for (index, (level, expanded)) in (first_level as usize..).zip(report.levels) {
             let inserted = level.tally;
             ensure!(
@@ -142,7 +144,7 @@ impl Ledger {
                 recorded.is_none_or(|recorded| recorded == inserted),
                 "ledger imbalance at level {index}: recorded {recorded:?}, but rebuilt {inserted:?}"
             );
-            if index == self.levels.len() && inserted.count > 0 {
+            if index == self.levels.len() && (inserted.count > 0 || was_pending) {
                 let numbering = self.get_numbering(index as u32);
                 self.levels.push(Level { numbering, ..level });
                 self.total += inserted;

@@ -14,6 +14,8 @@ pub struct Load {
     pub oversized_shard: u64,
     /// The memory that is charged to the run on all members.
     pub stored_bytes: u64,
+    pub pending_count: u64,
+    pub max_pending_count: u64,
     pub max_busy_micros: u64,
     pub total_busy_micros: u64,
     /// The same if no entry had been stolen, by estimate.
@@ -39,6 +41,8 @@ impl Load {
         self.oversized_shard = self.oversized_shard.max(other.oversized_shard);
         self.max_busy_micros = self.max_busy_micros.max(other.max_busy_micros);
         self.stored_bytes += other.stored_bytes;
+        self.pending_count += other.pending_count;
+        self.max_pending_count = self.max_pending_count.max(other.pending_count.min(other.max_pending_count));
         self.total_busy_micros += other.total_busy_micros;
         self.max_unshared_micros = self.max_unshared_micros.max(other.max_unshared_micros);
         self.total_unshared_micros += other.total_unshared_micros;

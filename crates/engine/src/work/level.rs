@@ -28,6 +28,10 @@ use crate::store::sender_log::Replay;
 const MAX_NARROW_ENTRIES: u64 = 1 << 14;
 const MAX_NARROW_TIME: std::time::Duration = std::time::Duration::from_millis(20);
 
+pub static PENDING: Mutex<std::collections::VecDeque<ChunkSlice>> = Mutex::new(std::collections::VecDeque::new());
+pub static DEADLINE: Mutex<Option<std::time::Instant>> = Mutex::new(None);
+pub static EXPANDED: std::sync::atomic::AtomicU64 = std::sync::atomic::AtomicU64::new(0);
+
 /// Inserts what waits in the inbox of `shard`, and closes `level`. Returns it with its entries. If it
 /// `may_pause`, it returns `None` when garbage should be collected first.
 fn close_level<S: StateSpace>(
@@ -139,7 +143,7 @@ pub fn expand_stolen_chunks<S: StateSpace>(
     })?;
     Ok(LevelReport {
         stolen_chunk_count: 1,
-        ..create_report(round, Level::default(), expanded)
+        ..create_report(round, Level::default(), if DEADLINE.lock().is_some() { Tally::default() } else { expanded })
     })
 }
 
@@ -233,6 +237,9 @@ pub fn explore_level<S: StateSpace>(
     }
     (destinations.log).close_level(level, result.is_ok() && stolen_chunks.is_some());
     expanded += result?;
+    if DEADLINE.lock().is_some() {
+        expanded = inserted.tally;
+    }
     Ok(create_report(round, inserted, expanded))
 }
 
@@ -245,17 +252,26 @@ fn expand_chunks<S: StateSpace>(
     queue: &ChunkQueue,
 ) -> RoundResult<Tally> {
     let (destinations, space) = (round.destinations, round.destinations.space);
-    let slices = Vec::from_iter(round.split_chunks(chunks).into_iter().enumerate());
-    let mut expanded = round.run_tasks(&slices, |state, (index, slice)| {
+    PENDING.lock().extend(round.split_chunks(chunks));
+    let deadline = *DEADLINE.lock();
+    let minimum = std::time::Instant::now() + std::time::Duration::from_millis(5);
+    let mut expanded = round.threads.run_until_idle(usize::MAX, destinations, |state| {
+        if deadline.is_some_and(|deadline| std::time::Instant::now() > deadline.max(minimum)) {
+            return None;
+        }
+        let (slice, remaining_count) = { let mut pending = PENDING.lock(); (pending.pop_front()?, pending.len()) };
+        Some((|| {
         let (context, mut entries) = (&mut state.context, Vec::new());
         slice.read_entries(space, context, &mut entries)?;
         numbers.number_entries(space, &mut entries)?;
-        if !step.is_stealing || !queue.needs_chunk(slices.len() - index - 1) {
+        if !step.is_stealing || !queue.needs_chunk(remaining_count) {
+            EXPANDED.fetch_add(slice.range.len() as u64, Relaxed);
             return expand_entries(state, &entries, step, destinations);
         }
         let channel = Channel::Successors(step.level);
         queue.push_chunk(wire::encode_batch(space, context, channel, &entries)?);
         Ok(Tally::default())
+        })())
     })?;
     if step.is_stealing {
         queue.mark_complete();

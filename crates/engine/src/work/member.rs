@@ -149,6 +149,13 @@ impl<S: StateSpace> ShardExecutor<S> {
 
     fn dispatch_step(&mut self, input: RoundInput) -> RoundResult<StepResult> {
         let (step, start) = (&input.search.step, Instant::now());
+        let slice = fleetcheck_flat::read_parameter("X_SLICE", 0.0) as u64 * 1000;
+        if matches!(step, Step::Inventory) {
+            level::PENDING.lock().clear();
+        }
+        *level::DEADLINE.lock() = (slice > 0 && input.search.map.get_sole_owner().is_none()).then(|| {
+            start + std::time::Duration::from_micros((input.search.ledger.elapsed_micros / 10).clamp(100_000, slice))
+        });
         (self.shards.space).adopt_distribution(&input.search.ledger.key.bits, &input.search.wire);
         if let Step::Liveness(check) = step {
             return self.run_liveness_round(input, &check.operations);
@@ -213,6 +220,7 @@ impl<S: StateSpace> ShardExecutor<S> {
         let entry_count = report.levels.iter().map(|level| level.0.entry_count).sum();
         let micros = start.elapsed().as_micros() as u64;
         tracing::trace!(step.level, entry_count, micros, "explored a level");
+        let pending_count = level::PENDING.lock().iter().map(|chunk| chunk.range.len() as u64).sum();
         let unshared_micros = match (step.is_stealing, &report.levels[..]) {
             (true, [(inserted, expanded)]) => {
                 let ratio = inserted.tally.count as f64 / expanded.count as f64;
@@ -221,7 +229,7 @@ impl<S: StateSpace> ShardExecutor<S> {
             _ => micros,
         };
         if !step.is_replay {
-            self.effort.entry_count += entry_count;
+            self.effort.entry_count += if level::DEADLINE.lock().is_some() { level::EXPANDED.swap(0, Relaxed) } else { entry_count };
             self.effort.micros += unshared_micros;
         }
         let (sizes, total) = (
@@ -231,6 +239,8 @@ impl<S: StateSpace> ShardExecutor<S> {
         report.weight_divisor = self.shards.space.get_weight_divisor();
         report.load = Load {
             stored_bytes: self.shards.storage.budget.lease.get_charged_bytes(),
+            pending_count,
+            max_pending_count: pending_count,
             max_busy_micros: micros,
             total_busy_micros: micros,
             max_unshared_micros: unshared_micros,

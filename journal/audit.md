@@ -247,3 +247,76 @@ Larger workloads would only postpone the next failure. Test builds now have a br
 a named step, and sent its batches, withholds its report. The name includes the space, so a test that reaches its breakpoint has also shown
 which space ran. Holding after the step, not before it, leaves the survivors the most to roll back. The audit drives release
 builds, so it confirms the phase while a worker is paused, and fails a seed whose runs never get there.
+
+## Ownership keys, TLA+ tables and random walks
+
+The tester was a model that read no implementation. Everything ran on one machine.
+
+### Promises and their coverage
+
+| Promise | Checker | Not covered by the checker |
+|---|---|---|
+| 1. "Verified" means complete, with one machine's count | `SameResult` | The reference is the same binary on one thread, so an error that both share passes. Equality with TLC. |
+| 2. A third of the nodes only delays a result | `SameResult`, `Termination` | Power loss, clock steps, more than about a dozen nodes, repeated work |
+| 3. Schedules replay | `ScheduleReplays` | That a schedule is shortest; edited models |
+| 4. Saved only once the log holds it | `SavedBeforeReported`, `Durability` | A missing fsync |
+| `simulate --walks` gives one result after any fault | None; clients only `submit` | Checked by script, below |
+| An announced violation is the verdict at a deadline, `cancel`, signal or limit | Accepted after `cancel`, but never required | Deadline and `cancel` checked by script, below |
+| `VIEW` and `SYMMETRY` keep the same representative; a layout widens | No workload in the repository | New workloads, below |
+| `--space` changes no result | None; the reference has the same options | |
+| Shares, priorities, detection times, backoffs, `--disk-limit` | None | Not checked |
+
+### Campaigns
+
+Builds are named by their modification time. The table has seeds, with the failed ones in parentheses. 176 of the 206 used `--partitions`.
+No build after 09:11 was audited, so neither is any fix of the findings.
+
+| Scenario | 08:54 | 08:57 | 09:11 |
+|---|---|---|---|
+| `standard` | 20 | 28 | 92 (1) |
+| `membership` | | 10 | 16 (2) |
+| `full-disk` | | | 23 |
+| `late-phases` | | 6 (3) | 8 (1) |
+| `checkpoints` | | | 3 |
+
+No verdict, count, digest or schedule was wrong in about 5,000 saved runs, half of them in TLA+, and no saved result was lost.
+102 seeds used new workloads, in both orders: flat searches of up to 5.4 million states, expensive rules that cause stealing, a `VIEW` whose count
+depends on the representative, `SYMMETRY`, TLA+ that moves to sets or widens its layout, sets under a memory limit, and long counterexamples.
+
+| Phase | Exploring | Rebuilding | Rebalancing | Liveness | Planning | Counterexample | Auditing | None |
+|---|---|---|---|---|---|---|---|---|
+| Faults | 1,008 | 225 | 211 | 203 | 105 | 41 | 23 | 90 |
+
+Without seed 540, the logs have 3,533 lines for an adopted plan, 753 for a return to flat, 2,574 for a move under an ownership key, 1,263 for a rebalancing
+and 435 for a garbage collection. 351 runs stole chunks. Three triggers have only indirect evidence. Fairness fixpoints share the phase `liveness` with
+the construction of the graph. A hand-over shows only as an epoch with fewer workers. A wider layout shows only as a pilot's overflow or a longer codec range.
+
+### Checked by script, on 3 coordinators and 6 workers
+
+| Check | Runs | Failed |
+|---|---|---|
+| Kills and pauses triggered by a log line: a move (93), distribution (58), codec (48), steal (47), learned version (46), strategy (44), planning (39), ownership key (36), liveness graph (27), garbage collection (11), wider layout (10) or rebalancing (8) | 301, of which 281 had faults | 0 |
+| `simulate --walks` equals one thread in every field, and its schedule replays | 36, of which 29 had faults | 0 |
+| A violation is announced, nodes fail, and the client cancels | 9 | 2 (finding 1) |
+| The same with a deadline | 11 | 0; the script flagged one with no quorum at the deadline, which is documented as incomplete |
+
+In 5 more flat runs of `outbox.m` with `UPDATE_COUNT=4` and `RETAIN_AGED_RECORDS=false`, on saturated cores, nothing was announced within 20 s.
+`simulate` finds that defect in 7,059 walks.
+
+### Findings
+
+The causes are inferred from outside.
+
+1. **An announced violation is lost at a leader change.** `check` printed "stop it to get this one". The leader and two other nodes (08:57), or all
+   nodes (09:11), restarted. `cancel` then gave "incomplete", exit code 3 and no schedule. The announcement seems to precede any commit.
+2. **`runs` listed started runs as queued** (`SubmissionOrder`, `standard` seed 39). A throttled leader logged the start of two runs. Two seconds
+   later they were listed as queued without a position, and later runs as running. The real order and the results were right; `queued_ms` was 2 s too high.
+3. **"Any third" can be every worker** (`Termination`, `membership` seeds 540 and 567). The cluster had 6 coordinators and 2 workers, and both
+   workers failed for good. `docs/faults.md` promises too much, and the audit does not keep a worker.
+4. **`late-phases` misses the counterexample** (`FaultCoverage`, seeds 301, 303 and 305, and 312 with longer schedules). The audit reads the phase of
+   only one of several active runs.
+
+### Afterwards
+
+The leader now commits an announcement before a client sees it, and `docs/faults.md` requires a surviving worker. The other findings are open.
+With that build, one history of 200 s on 12 machines passed: 299 runs during the end of a partition, a clock step of 3 hours on the coordinators, and a power loss on all nodes.

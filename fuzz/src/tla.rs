@@ -42,8 +42,8 @@ fn check_specification(input: &[u8]) -> String {
     let result = std::thread::scope(|scope| {
         let (_running, receiver) = mpsc::channel::<()>();
         scope.spawn(move || {
-            let _ = receiver.recv_timeout(EVALUATION_TIMEOUT);
-            stop.store(true, Relaxed);
+            let result = receiver.recv_timeout(EVALUATION_TIMEOUT);
+            stop.store(result == Err(mpsc::RecvTimeoutError::Timeout), Relaxed);
         });
         CheckedSpecification::load(&sources, stop).map(|checked| {
             checked.normalize_definitions();

@@ -164,6 +164,11 @@ pub trait Encoding: Send + Sync {
         false
     }
 
+    /// Whether a state holds the length of the path on which it was reached.
+    fn has_level_variable(&self) -> bool {
+        false
+    }
+
     /// Lists the reductions that the lowered model applies without proof that they are sound.
     fn list_assumptions(&self) -> Vec<String> {
         Vec::new()

@@ -62,7 +62,7 @@ impl BackgroundWalks {
         let earlier = job.spec.adjustments.announcement.as_deref();
         if let Some(result) = earlier.and_then(|json| serde_json::from_str(json).ok()) {
             walks.adopt_announcement(crate::RunResult::into_walk_progress(result));
-        } else if job.settings.witness.is_none() && resources.memory_limit >= MIN_MEMORY_LIMIT {
+        } else if can_take_walks(job) && resources.memory_limit >= MIN_MEMORY_LIMIT {
             let shared = Arc::downgrade(&walks.0);
             // The search does not need the walks, so it also runs if no thread can start.
             _ = create_thread_builder().spawn(move || run_after_delay(&shared));
@@ -99,6 +99,11 @@ impl Drop for BackgroundWalks {
     fn drop(&mut self) {
         self.stop_walks();
     }
+}
+
+/// A walk reaches a state at another `TLCGet("level")` than the search does, so its violation may be none of the search.
+fn can_take_walks(job: &Job) -> bool {
+    job.settings.witness.is_none() && !job.compiled.encoding.has_level_variable()
 }
 
 fn create_thread_builder() -> std::thread::Builder {

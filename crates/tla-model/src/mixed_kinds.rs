@@ -99,7 +99,8 @@ impl KindChecker {
     }
 
     /// Evaluates the fairness actions on the steps of each of `sources` that has, together with its
-    /// `successors`, values of different kinds in one slot. The failures go to `expansion`.
+    /// `successors`, values of different kinds in one slot, or that has a pruned successor, whose values are
+    /// not known here. The failures go to `expansion`.
     pub fn check_steps(
         &mut self,
         context: &mut TableContext,
@@ -114,9 +115,13 @@ impl KindChecker {
         }
         let steps = transitions.iter().zip(successors.iterate_rows());
         let steps = Vec::from_iter(steps.sorted_by_key(|(transition, _)| transition.source));
+        let pruned_sources =
+            std::collections::BTreeSet::from_iter(expansion.pruned.iter().map(|it| it.source));
         for steps in steps.chunk_by(|left, right| left.0.source == right.0.source) {
             let source = sources.get_row(steps[0].0.source);
-            if !self.has_mixed_slot(context, steps.iter().map(|step| step.1).chain([source])) {
+            if !pruned_sources.contains(&steps[0].0.source)
+                && !self.has_mixed_slot(context, steps.iter().map(|step| step.1).chain([source]))
+            {
                 continue;
             }
             for &(&transition, successor) in steps.iter().filter(|step| step.1 != source) {

@@ -32,7 +32,7 @@ pub use load::*;
 pub use modules::ModuleFinder;
 pub use operators::*;
 pub use rewrite::substitute_locals;
-pub use search_values::SearchCounts;
+pub use search_values::{LEVEL_VARIABLE, SearchCounts};
 pub use source::*;
 pub use specification::*;
 pub use symbol::*;

@@ -148,6 +148,9 @@ pub(crate) fn check_constants(specification: &Specification) -> Result<()> {
     Ok(())
 }
 
+/// The name of the variable that holds the level.
+pub const LEVEL_VARIABLE: &str = "TLCGet(\"level\")";
+
 /// Turns `TLCGet("level")` into a new last variable, if the search uses it. Returns whether it does.
 pub(crate) fn declare_level(
     specification: &mut Specification,
@@ -174,7 +177,7 @@ pub(crate) fn declare_level(
         return false;
     }
     let variable = specification.variables.len();
-    specification.variables.push("TLCGet(\"level\")".to_owned());
+    specification.variables.push(LEVEL_VARIABLE.to_owned());
     specification.replace_nodes(&|node| is_level(node).then_some(ExprKind::Variable(variable)));
     true
 }

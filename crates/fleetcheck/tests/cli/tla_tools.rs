@@ -71,6 +71,23 @@ fn printing_is_bounded_but_covers_the_violation() {
 }
 
 #[test]
+fn a_long_check_takes_no_walks_that_would_see_other_levels() {
+    let sandbox = Sandbox::new("");
+    sandbox.write_file("Grid.cfg", "INIT Init NEXT Next INVARIANT HasLevel");
+    sandbox.write_file(
+        "Grid.tla",
+        r#"---- MODULE Grid ----
+EXTENDS Naturals, TLC
+VARIABLES x, y
+Init == x = 0 /\ y = 0
+Next == x' \in {0, x + 1} /\ y' \in {0, y + 1} /\ x' + y' > 0
+HasLevel == TLCGet("level") = 1 + IF x > y THEN x ELSE y
+===="#,
+    );
+    sandbox.run_command("check Grid.tla --threads 1 --deadline 5s", 3);
+}
+
+#[test]
 fn level_is_that_of_a_shortest_path() {
     let result = check_json(
         "CONSTRAINT IsShallow INVARIANT HasLevel",

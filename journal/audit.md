@@ -269,9 +269,9 @@ The tester was a model that read no implementation. Everything ran on one machin
 ### Campaigns
 
 Builds are named by their modification time. The table has seeds, with the failed ones in parentheses. 176 of the 206 used `--partitions`.
-No build after 09:11 was audited, so neither is any fix of the findings.
+Three successive builds ran, A to C. No later one was audited, so neither is any fix of the findings.
 
-| Scenario | 08:54 | 08:57 | 09:11 |
+| Scenario | build A | build B | build C |
 |---|---|---|---|
 | `standard` | 20 | 28 | 92 (1) |
 | `membership` | | 10 | 16 (2) |
@@ -307,8 +307,8 @@ In 5 more flat runs of `outbox.m` with `UPDATE_COUNT=4` and `RETAIN_AGED_RECORDS
 
 The causes are inferred from outside.
 
-1. **An announced violation is lost at a leader change.** `check` printed "stop it to get this one". The leader and two other nodes (08:57), or all
-   nodes (09:11), restarted. `cancel` then gave "incomplete", exit code 3 and no schedule. The announcement seems to precede any commit.
+1. **An announced violation is lost at a leader change.** `check` printed "stop it to get this one". The leader and two other nodes (build B), or all
+   nodes (build C), restarted. `cancel` then gave "incomplete", exit code 3 and no schedule. The announcement seems to precede any commit.
 2. **`runs` listed started runs as queued** (`SubmissionOrder`, `standard` seed 39). A throttled leader logged the start of two runs. Two seconds
    later they were listed as queued without a position, and later runs as running. The real order and the results were right; `queued_ms` was 2 s too high.
 3. **"Any third" can be every worker** (`Termination`, `membership` seeds 540 and 567). The cluster had 6 coordinators and 2 workers, and both

@@ -24,9 +24,7 @@ pub fn start_logging(default_filter: &str) {
 pub fn print_json_error(message: &str, exit_code: u8) {
     let mut options = std::env::args_os().take_while(|argument| argument != "--");
     if options.any(|option| option == "--json") && !HAS_PRINTED_JSON.load(Ordering::Relaxed) {
-        _ = write_stdout(
-            &serde_json::json!({"error": message, "exit_code": exit_code}).to_string(),
-        );
+        _ = write_json(&serde_json::json!({"error": message, "exit_code": exit_code}));
     }
 }
 
@@ -55,7 +53,7 @@ pub fn print_value<T: Serialize>(
 ) -> Result<()> {
     if is_json {
         HAS_PRINTED_JSON.store(true, Ordering::Relaxed);
-        write_stdout(&serde_json::to_string(&value)?)
+        write_json(&value)
     } else {
         print_stdout(&format_text(value))
     }
@@ -70,6 +68,18 @@ pub fn print_stdout(text: &str) -> Result<()> {
 pub fn print_stderr(text: &str) {
     // A failure to write to stderr cannot be reported anywhere.
     let _ = writeln!(std::io::stderr(), "{}", escape_controls(text));
+}
+
+/// JSON allows DEL and the C1 controls in strings, but a terminal interprets them.
+fn write_json(value: &impl Serialize) -> Result<()> {
+    let mut escaped = String::new();
+    for character in serde_json::to_string(value)?.chars() {
+        match character.is_control() {
+            true => escaped += &format!("\\u{:04x}", u32::from(character)),
+            false => escaped.push(character),
+        }
+    }
+    write_stdout(&escaped)
 }
 
 fn write_stdout(text: &str) -> Result<()> {

@@ -1,14 +1,17 @@
 //! The files that the user names.
 
+use std::collections::HashSet;
 use std::fs::{self, File};
-use std::io::{BufWriter, Read, Write};
+use std::io::{Read, Write};
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use fleetcheck_cluster::text::decode_text;
-use same_file::is_same_file;
+use itertools::Itertools;
 
 use crate::exit::CommandError;
+use crate::file_replacement::replace_file;
 use crate::kept_files::refuse_kept_file;
 
 const MAX_INPUT_BYTES: u64 = 256 << 20;
@@ -32,7 +35,7 @@ pub fn read_text_file(path: &Path) -> Result<String> {
     Ok(decode_text(&bytes))
 }
 
-/// Writes `content` to `path` and creates missing parent directories.
+/// Writes `content` to `path` and creates missing parent directories. See [`replace_file`].
 pub fn write_file(path: &Path, content: &str) -> Result<()> {
     stream_file(path, |writer| writer.write_all(content.as_bytes()))
 }
@@ -44,8 +47,7 @@ pub fn stream_file(
 ) -> Result<()> {
     refuse_kept_file(path).with_context(|| create_write_error(path))?;
     create_parent_directory(path)
-        .and_then(|()| File::create(path).map(BufWriter::new))
-        .and_then(|mut writer| write(&mut writer).and_then(|()| writer.flush()))
+        .and_then(|()| replace_file(path, write))
         .with_context(|| create_write_error(path))
 }
 
@@ -63,17 +65,22 @@ pub fn validate_outputs<'a>(
     outputs: impl Iterator<Item = &'a Path>,
     inputs: &[&Path],
 ) -> Result<()> {
-    let mut earlier_outputs = Vec::new();
+    let input_paths = inputs.iter().unique().flat_map(|it| expand_lossy_path(it));
+    let inputs = HashSet::<_>::from_iter(input_paths.filter_map(|path| identify_file(&path)));
+    let mut earlier_outputs = HashSet::new();
     // A device or a pipe has no content to lose, and opening it may block.
     let is_special = |path: &Path| path.exists() && !path.is_file() && !path.is_dir();
     for path in outputs.filter(|path| !is_special(path)) {
         let mut validate = || {
-            let resolved = probe_output(path, inputs)?;
+            let identity = probe_output(path)?;
             ensure!(
-                !earlier_outputs.contains(&resolved),
+                !inputs.contains(&identity),
+                "it is an input of this command"
+            );
+            ensure!(
+                earlier_outputs.insert(identity),
                 "another option names the same file"
             );
-            earlier_outputs.push(resolved);
             Ok(())
         };
         validate().with_context(|| create_write_error(path))?;
@@ -81,29 +88,59 @@ pub fn validate_outputs<'a>(
     Ok(())
 }
 
-/// Opens `path` for writing without truncating it, and returns its canonical form. Fails if it is
-/// one of `inputs`.
-fn probe_output(path: &Path, inputs: &[&Path]) -> Result<PathBuf> {
+/// Is equal for all paths of one file, including hard links.
+#[derive(PartialEq, Eq, Hash)]
+enum FileIdentity {
+    Existing { device: u64, inode: u64 },
+    Missing { canonical_path: PathBuf },
+}
+
+fn identify_file(path: &Path) -> Option<FileIdentity> {
+    let metadata = path.metadata().ok()?;
+    let (device, inode) = (metadata.dev(), metadata.ino());
+    Some(FileIdentity::Existing { device, inode })
+}
+
+/// Lists the paths that are displayed as `path`. Runs hold paths as text, in which U+FFFD replaces
+/// the bytes that are not UTF-8.
+pub fn expand_lossy_path(path: &Path) -> Vec<PathBuf> {
+    let append_component = |parents: Vec<PathBuf>, component: &std::ffi::OsStr| {
+        let text = component.to_string_lossy();
+        if !text.contains(char::REPLACEMENT_CHARACTER) {
+            return parents.iter().map(|it| it.join(component)).collect();
+        }
+        let entries = parents
+            .iter()
+            .flat_map(|it| it.read_dir())
+            .flatten()
+            .flatten();
+        let matches = entries.filter(|entry| entry.file_name().to_string_lossy() == text);
+        matches.map(|entry| entry.path()).collect()
+    };
+    path.iter().fold(vec![PathBuf::from(".")], append_component)
+}
+
+/// Opens `path` for writing without truncating it.
+fn probe_output(path: &Path) -> Result<FileIdentity> {
     refuse_kept_file(path)?;
-    let is_new = !path.exists();
+    // A path such as `missing/../model.m` leads to its file only once its directories exist.
     create_parent_directory(path)?;
+    let is_new = !path.exists();
     File::options().append(true).create(true).open(path)?;
-    let resolved = path.canonicalize()?;
+    let canonical_path = path.canonicalize()?;
     // A link whose target was missing resolves only now.
     let refusal = refuse_kept_file(path);
-    let is_input = (inputs.iter()).any(|input| is_same_file(path, input).unwrap_or(false));
     if is_new {
-        fs::remove_file(&resolved)?;
+        fs::remove_file(&canonical_path)?;
     }
     refusal?;
-    ensure!(!is_input, "it is an input of this command");
-    Ok(resolved)
+    Ok(identify_file(path).unwrap_or(FileIdentity::Missing { canonical_path }))
 }
 
 fn create_parent_directory(path: &Path) -> std::io::Result<()> {
     path.parent().map_or(Ok(()), fs::create_dir_all)
 }
 
-fn create_write_error(path: &Path) -> CommandError {
+pub fn create_write_error(path: &Path) -> CommandError {
     CommandError::Invalid(format!("cannot write {}", path.display()))
 }

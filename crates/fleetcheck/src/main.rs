@@ -6,6 +6,7 @@ mod commands;
 mod console;
 mod dashboard;
 mod exit;
+mod file_replacement;
 mod files;
 mod kept_files;
 mod model_files;

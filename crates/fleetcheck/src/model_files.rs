@@ -4,10 +4,10 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Result, ensure};
 use clap::Args;
-use fleetcheck_job::{RunSpec, SourceFile, collect_imports, find_module_path};
+use fleetcheck_job::{RunResult, RunSpec, SourceFile, collect_imports, find_module_path};
 
 use crate::exit::CommandError;
-use crate::files::read_text_file;
+use crate::files::{expand_lossy_path, read_text_file};
 
 /// The files of a model.
 #[derive(Args, Clone, Debug, Default)]
@@ -31,18 +31,36 @@ fn read_source(path: &Path) -> Result<SourceFile> {
 }
 
 /// Returns the lines of `file` between `---- CONFIG Name ----` and `====`, at their line numbers.
-fn extract_config(file: &SourceFile) -> Option<SourceFile> {
-    let is_header = |line: &str| {
+/// Of several such sections, it selects the one that has the name of the file.
+fn extract_config(file: &SourceFile) -> Result<Option<SourceFile>> {
+    let mut sections = Vec::from_iter(file.text.lines().zip(1..).filter_map(|(line, number)| {
         let words = Vec::from_iter(line.trim_matches(['-', ' ', '\t']).split_whitespace());
-        line.trim_start().starts_with("----") && matches!(words[..], ["CONFIG", _])
+        match words[..] {
+            ["CONFIG", name] if line.trim_start().starts_with("----") => Some((name, number)),
+            _ => None,
+        }
+    }));
+    if sections.len() > 1 {
+        let expected_name = Path::new(&file.name).file_stem().unwrap_or_default();
+        sections.retain(|&(name, _)| expected_name == name);
+        ensure!(
+            sections.len() == 1,
+            CommandError::Invalid(format!(
+                "{} has several CONFIG sections, so exactly one must have the name {}",
+                file.name,
+                expected_name.display()
+            ))
+        );
+    }
+    let Some(&(_, start)) = sections.first() else {
+        return Ok(None);
     };
-    let start = file.text.lines().position(is_header)? + 1;
     let lines =
         (file.text.lines().skip(start)).take_while(|it| !it.trim_start().starts_with("===="));
-    Some(SourceFile {
+    Ok(Some(SourceFile {
         name: file.name.clone(),
         text: "\n".repeat(start) + &itertools::join(lines, "\n"),
-    })
+    }))
 }
 
 impl ModelArguments {
@@ -72,14 +90,14 @@ impl ModelArguments {
         spec.config = Some(match (&self.config, default_config) {
             (Some(path), _) => {
                 let file = read_source(path)?;
-                extract_config(&file).unwrap_or(file)
+                extract_config(&file)?.unwrap_or(file)
             }
             (None, Some(config)) => config,
             (None, None) => {
                 let path = self.path.with_extension("cfg");
                 match path.exists() {
                     true => read_source(&path)?,
-                    false => extract_config(&root).ok_or_else(|| {
+                    false => extract_config(&root)?.ok_or_else(|| {
                         let path = path.display();
                         CommandError::Invalid(format!(
                             "{path} does not exist; name the configuration with --config"
@@ -108,4 +126,19 @@ pub fn list_model_paths(spec: &RunSpec) -> impl Iterator<Item = &Path> {
         .chain(&spec.modules)
         .map(|file| &file.name);
     others.chain([&spec.file_name]).map(Path::new)
+}
+
+/// As [`list_model_paths`], for a saved run. A result does not name the imported modules, so every
+/// module in the directories that were searched counts.
+pub fn list_source_paths(result: &RunResult) -> Vec<PathBuf> {
+    let model_path = Path::new(&result.model_file);
+    let libraries = result.libraries.iter().map(Path::new);
+    let directories = libraries
+        .chain(model_path.parent())
+        .flat_map(expand_lossy_path);
+    let entries = directories.flat_map(|it| it.read_dir()).flatten().flatten();
+    let modules = (entries.map(|entry| entry.path()))
+        .filter(|path| path.extension().is_some_and(|it| it == "tla"));
+    let hashed = result.source_hashes.iter().map(|(name, _)| name.into());
+    modules.chain(hashed).chain([model_path.into()]).collect()
 }

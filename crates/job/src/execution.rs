@@ -1,7 +1,7 @@
 //! One member's part of a run: a search with random walks beside it, or a simulation.
 
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
+use std::sync::{Arc, OnceLock};
 
 use fleetcheck_engine::{
     Advance, Engine, EngineError, LedgerEntry, Outbox, Participant, Progress, Resources,
@@ -27,6 +27,8 @@ enum Method {
         problem: Arc<WalkProblem>,
         /// The fields of the result that no walk changes.
         base: Box<RunResult>,
+        /// A confirmed violation, which is the verdict if the run stops before shrinking ends.
+        announcement: OnceLock<WalkProgress>,
     },
 }
 
@@ -39,7 +41,11 @@ impl Execution {
             }
             Some(options) => {
                 let problem = job.create_walk_problem(options);
+                let earlier = (job.spec.adjustments.announcement.as_deref())
+                    .and_then(|json| serde_json::from_str(json).ok())
+                    .map(RunResult::into_walk_progress);
                 Method::Simulation {
+                    announcement: earlier.map(OnceLock::from).unwrap_or_default(),
                     simulation: Simulation::new(problem.clone(), resources).into(),
                     problem,
                     base: job.create_incomplete(&[], "").into(),
@@ -75,10 +81,17 @@ impl Execution {
             Method::Simulation {
                 simulation,
                 problem,
+                announcement,
                 ..
             } => {
-                let (statistics, finding) = simulation.get_outcome();
-                return self.job.finish_walks(problem, &statistics, finding);
+                let (job, (statistics, finding)) = (&self.job, simulation.get_outcome());
+                let announce = &|it: RunResult| _ = announcement.set(it.into_walk_progress());
+                return job.finish_and_announce_walks(
+                    problem,
+                    &statistics,
+                    finding,
+                    Some(announce),
+                );
             }
         };
         walks.stop_walks();
@@ -213,11 +226,16 @@ impl Participant for Execution {
                 simulation,
                 problem,
                 base,
-            } => {
-                let (base, statistics) = (RunResult::clone(base), simulation.get_outcome().0);
+                announcement,
+            } => announcement.get().cloned().or_else(|| {
+                let (statistics, finding) = simulation.get_outcome();
+                let base = RunResult {
+                    has_unconfirmed_violation: finding.is_some(),
+                    ..RunResult::clone(base)
+                };
                 let result = (self.job).describe_walks(base, &problem.options, &statistics);
                 Some(result.into_walk_progress())
-            }
+            }),
         };
         Progress {
             walks: walks.map(Box::new),

@@ -51,8 +51,9 @@ impl RunResult {
         }
         let walks = progress.and_then(|progress| progress.walks.as_ref());
         let (json, has_violation) = match (walks, &spec.adjustments.announcement) {
-            (Some(walks), _) => (Some(&walks.result), walks.violation.is_some()),
-            (None, announcement) => (announcement.as_ref(), announcement.is_some()),
+            (Some(walks), _) if walks.violation.is_some() => (Some(&walks.result), true),
+            (_, Some(announcement)) => (Some(announcement), true),
+            (walks, None) => (walks.map(|walks| &walks.result), false),
         };
         result.has_unconfirmed_violation |= has_violation;
         result.adopt_walks(json.filter(|_| has_ended || !has_violation))

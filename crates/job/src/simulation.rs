@@ -1,21 +1,28 @@
 //! Converts the outcome of random walks into the result of a run.
 
-use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::mpsc::{self, RecvTimeoutError};
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
 
-use fleetcheck_engine::{Summary, WalkProgress};
+use fleetcheck_engine::{Counterexample, Summary, WalkProgress};
 use fleetcheck_simulation::{
     Finding, WalkContext, WalkOptions, WalkProblem, WalkStatistics, shrink_counterexample,
 };
 use serde::{Deserialize, Serialize};
 
 use crate::counterexample::Confirmation;
-use crate::{Adjustments, Job, JobError, PropertyKind, RunResult, UncheckedProperty, Verdict};
+use crate::{
+    Adjustments, Job, JobError, MODEL_STACK_BYTES, PropertyKind, RunResult, UncheckedProperty,
+    Verdict,
+};
 
 /// Each widening compiles the model again. After so many, a value that does not fit the layout only
 /// ends its walk, because the states of some specifications grow with every step.
 const MAX_WIDENING_COUNT: u32 = 6;
 const SHRINKING_MEMORY_BYTES: u64 = 128 << 20;
+/// If shrinking takes longer, the shortest schedule so far is confirmed and announced.
+const ANNOUNCEMENT_DELAY: Duration = Duration::from_millis(250);
 
 /// The walks behind a result.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -101,12 +108,25 @@ impl Job {
         statistics: &WalkStatistics,
         finding: Option<Finding>,
     ) -> Result<RunResult, JobError> {
+        self.finish_and_announce_walks(problem, statistics, finding, None)
+    }
+
+    /// As [`Self::finish_walks`]. If shrinking is slow, `announce` receives the result that the run
+    /// has if it is stopped.
+    pub(crate) fn finish_and_announce_walks(
+        &self,
+        problem: &Arc<WalkProblem>,
+        statistics: &WalkStatistics,
+        finding: Option<Finding>,
+        announce: Option<&dyn Fn(RunResult)>,
+    ) -> Result<RunResult, JobError> {
         let base = self.create_incomplete(&[], "all walks have ended");
         let result = self.describe_walks(base, &problem.options, statistics);
         let Some(finding) = finding else {
             return Ok(result);
         };
-        match self.add_finding(result, problem, finding) {
+        match self.add_finding(result, problem, finding, announce) {
+            Ok(result) if result.violation.is_some() => Ok(result),
             _ if self.stop.load(Relaxed) => Err(JobError::Stopped),
             result => result,
         }
@@ -114,9 +134,10 @@ impl Job {
 
     fn add_finding(
         &self,
-        mut result: RunResult,
+        base: RunResult,
         problem: &Arc<WalkProblem>,
         Finding { counterexample, .. }: Finding,
+        announce: Option<&dyn Fn(RunResult)>,
     ) -> Result<RunResult, JobError> {
         if let Some(hint) = self.widen_layout(&counterexample)? {
             let adjustments = Adjustments {
@@ -127,11 +148,43 @@ impl Job {
             return self.request_restart(adjustments, "a value lies outside the state layout");
         }
         let length = counterexample.rules.len();
-        let context = WalkContext::new(SHRINKING_MEMORY_BYTES, 1, self.stop.clone());
-        let shrunk = shrink_counterexample(problem, &context, counterexample)
-            .map_err(|_| JobError::Stopped)?;
+        let context = &WalkContext::new(SHRINKING_MEMORY_BYTES, 1, self.stop.clone());
+        let shortest = Mutex::new(counterexample.clone());
+        let lock_shortest = || shortest.lock().expect("no holder of the lock panics");
+        let confirm = |path: &Counterexample| self.add_violation(base.clone(), path, length);
+        std::thread::scope(|scope| {
+            let (sender, receiver) = mpsc::channel::<()>();
+            let shrink = move || {
+                let _sender = sender;
+                let store_path = |path: &Counterexample| lock_shortest().clone_from(path);
+                shrink_counterexample(problem, context, counterexample, &store_path)
+            };
+            let thread = (std::thread::Builder::new().stack_size(MODEL_STACK_BYTES))
+                .spawn_scoped(scope, shrink)
+                .map_err(|error| JobError::Internal(format!("cannot start a thread: {error}")))?;
+            // The confirmation of the final path reports errors, so that they do not depend on timing.
+            if let Some(announce) = announce
+                && receiver.recv_timeout(ANNOUNCEMENT_DELAY) == Err(RecvTimeoutError::Timeout)
+            {
+                let path = lock_shortest().clone();
+                if let Some(result) = confirm(&path).ok().filter(|it| it.violation.is_some()) {
+                    announce(result);
+                }
+            }
+            let shrunk = (thread.join()).unwrap_or_else(|panic| std::panic::resume_unwind(panic));
+            confirm(&shrunk.map_err(|_| JobError::Stopped)?)
+        })
+    }
+
+    /// Replays `path`, which had `length` steps before shrinking, and makes it the verdict of `result`.
+    fn add_violation(
+        &self,
+        mut result: RunResult,
+        path: &Counterexample,
+        length: usize,
+    ) -> Result<RunResult, JobError> {
         // Only the model of a search with symmetry has failures that the source may not have.
-        if let Some(mut violation) = Confirmation::new(self).confirm_in_any_order(&shrunk)? {
+        if let Some(mut violation) = Confirmation::new(self).confirm_in_any_order(path)? {
             violation.is_shortest = Some(false);
             (result.verdict, result.incomplete_reason) = (Verdict::Violation, None);
             (result.properties_not_checked).retain(|it| it.name != violation.property);
@@ -152,7 +205,7 @@ impl Job {
 
 impl RunResult {
     /// Returns the progress of a run that has this result of walks if it ends now.
-    pub(crate) fn into_walk_progress(mut self) -> WalkProgress {
+    pub fn into_walk_progress(mut self) -> WalkProgress {
         self.remove_trace();
         let summary = self.simulation.as_ref();
         WalkProgress {

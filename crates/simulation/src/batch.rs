@@ -88,6 +88,11 @@ impl Walker {
         }
     }
 
+    /// Returns the number of states in which this walker has fired every rule.
+    pub(crate) fn count_expansions(&self) -> usize {
+        self.stepper.expansion_count
+    }
+
     pub(crate) fn begin_batch(&mut self, index: u64) {
         let (options, description) = (self.stepper.problem.options, self.stepper.get_description());
         let seed = Rng::with_seed(Rng::with_seed(options.seed).u64(..) ^ index).u64(..);

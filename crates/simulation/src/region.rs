@@ -21,7 +21,7 @@ pub fn find_stranded_goal(
             let result = stepper.test_condition(PropertyKind::Liveness, goal, &state);
             matches!(result, Ok(false))
         });
-        if goals.is_empty() || visited.len() > max_state_count {
+        if goals.is_empty() || visited.len() > max_state_count || stepper.check_stop().is_err() {
             return None;
         }
         stepper.expand_state(&state).ok()?;

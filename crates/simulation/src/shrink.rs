@@ -19,20 +19,25 @@ use crate::{WalkContext, WalkProblem, Walker};
 const MAX_REPLAYED_STEPS: [usize; 2] = [400_000, 4_000_000];
 const MAX_SEARCHED_STATES: [usize; 2] = [2_000, 50_000];
 const MAX_WALKED_STEPS: [u64; 2] = [2_000, 300_000];
+/// Further walks end after so many findings that are no shorter, or that end at an evaluation limit.
+const MAX_REJECTED_FINDINGS: usize = 64;
 const MAX_REGION_STATES: usize = 20_000;
 /// The cost of firing every rule in a state, in replayed steps.
 const EXPANSION_COST: usize = 16;
 
+/// Calls `report_shorter` with each counterexample that is shorter than all before it.
 pub fn shrink_counterexample(
     problem: &Arc<WalkProblem>,
     context: &WalkContext,
     counterexample: Counterexample,
+    report_shorter: &dyn Fn(&Counterexample),
 ) -> Result<Counterexample, EngineError> {
     let is_native = usize::from(problem.model.get_program().is_some());
     let mut shrinker = Shrinker {
         stepper: Stepper::new(problem, context),
         actions: list_actions(problem.model.get_description()),
         best: counterexample,
+        report_shorter,
         remaining_steps: MAX_REPLAYED_STEPS[is_native],
     };
     if shrinker.best.states.len() > 1 {
@@ -47,15 +52,16 @@ pub fn shrink_counterexample(
     shrinker.stepper.check_stop().map(|()| shrinker.best)
 }
 
-struct Shrinker {
+struct Shrinker<'a> {
     stepper: Stepper,
     /// By rule instance.
     actions: Vec<u32>,
     best: Counterexample,
+    report_shorter: &'a dyn Fn(&Counterexample),
     remaining_steps: usize,
 }
 
-impl Shrinker {
+impl Shrinker<'_> {
     /// Replaces the best counterexample by `candidate`, if that is shorter and a real violation.
     fn accept_candidate(&mut self, candidate: Option<Counterexample>) -> bool {
         let Some(candidate) = candidate.filter(|it| it.rules.len() < self.best.rules.len()) else {
@@ -65,10 +71,12 @@ impl Shrinker {
             !self.stepper.problem.overflows.contains(&failure)
                 && !self.stepper.get_description().failures[failure as usize].is_limit
         });
-        if is_real {
+        let is_accepted = is_real && self.stepper.check_stop().is_ok();
+        if is_accepted {
+            (self.report_shorter)(&candidate);
             self.best = candidate;
         }
-        is_real
+        is_accepted
     }
 
     fn apply_removals(&mut self) {
@@ -86,23 +94,29 @@ impl Shrinker {
     /// Takes walks that are shorter than the best counterexample, because the same defect may show in
     /// another way. Returns whether one has found a violation within `remaining_steps`.
     fn walk_again(&mut self, context: &WalkContext, remaining_steps: &mut u64) -> bool {
+        let Some(max_depth) = self.best.rules.len().checked_sub(1) else {
+            return false;
+        };
         let mut problem = WalkProblem::clone(&self.stepper.problem);
-        problem.options.max_depth = self.best.rules.len().saturating_sub(1) as u32;
+        problem.options.max_depth = max_depth as u32;
         (problem.options.walk_count, problem.reports_overflows) = (None, false);
         let mut walker = Walker::new(&Arc::new(problem), context);
-        let count_steps =
-            |walker: &Walker| walker.batch.as_ref().map(|it| it.statistics.total_depth);
-        while *remaining_steps > 0 {
+        let mut rejected_count = 0;
+        while *remaining_steps > 0 && rejected_count < MAX_REJECTED_FINDINGS {
             if walker.batch.is_none() {
                 walker.begin_batch(*remaining_steps);
             }
-            let previous_count = count_steps(&walker).unwrap_or_default();
-            let Ok(batch) = walker.continue_batch() else {
+            let previous_depth = (walker.batch.as_ref()).map_or(0, |it| it.statistics.total_depth);
+            let previous_expansion_count = walker.count_expansions();
+            let Ok(ended_batch) = walker.continue_batch() else {
                 return false;
             };
-            let step_count = count_steps(&walker).map_or(0, |count| count - previous_count);
-            *remaining_steps = remaining_steps.saturating_sub(step_count + 1);
-            let finding = batch.and_then(|batch| batch.finding);
+            let batch = ended_batch.as_ref().or(walker.batch.as_ref());
+            let step_count = batch.map_or(0, |it| it.statistics.total_depth - previous_depth);
+            let expansion_count = (walker.count_expansions() - previous_expansion_count) as u64;
+            *remaining_steps = remaining_steps.saturating_sub(step_count.max(expansion_count) + 1);
+            let finding = ended_batch.and_then(|batch| batch.finding);
+            rejected_count += usize::from(finding.is_some());
             if self.accept_candidate(finding.map(|finding| finding.counterexample)) {
                 return true;
             }
@@ -204,7 +218,7 @@ impl Shrinker {
         steps: impl Iterator<Item = usize>,
         may_substitute: bool,
     ) -> Option<Counterexample> {
-        if self.remaining_steps == 0 {
+        if self.remaining_steps == 0 || self.stepper.check_stop().is_err() {
             return None;
         }
         let (best, stepper, actions) = (&self.best, &mut self.stepper, &self.actions);

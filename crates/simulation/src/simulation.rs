@@ -58,7 +58,7 @@ pub struct Simulation {
     stop: Arc<StopSignal>,
     memory_lease: Option<Arc<MemoryLease>>,
     member: Mutex<Member>,
-    /// All walks of all members as of the last round, and the least finding once it is final.
+    /// All walks of all members as of the last round, and the least finding so far.
     outcome: Mutex<(WalkStatistics, Option<Finding>)>,
     is_leaving: AtomicBool,
 }
@@ -91,7 +91,7 @@ impl Simulation {
         }
     }
 
-    /// Returns the walks so far and, after the last round, the finding.
+    /// Returns the walks and the least finding so far. Both are final after the last round.
     pub fn get_outcome(&self) -> (WalkStatistics, Option<Finding>) {
         self.outcome.lock().clone()
     }
@@ -292,8 +292,7 @@ impl Participant for Simulation {
             statistics = WalkStatistics::default();
         }
         statistics.merge(&agreement.statistics);
-        let finding = agreement.finding.as_ref().filter(|_| is_finished);
-        *self.outcome.lock() = (statistics, finding.cloned());
+        *self.outcome.lock() = (statistics, agreement.finding.clone());
         Ok(match is_finished {
             true => Advance::Finished(Box::<Summary>::default()),
             false => Advance::Continue(LedgerUpdate::default()),

@@ -43,6 +43,8 @@ pub struct Stepper {
     pub expander: Box<dyn Expander>,
     pub expansion: Expansion,
     pub covers: Vec<u8>,
+    /// Receives the hits of firings that belong to no walk.
+    ignored_covers: Vec<u8>,
     /// The states in which every rule was fired.
     pub expansion_count: usize,
     stop: Arc<AtomicBool>,
@@ -58,6 +60,7 @@ impl Stepper {
             expander,
             expansion: Expansion::default(),
             covers: vec![0; problem.model.get_description().covers.len()],
+            ignored_covers: vec![0; problem.model.get_description().covers.len()],
             expansion_count: 0,
             stop: context.stop.clone(),
         }
@@ -115,10 +118,10 @@ impl Stepper {
         self.find_failure()
     }
 
-    /// Fires every rule.
+    /// Fires every rule, without recording cover hits.
     pub fn expand_state(&mut self, state: &[u64]) -> Result<(), Ending> {
         self.expansion_count += 1;
-        (self.expander).expand_states(state, None, &mut self.expansion, &mut self.covers);
+        (self.expander).expand_states(state, None, &mut self.expansion, &mut self.ignored_covers);
         self.find_failure()
     }
 
@@ -153,7 +156,10 @@ impl Stepper {
     /// there is one.
     pub fn select_violating_step(&mut self, state: &[u64]) {
         let mut steps = self.list_steps(state).into_iter();
-        if let Some((rule, successor)) = steps.find(|step| self.check_state(&step.1).is_err()) {
+        std::mem::swap(&mut self.covers, &mut self.ignored_covers);
+        let violating_step = steps.find(|step| self.check_state(&step.1).is_err());
+        std::mem::swap(&mut self.covers, &mut self.ignored_covers);
+        if let Some((rule, successor)) = violating_step {
             self.expansion.reset(state.len());
             (self.expansion).record_firing(Transition { source: 0, rule }, |output| {
                 output.copy_from_slice(&successor);

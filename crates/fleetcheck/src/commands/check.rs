@@ -4,15 +4,14 @@ use std::time::Duration;
 
 use anyhow::Result;
 use clap::Args;
-use fleetcheck_engine::MemoryPool;
-use fleetcheck_job::{JobError, RunSpec, get_default_memory_limit};
+use fleetcheck_job::RunSpec;
 
 use crate::arguments::{ResourceArguments, RunArguments, TargetArguments};
 use crate::exit::ExitStatus;
 use crate::model_files::list_model_paths;
 use crate::output::OutputArguments;
 use crate::output::text::ScheduleSource;
-use crate::runner::{Runner, StopCondition};
+use crate::runner::{Runner, StopCondition, validate_input};
 
 #[derive(Args, Debug)]
 #[command(after_help = "\
@@ -51,25 +50,6 @@ pub fn run_check(arguments: &CheckArguments) -> Result<ExitStatus> {
     )
 }
 
-/// Reports invalid input before any node starts. If `stop` or the memory limit ends the check, the
-/// run meets the same cause and reports it.
-fn validate_input(
-    spec: &RunSpec,
-    resources: &ResourceArguments,
-    stop: &StopCondition,
-) -> Result<()> {
-    let stop_flag = stop.create_run_flag();
-    let memory_limit = resources
-        .node
-        .memory_limit
-        .unwrap_or_else(get_default_memory_limit);
-    let _lease = MemoryPool::new(memory_limit).create_lease(memory_limit, &stop_flag);
-    match fleetcheck_job::validate_until(spec, &stop_flag) {
-        Err(JobError::Stopped) => Ok(()),
-        result => Ok(result?),
-    }
-}
-
 /// Executes a run, and prints and writes its result.
 pub(super) fn execute_spec(
     spec: &RunSpec,
@@ -79,7 +59,7 @@ pub(super) fn execute_spec(
     output: &OutputArguments,
 ) -> Result<ExitStatus> {
     let stop = StopCondition::new(deadline)?;
-    validate_input(spec, resources, &stop)?;
+    validate_input(spec, &stop)?;
     output.validate_paths(&Vec::from_iter(list_model_paths(spec)))?;
     let result = Runner::new(target, resources)?.execute_run(spec, &stop)?;
     output.emit_result(&result, ScheduleSource::Log(&target.log))

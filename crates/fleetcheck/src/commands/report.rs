@@ -1,12 +1,13 @@
 //! `fleetcheck report`.
 
-use std::path::Path;
+use std::path::PathBuf;
 
 use anyhow::Result;
 use clap::Args;
 
 use crate::arguments::LogArguments;
 use crate::exit::ExitStatus;
+use crate::model_files::list_source_paths;
 use crate::output::OutputArguments;
 use crate::output::text::ScheduleSource;
 use crate::runner::RunReference;
@@ -29,7 +30,8 @@ pub struct ReportArguments {
 pub fn run_report(arguments: &ReportArguments) -> Result<ExitStatus> {
     let ReportArguments { run, output, log } = arguments;
     let result = run.load_result(log)?;
-    let mut inputs = vec![Path::new(&result.model_file)];
+    let sources = list_source_paths(&result);
+    let mut inputs = Vec::from_iter(sources.iter().map(PathBuf::as_path));
     let source = match run {
         RunReference::Handle(_) => ScheduleSource::Log(log),
         RunReference::File(path) => {

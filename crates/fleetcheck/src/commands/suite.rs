@@ -1,10 +1,10 @@
 //! `fleetcheck suite`.
 
 use std::collections::BTreeMap;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use clap::Args;
 use fleetcheck_job::{RunResult, Verdict};
 use itertools::Itertools;
@@ -13,7 +13,6 @@ use crate::arguments::{ResourceArguments, TargetArguments};
 use crate::console::{print_stdout, print_value};
 use crate::exit::ExitStatus;
 use crate::files::{remove_output, validate_outputs, write_file};
-use crate::model_files::list_model_paths;
 use crate::output::OutputArguments;
 use crate::runner::{Runner, StopCondition};
 use crate::suite::execution::Execution;
@@ -57,19 +56,27 @@ const ARTIFACT_EXTENSIONS: [&str; 3] = ["json", "schedule.json", "html"];
 pub fn run_suite(arguments: &SuiteArguments) -> Result<ExitStatus> {
     let stop = StopCondition::new(arguments.deadline)?;
     let filter = arguments.filter.as_deref().unwrap_or_default();
-    let cases = file::load_cases(&arguments.suite, filter, &arguments.resources)?;
-    let artifacts = (arguments.artifact_dir.iter())
-        .flat_map(|directory| list_artifact_paths(directory, &cases))
-        .collect_vec();
-    let outputs = arguments.junit.iter().chain(artifacts.iter().flatten());
-    let models = cases.iter().flat_map(|case| list_model_paths(&case.spec));
-    let log = &arguments.target.log;
-    let inputs = models.chain([&*arguments.suite]).collect_vec();
+    // However this command ends, no file of an earlier one may pass for its result.
+    (arguments.junit.as_deref()).map_or(Ok(()), junit::remove_stale_junit)?;
+    let selection = file::select_runs(&arguments.suite, filter, &arguments.resources)?;
+    let get_artifact_paths = |stem: &String| {
+        let directory = arguments.artifact_dir.as_ref()?;
+        Some(ARTIFACT_EXTENSIONS.map(|extension| directory.join(format!("{stem}.{extension}"))))
+    };
+    let stems = selection.artifact_stems.iter();
+    let artifacts = stems.filter_map(get_artifact_paths).flatten().collect_vec();
+    let outputs = arguments.junit.iter().chain(&artifacts);
+    let inputs = Vec::from_iter(selection.input_paths.iter().map(PathBuf::as_path));
     validate_outputs(outputs.map(PathBuf::as_path), &inputs)?;
+    artifacts.iter().try_for_each(|path| remove_output(path))?;
+    let cases = (selection.cases)
+        .and_then(|cases| file::validate_cases(cases, &stop))
+        .with_context(|| file::create_suite_error(&arguments.suite))?;
 
+    let log = &arguments.target.log;
     let mut runner = Runner::new(&arguments.target, &arguments.resources)?;
-    // A case without a schedule or a result must not keep the files of an earlier suite run.
-    (artifacts.iter().flatten()).try_for_each(|path| remove_output(path))?;
+    // An output that fails must not suppress the others.
+    let mut output_errors = Vec::new();
     let mut reports = BTreeMap::new();
     let start_time = Instant::now();
     let execution = Execution {
@@ -80,10 +87,11 @@ pub fn run_suite(arguments: &SuiteArguments) -> Result<ExitStatus> {
     };
     execution.execute_cases(&mut runner, |index, report| {
         if !arguments.json {
-            print_stdout(&format_case(&report))?;
+            output_errors.extend(print_stdout(&format_case(&report)).err());
         }
-        if let (Some(paths), Some(result)) = (artifacts.get(index), &report.result) {
-            write_artifacts(paths.clone(), result)?;
+        let paths = get_artifact_paths(&cases[index].artifact_stem);
+        if let Some((paths, result)) = paths.zip(report.result.as_ref()) {
+            output_errors.extend(write_artifacts(paths, result).err());
         }
         reports.insert(index, report);
         Ok(())
@@ -96,6 +104,7 @@ pub fn run_suite(arguments: &SuiteArguments) -> Result<ExitStatus> {
             &junit::format_junit(&suite_name, &reports, start_time.elapsed(), log)?,
         )?;
     }
+    output_errors.into_iter().next().map_or(Ok(()), Err)?;
     print_summary(&cases, &reports, arguments.json)
 }
 
@@ -154,21 +163,6 @@ fn format_case(report: &CaseReport) -> String {
         "",
         report.message
     )
-}
-
-/// Derives portable file names from the case names. A number keeps similar names distinct.
-fn list_artifact_paths(directory: &Path, cases: &[Case]) -> Vec<[PathBuf; 3]> {
-    let list_paths = |case: &Case| {
-        let number = match case.point.ranks.is_empty() {
-            true => format!("{:02}", case.number),
-            false => format!("{:02}.{}", case.number, case.point_number),
-        };
-        let words = (case.name).split(|character: char| !character.is_ascii_alphanumeric());
-        let stem = words.filter(|word| !word.is_empty()).join("-");
-        ARTIFACT_EXTENSIONS
-            .map(|extension| directory.join(format!("{number}-{stem:.100}.{extension}")))
-    };
-    cases.iter().map(list_paths).collect()
 }
 
 fn write_artifacts([json, schedule, report]: [PathBuf; 3], result: &RunResult) -> Result<()> {

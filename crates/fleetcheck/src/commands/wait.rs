@@ -1,6 +1,6 @@
 //! `fleetcheck wait`.
 
-use std::path::Path;
+use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::Result;
@@ -10,6 +10,7 @@ use fleetcheck_cluster::log::RunHandle;
 
 use crate::arguments::LogArguments;
 use crate::exit::ExitStatus;
+use crate::model_files::list_source_paths;
 use crate::output::OutputArguments;
 use crate::output::text::ScheduleSource;
 use crate::runner::{RunFollower, RunReference, StopCondition, connect_client};
@@ -46,6 +47,7 @@ pub fn run_wait(arguments: &WaitArguments) -> Result<ExitStatus> {
         None => RunReference::Handle(*run).load_result(log)?,
     };
     // Only the result names the model.
-    output.validate_paths(&[Path::new(&result.model_file)])?;
+    let sources = list_source_paths(&result);
+    output.validate_paths(&Vec::from_iter(sources.iter().map(PathBuf::as_path)))?;
     output.emit_result(&result, ScheduleSource::Log(log))
 }

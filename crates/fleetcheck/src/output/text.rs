@@ -74,10 +74,13 @@ pub fn format_headline(result: &RunResult) -> String {
         let is_safe = (result.properties_checked.iter())
             .any(|property| property.kind == PropertyKind::Assertion);
         let mut extent = match (result.states, result.depth) {
-            _ if let Some(simulation) = &result.simulation => format!(
-                "no violation in {} random walks, which proves nothing",
-                HumanCount(simulation.walks)
-            ),
+            _ if let Some(simulation) = &result.simulation => {
+                let walks = format!("{} random walks", HumanCount(simulation.walks));
+                match result.has_unconfirmed_violation {
+                    true => format!("took {walks}"),
+                    false => format!("no violation in {walks}, which proves nothing"),
+                }
+            }
             (0, _) => "no level is finished".to_owned(),
             _ if is_safe => format!("safety holds in all {extent}"),
             (_, Some(depth)) => format!("finished depth {depth} with {extent}"),

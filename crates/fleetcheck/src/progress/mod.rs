@@ -81,9 +81,13 @@ impl ProgressDisplay {
         if let Some(violation) = get_announcement(progress)
             && !std::mem::replace(&mut self.has_announced, true)
         {
+            let continuation = match progress.phase.as_str() {
+                "simulating" => "The run is shrinking its schedule",
+                _ => "The search goes on to a shortest one",
+            };
             let text = format!(
-                "[{} s] A random walk found a violation: {violation}. The search goes on to a \
-                 shortest one; stop it to get this one.",
+                "[{} s] A random walk found a violation: {violation}. {continuation}; stop it to \
+                 get this one.",
                 elapsed.as_secs()
             );
             self.print_line(&text);

@@ -4,11 +4,16 @@ use std::fs::{self, File, TryLockError};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
-use fleetcheck_job::{RunResult, RunSpec};
+use fleetcheck_job::{Adjustments, RunResult, RunSpec};
 use indicatif::HumanBytes;
 
 use crate::console::print_stderr;
 use crate::exit::CommandError;
+use crate::file_replacement::replace_file;
+
+/// The name of a run's directory begins with so many bytes of its identity, in hexadecimal.
+const PREFIX_BYTES: usize = 12;
+const ADJUSTMENTS_FILE_NAME: &str = "adjustments.json";
 
 /// How a search on this machine stopped.
 pub enum Attempt {
@@ -31,7 +36,7 @@ impl From<RunResult> for Attempt {
 /// finds it again. It is locked while the run is alive.
 pub struct RunDirectory {
     pub path: PathBuf,
-    pub identity: [u8; 32],
+    identity: [u8; 32],
     _lock: File,
 }
 
@@ -41,8 +46,8 @@ impl RunDirectory {
     pub fn acquire(data_directory: &Path, spec: &RunSpec, target: &str) -> Result<Self> {
         let identity = spec.compute_identity(&format!("{target} {}", crate::build_id::BUILD_ID));
         let parent = data_directory.join("segments");
-        let prefix = hex::encode(&identity[..12]);
-        let existing = (parent.read_dir().into_iter().flatten().flatten())
+        let prefix = hex::encode(&identity[..PREFIX_BYTES]);
+        let existing = list_run_directories(&parent)
             .filter(|entry| entry.file_name().to_string_lossy().starts_with(&prefix))
             .map(|entry| entry.path());
         let numbered = (0..).map(|index: u64| parent.join(format!("{prefix}-{index}")));
@@ -60,6 +65,33 @@ impl RunDirectory {
             }
         }
         unreachable!("the sequence of paths is infinite")
+    }
+
+    pub fn get_engine_directory(&self) -> PathBuf {
+        self.path.join("engine")
+    }
+
+    /// Returns the identity of the checkpoints of the search with the adjustments of `spec`.
+    pub fn compute_search_identity(&self, spec: &RunSpec) -> [u8; 32] {
+        spec.compute_identity(&hex::encode(self.identity))
+    }
+
+    /// Returns the adjustments of the search that an earlier command stopped in, if it had any.
+    pub fn load_adjustments(&self) -> Option<Adjustments> {
+        serde_json::from_slice(&fs::read(self.path.join(ADJUSTMENTS_FILE_NAME)).ok()?).ok()
+    }
+
+    /// Removes the segments of a search that asked for a restart with `adjustments`, and stores
+    /// those. After a failure, a resumed run only repeats that search, so it is a warning.
+    pub fn record_restart(&self, adjustments: &Adjustments) {
+        _ = fs::remove_dir_all(self.get_engine_directory());
+        let path = self.path.join(ADJUSTMENTS_FILE_NAME);
+        if let Err(error) = replace_file(&path, |it| Ok(serde_json::to_writer(it, adjustments)?)) {
+            print_stderr(&format!(
+                "warning: cannot write {}: {error}",
+                path.display()
+            ));
+        }
     }
 
     /// Removes the directory. A failure only wastes disk space, so it is a warning.
@@ -83,11 +115,24 @@ pub fn measure_directory(path: &Path) -> u64 {
     sizes.sum()
 }
 
-/// Removes the oldest directories under `parent` that no process holds, until the others take at
+/// Lists the directories in `parent` that [`RunDirectory::acquire`] has named. All other entries
+/// belong to the user or to a node.
+fn list_run_directories(parent: &Path) -> impl Iterator<Item = fs::DirEntry> {
+    let entries = parent.read_dir().into_iter().flatten().flatten();
+    entries.filter(|entry| {
+        let name = entry.file_name();
+        let parts = name.to_str().and_then(|name| name.split_once('-'));
+        parts.is_some_and(|(prefix, index)| {
+            hex::decode_to_slice(prefix, &mut [0; PREFIX_BYTES]).is_ok()
+                && index.parse::<u64>().is_ok()
+        }) && entry.file_type().is_ok_and(|it| it.is_dir())
+    })
+}
+
+/// Removes the oldest directories of runs under `parent` that no process holds, until the others take at
 /// most a quarter of the space that would be free without them.
 fn remove_abandoned_runs(parent: &Path, free_bytes: u64) {
-    let entries = parent.read_dir().into_iter().flatten().flatten();
-    let mut abandoned = Vec::from_iter(entries.filter_map(|entry| {
+    let mut abandoned = Vec::from_iter(list_run_directories(parent).filter_map(|entry| {
         let (path, modified_at) = (entry.path(), entry.metadata().ok()?.modified().ok()?);
         Some((modified_at, measure_directory(&path), path))
     }));
@@ -136,7 +181,7 @@ mod tests {
     fn the_oldest_abandoned_runs_are_removed_and_live_ones_stay() {
         let parent = tempfile::tempdir().unwrap();
         let paths = [0, 1, 2, 3].map(|index| {
-            let path = parent.path().join(index.to_string());
+            let path = parent.path().join(format!("{index:024x}-0"));
             fs::create_dir_all(path.join("engine")).unwrap();
             fs::write(path.join("engine/segment"), [0; 100]).unwrap();
             let time = std::time::UNIX_EPOCH + std::time::Duration::from_secs(index);

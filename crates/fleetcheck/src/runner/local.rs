@@ -5,9 +5,7 @@ use std::sync::mpsc::{self, RecvTimeoutError};
 use std::time::Duration;
 
 use anyhow::Result;
-use fleetcheck_engine::{
-    EngineError, LedgerEntry, MemoryPool, Participant, Resources, Summary, run_alone,
-};
+use fleetcheck_engine::{EngineError, LedgerEntry, MemoryPool, Participant, Resources, run_alone};
 use fleetcheck_job::{
     Execution, JobError, MODEL_STACK_BYTES, RunResult, RunSpec, get_default_memory_limit,
     get_default_thread_count,
@@ -38,7 +36,7 @@ pub fn search_locally(
         Err(JobError::Stopped) => {
             let result = RunResult::create_incomplete(spec, &[], describe_stop());
             let announcement = spec.adjustments.announcement.as_ref();
-            let mut result = result.adopt_walks(announcement.filter(|_| !stop.will_resume()));
+            let mut result = result.adopt_walks(announcement);
             result.restore_trace(spec)?;
             return Ok(Attempt::from(result));
         }
@@ -48,8 +46,8 @@ pub fn search_locally(
         thread_count: (options.thread_count).unwrap_or_else(get_default_thread_count),
         memory_limit,
         memory_lease: Some(memory_lease.clone()),
-        directory: Some(directory.path.join("engine")),
-        identity: directory.identity,
+        directory: Some(directory.get_engine_directory()),
+        identity: directory.compute_search_identity(spec),
         disk_limit: options.disk_limit,
         plan_directory: Some(data_directory.join("plans")),
     };
@@ -63,29 +61,30 @@ pub fn search_locally(
     let mut ledger = Vec::new();
     let outcome = supervise_search(&execution, &mut ledger, stop);
     let reason = match (outcome, stop.get_reason()) {
-        (Ok(summary), _) => match execution.finish(summary) {
-            Err(JobError::Stopped) => describe_stop(),
-            result => return Ok(Attempt::Ended(result?)),
-        },
+        (Ok(Err(JobError::Stopped)), _) => describe_stop(),
+        (Ok(result), _) => return Ok(Attempt::Ended(result?)),
         (Err(EngineError::Aborted), Some(reason)) => reason.to_string(),
         (Err(EngineError::Exhausted(message)), _) => message,
         (Err(error), _) => return Err(error.into()),
     };
     let result = execution.describe_stop(&ledger, reason);
-    let Some(walks) = (execution.get_progress().walks).filter(|_| !stop.will_resume()) else {
+    let Some(walks) = execution.get_progress().walks else {
         return Ok(Attempt::Resumable(result));
     };
     let mut result = result.adopt_walks(Some(&walks.result));
     result.restore_trace(spec)?;
-    Ok(Attempt::from(result))
+    Ok(match stop.will_resume() {
+        true => Attempt::Resumable(result),
+        false => Attempt::from(result),
+    })
 }
 
-/// Runs the search on another thread. This one shows progress and watches `stop`.
+/// Runs the search and creates its result on another thread. This one shows progress and watches `stop`.
 fn supervise_search(
     node: &Execution,
     ledger: &mut Vec<LedgerEntry>,
     stop: &StopCondition,
-) -> Result<Summary, EngineError> {
+) -> Result<Result<RunResult, JobError>, EngineError> {
     std::thread::scope(|scope| {
         let (sender, receiver) = mpsc::channel();
         let run_search = move || {
@@ -97,7 +96,7 @@ fn supervise_search(
                 node.save_checkpoint();
             }
             sender
-                .send(outcome)
+                .send(outcome.map(|summary| node.finish(summary)))
                 .expect("the receiver outlives the search");
         };
         (std::thread::Builder::new().stack_size(MODEL_STACK_BYTES))

@@ -1,7 +1,6 @@
 //! A search on node processes that this command starts and ends.
 
 use std::fs;
-use std::path::Path;
 
 use anyhow::{Context, Result};
 use fleetcheck_cluster::config::ClusterConfig;
@@ -22,12 +21,11 @@ const FORMED_MARKER: &str = "formed";
 pub fn search_on_local_cluster(
     submission: &Submission,
     worker_count: usize,
-    data_directory: &Path,
     directory: &RunDirectory,
     stop: &StopCondition,
 ) -> Result<Attempt> {
     let options = LaunchOptions {
-        data_directory: data_directory.to_owned(),
+        data_directory: directory.path.clone(),
         nodes_directory: directory.path.join("cluster"),
         thread_count: submission.spec.options.thread_count,
         memory_limit: submission.spec.options.memory_limit,

@@ -7,7 +7,7 @@ use std::time::Instant;
 use anyhow::{Context, Result};
 use fleetcheck_cluster::local::LocalLog;
 use fleetcheck_cluster::log::{Outcome, Submission, remove_long_trace};
-use fleetcheck_job::RunResult;
+use fleetcheck_job::{RunResult, RunSpec};
 use indicatif::HumanBytes;
 
 use super::directory::{Attempt, RunDirectory, measure_directory};
@@ -20,7 +20,7 @@ use crate::exit::CommandError;
 /// Searches in this process, or on `worker_count` local workers. The run's directory remains only
 /// if the run can resume or cannot be saved.
 pub fn execute_on_machine(
-    submission: Submission,
+    mut submission: Submission,
     data_directory: &Path,
     worker_count: Option<usize>,
     stop: &StopCondition,
@@ -29,10 +29,8 @@ pub fn execute_on_machine(
     let target = describe_target(&submission, worker_count);
     let directory = RunDirectory::acquire(data_directory, &submission.spec, &target)?;
     let attempt = match worker_count {
-        None => search_locally(&submission.spec, data_directory, &directory, stop),
-        Some(count) => {
-            search_on_local_cluster(&submission, count, data_directory, &directory, stop)
-        }
+        None => search_with_restarts(&mut submission.spec, data_directory, &directory, stop),
+        Some(count) => search_on_local_cluster(&submission, count, &directory, stop),
     };
     let add_elapsed_time = |result| RunResult {
         elapsed_seconds: start_time.elapsed().as_secs_f64(),
@@ -62,17 +60,38 @@ pub fn execute_on_machine(
     outcome
 }
 
+/// Searches in this process, and restarts as long as the search asks for that. `spec` receives the
+/// last adjustments. The log of a cluster restarts a run itself.
+fn search_with_restarts(
+    spec: &mut RunSpec,
+    data_directory: &Path,
+    directory: &RunDirectory,
+    stop: &StopCondition,
+) -> Result<Attempt> {
+    if let Some(mut stored) = directory.load_adjustments() {
+        stored.announcement = stored.announcement.or(spec.adjustments.announcement.take());
+        spec.adjustments = stored;
+    }
+    loop {
+        match search_locally(spec, data_directory, directory, stop)? {
+            Attempt::Ended(RunResult {
+                restart: Some(adjustments),
+                ..
+            }) => {
+                directory.record_restart(&adjustments);
+                spec.adjustments = adjustments;
+            }
+            attempt => return Ok(attempt),
+        }
+    }
+}
+
 /// Returns what, besides the identity of the specification, must be equal for a run to resume.
 /// The log of a local cluster holds the whole submission, so all of it must match.
 fn describe_target(submission: &Submission, worker_count: Option<usize>) -> String {
     let Submission { spec, options, .. } = submission;
-    let resources = (
-        spec.options.thread_count,
-        spec.options.memory_limit,
-        spec.options.disk_limit,
-    );
     worker_count.map_or("process".to_owned(), |count| {
-        format!("{:?}", (count, &spec.file_name, resources, options))
+        format!("{:?}", (count, spec, options))
     })
 }
 
@@ -107,15 +126,12 @@ fn record_incomplete(
     }
 }
 
-/// Saves `result` in the log of this machine, unless it asks for a restart.
+/// Saves `result` in the log of this machine.
 fn save_result(
     data_directory: &Path,
     submission: Submission,
     result: RunResult,
 ) -> Result<RunResult> {
-    if result.restart.is_some() {
-        return Ok(result);
-    }
     if !result.is_conclusive() {
         return Ok(record_incomplete(data_directory, submission, result));
     }

@@ -9,12 +9,14 @@ mod saved;
 mod stop;
 
 use std::path::PathBuf;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Instant;
 
 use anyhow::{Context, Result};
 use fleetcheck_cluster::client::{Client, DEFAULT_TIMEOUT};
 use fleetcheck_cluster::local::LocalLog;
-use fleetcheck_job::{RunResult, RunSpec};
+use fleetcheck_engine::MemoryPool;
+use fleetcheck_job::{JobError, RunResult, RunSpec, get_default_memory_limit};
 
 use self::machine::execute_on_machine;
 pub use self::remote::{RunFollower, connect_client};
@@ -58,18 +60,8 @@ impl Runner {
         })
     }
 
-    /// Executes a run, and restarts it as long as its search asks for that. The result is saved
-    /// unless it is incomplete.
+    /// Executes a run. The result is saved unless it is incomplete, or a time slice ended the run.
     pub fn execute_run(&mut self, spec: &RunSpec, stop: &StopCondition) -> Result<RunResult> {
-        let mut result = self.execute_attempt(spec, stop)?;
-        // Only a search in this process gets here. The log of a cluster restarts the run itself.
-        while let Some(adjustments) = result.restart {
-            result = self.execute_attempt(&spec.replace_adjustments(adjustments), stop)?;
-        }
-        Ok(result)
-    }
-
-    fn execute_attempt(&mut self, spec: &RunSpec, stop: &StopCondition) -> Result<RunResult> {
         if let Some(reason) = stop.get_reason()
             && spec.adjustments.announcement.is_none()
         {
@@ -91,6 +83,22 @@ impl Runner {
                 Ok(result)
             }
         }
+    }
+}
+
+/// Reports invalid input before any node starts, and returns the number of fields of a state. If
+/// `stop` or the memory limit ends the check, it returns `None`: the run meets the same cause and
+/// reports it.
+pub fn validate_input(spec: &RunSpec, stop: &StopCondition) -> Result<Option<usize>> {
+    if stop.get_flag().load(Relaxed) {
+        return Ok(None);
+    }
+    let stop_flag = stop.create_run_flag();
+    let memory_limit = (spec.options.memory_limit).unwrap_or_else(get_default_memory_limit);
+    let _lease = MemoryPool::new(memory_limit).create_lease(memory_limit, &stop_flag);
+    match fleetcheck_job::validate_until(spec, &stop_flag) {
+        Err(JobError::Stopped) => Ok(None),
+        result => Ok(Some(result?)),
     }
 }
 

@@ -1,11 +1,12 @@
 //! Executes the cases of a suite concurrently.
 
+use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::mpsc;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
-use fleetcheck_job::{MODEL_STACK_BYTES, RunSpec, get_default_thread_count};
+use fleetcheck_job::{MODEL_STACK_BYTES, RunResult, RunSpec, get_default_thread_count};
 
 use super::{Case, CaseReport, CaseStatus};
 use crate::arguments::{ResourceArguments, TargetArguments};
@@ -33,7 +34,8 @@ impl Execution<'_> {
         runner: &mut Runner,
         mut handle_report: impl FnMut(usize, CaseReport) -> Result<()>,
     ) -> Result<()> {
-        let mut remaining = Vec::from_iter(0..self.cases.len());
+        // Each case has the report of its time slice, if it had one.
+        let mut remaining = BTreeMap::from_iter((0..self.cases.len()).map(|index| (index, None)));
         let core_count =
             (self.resources.node.thread_count).unwrap_or_else(get_default_thread_count);
         let is_remote = self.target.log.cluster.is_some();
@@ -47,20 +49,24 @@ impl Execution<'_> {
             remaining.clear();
             let thread_count = (!is_remote).then_some(core_count / concurrent_count);
             self.execute_together(concurrent_count, thread_count, |index, report| {
-                if report.status == CaseStatus::Incomplete
-                    && !is_remote
-                    && self.stop.get_reason().is_none()
-                {
-                    remaining.push(index);
+                let must_continue = match (report.status, &report.result) {
+                    (CaseStatus::Incomplete, _) => self.stop.get_reason().is_none(),
+                    (_, result) => result.as_ref().is_some_and(|result| !result.saved),
+                };
+                if must_continue && !is_remote {
+                    remaining.insert(index, Some(report));
                     return Ok(());
                 }
                 handle_report(index, report)
             })?;
-            remaining.sort_unstable();
         }
-        for index in remaining {
+        for (index, slice_report) in remaining {
             let case = &self.cases[index];
-            handle_report(index, execute_case(runner, case, &case.spec, self.stop))?;
+            let report = match slice_report {
+                Some(slice_report) => continue_case(runner, case, slice_report, self.stop),
+                None => execute_case(runner, case, &case.spec, self.stop),
+            };
+            handle_report(index, report)?;
         }
         Ok(())
     }
@@ -116,6 +122,37 @@ impl Execution<'_> {
             }
         })
     }
+}
+
+/// Executes `case` after its time slice. If `stop` ends it, the report keeps what the slice found.
+fn continue_case(
+    runner: &mut Runner,
+    case: &Case,
+    slice_report: CaseReport,
+    stop: &StopCondition,
+) -> CaseReport {
+    let mut spec = case.spec.clone();
+    let walks = (slice_report.result.clone()).filter(|result| result.violation.is_some());
+    spec.adjustments.announcement = walks.map(|result| result.into_walk_progress().result);
+    let mut report = execute_case(runner, case, &spec, stop);
+    report.duration += slice_report.duration;
+    let measure_progress = |result: &RunResult| {
+        let walk_count = result.simulation.as_ref().map(|it| it.walks);
+        let has_violation = (result.violation.is_some(), result.has_unconfirmed_violation);
+        (has_violation, result.states, walk_count)
+    };
+    if let Some((result, mut earlier)) = report.result.as_mut().zip(slice_report.result)
+        && report.status == CaseStatus::Incomplete
+        && measure_progress(&earlier) > measure_progress(result)
+    {
+        earlier.incomplete_reason = earlier
+            .incomplete_reason
+            .and(result.incomplete_reason.take());
+        earlier.elapsed_seconds = report.duration.as_secs_f64();
+        *result = earlier;
+        (report.status, report.message) = case.expectation.judge_result(result);
+    }
+    report
 }
 
 fn execute_case(

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::num::NonZeroU64;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
 use fleetcheck_engine::{DeadlockMode, SearchOrder};
@@ -15,7 +15,8 @@ use super::{Case, Expectation};
 use crate::arguments::{ResourceArguments, RunArguments, Switch};
 use crate::exit::CommandError;
 use crate::files::read_text_file;
-use crate::model_files::ModelArguments;
+use crate::model_files::{ModelArguments, list_model_paths};
+use crate::runner::{StopCondition, validate_input};
 
 const SUITE_VERSION: u32 = 1;
 
@@ -60,22 +61,78 @@ struct Entry {
     estimated_states: Option<u64>,
 }
 
-/// Reads the suite at `path` and validates every model, so that no run starts before a typing
-/// error is reported. Returns the cases whose name contains `filter`, smallest first: by expected
-/// or estimated states (0 if the entry has neither), then by the number of state fields.
-pub fn load_cases(path: &Path, filter: &str, resources: &ResourceArguments) -> Result<Vec<Case>> {
-    let text = read_text_file(path)?;
-    let directory = path.parent().unwrap_or(Path::new(""));
-    parse_cases(&text, directory, filter, resources)
-        .with_context(|| CommandError::Invalid(format!("invalid suite {}", path.display())))
+/// The runs of a suite that a filter selects.
+pub struct Selection {
+    /// [`Case::artifact_stem`] of each selected run, even if `cases` is an error.
+    pub artifact_stems: Vec<String>,
+    /// The files of all entries, selected or not.
+    pub input_paths: Vec<PathBuf>,
+    /// The error is that of the first invalid entry.
+    pub cases: Result<Vec<Case>>,
 }
 
-fn parse_cases(
-    text: &str,
-    directory: &Path,
-    filter: &str,
-    resources: &ResourceArguments,
-) -> Result<Vec<Case>> {
+/// Reads the suite at `path` and the files that it names, and selects the runs whose name contains
+/// `filter`.
+pub fn select_runs(path: &Path, filter: &str, resources: &ResourceArguments) -> Result<Selection> {
+    let entries =
+        parse_entries(&read_text_file(path)?).with_context(|| create_suite_error(path))?;
+    let directory = path.parent().unwrap_or(Path::new(""));
+    let (mut artifact_stems, mut input_paths) = (Vec::new(), vec![path.to_owned()]);
+    let mut load_entry = |(entry, number): (&Entry, usize)| {
+        let arguments = entry.create_arguments(directory, resources);
+        let spec = arguments.create_spec();
+        let ModelArguments { path, config, .. } = arguments.model;
+        input_paths.extend([config.unwrap_or(path.with_extension("cfg")), path]);
+        input_paths.extend(spec.iter().flat_map(list_model_paths).map(Path::to_owned));
+        let points = match list_points(&entry.sweep) {
+            Err(_) if !entry.name.contains(filter) => Vec::new(),
+            points => points?,
+        };
+        let selected = (points.into_iter().zip(1..))
+            .filter(|(point, _)| entry.format_case_name(point).contains(filter))
+            .map(|(point, index)| (entry.format_artifact_stem((number, index), &point), point))
+            .collect_vec();
+        if selected.is_empty() {
+            return Ok(Vec::new());
+        }
+        artifact_stems.extend(selected.iter().map(|(stem, _)| stem.clone()));
+        entry.check_keys()?;
+        let spec = entry.select_method(spec?);
+        let create_case = |(stem, point)| entry.create_case(stem, point, spec.clone());
+        anyhow::Ok(selected.into_iter().map(create_case).collect())
+    };
+    let outcomes = (entries.iter().zip(1..))
+        .map(|it| load_entry(it).with_context(|| format!("run {:?}", it.0.name)))
+        .collect_vec();
+    let cases = (outcomes.into_iter().flatten_ok().try_collect()).and_then(|cases: Vec<_>| {
+        ensure!(!cases.is_empty(), "no run name contains {filter:?}");
+        Ok(cases)
+    });
+    Ok(Selection {
+        artifact_stems,
+        input_paths,
+        cases,
+    })
+}
+
+/// Validates every model, so that no run starts before a typing error is reported. Returns the cases
+/// smallest first: by [`Case::estimated_states`], then by the number of state fields.
+pub fn validate_cases(cases: Vec<Case>, stop: &StopCondition) -> Result<Vec<Case>> {
+    let mut sized_cases = Vec::new();
+    for case in cases {
+        let field_count =
+            validate_input(&case.spec, stop).with_context(|| format!("run {:?}", case.name))?;
+        sized_cases.push(((case.estimated_states, field_count), case));
+    }
+    sized_cases.sort_by_key(|(size, _)| *size);
+    Ok(sized_cases.into_iter().map(|(_, case)| case).collect())
+}
+
+pub fn create_suite_error(path: &Path) -> CommandError {
+    CommandError::Invalid(format!("invalid suite {}", path.display()))
+}
+
+fn parse_entries(text: &str) -> Result<Vec<Entry>> {
     let suite: SuiteFile = toml::from_str(text)?;
     ensure!(
         suite.version == SUITE_VERSION,
@@ -87,24 +144,7 @@ fn parse_cases(
     if let Some(name) = names.duplicates().next() {
         bail!("two runs have the name {name:?}");
     }
-    let mut sized_cases = Vec::new();
-    let entries = suite.run.iter().zip(1..);
-    for (entry, number) in entries.filter(|(entry, _)| entry.name.contains(filter)) {
-        let create_context = || format!("run {:?}", entry.name);
-        let points = list_points(&entry.sweep).with_context(create_context)?;
-        for (point, point_number) in points.into_iter().zip(1..) {
-            let case = entry
-                .create_case((number, point_number), point, directory, resources)
-                .with_context(create_context)?;
-            let field_count = fleetcheck_job::validate_spec(&case.spec)
-                .with_context(|| format!("run {:?}", case.name))?;
-            let state_count = entry.states.or(entry.estimated_states).unwrap_or(0);
-            sized_cases.push(((state_count, field_count), case));
-        }
-    }
-    ensure!(!sized_cases.is_empty(), "no run name contains {filter:?}");
-    sized_cases.sort_by_key(|(size, _)| *size);
-    Ok(sized_cases.into_iter().map(|(_, case)| case).collect())
+    Ok(suite.run)
 }
 
 impl Entry {
@@ -140,13 +180,8 @@ impl Entry {
         })
     }
 
-    fn create_case(
-        &self,
-        (number, point_number): (usize, usize),
-        point: Point,
-        directory: &Path,
-        resources: &ResourceArguments,
-    ) -> Result<Case> {
+    /// Refuses keys that contradict each other.
+    fn check_keys(&self) -> Result<()> {
         self.check_method()?;
         ensure!(
             self.depth.is_none() || self.search != Some(SearchOrder::Closure),
@@ -159,17 +194,22 @@ impl Entry {
         {
             bail!("{name} is in both constants and sweep");
         }
+        Ok(())
+    }
+
+    /// Returns the arguments that all combinations of the sweep share.
+    fn create_arguments(&self, directory: &Path, resources: &ResourceArguments) -> RunArguments {
         let constants =
             (self.constants.iter()).map(|(name, value)| (name.clone(), format_value(value)));
         // A suite that was written on Windows may separate directories with backslashes.
         let resolve_path = |path: &String| directory.join(path.replace('\\', "/"));
-        let arguments = RunArguments {
+        RunArguments {
             model: ModelArguments {
                 path: resolve_path(&self.model),
                 config: self.config.as_ref().map(resolve_path),
                 libraries: self.libraries.iter().map(resolve_path).collect(),
             },
-            constants: constants.chain(point.constants.clone()).collect(),
+            constants: constants.collect(),
             por: self.por,
             search: self.search.or(self.depth.map(|_| SearchOrder::Levels)),
             symmetry: self.symmetry,
@@ -178,16 +218,41 @@ impl Entry {
             max_depth: self.max_depth.filter(|_| self.walks.is_none()),
             witness: self.witness.clone(),
             resources: resources.clone(),
+        }
+    }
+
+    fn format_case_name(&self, point: &Point) -> String {
+        match self.sweep.is_empty() {
+            true => self.name.clone(),
+            false => format!("{} [{}]", self.name, point.format_constants()),
+        }
+    }
+
+    /// Derives a portable file name from the case name. The positions of the entry in the file and of
+    /// `point` in the sweep, from 1, keep similar names distinct.
+    fn format_artifact_stem(
+        &self,
+        (number, point_number): (usize, usize),
+        point: &Point,
+    ) -> String {
+        let number = match self.sweep.is_empty() {
+            true => format!("{number:02}"),
+            false => format!("{number:02}.{point_number}"),
         };
-        Ok(Case {
-            number,
-            name: match self.sweep.is_empty() {
-                true => self.name.clone(),
-                false => format!("{} [{}]", self.name, point.format_constants()),
-            },
+        let name = self.format_case_name(point);
+        let words = name.split(|character: char| !character.is_ascii_alphanumeric());
+        let stem = words.filter(|word| !word.is_empty()).join("-");
+        format!("{number}-{stem:.100}")
+    }
+
+    fn create_case(&self, artifact_stem: String, point: Point, mut spec: RunSpec) -> Case {
+        spec.constants.extend(point.constants.clone());
+        Case {
+            artifact_stem,
+            name: self.format_case_name(&point),
             entry_name: self.name.clone(),
-            point_number,
-            spec: self.select_method(arguments.create_spec()?),
+            estimated_states: self.states.or(self.estimated_states).unwrap_or(0),
+            spec,
             expectation: Expectation {
                 verdict: self.verdict,
                 may_miss_covers: self.small_bounds_may_miss_covers && !point.is_largest,
@@ -198,6 +263,6 @@ impl Entry {
                 walks: self.walks.map(NonZeroU64::get),
             },
             point,
-        })
+        }
     }
 }

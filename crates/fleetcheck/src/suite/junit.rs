@@ -1,12 +1,35 @@
 //! Suite results as JUnit XML.
 
-use anyhow::Result;
+use std::fs::File;
+use std::io::Read;
+use std::path::Path;
+
+use anyhow::{Context, Result};
 use fleetcheck_job::escape_controls;
 use quick_junit::{NonSuccessKind, Report, TestCase, TestCaseStatus, TestSuite};
 
 use super::{CaseReport, CaseStatus};
 use crate::arguments::LogArguments;
+use crate::file_replacement::discard_file;
+use crate::files::create_write_error;
 use crate::output::text::{ScheduleSource, format_result};
+
+/// The root element begins within so many bytes of a file.
+const HEADER_BYTES: u64 = 100;
+
+/// Removes the JUnit file of an earlier suite run at `path`. Any other file may be an input, and stays.
+pub fn remove_stale_junit(path: &Path) -> Result<()> {
+    let mut header = Vec::new();
+    // Reading a pipe would block.
+    if path.is_file() {
+        _ = File::open(path).and_then(|file| file.take(HEADER_BYTES).read_to_end(&mut header));
+    }
+    let header = String::from_utf8_lossy(&header);
+    if header.starts_with("<?xml") && header.contains("<testsuites name=\"fleetcheck\"") {
+        discard_file(path).with_context(|| create_write_error(path))?;
+    }
+    Ok(())
+}
 
 /// Formats one test case per report. An incomplete run is an error, so that it fails the gate.
 /// `log` holds the runs.

@@ -16,14 +16,14 @@ use crate::output::text::format_headline;
 /// One run of a suite.
 #[derive(Debug)]
 pub struct Case {
-    /// The position in the suite file, from 1.
-    pub number: usize,
+    /// The name of its artifacts, without an extension.
+    pub artifact_stem: String,
     /// The name of the entry, followed by the constants of `point`.
     pub name: String,
     pub entry_name: String,
     pub point: sweep::Point,
-    /// The position of `point` in its sweep, from 1.
-    pub point_number: usize,
+    /// The expected or estimated number of states, or 0.
+    pub estimated_states: u64,
     pub spec: RunSpec,
     pub expectation: Expectation,
 }
@@ -32,7 +32,8 @@ pub struct Case {
 #[derive(Debug)]
 pub struct Expectation {
     pub verdict: Verdict,
-    /// A result whose only violation is a cover that was never hit counts as verified.
+    /// A result whose only violation is a cover that was never hit counts as verified, or as
+    /// the expected witness.
     pub may_miss_covers: bool,
     pub property: Option<String>,
     pub length: Option<usize>,
@@ -100,11 +101,16 @@ impl Expectation {
     pub fn judge_result(&self, result: &RunResult) -> (CaseStatus, String) {
         let headline = format_headline(result);
         let walk_count = result.simulation.as_ref().map(|it| it.walks);
-        let has_all_walks = self.walks.is_some() && walk_count == self.walks;
+        let has_all_walks =
+            self.walks.is_some() && walk_count == self.walks && !result.has_unconfirmed_violation;
         if result.verdict == Verdict::Incomplete && !has_all_walks {
             return (CaseStatus::Incomplete, headline);
         }
         let violation = self.find_violation(result);
+        let is_tolerated_miss = violation.is_none() && result.violation.is_some();
+        if is_tolerated_miss && self.verdict == Verdict::Witness {
+            return (CaseStatus::Passed, headline);
+        }
         let verdict = match violation {
             None if !has_all_walks => Verdict::Verified,
             _ => result.verdict,

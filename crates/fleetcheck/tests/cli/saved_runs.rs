@@ -121,7 +121,7 @@ fn interrupted_local_cluster_resumes_on_the_same_nodes() {
 }
 
 /// Interrupts a check from `level` of `space` on, and requires that the next one begins near that level.
-/// Returns the content of `nodes.json`, if any, after each of the two commands.
+/// Returns the content of `nodes.json`, if any, during each of the two commands.
 fn interrupt_and_resume(
     arguments: &str,
     (space, level): (&str, u32),
@@ -130,10 +130,14 @@ fn interrupt_and_resume(
     let command = format!("check {arguments} --json --skip-liveness");
     let expected = Sandbox::new(OUTBOX).run_command(&command, 0).parse_json();
     let sandbox = Sandbox::new(OUTBOX);
-    let read_nodes = || std::fs::read_to_string(sandbox.get_path("data/nodes.json")).ok();
+    let segments = sandbox.get_path("data/segments");
+    let read_nodes = || {
+        let run_directory = segments.read_dir().unwrap().next().unwrap().unwrap().path();
+        std::fs::read_to_string(run_directory.join("nodes.json")).ok()
+    };
     // Returns the process, and the level at which its members wait.
     let start_check = |step: &str, min_level: u32| {
-        sandbox.set_breakpoint(&format!("{space}/{step}"), min_level);
+        sandbox.set_breakpoint(step, min_level);
         let mut command = sandbox.create_command(&command);
         let mut child = (command
             .stdout(Stdio::piped())
@@ -144,33 +148,33 @@ fn interrupt_and_resume(
         (child, hits.into_values().min().unwrap())
     };
 
-    let (child, interrupted_level) = start_check("exploring", level);
+    let (child, interrupted_level) = start_check(&format!("{space}/exploring"), level);
     let process_id = rustix::process::Pid::from_child(&child);
     rustix::process::kill_process(process_id, rustix::process::Signal::INT).unwrap();
     let output = Output::from(child.wait_with_output().unwrap());
     assert_eq!(output.exit_code, 3, "{output:?}");
     assert_eq!(output.parse_json()["verdict"], "incomplete");
     assert_contains(&output.stderr, "resume");
-    let segments = sandbox.get_path("data/segments");
     assert_eq!(count_entries(&segments), 1);
     let interrupted_nodes = read_nodes();
 
-    let output = if arguments.contains("--local-cluster") && !arguments.contains(EVERY_LEVEL) {
-        sandbox.remove_breakpoint();
-        sandbox.run_command(&command, 0)
+    let child = if arguments.contains("--local-cluster") && !arguments.contains(EVERY_LEVEL) {
+        start_check("inventory", 0).0
     } else {
-        let (child, resumed_level) = start_check("rebuilding", 0);
+        let (child, resumed_level) = start_check(&format!("{space}/rebuilding"), 0);
         assert!(
             resumed_level + 2 >= interrupted_level,
             "{command}: resumed at {resumed_level}"
         );
-        sandbox.remove_breakpoint();
-        Output::from(child.wait_with_output().unwrap())
+        child
     };
+    let resumed_nodes = read_nodes();
+    sandbox.remove_breakpoint();
+    let output = Output::from(child.wait_with_output().unwrap());
     assert_eq!(output.exit_code, 0, "{output:?}");
     for field in ["states", "level_counts", "state_digest"] {
         assert_eq!(output.parse_json()[field], expected[field], "{field}");
     }
     assert_eq!(count_entries(&segments), 0);
-    [interrupted_nodes, read_nodes()]
+    [interrupted_nodes, resumed_nodes]
 }

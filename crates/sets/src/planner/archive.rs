@@ -63,10 +63,13 @@ fn list_files(directory: &Path) -> Vec<PathBuf> {
     let files =
         entries.filter_map(|entry| Some((entry.metadata().ok()?.modified().ok()?, entry.path())));
     let paths = files.sorted().map(|file| file.1);
-    paths
-        .filter(|path| {
-            path.extension()
-                .is_some_and(|extension| extension == EXTENSION)
-        })
-        .collect()
+    paths.filter(|path| is_plan_path(path)).collect()
+}
+
+/// Whether [`store_plan`] may have written `path`. Other files belong to the user.
+fn is_plan_path(path: &Path) -> bool {
+    let stem = path.file_stem().unwrap_or_default().as_encoded_bytes();
+    path.extension().is_some_and(|it| it == EXTENSION)
+        && stem.len() == 16
+        && stem.iter().all(u8::is_ascii_hexdigit)
 }

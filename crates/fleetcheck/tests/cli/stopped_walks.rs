@@ -1,0 +1,125 @@
+//! What random walks have found when a run stops.
+
+use std::process::{Child, Stdio};
+
+use rustix::process::{Pid, Signal, kill_process};
+
+use crate::support::{Output, Sandbox, read_after_marker, wait_until};
+
+/// Its only schedule has 2,000 slow steps, so shrinking takes a thousand times as long as a walk.
+const UNSHRINKABLE: &str = r#"
+var epoch: 0 .. 10000; checksum: 0 .. 1000;
+function sum_rows(): 0 .. 1000;
+var total: 0 .. 1000;
+begin
+  total := 0;
+  for row: 1 .. 2000 do total := (total * 31 + row + epoch) % 997; end;
+  return total;
+end;
+startstate begin epoch := 0; checksum := 0; end;
+rule "renew" sum_rows() < 997 ==> begin
+  epoch := epoch + 1;
+  checksum := (checksum * 31 + epoch * epoch) % 997;
+end;
+invariant "epoch does not wrap" epoch < 2000;
+"#;
+
+impl Sandbox {
+    /// Starts the binary with pipes for stdout and stderr.
+    pub fn spawn_piped(&self, arguments: &str) -> Child {
+        let mut command = self.create_command(arguments);
+        command.stdout(Stdio::piped()).stderr(Stdio::piped());
+        command.spawn().unwrap()
+    }
+}
+
+/// Sends SIGTERM to `child`, and waits for it.
+pub fn terminate_child(child: Child) -> Output {
+    kill_process(Pid::from_child(&child), Signal::TERM).unwrap();
+    Output::from(child.wait_with_output().unwrap())
+}
+
+#[test]
+fn stop_during_shrinking_keeps_the_violation() {
+    for target in ["", "--local-cluster 1"] {
+        let sandbox = Sandbox::new(UNSHRINKABLE);
+        let mut child = sandbox.spawn_piped(&format!("simulate model.m --walks 1 --json {target}"));
+        read_after_marker(child.stderr.take().unwrap(), "found a violation");
+        let output = terminate_child(child);
+        assert_eq!(output.exit_code, 1, "{output:?}");
+        let result = output.parse_json();
+        assert_eq!(result["violation"]["length"], 2000);
+        assert_eq!(result["saved"], true);
+    }
+}
+
+#[test]
+fn violation_in_the_start_state_is_not_shrunk_further() {
+    let sandbox = Sandbox::new(
+        r#"var versions: array [0 .. 3] of 0 .. 3; is_delivered: boolean;
+        startstate begin clear versions; is_delivered := false; end;
+        ruleset p: 0 .. 3; d: 0 .. 3; v: 0 .. 3 do rule begin versions[d] := v; end; end;
+        liveness is_delivered;"#,
+    );
+    let output = sandbox.run_command("simulate model.m --walks 1 --deadline 60s --json", 1);
+    let result = output.parse_json();
+    assert_eq!(result["violation"]["length"], 0);
+    assert!(result["elapsed_seconds"].as_f64().unwrap() < 50.0);
+}
+
+#[test]
+fn liveness_lookahead_hits_no_cover() {
+    let sandbox = Sandbox::new(
+        r#"var count: 0 .. 9;
+        startstate begin count := 0; end;
+        rule begin cover "late" count = 7; count := (count + 1) % 10; end;
+        liveness count = 9;"#,
+    );
+    let output = sandbox.run_command("simulate model.m --walks 1 --max-depth 3 --json", 3);
+    assert_eq!(output.parse_json()["covers_never_hit"][0], "late");
+}
+
+#[test]
+fn suite_keeps_what_a_time_slice_found() {
+    let sandbox = Sandbox::new(
+        r#"const HAS_DEFECT: false;
+        var a, b: 0 .. 1000002; depth: 0 .. 49;
+        startstate begin a := 1; b := 2; depth := 0; end;
+        ruleset k: 1 .. 8 do rule begin
+          a := (a * 31 + b + k) % 1000003; b := (b * 17 + a) % 1000003; depth := (depth + 1) % 50;
+        end; end;
+        invariant !HAS_DEFECT | depth < 40;"#,
+    );
+    let entries = ["false", "false", "true"]
+        .iter()
+        .zip(0..)
+        .map(|(has_defect, index)| {
+            format!(
+                "[[run]]\nname = '{index}'\nmodel = 'model.m'\nverdict = 'verified'\n\
+             constants = {{ HAS_DEFECT = {has_defect} }}\n"
+            )
+        });
+    sandbox.write_file(
+        "suite.toml",
+        format!("version = 1\n{}", String::from_iter(entries)),
+    );
+    sandbox.set_breakpoint("exploring", 3);
+    let mut child = sandbox.spawn_piped(
+        "suite suite.toml --threads 3 --space flat --full-width --memory-limit 2GiB --json",
+    );
+    sandbox.wait_for_hits(1, || child.try_wait().unwrap().is_some());
+    // Only a run that continues after its time slice rebuilds levels.
+    let segments = sandbox.get_path("data/segments");
+    wait_until(|| {
+        let directories = segments.read_dir().unwrap().flatten();
+        directories
+            .filter(|it| it.path().join("engine/manifest").exists())
+            .count()
+            == 3
+    });
+    let report = terminate_child(child).parse_json();
+    let runs = &report["runs"];
+    assert_ne!(runs[1]["result"]["states"], 0, "{report}");
+    assert_eq!(runs[2]["status"], "failed", "{report}");
+    assert_eq!(runs[2]["result"]["saved"], true);
+}

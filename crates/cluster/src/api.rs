@@ -1,6 +1,6 @@
 //! The messages between a client and a node.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::config::{NodeConfig, Role, VoterPolicy};
 use crate::log::{Leader, Run, RunHandle, RunPhase, RunSummary, Selection, Submission};
-use crate::{Generation, NodeId, RunId};
+use crate::{Generation, NodeId};
 
 /// The limit on a request, and so on a model, in MiB.
 pub const MAX_REQUEST_MIB: usize = 16;
@@ -18,13 +18,19 @@ pub(crate) const MAX_RESPONSE_BYTES: usize = 1 << 30;
 /// The time for which a node that knows no leader waits for one before it answers.
 pub(crate) const LOCATE_WAIT: Duration = Duration::from_millis(500);
 
-/// Every request is safe to send again.
+/// A client sends a request again after this time without an answer. It doubles with each attempt.
+pub(crate) const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(3);
+
+/// A copy of a request may arrive after its client has exited. So a request that changes the log names
+/// what it changes exactly, and never by a selection that the leader would evaluate again.
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum Request {
     /// Any node answers this. Only the leader answers the others.
     LocateLeader {
         /// From the client's cluster file.
         generation: Generation,
+        /// The nodes that the file lists, removed ones included.
+        node_count: NodeId,
     },
     Submit(Arc<Submission>),
     /// Waits for the end of the run, but for no longer than `wait`.
@@ -39,29 +45,37 @@ pub(crate) enum Request {
     GetStatus,
     AddNodes(BTreeMap<NodeId, NodeConfig>),
     RemoveNode(NodeId),
-    DeleteRuns(Selection),
+    DeleteRuns(Vec<RunHandle>),
+    SelectRuns(Selection),
 }
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum Response {
-    IsLeader,
+    IsLeader {
+        /// The latest generation that can no longer be undone.
+        generation: Generation,
+        removed_nodes: BTreeSet<NodeId>,
+    },
     NotLeader {
         leader_address: Option<String>,
     },
-    /// The node leads a log that lacks the client's generation.
+    /// The node leads a log that lacks the generation or a node of the client's cluster file.
     OutdatedLeader,
     Refused(String),
     /// The request is valid, but the cluster has no room for it now.
     Overloaded(String),
     /// No run has both the id and the checksum of the handle.
     LostRun(RunHandle),
-    Submitted(RunId),
+    Submitted(RunHandle),
     Run(Box<RunStatus>),
     Runs(Vec<RunSummary>),
     Status(Box<ClusterStatus>),
     /// The generation after a change of the nodes.
     Generation(Generation),
-    Deleted(Vec<RunId>),
+    Deleted,
+    Selected(Vec<RunHandle>),
+    /// The request arrived so late that its client may have sent it again. It had no effect.
+    Expired,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -102,9 +116,15 @@ impl RunStatus {
 pub(crate) fn summarize_run(run: &Run, live: &LiveStatus) -> RunSummary {
     let summary = run.create_summary();
     let index = live.queue.iter().position(|&id| id == run.id);
+    // The log may not hold the start of the run yet.
+    let has_workers = live.runs.iter().any(|status| status.run == run.id);
     RunSummary {
         queue_position: index.map(|index| index + 1),
-        phase: index.map_or(summary.phase, |_| RunPhase::Queued),
+        phase: match summary.phase {
+            _ if index.is_some() => RunPhase::Queued,
+            RunPhase::Queued if has_workers => RunPhase::Running,
+            phase => phase,
+        },
         ..summary
     }
 }
@@ -140,5 +160,24 @@ pub struct MemberStatus {
 impl MemberStatus {
     pub fn is_current(&self) -> bool {
         self.is_up && self.is_caught_up
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use fleetcheck_job::RunSpec;
+
+    use super::*;
+
+    #[test]
+    fn a_run_with_workers_is_running_before_the_log_holds_its_start() {
+        let run = Run::new(1, Arc::new(Submission::new(RunSpec::new("model.m", ""))));
+        let mut live = LiveStatus::default();
+        assert_eq!(summarize_run(&run, &live).phase, RunPhase::Queued);
+        live.runs.push(fleetcheck_protocol::status::RunStatus {
+            run: 1,
+            ..Default::default()
+        });
+        assert_eq!(summarize_run(&run, &live).phase, RunPhase::Running);
     }
 }

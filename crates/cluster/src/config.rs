@@ -1,19 +1,20 @@
 //! The cluster file, which lists the nodes. The credentials are in the same directory.
 
+mod file;
+
 use std::collections::{BTreeSet, HashSet};
 use std::fmt;
-use std::fs::File;
-use std::io::Write;
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
 
+pub(crate) use self::file::write_file_atomically;
+use self::file::{ClusterFile, FORMAT_VERSION, lock_directory};
 use crate::{Generation, NodeId};
 
 pub const CLUSTER_FILE_NAME: &str = "cluster.toml";
-const FORMAT_VERSION: u32 = 1;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]
@@ -77,8 +78,8 @@ impl NodeConfig {
     }
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+#[serde(into = "ClusterFile")]
 pub struct ClusterConfig {
     pub version: u32,
     /// Random. Data directories carry it, so that no other cluster uses them.
@@ -89,7 +90,6 @@ pub struct ClusterConfig {
     /// Indexed by [`NodeId`], so entries are only ever appended.
     pub nodes: Vec<NodeConfig>,
     /// The absolute path of the cluster file.
-    #[serde(skip)]
     pub path: PathBuf,
 }
 
@@ -111,12 +111,13 @@ impl ClusterConfig {
         };
         config.validate()?;
         let path = &config.path;
-        ensure!(!path.exists(), "{} already exists", path.display());
         std::fs::create_dir_all(directory)
             .with_context(|| format!("cannot create {}", directory.display()))?;
+        let _lock = lock_directory(path)?;
+        ensure!(!path.exists(), "{} already exists", path.display());
         crate::net::generate_credentials(directory, shares_credential)?;
         crate::net::issue_node_credentials(directory, 0..config.nodes.len() as NodeId)?;
-        config.save()?;
+        write_file_atomically(path, toml::to_string(&config)?.as_bytes())?;
         Ok(config)
     }
 
@@ -127,46 +128,41 @@ impl ClusterConfig {
         } else {
             path
         };
-        let mut config = Self::parse_file(path)
-            .with_context(|| format!("cannot use the cluster file {}", path.display()))?;
-        config.path = std::path::absolute(path)?;
-        Ok(config)
+        let read_config = || -> Result<Self> {
+            let config = ClusterFile::read(path)?.into_config(std::path::absolute(path)?);
+            config.validate()?;
+            Ok(config)
+        };
+        read_config().with_context(|| format!("cannot use the cluster file {}", path.display()))
     }
 
-    fn parse_file(path: &Path) -> Result<Self> {
-        #[derive(Deserialize)]
-        struct Header {
-            version: u32,
-        }
-        let text = crate::text::decode_text(&std::fs::read(path)?);
-        let Header { version } = toml::from_str(&text)?;
-        ensure!(
-            version == FORMAT_VERSION,
-            "it has version {version}, but this checker reads only version {FORMAT_VERSION}"
-        );
-        let config: Self = toml::from_str(&text)?;
-        config.validate()?;
-        Ok(config)
-    }
-
-    fn save(&self) -> Result<()> {
-        write_file_atomically(&self.path, toml::to_string(self)?.as_bytes())
+    /// Returns the nodes that the cluster file now lists as removed.
+    pub fn read_removed_nodes(&self) -> Result<BTreeSet<NodeId>> {
+        let file = ClusterFile::read(&self.path)?;
+        file.check_cluster_id(self)?;
+        Ok(file.removed_nodes)
     }
 
     /// Records in the cluster file that `generation` is settled, and appends `added_nodes`.
     pub fn record_change(&self, generation: &Generation, added_nodes: &[NodeConfig]) -> Result<()> {
-        // The nodes of one machine may share the file.
-        let directory = File::open(self.get_directory())?;
-        directory.lock()?;
-        let current = Self::load(&self.path)?;
-        let mut changed = current.clone();
-        changed.generation.advance_to(generation);
-        let new_nodes = (added_nodes.iter()).filter(|node| !current.nodes.contains(node));
-        changed.nodes.extend(new_nodes.cloned());
-        if changed != current {
-            changed.save()?;
-        }
-        Ok(())
+        ClusterFile::update(self, |file| {
+            file.generation.advance_to(generation);
+            for node in added_nodes {
+                if !file.nodes.contains(node) {
+                    file.nodes.push(node.clone());
+                }
+            }
+        })
+    }
+
+    /// Records in the cluster file that `generation` is settled, and that `nodes` are removed.
+    pub fn record_removals(&self, generation: &Generation, nodes: &BTreeSet<NodeId>) -> Result<()> {
+        ClusterFile::update(self, |file| {
+            if !file.generation.conflicts_with(generation) {
+                file.generation.advance_to(generation);
+                file.removed_nodes.extend(nodes);
+            }
+        })
     }
 
     /// Returns the directory of the cluster file and the credentials.
@@ -223,17 +219,4 @@ pub fn validate_address(address: &str) -> Result<()> {
         "the address {address:?} is not HOST:PORT; write an IPv6 address in brackets"
     );
     Ok(())
-}
-
-/// Replaces `path` with a file that holds `content` and that only its owner can read.
-pub(crate) fn write_file_atomically(path: &Path, content: &[u8]) -> Result<()> {
-    let write_file = || -> Result<()> {
-        let directory = path.with_file_name(".");
-        let mut file = tempfile::NamedTempFile::new_in(&directory)?;
-        file.write_all(content)?;
-        file.as_file().sync_all()?;
-        file.persist(path)?;
-        Ok(File::open(directory)?.sync_all()?)
-    };
-    write_file().with_context(|| format!("cannot write {}", path.display()))
 }

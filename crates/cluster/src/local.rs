@@ -11,7 +11,9 @@ use anyhow::{Context, Result};
 use redb::Durability;
 
 use crate::RunId;
-use crate::log::{LogState, Outcome, Run, RunIdSet, RunSummary, Selection, Submission};
+use crate::log::{
+    LogState, Outcome, Run, RunIdSet, RunSummary, Selection, SelectionError, Submission,
+};
 use crate::store::{Store, remove_runs, write_record};
 
 const DELETED_RECORD: &str = "deleted";
@@ -51,10 +53,11 @@ impl LocalLog {
     }
 
     /// Deletes the runs of `selection` and returns their ids, or else why it is invalid.
-    pub fn delete_runs(&self, selection: &Selection) -> Result<Result<Vec<RunId>, String>> {
+    pub fn delete_runs(&self, selection: &Selection) -> Result<Result<Vec<RunId>, SelectionError>> {
         self.with_store(|store| {
             let mut state = read_state(store)?;
-            let ids = store.select_runs(&state, selection)?;
+            let ids = (store.select_runs(&state, selection)?)
+                .map(|handles| Vec::from_iter(handles.iter().map(|handle| handle.id)));
             (state.deleted_runs).extend(ids.iter().flatten().map(|&id| id..=id));
             store.write(Durability::Immediate, |transaction| {
                 remove_runs(transaction, &state.deleted_runs)?;

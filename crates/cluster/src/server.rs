@@ -1,19 +1,18 @@
 //! Answers clients.
 //!
-//! A run that ends during a request is returned at once. Every other answer waits until a quorum
-//! confirms this leader, so an isolated leader returns nothing that is out of date.
+//! Every answer waits until a quorum confirms this leader, so an isolated leader returns nothing that
+//! is out of date.
 
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
 use fleetcheck_protocol::status::LiveStatus;
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 
-use crate::RunId;
 use crate::api::{
-    ClusterStatus, LOCATE_WAIT, MAX_REQUEST_MIB, MAX_RESPONSE_BYTES, Request, Response, RunStatus,
-    summarize_run,
+    ATTEMPT_TIMEOUT, ClusterStatus, LOCATE_WAIT, MAX_REQUEST_MIB, MAX_RESPONSE_BYTES, Request,
+    Response, RunStatus, summarize_run,
 };
 use crate::log::{
     Command, Ending, LogState, ProposeError, Rejection, RequestError, RunHandle, Selection,
@@ -22,6 +21,7 @@ use crate::log::{
 use crate::net::{Stream, split_into_frames};
 use crate::raft::LogMember;
 use crate::scheduler::Scheduler;
+use crate::{Generation, NodeId, RunId};
 
 const IDLE_TIMEOUT: Duration = Duration::from_secs(120);
 
@@ -35,23 +35,32 @@ impl Server {
     pub async fn serve_connection(&self, stream: Stream) -> io::Result<()> {
         let (mut reader, mut writer) = split_into_frames(stream, MAX_RESPONSE_BYTES);
         reader.set_max_frame_bytes(MAX_REQUEST_MIB << 20);
+        let mut answered_at = Instant::now();
         loop {
             let request = timeout(IDLE_TIMEOUT, reader.receive_message()).await??;
-            let response = match self.answer_request(request).await {
+            let result = match request {
+                // A later copy may have been refused, for a reason that no longer holds.
+                Request::AddNodes(_) | Request::RemoveNode(_)
+                    if answered_at.elapsed() >= ATTEMPT_TIMEOUT =>
+                {
+                    Ok(Response::Expired)
+                }
+                request => self.answer_request(request).await,
+            };
+            let response = match result {
                 Ok(response) => response,
                 Err(RequestError::Log(ProposeError::NotLeader)) => Response::NotLeader {
                     leader_address: (self.member.watch_leader().borrow().clone())
                         .map(|leader| leader.address),
                 },
-                Err(RequestError::UnknownRun(run)) if run.key_checksum.is_some() => {
-                    Response::LostRun(run)
-                }
+                Err(RequestError::UnknownRun(run)) if run.has_checksum() => Response::LostRun(run),
                 Err(error @ RequestError::Log(ProposeError::Rejected(Rejection::QueueFull))) => {
                     Response::Overloaded(error.to_string())
                 }
                 Err(RequestError::Storage(error)) => return Err(error),
                 Err(error) => Response::Refused(error.to_string()),
             };
+            answered_at = Instant::now();
             timeout(IDLE_TIMEOUT, writer.send_message(&response)).await??;
         }
     }
@@ -68,29 +77,15 @@ impl Server {
             return Err(ProposeError::NotLeader.into());
         }
         match request {
-            Request::LocateLeader { generation } => {
-                let stored = self.member.get_generations().stored;
-                Ok(match stored.includes(&generation) {
-                    true => Response::IsLeader,
-                    false => Response::OutdatedLeader,
-                })
+            Request::LocateLeader {
+                generation,
+                node_count,
+            } => Ok(self.describe_leader(&generation, node_count)),
+            Request::SelectRuns(selection) => {
+                self.select_runs(selection).await.map(Response::Selected)
             }
-            Request::DeleteRuns(selection) => self.delete_runs(selection).await,
-            Request::Submit(submission) => {
-                // The remaining room is for the results of the runs in the queue, and for deletions.
-                if let Some(nodes) = self.member.find_disk_shortage() {
-                    return Ok(Response::Overloaded(format!(
-                        "the disks of the nodes {nodes:?} are nearly full; free space there, or delete old runs"
-                    )));
-                }
-                let command = Command::create_submit(Submission {
-                    submitted_at_ms: get_unix_time_ms(),
-                    ..Arc::unwrap_or_clone(submission)
-                });
-                Ok(Response::Submitted(
-                    self.member.propose_command(command).await?,
-                ))
-            }
+            Request::DeleteRuns(handles) => self.delete_runs(handles).await,
+            Request::Submit(submission) => self.submit_run(submission).await,
             Request::GetRun { run, wait } => self.wait_for_run(run, wait.min(IDLE_TIMEOUT)).await,
             Request::Cancel(run) => {
                 self.wait_for_run(run, Duration::ZERO).await?;
@@ -117,6 +112,52 @@ impl Server {
                 .await
                 .map(Response::Generation),
         }
+    }
+
+    /// Answers a client whose cluster file has `generation` and lists `node_count` nodes.
+    fn describe_leader(&self, generation: &Generation, node_count: NodeId) -> Response {
+        let (own, membership) = (self.member.get_generations(), &self.member.membership);
+        let removed_nodes = membership.list_retired_nodes();
+        // A truncated cluster file of version 1 forms a smaller cluster with the same generation.
+        let last_node = node_count.saturating_sub(1);
+        let has_every_node = self
+            .member
+            .get_cluster_config()
+            .get_node(last_node)
+            .is_some()
+            || removed_nodes.last() >= Some(&last_node)
+            || (membership.list_members().iter()).any(|member| member.node_id >= last_node);
+        if !has_every_node || !own.stored.includes(generation) {
+            return Response::OutdatedLeader;
+        }
+        Response::IsLeader {
+            generation: own.settled.find_common_ancestor(&own.stored),
+            removed_nodes,
+        }
+    }
+
+    async fn submit_run(&self, submission: Arc<Submission>) -> Result<Response, RequestError> {
+        // The remaining room is for the results of the runs in the queue, and for deletions.
+        if let Some(nodes) = self.member.find_disk_shortage()
+            && (self.get_state().recent_requests.find_response(&submission)).is_none()
+        {
+            return Ok(Response::Overloaded(format!(
+                "the disks of the nodes {nodes:?} are nearly full; free space there, or delete old runs"
+            )));
+        }
+        let command = Command::create_submit(Submission {
+            submitted_at_ms: get_unix_time_ms(),
+            ..Submission::clone(&submission)
+        });
+        let id = self.member.propose_command(command).await?;
+        let state = self.get_state();
+        let handle = (self.member)
+            .read_store(move |store| store.find_handle(&state, id))
+            .await?;
+        // A deleted run is recognized by its id alone.
+        Ok(Response::Submitted(
+            handle.unwrap_or(RunHandle::new(id, &submission)),
+        ))
     }
 
     fn get_state(&self) -> Arc<LogState> {
@@ -173,20 +214,9 @@ impl Server {
         let has_ended = |state: &Arc<LogState>| {
             (1..=state.last_run_id).contains(&run.id) && state.get_run(run.id).is_none()
         };
-        if has_ended(&state.borrow()) {
-            // Another leader may have deleted it.
-            self.member.confirm_leadership().await?;
-            return self.get_run(run).await;
-        }
-        let confirm_leadership = async {
-            tokio::time::sleep(wait).await;
-            self.member.confirm_leadership().await
-        };
-        tokio::select! {
-            biased;
-            Ok(()) = async { state.wait_for(has_ended).await.map(drop) } => {}
-            result = confirm_leadership => result?,
-        }
+        _ = timeout(wait, state.wait_for(has_ended)).await;
+        // An end that is applied now may have been committed long ago, and deleted by another leader.
+        self.member.confirm_leadership().await?;
         self.get_run(run).await
     }
 
@@ -207,16 +237,20 @@ impl Server {
         Ok(Response::Runs(runs))
     }
 
-    async fn delete_runs(&self, selection: Selection) -> Result<Response, RequestError> {
+    async fn select_runs(&self, selection: Selection) -> Result<Vec<RunHandle>, RequestError> {
         self.member.confirm_leadership().await?;
         let state = self.get_state();
-        let ids = (self.member)
-            .read_store(move |store| store.select_runs(&state, &selection))
+        let select = (self.member).read_store(move |store| store.select_runs(&state, &selection));
+        Ok(select.await??)
+    }
+
+    async fn delete_runs(&self, handles: Vec<RunHandle>) -> Result<Response, RequestError> {
+        let handles = self.select_runs(Selection::Runs(handles)).await?;
+        let ids = handles.iter().map(|handle| handle.id..=handle.id).collect();
+        self.member
+            .propose_command(Command::DeleteRuns(ids))
             .await?;
-        let ids = ids.map_err(RequestError::Invalid)?;
-        let command = Command::DeleteRuns(ids.iter().map(|&id| id..=id).collect());
-        self.member.propose_command(command).await?;
-        Ok(Response::Deleted(ids))
+        Ok(Response::Deleted)
     }
 
     async fn get_status(&self) -> Result<Response, RequestError> {

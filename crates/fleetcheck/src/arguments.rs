@@ -155,6 +155,7 @@ impl RunArguments {
             thread_count: self.resources.node.thread_count,
             memory_limit: self.resources.node.memory_limit,
             disk_limit: self.resources.disk_limit,
+            has_version1_defaults: false,
         };
         spec.options.tuning.space = match self.resources.space {
             SpaceArgument::Auto => None,

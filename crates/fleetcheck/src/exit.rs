@@ -1,8 +1,10 @@
 //! Exit codes, and the classification of errors.
 
+use std::path::Path;
 use std::process::ExitCode;
 
 use fleetcheck_cluster::client::ClientError;
+use fleetcheck_cluster::log::SelectionError;
 use fleetcheck_job::{JobError, Verdict};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -43,6 +45,18 @@ pub enum CommandError {
 /// Gives `error` the exit code of invalid usage.
 pub fn mark_invalid(error: anyhow::Error) -> anyhow::Error {
     CommandError::Invalid(format!("{error:#}")).into()
+}
+
+/// Gives an `error` of the local log in `directory` the exit code that a cluster gives it.
+pub fn convert_selection_error(error: SelectionError, directory: &Path) -> CommandError {
+    let SelectionError::UnknownRun(handle) = error else {
+        return CommandError::Invalid(error.to_string());
+    };
+    let message = format!("the log in {} has no run {handle}", directory.display());
+    match handle.has_checksum() {
+        true => CommandError::Incomplete(message),
+        false => CommandError::Invalid(message),
+    }
 }
 
 /// Prints `error` with its causes and returns its exit status.

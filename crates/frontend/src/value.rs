@@ -1,14 +1,23 @@
 //! The values of variables and parameters, in any language.
 
+use std::cell::Cell;
 use std::fmt::{self, Display, Formatter};
 use std::sync::Arc;
 
 use itertools::Itertools;
-use serde::{Deserialize, Serialize, Serializer};
+use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
+
+/// Levels of nested values in a file. Deeper ones could not be dropped without a stack overflow.
+const MAX_VALUE_DEPTH: usize = 1 << 16;
+
+/// Runs one level of a recursion over a value, on a new stack segment if the current one is nearly full.
+pub(crate) fn grow_stack<T>(body: impl FnOnce() -> T) -> T {
+    stacker::maybe_grow(128 << 10, 2 << 20, body)
+}
 
 /// A front end gives each of its values one form, so that equal values compare equal.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]
-#[serde(rename_all = "kebab-case")]
+#[serde(remote = "Self", rename_all = "kebab-case")]
 pub enum Value {
     #[default]
     Undefined,
@@ -22,6 +31,28 @@ pub enum Value {
     Record(Vec<(Arc<str>, Value)>),
     /// An array or a function, as pairs of key and value.
     Map(Vec<(Value, Value)>),
+}
+
+impl Serialize for Value {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        grow_stack(|| Value::serialize(self, serializer))
+    }
+}
+
+impl<'de> Deserialize<'de> for Value {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        thread_local!(static DEPTH: Cell<usize> = const { Cell::new(0) });
+        let depth = DEPTH.get();
+        if depth > MAX_VALUE_DEPTH {
+            return Err(de::Error::custom(format!(
+                "a value is nested more than {MAX_VALUE_DEPTH} levels deep"
+            )));
+        }
+        DEPTH.set(depth + 1);
+        let value = grow_stack(|| Value::deserialize(deserializer));
+        DEPTH.set(depth);
+        value
+    }
 }
 
 /// The syntax in which values are shown.
@@ -38,6 +69,19 @@ impl Value {
     pub fn format_text(&self, notation: Notation) -> String {
         Notated(self, notation).to_string()
     }
+
+    /// Whether a component lies more than `max_depth` levels below this value.
+    pub fn is_deeper_than(&self, max_depth: usize) -> bool {
+        let is_deep = |child: &Self| max_depth == 0 || child.is_deeper_than(max_depth - 1);
+        match self {
+            Self::Sequence(elements) | Self::Set(elements) => elements.iter().any(is_deep),
+            Self::Record(fields) => fields.iter().any(|(_, value)| is_deep(value)),
+            Self::Map(entries) => {
+                (entries.iter()).any(|(key, value)| is_deep(key) || is_deep(value))
+            }
+            _ => false,
+        }
+    }
 }
 
 /// Serializes a value in the Informal Trace Format (ITF) of Apalache and Quint.
@@ -45,7 +89,7 @@ pub struct Itf<'a>(pub &'a Value);
 
 impl Serialize for Itf<'_> {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        match self.0 {
+        grow_stack(|| match self.0 {
             Value::Undefined => serializer.collect_map([("#unserializable", "undefined")]),
             Value::Boolean(value) => value.serialize(serializer),
             Value::Integer(value) => serializer.collect_map([("#bigint", format_args!("{value}"))]),
@@ -61,7 +105,7 @@ impl Serialize for Itf<'_> {
                 let pairs = entries.iter().map(|(key, value)| [Itf(key), Itf(value)]);
                 serializer.collect_map([("#map", pairs.collect_vec())])
             }
-        }
+        })
     }
 }
 
@@ -70,7 +114,7 @@ struct Notated<'a>(&'a Value, Notation);
 impl Display for Notated<'_> {
     fn fmt(&self, formatter: &mut Formatter) -> fmt::Result {
         let notate = |value| Notated(value, self.1);
-        match (self.0, self.1) {
+        grow_stack(|| match (self.0, self.1) {
             (Value::Undefined, _) => formatter.write_str("undefined"),
             (Value::Boolean(value), Notation::Murphi) => write!(formatter, "{value}"),
             (Value::Boolean(true), Notation::Tla) => formatter.write_str("TRUE"),
@@ -96,6 +140,6 @@ impl Display for Notated<'_> {
                 });
                 write!(formatter, "({entries})")
             }
-        }
+        })
     }
 }

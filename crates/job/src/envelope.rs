@@ -12,6 +12,15 @@ use crate::{Adjustments, LivenessKind, PropertyKind, RunResult, RunSpec, version
 /// Version 1 began with its `format_version`, which was 1.
 const JSON_TAG: u32 = 2;
 
+/// Parses JSON that may hold a result. The values of a trace limit their own depth, so the parser does not.
+pub fn decode_json<T: DeserializeOwned>(json: &[u8]) -> serde_json::Result<T> {
+    let mut deserializer = serde_json::Deserializer::from_slice(json);
+    deserializer.disable_recursion_limit();
+    let value = T::deserialize(&mut deserializer)?;
+    deserializer.end()?;
+    Ok(value)
+}
+
 macro_rules! implement_envelope {
     ($type:ident) => {
         impl Serialize for $type {
@@ -105,6 +114,6 @@ where
             tag => return Err(Error::custom(format!("unknown format tag {tag:?}"))),
         };
         let json = json.ok_or_else(|| Error::invalid_length(1, &self))?;
-        serde_json::from_str(&json).map_err(Error::custom)
+        decode_json(json.as_bytes()).map_err(Error::custom)
     }
 }

@@ -28,6 +28,7 @@ mod stop;
 mod tla;
 mod version1;
 
+pub use envelope::decode_json;
 pub use error::*;
 pub use execution::Execution;
 pub use fleetcheck_frontend::escape_controls;

@@ -57,10 +57,14 @@ impl Settings {
                 liveness_kinds[property.declaration] = LivenessKind::EventuallyHappens;
             }
         }
+        let is_off_by_default = options.has_version1_defaults && !outline.liveness.is_empty();
         let mut settings = Self {
-            deadlock: options.deadlock.unwrap_or(outline.default_deadlock),
+            deadlock: (options.deadlock)
+                .or(is_off_by_default.then_some(DeadlockMode::Off))
+                .unwrap_or(outline.default_deadlock),
             deadlock_off_reason: match options.deadlock {
                 Some(_) => "--deadlock off was given",
+                None if is_off_by_default => "it was off by default when the run was submitted",
                 None => "the configuration turns it off",
             },
             liveness_off_reason: liveness_off_reason

@@ -96,6 +96,9 @@ pub struct RunOptions {
     /// Disk space per node, in bytes.
     #[serde(default)]
     pub disk_limit: Option<u64>,
+    /// The run comes from a log of version 1, where `liveness` in a model turned the default of `deadlock` off.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub has_version1_defaults: bool,
 }
 
 impl RunOptions {
@@ -178,6 +181,7 @@ impl RunSpec {
         if other.options.select_reduction() == self.options.select_reduction() {
             other.options.por = self.options.por;
         }
+        other.options.has_version1_defaults = self.options.has_version1_defaults;
         *self == other
     }
 

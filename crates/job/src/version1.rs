@@ -32,6 +32,12 @@ struct RunOptions {
     tuning: Tuning,
     thread_count: Option<usize>,
     memory_limit: Option<u64>,
+    #[serde(skip_deserializing, default = "return_true")]
+    has_version1_defaults: bool,
+}
+
+fn return_true() -> bool {
+    true
 }
 
 #[derive(Serialize, Deserialize)]

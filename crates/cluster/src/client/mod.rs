@@ -18,6 +18,8 @@ use crate::{Generation, NodeId, RunId};
 pub const DEFAULT_TIMEOUT: Duration = Duration::from_secs(30);
 const MIN_REQUEST_TIME: Duration = Duration::from_millis(800);
 const INTERRUPT_INTERVAL: Duration = Duration::from_millis(50);
+/// The handles that fit one request, at 32 bytes each.
+const MAX_DELETION_COUNT: usize = (MAX_REQUEST_MIB << 20) / 32;
 
 #[derive(Debug, thiserror::Error)]
 pub enum ClientError {
@@ -84,11 +86,10 @@ impl Client {
             let message = format!("the submission exceeds the limit of {MAX_REQUEST_MIB} MiB");
             return Err(ClientError::Refused(message));
         }
-        let id = self.call(request, |response| match response {
-            Response::Submitted(id) => Some(id),
+        self.call(request, |response| match response {
+            Response::Submitted(handle) => Some(handle),
             _ => None,
-        })?;
-        Ok(RunHandle::new(id, &submission.key))
+        })
     }
 
     /// Returns the run as soon as it has ended, or else after `wait`.
@@ -101,7 +102,11 @@ impl Client {
     }
 
     /// Ends the run unless it has ended already, and returns it.
-    pub fn cancel_run(&mut self, run: RunHandle) -> Result<RunStatus, ClientError> {
+    pub fn cancel_run(&mut self, mut run: RunHandle) -> Result<RunStatus, ClientError> {
+        // A delayed request must not cancel a later run that gets this id.
+        if !run.has_checksum() {
+            run = self.wait_for_run(run, Duration::ZERO)?.run.get_handle();
+        }
         self.call(Request::Cancel(run), extract_run)
     }
 
@@ -115,10 +120,16 @@ impl Client {
 
     /// Deletes the runs of `selection`, and returns their ids.
     pub fn delete_runs(&mut self, selection: Selection) -> Result<Vec<RunId>, ClientError> {
-        self.call(Request::DeleteRuns(selection), |response| match response {
-            Response::Deleted(ids) => Some(ids),
+        let handles = self.call(Request::SelectRuns(selection), |response| match response {
+            Response::Selected(handles) => Some(handles),
             _ => None,
-        })
+        })?;
+        for batch in handles.chunks(MAX_DELETION_COUNT) {
+            self.call(Request::DeleteRuns(batch.to_vec()), |response| {
+                matches!(response, Response::Deleted).then_some(())
+            })?;
+        }
+        Ok(handles.iter().map(|handle| handle.id).collect())
     }
 
     pub fn get_status(&mut self) -> Result<ClusterStatus, ClientError> {
@@ -140,7 +151,9 @@ impl Client {
 
     /// Removes `node` from the cluster for good. Returns the new generation.
     pub fn remove_node(&mut self, node: NodeId) -> Result<Generation, ClientError> {
-        self.call(Request::RemoveNode(node), extract_generation)
+        let generation = self.call(Request::RemoveNode(node), extract_generation)?;
+        self.session.record_nodes(&generation, &[node].into());
+        Ok(generation)
     }
 
     fn call<T>(

@@ -1,6 +1,6 @@
 //! Finds the leader, and repeats a request until a leader answers it.
 
-use std::collections::HashSet;
+use std::collections::{BTreeSet, HashSet};
 use std::io;
 use std::time::Duration;
 
@@ -11,13 +11,11 @@ use rand::seq::SliceRandom;
 use tokio::time::{interval, sleep, timeout};
 
 use super::ClientError;
-use crate::Generation;
-use crate::api::{LOCATE_WAIT, MAX_RESPONSE_BYTES, Request, Response};
+use crate::api::{ATTEMPT_TIMEOUT, LOCATE_WAIT, MAX_RESPONSE_BYTES, Request, Response};
 use crate::config::{ClusterConfig, Role};
 use crate::net::{FrameReader, FrameWriter, Network, Service, split_into_frames};
+use crate::{Generation, NodeId};
 
-/// The leader is looked for again after this time without an answer. It doubles with each attempt.
-const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(3);
 const RETRY_DELAY: Duration = Duration::from_millis(20);
 /// A search for the leader asks `PROBES_PER_INTERVAL` more nodes after each interval.
 const PROBE_INTERVAL: Duration = Duration::from_millis(100);
@@ -39,7 +37,10 @@ pub struct Session {
     network: Network,
     /// Coordinators first, then workers in random order.
     addresses: Vec<String>,
-    generation: Generation,
+    /// Its generation is the latest that the file or a leader has shown.
+    config: ClusterConfig,
+    /// Their credentials are refused, and `addresses` lacks them.
+    removed_nodes: BTreeSet<NodeId>,
     leader: Option<Connection>,
     /// The most informative cause of the current request's failure.
     pub detail: Option<String>,
@@ -50,12 +51,45 @@ impl Session {
         let mut nodes = config.nodes.clone();
         nodes.shuffle(&mut rand::rng());
         nodes.sort_by_key(|node| node.role != Role::Coordinator);
-        Self {
+        let mut session = Self {
             network,
             addresses: nodes.into_iter().map(|node| node.address).collect(),
-            generation: config.generation.clone(),
+            config: config.clone(),
+            removed_nodes: BTreeSet::new(),
             leader: None,
             detail: None,
+        };
+        session.load_removed_nodes();
+        session
+    }
+
+    /// The cluster file may have been replaced since this client started.
+    fn load_removed_nodes(&mut self) {
+        match self.config.read_removed_nodes() {
+            Ok(nodes) => self.revoke_nodes(&nodes),
+            Err(error) => tracing::debug!("{error:#}"),
+        }
+    }
+
+    fn revoke_nodes(&mut self, nodes: &BTreeSet<NodeId>) {
+        for &id in nodes {
+            self.removed_nodes.insert(id);
+            self.network.revocations.revoke_node(id);
+            if let Some(node) = self.config.get_node(id) {
+                self.addresses.retain(|address| *address != node.address);
+            }
+        }
+    }
+
+    /// Adopts what a leader knows of the nodes. The cluster file keeps it for later clients, which
+    /// then refuse an outdated leader too.
+    pub fn record_nodes(&mut self, generation: &Generation, removed_nodes: &BTreeSet<NodeId>) {
+        let is_later = self.config.generation.advance_to(generation);
+        if is_later || !removed_nodes.is_subset(&self.removed_nodes) {
+            self.revoke_nodes(removed_nodes);
+            if let Err(error) = self.config.record_removals(generation, removed_nodes) {
+                tracing::warn!("{error:#}; copy the current cluster file to this machine");
+            }
         }
     }
 
@@ -95,7 +129,7 @@ impl Session {
     /// Lists the addresses of the nodes that do not answer within `max_wait`.
     pub async fn list_silent_addresses(&self, max_wait: Duration) -> Vec<String> {
         let probes = self.addresses.iter().map(async |address| {
-            let probe = probe_node(&self.network, address, self.generation.clone());
+            let probe = probe_node(&self.network, address, &self.config);
             let has_answered = matches!(timeout(max_wait, probe).await, Ok(Ok(_)));
             (!has_answered).then(|| address.clone())
         });
@@ -104,11 +138,12 @@ impl Session {
 
     /// Asks a growing number of nodes at once, so that dead and paused ones cost little time.
     async fn find_leader(&mut self) -> Connection {
-        let (network, generation) = (&self.network, &self.generation);
+        self.load_removed_nodes();
+        let (network, config) = (&self.network, &self.config);
         let probe = async |address: String| {
             let probe = timeout(
                 LOCATE_WAIT + ATTEMPT_TIMEOUT,
-                probe_node(network, &address, generation.clone()),
+                probe_node(network, &address, config),
             );
             let result = probe.await.unwrap_or_else(|elapsed| Err(elapsed.into()));
             (address, result)
@@ -117,13 +152,15 @@ impl Session {
         let mut in_flight = HashSet::new();
         let mut probes = FuturesUnordered::new();
         let mut ticks = interval(PROBE_INTERVAL);
-        loop {
+        let (connection, generation, removed_nodes) = loop {
             let addresses: Vec<String> = tokio::select! {
                 _ = ticks.tick() => (&mut candidates).take(PROBES_PER_INTERVAL).cloned().collect(),
                 Some((address, result)) = probes.next() => {
                     in_flight.remove(&address);
                     match result {
-                        Ok((connection, Response::IsLeader)) => return connection,
+                        Ok((connection, Response::IsLeader { generation, removed_nodes })) => {
+                            break (connection, generation, removed_nodes);
+                        }
                         Ok((_, Response::NotLeader { leader_address })) => {
                             self.detail = Some(format!("{address} is up, but does not lead"));
                             leader_address.into_iter().collect()
@@ -144,20 +181,26 @@ impl Session {
                     probes.push(probe(address));
                 }
             }
-        }
+        };
+        drop(probes);
+        self.record_nodes(&generation, &removed_nodes);
+        connection
     }
 }
 
 async fn probe_node(
     network: &Network,
     address: &str,
-    generation: Generation,
+    config: &ClusterConfig,
 ) -> io::Result<(Connection, Response)> {
     let stream = network.connect(address, Service::Client).await?;
     let (reader, writer) = split_into_frames(stream, MAX_RESPONSE_BYTES);
     let mut connection = Connection { reader, writer };
     let response = connection
-        .call(&Request::LocateLeader { generation })
+        .call(&Request::LocateLeader {
+            generation: config.generation.clone(),
+            node_count: config.nodes.len() as NodeId,
+        })
         .await?;
     Ok((connection, response))
 }

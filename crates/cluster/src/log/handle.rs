@@ -6,13 +6,13 @@ use std::str::FromStr;
 use anyhow::ensure;
 use serde::{Deserialize, Serialize};
 
-use super::Run;
+use super::{Run, Submission};
 use crate::RunId;
 
 /// Written as `ID-CHECKSUM`, or as `ID` for whichever run has that id.
 ///
 /// A log that was restored from an old copy assigns ids again, so an id alone can select the
-/// verdict of another model. The checksum of the submission's key prevents that.
+/// verdict of another model. The checksum of the submission's key and request id prevents that.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RunHandle {
     pub id: RunId,
@@ -20,13 +20,27 @@ pub struct RunHandle {
 }
 
 impl RunHandle {
-    pub(crate) fn new(id: RunId, key: &str) -> Self {
-        let key_checksum = Some(crc32fast::hash(key.as_bytes()));
+    pub(crate) fn new(id: RunId, submission: &Submission) -> Self {
+        let mut hasher = crc32fast::Hasher::new();
+        hasher.update(submission.key.as_bytes());
+        if let Some(request_id) = submission.request_id {
+            hasher.update(&request_id.to_le_bytes());
+        }
+        let key_checksum = Some(hasher.finalize());
         Self { id, key_checksum }
     }
 
+    pub fn has_checksum(self) -> bool {
+        self.key_checksum.is_some()
+    }
+
     pub fn matches(self, run: &Run) -> bool {
-        self == run.id.into() || self == run.get_handle()
+        self.selects_handle(run.get_handle())
+    }
+
+    /// Whether this names the run whose handle is `actual`.
+    pub(crate) fn selects_handle(self, actual: Self) -> bool {
+        self == actual.id.into() || self == actual
     }
 }
 

@@ -2,12 +2,13 @@
 
 mod deletion;
 mod handle;
+mod recent_requests;
 mod run;
 mod state;
 
 use serde::{Deserialize, Serialize};
 
-pub use deletion::Selection;
+pub use deletion::{Selection, SelectionError};
 pub use handle::RunHandle;
 pub use run::*;
 pub use state::*;

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::{SystemTime, UNIX_EPOCH};
 
 use fleetcheck_engine::{LedgerEntry, Progress, count_ledger_states};
-use fleetcheck_job::{CHECKER_VERSION, JobError, RunResult, RunSpec, Verdict};
+use fleetcheck_job::{CHECKER_VERSION, JobError, RunResult, RunSpec, Selector, Verdict};
 use fleetcheck_protocol::ClusterOptions;
 use serde::{Deserialize, Serialize};
 
@@ -24,6 +24,9 @@ pub struct Submission {
     pub submitter: String,
     /// Milliseconds since the Unix epoch, on the clock of the node that accepted the run.
     pub submitted_at_ms: u64,
+    /// Random, and equal in all attempts of one client. Versions up to 0.2.0 have none.
+    #[serde(default)]
+    pub request_id: Option<u64>,
 }
 
 impl Submission {
@@ -35,6 +38,7 @@ impl Submission {
             options: ClusterOptions::default(),
             submitter: String::new(),
             submitted_at_ms: get_unix_time_ms(),
+            request_id: Some(rand::random()),
         }
     }
 }
@@ -46,14 +50,23 @@ pub(crate) fn get_unix_time_ms() -> u64 {
 
 /// A longer trace is derived from the model and the schedule whenever it is read.
 const MAX_STORED_CHANGE_COUNT: usize = 1000;
+/// So is a trace with a deeper value. Nodes copy and drop results on threads with small stacks.
+const MAX_STORED_VALUE_DEPTH: usize = 16;
 
 /// Returns the form of `result` that the log stores.
 pub fn remove_long_trace(mut result: RunResult) -> RunResult {
-    let steps = result
-        .violation
-        .iter()
-        .flat_map(|violation| &violation.trace);
-    if steps.map(|step| step.changes.len()).sum::<usize>() > MAX_STORED_CHANGE_COUNT {
+    let steps = (result.violation.iter()).flat_map(|violation| &violation.trace);
+    let changes = steps.clone().flat_map(|step| &step.changes);
+    let selectors = changes.clone().flat_map(|change| &change.path);
+    let keys = selectors.filter_map(|selector| match selector {
+        Selector::Key(key) => Some(key),
+        _ => None,
+    });
+    let is_deep = (steps.flat_map(|step| &step.arguments))
+        .chain(changes.clone().map(|change| &change.value))
+        .chain(keys)
+        .any(|value| value.is_deeper_than(MAX_STORED_VALUE_DEPTH));
+    if is_deep || changes.count() > MAX_STORED_CHANGE_COUNT {
         result.remove_trace();
     }
     result
@@ -185,6 +198,11 @@ impl Run {
         }
     }
 
+    /// Whether the last epoch ran on a build other than `build_id`.
+    pub(crate) fn has_other_build(&self, build_id: &str) -> bool {
+        (self.epoch != 0 || self.undecided_epoch.is_some()) && self.build_id != build_id
+    }
+
     pub fn get_phase(&self) -> RunPhase {
         match &self.outcome {
             None if self.epoch == 0 => RunPhase::Queued,
@@ -280,7 +298,7 @@ impl Run {
     }
 
     pub fn get_handle(&self) -> RunHandle {
-        RunHandle::new(self.id, &self.submission.key)
+        RunHandle::new(self.id, &self.submission)
     }
 
     fn compute_queued_ms(&self) -> Option<u64> {

@@ -4,9 +4,10 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use fleetcheck_engine::{LedgerEntry, LedgerUpdate};
-use fleetcheck_job::JobError;
+use fleetcheck_job::{Adjustments, JobError};
 use serde::{Deserialize, Serialize};
 
+use super::recent_requests::RecentRequests;
 use super::{Ending, Outcome, Run, Submission};
 use crate::{NodeId, RunId};
 
@@ -59,6 +60,8 @@ pub enum Command {
     DeleteRuns(RunIdSet),
     /// Sets [`Run::announcement`], unless the run has one.
     AnnounceViolation { run: RunId, result: Arc<str> },
+    /// Discards what builds other than `build_id` computed for the runs that have not ended.
+    ResetRuns { build_id: String },
 }
 
 fn get_version_1_queue_length() -> usize {
@@ -110,6 +113,8 @@ pub struct LogState {
     /// The store drops their rows with the next snapshot, because a replay may need them before.
     #[serde(default)]
     pub deleted_runs: RunIdSet,
+    #[serde(default)]
+    pub recent_requests: RecentRequests,
 }
 
 impl LogState {
@@ -144,6 +149,17 @@ impl LogState {
                     return Err(Rejection::UnfinishedRun);
                 }
                 self.deleted_runs.extend(ids);
+                (self.last_run_id, None)
+            }
+            Command::ResetRuns { build_id } => {
+                let runs = self.queue.iter_mut();
+                for run in runs.filter(|run| run.has_other_build(&build_id)) {
+                    let run = Arc::make_mut(run);
+                    Arc::make_mut(&mut run.submission).spec.adjustments = Adjustments::default();
+                    run.announcement = None;
+                    run.ledger.clear();
+                    run.build_id.clone_from(&build_id);
+                }
                 (self.last_run_id, None)
             }
             Command::Cancel { run, .. } => (run, Some(Outcome::Cancelled)),
@@ -213,6 +229,7 @@ impl LogState {
             return Err(Rejection::QueueFull);
         }
         self.last_run_id += 1;
+        (self.recent_requests).insert_response(&submission, Some(self.last_run_id));
         self.queue
             .push_back(Arc::new(Run::new(self.last_run_id, submission)));
         Ok(self.last_run_id)
@@ -394,6 +411,33 @@ mod tests {
         }
         state.apply_command(command).unwrap();
         assert_eq!(state.queue[0].ledger, []);
+    }
+
+    #[test]
+    fn a_reset_keeps_only_the_request_of_another_build() {
+        let reset_runs = |state: &mut LogState, build_id: &str| {
+            let build_id = build_id.to_owned();
+            state
+                .apply_command(Command::ResetRuns { build_id })
+                .unwrap();
+        };
+        let mut state = create_state();
+        let run = Arc::make_mut(&mut state.queue[0]);
+        let submission = run.submission.clone();
+        Arc::make_mut(&mut run.submission)
+            .spec
+            .adjustments
+            .orbit_count = Some(3003);
+        run.announcement = Some("{}".into());
+        let expected = state.clone();
+        reset_runs(&mut state, "");
+        assert_eq!(state, expected);
+
+        reset_runs(&mut state, "fixed");
+        let run = &state.queue[0];
+        assert_eq!(run.submission, submission);
+        assert!(run.announcement.is_none() && run.ledger.is_empty());
+        assert!(!run.has_other_build("fixed"));
     }
 
     #[test]

@@ -28,7 +28,7 @@ const SERVICES: [Service; 4] = [
 /// Returns the ALPN name of `service`. Its number changes with the messages of clients, which may
 /// be of any build.
 fn get_protocol_name(service: Service) -> Vec<u8> {
-    format!("fleetcheck/3/{service:?}").into_bytes()
+    format!("fleetcheck/4/{service:?}").into_bytes()
 }
 
 #[expect(

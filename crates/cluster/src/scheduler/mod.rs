@@ -12,11 +12,13 @@ use tokio::time::timeout;
 
 use self::term::Term;
 use crate::RunId;
+use crate::log::Command;
 use crate::net::Stream;
 use crate::raft::LogMember;
 
 /// How long a new session waits for its first message, and for this node to become the leader.
 const HELLO_TIMEOUT: Duration = Duration::from_secs(10);
+const RESET_RETRY_DELAY: Duration = Duration::from_millis(50);
 
 /// A handle of the node's scheduler. It is inactive unless the node is the leader.
 pub struct Scheduler {
@@ -54,6 +56,16 @@ async fn lead_terms(log: Arc<LogMember>, publisher: watch::Sender<Option<Arc<Ter
     let mut leaders = log.watch_leader();
     let is_local = |leader: &_| log.is_self(leader);
     while let Ok(Some(leader)) = (leaders.wait_for(is_local).await).map(|leader| leader.clone()) {
+        let (state, build_id) = (
+            log.watch_state().borrow().clone(),
+            log.get_build_id().to_owned(),
+        );
+        if state.queue.iter().any(|run| run.has_other_build(&build_id)) {
+            if (log.propose_command(Command::ResetRuns { build_id }).await).is_err() {
+                tokio::time::sleep(RESET_RETRY_DELAY).await;
+            }
+            continue;
+        }
         let (proposals, receiver) = mpsc::unbounded_channel();
         let term = Arc::new(Term::new(log.clone(), leader.term, proposals));
         publisher.send_replace(Some(term.clone()));

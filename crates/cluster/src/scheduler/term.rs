@@ -17,7 +17,7 @@ use tokio::time::timeout;
 use super::HELLO_TIMEOUT;
 use super::records::{RecordCache, create_command};
 use crate::config::Role;
-use crate::log::{Command, Leader, Outcome};
+use crate::log::{Command, Leader, Outcome, ProposeError};
 use crate::net::{MessageSender, Stream, create_message_queue, split_into_frames};
 use crate::raft::{Generations, LogMember};
 use crate::wire::MAX_FRAME_BYTES;
@@ -213,7 +213,18 @@ impl Term {
     /// Commands enter the log in the order of their proposals, so runs start in queue order.
     pub async fn commit_proposals(&self, mut proposals: mpsc::UnboundedReceiver<LogProposal>) {
         let proposals = futures::stream::poll_fn(|context| proposals.poll_recv(context));
+        // A leader whose lease has expired refuses commands. Later proposals must not overtake those starts.
+        let refused_starts = Mutex::new(Vec::new());
+        let proposals = proposals.flat_map(|proposal| {
+            let mut batch = std::mem::take(&mut *refused_starts.lock());
+            if !batch.contains(&proposal) {
+                batch.push(proposal);
+            }
+            futures::stream::iter(batch)
+        });
         let commit = async |proposal: LogProposal| {
+            let start =
+                matches!(proposal, LogProposal::StartEpoch { .. }).then(|| proposal.clone());
             let ended_epoch = find_ended_epoch(&proposal);
             let log_state = self.log.watch_state().borrow().clone();
             let mut command = create_command(proposal, &log_state, self.log.get_build_id());
@@ -231,6 +242,9 @@ impl Term {
             }
             let result = self.log.propose_command(command).await;
             tracing::debug!(?result, "proposed a command");
+            if result == Err(ProposeError::NotLeader) {
+                refused_starts.lock().extend(start);
+            }
             if let Some(epoch) = ended_epoch {
                 self.state.lock().ending_epochs.remove(&epoch);
             }

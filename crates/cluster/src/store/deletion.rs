@@ -1,66 +1,105 @@
 //! Finds and removes the rows of deleted runs.
 
 use anyhow::Result;
-use redb::{ReadableTable, WriteTransaction};
+use redb::{ReadableMultimapTable, ReadableTable, WriteTransaction};
+use serde::Deserialize;
 
+use super::runs::decode_run_row;
 use super::tables::{KEYS, RUNS, SUMMARIES};
 use super::{Store, decode_row};
 use crate::RunId;
-use crate::log::{LogState, Run, RunIdSet, RunSummary, Selection, get_unix_time_ms};
+use crate::log::{
+    LogState, RunHandle, RunIdSet, RunSummary, Selection, SelectionError, Submission,
+    get_unix_time_ms,
+};
 
 impl Store {
-    /// Returns the ended runs of `state` that `selection` names, or why it is invalid.
+    /// Returns the ended runs of `state` that `selection` names, in order, or why it is invalid.
+    /// Each handle has its checksum.
     pub fn select_runs(
         &self,
         state: &LogState,
         selection: &Selection,
-    ) -> Result<Result<Vec<RunId>, String>> {
-        let mut ids = Vec::new();
+    ) -> Result<Result<Vec<RunHandle>, SelectionError>> {
+        let mut selected = Vec::new();
         match selection {
             Selection::Runs(handles) => {
                 for &handle in handles
                     .iter()
                     .filter(|handle| !state.deleted_runs.contains(&handle.id))
                 {
-                    match self
-                        .find_run(state, handle.id)?
-                        .filter(|run| handle.matches(run))
-                    {
-                        None => return Ok(Err(format!("the log has no run {handle}"))),
-                        Some(Run { outcome: None, .. }) => {
-                            return Ok(Err(format!("run {handle} has not ended; cancel it first")));
-                        }
-                        Some(_) => ids.push(handle.id),
+                    let actual = self.find_handle(state, handle.id)?;
+                    match actual.filter(|&actual| handle.selects_handle(actual)) {
+                        None => return Ok(Err(SelectionError::UnknownRun(handle))),
+                        Some(actual) if state.has_ended_run(actual.id) => selected.push(actual),
+                        Some(_) => return Ok(Err(SelectionError::UnfinishedRun(handle))),
                     }
                 }
             }
             Selection::OlderThan(age) => {
                 let now_ms = u128::from(get_unix_time_ms());
+                let mut ids = Vec::new();
                 for row in self.begin_read()?.open_table(SUMMARIES)?.iter()? {
                     let summary: RunSummary = decode_row(row?.1.value())?;
                     let is_old = u128::from(summary.submitted_at_ms) + age.as_millis() <= now_ms;
                     ids.extend((is_old && state.has_ended_run(summary.id)).then_some(summary.id));
                 }
+                // A read within another would deadlock with `shrink_file`.
+                for id in ids {
+                    selected.extend(self.find_handle(state, id)?);
+                }
             }
         }
-        ids.sort_unstable();
-        ids.dedup();
-        Ok(Ok(ids))
+        selected.sort_unstable_by_key(|handle| handle.id);
+        selected.dedup();
+        Ok(Ok(selected))
+    }
+
+    /// Returns the handle of run `id` as of `state`, without decoding its result.
+    pub fn find_handle(&self, state: &LogState, id: RunId) -> Result<Option<RunHandle>> {
+        #[derive(Deserialize)]
+        struct RunHeader {
+            submission: Submission,
+        }
+
+        if !state.has_ended_run(id) {
+            return Ok(state.get_run(id).map(|run| run.get_handle()));
+        }
+        let table = self.begin_read()?.open_table(RUNS)?;
+        let Some(row) = table.get(id)? else {
+            return Ok(None);
+        };
+        let RunHeader { submission } = decode_run_row(id, row.value())?;
+        Ok(Some(RunHandle::new(id, &submission)))
     }
 }
 
-/// Removes whatever rows the runs `ids` still have.
+/// Removes whatever rows the runs `ids` still have. It decodes none of them.
 pub fn remove_runs(transaction: &WriteTransaction, ids: &RunIdSet) -> Result<()> {
-    let mut keys = transaction.open_multimap_table(KEYS)?;
-    let mut runs = transaction.open_table(RUNS)?;
-    let mut summaries = transaction.open_table(SUMMARIES)?;
-    for range in ids.iter() {
-        summaries.retain_in(range.clone(), |_, _| false)?;
-        for row in runs.range(range.clone())? {
-            let run: Run = decode_row(row?.1.value())?;
-            keys.remove(run.submission.key.as_str(), run.id)?;
+    let mut has_removed_row = false;
+    for definition in [RUNS, SUMMARIES] {
+        let mut table = transaction.open_table(definition)?;
+        for range in ids.iter() {
+            table.retain_in(range.clone(), |_, _| {
+                has_removed_row = true;
+                false
+            })?;
         }
-        runs.retain_in(range.clone(), |_, _| false)?;
+    }
+    if !has_removed_row {
+        return Ok(());
+    }
+    let mut keys = transaction.open_multimap_table(KEYS)?;
+    let mut obsolete_keys = Vec::new();
+    for row in keys.iter()? {
+        let (key, run_ids) = row?;
+        for id in run_ids {
+            let id = id?.value();
+            obsolete_keys.extend(ids.contains(&id).then(|| (key.value().to_owned(), id)));
+        }
+    }
+    for (key, id) in obsolete_keys {
+        keys.remove(key.as_str(), id)?;
     }
     Ok(())
 }

@@ -1,12 +1,16 @@
 //! A node's database: the entries of the log, its latest snapshot and the runs that have ended.
 
 mod deletion;
+#[cfg(test)]
+mod durability_tests;
 mod row;
 mod runs;
 mod tables;
 mod version1;
 
 use std::fs::File;
+use std::io;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
@@ -24,9 +28,12 @@ pub use self::row::{decode_row, encode_row, get_decoded_length};
 pub use self::tables::ENTRIES;
 use self::tables::RECORDS;
 
-const FORMAT_VERSION: u32 = 2;
+/// Version 3 reads the rows of version 2 unchanged, but writes some that earlier builds would misread.
+const FORMAT_VERSION: u32 = 3;
 const MAX_RESERVE_BYTES: u64 = 256 << 20;
 const CACHE_BYTES: usize = 1 << 20;
+/// redb reports this progress only before it rolls back a one-phase commit with a bad checksum.
+const ROLLBACK_PROGRESS: f64 = 0.3;
 
 pub struct Store {
     /// Only [`Self::shrink_file`] locks it for writing.
@@ -61,7 +68,7 @@ impl Store {
             write_header(transaction, "owner", &owner)
         })?;
         file.persist_noclobber(path)?;
-        File::open(directory)?.sync_all()?;
+        sync_ancestors(path)?;
         Ok(store)
     }
 
@@ -83,9 +90,11 @@ impl Store {
             actual_owner == owner,
             "it belongs to {actual_owner}, not to {owner}"
         );
-        if version == 1 {
+        if version < FORMAT_VERSION {
             store.write(Durability::Immediate, |transaction| {
-                version1::migrate_rows(transaction)?;
+                if version == 1 {
+                    version1::migrate_rows(transaction)?;
+                }
                 write_header(transaction, "version", &FORMAT_VERSION)
             })?;
         }
@@ -110,6 +119,10 @@ impl Store {
     ) -> Result<()> {
         let mut transaction = self.database.read().begin_write()?;
         transaction.set_durability(durability)?;
+        // The header names a commit only after an fsync of its pages has succeeded. With one phase,
+        // the next open would adopt a failed commit from the page cache, and would take a damaged
+        // last commit for an interrupted one.
+        transaction.set_two_phase_commit(true);
         change(&transaction)?;
         Ok(transaction.commit()?)
     }
@@ -148,11 +161,39 @@ impl Store {
     }
 }
 
+/// Makes the name of `path` durable, with those of the directories that were created for it.
+fn sync_ancestors(path: &Path) -> io::Result<()> {
+    let (mut child, mut parent_path) = (path.metadata()?, path.with_file_name("."));
+    loop {
+        let parent = match File::open(&parent_path) {
+            Err(error) if error.kind() == io::ErrorKind::PermissionDenied => return Ok(()),
+            result => result?,
+        };
+        let metadata = parent.metadata()?;
+        let is_top =
+            child.is_dir() && (metadata.dev() != child.dev() || metadata.ino() == child.ino());
+        if is_top {
+            return Ok(());
+        }
+        parent.sync_all()?;
+        child = metadata;
+        parent_path.push("..");
+    }
+}
+
 fn create_builder() -> redb::Builder {
     let mut builder = Database::builder();
     builder.set_cache_size(CACHE_BYTES);
     // By default, redb verifies checksums only after an unclean shutdown.
     builder.set_check_integrity_on_open(true);
+    builder.set_repair_callback(|session| {
+        if session.progress() == ROLLBACK_PROGRESS {
+            tracing::warn!(
+                "discarded the last commit of the log, which an earlier version wrote; it was \
+                 interrupted, or the file is damaged"
+            );
+        }
+    });
     builder
 }
 

@@ -14,7 +14,7 @@ pub fn encode_row(value: &impl Serialize) -> Result<Vec<u8>> {
 
 pub fn decode_row<T: DeserializeOwned>(row: &[u8]) -> Result<T> {
     let json = lz4_flex::decompress_size_prepended(strip_checksum(row)?)?;
-    Ok(serde_json::from_slice(&json)?)
+    Ok(fleetcheck_job::decode_json(&json)?)
 }
 
 /// Returns the length of the JSON in `row`.

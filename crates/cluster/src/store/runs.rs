@@ -13,7 +13,7 @@ use super::{Store, decode_row, encode_row};
 use crate::RunId;
 use crate::log::{Command, LogState, Rejection, Run, RunIdSet, RunSummary};
 
-fn decode_run_row<T: DeserializeOwned>(id: RunId, row: &[u8]) -> Result<T> {
+pub(super) fn decode_run_row<T: DeserializeOwned>(id: RunId, row: &[u8]) -> Result<T> {
     decode_row(row).with_context(|| format!("cannot read run {id}"))
 }
 
@@ -113,10 +113,18 @@ impl Store {
                     run.submission.key == submission.key && state.has_ended_run(run.id)
                 };
                 let recent_run = ended_runs.iter().find(has_key).cloned();
-                if let Some(run) = recent_run.or(self.find_run_by_key(state, &submission.key)?) {
-                    let is_retry = run.submission.spec.is_same_request(&submission.spec);
-                    let conflict = Rejection::KeyConflict(submission.key.clone());
-                    responses.push(is_retry.then_some(run.id).ok_or(conflict));
+                let keyed_run = recent_run.or(self.find_run_by_key(state, &submission.key)?);
+                let response = match keyed_run {
+                    Some(run) => {
+                        let is_retry = run.submission.spec.is_same_request(&submission.spec);
+                        let run_id = is_retry.then_some(run.id);
+                        state.recent_requests.insert_response(submission, run_id);
+                        Some(run_id)
+                    }
+                    None => state.recent_requests.find_response(submission),
+                };
+                if let Some(run_id) = response {
+                    responses.push(run_id.ok_or(Rejection::KeyConflict(submission.key.clone())));
                     continue;
                 }
             }

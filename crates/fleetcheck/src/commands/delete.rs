@@ -11,7 +11,7 @@ use serde_json::json;
 use super::cluster_arguments::TimeoutArgument;
 use crate::arguments::LogArguments;
 use crate::console::print_value;
-use crate::exit::{CommandError, ExitStatus};
+use crate::exit::{ExitStatus, convert_selection_error};
 use crate::runner::connect_client;
 
 #[derive(Args, Debug)]
@@ -44,9 +44,11 @@ pub fn run_delete(arguments: &DeleteArguments) -> Result<ExitStatus> {
     );
     let ids = match &arguments.log.cluster {
         Some(file) => connect_client(file, arguments.timeout.timeout)?.delete_runs(selection)?,
-        None => LocalLog::new(&arguments.log.get_data_directory()?)
-            .delete_runs(&selection)?
-            .map_err(CommandError::Invalid)?,
+        None => {
+            let directory = arguments.log.get_data_directory()?;
+            (LocalLog::new(&directory).delete_runs(&selection)?)
+                .map_err(|error| convert_selection_error(error, &directory))?
+        }
     };
     print_value(json!({"deleted": ids}), arguments.json, |_| match ids[..] {
         [id] => format!("deleted run {id}"),

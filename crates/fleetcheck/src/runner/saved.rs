@@ -8,12 +8,12 @@ use anyhow::{Context, Result};
 use fleetcheck_cluster::api::RunStatus;
 use fleetcheck_cluster::client::DEFAULT_TIMEOUT;
 use fleetcheck_cluster::local::LocalLog;
-use fleetcheck_cluster::log::RunHandle;
-use fleetcheck_job::{RunResult, check_format_version};
+use fleetcheck_cluster::log::{RunHandle, SelectionError};
+use fleetcheck_job::{RunResult, check_format_version, decode_json};
 
 use super::remote::connect_client;
 use crate::arguments::LogArguments;
-use crate::exit::CommandError;
+use crate::exit::{CommandError, convert_selection_error};
 use crate::files::read_text_file;
 
 /// Returns the run of `log` that `handle` names. `timeout` limits the wait for the leader of a cluster.
@@ -25,12 +25,7 @@ pub fn load_run(handle: RunHandle, log: &LogArguments, timeout: Duration) -> Res
     let run = LocalLog::new(&directory)
         .get_run(handle.id)?
         .filter(|run| handle.matches(run))
-        .with_context(|| {
-            CommandError::Invalid(format!(
-                "the log in {} has no run {handle}",
-                directory.display()
-            ))
-        })?;
+        .ok_or_else(|| convert_selection_error(SelectionError::UnknownRun(handle), &directory))?;
     Ok(RunStatus {
         run,
         live: Default::default(),
@@ -73,5 +68,5 @@ fn parse_result(text: &str) -> Result<RunResult> {
         "result",
         serde_json::from_str::<Header>(text)?.format_version,
     )?;
-    Ok(serde_json::from_str(text)?)
+    Ok(decode_json(text.as_bytes())?)
 }

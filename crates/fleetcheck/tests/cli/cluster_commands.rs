@@ -48,7 +48,7 @@ fn invalid_clusters_and_nodes_are_refused_with_their_cause() {
     sandbox.run_command("cluster init cluster --workers 2", 0);
     sandbox.write_file("twice.txt", "a\nb\nc\na");
     sandbox.write_file("few.txt", "a\nb\nc\nd");
-    sandbox.write_file("future.toml", "version = 2");
+    sandbox.write_file("future.toml", "version = 3");
     let cluster_file = sandbox.read_file("cluster/cluster.toml");
     let address = &cluster_file[cluster_file.find("127.").unwrap()..];
     let (host, _) = address.split_once(':').unwrap();
@@ -63,7 +63,7 @@ fn invalid_clusters_and_nodes_are_refused_with_their_cause() {
             "a different cluster",
         ),
         ("cluster add host:port --cluster cluster", "not HOST:PORT"),
-        ("cluster status --cluster future.toml", "version 2"),
+        ("cluster status --cluster future.toml", "version 3"),
         ("worker --cluster cluster --node 0", "no worker \"0\""),
         (
             &format!("worker --cluster cluster --node {host}"),

@@ -33,14 +33,10 @@ fn local_runs_are_deleted_by_id_or_age_and_their_space_returns() {
             .parse_json()
     };
     (0..4).for_each(|_| _ = sandbox.check_model("", 0));
-    for refused in [
-        "delete",
-        "delete 1 9",
-        "delete 1-00000000",
-        "delete 1 --older-than 1d",
-    ] {
+    for refused in ["delete", "delete 1 9", "delete 1 --older-than 1d"] {
         run_command(refused, 2);
     }
+    run_command("delete 1-00000000", 3);
     assert_eq!(
         run_command("delete --older-than 1d", 0)["deleted"],
         json!([])

@@ -217,7 +217,13 @@ fn an_isolated_leader_answers_nothing_that_the_log_lacks() {
     }
 
     followers().for_each(|node| cluster.signal_node(node, Signal::CONT));
-    assert_eq!(sandbox.run_command(&submit, 0).stdout.trim(), "1-0ff7ef5a");
+    let handle = sandbox.run_command(&submit, 0).stdout;
+    assert!(handle.starts_with("1-"), "{handle}");
+    assert_eq!(sandbox.run_command(&submit, 0).stdout, handle);
+    assert_eq!(
+        cluster.run_command(&format!("wait {handle}"), 0)["run_id"],
+        1
+    );
     assert_eq!(cluster.wait_for_result(1, 0)["saved"], true);
     assert_eq!(cluster.run_command("runs", 0).as_array().unwrap().len(), 1);
 }

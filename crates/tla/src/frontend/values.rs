@@ -2,10 +2,12 @@
 
 use fleetcheck_frontend::Value as NeutralValue;
 
+use crate::limits::grow_stack;
 use crate::{SymbolTable, Value};
 
 pub fn export_value(value: &Value) -> NeutralValue {
-    let export_all = |values: &[Value]| Vec::from_iter(values.iter().map(export_value));
+    let export_all =
+        |values: &[Value]| grow_stack(|| Vec::from_iter(values.iter().map(export_value)));
     match value {
         Value::Model(name) => NeutralValue::Symbol(name.as_str().into()),
         Value::Bool(value) => NeutralValue::Boolean(*value),
@@ -29,7 +31,7 @@ pub fn export_value(value: &Value) -> NeutralValue {
 
 /// Returns `None` for a value that TLA+ lacks.
 pub fn import_value(value: &NeutralValue, symbols: &SymbolTable) -> Option<Value> {
-    let import = |value| import_value(value, symbols);
+    let import = |value| grow_stack(|| import_value(value, symbols));
     let create_string = |text| Value::String(symbols.get_symbol(text));
     let pairs: Option<Vec<_>> = match value {
         NeutralValue::Undefined => return None,

@@ -19,7 +19,7 @@ pub enum Fault {
     CallDepth,
     /// Evaluation reached a construct that is not supported.
     Unsupported,
-    /// The stop flag is set, or the step limit is reached.
+    /// The stop flag is set, or the step limit or a budget is exceeded.
     Stopped,
     /// Control flow: speculative evaluation needs a part of the state that is not yet known.
     UnknownInput,
@@ -49,6 +49,15 @@ impl Fault {
     /// Whether the fault is a limit of the checker, and not an error of the specification.
     pub fn is_limit(self) -> bool {
         !matches!(self, Self::Evaluation | Self::Overflow | Self::Refuted)
+    }
+
+    /// Whether a constant expression that fails with this fault does so in every evaluation.
+    pub fn is_cacheable(self) -> bool {
+        assert!(
+            !matches!(self, Self::UnknownInput | Self::Known),
+            "a constant expression reads the state"
+        );
+        !matches!(self, Self::Stopped | Self::CallDepth)
     }
 
     pub fn format_message(self) -> String {

@@ -6,6 +6,7 @@ use fleetcheck_tla::{Binder, Builtin};
 
 use crate::code::{Code, Facts, Node, NodeKind, Register, Routines};
 use crate::evaluator::{AccessPath, select_handler};
+use crate::tables::planted::PlantedFault;
 use crate::value::Value;
 
 pub fn list_operands(kind: &NodeKind) -> Vec<&Code> {
@@ -123,8 +124,14 @@ fn is_pointwise(kind: &NodeKind) -> bool {
 fn derive_facts(kind: &NodeKind) -> Facts {
     let mut facts = (list_operands(kind).iter())
         .fold(Facts::CONSTANT, |facts, operand| facts.join(operand.facts));
-    if let NodeKind::Variable(variable) = kind {
-        facts.variable_mask = 1 << variable.min(&63);
+    let variables = match kind {
+        NodeKind::Variable(variable) => std::slice::from_ref(variable),
+        _ if PlantedFault::IncompleteMask.is_planted() => &[],
+        NodeKind::Unchanged(variables) | NodeKind::Changed(variables) => variables,
+        _ => &[],
+    };
+    for variable in variables {
+        facts.variable_mask |= 1 << variable.min(&63);
     }
     let (reads_state, has_primes) = match kind {
         NodeKind::Local(register) => {

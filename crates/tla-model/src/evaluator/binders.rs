@@ -7,6 +7,7 @@ use smallvec::SmallVec;
 use super::Evaluator;
 use super::branches::{confirm, find_recorded_cells, test_any_element, test_nested};
 use super::filters::filter_lazily;
+use super::speculation::Optimization;
 use super::validation::validate_bounds;
 use crate::code::{Code, Node, NodeKind, Register};
 use crate::fault::{Fallible, Fault, MAX_SET_SIZE};
@@ -22,11 +23,11 @@ fn is_candidate(
     test: &impl Fn(&mut Evaluator, Value) -> Fallible<bool>,
 ) -> Fallible<bool> {
     evaluator.reader.recorder.is_speculating = true;
-    let result = evaluator.attempt_evaluation(|evaluator| test(evaluator, element));
+    let result = evaluator.run_speculation(Optimization::AbsentValues, |it| test(it, element));
     evaluator.reader.recorder.is_speculating = false;
     match result {
-        Err(Fault::Stopped) => result,
-        _ => Ok(result != Ok(false)),
+        Some(Err(Fault::Stopped)) => Err(Fault::Stopped),
+        _ => Ok(result != Some(Ok(false))),
     }
 }
 
@@ -79,6 +80,23 @@ fn find_element(
         }
     }
     Ok(None)
+}
+
+/// Whether another element of `set` than `chosen` satisfies `test`, or the search for one is too long.
+fn may_have_tie(
+    evaluator: &mut Evaluator,
+    set: Value,
+    chosen: Value,
+    test: &impl Fn(&mut Evaluator, Value) -> Fallible<bool>,
+) -> Fallible<bool> {
+    let is_other = |it: &mut Evaluator, element| Ok(element != chosen && test(it, element)?);
+    let find_other = |it: &mut Evaluator| find_element(it, set, &is_other);
+    match evaluator.run_speculation(Optimization::TieSearch, find_other) {
+        Some(Ok(other)) => Ok(other.is_some()),
+        Some(Err(fault)) if evaluator.is_recoverable(fault) => Ok(false),
+        Some(Err(fault)) => Err(fault),
+        None => Ok(true),
+    }
 }
 
 /// Returns `S` if `set` is `SUBSET S`, and is too large to be built for one search.
@@ -214,17 +232,10 @@ pub(super) fn evaluate_binder(
             let set = read_candidates(evaluator, set, &test)?;
             let chosen = find_element(evaluator, set, &test)?.ok_or(Fault::Evaluation)?;
             let store = evaluator.reader.get_store();
-            if evaluator.asymmetries.is_watched(store, *register, chosen) {
-                let is_other = |evaluator: &mut Evaluator, element| {
-                    Ok(element != chosen && test(evaluator, element)?)
-                };
-                match evaluator.attempt_evaluation(|it| find_element(it, set, &is_other)) {
-                    Ok(Some(_)) => evaluator.asymmetries.record_tie(*register),
-                    Err(fault @ (Fault::Stopped | Fault::UnknownInput | Fault::Known)) => {
-                        return Err(fault);
-                    }
-                    Ok(None) | Err(_) => {}
-                }
+            if evaluator.asymmetries.is_watched(store, *register, chosen)
+                && may_have_tie(evaluator, set, chosen, &test)?
+            {
+                evaluator.asymmetries.record_tie(*register);
             }
             Ok(chosen)
         }

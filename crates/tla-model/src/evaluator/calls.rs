@@ -26,7 +26,7 @@ const HIT_WEIGHT: i64 = 4;
 pub(super) struct Calls {
     /// The registers that the active calls have overwritten.
     saved_registers: Vec<(Value, Stamp)>,
-    depth: usize,
+    pub depth: usize,
     /// By function, its misses minus its weighted hits in `results`.
     miss_scores: FxHashMap<usize, i64>,
     /// The arguments of the active calls that are passed by name.
@@ -156,6 +156,7 @@ fn enter_function<T>(
     arguments: &[Value],
     body: impl FnOnce(&mut Evaluator, usize) -> Fallible<T>,
 ) -> Fallible<T> {
+    evaluator.charge_budget(|_| 0)?;
     let (calls, frame) = (
         &mut evaluator.calls,
         &mut evaluator.registers[registers.clone()],

@@ -5,7 +5,8 @@
 
 use super::Evaluator;
 use super::binders::filter_values;
-use crate::fault::{Fallible, Fault};
+use super::speculation::Optimization;
+use crate::fault::Fallible;
 use crate::lazy::cells::{Cells, find_cells};
 use crate::lazy::sets::{SetPart, find_set_part, update_part};
 use crate::value::{Value, sets};
@@ -21,18 +22,20 @@ pub(super) fn filter_lazily(
         return Ok(None);
     }
     let result = match (find_set_part(reader, set), find_cells(reader, set)) {
-        (Some(part), _) if part.universe != Value::EMPTY_SET => {
-            evaluator.attempt_evaluation(|evaluator| filter_flags(evaluator, part, test))
-        }
-        (_, Some(cells)) if cells.is_set => {
-            evaluator.attempt_evaluation(|evaluator| filter_cells(evaluator, cells, test))
-        }
+        (Some(part), _) if part.universe != Value::EMPTY_SET => evaluator
+            .run_speculation(Optimization::AbsentValues, |it| {
+                filter_flags(it, part, test)
+            }),
+        (_, Some(cells)) if cells.is_set => evaluator
+            .run_speculation(Optimization::AbsentValues, |it| {
+                filter_cells(it, cells, test)
+            }),
         _ => return Ok(None),
     };
     match result {
         // The element on which `test` fails may be absent.
-        Err(fault) if fault == Fault::Overflow || evaluator.is_recoverable(fault) => Ok(None),
-        result => result.map(Some),
+        Some(Err(fault)) if evaluator.is_recoverable(fault) => Ok(None),
+        result => result.transpose(),
     }
 }
 

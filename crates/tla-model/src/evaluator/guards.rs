@@ -55,7 +55,7 @@ pub(super) fn test_all_branches(evaluator: &mut Evaluator, node: &Node) -> Falli
                 return result;
             }
             let result = test_all_branches(evaluator, body);
-            if result != Err(Fault::Stopped) {
+            if result.err().is_none_or(Fault::is_cacheable) {
                 evaluator.constant_guards.insert(*cell, result);
             }
             result

@@ -98,10 +98,7 @@ pub fn select_handler(kind: &NodeKind) -> Handler {
             test_change(evaluator, variables).map(|is_changed| Value::from_boolean(!is_changed))
         }),
         Attempt(_) => create_handler!(evaluator, Attempt(condition) => {
-            let stack_length = evaluator.get_store().stack.len();
-            let result = evaluator.evaluate_condition(condition);
-            evaluator.get_store().stack.truncate(stack_length);
-            match result {
+            match evaluator.attempt_evaluation(|it| it.evaluate_condition(condition)) {
                 Err(Fault::Evaluation) => Ok(Value::from_boolean(false)),
                 result => result.map(Value::from_boolean),
             }
@@ -131,7 +128,7 @@ fn select_common_handler(builtin: Builtin) -> Handler {
 #[cold]
 fn fill_cell(evaluator: &mut Evaluator, cell: usize, body: &Node) -> Fallible<Value> {
     let result = grow_stack(|| evaluator.evaluate(body));
-    evaluator.cells[cell] = (result != Err(Fault::Stopped)).then_some(result);
+    evaluator.cells[cell] = (result.err().is_none_or(Fault::is_cacheable)).then_some(result);
     result
 }
 

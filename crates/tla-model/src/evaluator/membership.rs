@@ -3,6 +3,7 @@
 use fleetcheck_tla::{Binder, Builtin};
 
 use super::application::enter_applied_item;
+use super::speculation::Optimization;
 use super::validation::{is_listed, validate_set};
 use super::{Evaluator, binders, branches, calls};
 use crate::code::{Node, NodeKind};
@@ -28,10 +29,17 @@ pub(super) fn test_validated(
     set: &Node,
 ) -> Fallible<bool> {
     if set.is_symbolic {
-        if set.facts.is_constant() && evaluator.reader.find_classifiable_slot(element).is_some() {
-            return test_value(evaluator, element, |evaluator, element| {
-                test_structure(evaluator, element, set)
-            });
+        let classify_codes = |evaluator: &mut Evaluator| {
+            test_value(evaluator, element, |it, element| {
+                test_structure(it, element, set)
+            })
+        };
+        if set.facts.is_constant()
+            && evaluator.reader.find_classifiable_slot(element).is_some()
+            && let Some(result) =
+                evaluator.run_speculation(Optimization::AbsentValues, classify_codes)
+        {
+            return result;
         }
         return test_structure(evaluator, element, set);
     }

@@ -13,12 +13,14 @@ mod membership;
 mod paths;
 pub mod predicates;
 mod set_operators;
+mod speculation;
 mod summaries;
 mod text;
 mod validation;
 
 pub use handlers::select_handler;
 pub use paths::AccessPath;
+pub use speculation::OptimizationSet;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -32,6 +34,7 @@ use crate::lazy::StateReader;
 use crate::memo::{Stamp, StepBuilder};
 use crate::symmetry::Asymmetries;
 use crate::value::{Store, Value, copy_value, sets};
+use speculation::{Budget, Optimization};
 
 /// The number of evaluated nodes between two checks of the step limit.
 const POLL_INTERVAL: u64 = 1 << 16;
@@ -50,6 +53,9 @@ pub struct Evaluator {
     /// The same for the number of cells of the decision trees.
     pub cell_limit: usize,
     pub asymmetries: Asymmetries,
+    /// Those of the current tree. An evaluation that adds one fails, and invalidates that tree.
+    pub disabled_optimizations: OptimizationSet,
+    budget: Option<Budget>,
     next_poll: u64,
     next_growth_check: u64,
     routines: Arc<Routines>,
@@ -93,6 +99,8 @@ impl Evaluator {
             step_limit: u64::MAX,
             cell_limit: usize::MAX,
             asymmetries: Asymmetries::default(),
+            disabled_optimizations: OptimizationSet::default(),
+            budget: None,
             next_poll: 0,
             next_growth_check: 0,
             registers: vec![(Value::NONE, Stamp::default()); routines.register_count],
@@ -161,6 +169,9 @@ impl Evaluator {
     pub fn begin_evaluation(&mut self, root: Option<usize>, bindings: &[(Register, Value)]) {
         self.reader.begin_evaluation(root);
         self.is_aborted = false;
+        if root.is_none() {
+            self.disabled_optimizations = OptimizationSet::default();
+        }
         for &(register, value) in bindings {
             self.registers[register].0 = value;
         }
@@ -180,6 +191,7 @@ impl Evaluator {
     /// Fails if the stop flag is set or a limit is exceeded.
     pub fn check_stop(&mut self) -> Fallible<()> {
         if self.step_count > self.step_limit
+            || self.is_over_budget()
             || self.reader.recorder.forest.count_cells() > self.cell_limit
         {
             return Err(Fault::Stopped);
@@ -206,11 +218,22 @@ impl Evaluator {
         self.check_stop_flag().and(result)
     }
 
+    /// Returns 0 if `set` is no set.
+    fn count_elements(&self, set: Value) -> u64 {
+        let elements = self.reader.inputs.codec.store.get_elements(set);
+        elements.map_or(0, |elements| elements.len() as u64)
+    }
+
     fn create_power_set(&mut self, set: Value) -> Fallible<Value> {
+        self.charge_budget(|it| 2u64.saturating_pow(it.count_elements(set) as u32))?;
         self.run_stoppable(|store, stop| sets::create_power_set(store, set, stop))
     }
 
     fn create_product(&mut self, domain: Value, factors: &[Value]) -> Fallible<Value> {
+        self.charge_budget(|it| {
+            let sizes = factors.iter().map(|&factor| it.count_elements(factor));
+            sizes.fold(1, u64::saturating_mul)
+        })?;
         self.run_stoppable(|store, stop| sets::create_product(store, domain, factors, stop))
     }
 
@@ -244,22 +267,41 @@ impl Evaluator {
         }
     }
 
-    /// Runs an evaluation whose failure the caller handles.
+    /// Runs an evaluation whose failure the caller handles. A failed constructor leaves items on
+    /// the stack, which an enclosing one must not take for its own.
     #[inline(always)]
     fn attempt_evaluation<T>(
         &mut self,
         body: impl FnOnce(&mut Self) -> Fallible<T>,
     ) -> Fallible<T> {
         let stack_length = self.get_store().stack.len();
-        body(self).inspect_err(|_| self.get_store().stack.truncate(stack_length))
+        let result = body(self);
+        let stack = &mut self.get_store().stack;
+        match result {
+            Ok(_) => assert!(
+                stack.len() == stack_length,
+                "an evaluation left items on the stack"
+            ),
+            Err(_) => stack.truncate(stack_length),
+        }
+        result
     }
 
     /// Whether an evaluation that failed with `fault` may be replaced by one that needs less.
-    fn is_recoverable(&self, fault: Fault) -> bool {
+    /// If only a nested tree prevents that, the task is repeated without nested trees.
+    fn is_recoverable(&mut self, fault: Fault) -> bool {
         match fault {
-            Fault::SetSize | Fault::InfiniteSet | Fault::Unsupported => !self.is_aborted,
+            Fault::SetSize | Fault::InfiniteSet | Fault::Unsupported => self.recover_from_limit(),
             _ => fault == Fault::Evaluation,
         }
+    }
+
+    /// Returns false, and disables nested trees, if the limit was reached in one.
+    fn recover_from_limit(&mut self) -> bool {
+        if self.is_aborted {
+            (self.disabled_optimizations).insert(Optimization::NestedTrees);
+        }
+        !self.is_aborted
     }
 
     #[inline(always)]
@@ -282,7 +324,13 @@ impl Evaluator {
                     self.reader.get_store().grow_large_table(&self.stop);
                 }
                 self.check_stop_flag()?;
-                (node.handler)(self, node)
+                let stack_length = self.get_store().stack.len();
+                let result = (node.handler)(self, node);
+                debug_assert!(
+                    result.is_err() || self.get_store().stack.len() == stack_length,
+                    "a node left items on the stack"
+                );
+                result
             }
         }
     }

@@ -48,7 +48,8 @@ pub(super) fn read_summary(
     body: &Node,
 ) -> Fallible<Value> {
     let (reader, variable) = (&evaluator.reader, body.facts.variable_mask.ilog2() as usize);
-    let shape = find_projected_shape(reader, evaluator.variables[variable]);
+    let shape = find_projected_shape(reader, evaluator.variables[variable])
+        .filter(|_| !reader.recorder.is_inline);
     let Some(shape) = shape.filter(|&shape| shape == reader.get_layout().roots[variable]) else {
         return evaluator.evaluate_lazily(body);
     };
@@ -66,6 +67,8 @@ pub(super) fn read_summary(
     }
     let reader = &mut evaluator.reader;
     (reader.recorder).record_query(Query::Summary(slot, register), &reader.inputs)?;
+    // A traversal stops at a summary that is not computed, although its subtree may be complete.
+    reader.recorder.skip_known_path(&reader.inputs)?;
     match summary {
         FAILED_SUMMARY => evaluator.evaluate_lazily(body),
         _ => Ok(summary),
@@ -85,10 +88,8 @@ fn compute_summary(
     std::mem::swap(&mut evaluator.variables, &mut variables);
     evaluator.reader.recorder.is_speculating = true;
     let mut summary = Value::NONE;
-    let result = evaluator.attempt_evaluation(|evaluator| {
-        run_branch(evaluator, None, |it| {
-            it.evaluate(body).map(|value| summary = value)
-        })
+    let result = run_branch(evaluator, None, |it| {
+        it.evaluate(body).map(|value| summary = value)
     });
     (
         evaluator.variables,

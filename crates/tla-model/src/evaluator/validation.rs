@@ -59,7 +59,8 @@ fn validate_operand(evaluator: &mut Evaluator, set: &Node) -> Fallible<bool> {
             return result;
         }
         let result = validate_operand(evaluator, body);
-        evaluator.validations[*cell] = (result != Err(Fault::Stopped)).then_some(result);
+        evaluator.validations[*cell] =
+            (result.err().is_none_or(Fault::is_cacheable)).then_some(result);
         return result;
     }
     if let Some(inner) = evaluator.find_inner_node(set)? {

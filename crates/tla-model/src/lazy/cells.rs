@@ -126,6 +126,10 @@ impl Cells {
         let Some(shape) = cell.to_part() else {
             return Ok(cell != empty);
         };
+        // Replacing an active stamp would make the cell unread after the current branch.
+        if let Some(content) = reader.find_forced_part(shape) {
+            return Ok(content != empty);
+        }
         let is_occupied = reader.read_occupancy(shape)? > 0;
         if !is_occupied {
             reader.forced_parts[shape] = (empty, reader.recorder.get_path_stamp());

@@ -96,11 +96,15 @@ impl Exporter<'_> {
     /// With `hides_exits`, the exits are unknown, except those of the tests of conditions.
     /// Since its last export, the tree has grown only on the paths of `states`.
     pub fn export_tree(&mut self, cell: usize, hides_exits: bool, states: &[&[u64]]) -> SharedTree {
-        if let (Some(tree), []) = (&self.exported[cell], states) {
+        let (fields, inputs) = (self.fields, self.inputs);
+        let node = self.forest.describe_cell(cell, inputs);
+        // All trees may share the cell of a fault, whose export depends on `hides_exits`.
+        if let (Some(tree), []) = (&self.exported[cell], states)
+            && !matches!(node, TreeNode::Fault(_))
+        {
             return tree.clone();
         }
-        let (fields, inputs) = (self.fields, self.inputs);
-        let tree = grow_stack(|| match self.forest.describe_cell(cell, inputs) {
+        let tree = grow_stack(|| match node {
             TreeNode::Unknown => DecisionTree::Unknown,
             TreeNode::Empty => DecisionTree::Empty,
             TreeNode::Fault(_) if hides_exits => DecisionTree::Unknown,

@@ -99,12 +99,12 @@ impl Walk<'_> {
             return Ok(());
         }
         (self.evaluated_states).extend(&reader.inputs.words[..reader.get_layout().word_count]);
-        evaluator.step_limit = first_step + MAX_EVALUATION_WORK;
+        evaluator.begin_budget(MAX_EVALUATION_WORK);
         // The tree records the outcome.
         let _ = self.runner.extend_tree(self.rule);
         let evaluator = &mut self.runner.evaluator;
         let result = evaluator.check_stop().map_err(|_| CutOff);
-        evaluator.step_limit = u64::MAX;
+        evaluator.end_budget();
         self.speculator.works[self.rule] += evaluator.step_count - first_step;
         self.speculator.budgets[self.rule] -= 1;
         result

@@ -18,8 +18,10 @@ pub struct Stamp {
 #[derive(Clone, Default)]
 pub struct Recorder {
     pub forest: Forest,
-    /// Queries fail with [`Fault::UnknownInput`].
+    /// The tree gets no fork or condition, and queries fail with [`Fault::UnknownInput`].
     pub is_speculating: bool,
+    /// Despite `is_speculating`, queries continue the current path.
+    pub is_inline: bool,
     /// The cell for the next node, if the evaluation is recorded.
     cursor: Option<usize>,
     /// Per active branch, its serial number and the depth of the innermost branch that has a cell.
@@ -34,6 +36,7 @@ pub struct Recorder {
 impl Recorder {
     /// Starts an evaluation, which is recorded in the tree at `root` if that is given.
     pub fn begin_evaluation(&mut self, root: Option<usize>) {
+        assert!(!self.is_speculating, "a speculation has not ended");
         self.cursor = root;
         self.branches.clear();
         self.last_serial += 1;
@@ -49,7 +52,7 @@ impl Recorder {
     #[inline]
     pub fn record_query(&mut self, query: Query, inputs: &Inputs) -> Fallible<()> {
         if let Some(cell) = self.cursor {
-            if self.is_speculating {
+            if self.is_speculating && !self.is_inline {
                 return Err(Fault::UnknownInput);
             }
             self.cursor = Some(self.forest.follow_query(cell, query, inputs));
@@ -103,10 +106,15 @@ impl Recorder {
             .test_condition(cell, inputs, &mut self.steps, &mut ());
         let target = target.expect("the tree covers the state that it has learned");
         self.cursor = Some(target);
-        if self.find_result(target, inputs).is_some() {
-            return Err(Fault::Known);
-        }
+        self.skip_known_path(inputs)?;
         [Ok(false), Ok(true), Err(Fault::Evaluation)][target - cell - 1]
+    }
+
+    /// Fails with [`Fault::Known`] if the rest of the current branch is in the tree. An evaluation
+    /// must not repeat that part, because [`Self::simplify_fork`] may have removed its nodes.
+    pub fn skip_known_path(&mut self, inputs: &Inputs) -> Fallible<()> {
+        let result = self.cursor.and_then(|cell| self.find_result(cell, inputs));
+        result.map_or(Ok(()), |_| Err(Fault::Known))
     }
 
     /// Ends the current path with `result`, unless it has ended. Returns the result of the branch
@@ -129,6 +137,7 @@ impl Recorder {
             self.forest.nodes[cell] = match result {
                 Ok(()) => EMPTY,
                 Err(Fault::Stopped) => UNKNOWN,
+                Err(Fault::UnknownInput) => unreachable!("a speculation has no branch with a tree"),
                 Err(fault) => FIRST_FAULT + fault as u32,
             };
         }

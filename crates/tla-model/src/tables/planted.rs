@@ -1,4 +1,4 @@
-//! Faults that tests plant in the tables of their own thread, to show that they would find them.
+//! Faults that tests plant in the caches of their own thread, to show that they would find them.
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum PlantedFault {
@@ -6,6 +6,10 @@ pub enum PlantedFault {
     StaleEntry,
     /// A key omits a slot that is read by its code.
     MissingRead,
+    /// A branch that ends early leaves the items of its constructors on the stack.
+    LeakedItems,
+    /// The variables that a node reads omit those of a subscript.
+    IncompleteMask,
 }
 
 #[cfg(feature = "planted-faults")]
@@ -15,7 +19,7 @@ thread_local! {
 
 impl PlantedFault {
     #[inline]
-    pub(super) fn is_planted(self) -> bool {
+    pub(crate) fn is_planted(self) -> bool {
         cfg_select! {
             feature = "planted-faults" => PLANTED_FAULT.get() == Some(self),
             _ => false,

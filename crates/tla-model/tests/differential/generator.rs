@@ -5,8 +5,10 @@ use itertools::Itertools;
 use crate::productions::Type::{self, *};
 use crate::productions::{PRELUDE, VARIABLES, list_failing_productions, list_productions};
 
-struct Generator {
-    random: fastrand::Rng,
+pub struct Generator {
+    pub random: fastrand::Rng,
+    /// Lists further productions, which a third of the expressions use.
+    pub list_extensions: fn(Type) -> &'static [&'static str],
     locals: Vec<(Type, String)>,
     local_count: usize,
     /// The percentage of expressions that have the wrong type or use a failing production.
@@ -22,6 +24,16 @@ fn parse_type(letter: char) -> Option<Type> {
 }
 
 impl Generator {
+    pub fn new(seed: u64) -> Self {
+        Self {
+            random: fastrand::Rng::with_seed(seed),
+            list_extensions: |_| &[],
+            locals: Vec::new(),
+            local_count: 0,
+            error_percentage: get_error_percentage(seed),
+        }
+    }
+
     fn generate_expression(&mut self, kind: Type, depth: usize) -> String {
         let locals = self
             .locals
@@ -30,6 +42,11 @@ impl Generator {
             .collect_vec();
         if !locals.is_empty() && self.random.u8(..3) > 0 {
             return locals[self.random.usize(..locals.len())].1.clone();
+        }
+        let extensions = (self.list_extensions)(kind);
+        if depth > 0 && !extensions.is_empty() && self.random.u8(..3) == 0 {
+            let template = extensions[self.random.usize(..extensions.len())];
+            return format!("({})", self.expand_template(template, depth - 1));
         }
         let productions = match self.random.u8(..100) < self.error_percentage {
             true if self.random.bool() => list_failing_productions(kind),
@@ -51,7 +68,7 @@ impl Generator {
     }
 
     /// A new local is in scope from the next `:`, `|->` or `IN` on. A bare `%` repeats its name.
-    fn expand_template(&mut self, template: &str, depth: usize) -> String {
+    pub fn expand_template(&mut self, template: &str, depth: usize) -> String {
         let scope_length = self.locals.len();
         let (mut text, mut pending, mut name) = (String::new(), None, String::new());
         let mut characters = template.chars().peekable();
@@ -85,7 +102,7 @@ impl Generator {
     }
 
     /// Generates an action that assigns each of `variables` on every branch.
-    fn generate_action(&mut self, variables: &[usize], depth: usize) -> String {
+    pub fn generate_action(&mut self, variables: &[usize], depth: usize) -> String {
         let Some((&variable, others)) = variables.split_first() else {
             return "TRUE".to_owned();
         };
@@ -141,30 +158,31 @@ pub fn get_error_percentage(seed: u64) -> u8 {
     [0, 3, 10, 25, 0][seed as usize % 5]
 }
 
+pub fn format_init() -> String {
+    let mut conjuncts = (VARIABLES.iter()).map(|(name, value, _)| format!("{name} {value}"));
+    format!("Init == {}\n", conjuncts.join(" /\\ "))
+}
+
+/// Returns the action that keeps all variables except `written`.
+pub fn format_unchanged(written: &[usize]) -> String {
+    let unchanged = (0..VARIABLES.len()).filter(|variable| !written.contains(variable));
+    let names = unchanged.map(|variable| VARIABLES[variable].0).join(", ");
+    format!("UNCHANGED <<{names}>>")
+}
+
 /// Returns a module named `Random`, and its configuration. It also defines the action `Fair`.
 pub fn generate_specification(seed: u64) -> (String, String) {
-    let mut generator = Generator {
-        random: fastrand::Rng::with_seed(seed),
-        locals: Vec::new(),
-        local_count: 0,
-        error_percentage: get_error_percentage(seed),
-    };
-    let mut module = PRELUDE.to_owned();
-    let init = VARIABLES
-        .iter()
-        .map(|(name, value, _)| format!("{name} {value}"))
-        .join(" /\\ ");
-    module += &format!("Init == {init}\n");
+    let mut generator = Generator::new(seed);
+    let mut module = PRELUDE.to_owned() + &format_init();
     let mut active = (0..VARIABLES.len()).collect_vec();
     generator.random.shuffle(&mut active);
     active.truncate(generator.random.usize(3..=VARIABLES.len()));
     for index in 0..5 {
         generator.random.shuffle(&mut active);
         let written = &active[..generator.random.usize(1..=3)];
-        let unchanged = (0..VARIABLES.len()).filter(|variable| !written.contains(variable));
-        let unchanged = unchanged.map(|variable| VARIABLES[variable].0).join(", ");
+        let unchanged = format_unchanged(written);
         module += &format!(
-            "Action{index} == {} /\\ UNCHANGED <<{unchanged}>>\n",
+            "Action{index} == {} /\\ {unchanged}\n",
             generator.generate_action(written, 3)
         );
     }

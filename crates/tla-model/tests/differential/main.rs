@@ -2,7 +2,9 @@
 
 mod generator;
 mod learning;
+mod nesting;
 mod productions;
+mod regressions;
 mod tables;
 
 use std::cell::RefCell;
@@ -19,6 +21,8 @@ use itertools::Itertools;
 
 /// The states that are compared per specification.
 const STATE_COUNT: usize = 150;
+/// The same where every state should be compared.
+const MAX_STATE_COUNT: usize = 2_000;
 
 fn load_specification(module: &str, config: &str) -> Specification {
     let directory = tempfile::tempdir().unwrap();
@@ -222,12 +226,14 @@ impl Reference<'_> {
         }
     }
 
-    /// Compares states that a random search of `model` reaches. Fails with a state that overflows.
+    /// Compares up to `state_count` states that a random search of `model` reaches, and returns whether
+    /// those are all. Fails with a state that overflows.
     fn compare_model(
         &self,
         lowered: &LoweredSpecification,
         model: Arc<dyn Model>,
-    ) -> Result<(), Vec<u64>> {
+        state_count: usize,
+    ) -> Result<bool, Vec<u64>> {
         let description = model.get_description();
         let mut pending = Vec::new();
         for index in 0..description.start_states.len() {
@@ -239,7 +245,7 @@ impl Reference<'_> {
         let mut known: HashSet<Vec<u64>> = pending.iter().cloned().collect();
         let (mut expander, mut expansion) = (model.clone().create_expander(), Expansion::default());
         let mut random = fastrand::Rng::with_seed(0);
-        for _ in 0..STATE_COUNT {
+        for _ in 0..state_count {
             if pending.is_empty() {
                 break;
             }
@@ -302,7 +308,7 @@ impl Reference<'_> {
                     .filter(|successor| known.insert(successor.clone())),
             );
         }
-        Ok(())
+        Ok(pending.is_empty())
     }
 
     /// A state and its images under the symmetry have one key.
@@ -329,9 +335,20 @@ struct Coverage {
     widening_count: usize,
     refused_count: usize,
     learned_count: usize,
+    /// The specifications that were compared in every state.
+    exhaustive_count: usize,
 }
 
 fn compare_specification(specification: &Specification, seed: u64, coverage: &mut Coverage) {
+    compare_states(specification, seed, STATE_COUNT, coverage);
+}
+
+fn compare_states(
+    specification: &Specification,
+    seed: u64,
+    state_count: usize,
+    coverage: &mut Coverage,
+) {
     let reference = Reference {
         specification,
         interpreter: Interpreter::new(specification),
@@ -365,11 +382,11 @@ fn compare_specification(specification: &Specification, seed: u64, coverage: &mu
             coverage.learned_count += 1;
         }
         assert!(
-            tables::compare_tables(&lowered.get_model(), STATE_COUNT),
+            tables::compare_tables(&lowered.get_model(), state_count),
             "the tables differ from the evaluator"
         );
-        match reference.compare_model(&lowered, lowered.get_model()) {
-            Ok(()) => return,
+        match reference.compare_model(&lowered, lowered.get_model(), state_count) {
+            Ok(is_exhaustive) => return coverage.exhaustive_count += usize::from(is_exhaustive),
             Err(state) => options.layout_hint = lowered.widen_layout(&state),
         }
         coverage.widening_count += 1;

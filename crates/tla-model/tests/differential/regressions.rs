@@ -1,0 +1,244 @@
+//! Specifications on which a cache, a caught fault or a speculation changed a result.
+
+use std::sync::Arc;
+
+use fleetcheck_model::{Instance, Model};
+use fleetcheck_tla_model::{LoweredSpecification, LoweringOptions, lower_specification};
+
+use crate::{Coverage, MAX_STATE_COUNT, compare_states, learning, load_specification};
+
+fn load_definitions(definitions: &str, config: &str) -> fleetcheck_tla::Specification {
+    let module = format!(
+        "---- MODULE Random ----\nEXTENDS Integers, Sequences, FiniteSets, TLC\n{definitions}\n===="
+    );
+    load_specification(&module, config)
+}
+
+/// Compares each combination of the options of lowering with the interpreter.
+fn compare_definitions(definitions: &str, config: &str) -> Coverage {
+    let specification = load_definitions(definitions, &format!("INIT Init NEXT Next {config}"));
+    let mut coverage = Coverage::default();
+    for seed in 0..6 {
+        compare_states(&specification, seed, MAX_STATE_COUNT, &mut coverage);
+    }
+    assert_eq!(coverage.refused_count, 0);
+    coverage
+}
+
+fn lower_definitions(
+    definitions: &str,
+    config: &str,
+    options: LoweringOptions,
+) -> LoweredSpecification {
+    let specification = load_definitions(definitions, config);
+    lower_specification(&specification, &options, &|_| Instance::default()).unwrap()
+}
+
+fn get_start_state(model: &dyn Model) -> Vec<u64> {
+    let mut state = vec![0; model.get_description().word_count];
+    model.run_start_state(0, &mut state, &mut []);
+    state
+}
+
+#[test]
+fn a_filter_takes_no_elements_of_a_nested_filter() {
+    compare_definitions(
+        r#"VARIABLES clock, skew
+        Init == clock = 0 /\ skew = 0
+        Next == clock < 9 /\ clock' = clock + 1 /\ UNCHANGED skew
+        Grantors(q) == {n \in q : \E expiry \in <<{90}, {1}, {9}>>[n] : clock + skew < expiry}
+        HasLeader == {s \in {"a"} : \E q \in {{1, 2}, {1, 3}} : Grantors(q) = q} # {}"#,
+        "INVARIANT HasLeader",
+    );
+}
+
+#[test]
+fn a_summary_depends_on_the_subscripts_under_enabled() {
+    for condition in [
+        "<<dirty' = FALSE>>_dirty",
+        r"(dirty' = TRUE /\ UNCHANGED dirty)",
+    ] {
+        let definitions = format!(
+            r"VARIABLES log, dirty, status
+            Init == log = <<>> /\ dirty \in BOOLEAN /\ status = <<FALSE, 0>>
+            CanFlush == ENABLED {condition}
+            Count == IF CanFlush THEN 0 ELSE Cardinality({{i \in DOMAIN log : log[i] = 2}})
+            Next == \/ Len(log) < 3 /\ \E v \in 1..2 : log' = Append(log, v) /\ UNCHANGED <<dirty, status>>
+                    \/ status' = <<CanFlush, Count>> /\ UNCHANGED <<log, dirty>>"
+        );
+        compare_definitions(&definitions, "");
+    }
+}
+
+#[test]
+fn a_new_summary_does_not_enter_a_removed_fork() {
+    compare_definitions(
+        r"VARIABLES log, snapshot
+        Count == Cardinality({i \in DOMAIN log : log[i] # 0})
+        Init == log = <<>> /\ snapshot = 0
+        Next == \/ Len(log) < 4 /\ \E c \in 0..2 : log' = Append(log, c) /\ UNCHANGED snapshot
+                \/ Count > 0 /\ \E size \in {3, 4} : size <= Count /\ snapshot' = size /\ UNCHANGED log",
+        "",
+    );
+}
+
+#[test]
+fn a_constraint_keeps_the_exits_that_an_invariant_hides() {
+    let lowered = lower_definitions(
+        r"VARIABLES sent, acked
+        Init == sent = 0 /\ acked = 0
+        Next == \/ sent' = sent + 1 /\ UNCHANGED acked
+                \/ acked < sent /\ acked' = acked + 1 /\ UNCHANGED sent
+        Ordered == acked <= sent
+        Bound == sent <= 40 /\ sent - acked <= 20",
+        "INIT Init NEXT Next INVARIANT Ordered CONSTRAINT Bound",
+        LoweringOptions::default(),
+    );
+    let result = learning::compare_learned_model(&lowered.get_model(), 0, false);
+    assert_eq!(result, Some(true));
+}
+
+#[test]
+fn a_cell_stays_read_after_a_branch_counts_it() {
+    let coverage = compare_definitions(
+        r#"CONSTANT Client
+        VARIABLES msgs, round
+        Init == msgs = {} /\ round = 0
+        Send(m) == msgs' = msgs \cup {m} /\ UNCHANGED round
+        Count == LET votes == {m \in msgs : m.type = "vote"}
+                 IN /\ Cardinality(votes) > 0
+                    /\ \/ Cardinality(votes) > 1 /\ round' = 0 /\ UNCHANGED msgs
+                       \/ msgs' = msgs \ votes /\ round' = (round + 1) % 3
+        Next == \/ Count
+                \/ Send([type |-> "stop"])
+                \/ \E c \in Client : Send([type |-> "vote", src |-> c])
+                \/ \E c \in Client, n \in 1..3 :
+                     /\ \A m \in msgs : m.type = "request" => m.src # c
+                     /\ Send([type |-> "request", src |-> c, n |-> n])"#,
+        "CONSTANT Client = {c1, c2, c3}",
+    );
+    assert!(coverage.learned_count > 0, "{coverage:?}");
+}
+
+#[test]
+fn a_predicate_need_not_terminate_on_absent_elements() {
+    for selection in [
+        r"{n \in members : Len(Route(parent, n, <<>>)) > 1}",
+        r"{CHOOSE n \in members : Len(Route(parent, n, <<>>)) > 0}",
+    ] {
+        let definitions = format!(
+            r"VARIABLES members, parent, deep
+            RECURSIVE Route(_, _, _)
+            Route(links, n, hops) == IF n = 0 THEN hops ELSE Route(links, links[n], Append(hops, n))
+            Init == members = {{}} /\ parent = <<1, 2, 3>> /\ deep = {{}}
+            Join == \E n \in 1..3 \ members, p \in members \cup {{0}} :
+                members' = members \cup {{n}} /\ parent' = [parent EXCEPT ![n] = p] /\ UNCHANGED deep
+            Scan == /\ 1 \in members /\ Len(Route(parent, 1, <<>>)) = 1
+                    /\ deep' = {selection} /\ UNCHANGED <<members, parent>>
+            Next == Join \/ Scan"
+        );
+        assert!(compare_definitions(&definitions, "").learned_count > 0);
+    }
+}
+
+#[test]
+fn a_membership_test_need_not_terminate_on_other_values_of_a_variable() {
+    compare_definitions(
+        r"VARIABLE x
+        RECURSIVE Halve(_, _)
+        Halve(n, steps) == IF n = 0 THEN steps ELSE Halve(n - 2, Append(steps, n))
+        Init == x = 0
+        Next == x' = (x + 1) % 6
+        IsShort == x \in {0, 2, 4} => x \in {n \in Nat : Len(Halve(n, <<>>)) < 3}",
+        "INVARIANT IsShort",
+    );
+}
+
+#[test]
+fn a_choice_ignores_limits_on_the_elements_after_the_chosen_one() {
+    for failure in ["Distance(low + 1, high)", "Cardinality(Nat)"] {
+        let definitions = format!(
+            r"CONSTANT Node
+            VARIABLES owner, budget
+            Symmetry == Permutations(Node)
+            RECURSIVE Distance(_, _)
+            Distance(low, high) == IF low <= high THEN high - low ELSE {failure}
+            Offers == {{<<0, owner>>}} \cup {{<<9, n>> : n \in Node}}
+            Winner == CHOOSE o \in Offers : \E extra \in {{0, 1}} : Distance(o[1], budget + extra) < 8
+            Init == owner \in Node /\ budget = 0
+            Next == \/ budget > 4 /\ owner' = Winner[2] /\ budget' = 0
+                    \/ owner' \in Node /\ budget' = (budget + 1) % 7"
+        );
+        compare_definitions(&definitions, "CONSTANT Node = {a, b, c} SYMMETRY Symmetry");
+    }
+}
+
+#[test]
+fn evaluation_recovers_from_a_limit_under_a_quantifier() {
+    for condition in [
+        r#"Assert(d > 0, <<"overdue", \E e \in deadlines : TLCGet("duration") > e>>)"#,
+        r"[k \in 0..1 |-> k = 0 \/ \E e \in deadlines : Cardinality(Nat) > e][0]",
+    ] {
+        let definitions = format!(
+            r"VARIABLE deadlines
+            Init == deadlines = {{}}
+            Next == \E d \in 1..3 : deadlines' = deadlines \cup {{d}} /\ {condition}"
+        );
+        compare_definitions(&definitions, "");
+    }
+}
+
+#[test]
+fn a_learner_enumerates_no_large_set_in_an_unreachable_state() {
+    for (set, size) in [("Permutations(InFlight)", 9), ("SUBSET InFlight", 20)] {
+        let definitions = format!(
+            r"VARIABLES sent, received
+            InFlight == IF sent - received > 1 THEN 1..{size} ELSE 1..1
+            Init == sent = 0 /\ received = 0
+            Next == \/ sent < 3 /\ sent = received /\ sent' = sent + 1 /\ UNCHANGED received
+                    \/ Cardinality({set}) > 0 /\ received' = sent /\ UNCHANGED sent"
+        );
+        let lowered = lower_definitions(&definitions, "INIT Init NEXT Next", Default::default());
+        let (model, stop) = (lowered.get_model(), Arc::default());
+        let mut learner = model.create_learner().unwrap();
+        assert!(matches!(
+            learner.learn_states(&get_start_state(&*model), &stop),
+            Ok(true)
+        ));
+        learner.complete_trees();
+        // A speculation that exceeds its budget discards the trees.
+        let rules = learner.export_trees().rules;
+        assert!(
+            *rules[1] == fleetcheck_model::DecisionTree::Unknown,
+            "{set}"
+        );
+    }
+}
+
+#[test]
+fn a_layout_hint_holds_in_a_compilation_with_other_symbols() {
+    let lower = |checks_liveness: bool, layout_hint| {
+        lower_definitions(
+            r#"CONSTANT Node
+            VARIABLE lease
+            Spec == lease \in [status : {"free"}, owner : Node] /\ [][UNCHANGED lease]_lease
+            Symmetry == Permutations(Node)
+            Settles == <>(lease.status \in {"held", "revoked", "expired", "lost"})"#,
+            "SPECIFICATION Spec PROPERTY Settles SYMMETRY Symmetry CONSTANT Node = {a, b}",
+            LoweringOptions {
+                checks_liveness,
+                uses_symmetry: !checks_liveness,
+                layout_hint,
+                ..LoweringOptions::default()
+            },
+        )
+    };
+    let safety = lower(false, String::new());
+    let state = get_start_state(&*safety.get_model());
+    let hint = safety.widen_layout(&state);
+    let liveness = lower(true, hint.clone());
+    let state = liveness.encode_state(&safety.decode_state(&state)).unwrap();
+    assert_eq!(liveness.widen_layout(&state), hint.repeat(2));
+    // Earlier releases stored lines without a prefix.
+    assert!(lower(true, "ffff\n".to_owned()).is_learnable);
+}

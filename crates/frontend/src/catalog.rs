@@ -3,6 +3,8 @@
 use std::collections::{BTreeMap, HashMap, HashSet};
 use std::sync::OnceLock;
 
+use itertools::Itertools;
+
 use crate::{Declaration, Notation, Outline, Reference, Value};
 
 /// The declarations of one kind.
@@ -12,12 +14,15 @@ pub(crate) struct Catalog<'m> {
     notation: Notation,
     entries: Vec<Entry>,
     indexes_by_name: HashMap<&'m str, Vec<usize>>,
-    first_index_by_checksum: HashMap<String, usize>,
+    indexes_by_checksum: HashMap<String, Vec<usize>>,
 }
 
 struct Entry {
     occurrence: usize,
+    /// Of the text and the context.
     checksum: String,
+    /// Of the text alone, as in schedules that were written without contexts.
+    text_checksum: String,
     /// The name is generated or shared, so it does not identify the declaration.
     is_anonymous: bool,
     parameter_keys: Vec<String>,
@@ -79,10 +84,10 @@ impl<'m> Catalog<'m> {
         for declaration in declarations {
             let Declaration { name, text, .. } = declaration;
             let namesakes = indexes_by_name.entry(name).or_default();
-            let compact_text: String = text.split_whitespace().collect();
             entries.push(Entry {
                 occurrence: namesakes.len(),
-                checksum: format!("{:08x}", crc32fast::hash(compact_text.as_bytes())),
+                checksum: compute_checksum(&format!("{text}{}", declaration.context)),
+                text_checksum: compute_checksum(text),
                 is_anonymous: name.ends_with(&format!(" {}", entries.len() + 1))
                     && !text.contains(name),
                 parameter_keys: create_parameter_keys(declaration),
@@ -98,9 +103,12 @@ impl<'m> Catalog<'m> {
             declarations,
             notation,
             indexes_by_name,
-            first_index_by_checksum: (entries.iter().enumerate().rev())
-                .map(|(index, entry)| (entry.checksum.clone(), index))
-                .collect(),
+            indexes_by_checksum: (entries.iter().enumerate())
+                .flat_map(|(index, it)| {
+                    [&it.checksum, &it.text_checksum].map(|key| (key.clone(), index))
+                })
+                .dedup()
+                .into_group_map(),
             entries,
         }
     }
@@ -120,55 +128,113 @@ impl<'m> Catalog<'m> {
             name: self.declarations[declaration].name.clone(),
             occurrence: entry.occurrence,
             checksum: entry.is_anonymous.then(|| entry.checksum.clone()),
+            nested_checksum: self.compute_nested_checksum(declaration),
             parameters: entry.parameter_keys.iter().cloned().zip(texts).collect(),
             choice: BTreeMap::new(),
         }
+    }
+
+    /// Returns [`Reference::nested_checksum`].
+    pub fn compute_nested_checksum(&self, declaration: usize) -> Option<String> {
+        let nested_rules = &self.declarations[declaration].nested_rules;
+        let names = nested_rules.iter().map(|&it| &self.declarations[it].name);
+        (!nested_rules.is_empty()).then(|| compute_checksum(&names.sorted().join(",")))
+    }
+
+    /// Lists the declarations that have the checksum of `reference`.
+    fn list_checksum_matches(&self, reference: &Reference) -> &[usize] {
+        let checksum = reference.checksum.as_ref();
+        (checksum.and_then(|it| self.indexes_by_checksum.get(it))).map_or(&[], Vec::as_slice)
     }
 
     /// Returns the index of the declaration. Equal text takes precedence over an equal position.
     pub fn find_declaration(&self, reference: &Reference) -> Result<usize, String> {
         let namesakes = self.indexes_by_name.get(reference.name.as_str());
         let by_name = namesakes.and_then(|indexes| indexes.get(reference.occurrence));
-        let checksum = reference.checksum.as_ref();
-        let index = (by_name.filter(|&&index| checksum == Some(&self.entries[index].checksum)))
-            .or_else(|| self.first_index_by_checksum.get(checksum?))
+        let by_checksum = self.list_checksum_matches(reference);
+        let index = (by_name.filter(|index| by_checksum.contains(index)))
+            .or(by_checksum.first())
             .or(by_name);
         (index.copied())
             .ok_or_else(|| format!("the model has no {} {:?}", self.kind, reference.name))
     }
 
-    /// Returns why one of `references` may have selected the wrong declaration: it was found by
-    /// its position alone, and another declaration that no reference accounts for could be meant.
+    /// Whether `reference` has the unique name, or the text and the context, of declaration `index`.
+    fn is_identified_by(&self, index: usize, reference: &Reference) -> bool {
+        let entry = &self.entries[index];
+        (reference.checksum.as_ref()).map_or(!entry.is_anonymous, |it| *it == entry.checksum)
+    }
+
+    /// Returns why one of `references` may have selected the wrong declaration: it does not identify
+    /// one, and another declaration that no reference identifies could be meant.
     pub fn find_ambiguity(&self, references: &[Reference]) -> Option<String> {
-        let checksums: HashSet<_> =
-            (references.iter().flat_map(|reference| &reference.checksum)).collect();
-        let unmatched: Vec<usize> = (0..self.entries.len())
-            .filter(|&index| !checksums.contains(&self.entries[index].checksum))
-            .filter(|&index| self.entries[index].is_anonymous)
+        let selections = (references.iter())
+            .unique_by(|it| (&it.name, it.occurrence, &it.checksum))
+            .filter_map(|reference| Some((self.find_declaration(reference).ok()?, reference)))
+            .collect_vec();
+        let identified: HashSet<usize> = (selections.iter())
+            .filter_map(|&(index, it)| self.is_identified_by(index, it).then_some(index))
             .collect();
-        references.iter().find_map(|reference| {
-            let index = self.find_declaration(reference).ok()?;
+        selections.iter().find_map(|&(index, reference)| {
             let entry = &self.entries[index];
-            let is_alternative = |&&other: &&usize| {
+            let by_checksum = self.list_checksum_matches(reference);
+            let is_identified = self.is_identified_by(index, reference);
+            let may_be_meant = |other: usize| match &reference.checksum {
+                _ if by_checksum.contains(&other) => true,
+                _ if is_identified || identified.contains(&other) => false,
+                None => self.declarations[other].name == reference.name,
+                // The text matches, but its copy in another context may have been edited.
+                Some(_) if !by_checksum.is_empty() => {
+                    let context = &self.declarations[other].context;
+                    !context.is_empty() && *context != self.declarations[index].context
+                }
+                Some(_) => true,
+            };
+            let other = (0..self.entries.len()).find(|&other| {
                 other != index
                     && self.entries[other].parameter_keys == entry.parameter_keys
-                    && (reference.checksum.is_some()
-                        || self.declarations[other].name == reference.name)
-            };
-            if (reference.checksum.as_ref())
-                .map_or(!entry.is_anonymous, |checksum| *checksum == entry.checksum)
-            {
-                return None;
-            }
-            let other = *unmatched.iter().find(is_alternative)?;
-            let [line, other_line] =
-                [index, other].map(|index| self.declarations[index].location.line);
-            Some(format!(
-                "{} {:?} may be the one on line {line} or on line {other_line}; give them distinct \
-                 names, and write the schedule again",
-                self.kind, reference.name
-            ))
+                    && may_be_meant(other)
+            });
+            // Another declaration may have taken the position of a renamed or removed one.
+            let has_lost_namesake = reference.checksum.is_some()
+                && !entry.is_anonymous
+                && (!is_identified || self.notation == Notation::Tla);
+            let is_displaced = has_lost_namesake || !is_identified && identified.contains(&index);
+            (other.is_some() || is_displaced)
+                .then(|| self.describe_ambiguity(reference, index, other))
         })
+    }
+
+    /// As [`Self::find_ambiguity`], for the property that a schedule claims. An edited property without
+    /// a name of its own cannot be told from one that has taken the position of a removed one.
+    pub fn find_claim_ambiguity(&self, reference: &Reference) -> Option<String> {
+        let index = self.find_declaration(reference).ok()?;
+        self.find_ambiguity(std::slice::from_ref(reference))
+            .or_else(|| {
+                (reference.checksum.is_some() && self.list_checksum_matches(reference).is_empty())
+                    .then(|| self.describe_ambiguity(reference, index, None))
+            })
+    }
+
+    fn describe_ambiguity(
+        &self,
+        reference: &Reference,
+        index: usize,
+        other: Option<usize>,
+    ) -> String {
+        let get_line = |index: usize| self.declarations[index].location.line;
+        let alternative = match other.map(get_line) {
+            Some(line) if line == get_line(index) => "another instance of it".to_owned(),
+            Some(line) => format!("on line {line}"),
+            None => "one that was renamed or removed".to_owned(),
+        };
+        format!(
+            "{} {:?} may be the one on line {} or {alternative}; give them distinct names, and write \
+             the schedule again",
+            self.kind,
+            reference.name,
+            get_line(index)
+        )
     }
 
     /// The error says what the model lacks. If `is_partial`, trailing parameters may be missing.
@@ -221,6 +287,12 @@ impl<'m> Catalog<'m> {
                 .collect()
         })
     }
+}
+
+/// Returns the CRC-32 of `text` without white space.
+fn compute_checksum(text: &str) -> String {
+    let compact_text: String = text.split_whitespace().collect();
+    format!("{:08x}", crc32fast::hash(compact_text.as_bytes()))
 }
 
 /// Makes the parameter names of `declaration` distinct.

@@ -45,6 +45,11 @@ pub struct Declaration {
     /// The source text, which starts on the line of `location`.
     pub text: String,
     pub parameters: Vec<Parameter>,
+    /// What gives equal texts different meanings: the enclosing aliases, or the substitutions of an
+    /// instance. It may be empty if no other declaration has the same text.
+    pub context: String,
+    /// The indexes of the rules that are disjuncts of this one. Their steps do not count as its steps.
+    pub nested_rules: Vec<usize>,
 }
 
 #[derive(Clone, Debug, Default)]

@@ -67,6 +67,9 @@ pub struct Reference {
     /// again after others were inserted before it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub checksum: Option<String>,
+    /// A checksum of the names of the rules that are disjuncts of this one, if it has any.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub nested_checksum: Option<String>,
     /// Parameter values. A parameter that shadows another has `'` appended to its name.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub parameters: BTreeMap<String, String>,

@@ -64,12 +64,23 @@ pub trait SourceModel: Send + Sync {
     }
 
     /// Maps a label, such as `rule "worker crashes"`, to the text of that declaration without
-    /// comments and layout.
-    fn normalize_declarations(&self) -> BTreeMap<String, String>;
+    /// comments and layout, and to what else its meaning depends on.
+    fn normalize_declarations(&self) -> BTreeMap<String, [String; 2]>;
+
+    /// Reports the mistakes for which [`Self::lower_model`] refuses the model, and which the interpreter
+    /// does not: a false assumption about the constants, or an error in the initial predicate.
+    fn check_preconditions(&self, _stop: &StopFlag) -> Result<(), SourceError> {
+        Ok(())
+    }
 
     /// Whether the model has a condition on the counts of a complete search in level order.
     fn has_postcondition(&self) -> bool {
-        false
+        !self.list_postconditions().is_empty()
+    }
+
+    /// Lists the names of such conditions.
+    fn list_postconditions(&self) -> Vec<&str> {
+        Vec::new()
     }
 
     /// Returns the violation of that condition, if there is one.

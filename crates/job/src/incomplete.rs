@@ -1,6 +1,10 @@
 //! The result of a run that was stopped: what holds so far, and what is still open.
 
-use fleetcheck_engine::{Coverage, LedgerEntry, Progress};
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::mpsc::{self, RecvTimeoutError};
+use std::time::{Duration, Instant};
+
+use fleetcheck_engine::{Coverage, LedgerEntry, Progress, measure_anonymous_bytes};
 use fleetcheck_frontend::StopFlag;
 use itertools::Itertools;
 
@@ -8,6 +12,10 @@ use crate::job::{describe_model, parse_spec};
 use crate::language::LoadedModel;
 use crate::settings::Settings;
 use crate::{Job, PropertyKind, RunResult, RunSpec, UncheckedProperty};
+
+const MAX_PARSING_BYTES: u64 = 32 << 20;
+const PARSING_TIMEOUT: Duration = Duration::from_secs(2);
+const LIMIT_POLL_INTERVAL: Duration = Duration::from_millis(2);
 
 impl Job {
     /// Creates the result of a search in this process that stopped at `progress`.
@@ -42,7 +50,7 @@ impl RunResult {
         has_ended: bool,
     ) -> Self {
         let mut result = Self::create_incomplete(spec, levels, reason);
-        if let Ok((model, settings)) = parse_spec(spec, &StopFlag::default()) {
+        if let Some((model, settings)) = parse_within_limits(spec) {
             let unknown = Progress::default();
             let progress = progress.unwrap_or(&unknown);
             describe_model(&mut result, &model, &settings);
@@ -58,6 +66,23 @@ impl RunResult {
         result.has_unconfirmed_violation |= has_violation;
         result.adopt_walks(json.filter(|_| has_ended || !has_violation))
     }
+}
+
+/// Parses `spec` in a process that has no budget for the run. A constant that is not evaluated within
+/// the limits is described by its source text.
+fn parse_within_limits(spec: &RunSpec) -> Option<(LoadedModel, Settings)> {
+    let (stop, start_time) = (StopFlag::default(), Instant::now());
+    let (flag, memory_limit) = (stop.clone(), measure_anonymous_bytes() + MAX_PARSING_BYTES);
+    let (_sender, receiver) = mpsc::channel::<()>();
+    let watch_limits = move || {
+        while receiver.recv_timeout(LIMIT_POLL_INTERVAL) == Err(RecvTimeoutError::Timeout) {
+            if start_time.elapsed() > PARSING_TIMEOUT || measure_anonymous_bytes() > memory_limit {
+                return flag.store(true, Relaxed);
+            }
+        }
+    };
+    std::thread::Builder::new().spawn(watch_limits).ok()?;
+    parse_spec(spec, &stop).ok()
 }
 
 /// Adds the counts of `progress`, and divides the properties into those that it proves and the rest.

@@ -50,11 +50,7 @@ pub fn replay_schedule(
         },
         ..spec.clone()
     };
-    let loaded =
-        LoadedModel::load(spec, &limits.stop).map_err(|error| match limits.stop.load(Relaxed) {
-            true => JobError::Stopped,
-            false => error,
-        })?;
+    let loaded = load_valid_model(spec, &limits.stop)?;
     let (model, settings) = (loaded.get_source(), Settings::resolve(&loaded, spec)?);
     let search = RegionSearch {
         spec,
@@ -84,8 +80,21 @@ pub fn validate_log(
     log: &mut dyn Read,
     options: &ValidationOptions,
 ) -> Result<Result<ValidationReport, ValidationError>, JobError> {
-    let model = LoadedModel::load(spec, &StopFlag::default())?;
+    let model = load_valid_model(spec, &StopFlag::default())?;
     Ok(model.get_oracle().validate_log(log, options))
+}
+
+/// Loads the model of `spec`, and refuses one that a check refuses.
+fn load_valid_model(spec: &RunSpec, stop: &StopFlag) -> Result<LoadedModel, JobError> {
+    let load_model = || {
+        let model = LoadedModel::load(spec, stop)?;
+        model.get_source().check_preconditions(stop)?;
+        Ok(model)
+    };
+    load_model().map_err(|error| match stop.load(Relaxed) {
+        true => JobError::Stopped,
+        false => error,
+    })
 }
 
 pub(crate) fn get_interpreter_limit(model: &dyn SourceModel) -> usize {

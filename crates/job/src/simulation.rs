@@ -87,6 +87,14 @@ impl Job {
                 .properties_not_checked
                 .push(UncheckedProperty::new(property, reason));
         }
+        for name in self.model.get_source().list_postconditions() {
+            result.properties_not_checked.push(UncheckedProperty {
+                kind: PropertyKind::Assertion,
+                name: format!("the postcondition {name}"),
+                is_safety_part: false,
+                reason: "random walks give no counts of states".to_owned(),
+            });
+        }
         (result.depth, result.level_counts) = (None, None);
         result.simulation = Some(SimulationSummary {
             seed: options.seed,

@@ -40,12 +40,18 @@ impl SourceModel for TlaSource {
         !self.checked.specification.symmetry.is_empty()
     }
 
-    fn normalize_declarations(&self) -> BTreeMap<String, String> {
+    fn normalize_declarations(&self) -> BTreeMap<String, [String; 2]> {
         self.checked.normalize_definitions()
     }
 
-    fn has_postcondition(&self) -> bool {
-        !self.checked.specification.postconditions.is_empty()
+    fn check_preconditions(&self, stop: &StopFlag) -> Result<(), SourceError> {
+        self.checked.check_assumptions(stop)?;
+        self.checked.check_initial_predicate(stop)
+    }
+
+    fn list_postconditions(&self) -> Vec<&str> {
+        let postconditions = &self.checked.specification.postconditions;
+        postconditions.iter().map(|it| it.name.as_str()).collect()
     }
 
     fn check_postcondition(

@@ -27,6 +27,22 @@ pub fn export_model(model: &TypedModel) -> String {
     })
 }
 
+/// Replaces the characters that end a `--` comment without starting a line, which Rumur does not know.
+/// Only text after such a comment needs a line of its own.
+fn replace_separators(line: &str) -> String {
+    let (mut output, mut is_in_comment) = (String::new(), false);
+    for (index, part) in line
+        .split(['\u{85}', '\u{2028}', '\u{2029}', '\x0b', '\x0c'])
+        .enumerate()
+    {
+        let needs_line = is_in_comment && !part.trim().is_empty();
+        output.extend((index > 0).then_some(if needs_line { '\n' } else { ' ' }));
+        output += part;
+        is_in_comment = is_in_comment && !needs_line || part.contains("--");
+    }
+    output
+}
+
 /// Replaces the bytes `start..end` of the source.
 struct Edit {
     start: u32,
@@ -67,7 +83,7 @@ impl Exporter<'_> {
             }
         }
         output += &source[position..];
-        output.replace(['\u{85}', '\u{2028}', '\u{2029}', '\x0b', '\x0c'], "\n")
+        output.split('\n').map(replace_separators).join("\n")
     }
 
     fn rewrite_items(&mut self, items: &[ast::Item]) {

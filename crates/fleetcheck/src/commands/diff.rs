@@ -89,7 +89,9 @@ fn compare_results(old: &RunResult, new: &RunResult) -> Comparison {
         match pair {
             EitherOrBoth::Left((label, _)) => removed.push(label.clone()),
             EitherOrBoth::Right((label, _)) => added.push(label.clone()),
-            EitherOrBoth::Both(left, right) if left.1 != right.1 => changed.push(left.0.clone()),
+            EitherOrBoth::Both(left, right) if has_changed(left.1, right.1) => {
+                changed.push(left.0.clone())
+            }
             EitherOrBoth::Both(..) => {}
         }
     }
@@ -109,6 +111,11 @@ fn compare_results(old: &RunResult, new: &RunResult) -> Comparison {
         witnesses_gained: list_covers_hit_only_in(new, old),
         warnings: list_warnings(old, new),
     }
+}
+
+/// Compares the parts that both hashes have. Results of earlier versions have only the first.
+fn has_changed(old_hash: &str, new_hash: &str) -> bool {
+    (old_hash.split('-').zip(new_hash.split('-'))).any(|(old, new)| old != new)
 }
 
 /// Lists the properties that the TLA+ configuration of `result` names, and that of `other` does not.
@@ -135,9 +142,13 @@ fn list_properties(result: &RunResult) -> impl Iterator<Item = (PropertyKind, bo
 
 /// Lists the rules of both models that fired in `result` but not in `other`.
 fn list_rules_fired_only_in(result: &RunResult, other: &RunResult) -> Vec<String> {
+    // Several rules may have one name.
+    let [unfired_counts, other_counts] =
+        [result, other].map(|it| it.rules_never_fired.iter().counts());
     (result.rule_coverage.iter())
-        .filter(|rule| rule.fired > 0 && other.rules_never_fired.contains(&rule.name))
+        .filter(|it| it.fired > 0 && other_counts.get(&it.name) > unfired_counts.get(&it.name))
         .map(|rule| rule.name.clone())
+        .unique()
         .collect()
 }
 
@@ -152,10 +163,13 @@ fn list_covers_hit_only_in(result: &RunResult, other: &RunResult) -> Vec<String>
 fn list_warnings(old: &RunResult, new: &RunResult) -> Vec<String> {
     let is_exhaustive =
         |result: &RunResult| !result.is_partial() && !result.bounds.reached_max_depth;
+    let has_same_unit = old.reductions.symmetry == new.reductions.symmetry;
+    let state_counts = (old.concrete_states.zip(new.concrete_states))
+        .or(has_same_unit.then_some((old.states, new.states)));
     let mut warnings = Vec::new();
     if !is_exhaustive(old) || !is_exhaustive(new) {
         warnings.push("a run stopped early, so its counts and coverage are partial".to_owned());
-    } else if new.concrete_states < old.concrete_states.map(|count| count / 2) {
+    } else if state_counts.is_some_and(|(old, new)| new < old.div_ceil(2)) {
         warnings.push(
             "the state count fell by more than half; check for a guard that is too strong"
                 .to_owned(),

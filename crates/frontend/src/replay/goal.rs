@@ -85,10 +85,18 @@ pub(crate) fn find_unresolved_step(
     })
 }
 
-/// Returns why a step of `schedule` may have selected the wrong declaration.
+/// Returns why a step or the claim of `schedule` may have selected the wrong declaration.
 pub(crate) fn find_ambiguity(catalogs: &Catalogs, schedule: &Schedule) -> Option<String> {
     (catalogs
         .start_states
         .find_ambiguity(std::slice::from_ref(&schedule.start_state)))
     .or_else(|| catalogs.rules.find_ambiguity(&schedule.steps))
+    .or_else(|| match &schedule.violation {
+        Claim::Invariant(property) => catalogs.invariants.find_claim_ambiguity(property),
+        Claim::Liveness(property) | Claim::Lasso { property, .. } => {
+            catalogs.liveness.find_claim_ambiguity(property)
+        }
+        Claim::Cover(cover) => catalogs.covers.find_claim_ambiguity(cover),
+        Claim::Failure { .. } | Claim::Deadlock { .. } => None,
+    })
 }

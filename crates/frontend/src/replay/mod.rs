@@ -8,6 +8,7 @@ mod lasso;
 mod naming;
 mod path;
 mod region;
+mod substitution;
 mod walk;
 
 use std::collections::HashSet;
@@ -22,6 +23,7 @@ use ending::{check_deadlock, check_goals, check_lasso, close_loop};
 use goal::{Goal, find_ambiguity, find_unresolved_step};
 pub(crate) use naming::name_path;
 pub use naming::{SearchStep, Target};
+use substitution::find_substitute_rule;
 use walk::{Halt, Walk};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
@@ -35,7 +37,8 @@ pub enum ReplayStatus {
     NotApplicable,
     /// Every step applies, and the path has no violation of any kind.
     Gone,
-    /// The model lacks something that the schedule names, or a limit was reached.
+    /// The model lacks something that the schedule names, a step may belong to another rule, or a
+    /// limit was reached.
     Undecided,
 }
 
@@ -105,7 +108,18 @@ pub(crate) fn replay_schedule(
     let result = run_schedule(&mut walk, schedule, options);
     report.trace = walk.path.create_trace(interpreter);
     let unresolved = find_unresolved_step(&catalogs, schedule);
-    let ambiguity = (walk.ambiguity).or_else(|| find_ambiguity(&catalogs, schedule));
+    let find_split_rule = || {
+        matches!(result, Err(Halt::Blocked(_))).then_some(())?;
+        let rule = find_substitute_rule(&walk, &catalogs, schedule, options)?;
+        Some(format!(
+            "step {} no longer applies, but the violation occurs if {:?} takes its place",
+            report.trace.len(),
+            catalogs.rules.declarations[rule].name
+        ))
+    };
+    let ambiguity = (walk.ambiguity.clone())
+        .or_else(|| find_ambiguity(&catalogs, schedule))
+        .or_else(find_split_rule);
     (report.outcome, report.message) = match (result, unresolved, walk.other_finding, ambiguity) {
         (Err(Halt::Reproduced(finding)), ..) => {
             let violation = report.violation.insert(finding.violation);

@@ -181,7 +181,7 @@ fn hits_cover<I: Interpreter>(interpreter: &I, state: &I::State) -> bool {
 }
 
 /// Returns the variables of `state` that tell it from the successors of `others`.
-fn describe_choice<I: Interpreter>(
+pub(super) fn describe_choice<I: Interpreter>(
     interpreter: &I,
     state: &I::State,
     others: &[Firing<I::State>],

@@ -1,7 +1,9 @@
 //! A path that the interpreter has run, and its trace.
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
+
+use indexmap::IndexSet;
 
 use crate::fields::Shape;
 use crate::{
@@ -70,6 +72,18 @@ impl<State> Path<State> {
             .iter()
             .map(|name| name[..].into())
             .collect();
+        let describe_alias = |index: usize| {
+            let state = &self.states[index];
+            interpreter.describe_alias(state, self.states.get(index + 1).unwrap_or(state))
+        };
+        // A state in which the alias fails shows the variables. Fields that a state lacks are undefined.
+        let mut field_names = IndexSet::<Arc<str>>::new();
+        for index in 0..self.states.len() {
+            match describe_alias(index) {
+                Some(alias) => field_names.extend(alias.into_iter().map(|(name, _)| name.into())),
+                None => field_names.extend(names.iter().cloned()),
+            }
+        }
         let describe_state = |index: usize| {
             // A start state that fails leaves every variable undefined.
             let Some(state) = self.states.get(index) else {
@@ -80,13 +94,15 @@ impl<State> Path<State> {
                         .collect(),
                 );
             };
-            let next = self.states.get(index + 1).unwrap_or(state);
-            Value::Record(match interpreter.describe_alias(state, next) {
+            let mut fields: HashMap<Arc<str>, Value> = match describe_alias(index) {
                 Some(alias) => {
                     (alias.into_iter().map(|(name, value)| (name.into(), value))).collect()
                 }
                 None => (names.iter().cloned().zip(interpreter.describe_state(state))).collect(),
-            })
+            };
+            let take_field =
+                |name: &Arc<str>| (name.clone(), fields.remove(name).unwrap_or_default());
+            Value::Record(field_names.iter().map(take_field).collect())
         };
         let mut values = (0..self.states.len().max(1)).map(describe_state);
         let mut shape = Shape::new(&describe_state(0));

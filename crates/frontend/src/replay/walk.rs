@@ -60,6 +60,10 @@ impl<'a, I: Interpreter> Walk<'a, I> {
         firings.retain(|firing| selection.matches_arguments(&firing.arguments));
         let firing = self.choose_firing(firings, reference)?;
         let declaration = &catalog.declarations[index];
+        if self.ambiguity.is_none() && matches!(firing.effect, Effect::Disabled | Effect::Pruned(_))
+        {
+            self.ambiguity = self.find_moved_step(index, reference);
+        }
         let refuse_step = |cause: &str| {
             let (name, line) = (&declaration.name, declaration.location.line);
             Halt::Blocked(format!("{name:?} (line {line}) {cause}"))
@@ -122,6 +126,28 @@ impl<'a, I: Interpreter> Walk<'a, I> {
                 }
             }
         }
+    }
+
+    /// Returns why the blocked step `reference` of rule `index` may now belong to another rule: a
+    /// disjunct has got a name since the schedule was written, and such a rule is enabled.
+    fn find_moved_step(&self, index: usize, reference: &Reference) -> Option<String> {
+        let (state, rules) = (self.path.states.last()?, &self.catalogs.rules);
+        if reference.nested_checksum == rules.compute_nested_checksum(index) {
+            return None;
+        }
+        let nested_rule = rules.declarations[index]
+            .nested_rules
+            .iter()
+            .find(|&&rule| {
+                let firings = self.interpreter.fire_declaration(rule, &[], Some(state));
+                firings.iter().any(|it| it.effect != Effect::Disabled)
+            })?;
+        Some(format!(
+            "step {} is no longer one of {:?} itself, but may be one of its disjunct {:?}",
+            self.path.steps.len(),
+            reference.name,
+            rules.declarations[*nested_rule].name
+        ))
     }
 
     /// Selects among the `firings` of one instance. A failure takes precedence.

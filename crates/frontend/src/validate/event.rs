@@ -7,7 +7,7 @@ use super::keys::Line;
 use super::pattern::{Expectation, split_name};
 use super::tape::{Kind, Pattern, Tape};
 use crate::catalog::Catalogs;
-use crate::{Firing, Interpreter, Outline, Selector, Value, format_path};
+use crate::{Firing, Interpreter, Notation, Outline, Selector, Value, format_path};
 
 pub(super) struct Event<'a> {
     /// Whether `actions` are start states, with which a new behaviour begins.
@@ -289,6 +289,24 @@ impl<'a> Event<'a> {
             end += fields.len();
             let (index, difference) = compare_fields(interpreter, state, fields)?;
             Some((end - fields.len() + index, difference))
+        })
+    }
+
+    /// Describes a logged component that no state has. Only in Murphi do all states have one shape.
+    pub fn find_unknown_component(&self, interpreter: &impl Interpreter) -> Option<String> {
+        let outline =
+            Some(interpreter.get_outline()).filter(|it| it.notation == Notation::Murphi)?;
+        let state = (0..outline.start_states.len())
+            .flat_map(|index| interpreter.fire_declaration(index, &[], None))
+            .find_map(|firing| firing.get_successor().cloned())?;
+        self.fields.iter().find_map(|field| {
+            let value = interpreter.read_variable(&state, field.variable);
+            let name =
+                (field.pattern).find_missing_component(field.path, &value, outline.notation)?;
+            let variable = &outline.variables[field.variable];
+            Some(format!(
+                "the variable {variable:?} has no component {name:?}"
+            ))
         })
     }
 

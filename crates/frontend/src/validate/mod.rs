@@ -5,6 +5,7 @@ mod diagnosis;
 mod event;
 mod keys;
 mod lines;
+mod matching;
 mod monitor;
 mod pattern;
 mod prediction;
@@ -152,6 +153,11 @@ pub(crate) fn validate_log(
             }
         }
         if let Some((index, candidates)) = failure {
+            if let Some((_, Ok(Some(event)))) = batch.list_lines(0..lines.len()).nth(index)
+                && let Some(message) = event.find_unknown_component(interpreter)
+            {
+                return Err(ValidationError::Line(first_number + index as u64, message));
+            }
             report.has_exceeded_max_states = monitor.losses.has_exceeded_max_states;
             report.exhausted_bound = monitor.losses.exhausted_bound;
             report.outcome = match report.exhausted_bound {

@@ -1,5 +1,6 @@
 //! Compares a JSON value of a log line, as a partial description, with a model's value.
 
+use super::matching::has_perfect_matching;
 use super::tape::{Kind, Pattern};
 use crate::{Notation, Value};
 
@@ -30,13 +31,11 @@ impl<'a> Pattern<'a> {
             }
             (Kind::Text(text), _) => has_text(value, text, notation),
             (Kind::Array, Value::Set(elements)) => {
-                let patterns = self.list_children();
-                let is_match = |pattern: Self, element| pattern.matches_value(element, notation);
-                patterns.clone().count() == elements.len()
-                    && (patterns.clone())
-                        .all(|pattern| elements.iter().any(|element| is_match(pattern, element)))
-                    && (elements.iter())
-                        .all(|element| patterns.clone().any(|pattern| is_match(pattern, element)))
+                let patterns = Vec::from_iter(self.list_children());
+                patterns.len() == elements.len()
+                    && has_perfect_matching(elements.len(), |pattern, element| {
+                        patterns[pattern].matches_value(&elements[element], notation)
+                    })
             }
             _ => (self.compare_children(value, notation)).is_some_and(|result| result.is_ok()),
         }
@@ -54,6 +53,34 @@ impl<'a> Pattern<'a> {
         }
     }
 
+    /// Returns a component of `path`, or a key within the pattern, that `value` lacks. An index outside
+    /// an array does not count, because the system may have exceeded the bounds of the model.
+    pub fn find_missing_component(
+        self,
+        path: &'a str,
+        value: &Value,
+        notation: Notation,
+    ) -> Option<&'a str> {
+        let descend =
+            |pattern: Self, component, rest| match find_component(value, component, 0, notation) {
+                Some(index) => {
+                    pattern.find_missing_component(rest, value.get_child(index), notation)
+                }
+                None => (!matches!(value, Value::Map(_))).then_some(component),
+            };
+        match (split_component(path), self.get_kind()) {
+            (Some((component, rest)), _) => descend(self, component, rest),
+            (None, Kind::Object) => self
+                .list_children()
+                .find_map(|it| descend(it, it.get_key(), "")),
+            (None, _) => {
+                (self.list_children().zip(0..value.count_children())).find_map(|(it, index)| {
+                    it.find_missing_component("", value.get_child(index), notation)
+                })
+            }
+        }
+    }
+
     /// Returns `None` unless the pattern describes the children of `value` one by one.
     fn compare_children(self, value: &'a Value, notation: Notation) -> Option<Comparison<'a>> {
         let mut children = self.list_children().enumerate();
@@ -63,7 +90,7 @@ impl<'a> Pattern<'a> {
                     child.compare_component(child.get_key(), "", value, hint, notation)
                 }))
             }
-            (Kind::Array, Value::Map(_) | Value::Sequence(_))
+            (Kind::Array, Value::Record(_) | Value::Map(_) | Value::Sequence(_))
                 if children.clone().count() == value.count_children() =>
             {
                 Some(
@@ -124,7 +151,7 @@ pub(super) fn find_component(
     (hint..count)
         .chain(0..hint.min(count))
         .find(|&index| match value {
-            Value::Record(fields) => *fields[index].0 == *component,
+            Value::Record(fields) => is_string_text(&fields[index].0, component),
             Value::Map(entries) => has_text(&entries[index].0, component, notation),
             _ => component.parse() == Ok(index + 1),
         })
@@ -134,10 +161,28 @@ pub(super) fn find_component(
 pub(super) fn split_component(path: &str) -> Option<(&str, &str)> {
     let (component, rest) = match path.strip_prefix('[') {
         _ if path.is_empty() => return None,
-        Some(path) => split_at_byte(path, |byte| byte == b']'),
+        Some(path) => split_index(path),
         None => split_name(path.strip_prefix('.').unwrap_or(path)),
     };
     Some((component, rest.strip_prefix(']').unwrap_or(rest)))
+}
+
+/// Splits `path`, which follows a `[`, before the bracket that closes it. An index that is no value,
+/// such as a string without quotes, need not be balanced, and then ends at the first `]`.
+fn split_index(path: &str) -> (&str, &str) {
+    let (mut depth, mut is_quoted, mut is_escaped) = (1, false, false);
+    let end = path.bytes().position(|byte| {
+        match byte {
+            _ if is_escaped => is_escaped = false,
+            b'\\' => is_escaped = is_quoted,
+            b'"' => is_quoted = !is_quoted,
+            b'[' if !is_quoted => depth += 1,
+            b']' if !is_quoted => depth -= 1,
+            _ => {}
+        }
+        depth == 0
+    });
+    path.split_at(end.or_else(|| path.find(']')).unwrap_or(path.len()))
 }
 
 /// Splits `path` into its leading name and the rest.
@@ -154,16 +199,18 @@ fn get_scalarset_index(name: &str) -> Option<&str> {
     (name.as_bytes()[separator] == b'_').then(|| &name[separator + 1..])
 }
 
+/// Whether `text` is `content`, without quotes, with them, or as a trace shows it.
+fn is_string_text(content: &str, text: &str) -> bool {
+    let unquoted = text.strip_prefix('"').and_then(|it| it.strip_suffix('"'));
+    content == text
+        || unquoted
+            .is_some_and(|it| it == content || it.contains('\\') && format!("{content:?}") == text)
+}
+
 fn has_text(value: &Value, text: &str, notation: Notation) -> bool {
     match value {
         Value::Symbol(name) => **name == *text || get_scalarset_index(name) == Some(text),
-        Value::String(content) => {
-            **content == *text
-                || text
-                    .strip_prefix('"')
-                    .and_then(|text| text.strip_suffix('"'))
-                    == Some(content)
-        }
+        Value::String(content) => is_string_text(content, text),
         Value::Integer(value) => text.parse() == Ok(*value),
         Value::Boolean(value) => text.eq_ignore_ascii_case(if *value { "true" } else { "false" }),
         _ => value.format_text(notation) == text,

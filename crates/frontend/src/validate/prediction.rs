@@ -104,7 +104,7 @@ impl Predictor {
         let children = pattern.list_children().enumerate();
         let indexes = children.map(|(index, child)| match (pattern.get_kind(), &*value) {
             (Kind::Object, _) => find_component(value, child.get_key(), index, self.notation),
-            (_, Value::Map(_)) => Some(index),
+            (_, Value::Record(_) | Value::Map(_)) => Some(index),
             _ => None,
         });
         match indexes.collect::<Option<Vec<_>>>() {

@@ -14,6 +14,7 @@ use fleetcheck_frontend::{
 use fleetcheck_model::DeadlockMode;
 use fleetcheck_model::ir::Program;
 
+use crate::outline::ScopeTexts;
 use crate::symmetry::{
     analyze_symmetry, describe_scalarsets, format_scalarset, make_iteration_strict,
 };
@@ -55,7 +56,7 @@ impl SourceModel for MurphiModel {
         self.schema.layout.get_fields().len()
     }
 
-    fn normalize_declarations(&self) -> BTreeMap<String, String> {
+    fn normalize_declarations(&self) -> BTreeMap<String, [String; 2]> {
         outline_model(&self.model)
     }
 
@@ -116,14 +117,14 @@ fn lower_program(model: &TypedModel, request: &LowerRequest) -> Result<Program, 
 }
 
 fn create_outline(model: &TypedModel, variables: Vec<String>) -> Outline {
-    let describe_rules = |rules: &[Rule]| {
-        Vec::from_iter(
-            rules
-                .iter()
-                .map(|rule| describe_header(model, &rule.header)),
-        )
+    let scopes = ScopeTexts::new(model);
+    let describe_item = |header: &Header| Declaration {
+        context: scopes.get_aliases(header.span).to_owned(),
+        ..describe_header(model, header)
     };
-    let describe_property = |property: &Property| describe_header(model, &property.header);
+    let describe_rules =
+        |rules: &[Rule]| Vec::from_iter(rules.iter().map(|rule| describe_item(&rule.header)));
+    let describe_property = |property: &Property| describe_item(&property.header);
     let premises = model.leadsto.iter().map(|leadsto| &leadsto.premise);
     let covers = model.covers.iter().enumerate().map(|(id, cover)| {
         let describe_statement = || describe_span(model, &cover.name, cover.span);
@@ -166,7 +167,7 @@ fn describe_span(model: &TypedModel, name: &str, span: Span) -> Declaration {
         name: name.to_owned(),
         location: locate_line(span.line),
         text: model.get_text(span).to_owned(),
-        parameters: Vec::new(),
+        ..Declaration::default()
     }
 }
 

@@ -1,12 +1,12 @@
 //! A specification as the language-neutral interface sees it, apart from lowering.
 
 mod causes;
+mod normalization;
 mod oracle;
 mod outline;
 mod printing;
 mod values;
 
-use std::collections::BTreeMap;
 use std::path::Path;
 use std::sync::OnceLock;
 
@@ -14,11 +14,8 @@ use fleetcheck_frontend::{
     Oracle, Outline, PropertyKind, SourceError, Sources, StopFlag, Violation,
 };
 use indexmap::IndexSet;
-use itertools::Itertools;
 
 pub use self::values::{export_value, import_value};
-use crate::source::is_builtin_source;
-use crate::syntax::lexer::tokenize_text;
 use crate::{
     ActionId, Diagnostic, Interpreter, Named, SearchCounts, Specification, State, Value,
     load_specification,
@@ -32,6 +29,8 @@ pub struct CheckedSpecification {
     actions: Vec<ActionId>,
     /// What the assumptions have printed, once they are known to hold.
     assumption_lines: OnceLock<IndexSet<String>>,
+    /// What the postconditions have printed, once they were evaluated.
+    postcondition_lines: OnceLock<IndexSet<String>>,
 }
 
 impl CheckedSpecification {
@@ -68,6 +67,7 @@ impl CheckedSpecification {
             specification,
             actions,
             assumption_lines: OnceLock::new(),
+            postcondition_lines: OnceLock::new(),
         })
     }
 
@@ -85,35 +85,6 @@ impl CheckedSpecification {
             .filter(|it| it.len() == self.specification.variables.len())
     }
 
-    /// Maps the label of each definition to its text without comments and layout.
-    pub fn normalize_definitions(&self) -> BTreeMap<String, String> {
-        let specification = &self.specification;
-        let definitions = (specification.definitions.iter())
-            .filter(|it| !is_builtin_source(&specification.sources[it.span.file as usize]))
-            .map(|it| {
-                (
-                    format!("definition {}", it.name),
-                    specification.get_source_text(it.span),
-                )
-            });
-        let config = (
-            "configuration".to_owned(),
-            specification.sources[1].text.as_str(),
-        );
-        let mut normalized = BTreeMap::<String, String>::new();
-        for (label, text) in definitions.chain([config]).unique() {
-            let tokens = tokenize_text(text, 0).unwrap_or_default();
-            let mut words = tokens
-                .iter()
-                .map(|it| &text[it.span.start as usize..it.span.end as usize]);
-            normalized
-                .entry(label)
-                .or_default()
-                .push_str(&words.join(" "));
-        }
-        normalized
-    }
-
     /// Evaluates the assumptions, unless an earlier call has succeeded.
     pub fn check_assumptions(&self, stop: &StopFlag) -> Result<(), SourceError> {
         if self.assumption_lines.get().is_none() {
@@ -126,6 +97,15 @@ impl CheckedSpecification {
         Ok(())
     }
 
+    /// Fails if the initial predicate has an error other than a limit.
+    pub fn check_initial_predicate(&self, stop: &StopFlag) -> Result<(), SourceError> {
+        let interpreter = Interpreter::with_stop_flag(&self.specification, stop.clone());
+        match interpreter.visit_initial_states(&mut |_| Ok(())) {
+            Err(error) if !error.is_limit() => Err(self.specification.report_error(&error)),
+            _ => Ok(()),
+        }
+    }
+
     /// Returns the first postcondition that does not hold after a search with `counts`.
     pub fn check_postconditions(
         &self,
@@ -133,24 +113,30 @@ impl CheckedSpecification {
         stop: &StopFlag,
     ) -> Result<Option<Violation>, SourceError> {
         let specification = &self.specification.bind_counts(counts);
-        let interpreter = Interpreter::with_stop_flag(specification, stop.clone());
-        for Named { name, formula } in &specification.postconditions {
-            let detail = match interpreter.evaluate_predicate(formula, None, None) {
-                Ok(true) => continue,
-                Err(error) if error.is_limit() => return Err(specification.report_error(&error)),
-                result => result.err().map(|error| error.message),
-            };
-            let location = outline::declare_property(specification, name).location;
-            return Ok(Some(Violation {
-                kind: PropertyKind::Assertion,
-                property: format!("the postcondition {name} does not hold"),
-                file: location.file,
-                line: Some(location.line),
-                detail,
-                ..Violation::default()
-            }));
-        }
-        Ok(None)
+        let interpreter =
+            Interpreter::with_stop_flag(specification, stop.clone()).record_output(IndexSet::new());
+        let failure = (specification.postconditions.iter())
+            .map(|Named { name, formula }| {
+                (name, interpreter.evaluate_predicate(formula, None, None))
+            })
+            .find(|(_, result)| *result != Ok(true));
+        _ = self.postcondition_lines.set(interpreter.take_output());
+        let (name, detail) = match failure {
+            None => return Ok(None),
+            Some((_, Err(error))) if error.is_limit() => {
+                return Err(specification.report_error(&error));
+            }
+            Some((name, result)) => (name, result.err().map(|error| error.message)),
+        };
+        let location = outline::declare_property(specification, name).location;
+        Ok(Some(Violation {
+            kind: PropertyKind::Assertion,
+            property: format!("the postcondition {name} does not hold"),
+            file: location.file,
+            line: Some(location.line),
+            detail,
+            ..Violation::default()
+        }))
     }
 
     /// Returns the first error in the initial predicate, or in a property of an initial state.

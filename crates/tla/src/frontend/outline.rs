@@ -1,11 +1,13 @@
 //! The declarations of a specification, as results and schedules name them.
 
-use std::collections::HashSet;
+use std::collections::{BTreeSet, HashMap, HashSet};
+use std::path::Path;
 
 use fleetcheck_frontend::{Declaration, Location, Notation, Outline, Parameter};
 use fleetcheck_model::DeadlockMode;
 use itertools::Itertools;
 
+use super::normalization::join_tokens;
 use crate::{
     ActionId, Binder, Definition, Expr, ExprKind, Interpreter, Level, LocalId, Span, Specification,
 };
@@ -22,7 +24,7 @@ fn declare_span(specification: &Specification, name: &str, span: Span) -> Declar
         name: name.to_owned(),
         location: get_location(specification, span),
         text: specification.get_source_text(span).to_owned(),
-        parameters: Vec::new(),
+        ..Declaration::default()
     }
 }
 
@@ -93,7 +95,52 @@ fn declare_rules(
             ..declare_span(specification, &definition.name, definition.span)
         }
     };
-    actions.iter().map(declare_rule).collect()
+    let mut rules = actions.iter().map(declare_rule).collect_vec();
+    let shared_names: HashSet<_> = rules
+        .iter()
+        .map(|it| it.name.clone())
+        .duplicates()
+        .collect();
+    let indexes: HashMap<_, _> = actions.iter().copied().zip(0..).collect();
+    for (rule, &action) in rules.iter_mut().zip(actions) {
+        let definition = action.map(|id| &specification.definitions[id]);
+        // Within a body, `None` stands for the action itself.
+        let nested =
+            Interpreter::list_actions(specification, definition.map_or(next, |it| &it.body));
+        let nested = nested.iter().filter(|it| it.is_some());
+        rule.nested_rules = nested.filter_map(|it| indexes.get(it).copied()).collect();
+        if let Some(definition) = definition.filter(|_| shared_names.contains(&rule.name)) {
+            rule.context = describe_instance(specification, definition);
+        }
+    }
+    rules
+}
+
+/// Returns the module of `action`, and the substitutions of `INSTANCE ... WITH` that it uses.
+fn describe_instance(specification: &Specification, action: &Definition) -> String {
+    let (mut substitutions, mut visited) = (BTreeSet::new(), HashSet::new());
+    let mut pending = vec![&action.body];
+    while let Some(node) = pending.pop() {
+        if let ExprKind::Call(id, _) = node.kind
+            && visited.insert(id)
+        {
+            let callee = &specification.definitions[id];
+            let text = specification.get_source_text(callee.span);
+            // The span of a substitution is that of its expression, without the name.
+            if callee.span == callee.body.span || !text.starts_with(&callee.name) {
+                substitutions.insert(format!("{} <- {}", callee.name, join_tokens(text)));
+            }
+            pending.push(&callee.body);
+        }
+        node.visit_children(|child| pending.push(child));
+    }
+    let path = Path::new(&specification.sources[action.span.file as usize].name);
+    let module = path.file_stem().filter(|_| action.span.file != 0);
+    format!(
+        "{} {}",
+        module.unwrap_or_default().display(),
+        substitutions.iter().join(",")
+    )
 }
 
 /// The invariants of the outline begin with those of `specification`, in order, and its liveness

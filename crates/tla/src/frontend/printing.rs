@@ -89,7 +89,7 @@ impl Printer<'_> {
 impl CheckedSpecification {
     /// Returns what the assumptions and the states through `max_depth` print, and then the last
     /// step of `path`, which leads to a violation. With `has_failed`, that step has no successor.
-    /// [`Self::check_assumptions`] must have succeeded.
+    /// The lines of [`Self::check_postconditions`] come last. [`Self::check_assumptions`] must have succeeded.
     pub fn collect_printed_text(
         &self,
         max_depth: usize,
@@ -138,6 +138,13 @@ impl CheckedSpecification {
             printer.check_step(others.last(), last);
             lines.extend(printer.interpreter.take_output());
         }
+        lines.extend(
+            self.postcondition_lines
+                .get()
+                .into_iter()
+                .flatten()
+                .cloned(),
+        );
         PrintedText {
             lines: lines.into_iter().collect(),
             state_count,

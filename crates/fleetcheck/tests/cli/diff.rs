@@ -1,0 +1,91 @@
+//! Changes that the tokens of a declaration do not show.
+
+use serde_json::{Value, json};
+
+use crate::support::Sandbox;
+
+fn compare_runs(sandbox: &Sandbox, runs: &str) -> Value {
+    sandbox
+        .run_command(&format!("diff {runs} --json"), 0)
+        .parse_json()
+}
+
+#[test]
+fn headers_and_types_belong_to_a_murphi_declaration() {
+    let model = r#"type Some: 1..2;
+        var a, b: 0..3;
+        startstate begin a := 0; b := 0; end;
+        rule "step" begin a := 1 - a; end;
+        rule "step" a = 3 ==> begin a := 0; end;
+        ruleset u: 0..2 do alias n: a; limit: 3 do
+          invariant "small" forall v: Some do n < limit + u + v end;
+        end; end;"#;
+    let sandbox = Sandbox::new(model);
+    sandbox.check_model("", 0);
+    let edits = [
+        ("0..2", "0..0"),
+        ("n: a", "n: b"),
+        ("limit: 3", "limit: 4"),
+        ("1..2", "2..2"),
+        ("do alias", "do\n  alias"),
+    ];
+    for ((old, new), run_id) in edits.into_iter().zip(2..) {
+        sandbox.write_file("model.m", model.replace(old, new));
+        sandbox.check_model("", 0);
+        let comparison = compare_runs(&sandbox, &format!("1 {run_id}"));
+        let expected = Vec::from_iter((!new.contains('\n')).then_some("invariant \"small\""));
+        assert_eq!(comparison["changed"], json!(expected), "{new}");
+        assert_eq!(comparison["rules_no_longer_fired"], json!([]));
+    }
+}
+
+#[test]
+fn constants_and_the_nesting_of_bullets_belong_to_a_specification() {
+    let sandbox = Sandbox::new("");
+    sandbox.write_file(
+        "Main.cfg",
+        "CONSTANT N = 2 INIT Init NEXT Next INVARIANT Small",
+    );
+    for (margin, column, options) in [(1, 4, ""), (1, 4, "--const N=3"), (1, 1, ""), (5, 8, "")] {
+        let body = format!(
+            "CONSTANT N VARIABLE x\nInit == x = 0\nNext == x' = (x + 1) % N\nSmall ==\n\
+             {0:margin$}\\/ x < 5\n{0:margin$}\\/ ~\n{0:inner$}\\/ x = 1\n{0:column$}\\/ x = 2",
+            "",
+            inner = margin + 3
+        );
+        sandbox.write_module("Main", &body);
+        sandbox.run_command(&format!("check Main.tla {options}"), 0);
+    }
+    assert_eq!(
+        compare_runs(&sandbox, "1 2")["changed"],
+        json!(["definition N"])
+    );
+    assert_eq!(
+        compare_runs(&sandbox, "1 3")["changed"],
+        json!(["definition Small"])
+    );
+    assert_eq!(compare_runs(&sandbox, "1 4")["changed"], json!([]));
+}
+
+#[test]
+fn counts_of_orbits_are_compared_only_with_each_other() {
+    let sandbox = Sandbox::new("");
+    let body = r"CONSTANTS N, P VARIABLE x
+Init == x = [p \in P |-> 0]
+Next == \E p \in P : x' = [x EXCEPT ![p] = (@ + 1) % N]
+Group == Permutations(P)";
+    sandbox.write_module("Main", body);
+    sandbox.write_file(
+        "Main.cfg",
+        "CONSTANTS N = 5 P = {a, b, c} INIT Init NEXT Next SYMMETRY Group",
+    );
+    for options in ["--symmetry off", "", "--const N=2"] {
+        sandbox.run_command(&format!("check Main.tla {options}"), 0);
+    }
+    let has_fallen = |runs| {
+        compare_runs(&sandbox, runs)["warnings"]
+            .to_string()
+            .contains("fell")
+    };
+    assert_eq!(["1 2", "2 3"].map(has_fallen), [false, true]);
+}

@@ -1,0 +1,146 @@
+//! `replay` calls a schedule harmless only if it is sure to have run the schedule's own steps.
+
+use crate::support::Sandbox;
+
+impl Sandbox {
+    /// Writes `NAME.tla`, a module with `body` that extends `Naturals` and `TLC`.
+    pub fn write_module(&self, name: &str, body: &str) {
+        let text = format!("---- MODULE {name} ----\nEXTENDS Naturals, TLC\n{body}\n====\n");
+        self.write_file(&format!("{name}.tla"), text);
+    }
+}
+
+/// Writes a schedule for the file `name`, and asserts its outcome after each of `edits` on its own.
+#[track_caller]
+fn assert_outcomes(sandbox: &Sandbox, name: &str, edits: &[(&str, &str, &str)]) {
+    sandbox.run_command(&format!("check {name} --schedule-out schedule.json"), 1);
+    let text = sandbox.read_file(name);
+    for (old, new, expected) in edits {
+        assert!(text.contains(old), "{old}");
+        sandbox.write_file(name, text.replacen(old, new, 1));
+        assert_eq!(replay_schedule(sandbox, name), *expected, "{old} -> {new}");
+    }
+}
+
+fn replay_schedule(sandbox: &Sandbox, name: &str) -> serde_json::Value {
+    let mut command = sandbox.create_command(&format!("replay {name} schedule.json --json"));
+    crate::support::Output::from(command.output().unwrap()).parse_json()["outcome"].take()
+}
+
+const COUNTERS: &str = "const LIMIT: 2; var a, b: 0..3; startstate begin a := 0; b := 0; end;\n";
+
+#[test]
+fn equal_rules_under_different_aliases_are_told_apart() {
+    let rule = r#"rule "apply" n < LIMIT ==> begin n := n + 1; end;"#;
+    let indexed_rule = r#"rule "apply" b < LIMIT ==> begin b := b + n; a := 1 - a; end;"#;
+    for (rule, values) in [(indexed_rule, ["0", "1"]), (rule, ["a", "b"])] {
+        let [first, second] = values.map(|value| format!("alias n: {value} do {rule} end;\n"));
+        let (rules, swapped) = (format!("{first}{second}"), format!("{second}{first}"));
+        let sandbox = Sandbox::new(format!("{COUNTERS}{rules}invariant \"once\" b <= 1;"));
+        let edited_copy = second.replace("< LIMIT", "!= LIMIT");
+        let edits = [
+            ("LIMIT: 2", "LIMIT: 1", "not-applicable"),
+            (&second, &edited_copy, "reproduced"),
+            (&rules, &swapped, "reproduced"),
+        ];
+        assert_outcomes(&sandbox, "model.m", &edits);
+    }
+}
+
+#[test]
+fn schedule_without_contexts_is_undecided_between_equal_rules() {
+    let rule = r#"rule "apply" n < LIMIT ==> begin n := n + 1; end;"#;
+    let edited = &*rule.replace("<", "!=");
+    let step = r#"{"name": "apply", "occurrence": 1, "checksum": "bf22fb22"}"#;
+    let schedule = format!(
+        r#"{{"version": 1, "constants": {{}}, "violation": {{"invariant": {{"name": "once"}}}},
+        "start_state": {{"name": "startstate 1"}}, "steps": [{step}, {step}]}}"#
+    );
+    for (blocks, expected) in [
+        ([("a", rule), ("b", rule)], "reproduced"),
+        ([("b", rule), ("a", rule)], "undecided"),
+        ([("a", rule), ("b", edited)], "undecided"),
+    ] {
+        let rules = blocks.map(|(value, rule)| format!("alias n: {value} do {rule} end;\n"));
+        let sandbox = Sandbox::new(format!(
+            "{COUNTERS}{}invariant \"once\" b <= 1;",
+            rules.concat()
+        ));
+        sandbox.write_file("schedule.json", &schedule);
+        assert_eq!(replay_schedule(&sandbox, "model.m"), expected, "{blocks:?}");
+    }
+}
+
+#[test]
+fn instances_of_one_action_are_told_apart() {
+    let sandbox = Sandbox::new("");
+    let counter =
+        r"CONSTANT Limit VARIABLES n, other Apply == n < Limit /\ n' = n + 1 /\ UNCHANGED other";
+    sandbox.write_module("Counter", counter);
+    let pair = r"VARIABLES a, b
+Limit == 2
+A == INSTANCE Counter WITH n <- a, other <- b
+B == INSTANCE Counter WITH n <- b, other <- a
+Init == a = 0 /\ b = 0
+Next == A!Apply \/ B!Apply
+Once == b <= 1";
+    sandbox.write_module("Pair", pair);
+    sandbox.write_file("Pair.cfg", "INIT Init NEXT Next INVARIANT Once");
+    let edits = [
+        (r"A!Apply \/ B!Apply", r"B!Apply \/ A!Apply", "reproduced"),
+        ("B!Apply", r"(TRUE /\ B!Apply)", "undecided"),
+        ("Limit == 2", "Limit == 1", "not-applicable"),
+    ];
+    assert_outcomes(&sandbox, "Pair.tla", &edits);
+}
+
+#[test]
+fn renamed_or_removed_declaration_is_not_replaced_by_its_neighbor() {
+    for name in ["", "\"send\" "] {
+        let [first, second] =
+            ["a", "b"].map(|n| format!("rule {name}{n} < 2 ==> begin {n} := {n} + 1; end;\n"));
+        let rules = format!("{first}{second}");
+        let sandbox = Sandbox::new(format!(
+            "{COUNTERS}{rules}invariant a <= 1;\ninvariant b <= 2;"
+        ));
+        let renamed = second + &first.replace(&format!("rule {name}"), "rule \"request\" ");
+        let edits = [
+            (&*rules, &*renamed, "undecided"),
+            ("invariant a <= 1;", "", "undecided"),
+        ];
+        assert_outcomes(&sandbox, "model.m", &edits);
+    }
+}
+
+#[test]
+fn disjunct_that_gets_a_name_is_not_harmless() {
+    let sandbox = Sandbox::new("");
+    let body = r"VARIABLE n
+Init == n = 0
+Reset == n' = 0
+Repeat == n = 1 /\ n' = 2
+Deliver == \/ n = 0 /\ n' = 1
+           \/ (n = 1) /\ n' = 2
+           \/ Reset
+Once == n <= 1";
+    sandbox.write_module("Relay", body);
+    sandbox.write_file("Relay.cfg", "INIT Init NEXT Deliver INVARIANT Once");
+    let edits = [
+        (r"(n = 1) /\ n' = 2", "Repeat", "undecided"),
+        ("(n = 1)", "FALSE", "not-applicable"),
+    ];
+    assert_outcomes(&sandbox, "Relay.tla", &edits);
+}
+
+#[test]
+fn rule_that_is_split_is_not_harmless() {
+    let rule = r#"rule "send" a < 3 ==> begin a := a + 1; end;"#;
+    let sandbox = Sandbox::new(format!("{COUNTERS}{rule} invariant \"few\" a < 3;"));
+    let split = r#"a = 0 ==> begin a := 1; end; rule "resend" a > 0 & a < 3"#;
+    let fixed = r#"a = 0 ==> begin a := 1; end; rule "reset" begin a := 0; end;"#;
+    let edits = [
+        ("a < 3", split, "undecided"),
+        ("a < 3 ==> begin a := a + 1; end;", fixed, "not-applicable"),
+    ];
+    assert_outcomes(&sandbox, "model.m", &edits);
+}

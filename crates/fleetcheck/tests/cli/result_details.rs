@@ -1,0 +1,56 @@
+//! Parts of results and exports beside the verdict.
+
+use serde_json::{Value, json};
+
+use crate::support::{COUNTER, Sandbox, assert_contains};
+
+fn create_sandbox(definitions: &str, config: &str) -> Sandbox {
+    let sandbox = Sandbox::new("");
+    let body = format!("VARIABLE x\nInit == x = 0\nNext == x' = (x + 1) % 3\n{definitions}");
+    sandbox.write_module("Main", &body);
+    sandbox.write_file("Main.cfg", format!("INIT Init NEXT Next {config}"));
+    sandbox
+}
+
+#[test]
+fn trace_keeps_its_field_names_if_the_alias_fails_in_one_state() {
+    let sandbox = create_sandbox(
+        r"Small == x < 2 Ratio == [ratio |-> 2 \div x]",
+        "INVARIANT Small ALIAS Ratio",
+    );
+    sandbox.run_command("check Main.tla --itf-out trace.json", 1);
+    let trace: Value = serde_json::from_str(&sandbox.read_file("trace.json")).unwrap();
+    assert_eq!(trace["vars"], json!(["ratio", "x"]));
+    assert_eq!(trace["states"][0]["x"], json!({"#bigint": "0"}));
+    assert_eq!(trace["states"][2]["ratio"], json!({"#bigint": "1"}));
+}
+
+#[test]
+fn postcondition_prints_in_a_check_and_is_unchecked_in_a_simulation() {
+    let sandbox = create_sandbox(r#"Final == PrintT("done")"#, "POSTCONDITION Final");
+    let result = sandbox.run_command("check Main.tla --json", 0).parse_json();
+    assert_contains(&result["printed"]["lines"].to_string(), "done");
+    let output = sandbox.run_command("simulate Main.tla --walks 1 --json", 3);
+    assert_contains(
+        &output.parse_json()["properties_not_checked"].to_string(),
+        "Final",
+    );
+}
+
+#[test]
+fn reader_of_an_incomplete_run_does_not_evaluate_a_large_constant() {
+    let definitions = r"CONSTANT Routes
+AllRoutes == [source \in 1..3000 |-> [target \in 1..3000 |-> <<source, target>>]]";
+    let sandbox = create_sandbox(definitions, "CONSTANT Routes <- AllRoutes");
+    let command = "check Main.tla --local-cluster 1 --memory-limit 128MiB --json";
+    let result = sandbox.run_command(command, 3).parse_json();
+    let constants = result["bounds"]["constants"].to_string();
+    assert!(!constants.contains("<<1, 1>>"), "{constants}");
+}
+
+#[test]
+fn export_keeps_the_line_numbers_after_a_form_feed() {
+    let model = format!("\x0c\n-- Page 2\x0c{COUNTER}");
+    let output = Sandbox::new(&model).run_command("export model.m", 0);
+    assert_eq!(output.stdout, model.replace('\x0c', " "));
+}

@@ -1,0 +1,91 @@
+//! How `validate` matches sets and paths, and which models it refuses.
+
+use crate::support::{Sandbox, assert_contains};
+
+fn create_sandbox() -> Sandbox {
+    let sandbox = Sandbox::new("");
+    let body = r#"CONSTANT N
+ASSUME N < 3
+VARIABLES messages, pc, bag, n
+Init == /\ messages = {[type |-> "ack", id |-> 1], [type |-> "request", id |-> 1], [type |-> "request", id |-> 2]}
+        /\ pc = "w1" :> "sent" @@ "w2" :> "idle"
+        /\ bag = <<[id |-> 1] :> 1, "a]\"b" :> 2>>
+        /\ n = 2 \div N
+Next == n' = 0 /\ UNCHANGED <<messages, pc, bag>>
+Positive == n > 0"#;
+    sandbox.write_module("Main", body);
+    sandbox.write_file(
+        "Main.cfg",
+        "CONSTANT N = 1 INIT Init NEXT Next INVARIANT Positive",
+    );
+    sandbox
+}
+
+#[track_caller]
+fn validate_state(sandbox: &Sandbox, model: &str, state: &str, expected_exit_code: i32) {
+    sandbox.write_file("log.ndjson", format!("{{\"state\": {state}}}\n"));
+    sandbox.run_command(&format!("validate {model} log.ndjson"), expected_exit_code);
+}
+
+#[test]
+fn elements_of_a_set_are_matched_one_to_one() {
+    let sandbox = create_sandbox();
+    for (elements, expected_exit_code) in [
+        (
+            r#"{"type": "ack"}, {"type": "ack"}, {"type": "request"}"#,
+            1,
+        ),
+        (r#"{"id": 1}, {"type": "request"}, {"type": "ack"}"#, 0),
+    ] {
+        let state = format!(r#"{{"messages": [{elements}]}}"#);
+        validate_state(&sandbox, "Main.tla", &state, expected_exit_code);
+    }
+}
+
+#[test]
+fn functions_are_indexed_by_strings_and_records() {
+    let sandbox = create_sandbox();
+    for (key, value, wrong_value) in [
+        (r#"pc["w1"]"#, r#""sent""#, r#""idle""#),
+        ("pc", r#"["sent", "idle"]"#, r#"["idle", "sent"]"#),
+        ("bag[1][[id |-> 1]]", "1", "2"),
+        (r#"bag[2]["a]\"b"]"#, "2", "1"),
+    ] {
+        validate_state(&sandbox, "Main.tla", &format!("{{{key:?}: {value}}}"), 0);
+        validate_state(
+            &sandbox,
+            "Main.tla",
+            &format!("{{{key:?}: {wrong_value}}}"),
+            1,
+        );
+    }
+}
+
+#[test]
+fn false_assumption_and_failing_initial_predicate_are_invalid() {
+    let sandbox = create_sandbox();
+    sandbox.run_command("check Main.tla --schedule-out schedule.json", 1);
+    for (value, cause) in [(3, "N < 3"), (0, r"2 \div N")] {
+        let config = sandbox
+            .read_file("Main.cfg")
+            .replace("N = 1", &format!("N = {value}"));
+        sandbox.write_file("Other.cfg", config);
+        validate_state(&sandbox, "--config Other.cfg Main.tla", r#"{"n": 0}"#, 2);
+        let output = sandbox.run_command("replay Main.tla schedule.json --config Other.cfg", 2);
+        assert_contains(&output.stderr, cause);
+    }
+}
+
+#[test]
+fn component_that_no_murphi_state_has_is_invalid() {
+    let sandbox = Sandbox::new(
+        "var rows: array [0..1] of record is_sent: boolean; end; startstate begin clear rows; end;",
+    );
+    for (state, expected_exit_code) in [
+        (r#"{"rows[1].is_sent": true}"#, 1),
+        (r#"{"rows[1].is_snet": false}"#, 2),
+        (r#"{"rows": [{}, {"is_snet": false}]}"#, 2),
+    ] {
+        validate_state(&sandbox, "model.m", state, expected_exit_code);
+    }
+}

@@ -111,6 +111,8 @@ pub struct Function {
     pub body: Code,
     /// The result depends on the arguments alone.
     pub is_pure: bool,
+    /// The indexes of the parameters that are never passed by value.
+    pub by_name_parameters: Vec<usize>,
 }
 
 /// What all compiled expressions of a specification share.

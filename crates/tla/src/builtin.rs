@@ -100,11 +100,11 @@ pub enum Builtin {
     /// instance as an integer constant.
     Enabled,
     /// A variable of an instantiated module: the expression that stands for it, then the number of
-    /// the instance and the index of the variable in it, as integer constants. It equals the
-    /// expression, except that under an `Enabled` of the same instance its primed form is a
-    /// variable of its own.
+    /// the instance and the index of the variable's name, as integer constants. It equals the
+    /// expression, except that under an `Enabled` of that instance, or of one within it, its primed
+    /// form is a variable.
     MappedVariable,
-    /// `A \cdot B`.
+    /// `A \cdot B`. The state between the steps has only the variables of the root module.
     Compose,
     /// `[A]_v`: action and subscript.
     ActionOrStutter,
@@ -122,4 +122,10 @@ pub enum Builtin {
     /// Evaluation fails with `ErrorKind::Unsupported`. The operand is a string constant that
     /// names the feature, such as an unbounded `CHOOSE`.
     Unsupported,
+}
+
+impl Builtin {
+    /// The feature that both evaluators refuse.
+    pub const MAPPED_COMPOSITION: &str =
+        r"`\cdot` under ENABLED, WF or SF in an instance that substitutes variables";
 }

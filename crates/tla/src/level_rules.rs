@@ -1,8 +1,6 @@
 //! Refuses expressions whose operands have a level that TLA+ does not allow there.
 
-use std::collections::HashMap;
-
-use crate::levels::{LevelVisitor, visit_levels};
+use crate::levels::{LevelVisitor, LocalDefinitions, visit_levels};
 use crate::{Builtin, Definition, Diagnostic, Expr, ExprKind, Level, Result, Specification};
 
 /// Checks all definitions, also unused ones. Their levels must be assigned.
@@ -19,7 +17,7 @@ pub(crate) fn check_levels(specification: &Specification) -> Result<()> {
         visit_levels(
             &mut expression.clone(),
             definitions,
-            &mut HashMap::new(),
+            &mut LocalDefinitions::default(),
             visit,
         )
     };

@@ -3,7 +3,7 @@
 use std::collections::HashMap;
 
 use crate::limits::grow_stack;
-use crate::{Builtin, Definition, DefinitionId, Expr, ExprKind, Level, LocalId};
+use crate::{Builtin, Definition, Expr, ExprKind, Level, LocalId};
 
 /// Sets the level of every definition.
 pub(crate) fn assign_levels(definitions: &mut [Definition]) {
@@ -22,23 +22,74 @@ pub(crate) fn assign_levels(definitions: &mut [Definition]) {
 
 /// Returns the level of `expression`, and sets those of its `LET` definitions.
 pub(crate) fn assign_level(expression: &mut Expr, definitions: &[Definition]) -> Level {
-    visit_levels(expression, definitions, &mut HashMap::new(), &mut |_, _| {})
+    visit_levels(
+        expression,
+        definitions,
+        &mut LocalDefinitions::default(),
+        &mut |_, _| {},
+    )
 }
 
-/// Whether the definition uses parameter `index` only under `ENABLED`.
-fn is_only_under_enabled(definitions: &[Definition], id: DefinitionId, index: usize) -> bool {
-    let Definition {
-        parameters, body, ..
-    } = &definitions[id];
-    let mut pending = vec![body];
-    while let Some(node) = pending.pop() {
-        match node.kind {
-            ExprKind::Local(local, _) if local == parameters[index] => return false,
-            ExprKind::Builtin(Builtin::Enabled, _) => {}
-            _ => node.visit_children(|child| pending.push(child)),
+/// The `LET` definitions in scope.
+#[derive(Default)]
+pub(crate) struct LocalDefinitions {
+    levels: HashMap<LocalId, Level>,
+    /// Those that have parameters.
+    operators: HashMap<LocalId, Definition>,
+}
+
+/// Finds the parameters that are used only under `ENABLED`, whose arguments may be actions in a
+/// state predicate.
+struct ParameterUses<'a> {
+    globals: &'a [Definition],
+    outer_locals: &'a HashMap<LocalId, Definition>,
+    inner_locals: HashMap<LocalId, &'a Definition>,
+    /// By the address of the definition and the index of the parameter.
+    results: HashMap<(*const Definition, usize), bool>,
+}
+
+impl<'a> ParameterUses<'a> {
+    /// Whether `call` is a call of a definition that uses its argument `index` only under `ENABLED`.
+    fn is_only_under_enabled(&mut self, call: &Expr, index: usize) -> bool {
+        let callee = match &call.kind {
+            ExprKind::Call(id, _) => Some(&self.globals[*id]),
+            ExprKind::Local(id, _) => {
+                (self.inner_locals.get(id).copied()).or(self.outer_locals.get(id))
+            }
+            _ => None,
+        };
+        let Some(callee) = callee else {
+            return false;
+        };
+        let key = (std::ptr::from_ref(callee), index);
+        if let Some(&result) = self.results.get(&key) {
+            return result;
         }
+        // A recursive call counts as a use.
+        self.results.insert(key, false);
+        let result = !self.has_plain_use(&callee.body, callee.parameters[index]);
+        self.results.insert(key, result);
+        result
     }
-    true
+
+    /// Whether `node` uses `parameter` outside `ENABLED`.
+    fn has_plain_use(&mut self, node: &'a Expr, parameter: LocalId) -> bool {
+        match &node.kind {
+            ExprKind::Local(local, _) if *local == parameter => return true,
+            ExprKind::Builtin(Builtin::Enabled, _) => return false,
+            ExprKind::Let(definitions, _) => {
+                (self.inner_locals).extend(definitions.iter().map(|(local, it)| (*local, it)));
+            }
+            _ => {}
+        }
+        let mut children = Vec::new();
+        node.visit_children(|child| children.push(child));
+        children.into_iter().enumerate().any(|(index, child)| {
+            grow_stack(|| {
+                self.has_plain_use(child, parameter) && !self.is_only_under_enabled(node, index)
+            })
+        })
+    }
 }
 
 /// Receives an expression and the levels of its direct subexpressions.
@@ -48,7 +99,7 @@ pub(crate) type LevelVisitor<'a> = &'a mut dyn FnMut(&Expr, &[Level]);
 pub(crate) fn visit_levels(
     expression: &mut Expr,
     globals: &[Definition],
-    local_levels: &mut HashMap<LocalId, Level>,
+    locals: &mut LocalDefinitions,
     visit: LevelVisitor,
 ) -> Level {
     let mut level = match &mut expression.kind {
@@ -57,19 +108,21 @@ pub(crate) fn visit_levels(
             loop {
                 let mut is_changed = false;
                 for (local, definition) in definitions.iter_mut() {
-                    definition.level =
-                        visit_levels(&mut definition.body, globals, local_levels, visit);
+                    definition.level = visit_levels(&mut definition.body, globals, locals, visit);
                     is_changed |=
-                        local_levels.insert(*local, definition.level) != Some(definition.level);
+                        locals.levels.insert(*local, definition.level) != Some(definition.level);
+                    if !definition.parameters.is_empty() {
+                        locals.operators.insert(*local, definition.clone());
+                    }
                 }
                 if !(is_changed && is_recursive) {
-                    return visit_levels(body, globals, local_levels, visit);
+                    return visit_levels(body, globals, locals, visit);
                 }
             }
         }
         ExprKind::Variable(_) | ExprKind::Builtin(Builtin::MappedVariable, _) => Level::State,
         ExprKind::Call(id, _) => globals[*id].level,
-        ExprKind::Local(local, _) => local_levels.get(local).copied().unwrap_or(Level::Constant),
+        ExprKind::Local(local, _) => locals.levels.get(local).copied().unwrap_or(Level::Constant),
         ExprKind::Builtin(builtin, _) => match builtin {
             Builtin::Prime
             | Builtin::Unchanged
@@ -85,24 +138,27 @@ pub(crate) fn visit_levels(
         },
         _ => Level::Constant,
     };
-    let callee = match expression.kind {
-        ExprKind::Call(id, _) => Some(id),
-        _ => None,
-    };
     let mut child_levels = Vec::new();
     grow_stack(|| {
         expression.visit_children_mut(|child| {
-            let mut child_level = visit_levels(child, globals, local_levels, visit);
-            let index = child_levels.len();
-            child_levels.push(child_level);
-            if child_level > Level::State
-                && callee.is_some_and(|id| is_only_under_enabled(globals, id, index))
-            {
-                child_level = Level::State;
-            }
-            level = level.max(child_level);
+            child_levels.push(visit_levels(child, globals, locals, visit));
         });
     });
+    let mut uses = ParameterUses {
+        globals,
+        outer_locals: &locals.operators,
+        inner_locals: HashMap::new(),
+        results: HashMap::new(),
+    };
+    for (index, &child_level) in child_levels.iter().enumerate() {
+        let is_lowered =
+            child_level > Level::State && uses.is_only_under_enabled(expression, index);
+        level = level.max(if is_lowered {
+            Level::State
+        } else {
+            child_level
+        });
+    }
     visit(expression, &child_levels);
     match expression.kind {
         ExprKind::Builtin(Builtin::Enabled, _) => Level::State,

@@ -4,8 +4,8 @@
 pub(crate) struct BuiltinModule {
     pub name: &'static str,
     pub text: &'static str,
-    /// The identifiers of TLC's version of the module, in order. TLC ranks a string by the first
-    /// identifier with the same text.
+    /// The tokens of TLC's version of the module, in the order in which TLC sorts strings with
+    /// their text.
     pub ranked_names: &'static str,
 }
 
@@ -19,27 +19,63 @@ macro_rules! list_modules {
     };
 }
 
+/// The text that TLC ranks before the tokens of any module, in its order.
+pub(crate) const PREDEFINED_SYMBOLS: &str = r"STRING FALSE TRUE BOOLEAN = /= . ' \lnot \neg \land \lor \equiv => SUBSET UNION
+    DOMAIN \subseteq \in \notin \ \intersect \union \times ~> [] <> ENABLED
+    UNCHANGED \cdot -+-> $SetEnumerate [ ^ / * - -. + ^+ ^* ^# < \leq > \geq ... ..
+    | || && & $$ $ ?? %% % ## ++ -- ** // ^^ @@ !! |- |= -| =| <: :> := ::= \oplus
+    \ominus \odot \oslash \otimes \uplus \sqcap \sqcup \div \wr \star \o \bigcirc
+    \bullet \prec \succ \preceq \succeq \sim \simeq \ll \gg \asymp \subset \supset
+    \supseteq \approx \cong \sqsubset \sqsubseteq \sqsupset \sqsupseteq \doteq
+    \propto ~ ¬ □ ◇ /\ ∧ \/ ∨ <=> ≡ ⇔ # ≠ <= =< ≤ >= ≥ \X × \cap ∩ \cup ∪ \circ ∘
+    (+) ⊕ (-) ⊖ (.) ⊙ (/) ⊘ (\X) ⊗ ≈ ≔ ≍ ◯ ⩴ ● ⋅ ≅ ÷ ≐ ‥ … ‼ ≫ ⇒ ∈ ⫤ ↝ ≪ ⊣ ∉ ⇸ ≺ ⪯ ∝
+    ⁇ ⊨ ⊢ ∼ ≃ ⊓ ⊔ ⊏ ⊑ ⊐ ⊒ ⋆ ⊂ ⊆ ≻ ⪰ ⊃ ⊇ ⊎ ‖ ≀ ⁺ @";
+
+/// A file of the same name takes precedence, but its native operators are still those of this list.
 pub(crate) const STANDARD_MODULES: &[BuiltinModule] = list_modules!["../modules/";
-    "Naturals": "Nat a b n",
-    "Integers": "Naturals Int a",
-    "Reals": "Integers Real a b m Infinity i r",
-    "Sequences": "Naturals Seq S n Nat Len s t i Append e Head Tail SubSeq m SelectSeq Test F",
-    "FiniteSets": "Naturals Sequences IsFiniteSet S seq Seq s n Len Cardinality CS T x",
-    "Bags": "Naturals IsABag B n Nat BagToSet SetToBag S e BagIn EmptyBag B1 B2 d Sum f DSum elt \
-        BagUnion SubBag RemoveFromDom x y Combine BagSet i Biggest Range r s RSB BB BagOfAll F",
-    "TLC": "Naturals Sequences FiniteSets Print out val PrintT Assert v JavaTime n Nat TLCGet i \
-        TLCSet d e x f g Permutations S w SortSeq s Op Perm p Len j RandomElement Any ToString a b",
-    "TLCExt": "AssertEq a b err exp e s key defaultVal n Op val oldVal v CE str expression \
-        bool closure var i",
-    "Randomization": "k S T n i",
-    "Json": "F D d value absoluteFilename val",
+    "Naturals": "Nat == { } a b CHOOSE n :",
+    "Integers": "EXTENDS Naturals Int == { } a 0",
+    "Reals": r"EXTENDS Integers Real == a b CHOOSE m : Infinity i ( ) \A r",
+    "Sequences": "LOCAL INSTANCE Naturals Seq ( S ) == { 1 n -> ] : Nat } Len s CHOOSE t i |-> IF
+        THEN ELSE Append e << >> Head Tail CASE SubSeq m SelectSeq Test _ LET F 0 IN",
+    "FiniteSets": r"LOCAL INSTANCE Naturals Sequences IsFiniteSet ( S ) == \E seq Seq : \A s n 1 Len
+        ] Cardinality LET CS T IF { } THEN 0 ELSE CHOOSE x IN",
+    "Bags": r"LOCAL INSTANCE Naturals IsABag ( B ) == -> { n Nat : 0 } ] BagToSet SetToBag S e
+        |-> 1 BagIn EmptyBag B1 B2 IF THEN ELSE LET IN d Sum f DSum elt CHOOSE BagUnion
+        \A SubBag RemoveFromDom x y Combine BagSet i Biggest Range r s RSB BB << >>
+        BagOfAll F _ BagCardinality CopiesIn",
+    "TLC": r"LOCAL INSTANCE Naturals Sequences FiniteSets Print ( out val ) == PrintT Assert
+        IF THEN ELSE CHOOSE v : JavaTime n Nat TLCGet i TLCSet d e x { } |-> ] f g
+        Permutations S -> \A w \E SortSeq s Op _ LET Perm p 1 Len j IN RandomElement Any
+        ToString a b TLCEval",
+    "TLCExt": "LOCAL INSTANCE TLC Integers AssertEq ( a b ) == IF THEN PrintT ELSE AssertError
+        err exp LET e CHOOSE : s IN Assert TLCGetOrDefault key defaultVal n TLCGetAndSet
+        Op _ val oldVal v { } TLCSet CounterExample ToTrace CE TLCModelValue str
+        ToString TLCDefer expression TLCNoOp PickSuccessor bool TLCCache closure TLCFP
+        var i Int TLCEvalDefinition definitionName",
+    "Randomization": "LOCAL INSTANCE Naturals FiniteSets RandomSubset ( k S ) == CHOOSE T :
+        Cardinality RandomSetOfSubsets n TestRandomSetOfSubsets i 1 5 |-> ]",
+    "Json": "LOCAL INSTANCE Sequences FiniteSets TLC ( F D ) == d ToString ] RECURSIVE _ LET
+        CHOOSE : IN IF THEN { } ELSE IsFiniteSet ToJson value ToJsonArray ToJsonObject
+        JsonSerialize absoluteFilename JsonDeserialize val ndJsonSerialize
+        ndJsonDeserialize",
+    "RealTime": r"EXTENDS Reals VARIABLE now RTBound ( A v D E ) == LET t IF << >>_ THEN 0 ELSE ]_
+        >> IN \EE : RTnow { r Real } \A WF_",
+    "Toolbox": "LOCAL INSTANCE Naturals FiniteSets TLC _TETrace == CHOOSE f ( Nat { 0 } ) -> ] :
+        Cardinality _TEPosition IF TLCGet THEN ELSE 1",
     "TLAPS",
 ];
 
-/// Standard modules without native operators. A file of the same name takes precedence.
-pub(crate) const FALLBACK_MODULES: &[BuiltinModule] = list_modules!["../modules/";
-    "RealTime": "Reals now A v D E t r",
-    "Toolbox": "Naturals FiniteSets TLC f Nat",
+/// The operators of the standard modules that TLC evaluates by their definition in the module's file.
+pub(crate) const NON_NATIVE_OPERATORS: &[&str] = &[
+    "Real",
+    "Infinity",
+    "/",
+    "SubBag",
+    "AssertEq",
+    "TLCGetAndSet",
+    "_TETrace",
+    "_TEPosition",
 ];
 
 /// Definitions that replace those with the same name and arity in a module of the same name. They

@@ -3,7 +3,7 @@
 use std::collections::{HashMap, HashSet};
 use std::path::Path;
 
-use crate::library::{BuiltinModule, COMMUNITY_OVERRIDES, FALLBACK_MODULES, STANDARD_MODULES};
+use crate::library::{BuiltinModule, COMMUNITY_OVERRIDES, PREDEFINED_SYMBOLS, STANDARD_MODULES};
 use crate::source::BUILTIN_DIRECTORY;
 use crate::syntax::ast::{Module, Name, Unit};
 use crate::syntax::lexer::{Token, TokenKind, tokenize_modules};
@@ -20,6 +20,8 @@ pub(crate) struct ParsedModule {
     pub syntax: Module,
     pub is_builtin: bool,
     tokens: Vec<Token>,
+    /// The string literals, in the order in which TLC ranks them.
+    strings: Vec<String>,
 }
 
 /// A module that another one names.
@@ -32,18 +34,22 @@ struct Import {
 pub(crate) struct ModuleSet {
     pub root_name: String,
     pub modules: HashMap<String, ParsedModule>,
-    /// By the name of the community module whose definitions they replace.
+    /// The native operators, by the name of the module whose definitions they replace. These modules
+    /// import only each other, so neither a file nor the configuration changes them.
     pub overrides: HashMap<&'static str, ParsedModule>,
+    /// The modules that follow the first one of a file. One is imported only if no file and no
+    /// standard module has its name.
+    trailing_modules: HashMap<String, ParsedModule>,
 }
 
 impl ModuleSet {
     /// Loads the root module from `specification.sources[0]`, and appends the imported files.
     pub fn load(specification: &mut Specification, find_module: &mut ModuleFinder) -> Result<Self> {
         let mut set = Self::default();
-        for text in ["FALSE", "TRUE", "BOOLEAN", "STRING"] {
+        for text in PREDEFINED_SYMBOLS.split_whitespace() {
             specification.symbols.declare_symbol(text);
         }
-        set.root_name = set.add_file(specification, 0, None)?;
+        set.root_name = set.add_file(specification, 0)?;
         check_root_name(
             &specification.sources[0],
             &set.modules[&set.root_name].syntax.name,
@@ -55,24 +61,63 @@ impl ModuleSet {
             }
             set.add_import(specification, &name, find_module)?;
         }
+        specification.symbols.declare_symbol("LAMBDA");
         set.rank_strings(&set.root_name, specification, &mut HashSet::new());
-        for builtin in COMMUNITY_OVERRIDES {
-            if set.modules.contains_key(builtin.name) || builtin.name == "GraphSearch" {
-                let file = add_builtin_source(specification, builtin);
-                let parsed = parse_file(specification, file, true)?.remove(0);
-                set.overrides.insert(builtin.name, parsed);
-            }
-        }
-        for builtin in STANDARD_MODULES {
-            let is_imported_by_overrides = ["Naturals", "Integers", "Sequences", "FiniteSets"];
-            if is_imported_by_overrides.contains(&builtin.name)
-                && !set.modules.contains_key(builtin.name)
-            {
-                let file = add_builtin_source(specification, builtin);
-                set.add_file(specification, file, Some(builtin))?;
+        for builtin in list_builtin_modules() {
+            if set.modules.contains_key(builtin.name) {
+                set.add_override(specification, builtin)?;
             }
         }
         Ok(set)
+    }
+
+    /// Returns the module that `name` denotes in an `EXTENDS` or `INSTANCE`, unless that is a submodule.
+    pub fn find_import(&self, name: &Name) -> Option<&ParsedModule> {
+        match self.is_in_override(name.span) {
+            true => self.overrides.get(name.text.as_str()),
+            false => self.modules.get(&name.text),
+        }
+    }
+
+    pub fn is_in_override(&self, span: Span) -> bool {
+        (self.overrides.values()).any(|parsed| parsed.syntax.name.span.file == span.file)
+    }
+
+    /// Whether `parsed`, or a module that it imports directly or not, has `ENABLED`, `WF` or `SF`.
+    pub fn uses_enabled(&self, parsed: &ParsedModule) -> bool {
+        let (mut pending, mut visited) = (vec![parsed], HashSet::new());
+        while let Some(parsed) = pending.pop() {
+            if !visited.insert(parsed.syntax.name.span) {
+                continue;
+            }
+            let mut kinds = parsed.tokens.iter().map(|token| &token.kind);
+            if kinds.any(|kind| matches!(kind, TokenKind::Symbol("ENABLED" | "WF_" | "SF_"))) {
+                return true;
+            }
+            let imports = parsed.list_imports();
+            pending.extend(imports.iter().filter_map(|it| self.find_import(&it.name)));
+        }
+        false
+    }
+
+    fn add_override(
+        &mut self,
+        specification: &mut Specification,
+        builtin: &BuiltinModule,
+    ) -> Result<()> {
+        if self.overrides.contains_key(builtin.name) {
+            return Ok(());
+        }
+        let parsed = parse_builtin(specification, builtin)?;
+        for Import { name, .. } in parsed.list_imports() {
+            let imported = list_builtin_modules().find(|it| it.name == name.text);
+            self.add_override(specification, imported.expect("the import is built in"))?;
+        }
+        // A second copy of `RealTime` would declare its variable again. It has no native operator.
+        if !(parsed.syntax.units.iter()).any(|unit| matches!(unit, Unit::Variables(_))) {
+            self.overrides.insert(builtin.name, parsed);
+        }
+        Ok(())
     }
 
     fn add_import(
@@ -81,62 +126,56 @@ impl ModuleSet {
         name: &Name,
         find_module: &mut ModuleFinder,
     ) -> Result<()> {
-        let find_builtin =
-            |list: &'static [BuiltinModule]| list.iter().find(|it| it.name == name.text);
-        let mut builtin = find_builtin(STANDARD_MODULES);
-        let file = match builtin {
-            Some(builtin) => add_builtin_source(specification, builtin),
-            None if let Some(source) = find_module(&name.text)
-                .map_err(|message| Diagnostic::invalid(name.span, message))? =>
-            {
-                specification.sources.push(source);
-                specification.sources.len() - 1
+        let create_error = |message| Diagnostic::invalid(name.span, message);
+        if let Some(source) = find_module(&name.text).map_err(create_error)? {
+            specification.sources.push(source);
+            let file = specification.sources.len() - 1;
+            let found_name = self.add_file(specification, file)?;
+            if found_name != name.text {
+                let file_name = &specification.sources[file].name;
+                let message = format!("{file_name} holds `{found_name}`, not `{}`", name.text);
+                return Err(create_error(message));
             }
-            None => {
-                let missing = format!(
-                    "module `{0}` was not found; put {0}.tla beside the specification, \
-                     or pass its directory with --library",
-                    name.text
-                );
-                builtin = find_builtin(FALLBACK_MODULES);
-                let fallback = builtin.ok_or_else(|| Diagnostic::invalid(name.span, missing))?;
-                add_builtin_source(specification, fallback)
+        } else if let Some(builtin) = STANDARD_MODULES.iter().find(|it| it.name == name.text) {
+            for text in builtin.ranked_names.split_whitespace() {
+                specification.symbols.declare_symbol(text);
             }
-        };
-        let found_name = self.add_file(specification, file, builtin)?;
-        if found_name != name.text {
-            let file_name = &specification.sources[file].name;
-            let message = format!("{file_name} holds `{found_name}`, not `{}`", name.text);
-            return Err(Diagnostic::invalid(name.span, message));
+            let parsed = parse_builtin(specification, builtin)?;
+            self.modules.insert(name.text.clone(), parsed);
+        } else if let Some(parsed) = self.trailing_modules.remove(&name.text) {
+            self.add_module(specification, parsed);
+        } else {
+            return Err(create_error(format!(
+                "module `{0}` was not found; put {0}.tla beside the specification, \
+                 or pass its directory with --library",
+                name.text
+            )));
         }
         Ok(())
     }
 
     /// Returns the name of the file's first module.
-    fn add_file(
-        &mut self,
-        specification: &mut Specification,
-        file: usize,
-        builtin: Option<&BuiltinModule>,
-    ) -> Result<String> {
-        let modules = parse_file(specification, file, builtin.is_some())?;
+    fn add_file(&mut self, specification: &mut Specification, file: usize) -> Result<String> {
+        let mut modules = parse_file(specification, file, false)?;
         let first_name = modules[0].syntax.name.text.clone();
+        self.add_module(specification, modules.remove(0));
         for parsed in modules {
-            let identifiers = parsed.tokens.iter().filter_map(|token| match &token.kind {
-                TokenKind::Identifier(text) => Some(text.as_str()),
-                _ => None,
-            });
-            let ranked_names: Vec<_> = match builtin {
-                Some(builtin) => builtin.ranked_names.split_whitespace().collect(),
-                None => identifiers.collect(),
-            };
-            for text in ranked_names {
-                specification.symbols.declare_symbol(text);
-            }
             let name = parsed.syntax.name.text.clone();
-            self.modules.entry(name).or_insert(parsed);
+            self.trailing_modules.entry(name).or_insert(parsed);
         }
         Ok(first_name)
+    }
+
+    /// Adds `parsed`, and ranks the text of its tokens after `---- MODULE`, except for strings.
+    fn add_module(&mut self, specification: &mut Specification, parsed: ParsedModule) {
+        for Token { kind, span, .. } in &parsed.tokens[2..] {
+            if !matches!(kind, TokenKind::String(_) | TokenKind::End) {
+                let source = &specification.sources[span.file as usize].text;
+                let text = &source[span.start as usize..span.end as usize];
+                specification.symbols.declare_symbol(text);
+            }
+        }
+        self.modules.insert(parsed.syntax.name.text.clone(), parsed);
     }
 
     /// TLC loads extended modules before instantiated ones, and siblings before their imports.
@@ -189,10 +228,8 @@ impl ModuleSet {
         for import in parsed.list_imports() {
             self.rank_strings(&import.name.text, specification, visited);
         }
-        for token in &parsed.tokens {
-            if let TokenKind::String(text) = &token.kind {
-                specification.symbols.declare_symbol(text);
-            }
+        for text in &parsed.strings {
+            specification.symbols.declare_symbol(text);
         }
     }
 }
@@ -240,12 +277,19 @@ fn check_root_name(source: &SourceFile, name: &Name) -> Result<()> {
     Err(Diagnostic::invalid(name.span, message))
 }
 
-fn add_builtin_source(specification: &mut Specification, builtin: &BuiltinModule) -> usize {
+fn list_builtin_modules() -> impl Iterator<Item = &'static BuiltinModule> {
+    STANDARD_MODULES.iter().chain(COMMUNITY_OVERRIDES)
+}
+
+fn parse_builtin(
+    specification: &mut Specification,
+    builtin: &BuiltinModule,
+) -> Result<ParsedModule> {
     specification.sources.push(SourceFile {
         name: format!("{BUILTIN_DIRECTORY}{}.tla", builtin.name),
         text: builtin.text.to_owned(),
     });
-    specification.sources.len() - 1
+    Ok(parse_file(specification, specification.sources.len() - 1, true)?.remove(0))
 }
 
 /// Returns at least one module.
@@ -256,10 +300,12 @@ fn parse_file(
 ) -> Result<Vec<ParsedModule>> {
     let mut modules = Vec::new();
     for tokens in tokenize_modules(&specification.sources[file].text, file as u32)? {
-        match parse_module(&mut Cursor::new(&tokens)) {
+        let mut cursor = Cursor::new(&tokens);
+        match parse_module(&mut cursor) {
             Ok(syntax) => modules.push(ParsedModule {
                 syntax,
                 is_builtin,
+                strings: cursor.strings,
                 tokens,
             }),
             Err(error) if modules.is_empty() => return Err(error),

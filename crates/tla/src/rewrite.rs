@@ -1,33 +1,56 @@
 //! Transformations and analyses of resolved expressions.
 
-use crate::limits::grow_stack;
-use crate::{Builtin, Definition, Expr, ExprKind, LocalId};
+use std::sync::atomic::{AtomicUsize, Ordering};
 
-/// Replaces each of `locals` by the corresponding one of `replacements`.
+use crate::limits::grow_stack;
+use crate::{Builtin, Definition, Expr, ExprKind, LocalId, Pattern};
+
+/// Replaces each of `locals` by the corresponding one of `replacements`. The locals that `expression`
+/// binds get new ids, so none captures a local of a replacement or of another copy of `expression`.
 pub fn substitute_locals(expression: &Expr, locals: &[LocalId], replacements: &[Expr]) -> Expr {
     let mut result = expression.clone();
+    rename_bound_locals(&mut result, &mut Vec::new());
     substitute_in_place(&mut result, locals, replacements);
     result
 }
 
-fn substitute_in_place(expression: &mut Expr, locals: &[LocalId], replacements: &[Expr]) {
-    // Only an earlier replacement can bind one of `locals` again, and that has no free local.
-    let is_shadowed = match &expression.kind {
-        ExprKind::Lambda(parameters, _) => parameters.iter().any(|it| locals.contains(it)),
-        ExprKind::Binder(_, bounds, _) => bounds.iter().any(|bound| {
-            bound
-                .pattern
-                .get_locals()
-                .iter()
-                .any(|it| locals.contains(it))
-        }),
-        ExprKind::Let(definitions, _) => (definitions.iter())
-            .any(|(_, definition)| definition.parameters.iter().any(|it| locals.contains(it))),
-        _ => false,
-    };
-    if is_shadowed {
-        return;
+/// Lists the locals that the node `kind` binds.
+fn list_bound_locals(kind: &mut ExprKind) -> Vec<&mut LocalId> {
+    match kind {
+        ExprKind::Lambda(parameters, _) => parameters.iter_mut().collect(),
+        ExprKind::Let(definitions, _) => (definitions.iter_mut())
+            .flat_map(|(local, definition)| definition.parameters.iter_mut().chain([local]))
+            .collect(),
+        ExprKind::Binder(_, bounds, _) => (bounds.iter_mut())
+            .flat_map(|bound| match &mut bound.pattern {
+                Pattern::Name(local) => std::slice::from_mut(local),
+                Pattern::Tuple(locals) => locals,
+            })
+            .collect(),
+        ExprKind::Except(_, updates) => updates.iter_mut().map(|it| &mut it.old_value).collect(),
+        _ => Vec::new(),
     }
+}
+
+/// `renamings` has the old and the new id of each local in scope, innermost last.
+fn rename_bound_locals(expression: &mut Expr, renamings: &mut Vec<(LocalId, LocalId)>) {
+    static NEXT_COPY_NUMBER: AtomicUsize = AtomicUsize::new(1);
+    if let ExprKind::Local(local, _) = &mut expression.kind
+        && let Some(&(_, new)) = renamings.iter().rfind(|(old, _)| old == local)
+    {
+        *local = new;
+    }
+    let outer_count = renamings.len();
+    for local in list_bound_locals(&mut expression.kind) {
+        let copy_number = NEXT_COPY_NUMBER.fetch_add(1, Ordering::Relaxed);
+        let new = copy_number << u32::BITS | *local as u32 as usize;
+        renamings.push((std::mem::replace(local, new), new));
+    }
+    grow_stack(|| expression.visit_children_mut(|it| rename_bound_locals(it, renamings)));
+    renamings.truncate(outer_count);
+}
+
+fn substitute_in_place(expression: &mut Expr, locals: &[LocalId], replacements: &[Expr]) {
     grow_stack(|| {
         expression.visit_children_mut(|it| substitute_in_place(it, locals, replacements))
     });

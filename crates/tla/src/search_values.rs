@@ -23,7 +23,7 @@ impl Specification {
         let is_match = |id: &DefinitionId| {
             let definition = &self.definitions[*id];
             definition.name == name
-                && is_builtin_source(&self.sources[definition.span.file as usize])
+                && is_builtin_source(&self.sources[definition.body.span.file as usize])
         };
         (0..self.definitions.len()).filter(is_match).collect()
     }

@@ -2,7 +2,9 @@
 
 use itertools::Itertools;
 
-use crate::{Definition, DefinitionId, Diagnostic, Expr, SourceFile, Span, SymbolTable, Value};
+use crate::{
+    Definition, DefinitionId, Diagnostic, Expr, SourceFile, Span, SymbolTable, Value, VariableId,
+};
 
 /// One value per variable.
 pub type State = Vec<Value>;
@@ -16,8 +18,10 @@ pub struct Specification {
     pub sources: Vec<SourceFile>,
     pub symbols: SymbolTable,
     pub variables: Vec<String>,
-    /// Exceeds the index of every `Builtin::MappedVariable`.
-    pub mapped_variable_count: usize,
+    /// By the index of a `Builtin::MappedVariable`, the variable of the root module with its name.
+    pub mapped_variables: Vec<Option<VariableId>>,
+    /// By the number of the instance.
+    pub instances: Vec<ModuleInstance>,
     /// Includes the constants, which are definitions with the configured value as their body.
     pub definitions: Vec<Definition>,
     /// The definitions that stand for the declared constants.
@@ -47,6 +51,13 @@ pub struct Specification {
     pub check_deadlock: bool,
     /// Likely mistakes that do not prevent a check.
     pub warnings: Vec<String>,
+}
+
+#[derive(Clone, Debug)]
+pub struct ModuleInstance {
+    /// The instance that has the `INSTANCE` statement.
+    pub parent: Option<usize>,
+    pub has_mapped_variables: bool,
 }
 
 #[derive(Clone, Debug)]
@@ -134,6 +145,32 @@ impl Temporal {
 }
 
 impl Specification {
+    /// Returns the primed variable that a `Builtin::MappedVariable` with `operands` is under an
+    /// `ENABLED` of `instance`, or `None` if it stands for its expression there. As in TLC, variables
+    /// with one name are one variable. Those that the root module lacks are numbered after its own.
+    pub fn find_unmapped_variable(
+        &self,
+        operands: &[Expr],
+        instance: Option<usize>,
+    ) -> Option<VariableId> {
+        let (owner, index) = (operands[1].get_index(), operands[2].get_index());
+        let variable = self.mapped_variables[index].unwrap_or(self.variables.len() + index);
+        self.list_enclosing_instances(instance)
+            .contains(&owner)
+            .then_some(variable)
+    }
+
+    /// Whether an `ENABLED` of `instance` ranges over a `Builtin::MappedVariable`.
+    pub fn has_unmapped_variables(&self, instance: Option<usize>) -> bool {
+        self.list_enclosing_instances(instance)
+            .any(|it| self.instances[it].has_mapped_variables)
+    }
+
+    /// Lists `instance` and then its ancestors.
+    fn list_enclosing_instances(&self, instance: Option<usize>) -> impl Iterator<Item = usize> {
+        std::iter::successors(instance, |&it| self.instances[it].parent)
+    }
+
     /// The invariants that the configuration names.
     pub fn get_declared_invariants(&self) -> &[Named<Expr>] {
         &self.invariants[..self.invariants.len() - usize::from(self.witness.is_some())]

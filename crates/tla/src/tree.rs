@@ -8,7 +8,8 @@ use crate::{Builtin, Diagnostic, Result, Span, Symbol, Value};
 pub type VariableId = usize;
 /// An index into `Specification::definitions`.
 pub type DefinitionId = usize;
-/// An index into `Specification::local_names`: a bound variable, parameter or `LET` definition.
+/// A bound variable, parameter or `LET` definition. The low 32 bits are an index into
+/// `Specification::local_names`, and the others tell apart the copies that substitution makes.
 /// A reference denotes the innermost lexically enclosing binder with that id.
 pub type LocalId = usize;
 

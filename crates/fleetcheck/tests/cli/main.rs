@@ -40,6 +40,7 @@ mod suite;
 mod suite_failures;
 mod support;
 mod tla;
+mod tla_conformance;
 mod tla_corpus;
 mod tla_interruption;
 mod tla_regressions;

@@ -5,7 +5,8 @@ use itertools::Itertools;
 
 use super::Compiler;
 use super::environment::{Binding, Context, Entries, Environment, Operator};
-use super::nodes::{create_builtin, create_changed, create_node, create_unchanged};
+use super::nodes::{create_builtin, create_node};
+use super::subscripts::{create_changed, create_unchanged};
 use crate::code::{Code, NodeKind};
 
 pub(super) fn compile_builtin<'a>(
@@ -66,7 +67,7 @@ pub(super) fn compile_action_builtin<'a>(
         is_primed: true,
         ..context
     };
-    let last_step_id = compiler.last_step_id;
+    let (specification, last_step_id) = (compiler.specification, compiler.last_step_id);
     compiler.last_step_id += 2 * usize::from(*builtin == Compose);
     let mut compile =
         |index: usize, context| compiler.compile_expression(&operands[index], environment, context);
@@ -79,20 +80,32 @@ pub(super) fn compile_action_builtin<'a>(
                 "an action or ENABLED under a prime or in an initial predicate",
             )
         }
-        Prime => compile(0, primed)?,
-        Unchanged => create_unchanged(&compile(0, context)?, &compile(0, primed)?),
+        Prime => compile(
+            0,
+            Context {
+                is_prime_operand: true,
+                ..primed
+            },
+        )?,
+        Unchanged => {
+            let (old, new) = (compile(0, context)?, compile(0, primed)?);
+            create_unchanged(&mut compiler.store, &old, &new)
+        }
         Enabled => create_builtin(
             Enabled,
             [compile(0, get_enabled_context(context, operands))?],
         ),
         MappedVariable
-            if context.is_primed && context.instance == Some(operands[1].get_index()) =>
+            if context.is_primed
+                && let Some(variable) =
+                    specification.find_unmapped_variable(operands, context.instance) =>
         {
-            create_node(NodeKind::Primed(
-                compiler.routines.variable_count + operands[2].get_index(),
-            ))
+            create_node(NodeKind::Primed(variable))
         }
         MappedVariable => compile(0, context)?,
+        Compose if specification.has_unmapped_variables(context.instance) => {
+            compiler.create_unsupported(expression, Builtin::MAPPED_COMPOSITION)
+        }
         Compose => {
             let create_context = |index| Context {
                 step_id: (last_step_id + index) << Context::DEPTH_BITS,
@@ -110,8 +123,8 @@ pub(super) fn compile_action_builtin<'a>(
             let action = compile(0, context)?;
             let (old, new) = (compile(1, context)?, compile(1, primed)?);
             let subscript = match builtin {
-                ActionOrStutter => create_unchanged(&old, &new),
-                _ => create_changed(&old, &new, context.is_under_enabled()),
+                ActionOrStutter => create_unchanged(&mut compiler.store, &old, &new),
+                _ => create_changed(&mut compiler.store, &old, &new, context.is_under_enabled()),
             };
             match builtin {
                 // A subscript that cannot be compared is an error only if the action is false.
@@ -119,14 +132,7 @@ pub(super) fn compile_action_builtin<'a>(
                     let is_stuttering = create_node(NodeKind::Attempt(subscript.clone()));
                     create_builtin(Or, [is_stuttering, action, subscript])
                 }
-                // The negation keeps `subscript` one test, and not branches of the action.
-                _ => create_builtin(
-                    And,
-                    [
-                        action,
-                        create_builtin(Not, [create_builtin(Not, [subscript])]),
-                    ],
-                ),
+                _ => create_builtin(And, [action, create_test(subscript)]),
             }
         }
         Always | Eventually | LeadsTo | WeakFairness | StrongFairness => {
@@ -140,6 +146,11 @@ pub(super) fn compile_action_builtin<'a>(
         },
         _ => return Ok(None),
     }))
+}
+
+/// Negates `condition` twice, which keeps it one test, and not assignments and branches of an action.
+pub(super) fn create_test(condition: Code) -> Code {
+    create_builtin(Builtin::Not, [create_builtin(Builtin::Not, [condition])])
 }
 
 /// Operands of `ENABLED` at one depth share their code, since their evaluations never overlap.

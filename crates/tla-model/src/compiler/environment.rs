@@ -3,7 +3,7 @@
 use std::cell::RefCell;
 use std::rc::Rc;
 
-use fleetcheck_tla::{Definition, Expr, ExprKind, Level, LocalId};
+use fleetcheck_tla::{Definition, Expr, ExprKind, LocalId};
 use rustc_hash::FxHashMap;
 
 use crate::code::{Code, Register};
@@ -13,6 +13,8 @@ use crate::code::{Code, Register};
 pub struct Context {
     /// Variables denote their primed values.
     pub is_primed: bool,
+    /// The expression gives the value of the operand of a prime, so it assigns no variable.
+    pub is_prime_operand: bool,
     /// Each operand of `ENABLED` and of `\cdot` has its own primed variables.
     pub step_id: usize,
     /// The instance of the innermost `ENABLED`, whose primed variables are variables of their own.
@@ -35,8 +37,6 @@ pub struct Operator<'a> {
     pub body: &'a Expr,
     pub environment: Environment<'a>,
     pub is_recursive: bool,
-    /// Known only for a definition.
-    pub level: Level,
 }
 
 impl<'a> Operator<'a> {
@@ -46,7 +46,6 @@ impl<'a> Operator<'a> {
             body: &definition.body,
             environment,
             is_recursive: definition.is_recursive,
-            level: definition.level,
         }
     }
 
@@ -61,7 +60,6 @@ impl<'a> Operator<'a> {
             body,
             environment: environment.clone(),
             is_recursive: false,
-            level: Level::Constant,
         }
     }
 
@@ -165,12 +163,13 @@ impl<'a> Environment<'a> {
     }
 
     pub fn find_binding(&self, local: LocalId) -> Binding<'a> {
+        (self.search_binding(local)).expect("the resolver binds every local")
+    }
+
+    pub fn search_binding(&self, local: LocalId) -> Option<Binding<'a>> {
         let mut environment = self;
         loop {
-            let scope = environment
-                .0
-                .as_ref()
-                .expect("the resolver binds every local");
+            let scope = environment.0.as_ref()?;
             let Some(index) = scope.find_index(local) else {
                 environment = &scope.parent;
                 continue;
@@ -178,13 +177,13 @@ impl<'a> Environment<'a> {
             let operator = match &scope.entries {
                 Entries::Bindings(bindings) => match &bindings[index].1 {
                     Binding::Operator(operator, _) => operator.clone(),
-                    binding => return binding.clone(),
+                    binding => return Some(binding.clone()),
                 },
                 Entries::Definitions(definitions) => {
                     Operator::from_definition(&definitions[index].1, environment.clone())
                 }
             };
-            return Binding::Operator(operator, Some(Rc::clone(scope)));
+            return Some(Binding::Operator(operator, Some(Rc::clone(scope))));
         }
     }
 }

@@ -1,9 +1,11 @@
 //! From resolved expressions to [`Code`].
 
 mod builtins;
+mod dependencies;
 mod environment;
 pub mod nodes;
 mod operators;
+mod subscripts;
 
 use fleetcheck_tla::{
     Binder, Bound, Builtin, Diagnostic, Expr, ExprKind, Pattern, Result, Specification, Symbol,
@@ -13,6 +15,7 @@ use itertools::Itertools;
 use crate::code::{Code, Facts, NodeKind, Register, Routines, Update};
 use crate::fault::grow_stack;
 use crate::value::{Kind, Store, Value, import_value};
+use dependencies::DependencyTable;
 use environment::{Binding, Context, Entries, Environment};
 use nodes::{create_builtin, create_constant, create_node, finish_node};
 use operators::OperatorTable;
@@ -29,6 +32,7 @@ pub struct Compiler<'a> {
     pub choice_spans: Vec<(Register, fleetcheck_tla::Span)>,
     specification: &'a Specification,
     operators: OperatorTable<'a>,
+    dependencies: DependencyTable,
     node_count: usize,
     last_step_id: usize,
 }
@@ -48,7 +52,7 @@ impl<'a> Compiler<'a> {
             store: Store::default(),
             routines: Routines {
                 variable_count: specification.variables.len(),
-                mapped_variable_count: specification.mapped_variable_count,
+                mapped_variable_count: specification.mapped_variables.len(),
                 symbols: specification.symbols.clone(),
                 ..Routines::default()
             },
@@ -56,6 +60,7 @@ impl<'a> Compiler<'a> {
             choice_spans: Vec::new(),
             specification,
             operators: OperatorTable::default(),
+            dependencies: DependencyTable::new(&specification.definitions),
             node_count: 0,
             last_step_id: 0,
         }
@@ -108,7 +113,39 @@ impl<'a> Compiler<'a> {
                 format!("a specification that expands to more than {MAX_NODE_COUNT} expressions");
             return Err(Diagnostic::unsupported(expression.span, feature));
         }
-        grow_stack(|| self.compile_kind(expression, environment, context))
+        grow_stack(|| match context.is_prime_operand {
+            true => self.compile_prime_operand(expression, environment, context),
+            false => self.compile_kind(expression, environment, context),
+        })
+    }
+
+    /// A prime moves to the variables of its operand. That must not make `(x = 1)'` an assignment.
+    fn compile_prime_operand(
+        &mut self,
+        expression: &'a Expr,
+        environment: &Environment<'a>,
+        context: Context,
+    ) -> Result<Code> {
+        use Builtin::{And, Apply, Equal, If, Implies, In, MappedVariable, Or, SubsetEq, Tuple};
+        let inner = Context {
+            is_prime_operand: false,
+            ..context
+        };
+        let context = match expression.kind {
+            ExprKind::Builtin(And | Or | Implies | Equal | In | SubsetEq, _)
+            | ExprKind::Binder(Binder::Forall | Binder::Exists, ..) => {
+                return Ok(builtins::create_test(self.compile_kind(
+                    expression,
+                    environment,
+                    inner,
+                )?));
+            }
+            ExprKind::Builtin(If | Apply | Tuple | MappedVariable, _)
+            | ExprKind::Binder(Binder::Function, ..) => context,
+            ExprKind::Builtin(..) | ExprKind::Binder(..) => inner,
+            _ => context,
+        };
+        self.compile_kind(expression, environment, context)
     }
 
     fn compile_kind(

@@ -7,6 +7,7 @@ use itertools::Itertools;
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::Compiler;
+use super::dependencies::Dependencies;
 use super::environment::{Binding, Context, DeferredExpressions, Entries, Environment, Operator};
 use super::nodes::{create_cached, create_constant, create_node, finish_node, may_be_infinite};
 use crate::code::{Code, Facts, Function, NodeKind, Register};
@@ -20,8 +21,14 @@ const INLINING_BUDGET: usize = 100_000;
 const LARGE_OPERATOR_SIZE: usize = 300;
 
 /// The identities of an operator and of its operator arguments, and whether each of its other
-/// arguments has primes.
-type Signature = (Vec<(usize, usize)>, Vec<bool>, Context);
+/// arguments has primes and is passed by name.
+type Signature = (Vec<(usize, usize)>, Vec<ArgumentKind>, Context);
+
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+struct ArgumentKind {
+    has_primes: bool,
+    is_passed_by_name: bool,
+}
 
 #[derive(Default)]
 pub struct OperatorTable<'a> {
@@ -54,6 +61,18 @@ pub(super) fn compile_reference<'a>(
                 return Ok(compiler.create_unsupported(
                     expression,
                     "a prime on @ or on a parameter of a recursive operator",
+                ));
+            }
+            Binding::Parameter(code, origin)
+                if code.facts.has_primes
+                    && origin.instance != context.instance
+                    && compiler
+                        .specification
+                        .has_unmapped_variables(context.instance) =>
+            {
+                return Ok(compiler.create_unsupported(
+                    expression,
+                    "ENABLED of a parameter of a recursive operator in an instance that substitutes variables",
                 ));
             }
             Binding::Value(code) | Binding::Parameter(code, _) => return Ok(code),
@@ -114,7 +133,9 @@ fn is_call_preferred<'a>(
     let ExprKind::Call(definition, arguments) = &expression.kind else {
         return Ok(false);
     };
+    // An operand of `ENABLED` may prime a parameter.
     if compiler.node_count < INLINING_BUDGET
+        || compiler.dependencies.0[*definition].has_enabled
         || !compiler.operators.large_definitions.contains(definition)
         || compiler.specification.definitions[*definition].level > Level::State
         || arguments
@@ -218,18 +239,19 @@ fn compile_call<'a>(
         .cloned()
         .partition(|argument| argument.parameters.is_empty());
     operators.insert(0, operator.clone());
-    let values = (values.iter())
-        .map(|value| compiler.compile_expression(value.body, &value.environment, context));
-    let values = values.collect::<Result<Vec<_>>>()?;
-    let primes = values.iter().map(|it| it.facts.has_primes).collect_vec();
+    let dependencies = compiler.dependencies.analyze_operators(&operators);
+    let values = (values.iter()).map(|it| compile_argument(compiler, it, dependencies, context));
+    let (values, kinds): (Vec<_>, Vec<_>) = values.collect::<Result<_>>()?;
     let (function, facts) =
-        specialize_function(compiler, operators, primes.clone(), context, |compiler| {
-            let mut primes = primes.into_iter();
+        specialize_function(compiler, operators, kinds.clone(), context, |compiler| {
+            let mut kinds = kinds.into_iter();
             let bind_argument = |argument: &Operator<'a>| match argument.parameters {
                 [] => {
-                    let has_primes = primes.next() == Some(true);
+                    let kind = kinds.next().expect("each value has a kind");
                     let facts = Facts {
-                        has_primes,
+                        has_primes: kind.has_primes,
+                        reads_state: kind.is_passed_by_name,
+                        variable_mask: if kind.is_passed_by_name { u64::MAX } else { 0 },
                         ..Facts::CONSTANT
                     };
                     let kind = NodeKind::Local(compiler.add_register());
@@ -259,45 +281,83 @@ fn compile_call<'a>(
     ))
 }
 
+/// Compiles an argument of a recursive operator whose body has the dependencies `callee`. The operands
+/// of `ENABLED` and `\cdot` are other steps than the caller's, in which the argument has another value.
+fn compile_argument<'a>(
+    compiler: &mut Compiler<'a>,
+    argument: &Operator<'a>,
+    callee: Dependencies,
+    context: Context,
+) -> Result<(Code, ArgumentKind)> {
+    let mut code = compiler.compile_expression(argument.body, &argument.environment, context)?;
+    let Facts {
+        has_primes,
+        reads_state,
+        ..
+    } = code.facts;
+    let is_passed_by_name = !context.is_primed
+        && (callee.has_enabled && has_primes
+            || callee.has_composition && (has_primes || reads_state));
+    if is_passed_by_name {
+        // The code shares no deferred value with the caller, and may run under `ENABLED`.
+        compiler.last_step_id += 1;
+        let step_id = (compiler.last_step_id << Context::DEPTH_BITS) + 1;
+        let context = Context { step_id, ..context };
+        code = compiler.compile_expression(argument.body, &argument.environment, context)?;
+    }
+    Ok((
+        code,
+        ArgumentKind {
+            has_primes,
+            is_passed_by_name,
+        },
+    ))
+}
+
 /// Returns the function for `operators[0]` with the other operators as arguments, and the facts of
 /// its calls. `compile_body` adds the registers of the parameters first.
 fn specialize_function<'a>(
     compiler: &mut Compiler<'a>,
     operators: Vec<Operator<'a>>,
-    primes: Vec<bool>,
+    kinds: Vec<ArgumentKind>,
     context: Context,
     compile_body: impl FnOnce(&mut Compiler<'a>) -> Result<Code>,
 ) -> Result<(usize, Facts)> {
+    let by_name_parameters = kinds.iter().positions(|it| it.is_passed_by_name).collect();
     let table = &mut compiler.operators;
     let key = (
         operators.iter().map(Operator::get_identity).collect(),
-        primes,
+        kinds,
         context,
     );
     if let Some(&function) = table.functions.get(&key) {
         return Ok((function, table.specializations[function].0));
     }
     if table.depth >= MAX_SPECIALIZATION_DEPTH {
-        let feature = "a recursive operator that passes itself a new operator at each level";
+        let feature = "a recursive operator that passes itself a new operator at each level, or calls \
+            itself within ENABLED or `\\cdot`,";
         return Err(Diagnostic::unsupported(operators[0].body.span, feature));
     }
     let function = table.specializations.len();
     // Until the body is compiled, calls depend on this register, so that none counts as a constant.
     let marker: Register = compiler.add_register();
-    let has_primes = operators[0].level
-        >= if context.is_primed {
-            Level::State
-        } else {
-            Level::Action
-        };
+    let dependencies = compiler.dependencies.analyze_operators(&operators);
+    let has_variables = dependencies.variable_mask != 0;
+    // Under `ENABLED` in an instance, a variable that stands for a constant can be primed.
+    let has_primes = dependencies.has_primes
+        || context.is_primed && (has_variables || context.instance.is_some());
     let table = &mut compiler.operators;
     table.functions.insert(key, function);
     table.specializations.push((
         Facts {
             least_register: marker,
             has_primes,
-            reads_state: has_primes,
-            ..Facts::CONSTANT
+            reads_state: has_primes || has_variables,
+            variable_mask: if context.is_primed {
+                0
+            } else {
+                dependencies.variable_mask
+            },
         },
         operators,
     ));
@@ -306,6 +366,7 @@ fn specialize_function<'a>(
         registers: 0..0,
         body: create_constant(Value::FALSE),
         is_pure: false,
+        by_name_parameters: Vec::new(),
     });
     let body = compile_body(compiler)?;
     let mut facts = body.facts;
@@ -318,6 +379,7 @@ fn specialize_function<'a>(
         registers: marker + 1..compiler.routines.register_count,
         body,
         is_pure: facts.is_constant(),
+        by_name_parameters,
     };
     Ok((function, facts))
 }

@@ -104,8 +104,9 @@ pub(super) fn test_enabled(evaluator: &mut Evaluator, action: &Node) -> Fallible
     })
 }
 
-/// Evaluates `operands[0] \cdot operands[1]` on the given step.
+/// Evaluates `operands[0] \cdot operands[1]` on the given step, which must assign every variable.
 pub(super) fn test_composition(evaluator: &mut Evaluator, operands: &[Code]) -> Fallible<bool> {
+    require(!evaluator.primed[..evaluator.routines.variable_count].contains(&Value::NONE))?;
     test_reachability(evaluator, evaluator.primed.clone(), |evaluator, rest| {
         run_composition(evaluator, operands, rest)
     })

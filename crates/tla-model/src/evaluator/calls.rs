@@ -8,6 +8,7 @@ use smallvec::SmallVec;
 
 use super::Evaluator;
 use super::branches::run_branch;
+use super::guards::test_all_branches;
 use crate::code::{Code, Function, Node, NodeKind, Register};
 use crate::fault::{Fallible, Fault, MAX_CALL_DEPTH, grow_stack, require};
 use crate::memo::Stamp;
@@ -37,8 +38,8 @@ pub(super) struct Calls {
     results: FxHashMap<(usize, Arguments), Value>,
 }
 
-/// An argument whose evaluation failed, with the registers of the caller. The callee may never use
-/// it, use only one of its items or elements, or assign the primed variables in it.
+/// An argument that is passed by name, with the registers of the caller. The callee may never use it,
+/// use only one of its items or elements, assign the primed variables in it, or use it in another step.
 pub(super) struct Thunk {
     pub code: Code,
     pub registers: Vec<(Value, Stamp)>,
@@ -58,21 +59,38 @@ impl Calls {
     }
 }
 
-/// Runs `body` with the values of `arguments`, or thunks for those that have none.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum ArgumentMode {
+    Lazy,
+    Forced,
+    /// The callee may use an argument as a part of an action, where every disjunct is evaluated.
+    Guard,
+}
+
+/// Runs `body` with the values of `arguments`, or thunks for those that have none or that `function`
+/// takes by name.
 fn bind_arguments<T>(
     evaluator: &mut Evaluator,
-    arguments: &[Code],
-    is_forced: bool,
+    (function, arguments): (&Function, &[Code]),
+    mode: ArgumentMode,
     body: impl FnOnce(&mut Evaluator, Arguments) -> Fallible<T>,
 ) -> Fallible<T> {
     let thunk_count = evaluator.calls.thunks.len();
-    let evaluate_argument = |argument: &Code| {
+    let evaluate_argument = |(index, argument): (usize, &Code)| {
         if let NodeKind::Local(register) = argument.kind
             && evaluator.registers[register].0.to_thunk().is_some()
         {
             return Ok(evaluator.registers[register].0);
         }
-        match evaluator.attempt_evaluation(|evaluator| evaluator.evaluate_lazily(argument)) {
+        let result = evaluator.attempt_evaluation(|evaluator| {
+            require(!function.by_name_parameters.contains(&index))?;
+            let value = evaluator.evaluate_lazily(argument)?;
+            if mode == ArgumentMode::Guard && matches!(value, Value::TRUE | Value::FALSE) {
+                test_all_branches(evaluator, argument)?;
+            }
+            Ok(value)
+        });
+        match result {
             Err(fault) if evaluator.is_recoverable(fault) => {
                 let (code, registers) = (argument.clone(), evaluator.registers.clone());
                 evaluator
@@ -81,11 +99,15 @@ fn bind_arguments<T>(
                     .push(Arc::new(Thunk { code, registers }));
                 Ok(Value::from_thunk(evaluator.calls.thunks.len() - 1))
             }
-            result if is_forced => evaluator.reader.force_value(result?),
+            result if mode == ArgumentMode::Forced => evaluator.reader.force_value(result?),
             result => result,
         }
     };
-    let values: Fallible<_> = arguments.iter().map(evaluate_argument).collect();
+    let values: Fallible<_> = arguments
+        .iter()
+        .enumerate()
+        .map(evaluate_argument)
+        .collect();
     let result = values.and_then(|values| body(evaluator, values));
     evaluator.calls.thunks.truncate(thunk_count);
     result
@@ -137,8 +159,8 @@ pub(super) fn enter_reference<T>(
     let function = &routines.functions[*index];
     Some(bind_arguments(
         evaluator,
-        arguments,
-        false,
+        (function, arguments),
+        ArgumentMode::Guard,
         |evaluator, values| {
             evaluator.count_step()?;
             enter_function(evaluator, &function.registers, &values, |it, _| {
@@ -187,8 +209,12 @@ pub(super) fn call_function(
     let function = &routines.functions[index];
     bind_arguments(
         evaluator,
-        arguments,
-        function.is_pure,
+        (function, arguments),
+        if function.is_pure {
+            ArgumentMode::Forced
+        } else {
+            ArgumentMode::Lazy
+        },
         |evaluator, values| call_with_values(evaluator, function, (index, values)),
     )
 }
@@ -201,16 +227,22 @@ pub(super) fn call_for_application(
     arguments: &[Code],
 ) -> Fallible<Value> {
     let routines = Arc::clone(&evaluator.routines);
-    bind_arguments(evaluator, arguments, true, |evaluator, values| {
-        let key = (index, values);
-        if let Some(&result) = evaluator.calls.results.get(&key) {
-            return Ok(result);
-        }
-        require(evaluator.calls.applied_calls.insert(key.clone()))?;
-        let result = call_with_values(evaluator, &routines.functions[index], key.clone());
-        evaluator.calls.applied_calls.remove(&key);
-        result
-    })
+    let function = &routines.functions[index];
+    bind_arguments(
+        evaluator,
+        (function, arguments),
+        ArgumentMode::Forced,
+        |evaluator, values| {
+            let key = (index, values);
+            if let Some(&result) = evaluator.calls.results.get(&key) {
+                return Ok(result);
+            }
+            require(evaluator.calls.applied_calls.insert(key.clone()))?;
+            let result = call_with_values(evaluator, function, key.clone());
+            evaluator.calls.applied_calls.remove(&key);
+            result
+        },
+    )
 }
 
 fn call_with_values(
@@ -247,7 +279,7 @@ pub(super) fn call_action(
     run: impl FnOnce(&mut Evaluator, &Node, &dyn Fn(&mut Evaluator) -> Fallible<()>) -> Fallible<()>,
 ) -> Fallible<()> {
     let routines = Arc::clone(&evaluator.routines);
-    let Function {
+    let function @ Function {
         registers, body, ..
     } = &routines.functions[index];
     let run_body = |evaluator: &mut Evaluator, start: usize| {
@@ -264,7 +296,10 @@ pub(super) fn call_action(
             result
         })
     };
-    bind_arguments(evaluator, arguments, false, |evaluator, values| {
-        enter_function(evaluator, registers, &values, run_body)
-    })
+    bind_arguments(
+        evaluator,
+        (function, arguments),
+        ArgumentMode::Guard,
+        |evaluator, values| enter_function(evaluator, registers, &values, run_body),
+    )
 }

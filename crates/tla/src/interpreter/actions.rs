@@ -141,6 +141,12 @@ fn solve_builtin(
         },
         (Builtin::Compose, [first, second]) => {
             let evaluator = environment.evaluator;
+            if evaluator
+                .specification
+                .has_unmapped_variables(context.instance)
+            {
+                return Err(Diagnostic::unsupported(None, Builtin::MAPPED_COMPOSITION));
+            }
             let first_context = evaluator.create_context(context.current, StateView::Partial(None));
             solve_formula(
                 first,
@@ -272,7 +278,7 @@ fn find_unassigned(expression: &Expr, environment: Environment) -> Result<Option
             find_unassigned(&operands[0], environment.with_context(&context.prime()))
         }
         _ => environment
-            .enter_body(expression, find_unassigned)
+            .enter_expansion(expression, find_unassigned)
             .unwrap_or(Ok(None)),
     }
 }

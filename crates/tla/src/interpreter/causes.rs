@@ -131,7 +131,7 @@ fn list_conjuncts(formula: &Expr) -> Vec<&Expr> {
 }
 
 fn describe_local(local: LocalId, span: Span, environment: Environment) -> String {
-    let name = &environment.evaluator.specification.local_names[local];
+    let name = &environment.evaluator.specification.local_names[local as u32 as usize];
     let reference = Expr::new(ExprKind::Local(local, Vec::new()), span);
     format!(
         "{name} = {}",

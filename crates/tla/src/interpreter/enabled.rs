@@ -3,7 +3,7 @@
 use super::actions::{complete_state, solve_formula};
 use super::environment::{Context, Referent, StateView, search_local};
 use super::evaluator::Environment;
-use crate::{Builtin, Expr, ExprKind, Level, Result, State};
+use crate::{Builtin, Diagnostic, Expr, ExprKind, Level, Result, State};
 
 /// `operands` are those of `Builtin::Enabled`.
 pub fn is_enabled(operands: &[Expr], environment: Environment) -> Result<bool> {
@@ -29,6 +29,9 @@ pub fn is_enabled(operands: &[Expr], environment: Environment) -> Result<bool> {
 
 /// Whether `action` holds, without assigning a variable of the next state.
 pub fn is_step_possible(action: &Expr, environment: Environment) -> Result<bool> {
+    if (environment.evaluator.specification).has_unmapped_variables(environment.context.instance) {
+        return Err(Diagnostic::unsupported(None, Builtin::MAPPED_COMPOSITION));
+    }
     let primed = environment.context.prime();
     let variables = 0..environment.evaluator.specification.variables.len();
     let next = variables.map(|it| environment.with_context(&primed).read_variable(it));

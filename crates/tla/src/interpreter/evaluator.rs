@@ -143,16 +143,12 @@ impl<'a> Environment<'a> {
         })
     }
 
-    /// Returns the variable that `expression` is in a next state. Those of the instance of the
-    /// innermost `ENABLED` are numbered after the variables of the specification.
+    /// Returns the variable that `expression` is in a next state.
     pub fn find_next_variable(self, expression: &Expr) -> Option<VariableId> {
         match &expression.kind {
             ExprKind::Variable(variable) => Some(*variable),
-            ExprKind::Builtin(Builtin::MappedVariable, operands)
-                if self.context.instance == Some(operands[1].get_index()) =>
-            {
-                Some(self.evaluator.specification.variables.len() + operands[2].get_index())
-            }
+            ExprKind::Builtin(Builtin::MappedVariable, operands) => (self.evaluator.specification)
+                .find_unmapped_variable(operands, self.context.instance),
             _ => None,
         }
     }
@@ -198,6 +194,19 @@ impl<'a> Environment<'a> {
             }
         };
         Some((self.evaluator).run_nested(expression.span, || visit(body, self.with_frame(&frame))))
+    }
+
+    /// Like [`Self::enter_body`], except for a call of a recursive operator, which is only a value
+    /// even if it returns a variable.
+    pub fn enter_expansion<T>(
+        self,
+        expression: &'a Expr,
+        visit: impl FnOnce(&Expr, Environment) -> Result<T>,
+    ) -> Option<Result<T>> {
+        match self.find_callee(expression) {
+            Some((callee, _)) if callee.is_recursive => None,
+            _ => self.enter_body(expression, visit),
+        }
     }
 
     /// Evaluates a call, a local or a `LET`.

@@ -3,7 +3,7 @@
 use super::actions::{Continuation, assign_variable};
 use super::evaluator::Environment;
 use super::expressions::{evaluate, evaluate_primed, is_unchanged, test_any};
-use crate::{Builtin, Expr, ExprKind, Result};
+use crate::{Builtin, Expr, ExprKind, Result, VariableId};
 
 pub fn solve_unchanged(
     expression: &Expr,
@@ -26,7 +26,7 @@ pub fn solve_unchanged(
             solve_all_unchanged(elements, environment, proceed)
         }
         _ => environment
-            .enter_body(expression, |body, inner| {
+            .enter_expansion(expression, |body, inner| {
                 solve_unchanged(body, inner, proceed)
             })
             .unwrap_or_else(|| Ok(is_unchanged(expression, environment)? && proceed(context)?)),
@@ -62,7 +62,7 @@ fn validate_components(subscript: &Expr, environment: Environment) -> Result<()>
         ExprKind::Builtin(Builtin::Tuple, elements) => {
             (elements.iter()).try_for_each(|it| validate_components(it, environment))
         }
-        _ => (environment.enter_body(subscript, validate_components)).unwrap_or_else(|| {
+        _ => (environment.enter_expansion(subscript, validate_components)).unwrap_or_else(|| {
             evaluate(subscript, environment)?;
             if !environment.context.is_existential {
                 evaluate_primed(subscript, environment)?;
@@ -72,15 +72,34 @@ fn validate_components(subscript: &Expr, environment: Environment) -> Result<()>
     }
 }
 
+/// Returns the variable that `expression` denotes in the current state.
+fn find_current_variable(
+    expression: &Expr,
+    environment: Environment,
+) -> Result<Option<VariableId>> {
+    match &expression.kind {
+        ExprKind::Variable(variable) => Ok(Some(*variable)),
+        ExprKind::Builtin(Builtin::MappedVariable, operands) => {
+            find_current_variable(&operands[0], environment)
+        }
+        _ => (environment.enter_expansion(expression, find_current_variable)).unwrap_or(Ok(None)),
+    }
+}
+
 fn has_changing_component(subscript: &Expr, environment: Environment) -> Result<bool> {
     let next = environment.context.next;
     match &subscript.kind {
-        ExprKind::Variable(variable) if next.is_unassigned(*variable) => Ok(true),
+        _ if let Some(variable) = environment.find_next_variable(subscript)
+            && next.is_unassigned(variable)
+            && find_current_variable(subscript, environment)? == Some(variable) =>
+        {
+            Ok(true)
+        }
         ExprKind::Builtin(Builtin::Tuple, elements) => {
             test_any(elements, |it| has_changing_component(it, environment))
         }
         _ => environment
-            .enter_body(subscript, has_changing_component)
+            .enter_expansion(subscript, has_changing_component)
             .unwrap_or_else(|| Ok(!is_unchanged(subscript, environment)?)),
     }
 }

@@ -8,8 +8,9 @@ use super::modules::{Exports, import_module};
 use super::overrides::separate_overridden_members;
 use super::references::{apply_binding, resolve_argument};
 use super::scope::{Binding, Captures, Scope, Target, Visibility};
+use crate::specification::ModuleInstance;
 use crate::syntax::ast::{Instance, Name};
-use crate::{Builtin, DefinitionId, Diagnostic, Expr, ExprKind, Result, Span};
+use crate::{Builtin, Diagnostic, Expr, ExprKind, Result, Span};
 
 /// The context in which a module and those that it extends are resolved.
 #[derive(Default)]
@@ -17,7 +18,6 @@ pub struct Instantiation<'a> {
     pub captures: Captures,
     /// Unique in the specification. `None` for the root module.
     pub number: Option<usize>,
-    mapped_variable_count: usize,
     /// The `INSTANCE` and the scope around it. `None` for the root module.
     site: Option<(&'a Instance, Scope<'a>)>,
     /// The modules that were resolved in this context, by the span of their name.
@@ -25,17 +25,6 @@ pub struct Instantiation<'a> {
 }
 
 impl<'a> Instantiation<'a> {
-    pub fn declare_definition(
-        &self,
-        resolver: &mut Resolver<'a>,
-        name: &Name,
-        signature: &[usize],
-    ) -> Result<(DefinitionId, Binding<'a>)> {
-        let (id, binding) = resolver.declare_definition(name, &self.captures, signature)?;
-        resolver.origins[id].is_instantiated = self.site.is_some();
-        Ok((id, binding))
-    }
-
     /// Returns what stands for the constant of `arity`, or the variable, `name`. Returns `None` in
     /// the root module.
     pub fn substitute_parameter(
@@ -59,7 +48,7 @@ impl<'a> Instantiation<'a> {
                     let message = format!("this instance needs `WITH {} <- ...`", name.text);
                     return Err(Diagnostic::invalid(span, message));
                 };
-                if arity.is_some() || matches!(binding.target, Target::Variable(_)) {
+                if arity.is_some() {
                     return Ok(Some(binding));
                 }
                 apply_binding(resolver, &binding, &HashMap::new(), Vec::new(), span)?
@@ -67,13 +56,18 @@ impl<'a> Instantiation<'a> {
         };
         let span = expression.span;
         if arity.is_none() {
-            let indexes =
-                [number, self.mapped_variable_count].map(|it| Expr::create_index(it, span));
+            if let ExprKind::Variable(variable) = expression.kind
+                && resolver.specification.variables[variable] == name.text
+            {
+                return Ok(Some(Binding::new(Target::Variable(variable), &[])));
+            }
+            resolver.specification.instances[number].has_mapped_variables = true;
+            let (index, _) = resolver
+                .mapped_variable_names
+                .insert_full(name.text.clone());
+            let indexes = [number, index].map(|it| Expr::create_index(it, span));
             let operands = [expression].into_iter().chain(indexes).collect();
             expression = Expr::new(ExprKind::Builtin(Builtin::MappedVariable, operands), span);
-            self.mapped_variable_count += 1;
-            let greatest_count = &mut resolver.specification.mapped_variable_count;
-            *greatest_count = self.mapped_variable_count.max(*greatest_count);
         }
         let name = Name {
             span,
@@ -102,10 +96,13 @@ pub fn resolve_instance<'a>(
             captures.push((local, binding.signature.clone()));
         }
     }
-    resolver.instance_count += 1;
+    let instances = &mut resolver.specification.instances;
+    instances.push(ModuleInstance {
+        parent: scope.instance,
+        has_mapped_variables: false,
+    });
     let mut instantiation = Instantiation {
-        number: Some(resolver.instance_count),
-        mapped_variable_count: 0,
+        number: Some(instances.len() - 1),
         captures: captures.into(),
         site: Some((instance, site_scope)),
         modules: HashMap::new(),
@@ -126,7 +123,12 @@ pub fn resolve_instance<'a>(
     }
     let mut members = exports.scope.clone();
     (members.entries).retain(|_, (_, visibility)| *visibility == Visibility::Public);
-    separate_overridden_members(resolver, &mut members, instance);
+    separate_overridden_members(
+        resolver,
+        &mut members,
+        instance,
+        exports.scope.has_parameters,
+    );
     let signature = Vec::from_iter(instance.parameters.iter().map(|it| it.arity));
     let target = Target::Instance(parameters.into(), members.into());
     Ok(Binding::new(target, &signature))

@@ -10,6 +10,8 @@ mod scope;
 use std::collections::HashMap;
 use std::rc::Rc;
 
+use indexmap::IndexSet;
+
 use self::instances::Instantiation;
 use self::scope::{Binding, Captures, Scope, Target};
 use crate::config::Config;
@@ -24,14 +26,17 @@ use crate::{
 /// Where a definition comes from, which decides the overrides that apply to it.
 #[derive(Clone)]
 struct Origin {
-    /// The span of its name. Every instance of a module has its own definition with that span.
-    span: Span,
+    /// The span of its name and, for an instance's copy of a member, those of the `INSTANCE` statements
+    /// that copied it. Every instance of a module has its own definition with that path.
+    path: Vec<Span>,
+    /// `path` without the instances of modules that have no constants or variables.
+    substitution_path: Vec<Span>,
     signature: scope::Signature,
     /// The number of its leading parameters that are captures.
     capture_count: usize,
     is_unassigned_constant: bool,
-    /// Whether it belongs to an instance of a module with constants or variables.
-    is_instantiated: bool,
+    /// Whether its module has constants or variables.
+    has_module_parameters: bool,
     /// For an unnamed instance's copy of a member: that member, and the span of the module's name.
     original: Option<(DefinitionId, Span)>,
 }
@@ -43,12 +48,13 @@ pub(crate) struct Resolver<'a> {
     config: &'a Config,
     /// Parallel to `specification.definitions`.
     origins: Vec<Origin>,
-    instance_count: usize,
+    /// The names of the variables that an instance substitutes.
+    mapped_variable_names: IndexSet<String>,
     /// The nodes that were copied to expand `x, y \in S`.
     copied_node_count: usize,
     /// The label of each labelled expression.
     labels: HashMap<Span, String>,
-    /// The modules without constants and variables, which all instances share.
+    /// The modules without constants, variables and `ENABLED`, which all instances share.
     shared_modules: HashMap<Span, Rc<modules::Exports<'a>>>,
     /// One instance of each module, by name.
     module_scopes: HashMap<&'a str, Rc<modules::Exports<'a>>>,
@@ -68,7 +74,7 @@ pub(crate) fn resolve_modules(
         module_set,
         config,
         origins: Vec::new(),
-        instance_count: 0,
+        mapped_variable_names: IndexSet::new(),
         copied_node_count: 0,
         labels: HashMap::new(),
         shared_modules: HashMap::new(),
@@ -82,6 +88,10 @@ pub(crate) fn resolve_modules(
         let formula = references::resolve_qualified_name(resolver, &root.scope, name, Vec::new())?;
         formulas.insert(name.text.clone(), formula);
     }
+    let variables = &resolver.specification.variables;
+    let names = resolver.mapped_variable_names.iter();
+    let root_variables = names.map(|name| variables.iter().position(|it| it == name));
+    resolver.specification.mapped_variables = root_variables.collect();
     specification.assumptions = root.assumptions.clone();
     Ok(formulas)
 }
@@ -153,11 +163,12 @@ impl<'a> Resolver<'a> {
             level: Level::Constant,
         });
         self.origins.push(Origin {
-            span: name.span,
+            path: vec![name.span],
+            substitution_path: vec![name.span],
             signature: signature.into(),
             capture_count: captures.len(),
             is_unassigned_constant: false,
-            is_instantiated: false,
+            has_module_parameters: false,
             original: None,
         });
         let target = Target::Definition(id, captures.clone());

@@ -6,8 +6,8 @@ use std::rc::Rc;
 use super::Resolver;
 use super::expressions::{RecursiveDeclarations, resolve_expression, resolve_operator};
 use super::instances::{Instantiation, resolve_instance};
-use super::overrides::redirect_definition;
 use super::scope::{Binding, Scope, Target, Visibility};
+use crate::library::NON_NATIVE_OPERATORS;
 use crate::limits::grow_stack;
 use crate::modules::ParsedModule;
 use crate::syntax::ast::{self, Module, Name, Unit};
@@ -35,9 +35,7 @@ pub fn import_module<'a>(
         }
         return Ok(resolve_module(resolver, instantiation, module, scope, None)?.into());
     }
-    let module_set = resolver.module_set;
-    let parsed = module_set.modules.get(&name.text);
-    let parsed = parsed.or_else(|| module_set.overrides.get(name.text.as_str()));
+    let parsed = resolver.module_set.find_import(name);
     let message = format!("module `{}` is used before its definition", name.text);
     let parsed = parsed.ok_or_else(|| Diagnostic::invalid(name.span, message))?;
     import_file_module(resolver, instantiation, parsed)
@@ -57,10 +55,13 @@ pub fn import_file_module<'a>(
     let mut replacements = None;
     if parsed.is_builtin {
         scope.import_natives();
-    } else if let Some(parsed) = resolver.module_set.overrides.get(module.name.text.as_str()) {
+    }
+    let module_set = resolver.module_set;
+    let is_override = module_set.is_in_override(key);
+    if !is_override && let Some(parsed) = module_set.overrides.get(module.name.text.as_str()) {
         replacements = Some(import_file_module(resolver, instantiation, parsed)?);
     }
-    let is_shared = !has_parameters(resolver, module);
+    let is_shared = !has_parameters(resolver, module) && !module_set.uses_enabled(parsed);
     let mut shared_instantiation = Instantiation::default();
     let context = match is_shared {
         true => &mut shared_instantiation,
@@ -69,9 +70,9 @@ pub fn import_file_module<'a>(
     let replacements = replacements.as_ref().map(|exports| &exports.scope);
     let exports = grow_stack(|| resolve_module(resolver, context, module, scope, replacements))?;
     let exports = Rc::new(exports);
-    resolver
-        .module_scopes
-        .insert(&module.name.text, exports.clone());
+    if !is_override {
+        (resolver.module_scopes).insert(&module.name.text, exports.clone());
+    }
     match is_shared {
         true => resolver.shared_modules.insert(key, exports.clone()),
         false => instantiation.modules.insert(key, exports.clone()),
@@ -89,7 +90,7 @@ fn has_parameters(resolver: &Resolver, module: &Module) -> bool {
         }
         if visited.insert(module.name.span) {
             let names = module.extends.iter();
-            let extended = names.filter_map(|name| resolver.module_set.modules.get(&name.text));
+            let extended = names.filter_map(|name| resolver.module_set.find_import(name));
             pending.extend(extended.map(|parsed| &parsed.syntax));
         }
     }
@@ -105,6 +106,7 @@ fn resolve_module<'a>(
 ) -> Result<Exports<'a>> {
     scope.captures = instantiation.captures.clone();
     scope.instance = instantiation.number;
+    scope.has_parameters = has_parameters(resolver, module);
     let mut builder = ModuleBuilder {
         resolver,
         instantiation,
@@ -129,7 +131,7 @@ fn resolve_module<'a>(
 struct ModuleBuilder<'a, 'b> {
     resolver: &'b mut Resolver<'a>,
     instantiation: &'b mut Instantiation<'a>,
-    /// The built-in definitions that replace those of a community module.
+    /// The built-in definitions that replace those of a standard or community module.
     replacements: Option<&'b Scope<'a>>,
     units: &'a [Unit],
     recursive: RecursiveDeclarations<'a>,
@@ -192,7 +194,10 @@ impl<'a> ModuleBuilder<'a, '_> {
     }
 
     fn declare(&mut self, name: &Name, signature: &[usize]) -> Result<(usize, Binding<'a>)> {
-        (self.instantiation).declare_definition(self.resolver, name, signature)
+        let scope = &self.exports.scope;
+        let (id, binding) = (self.resolver).declare_definition(name, &scope.captures, signature)?;
+        self.resolver.origins[id].has_module_parameters = scope.has_parameters;
+        Ok((id, binding))
     }
 
     fn add_statement(&mut self, name: &Name, formula: Expr) -> Result<()> {
@@ -245,11 +250,14 @@ impl<'a> ModuleBuilder<'a, '_> {
         self.resolver.specification.definitions[id].span = definition.span;
         let replacement = (self.replacements.and_then(|it| it.entries.get(&name.text))).filter(
             |(binding, visibility)| {
-                *visibility == Visibility::Public && *binding.signature == *signature
+                *visibility == Visibility::Public
+                    && *binding.signature == *signature
+                    && !NON_NATIVE_OPERATORS.contains(&name.text.as_str())
             },
         );
-        if let Some((replacement, _)) = replacement {
-            redirect_definition(self.resolver, id, replacement, name.span)?;
+        if let Some(&Target::Definition(native, _)) = replacement.map(|(it, _)| &it.target) {
+            let native = self.resolver.specification.definitions[native].clone();
+            self.resolver.set_body(id, native.parameters, native.body);
         } else {
             let scope = &mut self.exports.scope;
             let (parameters, body) = resolve_operator(self.resolver, scope, definition)?;

@@ -1,8 +1,7 @@
 //! Applies the `CONSTANT` entries of the configuration.
 
 use std::collections::{HashMap, HashSet};
-
-use itertools::Itertools;
+use std::rc::Rc;
 
 use super::references::{apply_binding, forward_parameters, get_qualified_binding};
 use super::scope::{Binding, Scope, Target, Visibility};
@@ -12,12 +11,9 @@ use crate::syntax::ast::{Instance, Name};
 use crate::{Builtin, Definition, DefinitionId, Diagnostic, Expr, ExprKind, Result, Span, Value};
 
 pub fn apply_overrides<'a>(resolver: &mut Resolver<'a>, root: &Scope<'a>) -> Result<()> {
-    let mut overridden = Vec::new();
-    // As in TLC, `<-` takes precedence over `=`, and otherwise the last entry.
-    let entries = (resolver.config.overrides.iter())
-        .sorted_by_key(|entry| matches!(entry.replacement, Replacement::Definition(_)));
-    for entry in entries {
-        let targets = match find_targets(resolver, root, entry) {
+    let mut entries = Vec::new();
+    for entry in &resolver.config.overrides {
+        let id = match find_definition(resolver, root, entry) {
             Err(_) if !entry.is_required => {
                 let name = &entry.name;
                 let message = format!(
@@ -27,12 +23,26 @@ pub fn apply_overrides<'a>(resolver: &mut Resolver<'a>, root: &Scope<'a>) -> Res
                 resolver.specification.add_warning(name.span, &message);
                 continue;
             }
-            targets => targets?,
+            id => id?,
         };
-        warn_of_unaffected_members(resolver, entry, &targets);
-        for id in targets {
-            let is_first_entry = !overridden.contains(&id);
-            overridden.push(id);
+        // As in TLC, an entry without a module takes precedence, and then that of the outermost instance.
+        let precedence = match entry.module {
+            Some(_) => resolver.origins[id].substitution_path.len(),
+            None => usize::MAX,
+        };
+        entries.push((precedence, entry, id));
+    }
+    // Among the others `<-` takes precedence over `=`, and otherwise the last entry.
+    entries.sort_by_key(|&(precedence, entry, _)| {
+        (
+            precedence,
+            matches!(entry.replacement, Replacement::Definition(_)),
+        )
+    });
+    let mut overridden = HashMap::new();
+    for &(precedence, entry, id) in &entries {
+        for id in find_targets(resolver, entry, id) {
+            let is_first_entry = overridden.insert(id, precedence) != Some(precedence);
             resolver.origins[id].is_unassigned_constant = false;
             match &entry.replacement {
                 Replacement::Value(value) => {
@@ -59,15 +69,22 @@ pub fn apply_overrides<'a>(resolver: &mut Resolver<'a>, root: &Scope<'a>) -> Res
             }
         }
     }
+    for (_, entry, id) in entries {
+        if let Some((original, module_span)) = resolver.origins[id].original
+            && !overridden.contains_key(&original)
+        {
+            warn_of_unaffected_members(resolver, entry, original, module_span);
+        }
+    }
     let definitions = &mut resolver.specification.definitions;
-    for id in overridden {
+    for id in overridden.into_keys() {
         definitions[id].is_recursive = is_recursive(definitions, id);
     }
     let unassigned = (resolver.origins.iter()).position(|origin| origin.is_unassigned_constant);
     unassigned.map_or(Ok(()), |id| {
         let name = &resolver.specification.definitions[id].name;
         let message = format!("the configuration gives the constant `{name}` no value");
-        Err(Diagnostic::invalid(resolver.origins[id].span, message))
+        Err(Diagnostic::invalid(resolver.origins[id].path[0], message))
     })
 }
 
@@ -108,17 +125,16 @@ fn add_item(
     Ok(())
 }
 
-/// Warns if `entry` replaces a member of an unnamed instance, whose own references stay as they are.
-fn warn_of_unaffected_members(resolver: &mut Resolver, entry: &Override, targets: &[DefinitionId]) {
+/// Warns if a definition uses `original`, of which `entry` replaces only an unnamed instance's copy.
+fn warn_of_unaffected_members(
+    resolver: &mut Resolver,
+    entry: &Override,
+    original: DefinitionId,
+    module_span: Span,
+) {
     let definitions = &resolver.specification.definitions;
-    let mut copies = targets
-        .iter()
-        .filter_map(|&id| resolver.origins[id].original);
-    let used_original = copies.find(|&(original, _)| {
-        let is_call = |node: &Expr| matches!(node.kind, ExprKind::Call(id, _) if id == original);
-        definitions.iter().any(|it| it.body.contains_node(&is_call))
-    });
-    if let Some((_, module_span)) = used_original {
+    let is_call = |node: &Expr| matches!(node.kind, ExprKind::Call(id, _) if id == original);
+    if definitions.iter().any(|it| it.body.contains_node(&is_call)) {
         let (name, module) = (
             &entry.name.text,
             resolver.specification.get_source_text(module_span),
@@ -147,12 +163,11 @@ fn is_recursive(definitions: &[Definition], id: DefinitionId) -> bool {
     callees.contains(&id)
 }
 
-/// Returns the overridden definition in every instance of its module.
-fn find_targets(resolver: &Resolver, root: &Scope, entry: &Override) -> Result<Vec<DefinitionId>> {
+/// Returns the definition that `entry` names.
+fn find_definition(resolver: &Resolver, root: &Scope, entry: &Override) -> Result<DefinitionId> {
     let name = &entry.name;
     let definitions = &resolver.specification.definitions;
-    let origins = &resolver.origins;
-    let id = match &entry.module {
+    Ok(match &entry.module {
         Some(module) => {
             let visible = resolver.module_scopes.get(module.text.as_str());
             let entry = visible.and_then(|exports| exports.scope.entries.get(&name.text));
@@ -172,24 +187,32 @@ fn find_targets(resolver: &Resolver, root: &Scope, entry: &Override) -> Result<V
             }
         }
         None => match get_qualified_binding(root, name)?.target {
-            Target::Definition(id, _) if name.text.contains('!') => return Ok(vec![id]),
             Target::Definition(id, _) => id,
             _ => {
                 let message = format!("`{}` is no constant or definition", name.text);
                 return Err(Diagnostic::invalid(name.span, message));
             }
         },
+    })
+}
+
+/// Returns definition `id` in every instance of its module and, if `entry` names a module, the
+/// copies that instances have made of it.
+fn find_targets(resolver: &Resolver, entry: &Override, id: DefinitionId) -> Vec<DefinitionId> {
+    let (origins, origin) = (&resolver.origins, &resolver.origins[id]);
+    let is_target = |other: &Origin| match entry.module {
+        Some(_) => other
+            .substitution_path
+            .starts_with(&origin.substitution_path),
+        None => other.path == origin.path,
     };
-    let ids = 0..definitions.len();
-    Ok(ids
-        .filter(|&it| {
-            origins[it].span == origins[id].span && definitions[it].name == definitions[id].name
-        })
-        .collect())
+    (0..origins.len())
+        .filter(|&it| is_target(&origins[it]))
+        .collect()
 }
 
 /// Makes definition `id` call `replacement` with its arguments.
-pub fn redirect_definition(
+fn redirect_definition(
     resolver: &mut Resolver,
     id: DefinitionId,
     replacement: &Binding,
@@ -210,38 +233,55 @@ pub fn redirect_definition(
 /// Gives an instance its own copy of each member with an overridden name. In TLC, an override of
 /// `Op` affects the references to `Op` within every instance of its module, but not `Instance!Op`,
 /// and an override of `Instance!Op` affects nothing else. `Op <- [Module] ...` affects both.
+/// `has_parameters` tells whether the instantiated module has constants or variables.
 pub fn separate_overridden_members(
     resolver: &mut Resolver,
     members: &mut Scope,
     instance: &Instance,
+    has_parameters: bool,
 ) {
-    let span = instance.module.span;
-    let entries = &resolver.config.overrides;
-    for entry in entries {
-        let name = entry.name.text.rsplit('!').next().unwrap_or_default();
-        let Some((
-            Binding {
-                target: Target::Definition(id, _),
-                ..
-            },
-            _,
-        )) = members.entries.get_mut(name)
-        else {
-            continue;
-        };
-        let origin = resolver.origins[*id].clone();
-        let has_module_override = entries
-            .iter()
-            .any(|it| it.module.is_some() && it.name.text == name);
-        if origin.is_instantiated && !has_module_override {
-            let definitions = &mut resolver.specification.definitions;
-            definitions.push(definitions[*id].clone());
-            resolver.origins.push(Origin {
-                span,
-                original: instance.name.is_none().then_some((*id, span)),
-                ..origin
-            });
-            *id = definitions.len() - 1;
+    let mut separated_names = HashSet::new();
+    for entry in &resolver.config.overrides {
+        let segments = Vec::from_iter(entry.name.text.split('!'));
+        for start in 0..segments.len() {
+            if separated_names.insert(segments[start..].to_vec())
+                && let Some(id) = find_member(members, &segments[start..])
+            {
+                *id = copy_member(resolver, *id, instance, has_parameters);
+            }
         }
     }
+}
+
+/// Returns the definition with the qualified name `segments`, in bindings that only `members` has.
+fn find_member<'a>(members: &'a mut Scope, segments: &[&str]) -> Option<&'a mut DefinitionId> {
+    let (name, rest) = segments.split_first()?;
+    match &mut members.entries.get_mut(*name)?.0.target {
+        Target::Definition(id, _) if rest.is_empty() => Some(id),
+        Target::Instance(_, inner) => find_member(Rc::make_mut(inner), rest),
+        _ => None,
+    }
+}
+
+/// Returns the definition that `instance` exports for its member `id`.
+fn copy_member(
+    resolver: &mut Resolver,
+    id: DefinitionId,
+    instance: &Instance,
+    has_parameters: bool,
+) -> DefinitionId {
+    let (mut origin, span) = (resolver.origins[id].clone(), instance.module.span);
+    // Such an instance imports the definition itself, like `EXTENDS`.
+    if !origin.has_module_parameters && instance.name.is_none() && !instance.is_local {
+        return id;
+    }
+    origin.path.push(span);
+    if has_parameters && origin.has_module_parameters {
+        origin.substitution_path.push(span);
+    }
+    origin.original = instance.name.is_none().then_some((id, span));
+    resolver.origins.push(origin);
+    let definitions = &mut resolver.specification.definitions;
+    definitions.push(definitions[id].clone());
+    definitions.len() - 1
 }

@@ -48,8 +48,10 @@ pub struct Scope<'a> {
     pub locals: Vec<(String, Binding<'a>)>,
     /// Those of the module's instance.
     pub captures: Captures,
-    /// The number of the module's instance, unless it is the root or has no parameters.
+    /// The number of the module's instance, unless it is the root or all instances share it.
     pub instance: Option<usize>,
+    /// Whether the module, or one that it extends, declares a constant or a variable.
+    pub has_parameters: bool,
 }
 
 impl<'a> Binding<'a> {

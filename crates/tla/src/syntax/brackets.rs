@@ -40,9 +40,13 @@ pub fn parse_braces(cursor: &mut Cursor) -> Result<SyntaxKind> {
         let predicate = parse_expression(cursor)?;
         SyntaxKind::Binder(Binder::Filter, vec![bound], predicate.into())
     } else {
+        let first_string = cursor.strings.len();
         let mut elements = cursor.parse_list(parse_expression)?;
         if elements.len() == 1 && cursor.accept_symbol(":") {
+            // TLC ranks the strings of the bounds before those of the element.
+            let element_strings = cursor.strings.split_off(first_string);
             let bounds = cursor.parse_list(parse_bound)?;
+            cursor.strings.extend(element_strings);
             SyntaxKind::Binder(Binder::Map, bounds, elements.remove(0).into())
         } else {
             SyntaxKind::Builtin(Builtin::SetLiteral, elements)

@@ -12,6 +12,8 @@ pub struct Cursor<'a> {
     /// The column of the innermost bulleted list. A token at or left of it ends the list item.
     pub(super) bullet_column: u32,
     pub(super) depth: usize,
+    /// The consumed string literals, in the order in which TLC ranks them.
+    pub strings: Vec<String>,
 }
 
 impl<'a> Cursor<'a> {
@@ -21,6 +23,7 @@ impl<'a> Cursor<'a> {
             index: 0,
             bullet_column: 0,
             depth: 0,
+            strings: Vec::new(),
         }
     }
 
@@ -64,6 +67,9 @@ impl<'a> Cursor<'a> {
 
     pub fn advance(&mut self) -> Span {
         let span = self.get_span();
+        if let TokenKind::String(text) = &self.get_token(0).kind {
+            self.strings.push(text.clone());
+        }
         self.index = (self.index + 1).min(self.tokens.len() - 1);
         span
     }

@@ -4,7 +4,7 @@ use super::Cursor;
 use super::ast::{Name, Segment, Syntax, SyntaxKind};
 use super::brackets::{parse_braces, parse_square_brackets, parse_tuple};
 use super::keywords::parse_keyword_expression;
-use super::lexer::TokenKind;
+use super::lexer::{Token, TokenKind};
 use super::operators::{Fixity, Operator, is_operator, is_postfix};
 use crate::{Builtin, Diagnostic, Result, Span};
 
@@ -142,6 +142,9 @@ fn parse_primary(cursor: &mut Cursor) -> Result<Syntax> {
         TokenKind::Symbol("{") => parse_braces(cursor)?,
         TokenKind::Symbol("[") => parse_square_brackets(cursor)?,
         TokenKind::Symbol("<<") => parse_tuple(cursor)?,
+        TokenKind::Symbol(symbol) if is_operator(symbol) && cursor.peek_symbol(1) == "(" => {
+            create_reference(cursor.take_name(symbol), parse_arguments(cursor)?)
+        }
         TokenKind::Symbol(_) | TokenKind::End => parse_keyword_expression(cursor)?,
         TokenKind::Step => {
             cursor.advance();
@@ -162,7 +165,12 @@ fn parse_bulleted_list(cursor: &mut Cursor, builtin: Builtin) -> Result<SyntaxKi
     let bullet = cursor.get_token(0);
     let outer_column = std::mem::replace(&mut cursor.bullet_column, bullet.column);
     let mut items = Vec::new();
-    while cursor.get_token(0).column == bullet.column && cursor.get_token(0).kind == bullet.kind {
+    // TLC refuses a list that starts with `\land` or `\lor`, so that has no other reading.
+    let is_bullet = |token: &Token| {
+        (token.column, &token.kind) == (bullet.column, &bullet.kind)
+            && (bullet.is_junction_word || !token.is_junction_word)
+    };
+    while is_bullet(cursor.get_token(0)) {
         cursor.advance();
         items.push(parse_expression(cursor)?);
     }
@@ -208,8 +216,9 @@ fn parse_arguments(cursor: &mut Cursor) -> Result<Vec<Syntax>> {
 /// Parses an expression or an operator symbol without operands.
 pub fn parse_argument(cursor: &mut Cursor) -> Result<Syntax> {
     let symbol = cursor.peek_symbol(0);
-    let can_begin_expression =
-        Operator::find_prefix(symbol).is_some() || matches!(symbol, r"/\" | r"\/");
+    let can_begin_expression = Operator::find_prefix(symbol).is_some()
+        || matches!(symbol, r"/\" | r"\/")
+        || cursor.peek_symbol(1) == "(";
     let is_last = matches!(cursor.peek_symbol(1), "," | ")" | "====" | "----");
     if is_operator(symbol) && (is_last || !can_begin_expression) {
         let start = cursor.get_span();

@@ -28,8 +28,10 @@ pub enum TokenKind {
 pub struct Token {
     pub kind: TokenKind,
     pub span: Span,
-    /// 1-based.
+    /// 1-based, in UTF-16 code units as in TLC.
     pub column: u32,
+    /// Whether the token is `\land` or `\lor`, which continues no list of `/\` or `\/` bullets.
+    pub is_junction_word: bool,
 }
 
 /// Returns the tokens of each top-level module of a file. Text outside modules is ignored.
@@ -98,9 +100,10 @@ impl<'a> Lexer<'a> {
     fn advance(&mut self, byte_count: usize) {
         for character in self.get_rest()[..byte_count].chars() {
             self.column = match character {
-                '\n' | '\r' | '\u{feff}' => 0,
+                '\n' | '\r' => 0,
+                '\u{feff}' if self.column == 0 => 0,
                 '\t' => (self.column / TAB_WIDTH + 1) * TAB_WIDTH,
-                _ => self.column + 1,
+                _ => self.column + character.len_utf16() as u32,
             };
         }
         self.offset += byte_count;
@@ -191,6 +194,7 @@ impl<'a> Lexer<'a> {
             kind,
             span: self.get_span(length),
             column: self.column + 1,
+            is_junction_word: matches!(&rest[..length], r"\land" | r"\lor"),
         };
         self.advance(length);
         Ok(token)

@@ -55,7 +55,7 @@ addition and the promotion of the added nodes has the same effect.
 | A candidate asks every node in its cluster file | This was the first fix. It fails when the added nodes are unreachable, or the file was not copied. |
 | It also needs answers from a majority of that file | The file keeps removed nodes, so a cluster that has shrunk could never recover. An edited file proves nothing about the log. |
 | `cluster add` refuses to double the cluster | It forbids a normal operation, and does not cover removed nodes. |
-| A random id for each recovery, to tell a forked log from one that only lags | Exact, but it needs a chain of ids in the log. Not built. |
+| A random id for each recovery, to tell a forked log from one that only lags | It detects a fork, but does not prevent one. [Unique terms](operator-saved-result-lost-after-slow-restore.md) do this beside generations. |
 | Generations | Chosen. |
 
 `cluster add` and `cluster remove` commit their change first, and then write its generation to the
@@ -96,7 +96,7 @@ its key. Refusing clients with an old file would have failed every `wait` betwee
 of the file. Ids from the clock would be unique too, but 13 digits long. A bare id that a user copies from the
 fork can still select another run.
 
-A node cannot tell a forked log from one that only missed the change, so both are replaced. The first
+Before terms were unique, a node could not tell a forked log from one that only missed the change, so both were replaced. The first
 draft fenced by the last committed generation. By reading, that can stop the cluster: followers that
 lag by milliseconds would discard their logs when the leader fails just after the commit. A generation
 now fences only once it is *settled*: every member that is up has stored it.

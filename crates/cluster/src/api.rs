@@ -76,6 +76,8 @@ pub(crate) enum Response {
     Selected(Vec<RunHandle>),
     /// The request arrived so late that its client may have sent it again. It had no effect.
     Expired,
+    /// The leader cannot answer yet, for this reason. The request may have taken effect.
+    Unavailable(String),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

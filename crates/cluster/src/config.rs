@@ -2,7 +2,7 @@
 
 mod file;
 
-use std::collections::{BTreeSet, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::fmt;
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
@@ -143,25 +143,29 @@ impl ClusterConfig {
         Ok(file.removed_nodes)
     }
 
-    /// Records in the cluster file that `generation` is settled, and appends `added_nodes`.
-    pub fn record_change(&self, generation: &Generation, added_nodes: &[NodeConfig]) -> Result<()> {
+    /// Records in the cluster file that `generation` is settled, that it has `nodes`, and that
+    /// `removed_nodes` are removed. A file with a conflicting generation stays as it is.
+    pub fn record_change(
+        &self,
+        generation: &Generation,
+        nodes: &BTreeMap<NodeId, NodeConfig>,
+        removed_nodes: &BTreeSet<NodeId>,
+    ) -> Result<()> {
         ClusterFile::update(self, |file| {
+            if file.generation.conflicts_with(generation) {
+                return;
+            }
             file.generation.advance_to(generation);
-            for node in added_nodes {
-                if !file.nodes.contains(node) {
-                    file.nodes.push(node.clone());
-                }
-            }
-        })
-    }
-
-    /// Records in the cluster file that `generation` is settled, and that `nodes` are removed.
-    pub fn record_removals(&self, generation: &Generation, nodes: &BTreeSet<NodeId>) -> Result<()> {
-        ClusterFile::update(self, |file| {
-            if !file.generation.conflicts_with(generation) {
-                file.generation.advance_to(generation);
-                file.removed_nodes.extend(nodes);
-            }
+            file.removed_nodes.extend(removed_nodes);
+            // A node that this file never listed still occupies its index after its removal.
+            let create_placeholder = |id| {
+                file.removed_nodes.contains(&id).then(|| NodeConfig {
+                    role: Role::Worker,
+                    address: format!("removed-{id}.invalid:1"),
+                })
+            };
+            let find_node = |id| nodes.get(&id).cloned().or_else(|| create_placeholder(id));
+            (file.nodes).extend((file.nodes.len() as NodeId..).map_while(find_node));
         })
     }
 

@@ -7,13 +7,20 @@ use serde::{Deserialize, Serialize};
 /// One random id for each change of the nodes since the cluster formed, in order.
 ///
 /// A counter would not do: restored machine images can form a second cluster, whose own changes
-/// would then count as those of the first.
+/// would then count as those of the first. The low 32 bits of an id are random. The others hold the
+/// highest node id after the change plus one, or 0 if the id is from a cluster file of version 1.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Generation(Arc<[u32]>);
+pub struct Generation(Arc<[u64]>);
 
 impl Generation {
-    pub(crate) fn create_successor(&self) -> Self {
-        Self(self.0.iter().copied().chain([rand::random()]).collect())
+    pub(crate) fn create_successor(&self, node_count: u64) -> Self {
+        let id = (node_count << 32) | u64::from(rand::random::<u32>());
+        Self(self.0.iter().copied().chain([id]).collect())
+    }
+
+    /// Whether a cluster file with `node_count` nodes is known to list every node of this generation.
+    pub(crate) fn fits_node_count(&self, node_count: usize) -> bool {
+        (self.0.last()).is_none_or(|id| (1..=node_count as u64).contains(&(id >> 32)))
     }
 
     /// Whether this is `other` or one of its successors.
@@ -53,8 +60,15 @@ mod tests {
         assert!(current.conflicts_with(&fork) && !ancestor.conflicts_with(&fork));
         assert_eq!(fork.find_common_ancestor(&current), ancestor);
         assert!(!current.advance_to(&fork) && !current.advance_to(&ancestor));
-        let successor = current.create_successor();
+        let successor = current.create_successor(3);
         assert!(current.advance_to(&successor));
         assert_eq!(current, successor);
+    }
+
+    #[test]
+    fn only_a_file_with_every_node_fits_a_generation() {
+        let grown = Generation::default().create_successor(12);
+        assert!(grown.fits_node_count(12) && !grown.fits_node_count(11));
+        assert!(!Generation([7].into()).fits_node_count(12));
     }
 }

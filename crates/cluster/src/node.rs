@@ -1,7 +1,9 @@
 //! One coordinator or worker process.
 
+use std::collections::BTreeSet;
 use std::convert::Infallible;
 use std::io;
+use std::net::SocketAddr;
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::Command;
@@ -13,20 +15,23 @@ use fleetcheck_engine::MemoryPool;
 use rustix::process::{Resource, getrlimit, setrlimit};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::runtime::Runtime;
+use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
 use crate::NodeId;
 use crate::config::{ClusterConfig, Role};
 use crate::log::get_unix_time_ms;
 use crate::net::{Acceptor, BuildCheck, Network, Principal, Service};
-use crate::raft::{Disk, LogMember, OutdatedLog};
+use crate::raft::{Disk, LogMember, OutdatedLog, report_loading};
 use crate::scheduler::Scheduler;
 use crate::server::Server;
-use crate::store::Store;
+use crate::store::{ForeignLog, Store};
 use crate::worker::{WorkerContext, WorkerHandle};
 
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(50);
+/// Connections wait for a log that opens within this time.
+const LOADING_REPORT_DELAY: Duration = Duration::from_millis(300);
 
 pub struct NodeOptions {
     pub config: ClusterConfig,
@@ -40,9 +45,26 @@ pub struct NodeOptions {
     pub memory_limit: u64,
 }
 
+/// The context of an error with which a node cannot read or write its own log.
+#[derive(Debug, thiserror::Error)]
+#[error("the log has failed")]
+pub struct LogFailure;
+
+/// Adds [`LogFailure`] to `error`, unless the cause is a wrong data directory.
+fn mark_log_failure(error: anyhow::Error) -> anyhow::Error {
+    let is_in_use = matches!(
+        error.downcast_ref(),
+        Some(redb::DatabaseError::DatabaseAlreadyOpen)
+    );
+    match is_in_use || error.is::<ForeignLog>() {
+        true => error,
+        false => error.context(LogFailure),
+    }
+}
+
 /// The receivers of a node's connections.
 struct Services {
-    acceptor: Acceptor,
+    acceptor: Arc<Acceptor>,
     server: Server,
     worker: Option<WorkerHandle>,
 }
@@ -89,16 +111,20 @@ impl ClusterNode {
         let runs = runtime.block_on(member.read_store(Store::list_checksums));
         runtime.shutdown_background();
         let run_count = runs.ok().map(|runs| runs.len());
-        let Err(restart_error) = restart_without_log(&self.log_path, run_count);
+        let Err(restart_error) = restart_without_log(&self.log_path, run_count, &error);
         anyhow::Error::new(restart_error).context(format!("{error}, and cannot be replaced"))
     }
 }
 
 /// Renames the log, because it may hold results that no other node has.
-fn restart_without_log(log_path: &Path, run_count: Option<usize>) -> io::Result<Infallible> {
+fn restart_without_log(
+    log_path: &Path,
+    run_count: Option<usize>,
+    cause: &anyhow::Error,
+) -> io::Result<Infallible> {
     let new_path = log_path.with_extension(format!("outdated-{}.redb", get_unix_time_ms()));
     std::fs::rename(log_path, &new_path)?;
-    tracing::warn!(path = %new_path.display(), run_count, "{OutdatedLog}; renamed it, and restarting");
+    tracing::warn!(path = %new_path.display(), run_count, "{cause}; renamed it, and restarting");
     let mut command = Command::new(std::env::current_exe()?);
     Err(command.args(std::env::args_os().skip(1)).exec())
 }
@@ -112,14 +138,30 @@ async fn start_services(
     let node = (config.get_node(node_id).cloned())
         .with_context(|| format!("the cluster file has no node {node_id}"))?;
     let owner = format!("node {node_id} of cluster {}", config.cluster_id);
-    let store = Store::open(log_path, &owner)?;
     let principal = Principal::select_for_node(config.get_directory(), node_id);
     let mut network = Network::load(config.get_directory(), principal)?;
     network.builds = Arc::new(BuildCheck::new(options.build_id));
-    let acceptor = Acceptor::load(config.get_directory(), principal, network.clone())?;
+    let acceptor = Arc::new(Acceptor::load(
+        config.get_directory(),
+        principal,
+        network.clone(),
+    )?);
+    let removed_nodes = config.read_removed_nodes()?;
+    for &node in &removed_nodes {
+        network.revocations.revoke_node(node);
+    }
+    options.listener.set_nonblocking(true)?;
+    let listener = TcpListener::from_std(options.listener)?;
+    let (has_log, path) = (log_path.exists(), log_path.to_owned());
+    let store = tokio::select! {
+        store = tokio::task::spawn_blocking(move || Store::open(&path, &owner)) => store?.map_err(mark_log_failure)?,
+        never = answer_while_loading(&listener, &acceptor, &removed_nodes), if has_log => match never {},
+    };
     let cluster_id = config.cluster_id.clone();
     let (disk, builds) = (Disk::start(store)?, network.builds.clone());
-    let member = LogMember::load(node_id, config, disk, Arc::new(network.clone()), builds).await?;
+    let member = LogMember::load(node_id, config, disk, Arc::new(network.clone()), builds)
+        .await
+        .map_err(mark_log_failure)?;
     tracing::info!(node_id, role = %node.role, address = node.address, build = options.build_id, "started");
     tokio::spawn(
         member
@@ -147,22 +189,36 @@ async fn start_services(
             scheduler: Scheduler::start(member.clone()),
         },
     };
-    options.listener.set_nonblocking(true)?;
-    let listener = TcpListener::from_std(options.listener)?;
     tokio::spawn(accept_connections(listener, Arc::new(services)));
     Ok(member)
 }
 
-async fn accept_connections(listener: TcpListener, services: Arc<Services>) {
+/// Tells the other nodes that this one has a log, for as long as it verifies that log.
+async fn answer_while_loading(
+    listener: &TcpListener,
+    acceptor: &Arc<Acceptor>,
+    removed_nodes: &BTreeSet<NodeId>,
+) -> Infallible {
+    sleep(LOADING_REPORT_DELAY).await;
+    let mut connections = JoinSet::new();
+    loop {
+        let (socket, _) = accept_socket(listener).await;
+        let (acceptor, removed_nodes) = (acceptor.clone(), removed_nodes.clone());
+        connections.spawn(async move {
+            let handshake = acceptor.accept_connection(socket, &removed_nodes);
+            match timeout(HANDSHAKE_TIMEOUT, handshake).await?? {
+                (Service::Log, stream, _) => report_loading(stream).await,
+                _ => Ok(()),
+            }
+        });
+        while connections.try_join_next().is_some() {}
+    }
+}
+
+async fn accept_socket(listener: &TcpListener) -> (TcpStream, SocketAddr) {
     loop {
         match listener.accept().await {
-            Ok((socket, peer)) => {
-                let services = services.clone();
-                tokio::spawn(async move {
-                    let result = services.serve_connection(socket).await;
-                    tracing::debug!(%peer, ?result, "connection closed");
-                });
-            }
+            Ok(connection) => return connection,
             Err(error) => {
                 tracing::warn!(%error, "cannot accept a connection");
                 sleep(ACCEPT_RETRY_DELAY).await;
@@ -171,13 +227,24 @@ async fn accept_connections(listener: TcpListener, services: Arc<Services>) {
     }
 }
 
+async fn accept_connections(listener: TcpListener, services: Arc<Services>) {
+    loop {
+        let (socket, peer) = accept_socket(&listener).await;
+        let services = services.clone();
+        tokio::spawn(async move {
+            let result = services.serve_connection(socket).await;
+            tracing::debug!(%peer, ?result, "connection closed");
+        });
+    }
+}
+
 impl Services {
     async fn serve_connection(&self, socket: TcpStream) -> io::Result<()> {
-        let removed_nodes = self.server.member.membership.list_retired_nodes();
+        let removed_nodes = self.server.member.membership.list_removed_nodes();
         let handshake = self.acceptor.accept_connection(socket, &removed_nodes);
-        let (service, stream) = timeout(HANDSHAKE_TIMEOUT, handshake).await??;
+        let (service, stream, is_node) = timeout(HANDSHAKE_TIMEOUT, handshake).await??;
         match (service, &self.worker) {
-            (Service::Client, _) => self.server.serve_connection(stream).await?,
+            (Service::Client, _) => self.server.serve_connection(stream, is_node).await?,
             (Service::Log, _) => {
                 let log_service = self.server.member.service.clone();
                 log_service.serve_connection(stream).await?

@@ -32,13 +32,20 @@ pub struct Server {
 
 impl Server {
     /// Serves one client until its connection fails.
-    pub async fn serve_connection(&self, stream: Stream) -> io::Result<()> {
+    pub async fn serve_connection(
+        &self,
+        stream: Stream,
+        has_node_credential: bool,
+    ) -> io::Result<()> {
         let (mut reader, mut writer) = split_into_frames(stream, MAX_RESPONSE_BYTES);
         reader.set_max_frame_bytes(MAX_REQUEST_MIB << 20);
         let mut answered_at = Instant::now();
         loop {
             let request = timeout(IDLE_TIMEOUT, reader.receive_message()).await??;
             let result = match request {
+                Request::AddNodes(_) if !has_node_credential => Err(RequestError::Invalid(
+                    "adding nodes needs ca-key.pem or a node credential".to_owned(),
+                )),
                 // A later copy may have been refused, for a reason that no longer holds.
                 Request::AddNodes(_) | Request::RemoveNode(_)
                     if answered_at.elapsed() >= ATTEMPT_TIMEOUT =>
@@ -48,6 +55,13 @@ impl Server {
                 request => self.answer_request(request).await,
             };
             let response = match result {
+                Ok(
+                    response @ (Response::Submitted(_)
+                    | Response::Run(_)
+                    | Response::Runs(_)
+                    | Response::Deleted),
+                ) => (self.member.wait_for_copies().await)
+                    .map_or_else(Response::Unavailable, |()| response),
                 Ok(response) => response,
                 Err(RequestError::Log(ProposeError::NotLeader)) => Response::NotLeader {
                     leader_address: (self.member.watch_leader().borrow().clone())

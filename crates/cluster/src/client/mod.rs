@@ -2,6 +2,7 @@
 
 mod session;
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -139,14 +140,12 @@ impl Client {
         })
     }
 
-    /// Adds `nodes` with consecutive ids from `first_id`. Returns the new generation.
+    /// Adds `nodes`, and returns the new generation.
     pub fn add_nodes(
         &mut self,
-        first_id: NodeId,
-        nodes: &[NodeConfig],
+        nodes: BTreeMap<NodeId, NodeConfig>,
     ) -> Result<Generation, ClientError> {
-        let nodes = (first_id..).zip(nodes.iter().cloned());
-        self.call(Request::AddNodes(nodes.collect()), extract_generation)
+        self.call(Request::AddNodes(nodes), extract_generation)
     }
 
     /// Removes `node` from the cluster for good. Returns the new generation.

@@ -87,7 +87,10 @@ impl Session {
         let is_later = self.config.generation.advance_to(generation);
         if is_later || !removed_nodes.is_subset(&self.removed_nodes) {
             self.revoke_nodes(removed_nodes);
-            if let Err(error) = self.config.record_removals(generation, removed_nodes) {
+            if let Err(error) = self
+                .config
+                .record_change(generation, &[].into(), removed_nodes)
+            {
                 tracing::warn!("{error:#}; copy the current cluster file to this machine");
             }
         }
@@ -110,6 +113,10 @@ impl Session {
                 Ok(Ok(Response::Refused(message))) => return Err(ClientError::Refused(message)),
                 Ok(Ok(Response::Overloaded(message))) => {
                     return Err(ClientError::Overloaded(message));
+                }
+                Ok(Ok(Response::Unavailable(cause))) => {
+                    (self.leader, self.detail) = (Some(leader), Some(cause));
+                    continue;
                 }
                 Ok(Ok(Response::LostRun(run))) => return Err(ClientError::LostRun(run)),
                 Ok(Ok(response)) => {

@@ -6,6 +6,7 @@ use std::io;
 
 use parking_lot::Mutex;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::sync::Notify;
 
 use super::Stream;
 
@@ -15,6 +16,7 @@ pub struct BuildCheck {
     build_id: String,
     /// The build of each such peer, by address.
     mismatches: Mutex<HashMap<String, String>>,
+    refusal: Notify,
 }
 
 impl BuildCheck {
@@ -25,19 +27,38 @@ impl BuildCheck {
         }
     }
 
-    /// Sends this build's id and reads the peer's. Fails if they differ.
-    pub(super) async fn compare_builds(&self, stream: &mut Stream, peer: &str) -> io::Result<()> {
+    /// Sends this build's id and reads the peer's. Fails if they differ. Returns `false` if the peer
+    /// ends the session instead, which it does only for the credential of a removed node.
+    pub(super) async fn compare_builds(&self, stream: &mut Stream, peer: &str) -> io::Result<bool> {
         let id = self.build_id.as_bytes();
         stream.write_all(&[&[id.len() as u8], id].concat()).await?;
         stream.flush().await?;
-        let mut peer_id = vec![0; stream.read_u8().await?.into()];
+        let mut length = [0];
+        // Without TLS's close_notify, the end of the stream is an error.
+        if stream.read(&mut length).await? == 0 {
+            return Ok(false);
+        }
+        let mut peer_id = vec![0; length[0].into()];
         stream.read_exact(&mut peer_id).await?;
         if peer_id != id {
             let build = format!("build {}", peer_id.escape_ascii());
             return Err(self.record_mismatch(peer, build));
         }
         self.mismatches.lock().remove(peer);
-        Ok(())
+        Ok(true)
+    }
+
+    pub(super) fn record_refusal(&self) -> io::Error {
+        self.refusal.notify_one();
+        io::Error::new(
+            io::ErrorKind::PermissionDenied,
+            "this node was removed from the cluster",
+        )
+    }
+
+    /// Returns once a peer has refused this node's credential as that of a removed node.
+    pub async fn wait_for_refusal(&self) {
+        self.refusal.notified().await;
     }
 
     pub(super) fn record_mismatch(&self, peer: &str, build: String) -> io::Error {

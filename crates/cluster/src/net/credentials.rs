@@ -9,7 +9,8 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result};
 use rcgen::{
-    BasicConstraints, CertificateParams, DnType, ExtendedKeyUsagePurpose, IsCa, Issuer, KeyPair,
+    BasicConstraints, Certificate, CertificateParams, DnType, ExtendedKeyUsagePurpose, IsCa,
+    Issuer, KeyPair,
 };
 use rustls::RootCertStore;
 use rustls::pki_types::pem::PemObject;
@@ -29,6 +30,8 @@ pub enum Principal {
     /// One node. Its certificate also has the name of [`Self::Node`].
     SingleNode(NodeId),
     Client,
+    /// Whoever can give a new node its credential. It connects as [`Self::Node`].
+    Operator,
 }
 
 impl Principal {
@@ -41,7 +44,7 @@ impl Principal {
 
     fn format_name(self) -> String {
         match self {
-            Self::Node => "node".to_owned(),
+            Self::Node | Self::Operator => "node".to_owned(),
             Self::SingleNode(node) => format!("node-{node}"),
             Self::Client => "client".to_owned(),
         }
@@ -92,18 +95,25 @@ pub fn generate_credentials(directory: &Path, is_shared: bool) -> Result<()> {
 
 /// Writes a credential for each of `nodes`, unless the nodes share one.
 pub fn issue_node_credentials(directory: &Path, nodes: std::ops::Range<NodeId>) -> Result<()> {
+    let Some(issuer) = load_issuer(directory)? else {
+        return Ok(());
+    };
+    (nodes.map(Principal::SingleNode))
+        .try_for_each(|node| write_credential(directory, node, &issuer))
+}
+
+/// Returns `None` if the nodes share one credential.
+fn load_issuer(directory: &Path) -> Result<Option<Issuer<'static, KeyPair>>> {
     let path = directory.join(AUTHORITY_KEY_FILE_NAME);
     if !path.exists() && has_shared_credential(directory) {
-        return Ok(());
+        return Ok(None);
     }
     let key_text = std::fs::read_to_string(&path).with_context(|| {
         let path = path.display();
         format!("cannot read {path}, which signs the credentials of new nodes")
     })?;
     let key = KeyPair::from_pem(&key_text)?;
-    let issuer = Issuer::new(create_authority_parameters(), key);
-    (nodes.map(Principal::SingleNode))
-        .try_for_each(|node| write_credential(directory, node, &issuer))
+    Ok(Some(Issuer::new(create_authority_parameters(), key)))
 }
 
 fn write_credential(
@@ -111,6 +121,15 @@ fn write_credential(
     principal: Principal,
     issuer: &Issuer<KeyPair>,
 ) -> Result<()> {
+    let (certificate, key) = sign_credential(principal, issuer)?;
+    let content = certificate.pem() + &key.serialize_pem();
+    write_file_atomically(&principal.get_path(directory), content.as_bytes())
+}
+
+fn sign_credential(
+    principal: Principal,
+    issuer: &Issuer<KeyPair>,
+) -> Result<(Certificate, KeyPair)> {
     let mut names = vec![principal.format_dns_name()];
     if let Principal::SingleNode(_) = principal {
         names.push(Principal::Node.format_dns_name());
@@ -120,8 +139,7 @@ fn write_credential(
     usages.push(ExtendedKeyUsagePurpose::ClientAuth);
     usages.extend((principal != Principal::Client).then_some(ExtendedKeyUsagePurpose::ServerAuth));
     let key = generate_key()?;
-    let content = parameters.signed_by(&key, issuer)?.pem() + &key.serialize_pem();
-    write_file_atomically(&principal.get_path(directory), content.as_bytes())
+    Ok((parameters.signed_by(&key, issuer)?, key))
 }
 
 pub(super) struct Credential {
@@ -134,11 +152,22 @@ impl Credential {
     pub fn load(directory: &Path, principal: Principal) -> Result<Self> {
         let mut roots = RootCertStore::empty();
         roots.add(read_pem(&directory.join(AUTHORITY_FILE_NAME))?)?;
-        let path = principal.get_path(directory);
+        let (certificate, key) = if principal == Principal::Operator
+            && let Some(issuer) = load_issuer(directory)?
+        {
+            let (certificate, key) = sign_credential(principal, &issuer)?;
+            (
+                certificate.into(),
+                PrivateKeyDer::Pkcs8(key.serialize_der().into()),
+            )
+        } else {
+            let path = principal.get_path(directory);
+            (read_pem(&path)?, read_pem(&path)?)
+        };
         Ok(Self {
             roots: Arc::new(roots),
-            certificate: read_pem(&path)?,
-            key: read_pem(&path)?,
+            certificate,
+            key,
         })
     }
 }

@@ -10,6 +10,7 @@ use rustls::crypto::CryptoProvider;
 use rustls::pki_types::ServerName;
 use rustls::server::WebPkiClientVerifier;
 use rustls::{ClientConfig, ServerConfig};
+use tokio::io::AsyncWriteExt;
 use tokio::net::TcpStream;
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 
@@ -81,8 +82,8 @@ impl Network {
         })?;
         let certificate = PeerCertificate::from_session(stream.get_ref().1)?;
         let mut stream = self.revocations.guard_stream(stream, &certificate);
-        if service != Service::Client {
-            self.builds.compare_builds(&mut stream, address).await?;
+        if service != Service::Client && !self.builds.compare_builds(&mut stream, address).await? {
+            return Err(self.builds.record_refusal());
         }
         Ok(stream)
     }
@@ -118,15 +119,16 @@ impl Acceptor {
         })
     }
 
-    /// Completes the handshake on `socket`. The caller sets the timeout.
+    /// Completes the handshake on `socket`. The flag says whether the peer has a node credential. The
+    /// caller sets the timeout.
     pub async fn accept_connection(
         &self,
         socket: TcpStream,
         removed_nodes: &BTreeSet<NodeId>,
-    ) -> io::Result<(Service, Stream)> {
+    ) -> io::Result<(Service, Stream, bool)> {
         socket.set_nodelay(true)?;
         let peer = socket.peer_addr()?.ip().to_string();
-        let stream = self.acceptor.accept(socket).await?;
+        let mut stream = self.acceptor.accept(socket).await?;
         let session = stream.get_ref().1;
         let certificate = PeerCertificate::from_session(session)?;
         let is_node = certificate.has_name(Principal::Node);
@@ -134,15 +136,17 @@ impl Acceptor {
             .into_iter()
             .find(|&service| session.alpn_protocol() == Some(&get_protocol_name(service)))
             .filter(|&service| is_node || service == Service::Client)
-            .filter(|_| !certificate.is_any_of(removed_nodes))
             .ok_or(io::ErrorKind::PermissionDenied)?;
-        let mut stream = self.network.revocations.guard_stream(stream, &certificate);
-        if service != Service::Client {
-            self.network
-                .builds
-                .compare_builds(&mut stream, &format!("a node at {peer}"))
-                .await?;
+        if certificate.is_any_of(removed_nodes) {
+            // The orderly end of the session tells the node of its removal.
+            stream.shutdown().await?;
+            return Err(io::ErrorKind::PermissionDenied.into());
         }
-        Ok((service, stream))
+        let mut stream = self.network.revocations.guard_stream(stream, &certificate);
+        let (builds, peer) = (&self.network.builds, format!("a node at {peer}"));
+        if service != Service::Client && !builds.compare_builds(&mut stream, &peer).await? {
+            return Err(io::ErrorKind::UnexpectedEof.into());
+        }
+        Ok((service, stream, is_node))
     }
 }

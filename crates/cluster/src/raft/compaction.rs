@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use openraft::LogIdOptionExt;
 use openraft::async_runtime::WatchReceiver;
 use tokio::sync::watch;
 use tokio::time::sleep;
@@ -13,6 +14,10 @@ use crate::log::LogState;
 
 /// A snapshot needs this many new entries, and as many entries before it are kept.
 const MIN_ENTRY_COUNT: u64 = 64;
+/// The limit on the entries that are kept for a slow follower.
+const MAX_KEPT_ENTRY_COUNT: u64 = 1 << 14;
+/// No entries are kept for a follower that has been silent for this long.
+const FOLLOWER_TIMEOUT: Duration = Duration::from_secs(10);
 /// A snapshot copies the queue, so it also needs this many new entries per queued run.
 const ENTRIES_PER_QUEUED_RUN: u64 = 4;
 /// Entries outlive their snapshot by this long, so that a follower that lags needs no snapshot.
@@ -38,7 +43,10 @@ pub async fn compact_log(
         _ = raft.trigger().snapshot().await;
         sleep(PURGE_DELAY).await;
         // The entries of a deleted run hold its model and its result.
-        let kept_count = if has_deletion { 0 } else { MIN_ENTRY_COUNT };
+        let kept_count = match has_deletion {
+            true => 0,
+            false => count_awaited_entries(raft).clamp(MIN_ENTRY_COUNT, MAX_KEPT_ENTRY_COUNT),
+        };
         if let Some(index) = get_snapshot_index(raft).checked_sub(kept_count) {
             _ = raft.trigger().purge_log(index).await;
         }
@@ -47,6 +55,20 @@ pub async fn compact_log(
             _ = disk.run_task(|store| store.shrink_file()).await;
         }
     }
+}
+
+/// Returns the number of entries before the snapshot that a live follower lacks. Without them, a follower
+/// whose transfer outlasts a snapshot would need the next snapshot, and never catch up.
+fn count_awaited_entries(raft: &Raft) -> u64 {
+    let metrics = raft.metrics().borrow_watched().clone();
+    let matched = metrics.replication.unwrap_or_default();
+    let live_nodes = (metrics.heartbeat.into_iter().flatten()).filter(|(_, time)| {
+        time.is_some_and(|time| openraft::Instant::elapsed(&*time) < FOLLOWER_TIMEOUT)
+    });
+    let lengths = live_nodes.map(|(node, _)| matched.get(&node).copied().flatten().next_index());
+    (lengths.min()).map_or(0, |length| {
+        (get_snapshot_index(raft) + 1).saturating_sub(length)
+    })
 }
 
 fn get_applied_index(raft: &Raft) -> u64 {

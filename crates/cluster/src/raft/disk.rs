@@ -1,10 +1,15 @@
 //! The thread that performs a node's writes in order, so that no fsync delays a heartbeat.
 
+use std::collections::VecDeque;
 use std::io;
 use std::sync::Arc;
+use std::time::Duration;
 
+use parking_lot::Mutex;
 use tokio::sync::{mpsc, oneshot, watch};
+use tokio::time::Instant;
 
+use super::history::HistoryTracker;
 use crate::store::Store;
 
 type Task = Box<dyn FnOnce(&Store) + Send>;
@@ -14,7 +19,10 @@ pub struct Disk {
     /// A read does not wait for writes, but does for [`Store::shrink_file`], so none may run on the
     /// runtime once the node has started.
     pub store: Arc<Store>,
+    pub(super) history: Arc<HistoryTracker>,
     tasks: mpsc::UnboundedSender<Task>,
+    /// When each unfinished task was queued, in order.
+    queue_times: Arc<Mutex<VecDeque<Instant>>>,
     failure: watch::Sender<Option<String>>,
 }
 
@@ -24,7 +32,9 @@ impl Disk {
         let (tasks, receiver) = mpsc::unbounded_channel();
         let disk = Self {
             store: Arc::new(store),
+            history: Arc::default(),
             tasks,
+            queue_times: Arc::default(),
             failure: watch::Sender::new(None),
         };
         (disk, receiver)
@@ -54,9 +64,19 @@ impl Disk {
         anyhow::anyhow!("the log has stopped: {message}")
     }
 
+    /// Returns the age of the oldest unfinished task.
+    pub fn get_queue_delay(&self) -> Duration {
+        (self.queue_times.lock().front()).map_or(Duration::ZERO, Instant::elapsed)
+    }
+
     /// Queues `task` behind all earlier tasks.
     pub fn spawn_task(&self, task: impl FnOnce(&Store) + Send + 'static) -> io::Result<()> {
-        let result = self.tasks.send(Box::new(task));
+        let queue_times = self.queue_times.clone();
+        queue_times.lock().push_back(Instant::now());
+        let result = self.tasks.send(Box::new(move |store| {
+            task(store);
+            queue_times.lock().pop_front();
+        }));
         result.map_err(|_| io::Error::other("the thread of the log has stopped"))
     }
 

@@ -1,20 +1,26 @@
-//! What a node does without a leader: a voter campaigns, and any other node looks for one.
+//! What a node does without a leader: a voter campaigns, and any other node looks for one, unless a
+//! candidate finds that it has the longest log.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use anyhow::{Result, bail};
 use futures::StreamExt;
+use futures::future::join_all;
 use futures::stream::FuturesUnordered;
-use openraft::async_runtime::WatchReceiver;
+use openraft::EntryPayload;
+use openraft::raft::AppendEntriesRequest;
+use parking_lot::Mutex;
 use tokio::sync::Notify;
-use tokio::time::timeout;
+use tokio::time::{Instant, sleep, timeout};
 
 use super::election_timer::ElectionTimer;
 use super::membership::Membership;
 use super::messages::{Position, Reply, Request};
 use super::replica::Replica;
-use super::voter_poll::{Decision, VoterPoll};
+use super::term::Term;
+use super::types::{Entry, LogId, Vote};
+use super::voter_poll::{Decision, RECOVERY_GRACE, VoterPoll, WaitCause};
 use crate::NodeId;
 use crate::config::{NodeConfig, Role};
 use crate::log::Leader;
@@ -25,6 +31,7 @@ const SAMPLE_SIZE: usize = 3;
 pub struct Elections {
     replica: Arc<Replica>,
     campaign_requested: Notify,
+    warned_at: Mutex<Option<Instant>>,
 }
 
 impl Elections {
@@ -32,6 +39,7 @@ impl Elections {
         Self {
             replica,
             campaign_requested: Notify::new(),
+            warned_at: Mutex::default(),
         }
     }
 
@@ -44,13 +52,13 @@ impl Elections {
     pub async fn run_elections(&self) -> anyhow::Error {
         let mut timer = ElectionTimer::new(&self.replica);
         loop {
-            tokio::select! {
+            let is_requested = tokio::select! {
                 biased;
-                () = timer.wait_for_turn() => {}
-                () = self.campaign_requested.notified() => {}
-            }
-            if self.replica.get_position().leader.is_none() {
-                let leader = match self.get_candidate_membership() {
+                () = self.campaign_requested.notified() => true,
+                () = timer.wait_for_turn() => false,
+            };
+            if self.replica.get_position().leader.is_none() && !self.replica.is_disk_stalled() {
+                let leader = match self.get_candidate_membership(is_requested) {
                     Some(membership) => self.campaign(membership).await,
                     None => self.sample_leader().await,
                 };
@@ -65,31 +73,47 @@ impl Elections {
     }
 
     /// Returns the membership for a campaign, if this node may be a candidate.
-    fn get_candidate_membership(&self) -> Option<Membership> {
-        let generations = self.replica.get_generations();
-        if generations.is_outdated_by(&generations) {
-            tracing::info!(?generations, "the log is outdated; waiting for a leader");
+    fn get_candidate_membership(&self, is_requested: bool) -> Option<Membership> {
+        let (config, stored) = (&self.replica.config, self.replica.get_membership());
+        if stored.log_id().is_some() {
+            if self.replica.is_outdated() {
+                self.report_wait(WaitCause::OutdatedLog, &[]);
+            }
+            let is_candidate = self.replica.may_lead() && (is_requested || self.replica.has_vote());
+            return is_candidate.then(|| stored.membership().clone());
+        }
+        let generation = self.replica.get_generations().settled;
+        if !generation.fits_node_count(config.nodes.len()) {
+            self.report_wait(WaitCause::IncompleteFile, &[]);
             return None;
         }
-        let metrics = self.replica.raft.server_metrics().borrow_watched().clone();
-        let stored = &metrics.membership_config;
-        let mut voters =
-            (stored.voter_ids()).chain(metrics.committed_membership_config.voter_ids());
-        if stored.log_id().is_some() {
-            let is_voter = voters.any(|node| node == self.replica.node_id);
-            return is_voter.then(|| stored.membership().clone());
-        }
-        let nodes = self.replica.config.iter_nodes();
+        let removed_nodes = config.read_removed_nodes().unwrap_or_default();
+        let nodes = (config.iter_nodes()).filter(|(id, _)| !removed_nodes.contains(id));
         let nodes: BTreeMap<_, _> = nodes.map(|(id, node)| (id, node.clone())).collect();
-        let voters = self.replica.config.voters.select_nodes(&nodes);
-        (self.replica.get_own_node().role == Role::Coordinator)
-            .then(|| Membership::new(voters, nodes))
+        if nodes.get(&self.replica.node_id)?.role != Role::Coordinator {
+            return None;
+        }
+        let mut membership = Membership::new(config.voters.select_nodes(&nodes), nodes);
+        membership.generation = generation;
+        Some(membership)
+    }
+
+    /// Logs `cause` once per `RECOVERY_GRACE` without a leader.
+    fn report_wait(&self, cause: WaitCause, missing_nodes: &[NodeId]) {
+        let mut warned_at = self.warned_at.lock();
+        let heard_at = self.replica.leadership.get_contact().heard_at;
+        let since = warned_at.map_or(heard_at, |time| time.max(heard_at));
+        if since.elapsed() > RECOVERY_GRACE + self.replica.timing.lease {
+            *warned_at = Some(Instant::now());
+            tracing::warn!(?missing_nodes, "cannot elect a leader: {cause}");
+        }
     }
 
     /// Polls the voters and acts on the result. Returns a leader that one of them hears.
     async fn campaign(&self, membership: Membership) -> Option<Leader> {
-        let poll = self.poll_voters(&membership).await;
+        let poll = self.poll_voters(&membership).await?;
         let decision = poll.decide();
+        (self.replica.leadership).set_isolated(decision != Decision::Elect && poll.is_isolated());
         tracing::info!(
             ?decision,
             answer_count = poll.positions.len(),
@@ -104,8 +128,21 @@ impl Elections {
                 self.replica
                     .call_directly(node_id, address, Request::Campaign)
                     .await;
+                // Nodes with different views may defer to each other.
+                sleep(self.replica.timing.heartbeat).await;
             }
-            Decision::Wait => {
+            Decision::Replace(nodes) => {
+                let calls = nodes.into_iter().filter_map(|node| {
+                    let request = Request::ReplaceLog(poll.positions[&node].incarnation);
+                    let address = &membership.get_node(&node)?.address;
+                    Some(self.replica.call_directly(node, address, request))
+                });
+                join_all(Vec::from_iter(calls)).await;
+            }
+            Decision::Wait(cause) => {
+                let is_missing = |node: &NodeId| !poll.positions.contains_key(node);
+                let missing_nodes = poll.nodes.iter().copied().filter(is_missing);
+                self.report_wait(cause, &Vec::from_iter(missing_nodes));
                 let leaders = poll
                     .positions
                     .into_values()
@@ -116,46 +153,51 @@ impl Elections {
         None
     }
 
-    async fn poll_voters(&self, membership: &Membership) -> VoterPoll {
+    async fn poll_voters(&self, membership: &Membership) -> Option<VoterPoll> {
+        let own = self.replica.get_position();
+        let log = self.replica.read_summary().await?;
+        if log.history.get_last_log_id() != own.last_log_id {
+            return None;
+        }
         let mut poll = VoterPoll {
             candidate: self.replica.node_id,
             voter_sets: membership.get_joint_config().clone(),
-            node_count: membership.nodes().count(),
+            nodes: membership.nodes().map(|(&id, _)| id).collect(),
+            generation: membership.generation.clone(),
             eligible_nodes: self.replica.config.voters.select_nodes(membership.nodes()),
-            positions: BTreeMap::from([(self.replica.node_id, self.replica.get_position())]),
+            positions: BTreeMap::from([(self.replica.node_id, own)]),
+            has_loading_node: false,
         };
-        if poll.positions[&self.replica.node_id].last_log_id.is_none() {
-            // The voters may all be wiped while learners hold the log.
-            (poll.voter_sets).push(membership.nodes().map(|(&id, _)| id).collect());
-        }
         let nodes = membership
             .nodes()
             .filter(|&(&id, _)| id != self.replica.node_id);
-        let message =
-            &(self.replica.transport).create_message(Request::Poll { is_candidate: true });
+        let message = &(self.replica.transport).create_message(Request::Poll {
+            candidate_log: Some(log),
+        });
         let ask_voter = async |(&node_id, NodeConfig { address, .. }): (&NodeId, &NodeConfig)| {
             let target = self.replica.transport.create_target(node_id, address);
             let router = &self.replica.transport.router;
-            match (router.call(
-                target,
-                message.clone(),
-                self.replica.timing.get_failure_timeout(),
-            ))
-            .await
-            {
-                Some(Reply::Position(position)) => Some((node_id, position)),
-                _ => None,
-            }
+            let call_timeout = self.replica.timing.get_failure_timeout();
+            (
+                node_id,
+                router.call(target, message.clone(), call_timeout).await,
+            )
         };
         let answers: FuturesUnordered<_> = nodes.map(ask_voter).collect();
-        let mut answers = answers.ready_chunks(poll.node_count);
+        let mut answers = answers.ready_chunks(poll.nodes.len());
         while let Some(chunk) = answers.next().await {
-            poll.positions.extend(chunk.into_iter().flatten());
+            for (node_id, reply) in chunk {
+                match reply {
+                    Some(Reply::Position(position)) => _ = poll.positions.insert(node_id, position),
+                    Some(Reply::Loading) => poll.has_loading_node = true,
+                    _ => {}
+                }
+            }
             if poll.can_elect() {
                 break;
             }
         }
-        poll
+        Some(poll)
     }
 
     async fn start_election(&self, poll: &VoterPoll, membership: Membership, admits_voters: bool) {
@@ -168,7 +210,11 @@ impl Elections {
         {
             return;
         }
-        if own.last_log_id.is_some() && own.term < max_term {
+        if own.last_log_id.is_none() {
+            if !self.store_first_entry(membership, max_term).await {
+                return;
+            }
+        } else if own.term.get_counter() < max_term.get_counter() {
             // A voter with an old disk has forgotten terms that only the others remember.
             self.replica.abandon_term(max_term).await;
             let term = self
@@ -183,17 +229,42 @@ impl Elections {
         let issuer = &self.replica.transport.issuer;
         issuer.revoke_all();
         if admits_voters {
-            let voters = poll.iter_voters();
-            let incarnations = voters.map(|(&node, voter)| (node, voter.incarnation));
+            let voters = (poll.list_supporters().into_iter()).filter(|&node| poll.is_voter(node));
+            let incarnations = voters.map(|node| (node, poll.positions[&node].incarnation));
             issuer.issue(incarnations, own.last_log_id);
         }
-        if own.last_log_id.is_some() {
-            _ = self.replica.raft.trigger().elect(false).await;
-        } else if let Err(error) = self.replica.raft.initialize(membership).await {
-            tracing::warn!(%error, "cannot form the cluster");
-            return;
+        _ = self.replica.raft.trigger().elect(false).await;
+        self.wait_for_election(max_term.get_counter()).await;
+    }
+
+    /// Stores `membership` under a unique log id, and returns whether the log was still empty.
+    /// openraft's `initialize` gives every formation the same log id, and refuses a node that has voted.
+    async fn store_first_entry(&self, membership: Membership, max_term: Term) -> bool {
+        let Replica { raft, node_id, .. } = &*self.replica;
+        let first_term = Term::create_unique(0);
+        let vote = Vote::new_committed(first_term.max(max_term), NodeId::MAX);
+        // From here on, only a leader that outranks `vote` can append entries.
+        self.replica.abandon_term(vote.leader_id.term).await;
+        let is_empty = raft.with_raft_state(move |state| {
+            state.vote_ref().leader_id == vote.leader_id && state.log_ids.last().is_none()
+        });
+        if !is_empty.await.unwrap_or(false) {
+            return false;
         }
-        self.wait_for_election(max_term).await;
+        let request = AppendEntriesRequest {
+            vote,
+            prev_log_id: None,
+            entries: vec![Entry {
+                log_id: LogId::new(Vote::new(first_term, *node_id).leader_id, 0),
+                payload: EntryPayload::Membership(membership),
+            }],
+            leader_commit: None,
+        };
+        let is_stored = matches!(raft.append_entries(request).await, Ok(Ok(_)));
+        // The metrics are current once openraft has handled one more request.
+        _ = raft.with_raft_state(|_| ()).await;
+        self.replica.publish_stored_generation();
+        is_stored
     }
 
     /// Waits for the end of this node's election.
@@ -220,7 +291,7 @@ impl Elections {
         sample.extend(fastrand::choose_multiple(coordinators, 1));
         let ask_node = async |(node_id, node): (NodeId, &NodeConfig)| {
             let request = Request::Poll {
-                is_candidate: false,
+                candidate_log: None,
             };
             self.replica
                 .call_directly(node_id, &node.address, request)

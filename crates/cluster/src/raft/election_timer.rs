@@ -1,8 +1,8 @@
 //! Decides when a node that hears no leader campaigns, in place of openraft's timer.
 //!
 //! With hundreds of voters, uniformly random timeouts start dozens of elections at once. Here the
-//! coordinators go first, in order. Workers follow with exponentially distributed delays, and every
-//! poll postpones the nodes that it reaches.
+//! coordinators go first, in order. Workers follow with exponentially distributed delays, and a
+//! poll postpones the nodes that would vote for its sender.
 
 use std::time::Duration;
 
@@ -13,6 +13,9 @@ use crate::config::Role;
 
 /// Coordinators beyond this rank share one time slot.
 const MAX_COORDINATOR_RANK: u32 = 4;
+/// The polls of others stretch a node's delay by at most this factor, because their sender may be
+/// unable to win.
+const MAX_POSTPONEMENT_FACTOR: u32 = 4;
 
 pub struct ElectionTimer<'a> {
     replica: &'a Replica,
@@ -50,8 +53,11 @@ impl<'a> ElectionTimer<'a> {
             let last_attempt = contact.postponed_at.max(self.attempted_at);
             let retry_at = last_attempt.map(|time| time + failure_timeout / 2);
             let start = contact.heard_at + lease;
-            let deadline =
-                retry_at.map_or(start, |time| time.max(start)) + self.compute_delay(draw);
+            let start = retry_at.map_or(start, |time| time.max(start));
+            let delay = self.compute_delay(draw);
+            let postponed = (contact.polled_at).map_or(start, |time| time + failure_timeout / 2);
+            let latest = start + failure_timeout + delay * (MAX_POSTPONEMENT_FACTOR - 1);
+            let deadline = postponed.clamp(start, latest) + delay;
             if deadline <= Instant::now() {
                 return;
             }

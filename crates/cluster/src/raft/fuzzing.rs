@@ -124,7 +124,7 @@ fn create_append(submission: Arc<Submission>) -> CallFrame {
             ending: None,
         },
     ];
-    let vote = Vote::new_committed(1, 1);
+    let vote = Vote::new_committed(1.into(), 1);
     let entries = (0..).zip(commands).map(|(index, command)| Entry {
         log_id: LogId::new(vote.leader_id, index),
         payload: EntryPayload::Normal(Payload::Run(command)),
@@ -138,6 +138,8 @@ fn create_append(submission: Arc<Submission>) -> CallFrame {
     CallFrame {
         message: Arc::new(Message {
             sender_generations: Default::default(),
+            leader: Some(vote),
+            is_large: false,
             request: Request::Append {
                 request,
                 leader_address: "leader".to_owned(),
@@ -145,5 +147,6 @@ fn create_append(submission: Arc<Submission>) -> CallFrame {
         }),
         calls: Vec::new(),
         timeout: Duration::from_secs(1),
+        may_relay: false,
     }
 }

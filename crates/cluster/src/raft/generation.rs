@@ -3,53 +3,69 @@
 //! An old disk holds an old list of voters, and a quorum of that list can be less than a third of
 //! the current nodes. So each change of the nodes starts a *generation*, which is kept outside
 //! the log too, in the cluster file. A log that lacks it is *outdated*: its node never campaigns,
-//! nobody follows it, and it is replaced by an empty log. Nodes whose generations conflict ignore
-//! each other, because nothing shows which of them is current.
+//! and nobody follows it. Nodes whose generations conflict ignore each other,
+//! because nothing shows which of them is current.
 //!
 //! `journal/restarted-members.md` has the argument.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Once};
 
 use openraft::async_runtime::WatchReceiver;
 use parking_lot::Mutex;
-use tokio::sync::Notify;
 use tokio::task::JoinHandle;
 
+use super::membership_manager::MembershipManager;
 use super::messages::Generations;
 use super::replica::Replica;
-use crate::Generation;
+use crate::config::NodeConfig;
+use crate::{Generation, NodeId};
 
 /// The cause with which a member stops so that its log can be replaced.
-#[derive(Debug, thiserror::Error)]
-#[error("the log lacks an addition or a removal of nodes")]
-pub struct OutdatedLog;
+#[derive(Clone, Copy, Debug, thiserror::Error)]
+pub enum OutdatedLog {
+    #[error("the log lacks an addition or a removal of nodes")]
+    Generation,
+    #[error(
+        "the log has committed entries that the cluster lacks, because the cluster was restored or \
+         formed again without them"
+    )]
+    Fork,
+    #[error("the log has no run, and another node has restored a log that has runs")]
+    EmptyFormation,
+}
+
+/// The settled generation, with its nodes if this node's log has them.
+#[derive(Clone, Default, PartialEq)]
+struct FileUpdate {
+    generation: Generation,
+    nodes: BTreeMap<NodeId, NodeConfig>,
+    removed_nodes: BTreeSet<NodeId>,
+}
 
 pub struct GenerationFence {
     replica: Arc<Replica>,
-    /// The settled generation that this process learned while its log was empty.
-    joined_generation: Mutex<Generation>,
+    /// Keeps concurrent requests from adopting conflicting generations.
+    adoption_lock: Mutex<()>,
     conflict_warning: Once,
-    log_outdated: Notify,
 }
 
 impl GenerationFence {
     pub fn new(replica: Arc<Replica>) -> Self {
         Self {
             replica,
-            joined_generation: Mutex::default(),
+            adoption_lock: Mutex::default(),
             conflict_warning: Once::new(),
-            log_outdated: Notify::new(),
         }
     }
 
-    /// Adopts the settled generation of `sender`. If it shows that this node's log is outdated, the
-    /// member stops instead: that log may hold entries which a quorum of outdated nodes committed.
+    /// Adopts the settled generation of `sender`. If it shows that this node leads an outdated log,
+    /// the member stops: that log may hold entries which a quorum of outdated nodes committed.
     /// Returns whether the member may answer the sender.
     pub fn try_adopt_generation(&self, sender: &Generations) -> bool {
         // Only the sender's log is evidence, because its cluster file may have been edited.
         let settled = sender.settled.find_common_ancestor(&sender.stored);
-        // Held to the end, so that concurrent requests cannot adopt conflicting generations.
-        let mut joined = self.joined_generation.lock();
+        let _lock = self.adoption_lock.lock();
         let own = self.replica.get_generations();
         if settled.conflicts_with(&own.settled) {
             self.conflict_warning.call_once(|| {
@@ -60,53 +76,70 @@ impl GenerationFence {
             });
             return false;
         }
-        if self.replica.get_last_log_id().is_none() {
-            joined.advance_to(&settled);
-        }
         self.replica.settle_generation(&settled);
-        let is_current = own.stored.includes(&settled) || joined.includes(&settled);
-        if !is_current {
-            self.log_outdated.notify_one();
+        if !own.stored.includes(&settled) && self.replica.is_leader() {
+            self.replica.replace_log(OutdatedLog::Generation);
         }
-        is_current
+        self.replica.replacement_cause.borrow().is_none()
     }
 
-    /// Keeps the generations of outgoing requests and of the cluster file current. Returns once the
-    /// log is known to be outdated.
-    pub async fn track_generations(&self) -> anyhow::Error {
+    /// Keeps the generations of outgoing requests and the cluster file current. Returns once the log
+    /// must be replaced.
+    pub async fn track_generations(&self, membership: &MembershipManager) -> anyhow::Error {
         let mut server_metrics = self.replica.raft.server_metrics();
         let mut generations = self.replica.transport.generations.subscribe();
-        let mut saved_generation = self.replica.config.generation.clone();
-        loop {
-            let Generations { stored, settled } = self.replica.get_generations();
-            self.replica
-                .transport
-                .generations
-                .send_if_modified(|current| {
-                    current.stored = stored;
-                    false
-                });
-            if saved_generation.advance_to(&settled) {
-                self.spawn_file_update(settled);
+        let mut retired_nodes = membership.retired_nodes.clone();
+        let mut replacement_cause = self.replica.replacement_cause.subscribe();
+        let mut last_update = FileUpdate::default();
+        let cause = loop {
+            if let Some(cause) = *replacement_cause.borrow_and_update() {
+                break cause;
+            }
+            self.replica.publish_stored_generation();
+            let update = self.create_file_update(membership);
+            if update != last_update {
+                last_update = update.clone();
+                self.spawn_file_update(update);
             }
             tokio::select! {
                 biased;
                 Ok(()) = server_metrics.changed() => {}
                 Ok(()) = generations.changed() => {}
-                () = self.log_outdated.notified() => break,
+                Ok(()) = retired_nodes.changed() => {}
+                Ok(()) = replacement_cause.changed() => {}
             }
-        }
+        };
         // With an empty log and the old file, this node could form the old cluster again.
-        _ = self
-            .spawn_file_update(self.replica.get_generations().settled)
-            .await;
-        OutdatedLog.into()
+        _ = (self.spawn_file_update(self.create_file_update(membership))).await;
+        cause.into()
     }
 
-    fn spawn_file_update(&self, settled: Generation) -> JoinHandle<()> {
+    fn create_file_update(&self, membership: &MembershipManager) -> FileUpdate {
+        let mut update = FileUpdate {
+            generation: self.replica.get_generations().settled,
+            ..FileUpdate::default()
+        };
+        let stored = self.replica.get_membership();
+        let stored = stored.membership();
+        if stored.generation == update.generation && update.generation != Generation::default() {
+            update.nodes = stored
+                .nodes()
+                .map(|(&id, node)| (id, node.clone()))
+                .collect();
+            update.removed_nodes = membership.list_removed_nodes();
+        }
+        update
+    }
+
+    fn spawn_file_update(&self, update: FileUpdate) -> JoinHandle<()> {
         let config = self.replica.config.clone();
         tokio::task::spawn_blocking(move || {
-            if let Err(error) = config.record_change(&settled, &[]) {
+            let FileUpdate {
+                generation,
+                nodes,
+                removed_nodes,
+            } = &update;
+            if let Err(error) = config.record_change(generation, nodes, removed_nodes) {
                 tracing::warn!("{error:#}; copy the current cluster file to this node");
             }
         })

@@ -1,10 +1,10 @@
-//! Tracks who leads, and makes a leader without a quorum step down.
+//! Tracks who leads, and makes a leader without a quorum or a working disk step down.
 
 use std::time::Duration;
 
 use openraft::async_runtime::WatchReceiver;
 use openraft::{RaftMetrics, ServerState};
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::messages::Admission;
 use super::replica::Replica;
@@ -25,7 +25,9 @@ pub async fn track_leadership(replica: &Replica) -> anyhow::Error {
         let router = &replica.transport.router;
         router.set_node_count(node_count.max(replica.config.nodes.len()));
 
-        replica.timing.record_term(metrics.current_term);
+        replica
+            .timing
+            .record_term(metrics.current_term.get_counter());
         let vote = metrics.vote;
         if metrics.state == ServerState::Leader && vote.leader_id.node_id == replica.node_id {
             elected.take_if(|(elected_vote, _)| *elected_vote != vote);
@@ -52,9 +54,21 @@ async fn update_own_leadership(replica: &Replica, metrics: &RaftMetrics<Types>, 
         Some(time) => openraft::Instant::elapsed(&*time).min(tenure),
         None => tenure,
     };
-    if quorum_silence > 3 * replica.timing.get_failure_timeout() {
-        tracing::warn!(?quorum_silence, "stepping down without a quorum");
-        replica.abandon_term(term).await;
+    let resigned_vote = &replica.transport.resigned_vote;
+    let has_quorum = quorum_silence <= 3 * replica.timing.get_failure_timeout();
+    if (!has_quorum || replica.is_disk_stalled() && !is_only_voter)
+        && resigned_vote.lock().replace(metrics.vote) != Some(metrics.vote)
+    {
+        let disk_delay = replica.disk.get_queue_delay();
+        match has_quorum {
+            true => tracing::warn!(?disk_delay, "stepping down because the disk has stalled"),
+            false => tracing::warn!(?quorum_silence, "stepping down without a quorum"),
+        }
+    }
+    if *resigned_vote.lock() == Some(metrics.vote) {
+        replica.leadership.expire_leader(replica.node_id);
+        // openraft refuses this until its lease has expired, and then waits for the disk.
+        _ = timeout(replica.timing.heartbeat, replica.abandon_term(term)).await;
         return;
     }
     // A leader's log holds every committed entry.
@@ -65,7 +79,7 @@ async fn update_own_leadership(replica: &Replica, metrics: &RaftMetrics<Types>, 
     let leader = Leader {
         node_id: replica.node_id,
         address: replica.transport.own_address.clone(),
-        term,
+        term: term.get_counter(),
     };
     let is_ready = (metrics.last_applied).is_some_and(|log_id| log_id.leader_id == leader_id);
     replica.leadership.record_contact(leader, is_ready);

@@ -15,8 +15,12 @@ pub struct Contact {
     pub heard_at: Instant,
     /// The term of that leader.
     pub term: Option<u64>,
-    /// The time of the last poll or vote of another candidate.
+    /// The time of this node's last vote or pause.
     pub postponed_at: Option<Instant>,
+    /// The time of the last poll of a candidate that this node would vote for.
+    pub polled_at: Option<Instant>,
+    /// This node's last poll reached fewer than two thirds of the voters.
+    pub is_isolated: bool,
     /// The time of this node's last vote, until a leader is heard.
     pub voted_at: Option<Instant>,
 }
@@ -36,6 +40,8 @@ impl Leadership {
                 heard_at: Instant::now(),
                 term: None,
                 postponed_at: None,
+                polled_at: None,
+                is_isolated: false,
                 voted_at: None,
             }),
             lease,
@@ -55,6 +61,7 @@ impl Leadership {
         contact.heard_at = Instant::now();
         contact.term = Some(leader.term);
         contact.voted_at = None;
+        contact.is_isolated = false;
         if is_ready {
             self.publish_leader(Some(leader));
         }
@@ -62,6 +69,14 @@ impl Leadership {
 
     pub fn postpone_candidacy(&self) {
         self.contact.lock().postponed_at = Some(Instant::now());
+    }
+
+    pub fn record_poll(&self) {
+        self.contact.lock().polled_at = Some(Instant::now());
+    }
+
+    pub fn set_isolated(&self, is_isolated: bool) {
+        self.contact.lock().is_isolated = is_isolated;
     }
 
     pub fn record_vote(&self) {

@@ -1,4 +1,4 @@
-//! Multiplexed calls over one connection per peer.
+//! Multiplexed calls over one connection per peer, and a second one for large messages.
 
 use std::collections::{BTreeMap, HashMap};
 use std::io;
@@ -33,12 +33,15 @@ struct LinkState {
     received_at: Option<Instant>,
     /// The time by which the peer must send a frame.
     deadline: Option<Instant>,
+    /// For large messages, the time within which the peer must report further progress.
+    progress_timeout: Option<Duration>,
 }
 
 /// A connection. Once it fails, the next call creates another.
 #[derive(Clone)]
 struct Link {
-    batches: mpsc::UnboundedSender<Batch>,
+    /// Each with the `may_relay` of its frame.
+    batches: mpsc::UnboundedSender<(Batch, bool)>,
     state: Arc<Mutex<LinkState>>,
 }
 
@@ -52,16 +55,30 @@ impl Connector for Network {
     }
 }
 
+/// Returns `None` if `message` is small and `reply` takes longer than `call_timeout`. The connection
+/// of a large message fails instead, once the peer has reported no progress for that time.
+pub async fn wait_for_reply<T>(
+    message: &Message,
+    call_timeout: Duration,
+    reply: impl Future<Output = T>,
+) -> Option<T> {
+    match message.is_large {
+        true => Some(reply.await),
+        false => timeout(call_timeout, reply).await.ok(),
+    }
+}
+
 pub struct Links {
     network: Arc<dyn Connector>,
-    by_address: Mutex<HashMap<String, Link>>,
+    /// Indexed by [`Message::is_large`].
+    by_address: [Mutex<HashMap<String, Link>>; 2],
 }
 
 impl Links {
     pub fn new(network: Arc<dyn Connector>) -> Self {
         Self {
             network,
-            by_address: Mutex::default(),
+            by_address: Default::default(),
         }
     }
 
@@ -75,30 +92,38 @@ impl Links {
         let (sender, receiver) = oneshot::channel();
         let address = target.address.clone();
         let batch = Batch {
-            message,
+            message: message.clone(),
             calls: vec![(target, sender)],
             timeout: call_timeout,
         };
-        self.send_batch(&address, batch);
-        timeout(call_timeout, receiver).await.ok()?.ok()?
+        self.queue_batch(&address, batch, false);
+        wait_for_reply(&message, call_timeout, receiver)
+            .await?
+            .ok()?
     }
 
+    /// Sends `batch` to the relay at `address`.
     pub fn send_batch(&self, address: &str, batch: Batch) {
-        let mut links = self.by_address.lock();
+        self.queue_batch(address, batch, true);
+    }
+
+    fn queue_batch(&self, address: &str, batch: Batch, may_relay: bool) {
+        let mut links = self.by_address[usize::from(batch.message.is_large)].lock();
         let open_link = links.get(address).filter(|link| !link.batches.is_closed());
         let link = open_link.cloned().unwrap_or_else(|| {
             let link = self.open_link(address.to_owned());
             links.insert(address.to_owned(), link.clone());
             link
         });
-        _ = link.batches.send(batch);
+        _ = link.batches.send((batch, may_relay));
     }
 
     /// Whether a frame has arrived from `address` since `time`.
     pub fn has_heard_from(&self, address: &str, time: Instant) -> bool {
-        let links = self.by_address.lock();
-        let link = links.get(address);
-        link.is_some_and(|link| link.state.lock().received_at >= Some(time))
+        self.by_address.iter().any(|links| {
+            (links.lock().get(address))
+                .is_some_and(|link| link.state.lock().received_at >= Some(time))
+        })
     }
 
     fn open_link(&self, address: String) -> Link {
@@ -117,7 +142,7 @@ impl Links {
 async fn run_link(
     network: &dyn Connector,
     address: &str,
-    batches: mpsc::UnboundedReceiver<Batch>,
+    batches: mpsc::UnboundedReceiver<(Batch, bool)>,
     state: &Mutex<LinkState>,
 ) -> io::Result<()> {
     let stream = timeout(CONNECT_TIMEOUT, network.connect_to_log(address)).await??;
@@ -131,11 +156,11 @@ async fn run_link(
 
 async fn send_calls(
     mut writer: FrameWriter,
-    mut batches: mpsc::UnboundedReceiver<Batch>,
+    mut batches: mpsc::UnboundedReceiver<(Batch, bool)>,
     state: &Mutex<LinkState>,
 ) -> io::Result<()> {
     let mut call_ids = 0..;
-    while let Some(batch) = batches.recv().await {
+    while let Some((batch, may_relay)) = batches.recv().await {
         let mut calls = Vec::new();
         {
             let mut state = state.lock();
@@ -145,6 +170,10 @@ async fn send_calls(
                     calls.push((call_id, target));
                 }
             }
+            if calls.is_empty() {
+                continue;
+            }
+            state.progress_timeout = batch.message.is_large.then_some(batch.timeout);
             let deadline = Instant::now() + batch.timeout;
             state.deadline = Some(
                 state
@@ -156,6 +185,7 @@ async fn send_calls(
             message: batch.message,
             calls,
             timeout: batch.timeout,
+            may_relay,
         };
         writer.send_message(&frame).await?;
     }
@@ -176,6 +206,9 @@ async fn receive_replies(mut reader: FrameReader, state: &Mutex<LinkState>) -> i
                     if let Some(sender) = state.pending.remove(&call_id) {
                         _ = sender.send(reply);
                     }
+                }
+                if !state.pending.is_empty() {
+                    state.deadline = state.progress_timeout.map(|timeout| now + timeout);
                 }
             }
             Err(elapsed) => {

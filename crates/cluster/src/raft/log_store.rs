@@ -1,6 +1,6 @@
 //! The vote and the entries of the log, as openraft stores them.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::Debug;
 use std::io;
 use std::ops::{Bound, Range, RangeBounds};
@@ -8,16 +8,19 @@ use std::sync::Arc;
 
 use anyhow::Result;
 use openraft::storage::{IOFlushed, RaftLogStorage};
-use openraft::{LogIdOptionExt, LogState, RaftLogReader};
+use openraft::{EntryPayload, LogIdOptionExt, LogState, RaftLogReader};
 use parking_lot::Mutex;
 use redb::{Durability, ReadableTable};
 
 use super::disk::Disk;
-use super::types::{Entry, LogId, Types, Vote};
+use super::types::{Entry, LogId, Payload, Types, Vote};
+use crate::NodeId;
 use crate::store::{ENTRIES, Store, decode_row, encode_row, get_decoded_length, write_record};
 
 const VOTE_RECORD: &str = "vote";
 const PURGED_RECORD: &str = "purged";
+/// It is written together with later entries, so it costs no fsync and is a lower bound.
+const COMMITTED_LENGTH_RECORD: &str = "committed_length";
 /// Flushed entries stay in memory up to this length of their JSON, until they are purged. Otherwise
 /// a leader would decode each of them once per follower.
 const CACHE_BYTES: usize = 4 << 20;
@@ -40,6 +43,26 @@ impl LogStore {
             disk,
             tail: Arc::default(),
         }
+    }
+
+    /// Passes the content of the stored entries to the history tracker. Returns the nodes that they retire.
+    pub async fn scan_entries(&self) -> io::Result<BTreeSet<NodeId>> {
+        let tracker = self.disk.history.clone();
+        let scan = move |store: &Store| {
+            tracker.record_commit(store.read_record(COMMITTED_LENGTH_RECORD)?.unwrap_or(0));
+            let mut retired_nodes = BTreeSet::new();
+            for row in store.begin_read()?.open_table(ENTRIES)?.iter()? {
+                match decode_row::<Entry>(row?.1.value())?.payload {
+                    EntryPayload::Normal(Payload::Run(_)) => tracker.record_run(),
+                    EntryPayload::Normal(Payload::RetireNode(node)) => {
+                        retired_nodes.insert(node);
+                    }
+                    _ => {}
+                }
+            }
+            Ok(retired_nodes)
+        };
+        self.disk.run_task(scan).await
     }
 
     /// Stops after the first entry with which the JSON of the entries exceeds `max_bytes`. Entries
@@ -115,8 +138,9 @@ fn trim_tail(tail: &mut Tail, kept_index: u64) {
     }
 }
 
-fn write_entries(store: &Store, rows: &[(u64, Vec<u8>)]) -> Result<()> {
+fn write_entries(store: &Store, rows: &[(u64, Vec<u8>)], committed_length: u64) -> Result<()> {
     store.write(Durability::Immediate, |transaction| {
+        write_record(transaction, COMMITTED_LENGTH_RECORD, &committed_length)?;
         let mut table = transaction.open_table(ENTRIES)?;
         for (index, row) in rows {
             table.insert(index, row.as_slice())?;
@@ -175,12 +199,20 @@ impl RaftLogStorage<Types> for LogStore {
         self.disk.run_task(save).await
     }
 
+    async fn save_committed(&mut self, committed: Option<LogId>) -> io::Result<()> {
+        self.disk.history.record_commit(committed.next_index());
+        Ok(())
+    }
+
     async fn append<I>(&mut self, entries: I, callback: IOFlushed<Types>) -> io::Result<()>
     where
         I: IntoIterator<Item = Entry> + Send,
     {
         let mut rows = Vec::new();
         for entry in entries {
+            if let EntryPayload::Normal(Payload::Run(_)) = entry.payload {
+                self.disk.history.record_run();
+            }
             let index = entry.log_id.index;
             let row = encode_row(&entry).map_err(io::Error::other)?;
             let length = get_decoded_length(&row).map_err(io::Error::other)?;
@@ -188,8 +220,9 @@ impl RaftLogStorage<Types> for LogStore {
             rows.push((index, row));
         }
         let tail = self.tail.clone();
+        let committed_length = self.disk.history.get_content().committed_length;
         self.disk.spawn_task(move |store| {
-            let result = write_entries(store, &rows);
+            let result = write_entries(store, &rows, committed_length);
             if let (Ok(()), Some(&(first_index, _))) = (&result, rows.first()) {
                 trim_tail(&mut tail.lock(), first_index);
             }
@@ -227,12 +260,10 @@ impl RaftLogStorage<Types> for LogStore {
 #[cfg(test)]
 mod tests {
     use fleetcheck_job::RunSpec;
-    use openraft::EntryPayload;
     use openraft::storage::RaftLogStorageExt;
 
     use super::*;
     use crate::log::{Command, Submission};
-    use crate::raft::types::Payload;
 
     #[tokio::test]
     async fn a_request_ends_after_the_entry_that_fills_it() {
@@ -243,7 +274,7 @@ mod tests {
         for index in 0..16 {
             let command = Command::create_submit(Submission::new(spec.clone()));
             let entry = Entry {
-                log_id: LogId::new(Vote::new(1, 1).leader_id, index),
+                log_id: LogId::new(Vote::new(1.into(), 1).leader_id, index),
                 payload: EntryPayload::Normal(Payload::Run(command)),
             };
             log.blocking_append([entry]).await.unwrap();

@@ -11,7 +11,7 @@ use std::ops::Deref;
 use openraft::ChangeMembers;
 use openraft::errors::MembershipError;
 use openraft::membership::{
-    NodeRef, QuorumIntersection, QuorumSet, RaftMembership, RaftMembershipEdit,
+    NodeRef, NodeRole, QuorumIntersection, QuorumSet, RaftMembership, RaftMembershipEdit,
 };
 use serde::{Deserialize, Serialize};
 
@@ -115,7 +115,10 @@ impl RaftMembership for Membership {
     }
 
     fn get_node(&self, node_id: &NodeId) -> Option<NodeRef<'_, NodeConfig>> {
-        RaftMembership::get_node(&self.members, node_id)
+        // A learner may hold the only copy of committed entries.
+        let mut node = RaftMembership::get_node(&self.members, node_id)?;
+        node.role |= NodeRole::Campaigner;
+        Some(node)
     }
 
     fn node_ids(&self) -> Self::Iter {
@@ -136,7 +139,9 @@ impl RaftMembershipEdit<Membership> for ChangeMembers<NodeId, NodeConfig> {
         retain: bool,
     ) -> Result<Membership, MembershipError<NodeId, Infallible>> {
         let members = self.apply(&membership.members, retain)?;
-        Ok(membership.create_successor(members, membership.generation.create_successor()))
+        let node_count = members.nodes().last().map_or(0, |(id, _)| id + 1);
+        let generation = membership.generation.create_successor(node_count);
+        Ok(membership.create_successor(members, generation))
     }
 }
 

@@ -6,6 +6,8 @@ use std::time::Duration;
 use openraft::raft::{AppendEntriesRequest, TransferLeaderRequest, VoteRequest, VoteResponse};
 use serde::{Deserialize, Serialize};
 
+use super::history::{LogContent, LogSummary};
+use super::term::Term;
 use super::types::{Applied, LogId, SnapshotMeta, Types, Vote};
 use crate::config::NodeConfig;
 use crate::log::{Leader, Run};
@@ -28,6 +30,10 @@ pub struct Admission {
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Message {
     pub sender_generations: Generations,
+    /// The vote of the sender, if `request` replicates its log.
+    pub leader: Option<Vote>,
+    /// A large message has a connection of its own, and no timeout while its receiver reports progress.
+    pub is_large: bool,
     pub request: Request,
 }
 
@@ -42,9 +48,10 @@ pub enum Request {
     StoreRuns(Vec<Run>),
     InstallSnapshot(Vote, SnapshotMeta, Applied),
     TransferLeader(TransferLeaderRequest<Types>),
-    /// Asks for a [`Position`]. A poll of a candidate postpones the receiver's own candidacy.
+    /// Asks for a [`Position`].
     Poll {
-        is_candidate: bool,
+        /// The log of the sender, if it is a candidate.
+        candidate_log: Option<LogSummary>,
     },
     /// Asks the receiver to start an election, because it has the longest log.
     Campaign,
@@ -52,6 +59,10 @@ pub enum Request {
     Announce(NodeId, NodeConfig),
     /// Asks which ended runs the receiver has, so that a snapshot needs only the others.
     ListRuns,
+    /// The log of the leader, after [`Reply::UnverifiedLeader`].
+    VerifyLeader(LogSummary),
+    /// Asks one incarnation to replace its log, which has forked from that of most nodes.
+    ReplaceLog(Incarnation),
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -72,6 +83,10 @@ pub enum Reply {
     NotAdmitted(Incarnation),
     /// The announced node must stop, for this reason.
     Refused(String),
+    /// The receiver ignores this leader until [`Request::VerifyLeader`] succeeds.
+    UnverifiedLeader,
+    /// The receiver has a log, and is still verifying it.
+    Loading,
 }
 
 /// A node's answer to a poll.
@@ -82,9 +97,16 @@ pub struct Position {
     pub is_confirmed: bool,
     /// The node's own log makes it a voter.
     pub is_voter: bool,
+    /// The node's own log lists it, and is not outdated.
+    pub may_lead: bool,
+    /// The node's last poll reached fewer than two thirds of the voters.
+    pub is_isolated: bool,
     pub generations: Generations,
-    pub term: u64,
+    pub term: Term,
     pub last_log_id: Option<LogId>,
+    pub content: LogContent,
+    /// The number of entries that the node's log shares with the candidate's.
+    pub common_length: u64,
     pub leader: Option<Leader>,
     /// The node has just voted, so another election would only depose the winner.
     pub is_electing: bool,
@@ -101,12 +123,15 @@ pub struct Target {
 
 pub type CallId = u64;
 
-/// One message for several nodes. The receiver forwards the calls whose target is another node.
+/// One message for several nodes.
 #[derive(Serialize, Deserialize)]
 pub struct CallFrame {
     pub message: Arc<Message>,
     pub calls: Vec<(CallId, Target)>,
     pub timeout: Duration,
+    /// The receiver forwards the calls whose target is another node. A forwarded call lacks this
+    /// flag, so it cannot circulate between two names of one address.
+    pub may_relay: bool,
 }
 
 /// Replies to some earlier calls. `None` means that the target did not answer.

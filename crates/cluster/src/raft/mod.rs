@@ -2,6 +2,7 @@
 
 mod admission;
 mod compaction;
+mod copies;
 mod disk;
 mod election;
 mod election_timer;
@@ -9,9 +10,12 @@ mod election_timer;
 pub mod fuzzing;
 mod generation;
 mod handover;
+mod history;
+mod history_guard;
 mod leader_monitor;
 mod leadership;
 mod link;
+mod loading;
 mod log_store;
 mod membership;
 mod membership_manager;
@@ -22,6 +26,7 @@ mod service;
 #[cfg(test)]
 mod simulation;
 mod state_machine;
+mod term;
 mod timing;
 mod transport;
 mod types;
@@ -40,8 +45,11 @@ use self::election::Elections;
 use self::generation::GenerationFence;
 pub use self::generation::OutdatedLog;
 use self::handover::hand_over_leadership;
+use self::history_guard::HistoryGuard;
 use self::leader_monitor::track_leadership;
 use self::link::Connector;
+pub use self::loading::report_loading;
+use self::log_store::LogStore;
 use self::membership_manager::MembershipManager;
 pub use self::messages::Generations;
 use self::replica::Replica;
@@ -77,6 +85,7 @@ impl LogMember {
         let state_machine = StateMachine::load(disk.clone())?;
         let runs = state_machine.runs.subscribe();
         let retired_nodes = state_machine.retired_nodes.subscribe();
+        let unapplied_retirements = LogStore::new(disk.clone()).scan_entries().await?;
         let replica =
             Arc::new(Replica::start(node_id, config, disk, network, state_machine).await?);
         let fence = Arc::new(GenerationFence::new(replica.clone()));
@@ -85,10 +94,12 @@ impl LogMember {
             replica.clone(),
             builds.clone(),
             retired_nodes,
+            unapplied_retirements,
         ));
         let service = Arc::new(LogService {
             replica: replica.clone(),
             fence: fence.clone(),
+            guard: HistoryGuard::new(replica.clone(), elections.clone()),
             elections: elections.clone(),
             membership: membership.clone(),
         });
@@ -109,7 +120,7 @@ impl LogMember {
         tokio::select! {
             biased;
             error = replica.disk.wait_for_failure() => error,
-            error = self.fence.track_generations() => error,
+            error = self.fence.track_generations(&self.membership) => error,
             error = track_leadership(replica) => error,
             error = self.elections.run_elections() => error,
             error = replica.transport.issuer.admit_nodes(&replica.raft) => error,
@@ -170,6 +181,11 @@ impl LogMember {
     /// Returns once the applied state holds every entry that was committed before the call.
     pub async fn confirm_leadership(&self) -> Result<(), ProposeError> {
         self.replica.confirm_leadership().await
+    }
+
+    /// Waits until more than a third of all nodes hold the applied state, or else says how many do.
+    pub async fn wait_for_copies(&self) -> Result<(), String> {
+        copies::wait_for_copies(&self.replica).await
     }
 
     pub fn get_generations(&self) -> Generations {

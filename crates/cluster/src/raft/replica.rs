@@ -5,25 +5,31 @@ use std::sync::Arc;
 use anyhow::Result;
 use openraft::async_runtime::WatchReceiver;
 use openraft::raft::VoteRequest;
-use openraft::{ReadPolicy, SnapshotPolicy};
+use openraft::{LogIdOptionExt, ReadPolicy, SnapshotPolicy};
 use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::time::Instant;
 
 use super::admission::{Gate, Issuer};
 use super::disk::Disk;
+use super::generation::OutdatedLog;
+use super::history::LogSummary;
 use super::leadership::Leadership;
 use super::link::{Connector, Links};
 use super::log_store::LogStore;
 use super::messages::{Generations, Position, Reply, Request};
 use super::router::Router;
 use super::state_machine::{Raft, StateMachine};
+use super::term::Term;
 use super::timing::Timing;
 use super::transport::Transport;
 use super::types::{LogId, StoredMembership, Vote};
 use crate::config::{ClusterConfig, NodeConfig};
 use crate::log::{Leader, ProposeError};
 use crate::{Generation, NodeId};
+
+/// A disk whose queue is delayed by this many failure timeouts has stalled.
+const DISK_STALL_FACTOR: u32 = 4;
 
 fn create_raft_config(timing: &Timing, node_count: usize) -> Result<openraft::Config> {
     let lease_ms = timing.lease.as_millis() as u64;
@@ -58,6 +64,8 @@ pub struct Replica {
     pub transport: Arc<Transport>,
     pub gate: Gate,
     pub leadership: Leadership,
+    /// Once this is set, the member answers no request and stops.
+    pub replacement_cause: watch::Sender<Option<OutdatedLog>>,
     /// When the last successful confirmation of this node's leadership began.
     confirmed_at: tokio::sync::Mutex<Option<Instant>>,
 }
@@ -84,6 +92,7 @@ impl Replica {
                 settled: config.generation.clone(),
             }),
             low_disk_nodes: Mutex::default(),
+            resigned_vote: Mutex::default(),
             disk: disk.clone(),
             timing: timing.clone(),
         });
@@ -98,6 +107,7 @@ impl Replica {
         .await?;
         // The metrics describe the stored log only once openraft's task has handled a request.
         raft.with_raft_state(|_| ()).await?;
+        _ = disk.history.raft.set(raft.clone());
         Ok(Self {
             node_id,
             config,
@@ -105,6 +115,7 @@ impl Replica {
             disk,
             transport,
             gate: Gate::new(),
+            replacement_cause: watch::Sender::default(),
             confirmed_at: None.into(),
             leadership: Leadership::new(timing.lease),
             timing,
@@ -154,6 +165,39 @@ impl Replica {
         self.gate.is_confirmed(self.get_last_log_id())
     }
 
+    pub async fn read_summary(&self) -> Option<LogSummary> {
+        self.disk.history.read_summary().await
+    }
+
+    /// Whether the log lacks a settled generation.
+    pub fn is_outdated(&self) -> bool {
+        let generations = self.get_generations();
+        generations.is_outdated_by(&generations)
+    }
+
+    pub fn is_disk_stalled(&self) -> bool {
+        self.disk.get_queue_delay() > DISK_STALL_FACTOR * self.timing.get_failure_timeout()
+    }
+
+    /// Stops the member, so that its log is renamed and replaced by an empty one.
+    pub fn replace_log(&self, cause: OutdatedLog) {
+        (self.replacement_cause).send_modify(|current| _ = current.get_or_insert(cause));
+    }
+
+    /// Whether this node votes in the last membership of its log, or in the last committed one.
+    pub fn has_vote(&self) -> bool {
+        let metrics = self.raft.server_metrics().borrow_watched().clone();
+        let committed_voters = metrics.committed_membership_config.voter_ids();
+        let mut voters = (metrics.membership_config.voter_ids()).chain(committed_voters);
+        voters.any(|node| node == self.node_id)
+    }
+
+    pub fn may_lead(&self) -> bool {
+        let is_member = self.get_membership().get_node(&self.node_id).is_some();
+        (is_member || self.has_vote()) && !self.is_outdated()
+    }
+
+    /// Returns the position relative to this node's own log.
     pub fn get_position(&self) -> Position {
         let last_log_id = self.get_last_log_id();
         let contact = self.leadership.get_contact();
@@ -163,9 +207,13 @@ impl Replica {
             incarnation: self.gate.incarnation,
             is_confirmed: self.gate.is_confirmed(last_log_id),
             is_voter: (self.get_membership().voter_ids()).any(|node| node == self.node_id),
+            may_lead: self.may_lead(),
+            is_isolated: contact.is_isolated,
             generations: self.get_generations(),
             term: self.raft.metrics().borrow_watched().current_term,
             last_log_id,
+            content: self.disk.history.get_content(),
+            common_length: last_log_id.next_index(),
             leader: leader.filter(|_| leaderless_time < self.timing.lease),
             is_electing: (contact.voted_at).is_some_and(|time| time.elapsed() < self.timing.lease),
             leaderless_time,
@@ -191,6 +239,15 @@ impl Replica {
         }
     }
 
+    /// Makes outgoing requests carry the generation that the log now has.
+    pub fn publish_stored_generation(&self) {
+        let stored = self.get_generations().stored;
+        self.transport.generations.send_if_modified(|current| {
+            current.stored = stored;
+            false
+        });
+    }
+
     pub fn settle_generation(&self, generation: &Generation) {
         (self.transport.generations)
             .send_if_modified(|current| current.settled.advance_to(generation));
@@ -198,7 +255,7 @@ impl Replica {
 
     /// Votes for a node that does not exist, which outranks every real leader of `term` and none of
     /// a later term. A leader steps down, and the next candidacy has a term above `term`.
-    pub async fn abandon_term(&self, term: u64) {
+    pub async fn abandon_term(&self, term: Term) {
         let request = VoteRequest::new(Vote::new(term, NodeId::MAX), self.get_last_log_id());
         _ = self.raft.vote(request).await;
     }

@@ -14,7 +14,7 @@ use parking_lot::Mutex;
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, sleep, timeout};
 
-use super::link::{Batch, Links, ReplySender};
+use super::link::{Batch, Links, ReplySender, wait_for_reply};
 use super::messages::{Message, Reply, Request, Target};
 use crate::NodeId;
 
@@ -24,6 +24,8 @@ const GROUP_SIZE: u64 = 24;
 const MIN_RELAYED_NODE_COUNT: usize = 2 * GROUP_SIZE as usize;
 /// A relay that stays silent for this long is replaced. The time doubles with each attempt.
 const RELAY_TIMEOUT: Duration = Duration::from_millis(300);
+/// A large message may first have to wait for a saturated link.
+const LARGE_MESSAGE_RELAY_TIMEOUT: Duration = Duration::from_secs(2);
 const MAX_RELAY_ATTEMPTS: u32 = 5;
 /// The time for which a failure affects the choice between the relayed and the direct route.
 const PENALTY_TIME: Duration = Duration::from_secs(10);
@@ -89,8 +91,8 @@ impl Router {
         let node = target.node_id;
         if self.uses_relays.load(Ordering::Relaxed) && !self.routes.lock().prefers_direct(node) {
             // A timeout here may come from this node's own load, so it changes no route.
-            let call = self.call_through_relay(target, message, call_timeout);
-            return timeout(call_timeout, call).await.ok().flatten();
+            let call = self.call_through_relay(target, message.clone(), call_timeout);
+            return wait_for_reply(&message, call_timeout, call).await?;
         }
         let reply = (self.links.call_directly(target, message, call_timeout)).await;
         if reply.is_none() {
@@ -108,6 +110,10 @@ impl Router {
         message: Arc<Message>,
         call_timeout: Duration,
     ) -> Option<Reply> {
+        let relay_timeout = match message.is_large {
+            true => LARGE_MESSAGE_RELAY_TIMEOUT,
+            false => RELAY_TIMEOUT,
+        };
         for attempt in 0..MAX_RELAY_ATTEMPTS {
             let (reply_sender, mut reply) = oneshot::channel();
             let (relay_sender, relay) = oneshot::channel();
@@ -121,7 +127,7 @@ impl Router {
             });
             let relay = relay.await.ok()?;
             let sent_at = Instant::now();
-            let result = match timeout(RELAY_TIMEOUT * (1 << attempt), &mut reply).await {
+            let result = match timeout(relay_timeout * (1 << attempt), &mut reply).await {
                 Ok(result) => result.ok(),
                 Err(_) if self.links.has_heard_from(&relay.address, sent_at) => reply.await.ok(),
                 Err(_) => None,
@@ -186,6 +192,9 @@ fn are_equivalent(first: &Arc<Message>, second: &Arc<Message>) -> bool {
         }
         (Request::Vote(a), Request::Vote(b)) => a == b,
         (Request::TransferLeader(a), Request::TransferLeader(b)) => a == b,
+        (Request::VerifyLeader(a), Request::VerifyLeader(b)) => {
+            (first.leader, a) == (second.leader, b)
+        }
         _ => Arc::ptr_eq(first, second),
     };
     are_requests_equal && first.sender_generations == second.sender_generations

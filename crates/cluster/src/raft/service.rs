@@ -2,6 +2,7 @@
 
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use futures::StreamExt;
@@ -10,12 +11,14 @@ use openraft::raft::{AppendEntriesRequest, AppendError, VoteRequest};
 use redb::Durability;
 use tokio::sync::mpsc;
 use tokio::time::{Instant, timeout, timeout_at};
+use tokio_util::io::InspectReader;
 
 use super::election::Elections;
-use super::generation::GenerationFence;
+use super::generation::{GenerationFence, OutdatedLog};
+use super::history_guard::HistoryGuard;
 use super::membership_manager::MembershipManager;
 use super::messages::{
-    Admission, CallFrame, MAX_FRAME_BYTES, Message, Reply, ReplyFrame, Request, Target,
+    Admission, CallFrame, MAX_FRAME_BYTES, Message, Position, Reply, ReplyFrame, Request, Target,
 };
 use super::replica::Replica;
 use super::types::{LogId, Snapshot, Types, Vote};
@@ -25,12 +28,15 @@ use crate::store::Store;
 
 /// A relay returns the replies that it has at this interval, and as soon as it has all.
 const REPLY_LINGER: Duration = Duration::from_millis(25);
+/// An empty frame at this interval tells the caller that its message is arriving or being stored.
+const PROGRESS_INTERVAL: Duration = Duration::from_millis(500);
 /// Callers close idle connections earlier; this removes those of dead machines.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
 
 pub struct LogService {
     pub(super) replica: Arc<Replica>,
     pub(super) fence: Arc<GenerationFence>,
+    pub(super) guard: HistoryGuard,
     pub(super) elections: Arc<Elections>,
     pub(super) membership: Arc<MembershipManager>,
 }
@@ -38,13 +44,27 @@ pub struct LogService {
 impl LogService {
     /// Serves one connection of the log service until it fails.
     pub async fn serve_connection(self: Arc<Self>, stream: Stream) -> io::Result<()> {
-        let (mut reader, mut writer) = split_into_frames(stream, MAX_FRAME_BYTES);
+        let has_new_bytes = Arc::new(AtomicBool::new(false));
+        let stream = InspectReader::new(stream, {
+            let has_new_bytes = has_new_bytes.clone();
+            move |_: &[u8]| has_new_bytes.store(true, Ordering::Relaxed)
+        });
+        let (mut reader, mut writer) = split_into_frames(Box::new(stream), MAX_FRAME_BYTES);
         let (replies, mut receiver) = mpsc::unbounded_channel();
         let receive_calls = async {
-            loop {
-                let frame = timeout(IDLE_TIMEOUT, reader.receive_message()).await??;
-                tokio::spawn(self.clone().answer_frame(frame, replies.clone()));
+            let mut received_at = Instant::now();
+            while received_at.elapsed() < IDLE_TIMEOUT {
+                let frame = timeout(PROGRESS_INTERVAL, reader.receive_message()).await;
+                match (frame, has_new_bytes.swap(false, Ordering::Relaxed)) {
+                    (Ok(frame), _) => {
+                        tokio::spawn(self.clone().answer_frame(frame?, replies.clone()));
+                    }
+                    (Err(_), true) => _ = replies.send(Vec::new()),
+                    (Err(_), false) => continue,
+                }
+                received_at = Instant::now();
             }
+            Err(io::ErrorKind::TimedOut.into())
         };
         let send_replies = async {
             while let Some(frame) = receiver.recv().await {
@@ -70,7 +90,7 @@ impl LogService {
         let answer_call = async |(call_id, target): (_, Target)| {
             let reply = if target.node_id == service.replica.node_id {
                 service.answer_call(message, &target).await
-            } else if target.address == service.replica.transport.own_address {
+            } else if !frame.may_relay {
                 None
             } else {
                 let links = &service.replica.transport.router.links;
@@ -79,38 +99,60 @@ impl LogService {
             (call_id, reply)
         };
         let mut answers: FuturesUnordered<_> = frame.calls.into_iter().map(answer_call).collect();
+        let mut replied_at = Instant::now();
         while !answers.is_empty() {
             let deadline = Instant::now() + REPLY_LINGER;
             let mut batch = Vec::new();
             while let Ok(Some(answer)) = timeout_at(deadline, answers.next()).await {
                 batch.push(answer);
             }
+            must_acknowledge |= message.is_large && replied_at.elapsed() >= PROGRESS_INTERVAL;
             if std::mem::take(&mut must_acknowledge) || !batch.is_empty() {
+                replied_at = Instant::now();
                 _ = replies.send(batch);
             }
         }
     }
 
-    /// Returns `None` if the log of the sender or of this node is outdated.
+    /// Returns `None` if the log of the sender is outdated, or if this node cannot use its own.
     async fn answer_call(&self, message: &Message, target: &Target) -> Option<Reply> {
         let Message {
             sender_generations: sender,
+            leader,
             request,
+            ..
         } = message;
         let own = &self.replica.get_generations();
-        if !self.fence.try_adopt_generation(sender) {
+        if !self.fence.try_adopt_generation(sender) || self.replica.is_disk_stalled() {
             return None;
         }
         match request {
             // Only a leader that knows the sender's generation may refuse it.
             Request::Announce(..) if own.is_outdated_by(sender) => None,
             Request::Announce(..) => self.answer_request(request, None).await,
-            _ if !sender.is_outdated_by(own) => {
+            Request::Poll { .. } if sender.is_outdated_by(own) => Some(Reply::Position(Position {
+                common_length: 0,
+                ..self.replica.get_position()
+            })),
+            _ if sender.is_outdated_by(own) => None,
+            Request::VerifyLeader(log) if self.may_store(target.admission) => {
+                self.guard.verify_leader((*leader)?, log).await
+            }
+            _ => {
+                if let Some(leader) = *leader
+                    && self.may_store(target.admission)
+                    && !self.guard.is_verified(leader, request).await?
+                {
+                    return Some(Reply::UnverifiedLeader);
+                }
                 self.answer_request(request, target.admission).await
             }
-            Request::Poll { .. } => Some(Reply::Position(self.replica.get_position())),
-            _ => None,
         }
+    }
+
+    fn may_store(&self, admission: Option<Admission>) -> bool {
+        let gate = &self.replica.gate;
+        gate.validate(admission).is_some() || gate.is_admitted()
     }
 
     /// Returns `None` if the log has stopped.
@@ -120,7 +162,7 @@ impl LogService {
         admission: Option<Admission>,
     ) -> Option<Reply> {
         let admission = self.replica.gate.validate(admission);
-        let may_store = admission.is_some() || self.replica.gate.is_admitted();
+        let may_store = self.may_store(admission);
         Some(match request {
             Request::Append {
                 request,
@@ -177,12 +219,18 @@ impl LogService {
                     .await;
                 Reply::Done
             }
-            Request::TransferLeader(_) => Reply::NotAdmitted(self.replica.gate.incarnation),
-            Request::Poll { is_candidate } => {
-                if *is_candidate {
-                    self.replica.leadership.postpone_candidacy();
+            Request::TransferLeader(_) | Request::VerifyLeader(_) => {
+                Reply::NotAdmitted(self.replica.gate.incarnation)
+            }
+            Request::Poll { candidate_log } => match candidate_log {
+                Some(log) => self.guard.answer_candidate(log).await?,
+                None => Reply::Position(self.replica.get_position()),
+            },
+            Request::ReplaceLog(incarnation) => {
+                if *incarnation == self.replica.gate.incarnation {
+                    self.replica.replace_log(OutdatedLog::Fork);
                 }
-                Reply::Position(self.replica.get_position())
+                Reply::Done
             }
             Request::Campaign => {
                 self.elections.request_campaign();
@@ -260,7 +308,7 @@ impl LogService {
         let leader = Leader {
             node_id: leader_id.node_id,
             address: address.to_owned(),
-            term: leader_id.term,
+            term: leader_id.term.get_counter(),
         };
         let is_ready = (request.leader_commit).is_some_and(|log_id| log_id.leader_id == leader_id);
         self.replica.leadership.record_contact(leader, is_ready);

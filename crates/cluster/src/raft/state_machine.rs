@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use futures::{Stream, TryStreamExt};
 use openraft::storage::{EntryResponder, RaftStateMachine};
-use openraft::{EntryPayload, RaftSnapshotBuilder};
+use openraft::{EntryPayload, LogIdOptionExt, RaftSnapshotBuilder};
 use redb::Durability;
 use tokio::sync::watch;
 
@@ -34,12 +34,30 @@ impl StateMachine {
     /// Starts from the stored snapshot.
     pub fn load(disk: Disk) -> io::Result<Self> {
         let (meta, applied) = read_snapshot(&disk.store)?.unwrap_or_default();
-        Ok(Self {
+        let mut state_machine = Self {
             disk,
-            meta,
-            runs: watch::Sender::new(applied.runs),
-            retired_nodes: watch::Sender::new(applied.retired_nodes),
-        })
+            meta: SnapshotMeta::default(),
+            runs: watch::Sender::default(),
+            retired_nodes: watch::Sender::default(),
+        };
+        state_machine.restore_snapshot(meta, applied);
+        Ok(state_machine)
+    }
+
+    fn restore_snapshot(&mut self, meta: SnapshotMeta, mut applied: Applied) {
+        // A snapshot of log format 1 or 2 has no history.
+        if let Some(log_id) = meta.last_log_id {
+            applied.history.insert_log_id(log_id);
+        }
+        let tracker = &self.disk.history;
+        if applied.runs.last_run_id > 0 {
+            tracker.record_run();
+        }
+        tracker.record_commit(meta.last_log_id.next_index());
+        *tracker.applied.lock() = applied.history;
+        self.meta = meta;
+        self.runs.send_replace(applied.runs);
+        self.retired_nodes.send_replace(applied.retired_nodes);
     }
 
     /// Applies `commands` in one transaction and publishes one state.
@@ -109,6 +127,7 @@ impl RaftStateMachine<Types> for StateMachine {
                 }
             }
             self.meta.last_log_id = Some(entry.log_id);
+            (self.disk.history.applied.lock()).insert_log_id(entry.log_id);
         }
         let mut responses = self.apply_commands(commands).await?.into_iter();
         for (responder, is_command) in responders {
@@ -128,6 +147,7 @@ impl RaftStateMachine<Types> for StateMachine {
                 snapshot: Applied {
                     runs: self.runs.borrow().clone(),
                     retired_nodes: self.retired_nodes.borrow().clone(),
+                    history: self.disk.history.applied.lock().clone(),
                 },
             },
         }
@@ -135,9 +155,7 @@ impl RaftStateMachine<Types> for StateMachine {
 
     async fn install_snapshot(&mut self, meta: &SnapshotMeta, applied: Applied) -> io::Result<()> {
         save_snapshot(&self.disk, meta.clone(), applied.clone()).await?;
-        self.meta = meta.clone();
-        self.runs.send_replace(applied.runs);
-        self.retired_nodes.send_replace(applied.retired_nodes);
+        self.restore_snapshot(meta.clone(), applied);
         Ok(())
     }
 

@@ -25,6 +25,8 @@ use crate::NodeId;
 use crate::config::NodeConfig;
 use crate::store::Store;
 
+/// A longer request would delay the heartbeats behind it on a slow link.
+const MAX_SMALL_REQUEST_BYTES: usize = 16 << 10;
 const SNAPSHOT_CHUNK_BYTES: usize = 1 << 20;
 const SNAPSHOT_CHUNK_TIMEOUT: Duration = Duration::from_secs(20);
 /// The timeout of a request with entries, which may be large and need an fsync, in failure timeouts.
@@ -37,6 +39,8 @@ pub struct Transport {
     pub generations: watch::Sender<Generations>,
     /// The followers whose last answer said that their disk is nearly full.
     pub low_disk_nodes: Mutex<BTreeSet<NodeId>>,
+    /// The vote of a leadership that this node has given up. It replicates nothing under that vote.
+    pub resigned_vote: Mutex<Option<Vote>>,
     pub disk: Disk,
     pub timing: Arc<Timing>,
 }
@@ -51,8 +55,20 @@ impl Transport {
     }
 
     pub fn create_message(&self, request: Request) -> Arc<Message> {
+        self.create_leader_message(None, request)
+    }
+
+    fn create_leader_message(&self, leader: Option<Vote>, request: Request) -> Arc<Message> {
+        let has_payload = match &request {
+            Request::Append { request, .. } => !request.entries.is_empty(),
+            Request::StoreRuns(_) | Request::InstallSnapshot(..) => true,
+            _ => false,
+        };
         Arc::new(Message {
             sender_generations: self.generations.borrow().clone(),
+            leader,
+            is_large: has_payload
+                && postcard::to_slice(&request, &mut [0; MAX_SMALL_REQUEST_BYTES]).is_err(),
             request,
         })
     }
@@ -70,6 +86,18 @@ impl RaftNetworkFactory<Types> for Arc<Transport> {
     }
 }
 
+/// Returns the vote that the sender of `own` may adopt from a reply with `received`.
+///
+/// An old disk can hold a vote for this node from a lost history. openraft would resume that leadership
+/// without an election, and give its log ids to other entries.
+fn disown_vote(own: Vote, received: Vote) -> Vote {
+    let (own, leader_id) = (own.leader_id, received.leader_id);
+    match leader_id.node_id == own.node_id && leader_id.term > own.term {
+        true => Vote::new(leader_id.term, NodeId::MAX),
+        false => received,
+    }
+}
+
 pub struct Peer {
     transport: Arc<Transport>,
     node_id: NodeId,
@@ -78,13 +106,36 @@ pub struct Peer {
 
 impl Peer {
     async fn call(&self, request: Request, timeout: Duration) -> Option<Reply> {
+        (self.send_message(self.transport.create_message(request), timeout)).await
+    }
+
+    /// Sends a request that replicates the log of the leader `vote`.
+    async fn replicate(&self, vote: Vote, request: Request, timeout: Duration) -> Option<Reply> {
+        if *self.transport.resigned_vote.lock() == Some(vote) {
+            return None;
+        }
+        let create_message = |request| self.transport.create_leader_message(Some(vote), request);
+        let message = create_message(request);
+        match self.send_message(message.clone(), timeout).await? {
+            Reply::UnverifiedLeader => {}
+            reply => return Some(reply),
+        }
+        let summary = self.transport.disk.history.read_summary().await?;
+        let verification = create_message(Request::VerifyLeader(summary));
+        match self.send_message(verification, timeout).await? {
+            Reply::Done => self.send_message(message, timeout).await,
+            reply => Some(reply),
+        }
+    }
+
+    async fn send_message(&self, message: Arc<Message>, timeout: Duration) -> Option<Reply> {
         let target = self.transport.create_target(self.node_id, &self.address);
         let router = &self.transport.router;
-        let message = self.transport.create_message(request);
         match message.request {
-            Request::Append { .. } | Request::Vote(_) | Request::TransferLeader(_) => {
-                router.call(target, message, timeout).await
-            }
+            Request::Append { .. }
+            | Request::VerifyLeader(_)
+            | Request::Vote(_)
+            | Request::TransferLeader(_) => router.call(target, message, timeout).await,
             _ => router.links.call_directly(target, message, timeout).await,
         }
     }
@@ -110,7 +161,8 @@ impl Peer {
         vote: Vote,
         Snapshot { meta, snapshot }: Snapshot,
     ) -> Result<SnapshotResponse<Types>, Unreachable<Types>> {
-        let stored = match self.call(Request::ListRuns, SNAPSHOT_CHUNK_TIMEOUT).await {
+        let call = |request| self.replicate(vote, request, SNAPSHOT_CHUNK_TIMEOUT);
+        let stored = match call(Request::ListRuns).await {
             Some(Reply::StoredRuns(stored)) => stored,
             reply => return Err(self.create_error(reply)),
         };
@@ -132,7 +184,7 @@ impl Peer {
             };
             let runs;
             (runs, missing) = self.read_store(read).await?;
-            match (self.call(Request::StoreRuns(runs), SNAPSHOT_CHUNK_TIMEOUT)).await {
+            match call(Request::StoreRuns(runs)).await {
                 Some(Reply::Done) => {}
                 reply => return Err(self.create_error(reply)),
             }
@@ -147,8 +199,10 @@ impl Peer {
             )));
         }
         let request = Request::InstallSnapshot(vote, meta, snapshot);
-        match self.call(request, SNAPSHOT_CHUNK_TIMEOUT).await {
-            Some(Reply::SnapshotInstalled(vote)) => Ok(SnapshotResponse::new(vote)),
+        match call(request).await {
+            Some(Reply::SnapshotInstalled(received)) => {
+                Ok(SnapshotResponse::new(disown_vote(vote, received)))
+            }
             reply => Err(self.create_error(reply)),
         }
     }
@@ -166,11 +220,12 @@ impl RaftNetworkV2<Types> for Peer {
         if !request.entries.is_empty() {
             timeout *= APPEND_TIMEOUT_FACTOR;
         }
+        let vote = request.vote;
         let request = Request::Append {
             request,
             leader_address: self.transport.own_address.clone(),
         };
-        match self.call(request, timeout).await {
+        match self.replicate(vote, request, timeout).await {
             Some(Reply::Appended {
                 log_id,
                 is_disk_low,
@@ -183,7 +238,9 @@ impl RaftNetworkV2<Types> for Peer {
                 Ok(Ok(log_id))
             }
             Some(Reply::Conflict(log_id)) => Ok(Err(AppendError::Conflict { log_id, hint: None })),
-            Some(Reply::HigherVote(vote)) => Ok(Err(AppendError::HigherVote(vote))),
+            Some(Reply::HigherVote(received)) => {
+                Ok(Err(AppendError::HigherVote(disown_vote(vote, received))))
+            }
             reply => Err(self.create_error(reply).into()),
         }
     }
@@ -194,8 +251,12 @@ impl RaftNetworkV2<Types> for Peer {
         _: RPCOption,
     ) -> Result<VoteResponse<Types>, RPCError<Types>> {
         let timeout = self.transport.timing.get_failure_timeout() * APPEND_TIMEOUT_FACTOR;
+        let vote = request.vote;
         match self.call(Request::Vote(request), timeout).await {
-            Some(Reply::Vote(response)) => Ok(response),
+            Some(Reply::Vote(mut response)) => {
+                response.vote = disown_vote(vote, response.vote);
+                Ok(response)
+            }
             reply => Err(self.create_error(reply).into()),
         }
     }

@@ -7,7 +7,9 @@ use std::sync::Arc;
 use openraft::type_config::alias;
 use serde::{Deserialize, Serialize};
 
+use super::history::History;
 use super::membership::Membership;
+use super::term::Term;
 use crate::config::NodeConfig;
 use crate::log::{Command, LogState, Rejection};
 use crate::{NodeId, RunId};
@@ -17,6 +19,7 @@ openraft::declare_raft_types!(
         D = Payload,
         R = Option<Result<RunId, Rejection>>,
         Node = NodeConfig,
+        Term = Term,
         Membership = Membership,
 );
 
@@ -48,4 +51,6 @@ impl fmt::Display for Payload {
 pub struct Applied {
     pub runs: Arc<LogState>,
     pub retired_nodes: BTreeSet<NodeId>,
+    #[serde(default)]
+    pub history: History,
 }

@@ -35,6 +35,11 @@ const CACHE_BYTES: usize = 1 << 20;
 /// redb reports this progress only before it rolls back a one-phase commit with a bad checksum.
 const ROLLBACK_PROGRESS: f64 = 0.3;
 
+/// The cause with which an intact log of another owner or a later version is refused.
+#[derive(Debug, thiserror::Error)]
+#[error("{0}")]
+pub struct ForeignLog(String);
+
 pub struct Store {
     /// Only [`Self::shrink_file`] locks it for writing.
     database: RwLock<Database>,
@@ -83,12 +88,14 @@ impl Store {
         let version: u32 = store.read_header("version")?;
         ensure!(
             (1..=FORMAT_VERSION).contains(&version),
-            "it has format version {version}, but this checker reads only versions 1 to {FORMAT_VERSION}"
+            ForeignLog(format!(
+                "it has format version {version}, but this checker reads only versions 1 to {FORMAT_VERSION}"
+            ))
         );
         let actual_owner: String = store.read_header("owner")?;
         ensure!(
             actual_owner == owner,
-            "it belongs to {actual_owner}, not to {owner}"
+            ForeignLog(format!("it belongs to {actual_owner}, not to {owner}"))
         );
         if version < FORMAT_VERSION {
             store.write(Durability::Immediate, |transaction| {

@@ -1,11 +1,13 @@
 //! `fleetcheck cluster`.
 
+use std::collections::BTreeMap;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result};
 use clap::{Args, Subcommand};
 use fleetcheck_cluster::NodeId;
-use fleetcheck_cluster::config::{NodeConfig, Role};
+use fleetcheck_cluster::client::Client;
+use fleetcheck_cluster::config::{ClusterConfig, NodeConfig, Role};
 use fleetcheck_cluster::launcher::{LaunchOptions, LocalCluster};
 use fleetcheck_cluster::net::{Principal, has_shared_credential, issue_node_credentials};
 use signal_hook::consts::{SIGINT, SIGTERM};
@@ -119,7 +121,7 @@ pub fn run_cluster(command: &ClusterCommand) -> Result<ExitStatus> {
         ClusterCommand::Remove(arguments) => {
             let config = arguments.client.file.load_config()?;
             let generation = (arguments.client.create_client()?).remove_node(arguments.node)?;
-            config.record_change(&generation, &[])?;
+            config.record_change(&generation, &[].into(), &[arguments.node].into())?;
             print_stdout(&format!("removed node {}", arguments.node))?;
             if has_shared_credential(config.get_directory()) {
                 print_stderr(
@@ -165,28 +167,49 @@ fn run_all_nodes(arguments: &UpArguments) -> Result<()> {
     Ok(())
 }
 
-fn add_nodes(arguments: &AddArguments) -> Result<()> {
-    let mut config = arguments.client.file.load_config()?;
+/// Returns the nodes of `arguments` by id, and issues the credentials of those that `config` lacks.
+fn prepare_nodes(
+    mut config: ClusterConfig,
+    arguments: &AddArguments,
+) -> Result<BTreeMap<NodeId, NodeConfig>> {
     let first_index = config.nodes.len();
     let role = if arguments.coordinator {
         Role::Coordinator
     } else {
         Role::Worker
     };
-    let addresses = arguments.hosts.iter().map(|host| add_default_port(host));
-    config
-        .nodes
-        .extend(addresses.map(|address| NodeConfig { role, address }));
-    config.validate().map_err(mark_invalid)?;
+    let mut nodes = BTreeMap::new();
+    for address in arguments.hosts.iter().map(|host| add_default_port(host)) {
+        let node = NodeConfig { role, address };
+        // The file lists the node if the command is repeated.
+        let index = config.nodes[..first_index]
+            .iter()
+            .position(|listed| *listed == node);
+        nodes.insert(index.unwrap_or(config.nodes.len()) as NodeId, node.clone());
+        config.nodes.extend(index.is_none().then_some(node));
+    }
+    config.validate()?;
     // A node that cannot get a credential must not become a voter.
     let ids = first_index as NodeId..config.nodes.len() as NodeId;
-    issue_node_credentials(config.get_directory(), ids).map_err(mark_invalid)?;
-    let added_nodes = &config.nodes[first_index..];
-    let mut client = arguments.client.create_client()?;
-    let generation = client.add_nodes(first_index as NodeId, added_nodes)?;
-    config.record_change(&generation, added_nodes)?;
-    for (id, node) in config.iter_nodes().skip(first_index) {
-        print_stdout(&format!("node {id} is the {role} at {}", node.address))?;
+    issue_node_credentials(config.get_directory(), ids)?;
+    Ok(nodes)
+}
+
+fn add_nodes(arguments: &AddArguments) -> Result<()> {
+    let config = arguments.client.file.load_config()?;
+    let mut nodes = prepare_nodes(config.clone(), arguments).map_err(mark_invalid)?;
+    let mut client = Client::with_principal(&config, Principal::Operator).map_err(mark_invalid)?;
+    client.set_timeout(arguments.client.timeout.timeout);
+    // Any request adds the ids of removed nodes to the cluster file.
+    client.get_status()?;
+    let current = arguments.client.file.load_config()?;
+    if current.nodes != config.nodes {
+        nodes = prepare_nodes(current, arguments).map_err(mark_invalid)?;
+    }
+    let generation = client.add_nodes(nodes.clone())?;
+    config.record_change(&generation, &nodes, &[].into())?;
+    for (id, NodeConfig { role, address }) in nodes {
+        print_stdout(&format!("node {id} is the {role} at {address}"))?;
     }
     Ok(())
 }

@@ -30,7 +30,7 @@ pub struct ClientArguments {
     #[command(flatten)]
     pub file: ClusterFileArgument,
     #[command(flatten)]
-    timeout: TimeoutArgument,
+    pub timeout: TimeoutArgument,
 }
 
 impl ClusterFileArgument {

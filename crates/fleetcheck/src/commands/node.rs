@@ -9,7 +9,7 @@ use fleetcheck_cluster::NodeId;
 use fleetcheck_cluster::config::{ClusterConfig, Role};
 use fleetcheck_cluster::launcher::bind_to_parent;
 use fleetcheck_cluster::net::Principal;
-use fleetcheck_cluster::node::{self, ClusterNode, NodeOptions};
+use fleetcheck_cluster::node::{self, ClusterNode, LogFailure, NodeOptions};
 
 use super::cluster_arguments::ClusterFileArgument;
 use crate::arguments::{NodeResourceArguments, get_default_data_directory};
@@ -49,7 +49,10 @@ pub fn run_node(role: Role, arguments: &NodeArguments) -> Result<ExitStatus> {
     let options = create_options(role, config, arguments).with_context(create_error)?;
     let principal = Principal::select_for_node(options.config.get_directory(), options.node_id);
     start_dashboard(&arguments.dashboard, &options.config, principal)?;
-    let node = ClusterNode::start(options).with_context(create_error)?;
+    let node = ClusterNode::start(options).map_err(|error| match error.is::<LogFailure>() {
+        true => error.context(create_error().to_string()),
+        false => error.context(create_error()),
+    })?;
     Err(node.run())
 }
 

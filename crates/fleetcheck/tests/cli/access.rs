@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use fleetcheck_cluster::client::Client;
-use fleetcheck_cluster::config::{ClusterConfig, Role};
+use fleetcheck_cluster::config::{ClusterConfig, NodeConfig, Role};
 use fleetcheck_cluster::net::{BuildCheck, Network, Principal, Service, Stream};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
@@ -13,7 +13,7 @@ use crate::replicated_log::wait_for_voters;
 use crate::support::{COUNTER, Sandbox, assert_contains, wait_until};
 
 /// A valid frame of the log service: a poll of node 0 with a timeout of one second.
-const POLL_FRAME: [u8; 15] = [0, 0, 0, 11, 0, 0, 5, 0, 1, 0, 0, 0, 0, 1, 0];
+const POLL_FRAME: [u8; 18] = [0, 0, 0, 14, 0, 0, 0, 0, 5, 0, 1, 0, 0, 0, 0, 1, 0, 0];
 
 fn load_network(sandbox: &Sandbox, principal: Principal) -> Network {
     let mut network = Network::load(&sandbox.get_path("cluster"), principal).unwrap();
@@ -154,4 +154,20 @@ fn adding_a_node_needs_the_key_of_the_authority_or_a_shared_credential() {
     wait_for_voters(&mut cluster.create_client(), 5);
     let output = sandbox.run_command("cluster remove 3 --cluster cluster", 0);
     assert_contains(&output.stderr, "node.pem");
+}
+
+#[test]
+fn the_leader_refuses_an_addition_with_the_client_credential() {
+    let sandbox = Sandbox::new(COUNTER);
+    let cluster = TestCluster::start(&sandbox, 1);
+    let node = NodeConfig {
+        role: Role::Worker,
+        address: cluster.get_address(0).replace(".1:", ".5:"),
+    };
+    let error = cluster
+        .create_client()
+        .add_nodes([(4, node)].into())
+        .unwrap_err();
+    assert_contains(&error.to_string(), "ca-key.pem");
+    assert_eq!(cluster.get_status().members.len(), 4);
 }

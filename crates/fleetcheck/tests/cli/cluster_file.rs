@@ -10,6 +10,11 @@ use crate::relay::{Relay, copy_client_files};
 use crate::replicated_log::wait_for_voters;
 use crate::support::{COUNTER, Sandbox, assert_contains, wait_until};
 
+fn append_node(config: &ClusterConfig, node: NodeConfig) {
+    let nodes = [(config.nodes.len() as u64, node)].into();
+    (config.record_change(&config.generation, &nodes, &[].into())).unwrap();
+}
+
 #[test]
 fn clients_refuse_the_credential_of_a_removed_node() {
     let sandbox = Sandbox::new(COUNTER);
@@ -70,7 +75,7 @@ fn a_client_refuses_a_leader_that_lacks_some_of_its_nodes() {
         address: listener.local_addr().unwrap().to_string(),
     };
     let config = ClusterConfig::load(&sandbox.get_path("whole")).unwrap();
-    config.record_change(&config.generation, &[node]).unwrap();
+    append_node(&config, node);
     sandbox.run_command("submit model.m --timeout 2s --cluster whole", 3);
     assert_eq!(cluster.create_client().list_runs(9).unwrap(), []);
 }
@@ -92,7 +97,7 @@ fn an_update_keeps_the_comments_the_mode_and_a_link() {
         role: Role::Worker,
         address: "second:1".to_owned(),
     };
-    config.record_change(&config.generation, &[node]).unwrap();
+    append_node(&config, node);
     assert_eq!(ClusterConfig::load(&target).unwrap().nodes.len(), 2);
     assert_eq!(
         target.metadata().unwrap().permissions().mode() & 0o777,

@@ -20,6 +20,7 @@ mod fairness;
 mod input;
 mod language;
 mod local_cluster;
+mod log_recovery;
 mod model_library;
 mod nested_values;
 mod node_changes;

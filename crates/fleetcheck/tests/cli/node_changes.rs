@@ -14,7 +14,7 @@ use crate::support::{COUNTER, Sandbox, assert_contains, wait_until};
 const FOUNDERS: Range<usize> = 0..4;
 const ADDED_NODES: Range<usize> = 4..12;
 
-fn copy_cluster_files(sandbox: &Sandbox, directory: &str) {
+pub fn copy_cluster_files(sandbox: &Sandbox, directory: &str) {
     std::fs::create_dir(sandbox.get_path(directory)).unwrap();
     let entries = sandbox.get_path("cluster").read_dir().unwrap();
     let names = entries.map(|entry| entry.unwrap().file_name().into_string().unwrap());

@@ -26,7 +26,11 @@ const MAX_LAG: u64 = 2;
 pub struct MembershipManager {
     replica: Arc<Replica>,
     builds: Arc<BuildCheck>,
-    retired_nodes: watch::Receiver<BTreeSet<NodeId>>,
+    pub(super) retired_nodes: watch::Receiver<BTreeSet<NodeId>>,
+    /// The nodes that the log had removed when this process started.
+    initially_removed_nodes: BTreeSet<NodeId>,
+    /// Held from the validation of a removal until it is applied.
+    removal_lock: tokio::sync::Mutex<()>,
 }
 
 impl MembershipManager {
@@ -34,16 +38,30 @@ impl MembershipManager {
         replica: Arc<Replica>,
         builds: Arc<BuildCheck>,
         retired_nodes: watch::Receiver<BTreeSet<NodeId>>,
+        mut unapplied_retirements: BTreeSet<NodeId>,
     ) -> Self {
+        // A node leaves the membership only after its retirement is committed.
+        let membership = replica.get_membership();
+        unapplied_retirements.retain(|node| membership.get_node(node).is_none());
         Self {
             replica,
             builds,
             retired_nodes,
+            initially_removed_nodes: unapplied_retirements,
+            removal_lock: Default::default(),
         }
     }
 
     pub fn list_retired_nodes(&self) -> BTreeSet<NodeId> {
         self.retired_nodes.borrow().clone()
+    }
+
+    /// Returns the retired nodes that have left the membership. Until then, the change of the voters
+    /// may need their votes.
+    pub fn list_removed_nodes(&self) -> BTreeSet<NodeId> {
+        let (mut nodes, membership) = (self.list_retired_nodes(), self.replica.get_membership());
+        nodes.retain(|node| membership.get_node(node).is_none());
+        &nodes | &self.initially_removed_nodes
     }
 
     /// Returns the members as the leader sees them.
@@ -84,28 +102,33 @@ impl MembershipManager {
         loop {
             _ = leader.wait_for(|leader| self.replica.is_self(leader)).await;
             let elected_at = Instant::now();
+            let mut settled_at = elected_at;
             while self.replica.is_leader() {
                 let (members, tenure) = (self.list_members(), elected_at.elapsed());
                 let Generations { stored, settled } = self.replica.get_generations();
                 if !settled.includes(&stored) {
-                    self.settle_stored_generation(&members, tenure);
-                } else if let Some(change) = self.plan_change(&members, tenure) {
-                    let result = self.replica.raft.change_membership(change, true).await;
-                    tracing::info!(error = ?result.err(), "changed the membership");
+                    self.settle_stored_generation(&members, settled_at.elapsed());
+                } else {
+                    settled_at = Instant::now();
+                    if let Some(change) = self.plan_change(&members, tenure) {
+                        let result = self.replica.raft.change_membership(change, true).await;
+                        tracing::info!(error = ?result.err(), "changed the membership");
+                    }
                 }
                 sleep(self.replica.timing.heartbeat).await;
             }
         }
     }
 
-    /// Settles the generation once every member has stored it, except those that are down.
-    fn settle_stored_generation(&self, members: &[MemberStatus], tenure: Duration) {
+    /// Settles the generation once every member has stored it, except those that are down or slow.
+    fn settle_stored_generation(&self, members: &[MemberStatus], unsettled_time: Duration) {
         let metrics = self.replica.raft.metrics().borrow_watched().clone();
         let membership = metrics.membership_config;
         let matched = metrics.replication.unwrap_or_default();
         let is_awaited = |member: &MemberStatus| {
             matched.get(&member.node_id) < Some(membership.log_id())
-                && member.silence.unwrap_or(tenure) < self.replica.timing.lease
+                && member.silence.unwrap_or_default().max(unsettled_time)
+                    < self.replica.timing.lease
         };
         if metrics.local_committed >= *membership.log_id() && !members.iter().any(is_awaited) {
             self.replica
@@ -129,7 +152,10 @@ impl MembershipManager {
             .get_joint_config()
             != [voters.clone()]
         {
-            return Some(ChangeMembers::ReplaceAllVoters(voters));
+            // A voter may have failed since a removal was validated.
+            let is_up = |member: &&MemberStatus| member.is_up && voters.contains(&member.node_id);
+            let has_quorum = members.iter().filter(is_up).count() > voters.len() / 2;
+            return has_quorum.then_some(ChangeMembers::ReplaceAllVoters(voters));
         }
         let retired: BTreeSet<_> = retired.iter().map(|member| member.node_id).collect();
         (!retired.is_empty()).then_some(ChangeMembers::RemoveNodes(retired))
@@ -139,7 +165,7 @@ impl MembershipManager {
 /// Returns the members that should vote.
 ///
 /// A dead voter lowers the number of further failures that the log survives, so it is demoted. But
-/// a third of all members may fail at any time, so at least twice that number plus one keep voting.
+/// a third of all members may fail at any time, so more than two thirds of them keep voting.
 fn select_voters(
     members: &[&MemberStatus],
     policy: VoterPolicy,
@@ -147,7 +173,7 @@ fn select_voters(
 ) -> BTreeSet<NodeId> {
     let eligible = || members.iter().filter(|member| policy.includes(member.role));
     let min_voter_count = match policy {
-        VoterPolicy::All => 2 * (members.len() / 3) + 1,
+        VoterPolicy::All => 2 * members.len() / 3 + 1,
         VoterPolicy::Coordinators => usize::MAX,
     };
     let (dead, alive): (Vec<&&MemberStatus>, Vec<_>) = eligible()
@@ -200,5 +226,16 @@ mod tests {
         assert_eq!(select_workers(&workers), [0, 1, 2, 3, 4, 5, 6, 7]);
         workers[5..].fill((true, false));
         assert_eq!(select_workers(&workers), [0, 1, 2, 3, 4, 5, 6]);
+    }
+
+    #[test]
+    fn more_than_two_thirds_of_any_number_of_nodes_keep_voting() {
+        for node_count in 1..20 {
+            let voter_count = select_workers(&vec![(true, false); node_count]).len();
+            assert!(
+                3 * voter_count > 2 * node_count,
+                "{voter_count} of {node_count}"
+            );
+        }
     }
 }

@@ -5,10 +5,10 @@ use std::sync::Arc;
 
 use openraft::ChangeMembers;
 use openraft::async_runtime::WatchReceiver;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use super::MembershipManager;
-use crate::config::NodeConfig;
+use crate::config::{NodeConfig, VoterPolicy};
 use crate::log::{ProposeError, RequestError};
 use crate::net::RevocationList;
 use crate::raft::messages::{Generations, Reply};
@@ -41,6 +41,7 @@ impl MembershipManager {
     /// Bars `node` from the cluster for good. Returns the generation that lacks it.
     pub async fn remove_node(&self, node: NodeId) -> Result<Generation, RequestError> {
         self.replica.confirm_leadership().await?;
+        let lock = self.removal_lock.lock().await;
         if !self.retired_nodes.borrow().contains(&node) {
             self.validate_removal(node)?;
             let result = self
@@ -50,22 +51,19 @@ impl MembershipManager {
                 .await;
             result.map_err(|_| ProposeError::NotLeader)?;
         }
+        drop(lock);
         let is_removed = || self.replica.get_membership().get_node(&node).is_none();
         self.wait_for_settled_generation(is_removed).await
     }
 
-    /// Adds each retired node to `revocations` once it has left the membership. Until then, the
-    /// change of the voters may need its vote.
+    /// Adds each removed node to `revocations`.
     pub async fn revoke_removed_nodes(self: Arc<Self>, revocations: RevocationList) {
         let (mut retired_nodes, mut metrics) = (
             self.retired_nodes.clone(),
             self.replica.raft.server_metrics(),
         );
         loop {
-            let membership = self.replica.get_membership();
-            (self.list_retired_nodes().into_iter())
-                .filter(|node| membership.get_node(node).is_none())
-                .for_each(|node| revocations.revoke_node(node));
+            (self.list_removed_nodes().into_iter()).for_each(|node| revocations.revoke_node(node));
             tokio::select! {
                 Ok(()) = retired_nodes.changed() => {}
                 Ok(()) = metrics.changed() => {}
@@ -74,24 +72,32 @@ impl MembershipManager {
         }
     }
 
-    /// Returns once this node is retired, has no vote, and has lost its connection to the leader.
+    /// Returns once the log, the cluster file or another node shows that this node is removed.
     pub(in crate::raft) async fn wait_for_own_removal(&self) -> anyhow::Error {
+        let node_id = self.replica.node_id;
+        if !(self.replica.config.read_removed_nodes()).is_ok_and(|nodes| nodes.contains(&node_id)) {
+            tokio::select! {
+                () = self.builds.wait_for_refusal() => {}
+                () = self.wait_for_own_retirement() => {}
+            }
+        }
+        anyhow::anyhow!("node {node_id} was removed from the cluster")
+    }
+
+    /// Returns once this node is retired, has no vote, and has lost its connection to the leader.
+    async fn wait_for_own_retirement(&self) {
         let mut retired_nodes = self.retired_nodes.clone();
-        if retired_nodes
+        if (retired_nodes
             .wait_for(|nodes| nodes.contains(&self.replica.node_id))
-            .await
+            .await)
             .is_err()
         {
             return std::future::pending().await;
         }
-        loop {
-            let position = self.replica.get_position();
-            if !position.is_voter && position.leader.is_none() && !self.replica.is_leader() {
-                return anyhow::anyhow!(
-                    "node {} was removed from the cluster",
-                    self.replica.node_id
-                );
-            }
+        while self.replica.has_vote()
+            || self.replica.get_position().leader.is_some()
+            || self.replica.is_leader()
+        {
             sleep(self.replica.timing.heartbeat).await;
         }
     }
@@ -102,11 +108,23 @@ impl MembershipManager {
             return Err(RequestError::Invalid(message));
         }
         let mut voters = self.list_members();
-        voters.retain(|member| member.is_voter && member.node_id != node);
+        let retired_nodes = self.list_retired_nodes();
+        voters.retain(|member| member.node_id != node && !retired_nodes.contains(&member.node_id));
+        let node_count = voters.len();
+        voters.retain(|member| member.is_voter);
         let current_count = voters.iter().filter(|voter| voter.is_current()).count();
         if current_count <= voters.len() / 2 {
             return Err(RequestError::Invalid(format!(
                 "without node {node}, only {current_count} of {} voters would be up",
+                voters.len()
+            )));
+        }
+        let is_voter = (self.replica.get_membership().voter_ids()).any(|voter| voter == node);
+        let policy = self.replica.config.voters;
+        if is_voter && policy == VoterPolicy::All && voters.len() / 2 < node_count / 3 {
+            return Err(RequestError::Invalid(format!(
+                "without node {node}, only {} of {node_count} nodes would vote; start or remove the \
+                 nodes that are down first",
                 voters.len()
             )));
         }
@@ -117,13 +135,14 @@ impl MembershipManager {
         &self,
         is_changed: impl Fn() -> bool,
     ) -> Result<Generation, RequestError> {
+        let mut generations = self.replica.transport.generations.subscribe();
         while self.replica.is_leader() {
             let is_changed = is_changed();
             let Generations { stored, settled } = self.replica.get_generations();
             if is_changed && settled.includes(&stored) {
                 return Ok(stored);
             }
-            sleep(self.replica.timing.heartbeat / 4).await;
+            _ = timeout(self.replica.timing.heartbeat / 4, generations.changed()).await;
         }
         Err(ProposeError::NotLeader.into())
     }

@@ -36,7 +36,7 @@ async fn load_follower() -> (TempDir, Arc<LogMember>) {
 
 /// Node 1 leads every term.
 fn create_log_id(term: u64, index: u64) -> LogId {
-    LogId::new(Vote::new(term, 1).leader_id, index)
+    LogId::new(Vote::new(term.into(), 1).leader_id, index)
 }
 
 /// Replicates a whole log whose entries have `terms`.
@@ -46,7 +46,7 @@ fn create_append(terms: &[u64]) -> Request {
         payload: EntryPayload::Blank,
     });
     let request = AppendEntriesRequest {
-        vote: Vote::new_committed(*terms.last().unwrap(), 1),
+        vote: Vote::new_committed((*terms.last().unwrap()).into(), 1),
         prev_log_id: None,
         entries: entries.collect(),
         leader_commit: None,
@@ -70,7 +70,10 @@ fn create_admission(incarnation: u64, catch_up_index: u64) -> Option<Admission> 
 async fn a_node_stores_once_admitted_and_votes_once_caught_up() {
     let (_directory, member) = load_follower().await;
     let incarnation = member.replica.gate.incarnation;
-    let vote = Request::Vote(VoteRequest::new(Vote::new(2, 1), Some(create_log_id(1, 9))));
+    let vote = Request::Vote(VoteRequest::new(
+        Vote::new(2.into(), 1),
+        Some(create_log_id(1, 9)),
+    ));
     let ask = async |request: &Request, admission| {
         let reply = member
             .service
@@ -115,8 +118,11 @@ async fn a_snapshot_replaces_a_shorter_log_of_a_later_term() {
         last_log_id: Some(create_log_id(3, 10)),
         ..SnapshotMeta::default()
     };
-    let request =
-        Request::InstallSnapshot(Vote::new_committed(6, 1), meta.clone(), Default::default());
+    let request = Request::InstallSnapshot(
+        Vote::new_committed(6.into(), 1),
+        meta.clone(),
+        Default::default(),
+    );
     let reply = member.service.answer_request(&request, None).await;
     assert!(
         matches!(reply, Some(Reply::SnapshotInstalled(_))),
@@ -156,4 +162,35 @@ async fn a_failed_write_of_the_runs_of_a_snapshot_stops_the_node() {
     );
     let error = member.run().now_or_never().expect("the node has stopped");
     assert!(error.to_string().contains("runs"), "{error}");
+}
+
+#[tokio::test]
+async fn a_direct_call_for_another_node_is_not_forwarded() {
+    let (_directory, member) = load_follower().await;
+    let alias = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    alias.set_nonblocking(true).unwrap();
+    let (client, server) = tokio::io::duplex(1024);
+    tokio::spawn(member.service.clone().serve_connection(Box::new(server)));
+    let (mut reader, mut writer) = split_into_frames(Box::new(client), MAX_FRAME_BYTES);
+    let transport = &member.replica.transport;
+    let frame = CallFrame {
+        message: transport.create_message(Request::Campaign),
+        calls: vec![(
+            0,
+            transport.create_target(1, &alias.local_addr().unwrap().to_string()),
+        )],
+        timeout: Duration::from_secs(1),
+        may_relay: false,
+    };
+    writer.send_message(&frame).await.unwrap();
+    while reader
+        .receive_message::<ReplyFrame>()
+        .await
+        .unwrap()
+        .is_empty()
+    {}
+    assert_eq!(
+        alias.accept().unwrap_err().kind(),
+        io::ErrorKind::WouldBlock
+    );
 }

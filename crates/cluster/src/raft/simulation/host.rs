@@ -9,7 +9,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use fleetcheck_job::RunSpec;
-use futures::future::BoxFuture;
+use futures::future::{BoxFuture, LocalBoxFuture};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::time::{sleep, timeout};
 use turmoil::net::{TcpListener, TcpStream};
 
@@ -23,13 +24,44 @@ use crate::{NodeId, RunId};
 
 pub const PORT: u16 = 7400;
 
-struct SimulatedNetwork;
+struct SimulatedNetwork {
+    link_bytes_per_second: Option<usize>,
+}
 
 impl Connector for SimulatedNetwork {
     fn connect_to_log<'a>(&'a self, address: &'a str) -> BoxFuture<'a, io::Result<Stream>> {
-        Box::pin(async move { Ok(Box::new(TcpStream::connect(address).await?) as Stream) })
+        Box::pin(async move {
+            let stream = TcpStream::connect(address).await?;
+            Ok(match self.link_bytes_per_second {
+                Some(bytes_per_second) => limit_send_rate(stream, bytes_per_second),
+                None => Box::new(stream),
+            })
+        })
     }
 }
+
+fn limit_send_rate(stream: TcpStream, bytes_per_second: usize) -> Stream {
+    let mut buffer = vec![0; bytes_per_second / 50];
+    let (caller, relay) = tokio::io::duplex(buffer.len());
+    let (mut relay_reader, mut relay_writer) = tokio::io::split(relay);
+    let (mut reader, mut writer) = tokio::io::split(stream);
+    tokio::spawn(async move {
+        let send_bytes = async {
+            while let Ok(length @ 1..) = relay_reader.read(&mut buffer).await
+                && writer.write_all(&buffer[..length]).await.is_ok()
+            {
+                sleep(Duration::from_secs(1) / 50).await;
+            }
+        };
+        tokio::select! {
+            () = send_bytes => {}
+            _ = tokio::io::copy(&mut reader, &mut relay_writer) => {}
+        }
+    });
+    Box::new(caller)
+}
+
+type LeaderTask = Box<dyn FnOnce(Arc<LogMember>) -> LocalBoxFuture<'static, ()>>;
 
 /// What the hosts share with the test.
 #[derive(Default)]
@@ -44,6 +76,19 @@ pub struct Observations {
     pub config: Option<ClusterConfig>,
     /// The nodes that have stopped in order to replace their log.
     pub outdated_nodes: Vec<NodeId>,
+    /// Every node that has ever done so.
+    pub replaced_nodes: Vec<NodeId>,
+    /// The node whose disk completes no task.
+    pub stalled_node: Option<NodeId>,
+    pub are_clients_paused: bool,
+    /// The node that the leaders are to remove.
+    pub removed_node: Option<NodeId>,
+    /// The limit on what the caller of each connection sends.
+    pub link_bytes_per_second: Option<usize>,
+    /// The model text of the next submission.
+    pub next_model: String,
+    /// The client beside the leader runs it once.
+    pub leader_task: Option<LeaderTask>,
 }
 
 pub async fn run_host(
@@ -52,16 +97,22 @@ pub async fn run_host(
     observations: Rc<RefCell<Observations>>,
 ) -> turmoil::Result {
     let (disk, mut tasks) = Disk::new(Store::open(&directory.join("log.redb"), "test")?);
-    let store = disk.store.clone();
-    tokio::spawn(async move {
+    let (store, faults) = (disk.store.clone(), observations.clone());
+    tokio::task::spawn_local(async move {
         while let Some(task) = tasks.recv().await {
+            while faults.borrow().stalled_node == Some(node) {
+                sleep(Duration::from_millis(100)).await;
+            }
             if fastrand::u8(..8) == 0 {
                 sleep(Duration::from_millis(fastrand::u64(..30))).await;
             }
             task(&store);
         }
     });
-    let (config, network) = (ClusterConfig::load(&directory)?, Arc::new(SimulatedNetwork));
+    let config = ClusterConfig::load(&directory)?;
+    let network = Arc::new(SimulatedNetwork {
+        link_bytes_per_second: observations.borrow().link_bytes_per_second,
+    });
     let member = LogMember::load(node, config, disk, network, Arc::default()).await?;
     (observations.borrow_mut().members).insert(node, member.clone());
     let (listener, server) = (
@@ -78,18 +129,33 @@ pub async fn run_host(
         error = member.run() => error,
         error = run_client(&member, &observations) => error,
     };
+    if observations.borrow().removed_node == Some(node) {
+        return Ok(());
+    }
     if !error.is::<OutdatedLog>() {
         return Err(format!("node {node}: {error:#}").into());
     }
     observations.borrow_mut().outdated_nodes.push(node);
+    observations.borrow_mut().replaced_nodes.push(node);
     Ok(())
 }
 
 /// Uses the member whenever it leads. Returns if an answer contradicts an earlier one.
-async fn run_client(member: &LogMember, observations: &RefCell<Observations>) -> anyhow::Error {
+async fn run_client(
+    member: &Arc<LogMember>,
+    observations: &RefCell<Observations>,
+) -> anyhow::Error {
     loop {
         sleep(Duration::from_millis(fastrand::u64(..400))).await;
+        let task = observations
+            .borrow_mut()
+            .leader_task
+            .take_if(|_| member.is_leader());
+        if let Some(task) = task {
+            task(member.clone()).await;
+        }
         if member.is_leader()
+            && !observations.borrow().are_clients_paused
             && let Ok(Err(error)) =
                 timeout(Duration::from_secs(2), use_leader(member, observations)).await
         {
@@ -113,8 +179,13 @@ async fn use_leader(
             .nodes
             .extend(std::mem::take(&mut observations.pending_nodes).into_values());
     }
+    let removed_node = observations.borrow().removed_node;
+    if let Some(node) = removed_node {
+        _ = member.membership.remove_node(node).await;
+    }
+    let model = std::mem::take(&mut observations.borrow_mut().next_model);
     let acknowledged = observations.borrow().acknowledged.clone();
-    let mut submission = Submission::new(RunSpec::new("model.m", ""));
+    let mut submission = Submission::new(RunSpec::new("model.m", model));
     observations.borrow_mut().submission_count += 1;
     let key = observations.borrow().submission_count.to_string();
     submission.key.clone_from(&key);

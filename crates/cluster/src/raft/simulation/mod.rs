@@ -3,7 +3,10 @@
 //! `FLEETCHECK_FIRST_SEED` and `FLEETCHECK_SEED_COUNT` select the seeds. A seed fixes the faults, but not
 //! the order in which tokio wakes the receivers of a watch channel.
 
+mod availability;
 mod host;
+mod restores;
+mod stale_reads;
 
 use std::cell::RefCell;
 use std::fs;
@@ -130,6 +133,12 @@ impl World {
         _ = fs::remove_file(&path);
         log.map(|log| fs::write(path, log)).transpose().unwrap();
         self.simulation.bounce(format_host(node));
+    }
+
+    fn restart_all_nodes(&mut self) {
+        for node in self.list_nodes() {
+            self.restart_node(node, self.copy_log(node));
+        }
     }
 
     /// Returns the log as a crash would leave it.

@@ -1,0 +1,197 @@
+//! The log ids of all entries of a log, purged ones included, and the comparison of two logs.
+//!
+//! After a restore or a second formation, two logs of one cluster can each hold committed entries
+//! that the other lacks. Raft's comparison of the last log ids cannot detect that.
+
+use std::sync::{Arc, OnceLock};
+
+use openraft::LogIdOptionExt;
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+
+use super::state_machine::Raft;
+use super::types::LogId;
+
+/// A log that lags by more leaders than this has no common prefix with the current one.
+const MAX_LEADER_COUNT: usize = 1024;
+
+/// The last log id of each leader, in order.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct History(Vec<LogId>);
+
+impl History {
+    pub fn insert_log_id(&mut self, log_id: LogId) {
+        match self.find_leader(log_id) {
+            Ok(index) => self.0[index] = self.0[index].max(log_id),
+            Err(index) => self.0.insert(index, log_id),
+        }
+        if self.0.len() > MAX_LEADER_COUNT {
+            self.0.remove(0);
+        }
+    }
+
+    fn find_leader(&self, log_id: LogId) -> Result<usize, usize> {
+        (self.0).binary_search_by_key(&log_id.leader_id, |last| last.leader_id)
+    }
+
+    pub fn get_last_log_id(&self) -> Option<LogId> {
+        self.0.last().copied()
+    }
+
+    pub fn contains(&self, log_id: LogId) -> bool {
+        (self.find_leader(log_id)).is_ok_and(|index| self.0[index] >= log_id)
+    }
+
+    /// Returns the number of entries with which both logs begin.
+    pub fn find_common_length(&self, other: &Self) -> u64 {
+        let common = self.0.iter().rev().find_map(|&log_id| {
+            let index = other.find_leader(log_id).ok()?;
+            Some(log_id.min(other.0[index]))
+        });
+        match common {
+            Some(log_id) => log_id.index + 1,
+            None => {
+                (self.count_unrecorded_entries(other)).max(other.count_unrecorded_entries(self))
+            }
+        }
+    }
+
+    /// Log formats 1 and 2 kept no ids of purged entries. Returns the number of entries of `older`
+    /// that may be among those of this log.
+    fn count_unrecorded_entries(&self, older: &Self) -> u64 {
+        let is_old_format = |log_id: &&LogId| !log_id.leader_id.term.is_unique();
+        self.0.first().filter(is_old_format).map_or(0, |first| {
+            let mut log_ids = older.0.iter().filter(is_old_format).copied();
+            let last = log_ids.rfind(|log_id| log_id < first);
+            last.next_index().min(first.index)
+        })
+    }
+}
+
+/// What a node knows of its entries beyond their ids.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct LogContent {
+    /// The number of entries that are known to be committed.
+    pub committed_length: u64,
+    /// A run was ever submitted to this log.
+    pub has_runs: bool,
+}
+
+/// How another log relates to this one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Relation {
+    /// Each log holds the committed entries of the other.
+    Compatible,
+    /// Only the other log holds the committed entries of both.
+    Ahead,
+    Behind,
+    /// Each log has committed entries that the other lacks.
+    Forked,
+}
+
+impl LogContent {
+    /// Whether this log has runs, and `other` is from another formation and has none. That is a
+    /// backup whose node started after the wiped nodes had formed a cluster.
+    pub fn supersedes(self, other: Self, common_length: u64) -> bool {
+        common_length == 0 && self.has_runs && !other.has_runs
+    }
+
+    pub fn classify_log(self, other: Self, common_length: u64) -> Relation {
+        let has_own_commits = |log: Self, rival: Self| {
+            log.committed_length > common_length && !rival.supersedes(log, common_length)
+        };
+        match (has_own_commits(self, other), has_own_commits(other, self)) {
+            (false, false) => Relation::Compatible,
+            (false, true) => Relation::Ahead,
+            (true, false) => Relation::Behind,
+            (true, true) => Relation::Forked,
+        }
+    }
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct LogSummary {
+    pub history: History,
+    pub content: LogContent,
+}
+
+/// Collects the summary of this node's log from its store, its state machine and openraft.
+#[derive(Default)]
+pub struct HistoryTracker {
+    pub raft: OnceLock<Raft>,
+    pub applied: Mutex<History>,
+    content: Mutex<LogContent>,
+}
+
+impl HistoryTracker {
+    pub fn get_content(&self) -> LogContent {
+        *self.content.lock()
+    }
+
+    pub fn record_commit(&self, committed_length: u64) {
+        let mut content = self.content.lock();
+        content.committed_length = content.committed_length.max(committed_length);
+    }
+
+    pub fn record_run(&self) {
+        // A leader accepts runs only once its formation is committed.
+        self.record_commit(1);
+        self.content.lock().has_runs = true;
+    }
+
+    /// Returns `None` while a snapshot is being installed, or if the log has stopped.
+    pub async fn read_summary(self: &Arc<Self>) -> Option<LogSummary> {
+        let tracker = self.clone();
+        let read = self.raft.get()?.with_raft_state(move |state| {
+            let summary = LogSummary {
+                history: tracker.applied.lock().clone(),
+                content: tracker.get_content(),
+            };
+            (summary, state.log_ids.clone())
+        });
+        let (mut summary, log_ids) = read.await.ok()?;
+        if log_ids.purged().copied() > summary.history.get_last_log_id() {
+            return None;
+        }
+        let mut next = log_ids.last().copied();
+        while let Some(log_id) = next {
+            summary.history.insert_log_id(log_id);
+            next = (log_id.index.checked_sub(1)).and_then(|index| log_ids.get(index));
+        }
+        Some(summary)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::raft::term::Term;
+    use crate::raft::types::Vote;
+
+    fn create_history(log_ids: &[(Term, u64)]) -> History {
+        let create_log_id = |&(term, index)| LogId::new(Vote::new(term, 0).leader_id, index);
+        History(log_ids.iter().map(create_log_id).collect())
+    }
+
+    #[track_caller]
+    fn assert_common_length(first: &[(Term, u64)], second: &[(Term, u64)], expected: u64) {
+        let (first, second) = (create_history(first), create_history(second));
+        assert_eq!(first.find_common_length(&second), expected);
+        assert_eq!(second.find_common_length(&first), expected);
+    }
+
+    #[test]
+    fn equal_counters_of_two_histories_are_not_common() {
+        let [first, second, fork] = [(1, 7), (2, 8), (2, 9)]
+            .map(|(counter, nonce): (u64, u64)| Term::from((nonce << 32) | counter));
+        assert_common_length(&[(first, 9), (second, 20)], &[(first, 5), (fork, 20)], 6);
+        assert_common_length(&[(second, 20)], &[(fork, 20)], 0);
+    }
+
+    #[test]
+    fn a_purged_log_of_format_2_begins_with_earlier_logs_of_that_format_only() {
+        let purged = [(Term::from(5), 90), (Term::create_unique(6), 99)];
+        assert_common_length(&purged, &[(0.into(), 0), (2.into(), 30)], 31);
+        assert_common_length(&purged, &[(Term::create_unique(2), 30)], 0);
+    }
+}

@@ -1,0 +1,213 @@
+use openraft::LogIdOptionExt;
+
+use super::*;
+use crate::raft::types::{LogId, Vote};
+
+fn create_position(is_confirmed: bool, last_index: Option<u64>) -> Position {
+    let leader_id = Vote::new(1.into(), 0).leader_id;
+    Position {
+        is_confirmed,
+        is_voter: true,
+        may_lead: true,
+        common_length: last_index.map_or(0, |index| index + 1),
+        last_log_id: last_index.map(|index| LogId::new(leader_id, index)),
+        ..Position::default()
+    }
+}
+
+/// Node 0 polls `voter_count` voters, of which the first `positions.len()` answer.
+fn decide(voter_count: usize, positions: &[Position]) -> Decision {
+    create_poll(voter_count as NodeId, voter_count as NodeId, positions).decide()
+}
+
+#[test]
+fn a_confirmed_majority_elects() {
+    let positions = vec![create_position(true, Some(5)); 5];
+    assert_eq!(decide(9, &positions), Decision::Elect);
+    assert_eq!(
+        decide(9, &positions[..4]),
+        Decision::Wait(WaitCause::NoMajority)
+    );
+}
+
+#[test]
+fn a_power_loss_needs_more_than_a_majority_until_the_grace_ends() {
+    let mut positions = vec![create_position(false, Some(5)); 8];
+    assert_eq!(decide(9, &positions), Decision::Recover);
+    assert_eq!(
+        decide(9, &positions[..7]),
+        Decision::Wait(WaitCause::TooFewLogs)
+    );
+    for position in &mut positions {
+        position.leaderless_time = RECOVERY_GRACE;
+    }
+    assert_eq!(decide(9, &positions[..6]), Decision::Recover);
+    assert_eq!(
+        decide(9, &positions[..5]),
+        Decision::Wait(WaitCause::TooFewLogs)
+    );
+}
+
+#[test]
+fn wiped_voters_do_not_form_a_new_cluster_beside_a_log() {
+    let mut positions = vec![create_position(false, None); 7];
+    for position in &mut positions {
+        position.leaderless_time = RECOVERY_GRACE;
+    }
+    assert_eq!(decide(9, &positions), Decision::Recover);
+    positions[6].last_log_id = create_position(false, Some(5)).last_log_id;
+    assert_eq!(decide(9, &positions), Decision::Defer(6));
+    positions.swap(0, 6);
+    assert_eq!(
+        decide(9, &positions[..5]),
+        Decision::Wait(WaitCause::TooFewLogs)
+    );
+}
+
+#[test]
+fn a_wiped_candidate_defers_to_a_voter_although_a_learner_has_the_longest_log() {
+    let learner = Position {
+        is_voter: false,
+        ..create_position(true, Some(6))
+    };
+    let mut positions = vec![
+        create_position(false, None),
+        create_position(true, Some(5)),
+        learner,
+    ];
+    assert_eq!(decide(3, &positions), Decision::Defer(1));
+    positions[1] = create_position(false, None);
+    assert_eq!(decide(3, &positions), Decision::Defer(2));
+}
+
+/// For example, removed nodes with an old cluster file beside rolled-back ones with the current file.
+#[test]
+fn a_candidate_waits_if_any_voter_knows_of_a_later_generation() {
+    let mut positions = vec![create_position(false, Some(5)); 6];
+    assert_eq!(decide(6, &positions), Decision::Recover);
+    positions[5].generations.settled = Generation::default().create_successor(6);
+    assert_eq!(
+        decide(6, &positions),
+        Decision::Wait(WaitCause::OutdatedLog)
+    );
+}
+
+/// Enumerates every way to distribute the voters over the classes below. A majority stored entry
+/// 5, at most a third has since lost it, and any number is slow to answer.
+#[test]
+fn a_candidate_that_lacks_a_committed_entry_never_proceeds() {
+    // (is confirmed, last index, stored the entry, lost it)
+    let classes = [
+        (true, Some(5), true, false),
+        (false, Some(5), true, false),
+        (true, Some(4), false, false),
+        (false, Some(4), false, false),
+        (false, Some(4), true, true),
+        (false, None, true, true),
+    ];
+    let mut scenario_count = 0;
+    for voter_count in 1..=7 {
+        for code in 0..classes.len().pow(voter_count as u32) {
+            let digit = |index| code / classes.len().pow(index as u32) % classes.len();
+            let voters: Vec<_> = (0..voter_count).map(|i| classes[digit(i)]).collect();
+            let stored_count = voters.iter().filter(|voter| voter.2).count();
+            let lost_count = voters.iter().filter(|voter| voter.3).count();
+            if stored_count <= voter_count / 2
+                || lost_count > voter_count / 3
+                || voters[0].1 == Some(5)
+            {
+                continue;
+            }
+            let positions: Vec<_> = voters.iter().map(|v| create_position(v.0, v.1)).collect();
+            for answer_count in 1..=voter_count {
+                let decision = decide(voter_count, &positions[..answer_count]);
+                assert!(
+                    matches!(decision, Decision::Wait(_) | Decision::Defer(_)),
+                    "{decision:?} with {answer_count} answers of {voters:?}"
+                );
+                scenario_count += 1;
+            }
+        }
+    }
+    assert!(scenario_count > 100_000);
+}
+
+fn create_poll(voter_count: NodeId, node_count: NodeId, positions: &[Position]) -> VoterPoll {
+    let own_length = positions[0].last_log_id.next_index();
+    let positions = positions.iter().map(|position| Position {
+        common_length: position.common_length.min(own_length),
+        ..position.clone()
+    });
+    VoterPoll {
+        voter_sets: vec![(0..voter_count).collect()],
+        nodes: (0..node_count).collect(),
+        eligible_nodes: (0..voter_count).collect(),
+        positions: (0..).zip(positions).collect(),
+        ..VoterPoll::default()
+    }
+}
+
+fn expire_grace(positions: &mut [Position]) {
+    for position in positions {
+        position.leaderless_time = RECOVERY_GRACE;
+    }
+}
+
+#[test]
+fn old_voters_that_are_a_third_of_the_nodes_do_not_recover_without_the_learners() {
+    let learner = Position {
+        is_voter: false,
+        ..create_position(true, Some(9))
+    };
+    let mut positions = vec![create_position(false, Some(5)); 3];
+    positions.resize(9, learner);
+    expire_grace(&mut positions);
+    assert_eq!(create_poll(3, 9, &positions).decide(), Decision::Defer(3));
+    let decision = create_poll(3, 9, &positions[..3]).decide();
+    assert_eq!(decision, Decision::Wait(WaitCause::TooFewLogs));
+}
+
+#[test]
+fn a_backup_is_restored_with_two_thirds_once_the_grace_ends() {
+    let mut positions = vec![create_position(false, None); 5];
+    positions[0] = create_position(false, Some(5));
+    assert_eq!(decide(7, &positions), Decision::Wait(WaitCause::TooFewLogs));
+    expire_grace(&mut positions);
+    assert_eq!(decide(7, &positions), Decision::Recover);
+    // One wiped node of three may have shared a commit with the missing one.
+    assert_eq!(
+        decide(3, &positions[..2]),
+        Decision::Wait(WaitCause::TooFewLogs)
+    );
+}
+
+#[test]
+fn no_cluster_forms_while_a_node_verifies_its_log() {
+    let mut positions = vec![create_position(false, None); 5];
+    expire_grace(&mut positions);
+    let mut poll = create_poll(6, 6, &positions);
+    poll.has_loading_node = true;
+    assert_eq!(poll.decide(), Decision::Wait(WaitCause::Loading));
+}
+
+#[test]
+fn only_the_side_of_a_fork_with_more_than_a_third_recovers() {
+    let create_side = |last_index, common_length, node_count| {
+        let mut position = create_position(false, Some(last_index));
+        (position.content.committed_length, position.common_length) = (last_index, common_length);
+        vec![position; node_count]
+    };
+    let decide_fork = |own_count| {
+        decide(
+            6,
+            &[
+                create_side(9, 10, own_count),
+                create_side(20, 5, 6 - own_count),
+            ]
+            .concat(),
+        )
+    };
+    assert_eq!(decide_fork(4), Decision::Recover);
+    assert_eq!(decide_fork(3), Decision::Wait(WaitCause::Fork));
+    assert_eq!(decide_fork(2), Decision::Defer(2));
+}

@@ -1,0 +1,186 @@
+//! Restores, second formations, and changes of the nodes that are repeated or missed.
+
+use std::time::Duration;
+
+use fleetcheck_cluster::config::Role;
+use fleetcheck_cluster::net::{BuildCheck, Network, Principal, Service};
+
+use crate::local_cluster::{CLUSTER, TestCluster};
+use crate::node_changes::copy_cluster_files;
+use crate::replicated_log::{assert_history, copy_log, save_run, wait_for_voters};
+use crate::support::{COUNTER, Sandbox, assert_contains, wait_until};
+
+fn wait_for_log_line(sandbox: &Sandbox, node: usize, text: &str) {
+    wait_until(|| (sandbox.read_file(&format!("cluster/node-{node}/node.log"))).contains(text));
+}
+
+/// Kills all 4 nodes, and lets all but the leader form a new cluster. Returns the old leader.
+fn form_without_leader(cluster: &mut TestCluster) -> usize {
+    let leader = cluster.get_status().leader.node_id as usize;
+    (0..4).for_each(|node| cluster.kill_node(node));
+    for node in (0..4).filter(|&node| node != leader) {
+        std::fs::remove_file(cluster.get_log_path(node)).unwrap();
+        cluster.restart_node(node);
+    }
+    assert_history(&mut cluster.create_client(), &[]);
+    leader
+}
+
+#[test]
+fn a_backup_is_restored_after_the_wiped_nodes_have_formed_a_cluster() {
+    let sandbox = Sandbox::new(COUNTER);
+    let mut cluster = TestCluster::start(&sandbox, 1);
+    let mut client = cluster.create_client();
+    let run = save_run(&mut client);
+    let backup_node = form_without_leader(&mut cluster);
+    cluster.restart_node(backup_node);
+    wait_for_voters(&mut client, 4);
+    assert_history(&mut client, &[run]);
+}
+
+#[test]
+fn a_backup_that_conflicts_with_new_runs_is_kept_and_can_still_be_restored() {
+    let sandbox = Sandbox::new(COUNTER);
+    let mut cluster = TestCluster::start(&sandbox, 1);
+    let mut client = cluster.create_client();
+    let run = save_run(&mut client);
+    let backup_node = form_without_leader(&mut cluster);
+    assert_eq!(cluster.submit_run(""), 1);
+    cluster.restart_node(backup_node);
+    wait_for_log_line(
+        &sandbox,
+        backup_node,
+        "committed entries that the cluster lacks",
+    );
+    wait_for_voters(&mut client, 4);
+
+    for node in 0..4 {
+        cluster.kill_node(node);
+        std::fs::remove_file(cluster.get_log_path(node)).unwrap();
+    }
+    let files = cluster.nodes[backup_node].data_dir.read_dir().unwrap();
+    let mut paths = files.map(|file| file.unwrap().path());
+    let kept_path = paths.find(|path| path.to_string_lossy().contains("log.outdated-"));
+    std::fs::rename(kept_path.unwrap(), cluster.get_log_path(backup_node)).unwrap();
+    (0..4).for_each(|node| cluster.restart_node(node));
+    wait_for_voters(&mut client, 4);
+    assert_history(&mut client, &[run]);
+}
+
+#[test]
+fn a_cluster_that_has_grown_forms_again_after_every_disk_is_lost() {
+    let sandbox = Sandbox::new(COUNTER);
+    let mut cluster = TestCluster::start(&sandbox, 1);
+    cluster.add_node(Role::Worker, "cluster");
+    for node in 0..4 {
+        cluster.kill_node(node);
+        std::fs::remove_file(cluster.get_log_path(node)).unwrap();
+    }
+    (0..5).for_each(|node| cluster.restart_node(node));
+    assert_eq!(save_run(&mut cluster.create_client()).id, 1);
+}
+
+#[test]
+fn coordinators_that_are_a_third_of_the_nodes_confirm_no_run_alone() {
+    let sandbox = Sandbox::new(COUNTER);
+    sandbox.run_command(
+        "cluster init cluster --coordinators 1 --workers 2 --voters coordinators",
+        0,
+    );
+    let mut cluster = TestCluster::start(&sandbox, 2);
+    let old_log = copy_log(&cluster, 0);
+    (1..3).for_each(|node| cluster.kill_node(node));
+    let submit = format!("submit model.m --key nightly {CLUSTER}");
+    wait_until(|| {
+        let output = sandbox.run_command(&format!("{submit} --timeout 3s"), 3);
+        output.stderr.contains("only 1 of 3 nodes")
+    });
+    cluster.restart_node(1);
+    let expected = cluster.wait_for_result(1, 0);
+
+    cluster.kill_node(0);
+    std::fs::write(cluster.get_log_path(0), old_log).unwrap();
+    [2, 0]
+        .into_iter()
+        .for_each(|node| cluster.restart_node(node));
+    assert_eq!(cluster.wait_for_result(1, 0), expected);
+}
+
+#[test]
+fn a_node_that_missed_its_removal_exits_and_is_refused_without_a_leader() {
+    let sandbox = Sandbox::new(COUNTER);
+    let mut cluster = TestCluster::start(&sandbox, 1);
+    copy_cluster_files(&sandbox, "old");
+    wait_for_voters(&mut cluster.create_client(), 4);
+    cluster.kill_node(3);
+    wait_until(|| cluster.create_client().remove_node(3).is_ok());
+    let leader = cluster.get_status().leader.node_id as usize;
+    (0..3).for_each(|node| cluster.kill_node(node));
+    // With this cluster file, only the log shows the removal.
+    cluster.restart_node_with_options(leader, "--cluster old");
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let is_accepted = |node| {
+        let mut network =
+            Network::load(&sandbox.get_path("old"), Principal::SingleNode(node)).unwrap();
+        network.builds = BuildCheck::new(env!("FLEETCHECK_BUILD_ID")).into();
+        runtime
+            .block_on(network.connect(cluster.get_address(leader), Service::Log))
+            .is_ok()
+    };
+    wait_for_log_line(&sandbox, leader, "started");
+    assert!(is_accepted(0) && !is_accepted(3));
+    cluster.restart_node_with_options(3, "--cluster old");
+    wait_for_log_line(&sandbox, 3, "node 3 was removed");
+}
+
+#[test]
+fn concurrent_removals_keep_a_quorum() {
+    let sandbox = Sandbox::new(COUNTER);
+    let cluster = TestCluster::start(&sandbox, 1);
+    let mut client = cluster.create_client();
+    wait_for_voters(&mut client, 4);
+    cluster.kill_node(3);
+    wait_until(|| !client.get_status().unwrap().members[3].is_up);
+    let removals = [1, 2].map(|node| {
+        let mut client = cluster.create_client();
+        client.set_timeout(Duration::from_secs(60));
+        std::thread::spawn(move || client.remove_node(node).err())
+    });
+    let errors = removals.map(|removal| removal.join().unwrap());
+    assert_contains(&format!("{errors:?}"), "voters would be up");
+    assert!(client.get_status().unwrap().members.len() >= 3);
+}
+
+/// The cluster file in `old` is that of a command which did not get the leader's response.
+#[test]
+fn an_interrupted_addition_can_be_undone_and_a_completed_one_repeated() {
+    let sandbox = Sandbox::new(COUNTER);
+    let mut cluster = TestCluster::start(&sandbox, 1);
+    copy_cluster_files(&sandbox, "old");
+    cluster.add_node(Role::Worker, "cluster");
+    wait_until(|| cluster.create_client().remove_node(4).is_ok());
+    let node = cluster.add_node(Role::Worker, "old");
+    let command = format!("cluster add {} --cluster old", cluster.get_address(node));
+    assert_contains(
+        &sandbox.run_command(&command, 0).stdout,
+        "node 5 is the worker",
+    );
+}
+
+#[test]
+fn a_damaged_log_is_an_internal_error_and_that_of_another_node_is_invalid_usage() {
+    let sandbox = Sandbox::new(COUNTER);
+    let cluster = TestCluster::start(&sandbox, 1);
+    cluster.kill_node(3);
+    let command = format!("worker --node 3 --data-dir cluster/node-3 {CLUSTER}");
+    let mut log = std::fs::read(cluster.get_log_path(3)).unwrap();
+    log[4096..].fill(0);
+    for (content, exit_code) in [(log, 4), (copy_log(&cluster, 0), 2)] {
+        std::fs::remove_file(cluster.get_log_path(3)).unwrap();
+        std::fs::write(cluster.get_log_path(3), content).unwrap();
+        assert_contains(
+            &sandbox.run_command(&command, exit_code).stderr,
+            "cannot use the log",
+        );
+    }
+}

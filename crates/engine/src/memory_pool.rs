@@ -9,7 +9,7 @@ use std::sync::{Arc, OnceLock, Weak};
 use std::time::{Duration, Instant};
 
 use fleetcheck_model::{MemoryMonitor, add_memory_monitor};
-use parking_lot::Mutex;
+use parking_lot::{Condvar, Mutex};
 
 use crate::allocator::{allow_huge_pages, measure_anonymous_bytes, release_free_memory};
 use crate::stop::StopSignal;
@@ -28,7 +28,7 @@ const MIN_RETAINED_BYTES: u64 = 32 << 20;
 /// A process whose memory is largely charged may pass into the margin for this long, in which its
 /// threads finish and spill the shards that they have loaded.
 const OVERDRAFT_TIMEOUT: Duration = Duration::from_millis(200);
-/// The time that a stopped run has to free its memory, before another run is stopped.
+/// The time that a stopped run has to free its memory, before another run is stopped or starts.
 const STOP_TIMEOUT: Duration = Duration::from_secs(2);
 /// Huge pages blur a limit below this.
 const MIN_HUGE_PAGE_LIMIT: u64 = 2 << 30;
@@ -42,6 +42,9 @@ pub struct MemoryPool {
     limit: u64,
     /// In the order of their creation.
     leases: Mutex<Vec<Weak<MemoryLease>>>,
+    /// The stop flag of each lease that has not returned its memory to the system yet.
+    stop_flags: Mutex<Vec<Arc<AtomicBool>>>,
+    lease_dropped: Condvar,
     /// The number of times that free memory was returned to the system.
     release_count: AtomicU64,
     /// Whether the process was near a limit even after it had returned its free memory.
@@ -80,6 +83,8 @@ impl MemoryPool {
         let pool = Arc::new(Self {
             limit,
             leases: Mutex::default(),
+            stop_flags: Mutex::default(),
+            lease_dropped: Condvar::new(),
             release_count: AtomicU64::new(0),
             is_congested: AtomicBool::new(false),
             within_limits_at: Mutex::new(Instant::now()),
@@ -94,6 +99,7 @@ impl MemoryPool {
     pub fn create_lease(self: &Arc<Self>, limit: u64, stop: &Arc<AtomicBool>) -> Arc<MemoryLease> {
         let mut process_bytes = measure_anonymous_bytes();
         if process_bytes > limit / 8 {
+            self.wait_for_stopped_runs();
             process_bytes = self.release_memory();
         }
         let mut lease = MemoryLease::create_unmonitored(limit);
@@ -101,6 +107,7 @@ impl MemoryPool {
         lease.foreign_bytes = process_bytes.saturating_sub(limit / 8).into();
         lease.uncharged_bytes = process_bytes.into();
         let lease = Arc::new(lease);
+        self.stop_flags.lock().push(Arc::clone(stop));
         self.leases.lock().push(Arc::downgrade(&lease));
         self.check_limits(0);
         let pool = Arc::downgrade(self);
@@ -111,6 +118,16 @@ impl MemoryPool {
         };
         self.monitor.get_or_init(spawn_monitor).unpark();
         lease
+    }
+
+    /// A new run would reuse the pages of a stopped one, which would remain its `foreign_bytes`, and
+    /// so exceed its limit by their size.
+    fn wait_for_stopped_runs(&self) {
+        self.lease_dropped.wait_while_for(
+            &mut self.stop_flags.lock(),
+            |flags| flags.iter().any(|flag| flag.load(Relaxed)),
+            STOP_TIMEOUT,
+        );
     }
 
     /// Releases the free memory that the calling thread caches, if the pool has needed memory since
@@ -385,6 +402,11 @@ impl Drop for MemoryLease {
             let leases = pool.list_leases();
             allow_huge_pages((leases.iter()).any(|lease| lease.has_huge_pages.load(Relaxed)));
             pool.release_memory();
+            let flags = &mut *pool.stop_flags.lock();
+            if let Some(index) = flags.iter().position(|it| Arc::ptr_eq(it, &self.job_stop)) {
+                flags.swap_remove(index);
+            }
+            pool.lease_dropped.notify_all();
         }
     }
 }
@@ -392,5 +414,26 @@ impl Drop for MemoryLease {
 impl std::fmt::Debug for MemoryLease {
     fn fmt(&self, formatter: &mut std::fmt::Formatter) -> std::fmt::Result {
         write!(formatter, "MemoryLease({} bytes)", self.limit)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_run_starts_after_a_stopped_run_has_returned_its_memory() {
+        let (pool, stop) = (MemoryPool::new(1 << 40), Arc::<AtomicBool>::default());
+        let stopped_lease = pool.create_lease(1 << 40, &stop);
+        stop.store(true, Relaxed);
+        let (weak_lease, start) = (Arc::downgrade(&stopped_lease), Instant::now());
+        std::thread::scope(|scope| {
+            scope.spawn(|| {
+                std::thread::sleep(STOP_TIMEOUT / 10);
+                drop(stopped_lease);
+            });
+            pool.create_lease(4096, &Arc::default());
+            assert!(weak_lease.strong_count() == 0 || start.elapsed() >= STOP_TIMEOUT);
+        });
     }
 }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 
 use fleetcheck_engine::{MemoryLease, Participant, Resources, Summary};
-use fleetcheck_job::{Execution, JobError};
+use fleetcheck_job::{Execution, Job, JobError};
 use fleetcheck_protocol::message::{Outcome, encode_message};
 use fleetcheck_protocol::{Backend, RunId, Search};
 
@@ -60,7 +60,7 @@ impl Backend for EngineBackend {
             .get_or_insert(self.context.thread_count);
         let memory_limit = (spec.options.memory_limit).unwrap_or(self.context.memory_limit);
         let memory = self.context.memory_pool.create_lease(memory_limit, stop);
-        let job = fleetcheck_job::prepare_until(&spec, stop);
+        let job = Job::prepare_with_lease(&spec, stop, memory.clone());
         let job = job.map_err(|error| convert_error(error, &memory))?;
         let name = self.format_directory_name(run);
         let resources = Resources {

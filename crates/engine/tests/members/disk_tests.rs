@@ -49,6 +49,8 @@ fn copy_files(source: &Cluster, target: &Cluster, pattern: &str, member_shift: u
 fn create_plain_problem() -> Problem {
     let tuning = Tuning {
         stealing: Some(false),
+        // A member that is descheduled would lose shards, which changes what a recovery reads.
+        ignore_speeds: true,
         checkpoint_interval_ms: Some(u64::MAX),
         ..Tuning::default()
     };

@@ -38,6 +38,8 @@ impl Drop for CodeMemory {
 
 /// What the routines of one program share.
 pub struct Compiler {
+    /// Whether each failure of the program is an evaluation limit.
+    is_limit: Arc<[bool]>,
     isa: OwnedTargetIsa,
     runtime: Arc<Runtime>,
     functions: Option<Arc<CodeMemory>>,
@@ -50,6 +52,7 @@ impl Compiler {
     pub fn new(program: &Program) -> Result<Self, CompileError> {
         let runtime = Arc::new(Runtime::new(program));
         let mut compiler = Self {
+            is_limit: program.failures.iter().map(|it| it.is_limit).collect(),
             isa: create_host_isa()?,
             runtime,
             functions: None,
@@ -87,7 +90,16 @@ impl Compiler {
         let routines = self.compile_routines(conditions, |emitter, condition| {
             emitter.emit_condition(analysis, &condition.value)
         })?;
-        Ok(routines.into_iter().map(NativeCondition).collect())
+        let create_condition = |(routine, condition): (_, &Condition)| NativeCondition {
+            routine,
+            value_on_failure: condition.value_on_failure,
+            is_limit: Arc::clone(&self.is_limit),
+        };
+        Ok(routines
+            .into_iter()
+            .zip(conditions)
+            .map(create_condition)
+            .collect())
     }
 
     pub fn compile_checks(
@@ -204,16 +216,26 @@ impl NativeCommand {
     }
 }
 
-pub struct NativeCondition(Routine);
+pub struct NativeCondition {
+    routine: Routine,
+    value_on_failure: Option<bool>,
+    is_limit: Arc<[bool]>,
+}
 
 impl NativeCondition {
     #[inline]
     pub fn evaluate_condition(&self, state: &[u64]) -> Status {
-        assert!(state.len() >= self.0.word_count);
+        assert!(state.len() >= self.routine.word_count);
         // SAFETY: see the module's invariant. A condition uses only its first argument.
-        Status::decode(unsafe {
-            (self.0.entry)(state.as_ptr(), std::ptr::null_mut(), std::ptr::null_mut())
-        })
+        let status = Status::decode(unsafe {
+            (self.routine.entry)(state.as_ptr(), std::ptr::null_mut(), std::ptr::null_mut())
+        });
+        match (status, self.value_on_failure) {
+            (Status::Failed(id), Some(value)) if !self.is_limit[id as usize] => {
+                Status::decode(value.into())
+            }
+            _ => status,
+        }
     }
 }
 

@@ -80,6 +80,13 @@ pub fn find_current_levels(entries: &[LedgerEntry]) -> (Option<&Arc<Strategy>>, 
     (strategy, levels)
 }
 
+/// Returns the levels of the strategy of `entries` that has found the most states.
+pub fn find_furthest_levels(entries: &[LedgerEntry]) -> Vec<Tally> {
+    let searches = entries.split(|entry| matches!(entry, LedgerEntry::Strategy(_)));
+    let furthest = searches.max_by_key(|levels| count_ledger_states(levels));
+    find_current_levels(furthest.unwrap_or_default()).1
+}
+
 /// Returns the states that the last strategy of `entries` has found.
 pub fn count_ledger_states(entries: &[LedgerEntry]) -> u128 {
     let (_, levels) = find_current_levels(entries);

@@ -1,5 +1,7 @@
 //! Random walks beside a search, which announce a violation that the search may never reach.
 
+mod quota;
+
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock, Weak};
 use std::time::{Duration, Instant};
@@ -10,8 +12,10 @@ use fleetcheck_simulation::{
     DEFAULT_MAX_DEPTH, Finding, WalkContext, WalkOptions, WalkProblem, WalkStatistics, Walker,
 };
 
+use self::quota::WalkQuota;
 use crate::job::create_job;
-use crate::{Job, JobError, MODEL_STACK_BYTES};
+use crate::stop::run_until_stopped;
+use crate::{Job, JobError, MODEL_STACK_BYTES, RunResult};
 
 const START_DELAY: Duration = Duration::from_secs(2);
 /// The walks get this share of the time of a member's threads, unless the search does not use it.
@@ -39,6 +43,12 @@ struct Shared {
     is_member_idle: AtomicBool,
     spent_micros: AtomicU64,
     announcement: OnceLock<WalkProgress>,
+    /// Replaces an announcement that was made during its shrinking.
+    shrunk_announcement: OnceLock<WalkProgress>,
+    /// Present if the search can miss a violation, so that the walks are part of the verdict.
+    quota: Option<WalkQuota>,
+    /// Set when the walks end, by the thread that has run them.
+    ending: OnceLock<Result<(), JobError>>,
 }
 
 impl BackgroundWalks {
@@ -58,10 +68,13 @@ impl BackgroundWalks {
             is_member_idle: AtomicBool::new(false),
             spent_micros: AtomicU64::new(0),
             announcement: OnceLock::new(),
+            shrunk_announcement: OnceLock::new(),
+            quota: (can_take_walks(job) && merges_states(job)).then(WalkQuota::default),
+            ending: OnceLock::new(),
         }));
         let earlier = job.spec.adjustments.announcement.as_deref();
         if let Some(result) = earlier.and_then(|json| serde_json::from_str(json).ok()) {
-            walks.adopt_announcement(crate::RunResult::into_walk_progress(result));
+            walks.adopt_announcement(RunResult::into_walk_progress(result));
         } else if can_take_walks(job) && resources.memory_limit >= MIN_MEMORY_LIMIT {
             let shared = Arc::downgrade(&walks.0);
             // The search does not need the walks, so it also runs if no thread can start.
@@ -80,14 +93,36 @@ impl BackgroundWalks {
         self.0.is_member_idle.store(is_idle, Relaxed);
     }
 
-    pub fn get_announcement(&self) -> Option<&WalkProgress> {
-        self.0.announcement.get()
+    /// Records that the search has found `state_count` states so far.
+    pub fn record_progress(&self, state_count: u128) {
+        (self.0.quota.as_ref()).inspect(|quota| quota.raise_limit(state_count));
     }
 
-    /// Keeps the first announcement of any member, and ends the walks.
+    /// Runs the remaining walks of a search that has verified `state_count` states, if they are part of
+    /// the verdict.
+    pub fn complete_walks(&self, state_count: u128, stop: &StopFlag) -> Result<(), JobError> {
+        let Some(quota) = &self.0.quota else {
+            return Ok(());
+        };
+        quota.finalize_limit(state_count);
+        let shared = Arc::clone(&self.0);
+        match run_until_stopped(stop, move || shared.run_walks_once()) {
+            // An evaluation limit ends the walks at the same step in every run.
+            Err(JobError::Invalid(_)) => Ok(()),
+            Err(JobError::Stopped) if self.get_announcement().is_some() => Ok(()),
+            result => result,
+        }
+    }
+
+    pub fn get_announcement(&self) -> Option<&WalkProgress> {
+        (self.0.shrunk_announcement.get()).or(self.0.announcement.get())
+    }
+
+    /// Keeps the first announcement of any member, and ends the walks unless they have made it.
     pub fn adopt_announcement(&self, announcement: WalkProgress) {
-        _ = self.0.announcement.set(announcement);
-        self.stop_walks();
+        if self.0.announcement.set(announcement).is_ok() {
+            self.stop_walks();
+        }
     }
 
     pub fn stop_walks(&self) {
@@ -106,6 +141,12 @@ fn can_take_walks(job: &Job) -> bool {
     job.settings.witness.is_none() && !job.compiled.encoding.has_level_variable()
 }
 
+/// Whether the model identifies states by a symmetry or a view, which the user may have declared wrongly.
+fn merges_states(job: &Job) -> bool {
+    let description = job.compiled.model.get_description();
+    description.key_word_count.is_some() || job.compiled.encoding.is_symmetric()
+}
+
 fn create_thread_builder() -> std::thread::Builder {
     let builder = std::thread::Builder::new().name("walks".to_owned());
     builder.stack_size(MODEL_STACK_BYTES)
@@ -113,7 +154,7 @@ fn create_thread_builder() -> std::thread::Builder {
 
 fn run_after_delay(shared: &Weak<Shared>) {
     std::thread::sleep(START_DELAY);
-    match shared.upgrade().map(|shared| shared.find_violation()) {
+    match shared.upgrade().map(|shared| shared.run_walks_once()) {
         None | Some(Ok(()) | Err(JobError::Stopped)) => {}
         // The search reports it too, if it gets that far.
         Some(Err(error)) => tracing::debug!("the random walks have ended: {error}"),
@@ -121,9 +162,30 @@ fn run_after_delay(shared: &Weak<Shared>) {
 }
 
 impl Shared {
+    /// Runs the walks, or waits for the thread that runs them.
+    fn run_walks_once(&self) -> Result<(), JobError> {
+        self.ending.get_or_init(|| self.find_violation()).clone()
+    }
+
+    /// Returns whether another walk follows those that have visited `visited_count` states.
+    fn wait_for_quota(&self, visited_count: u64) -> Result<bool, JobError> {
+        let poll_quota = |quota: &WalkQuota| quota.poll_next_walk(visited_count, 2 * SLICE);
+        while !self.stop.load(Relaxed) {
+            if let Some(has_next) = self.quota.as_ref().map_or(Some(true), poll_quota) {
+                return Ok(has_next);
+            }
+        }
+        Err(JobError::Stopped)
+    }
+
     fn find_violation(&self) -> Result<(), JobError> {
-        // A member that is late delays all others, so the walks take the time at the barriers.
+        if !self.wait_for_quota(0)? {
+            return Ok(());
+        }
+        // A member that is late delays all others, so the walks take the time at the barriers,
+        // unless the verdict waits for them.
         if self.has_peers.load(Relaxed)
+            && self.quota.is_none()
             && let Err(error) = rustix::process::nice(LOWEST_PRIORITY)
         {
             tracing::warn!(%error, "cannot lower the priority of the random walks");
@@ -132,7 +194,7 @@ impl Shared {
         let max_depth = (self.job.spec.options.max_depth.unwrap_or(u32::MAX))
             .min(DEFAULT_MAX_DEPTH.min((MAX_WALK_WORDS / description.word_count) as u32));
         let options = WalkOptions {
-            seed: self.member.load(Relaxed),
+            seed: (self.quota.as_ref()).map_or(self.member.load(Relaxed), |_| 0),
             max_depth,
             ..WalkOptions::default()
         };
@@ -140,19 +202,32 @@ impl Shared {
         spec.options.thread_count = Some(1);
         let compile = |spec| self.run_within_share(|| create_job(spec, self.stop.clone()))?;
         // A model that identifies states by a symmetry or a view has no concrete steps.
-        let mut job = match description.key_word_count.is_some()
-            || self.job.compiled.encoding.is_symmetric()
-        {
+        let mut job = match merges_states(&self.job) {
             true => compile(spec.clone())?,
             false => self.job.clone(),
         };
         loop {
             let problem = job.create_walk_problem(options);
-            let (statistics, finding) = self.run_threads(&problem)?;
-            let result = job.finish_walks(&problem, &statistics, Some(finding))?;
+            let found = match self.quota {
+                Some(_) => self.run_sequence(&problem)?,
+                None => Some(self.run_threads(&problem)?),
+            };
+            let Some((statistics, finding)) = found else {
+                return Ok(());
+            };
+            let announce = &|it: RunResult| _ = self.announcement.set(it.into_walk_progress());
+            let result = job.finish_and_announce_walks(
+                &problem,
+                &statistics,
+                Some(finding),
+                Some(announce),
+            )?;
             let Some(adjustments) = result.restart else {
                 if result.violation.is_some() {
-                    _ = self.announcement.set(result.into_walk_progress());
+                    _ = self
+                        .shrunk_announcement
+                        .set(result.clone().into_walk_progress());
+                    announce(result);
                 }
                 return Ok(());
             };
@@ -167,7 +242,9 @@ impl Shared {
             let earned_micros = self.start_time.elapsed().mul_f64(rate).as_micros() as u64;
             if self.stop.load(Relaxed) {
                 return Err(JobError::Stopped);
-            } else if self.is_member_idle.load(Relaxed) {
+            } else if self.is_member_idle.load(Relaxed)
+                || self.quota.as_ref().is_some_and(WalkQuota::is_final)
+            {
                 return Ok(work());
             } else if self.spent_micros.load(Relaxed) < earned_micros {
                 let (start_time, result) = (Instant::now(), work());
@@ -176,6 +253,25 @@ impl Shared {
             }
             std::thread::sleep(2 * SLICE);
         }
+    }
+
+    /// Returns the first finding of the walks within the quota, and the walks of its batch.
+    fn run_sequence(
+        &self,
+        problem: &Arc<WalkProblem>,
+    ) -> Result<Option<(WalkStatistics, Finding)>, JobError> {
+        let context = WalkContext::new(self.memory_limit / MEMORY_DIVISOR, 1, self.stop.clone());
+        let mut walker = Walker::new(problem, &context);
+        let (next_batch, mut visited_count) = (AtomicU64::new(0), 0);
+        while self.wait_for_quota(visited_count)? {
+            let run_walk = || walker.run_next_walk(&next_batch, &mut visited_count);
+            if let Some(found) =
+                (self.run_within_share(run_walk)?).map_err(|_| JobError::Stopped)?
+            {
+                return Ok(Some(found));
+            }
+        }
+        Ok(None)
     }
 
     /// Returns the first finding of any thread, and the walks of its batch.

@@ -222,10 +222,26 @@ impl<'a> Confirmation<'a> {
         })
     }
 
+    /// Returns the evaluation limit that a `terminal` reaches in the last state of `counterexample`.
+    fn find_terminal_limit(&self, counterexample: &Counterexample) -> Option<u32> {
+        let (model, state) = (&self.job.compiled.model, counterexample.states.last()?);
+        let (description, kind) = (
+            model.get_description(),
+            fleetcheck_model::PropertyKind::Terminal,
+        );
+        (0..description.terminals.len())
+            .filter_map(|index| model.evaluate_property(kind, index, state).err())
+            .find(|&id| description.failures[id as usize].is_limit)
+    }
+
     /// Reports a loop or recursion limit as an invalid model.
     fn refuse_limit_failure(&self, counterexample: &Counterexample) -> Result<(), JobError> {
         let failures = &self.job.compiled.model.get_description().failures;
-        match (self.job.compiled.find_failure(counterexample)).map(|id| &failures[id as usize]) {
+        let failure = match counterexample.kind {
+            ViolationKind::Deadlock => self.find_terminal_limit(counterexample),
+            _ => self.job.compiled.find_failure(counterexample),
+        };
+        match failure.map(|id| &failures[id as usize]) {
             Some(failure) if failure.is_limit => {
                 let path = &counterexample.states;
                 let located = (self.job.compiled.encoding).locate_limit(path, &self.job.stop);

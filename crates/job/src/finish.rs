@@ -256,13 +256,10 @@ impl Job {
             properties_not_checked,
             ..common
         };
-        if let Some(facts) = self.spec.adjustments.orbit_facts.clone() {
+        if self.spec.adjustments.orbit_facts.is_some() {
             scale_counts(&mut result.worker_states, result.states);
-            result.transitions = Some(facts.rule_coverage.iter().map(|rule| rule.fired).sum());
-            result.depth = facts.level_counts.as_deref().map(compute_depth);
-            (result.level_counts, result.rule_coverage) = (facts.level_counts, facts.rule_coverage);
-            (result.state_digest, result.reductions) = (facts.state_digest, facts.reductions);
         }
+        result.apply_orbit_facts(&self.spec.adjustments);
         result
     }
 

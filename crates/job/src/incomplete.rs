@@ -4,7 +4,9 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::mpsc::{self, RecvTimeoutError};
 use std::time::{Duration, Instant};
 
-use fleetcheck_engine::{Coverage, LedgerEntry, Progress, measure_anonymous_bytes};
+use fleetcheck_engine::{
+    Coverage, LedgerEntry, Progress, count_ledger_states, measure_anonymous_bytes,
+};
 use fleetcheck_frontend::StopFlag;
 use itertools::Itertools;
 
@@ -27,13 +29,15 @@ impl Job {
         reason: String,
     ) -> RunResult {
         let mut result = self.create_incomplete(levels, reason);
+        update_state_count(&mut result, levels, progress);
         // The ledger of a resumed search is published only after its first round.
-        let is_current = result.level_counts.is_none() || result.states == progress.state_count;
+        let is_current = result.states == progress.state_count;
         if let Some(coverage) = coverage.filter(|_| is_current && progress.state_count > 0) {
             let covers_hit = self.merge_cover_instances(&coverage.covers_hit);
             self.add_coverage(&mut result, &coverage.rule_counts, &covers_hit);
         }
         add_progress(&mut result, &self.model, &self.settings, progress);
+        result.apply_orbit_facts(&self.spec.adjustments);
         result
     }
 }
@@ -55,7 +59,9 @@ impl RunResult {
             let progress = progress.unwrap_or(&unknown);
             describe_model(&mut result, &model, &settings);
             result.reductions.symmetry = progress.has_symmetry;
+            update_state_count(&mut result, levels, progress);
             add_progress(&mut result, &model, &settings, progress);
+            result.apply_orbit_facts(&spec.adjustments);
         }
         let walks = progress.and_then(|progress| progress.walks.as_ref());
         let (json, has_violation) = match (walks, &spec.adjustments.announcement) {
@@ -85,6 +91,14 @@ fn parse_within_limits(spec: &RunSpec) -> Option<(LoadedModel, Settings)> {
     parse_spec(spec, &stop).ok()
 }
 
+/// Takes the count of `progress`, unless `result` lists levels or has more states of an earlier strategy.
+fn update_state_count(result: &mut RunResult, levels: &[LedgerEntry], progress: &Progress) {
+    let is_behind = result.states > count_ledger_states(levels).max(progress.state_count);
+    if progress.state_count > 0 && result.level_counts.is_none() && !is_behind {
+        result.states = progress.state_count;
+    }
+}
+
 /// Adds the counts of `progress`, and divides the properties into those that it proves and the rest.
 fn add_progress(
     result: &mut RunResult,
@@ -93,9 +107,6 @@ fn add_progress(
     progress: &Progress,
 ) {
     let has_states = progress.state_count > 0;
-    if has_states && result.level_counts.is_none() {
-        result.states = progress.state_count;
-    }
     result.transitions =
         (progress.transition_count).filter(|_| has_states && result.states == progress.state_count);
     result.execution = progress.execution.as_deref().cloned();

@@ -147,7 +147,9 @@ fn restrict_program(
             && parameters.eq(query.parameters.iter().cloned())
     };
     let goal = program.liveness.iter().find(|goal| is_goal(&goal.instance));
-    let Condition { instance, value } = goal.ok_or("the lowered model lacks the property")?.clone();
+    let Condition {
+        instance, value, ..
+    } = goal.ok_or("the lowered model lacks the property")?.clone();
     let stores = program
         .layout
         .get_fields()
@@ -168,7 +170,7 @@ fn restrict_program(
     let original = std::mem::take(program);
     *program = Program {
         start_states: vec![start_state],
-        invariants: vec![Condition { instance, value }],
+        invariants: vec![Condition::new(instance, value)],
         layout: original.layout,
         functions: original.functions,
         rules: original.rules,

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use fleetcheck_engine::{
     DeadlockMode, Execution, LedgerEntry, SearchOrder, Tally, find_current_levels,
+    find_furthest_levels,
 };
 use fleetcheck_frontend::{Binding, PrintedText, PropertyKind, Violation};
 use serde::{Deserialize, Serialize};
@@ -210,20 +211,21 @@ impl RunResult {
                 .is_some_and(Violation::has_stopped_search)
     }
 
-    /// Creates the result of a run that ended after the ledger entries in `levels`.
+    /// Creates the result of a run that ended after the ledger entries in `levels`. It has the counts
+    /// of the finished search with symmetry, if any, or else of the strategy that came furthest.
     pub fn create_incomplete(
         spec: &RunSpec,
         levels: &[LedgerEntry],
         reason: impl Into<String>,
     ) -> Self {
-        let (strategy, levels) = find_current_levels(levels);
+        let (strategy, levels) = (find_current_levels(levels).0, find_furthest_levels(levels));
         let checksum = (levels.iter()).fold(0u128, |sum, level| sum.wrapping_add(level.checksum));
         // Version 0.1.0 logged no strategy, and always searched in level order.
         let is_old_run = strategy.is_none()
             && (!levels.is_empty() || spec.options.por == PartialOrderReduction::EdgeLean);
         let level_counts = (is_old_run || spec.options.select_order() == SearchOrder::Levels)
             .then(|| Vec::from_iter(levels.iter().map(|level| level.count)));
-        Self {
+        let mut result = Self {
             format_version: FORMAT_VERSION,
             verdict: Verdict::Incomplete,
             saved: false,
@@ -270,6 +272,19 @@ impl RunResult {
             printed: None,
             checker_version: CHECKER_VERSION.to_owned(),
             elapsed_seconds: 0.0,
+        };
+        result.apply_orbit_facts(&spec.adjustments);
+        result
+    }
+
+    /// Replaces the counts of a second search for liveness by those of the first, which had symmetry.
+    pub(crate) fn apply_orbit_facts(&mut self, adjustments: &Adjustments) {
+        self.states = adjustments.orbit_count.unwrap_or(self.states);
+        if let Some(facts) = adjustments.orbit_facts.clone() {
+            self.transitions = Some(facts.rule_coverage.iter().map(|rule| rule.fired).sum());
+            self.depth = facts.level_counts.as_deref().map(compute_depth);
+            (self.level_counts, self.rule_coverage) = (facts.level_counts, facts.rule_coverage);
+            (self.state_digest, self.reductions) = (facts.state_digest, facts.reductions);
         }
     }
 }

@@ -110,16 +110,7 @@ impl Job {
     }
 
     /// Creates the result of walks that have ended. Shrinks and replays the path of `finding`.
-    pub(crate) fn finish_walks(
-        &self,
-        problem: &Arc<WalkProblem>,
-        statistics: &WalkStatistics,
-        finding: Option<Finding>,
-    ) -> Result<RunResult, JobError> {
-        self.finish_and_announce_walks(problem, statistics, finding, None)
-    }
-
-    /// As [`Self::finish_walks`]. If shrinking is slow, `announce` receives the result that the run
+    /// If shrinking is slow, `announce` receives the result that the run
     /// has if it is stopped.
     pub(crate) fn finish_and_announce_walks(
         &self,

@@ -1,6 +1,8 @@
 //! What a result claims when its search is stopped after any round.
 
-use fleetcheck_engine::{Advance, Engine, EngineError, Outbox, Participant, Resources};
+use fleetcheck_engine::{
+    Advance, Engine, EngineError, LedgerEntry, Outbox, Participant, Progress, Resources, Tally,
+};
 use fleetcheck_job::{PropertyKind, RunResult, RunSpec, prepare};
 
 const MODEL: &str = r#"
@@ -68,5 +70,25 @@ fn a_stop_before_the_schedule_is_built_claims_no_invariant() {
         assert!(result.has_unconfirmed_violation && !is_proved(result, PropertyKind::Invariant));
         let mut reasons = (result.properties_not_checked.iter()).map(|property| &property.reason);
         assert!(!reasons.any(|reason| reason.contains("no violation")));
+    }
+}
+
+#[test]
+fn a_run_that_stops_after_a_change_of_strategy_keeps_the_earlier_states() {
+    let create_level = |count| LedgerEntry::Level(Tally { count, checksum: 0 });
+    let strategy = LedgerEntry::Strategy(Default::default());
+    let mut ledger = vec![strategy.clone(), create_level(1), create_level(7), strategy];
+    let spec = RunSpec::new(
+        "model.m",
+        "var x: boolean; startstate x := true; end; rule x := !x; end;",
+    );
+    for (state_count, expected) in [(0, 8), (1, 8), (20, 20)] {
+        ledger.extend((state_count == 1).then(|| create_level(1)));
+        let progress = Progress {
+            state_count,
+            ..Progress::default()
+        };
+        let result = RunResult::describe_remote_search(&spec, &ledger, Some(&progress), "", true);
+        assert_eq!(result.states, expected);
     }
 }

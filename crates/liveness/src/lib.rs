@@ -14,12 +14,14 @@
 
 mod check;
 mod evaluator;
+mod least_state;
 mod member;
 mod operation;
 mod problem;
 mod space;
 
 pub use check::{Check, Progress, Violation, ViolationKind};
+pub use least_state::{LeastState, OrbitFallback};
 pub use member::{Entries, Host, Member};
 pub use operation::{Operation, Report};
 pub use problem::{PlantedFault, Problem};

@@ -174,11 +174,10 @@ pub struct Report {
     pub is_taken: bool,
     /// A deterministic measure of the time spent on sets.
     pub work: u64,
-    /// After its rank.
-    pub least_state: Option<(i64, Vec<u64>)>,
+    pub least_state: crate::LeastState,
 }
 
-fn merge_least<T: Ord>(least: &mut Option<T>, other: Option<T>) {
+pub(crate) fn merge_least<T: Ord>(least: &mut Option<T>, other: Option<T>) {
     *least = least.take().into_iter().chain(other).min();
 }
 
@@ -196,6 +195,6 @@ impl Report {
         self.has_removed |= other.has_removed;
         self.is_due |= other.is_due;
         self.is_taken |= other.is_taken;
-        merge_least(&mut self.least_state, other.least_state);
+        self.least_state.merge(other.least_state);
     }
 }

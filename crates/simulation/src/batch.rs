@@ -118,16 +118,28 @@ impl Walker {
         end: Instant,
     ) -> Result<Option<(WalkStatistics, Finding)>, EngineError> {
         while Instant::now() < end {
-            if self.batch.is_none() {
-                self.begin_batch(next_batch.fetch_add(1, Relaxed));
-            }
-            if let Some(batch) = self.continue_batch()?
-                && let Some(finding) = batch.finding
-            {
-                return Ok(Some((batch.statistics, finding)));
+            if let Some(found) = self.run_next_walk(next_batch, &mut 0)? {
+                return Ok(Some(found));
             }
         }
         Ok(None)
+    }
+
+    /// As [`Self::find_violation`], for exactly one walk. Adds the walk's states to `state_count`.
+    pub fn run_next_walk(
+        &mut self,
+        next_batch: &AtomicU64,
+        state_count: &mut u64,
+    ) -> Result<Option<(WalkStatistics, Finding)>, EngineError> {
+        if self.batch.is_none() {
+            self.begin_batch(next_batch.fetch_add(1, Relaxed));
+        }
+        let count_states = |batch: &Batch| batch.state_counts.iter().sum::<u64>();
+        let previous_count = self.batch.as_ref().map_or(0, count_states);
+        let ended_batch = self.continue_batch()?;
+        let batch = ended_batch.as_ref().or(self.batch.as_ref());
+        *state_count += (batch.map_or(0, count_states) - previous_count).max(1);
+        Ok(ended_batch.and_then(|batch| Some((batch.statistics, batch.finding?))))
     }
 
     /// Runs the next walk of the batch. Returns the batch if that ends it. An error discards it.

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::{SystemTime, UNIX_EPOCH};
 
-use fleetcheck_engine::{LedgerEntry, Progress, count_ledger_states};
+use fleetcheck_engine::{LedgerEntry, Progress, Tally, find_furthest_levels};
 use fleetcheck_job::{CHECKER_VERSION, JobError, RunResult, RunSpec, Selector, Verdict};
 use fleetcheck_protocol::ClusterOptions;
 use serde::{Deserialize, Serialize};
@@ -208,6 +208,7 @@ impl Run {
             None if self.epoch == 0 => RunPhase::Queued,
             None => RunPhase::Running,
             Some(Outcome::Result(result)) => match result.verdict {
+                Verdict::Verified if self.announcement.is_some() => RunPhase::Violation,
                 Verdict::Verified => RunPhase::Verified,
                 Verdict::Violation => RunPhase::Violation,
                 Verdict::Witness => RunPhase::Witness,
@@ -272,6 +273,10 @@ impl Run {
             },
         };
         let mut result = match &self.outcome {
+            // Workers that have restarted since, as for an upgrade, need not find it again.
+            Some(Outcome::Result(result)) if result.verdict == Verdict::Verified => {
+                RunResult::clone(result).adopt_walks(self.announcement.as_ref())
+            }
             Some(Outcome::Result(result)) => RunResult::clone(result),
             Some(Outcome::Failed(error)) => return Err(error.clone()),
             Some(Outcome::Incomplete(reason)) => create_incomplete(reason),
@@ -329,8 +334,33 @@ impl Run {
             },
             states: match &self.outcome {
                 Some(Outcome::Result(result)) => result.states,
-                _ => count_ledger_states(&self.ledger),
+                _ => (self.submission.spec.adjustments.orbit_count).unwrap_or_else(|| {
+                    let levels = find_furthest_levels(&self.ledger);
+                    levels.into_iter().sum::<Tally>().count
+                }),
             },
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_logged_violation_replaces_the_verdict_verified() {
+        let spec = RunSpec::new("model.m", "");
+        let create_result = |verdict| RunResult {
+            verdict,
+            ..RunResult::create_incomplete(&spec, &[], "")
+        };
+        let announcement = serde_json::to_string(&create_result(Verdict::Violation)).unwrap();
+        let run = Run {
+            outcome: Some(Outcome::Result(create_result(Verdict::Verified).into())),
+            announcement: Some(announcement.into()),
+            ..Run::new(1, Submission::new(spec).into())
+        };
+        assert_eq!(run.get_phase(), RunPhase::Violation);
+        assert_eq!(run.get_result().unwrap().verdict, Verdict::Violation);
     }
 }

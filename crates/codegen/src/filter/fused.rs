@@ -1,7 +1,7 @@
 //! The guards of all rules, and all invariants and cover declarations, as few routines.
 
 use fleetcheck_model::analysis::Analysis;
-use fleetcheck_model::ir::{Command, Effects, Program};
+use fleetcheck_model::ir::{Command, Condition, Effects, Program};
 use fleetcheck_model::{CompileError, FailureId};
 use indexmap::IndexSet;
 use rayon::prelude::*;
@@ -10,7 +10,7 @@ use rustc_hash::FxBuildHasher;
 use super::SetFilter;
 use crate::emit::Status;
 use crate::filter_plan::{Guard, can_fail, create_checks};
-use crate::native::{Compiler, NativeCheck};
+use crate::native::{Compiler, NativeCheck, NativeCondition};
 
 /// A guard conjunct with more nodes than this is left to the rule, which evaluates it lazily.
 const MAX_CONJUNCT_SIZE: usize = 1_000;
@@ -18,6 +18,9 @@ const MAX_CONJUNCT_SIZE: usize = 1_000;
 pub struct FusedFilters {
     guards: SetFilter,
     checks: Vec<NativeCheck>,
+    /// The conditions with a `value_on_failure`. They are not fused, since a failure ends a routine.
+    separate_invariants: Vec<NativeCondition>,
+    separate_covers: Vec<(usize, NativeCondition)>,
     /// The rules whose guard is not constantly false. Rule sets hold indexes into this list.
     pub live_rules: Vec<usize>,
     /// Per live rule, whether it is never disabled where the filter finds it possible.
@@ -36,9 +39,25 @@ impl FusedFilters {
             .par_iter()
             .map(|&rule| select_conjuncts(analysis, &program.rules[rule]));
         let (guards, is_exact): (Vec<_>, _) = selections.unzip();
+        let is_fused = |condition: &Condition| condition.value_on_failure.is_none();
+        let separate_invariants = Vec::from_iter(
+            program
+                .invariants
+                .iter()
+                .filter(|it| !is_fused(it))
+                .cloned(),
+        );
+        let (cover_indexes, separate_covers): (Vec<_>, Vec<_>) = (program
+            .cover_conditions
+            .iter()
+            .filter(|it| !is_fused(&it.1))
+            .cloned())
+        .unzip();
+        let separate_covers = compiler.compile_conditions(analysis, &separate_covers)?;
         let clauses = program
             .invariants
             .iter()
+            .filter(|invariant| is_fused(invariant))
             .flat_map(|invariant| analysis.list_clauses(&invariant.value));
         let clauses = IndexSet::<_, FxBuildHasher>::from_iter(clauses)
             .into_iter()
@@ -46,6 +65,7 @@ impl FusedFilters {
         let covers = program
             .cover_conditions
             .iter()
+            .filter(|(_, cover)| is_fused(cover))
             .map(|(index, cover)| (*index, &cover.value));
         let checks = create_checks(program.layout.get_fields(), clauses, covers.collect());
         let (guards, checks) = rayon::join(
@@ -55,6 +75,8 @@ impl FusedFilters {
         Ok(Self {
             guards: guards?,
             checks: checks?,
+            separate_invariants: compiler.compile_conditions(analysis, &separate_invariants)?,
+            separate_covers: cover_indexes.into_iter().zip(separate_covers).collect(),
             live_rules,
             is_exact,
         })
@@ -69,13 +91,22 @@ impl FusedFilters {
 
     #[inline]
     pub fn check_state(&self, state: &[u64], covers: &mut [u8]) -> Result<bool, FailureId> {
+        for invariant in &self.separate_invariants {
+            if !invariant.evaluate_condition(state).into_truth()? {
+                return Ok(false);
+            }
+        }
         let mut statuses = self
             .checks
             .iter()
             .map(|check| check.run_check(state, covers));
-        statuses
-            .find(|status| *status != Status::True)
-            .map_or(Ok(true), Status::into_truth)
+        if let Some(status) = statuses.find(|status| *status != Status::True) {
+            return status.into_truth();
+        }
+        for (index, cover) in &self.separate_covers {
+            covers[*index] |= u8::from(cover.evaluate_condition(state).into_truth()?);
+        }
+        Ok(true)
     }
 }
 

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 
+use fleetcheck_liveness::OrbitFallback;
 use fleetcheck_model::{Description, Expander};
 use serde::{Deserialize, Serialize};
 
@@ -15,6 +16,8 @@ pub struct Findings {
     pub max_successor_count: u64,
     pub statistics: Statistics,
     pub violation: Option<Candidate>,
+    /// Replaces `violation` if a level on sets has too many violating states to enumerate.
+    pub fallback: OrbitFallback<(Priority, Vec<u64>), Candidate>,
 }
 
 impl Findings {
@@ -63,15 +66,13 @@ impl Findings {
         self.statistics.merge(&other.statistics);
         other.statistics.rule_weights.fill(0);
         keep_least(&mut self.violation, other.violation.take());
+        self.fallback.merge(std::mem::take(&mut other.fallback));
     }
 }
 
 pub fn keep_least<T: Ord>(least: &mut Option<T>, other: Option<T>) {
     *least = least.take().into_iter().chain(other).min();
 }
-
-/// A state after its [rank](Expander::compute_rank).
-pub type RankedState = (i64, Vec<u64>);
 
 /// A violation in a level. The least one is reported.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

@@ -154,11 +154,12 @@ impl Ledger {
             let Findings {
                 statistics,
                 violation,
+                fallback,
                 ..
             } = report.findings;
             self.weight_divisor = report.weight_divisor;
             self.statistics.merge(&statistics);
-            self.violation = violation;
+            self.violation = fallback.select_value(violation);
             self.elapsed_micros += report.load.max_busy_micros;
         }
         if self.total.count.max(self.state_weight) == u128::MAX {

@@ -5,10 +5,11 @@ use std::collections::BTreeMap;
 use std::ops::{AddAssign, SubAssign};
 
 use fleetcheck_flat::NewValues;
+use fleetcheck_liveness::LeastState;
 use serde::{Deserialize, Serialize};
 
 use super::distribution::{DistributionProposal, OwnershipKey};
-use super::findings::{Findings, RankedState, keep_least};
+use super::findings::{Findings, keep_least};
 use super::ledger::{Ledger, Level};
 use super::load::{Costs, Effort, Load};
 use super::numbering::RankReport;
@@ -44,6 +45,12 @@ impl<A: Merge, B: Merge> Merge for (A, B) {
     fn merge(&mut self, other: Self) {
         self.0.merge(other.0);
         self.1.merge(other.1);
+    }
+}
+
+impl Merge for LeastState {
+    fn merge(&mut self, other: Self) {
+        LeastState::merge(self, other);
     }
 }
 
@@ -107,7 +114,7 @@ pub enum StepResult {
     Survey(SurveyReport),
     Audit(AuditReport),
     Liveness(fleetcheck_liveness::Report),
-    Predecessor(Option<RankedState>),
+    Predecessor(LeastState),
     /// The encoded search after the rounds that one member ran alone.
     Solo(Vec<u8>),
 }

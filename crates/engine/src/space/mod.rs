@@ -14,14 +14,15 @@ use std::borrow::Cow;
 use std::ops::Range;
 
 use fleetcheck_flat::{KeyBits, NewValues};
-use fleetcheck_liveness::NodeSpace;
+use fleetcheck_liveness::{LeastState, NodeSpace};
+use parking_lot::Mutex;
 
 pub use compiled::CompiledProblem;
 
 use crate::Tally;
 use crate::error::RoundResult;
 use crate::search::distribution::{DistributionProposal, WireAgreement};
-use crate::search::findings::{Findings, RankedState};
+use crate::search::findings::Findings;
 use crate::search::report::AuditReport;
 
 /// What to do with the states of a level.
@@ -117,14 +118,15 @@ pub trait StateSpace: Send + Sync + Sized + 'static {
         Ok(state)
     }
 
-    /// Returns the least representative in `entries` from which a rule leads to the orbit of the
+    /// Merges into `least` the representatives in `entries` from which a rule leads to the orbit of the
     /// representative `target`.
     fn find_predecessor(
         &self,
         context: &mut Self::Context,
         entries: &[u64],
         target: &[u64],
-    ) -> RoundResult<Option<RankedState>>;
+        least: &Mutex<LeastState>,
+    ) -> RoundResult;
 
     /// Like `hash_cores`, but in the flat space the result does not depend on the ownership key.
     fn hash_states(&self, context: &mut Self::Context, entries: &[u64], hashes: &mut Vec<u64>) {

@@ -5,12 +5,14 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use fleetcheck_model::Outcome;
 
+use fleetcheck_liveness::LeastState;
+use parking_lot::Mutex;
+
 use super::router::Destinations;
 use super::threads::{ThreadState, Threads};
 use super::wire;
 use crate::ViolationKind;
 use crate::error::RoundResult;
-use crate::search::findings::RankedState;
 use crate::search::numbering::ORIGIN_WORD_COUNT;
 use crate::search::report::{Merge, SeedReport};
 use crate::space::{Form, StateSpace};
@@ -151,24 +153,20 @@ impl<S: StateSpace> Round<'_, S> {
     }
 
     /// Returns the least state of `level` from which a rule leads to `target`.
-    pub fn find_predecessor(
-        &mut self,
-        level: u32,
-        target: &[u64],
-    ) -> RoundResult<Option<RankedState>> {
+    pub fn find_predecessor(&mut self, level: u32, target: &[u64]) -> RoundResult<LeastState> {
         let (space, shards) = (self.destinations.space, &self.destinations.shards.owned);
         let chunks = shards
             .iter()
             .flat_map(|shard| shard.states.lock().history.list_chunks(level));
         let slices = self.split_chunks(chunks.collect());
+        let least = Mutex::new(LeastState::default());
         self.run_tasks(&slices, |ThreadState { context, pacer, .. }, slice| {
-            let (mut entries, mut least) = (Vec::new(), None);
+            let mut entries = Vec::new();
             slice.read_entries(space, context, &mut entries)?;
             pacer.run_batches(space, &entries, |batch| {
-                least.merge(space.find_predecessor(context, batch, target)?);
-                Ok(())
-            })?;
-            Ok(least)
-        })
+                space.find_predecessor(context, batch, target, &least)
+            })
+        })?;
+        Ok(least.into_inner())
     }
 }

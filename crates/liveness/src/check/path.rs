@@ -41,7 +41,7 @@ impl PathSearch {
     /// The result is `None` if no target lies within `max_level` steps.
     pub fn advance(&mut self, report: Report) -> Result<Next<Option<Path>>> {
         let search = self.search.clone();
-        let Some((_, state)) = report.least_state else {
+        let Some(state) = report.least_state.into_state() else {
             if !self.states.is_empty() {
                 return Err(create_internal_error(
                     "a state of the path has no predecessor",

@@ -8,7 +8,7 @@ use super::threads::{Threads, Worker};
 use super::{Entries, Environment, Round};
 use crate::operation::{Register, Search, Sources};
 use crate::space::Column;
-use crate::{NodeSpace, Report, Result};
+use crate::{NodeSpace, Result};
 
 /// Cuts `elements`, which belong to one node each, into tasks.
 fn split_tasks<'a, S: NodeSpace, T>(threads: &Threads<S>, elements: &'a [T]) -> Vec<&'a [T]> {
@@ -123,12 +123,8 @@ fn report_least_state<S: NodeSpace>(
             visitor.view.get_core(visitor.node)?,
             &mut visitor.worker.context,
         );
-        let state =
-            (visitor.round.space).find_least_state(context, core, set, search.is_symmetric)?;
-        visitor.worker.report.merge(Report {
-            least_state: Some(state),
-            ..Report::default()
-        });
+        let least = &mut visitor.worker.report.least_state;
+        (visitor.round.space).find_least_state(context, core, set, search.is_symmetric, least)?;
     }
     Ok(())
 }
@@ -182,7 +178,7 @@ pub fn visit_level<S: NodeSpace>(
     })?;
     if threads
         .iterate_workers()
-        .any(|worker| worker.report.least_state.is_some())
+        .any(|worker| worker.report.least_state.has_state())
     {
         return Ok(());
     }

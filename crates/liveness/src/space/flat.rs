@@ -10,7 +10,7 @@ use rustc_hash::FxHashMap;
 use super::{BitColumn, NodeSpace, Usage};
 use crate::evaluator::{PredicateEvaluator, Step, StepLabel, list_rule_labels};
 use crate::operation::Steps;
-use crate::{Problem, Result};
+use crate::{LeastState, Problem, Result};
 
 /// The states that one call of the expander takes.
 const BATCH_LENGTH: usize = 128;
@@ -142,8 +142,11 @@ impl NodeSpace for FlatNodes {
         core: &[u64],
         _: bool,
         _: bool,
-    ) -> Result<(i64, Vec<u64>)> {
-        Ok((context.evaluator.compute_rank(core), core.to_vec()))
+        least: &mut LeastState,
+    ) -> Result {
+        let rank = context.evaluator.compute_rank(core);
+        least.merge(LeastState::new(Some((rank, core.to_vec()))));
+        Ok(())
     }
 
     #[inline]

@@ -1,6 +1,5 @@
 //! One core per node, with decision diagrams as its sets.
 
-use std::ops::ControlFlow;
 use std::sync::Arc;
 
 use fleetcheck_model::{PropertyKind, StepClass};
@@ -11,7 +10,7 @@ use fleetcheck_sets::{
 use super::column::SetColumn;
 use super::{NodeSpace, Usage};
 use crate::operation::Steps;
-use crate::{Problem, Result, create_internal_error};
+use crate::{LeastState, Problem, Result, create_internal_error};
 
 /// The label of an edge is its action in the sense of [`SetContext::list_edges`]. A model with this
 /// form has no step predicates.
@@ -93,21 +92,17 @@ impl NodeSpace for LayeredNodes {
         core: &[u64],
         set: SetId,
         is_symmetric: bool,
-    ) -> Result<(i64, Vec<u64>)> {
-        let (rank, mut least) = context.find_least_ranked_state(core, set)?;
-        if is_symmetric && self.problem.canonicalizer.is_some() {
-            self.problem.canonicalize_state(&mut least);
-            let mut representative = least.clone();
-            context.visit_states(core, set, |state| {
-                representative.copy_from_slice(state);
-                self.problem.canonicalize_state(&mut representative);
-                if representative < least {
-                    least.copy_from_slice(&representative);
-                }
-                ControlFlow::Continue(())
-            })?;
-        }
-        Ok((rank, least))
+        least: &mut LeastState,
+    ) -> Result {
+        let canonicalizer = (self.problem.canonicalizer.as_deref()).filter(|_| is_symmetric);
+        let count = least.get_state_count();
+        least.merge(LeastState::find_in_set(
+            context,
+            (core, set),
+            canonicalizer,
+            count,
+        )?);
+        Ok(())
     }
 
     fn list_edges(

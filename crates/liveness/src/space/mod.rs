@@ -61,15 +61,15 @@ pub trait NodeSpace: Send + Sync {
         right: Self::Set,
     ) -> Result<Self::Set>;
     fn count_states(&self, context: &mut Self::Context, set: Self::Set) -> Result<u128>;
-    /// Returns the least state of the non-empty `set`, or with `is_symmetric` the least representative.
-    /// States are ordered by their [rank](fleetcheck_model::Expander::compute_rank), which it also returns.
+    /// Merges the least state of the non-empty `set` into `least`: with `is_symmetric`, a representative.
     fn find_least_state(
         &self,
         context: &mut Self::Context,
         core: &[u64],
         set: Self::Set,
         is_symmetric: bool,
-    ) -> Result<(i64, Vec<u64>)>;
+        least: &mut crate::LeastState,
+    ) -> Result;
 
     /// Calls `emit` with the index of the source in `cores` and `sets`, the target core, the label
     /// and the usage of each step that changes a core, in any order.

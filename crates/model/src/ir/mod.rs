@@ -77,6 +77,18 @@ pub struct Condition {
     /// As for a guard, conjuncts share no locals. Writes to the state are visible only until the
     /// condition ends, and [`Kind::Cover`] has no effect. It never reaches [`Kind::Abandon`].
     pub value: Expr,
+    /// The result if `value` fails, except at an evaluation limit. With `None`, the condition fails.
+    pub value_on_failure: Option<bool>,
+}
+
+impl Condition {
+    pub fn new(instance: Instance, value: Expr) -> Self {
+        Self {
+            instance,
+            value,
+            value_on_failure: None,
+        }
+    }
 }
 
 /// A function that is called at run time. Its parameters are its first locals.

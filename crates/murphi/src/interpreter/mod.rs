@@ -177,6 +177,7 @@ impl<'m> Interpreter<'m> {
 
     /// Lists the entries of [`TypedModel::list_cover_instances`] that `state` hits, or returns the
     /// first failure of a cover declaration or of a property that can reach a `cover` statement.
+    /// A `terminal` that fails only hits nothing.
     pub fn list_state_covers(&self, state: &[Slot]) -> Result<BTreeSet<usize>, Failure> {
         let covers = &self.model.covers;
         let mut hits = BTreeSet::new();
@@ -186,23 +187,13 @@ impl<'m> Interpreter<'m> {
             hits.extend(self.evaluate_property(property, state)?.then_some(entry));
         }
         for property in &self.covering_properties {
-            let (_, statements) = self.run_property(property, state)?;
+            let (_, statements) = match self.run_property(property, state) {
+                Err(it) if !it.is_limit && self.model.is_terminal(property.declaration) => continue,
+                result => result?,
+            };
             hits.extend(statements.iter().map(|&id| covers[id].instances.start));
         }
         Ok(hits)
-    }
-
-    /// Lists the instances, other than invariants, whose failure in `state` is a violation.
-    pub fn list_failing_goals(
-        &self,
-        state: &[Slot],
-    ) -> impl Iterator<Item = (&Instantiation<'m, Property>, Failure)> {
-        let leadsto = (self.leadsto.iter()).flat_map(|(premise, goal)| [premise, goal]);
-        let goals = (self.cover_properties.iter())
-            .chain(&self.covering_properties)
-            .chain(&self.liveness)
-            .chain(leadsto);
-        goals.filter_map(|goal| Some((goal, self.evaluate_property(goal, state).err()?)))
     }
 
     /// Whether a `terminal` instance holds in `state`. One that fails does not hold.

@@ -76,6 +76,7 @@ pub fn lower_program(model: &TypedModel, options: &LowerOptions) -> Result<Progr
         if options.witness == Some(condition.instance.declaration as CoverId) {
             condition.instance.declaration = model.invariants.len() as u32;
             condition.value = !condition.value;
+            condition.value_on_failure = condition.value_on_failure.map(|value| !value);
             invariants.push(condition);
         } else {
             cover_conditions.push((entry, condition));

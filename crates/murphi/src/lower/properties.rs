@@ -55,7 +55,7 @@ impl Lowerer<'_> {
                 let instance = self
                     .model
                     .describe_instance(declaration, header, &arguments);
-                conditions.push(Condition { instance, value });
+                conditions.push(Condition::new(instance, value));
             }
         }
         Ok(conditions)
@@ -68,15 +68,14 @@ impl Lowerer<'_> {
         let premises = self.lower_properties(premises.enumerate())?;
         let goals = self.lower_properties(declarations.map(|leadsto| &leadsto.goal).enumerate())?;
         let (mut predicates, mut queries) = (Vec::new(), Vec::new());
-        for (premise, Condition { instance, value }) in premises.into_iter().zip(goals) {
+        for (premise, goal) in premises.into_iter().zip(goals) {
             let first = predicates.len();
             queries.push(CycleQuery::create_leads_to(
-                instance.clone(),
+                goal.instance.clone(),
                 first,
                 first + 1,
             ));
-            let value = !value;
-            predicates.extend([premise, Condition { instance, value }]);
+            predicates.extend([premise, Condition::new(goal.instance, !goal.value)]);
         }
         Ok((predicates, queries))
     }
@@ -99,10 +98,14 @@ impl Lowerer<'_> {
                         })?;
                     let instance = model.describe_instance(cover, &property.header, &arguments);
                     let entry = model.covers[cover].instances.start;
-                    conditions.push((entry, Condition { instance, value }));
+                    let mut condition = Condition::new(instance, value);
+                    condition.value_on_failure = model.is_terminal(property).then_some(false);
+                    conditions.push((entry, condition));
                 }
             }
         }
+        // Native code evaluates these last, and a failure skips the conditions after it.
+        conditions.sort_by_key(|(_, condition)| condition.value_on_failure.is_some());
         Ok(conditions)
     }
 

@@ -40,6 +40,8 @@ pub(super) struct Walker<'model> {
     /// The active calls and their frames, outermost first.
     calls: Vec<(FunctionId, Serial)>,
     call_count: usize,
+    /// The walk is in a `terminal` that reaches a `cover` statement.
+    is_in_covering_terminal: bool,
     pub visited_functions: BTreeSet<FunctionId>,
     /// A reason for each scalarset whose permutations may change the behaviour of the model.
     pub reasons: BTreeMap<TypeId, String>,
@@ -55,6 +57,7 @@ pub(super) fn walk_model(model: &TypedModel, check_liveness: bool) -> Walker<'_>
         next_serial: 1,
         calls: Vec::new(),
         call_count: 0,
+        is_in_covering_terminal: false,
         visited_functions: BTreeSet::new(),
         reasons: BTreeMap::new(),
     };
@@ -102,6 +105,7 @@ pub(super) fn walk_model(model: &TypedModel, check_liveness: bool) -> Walker<'_>
     // These are evaluated for their `cover` statements even if liveness is not checked.
     for (_, property) in model.list_properties() {
         if !property.covers.is_empty() {
+            walker.is_in_covering_terminal = model.is_terminal(property);
             walker.visit_property(property);
         }
     }
@@ -170,6 +174,11 @@ impl Walker<'_> {
         let serial = self.bind_quantified(quantifier.variable);
         if !self.model.types.is_scalarset(type_id) {
             return visit_body(self);
+        }
+        // A failure that only strict iteration meets would discard the hit, and no violation shows it.
+        if self.is_in_covering_terminal {
+            let reason = "a terminal that reaches a cover statement iterates over it";
+            self.reject_scalarset(type_id, quantifier.span.line, reason);
         }
         self.iterations.push(Iteration {
             scalarset: type_id,

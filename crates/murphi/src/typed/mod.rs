@@ -94,6 +94,11 @@ impl TypedModel {
             .chain(covers)
     }
 
+    /// Whether `property`, a declaration of this model, is a `terminal`, whose failure is no violation.
+    pub fn is_terminal(&self, property: &Property) -> bool {
+        (self.terminals.iter()).any(|terminal| std::ptr::eq(terminal, property))
+    }
+
     /// Returns the source text of `span`.
     pub fn get_text(&self, span: Span) -> &str {
         &self.source[span.start as usize..span.end as usize]

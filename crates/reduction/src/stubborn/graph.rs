@@ -96,6 +96,9 @@ impl<'a> Builder<'a> {
 
     fn list_properties(&self, check_liveness: bool) -> Vec<Property<'a>> {
         let invariants = self.program.invariants.iter().map(|invariant| {
+            if invariant.value_on_failure.is_some() {
+                return (invariant, vec![!invariant.value.clone()]);
+            }
             let clauses = self.analysis.list_clauses(&invariant.value).iter();
             (invariant, clauses.map(|clause| !clause.clone()).collect())
         });

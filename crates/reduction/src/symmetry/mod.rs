@@ -18,6 +18,7 @@ use fleetcheck_model::{
     Canonicalizer, CompileError, Coordinate, Description, Field, ScalarsetLayout, Symmetry,
 };
 use itertools::Itertools;
+use num_bigint::BigUint;
 
 use enumeration::EnumeratingCanonicalizer;
 use family::FamilySet;
@@ -205,20 +206,33 @@ fn find_least_image(index: usize, coordinates: &[Coordinate]) -> usize {
 /// the elements of each scalarset to consecutive cells. `continues_cell(i)` tells whether elements
 /// `i - 1` and `i` share a cell.
 fn count_assignments(action: &Action, continues_cell: impl Fn(usize) -> bool) -> u128 {
-    let mut count: u128 = 1;
-    for range in &action.element_ranges {
-        let mut cell_size = 1;
-        for (element, assigned_count) in (range.start + 1..range.end).zip(2..) {
-            cell_size = if continues_cell(element) {
-                cell_size + 1
-            } else {
-                1
-            };
-            let Some(product) = count.checked_mul(assigned_count) else {
-                return u128::MAX;
-            };
-            count = product / cell_size;
-        }
+    divide_assignment_count(action, continues_cell, 1)
+}
+
+/// Returns the exact value of [`count_assignments`] divided by `divisor`. Only the quotient saturates.
+fn divide_assignment_count(
+    action: &Action,
+    continues_cell: impl Fn(usize) -> bool,
+    divisor: u128,
+) -> u128 {
+    // The product of each prefix of these fractions is an integer.
+    let iterate_fractions = || {
+        action.element_ranges.iter().flat_map(|range| {
+            let elements = (range.start + 1..range.end).zip(2_u128..);
+            elements.scan(1_u128, |cell_size, (element, assigned_count)| {
+                *cell_size = 1 + u128::from(continues_cell(element)) * *cell_size;
+                Some((assigned_count, *cell_size))
+            })
+        })
+    };
+    let count = iterate_fractions().try_fold(1_u128, |count, (numerator, denominator)| {
+        Some(count.checked_mul(numerator)? / denominator)
+    });
+    if let Some(count) = count {
+        return count / divisor;
     }
-    count
+    let count = iterate_fractions().fold(BigUint::from(1_u8), |count, (numerator, denominator)| {
+        count * numerator / denominator
+    });
+    u128::try_from(count / divisor).unwrap_or(u128::MAX)
 }

@@ -15,7 +15,7 @@ use fleetcheck_model::Canonicalizer;
 
 use super::family::{Family, FamilySet};
 use super::partition::Partition;
-use super::{Action, count_assignments};
+use super::{Action, divide_assignment_count};
 
 pub(super) struct SearchCanonicalizer {
     action: Arc<Action>,
@@ -98,10 +98,8 @@ impl Canonicalizer for SearchCanonicalizer {
         WORKSPACE.with_borrow_mut(|workspace| {
             self.find_least_terminal(state, workspace);
             let partition = &workspace.best.partition;
-            match count_assignments(&self.action, |position| partition.continues_cell(position)) {
-                u128::MAX => u128::MAX,
-                count => count / workspace.best_count,
-            }
+            let continues_cell = |position| partition.continues_cell(position);
+            divide_assignment_count(&self.action, continues_cell, workspace.best_count)
         })
     }
 }

@@ -161,6 +161,10 @@ impl<'a> Translator<'a> {
     pub fn translate_invariants(&mut self) -> Result<Vec<Vec<TermId>>, Obstacle> {
         let invariants = &self.program.invariants;
         let translate_invariant = |invariant: &Condition| {
+            if invariant.value_on_failure.is_some() {
+                let holds = self.translate_condition(invariant)?.holds;
+                return Ok(vec![self.terms.negate_term(holds)]);
+            }
             let clauses = self.analysis.list_clauses(&invariant.value).iter();
             let violations = clauses.map(|clause| {
                 let holds = self.execute_property(clause, Slots::default())?.holds;
@@ -185,8 +189,15 @@ impl<'a> Translator<'a> {
         &mut self,
         condition: &Condition,
     ) -> Result<ConditionTerms, Obstacle> {
-        self.execute_property(&condition.value, Slots::default())
-            .ok_or_else(|| (&condition.instance).into())
+        let result = self.execute_property(&condition.value, Slots::default());
+        let mut result = result.ok_or_else(|| Obstacle::from(&condition.instance))?;
+        if let Some(value) = condition.value_on_failure {
+            let fails = std::mem::replace(&mut result.fails, TermId::FALSE);
+            if value {
+                result.holds = disjoin_all(self.terms, [result.holds, fails]);
+            }
+        }
+        Ok(result)
     }
 
     fn execute_property(&mut self, expr: &Expr, state: Slots) -> Option<ConditionTerms> {

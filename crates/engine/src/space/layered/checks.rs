@@ -2,11 +2,12 @@
 
 use std::ops::ControlFlow;
 
+use fleetcheck_liveness::LeastState;
 use fleetcheck_sets::{Predicate, SetContext, SetId};
 
 use super::{Context, LayeredSpace};
 use crate::error::{RoundResult, ensure};
-use crate::search::findings::{Candidate, Findings, Priority, RankedState, keep_least};
+use crate::search::findings::{Candidate, Findings, Priority, keep_least};
 use crate::space::Visit;
 use crate::{DeadlockMode, SearchOrder};
 
@@ -14,32 +15,6 @@ use crate::{DeadlockMode, SearchOrder};
 const MAX_SAMPLE_INDEX: u128 = 256;
 
 impl LayeredSpace {
-    /// Returns the least representative of the states of the non-empty `set`.
-    pub(super) fn find_least_representative(
-        &self,
-        sets: &mut SetContext,
-        core: &[u64],
-        set: SetId,
-    ) -> RoundResult<RankedState> {
-        if self.compiled.canonicalizer.is_none() {
-            return Ok(sets.find_least_ranked_state(core, set)?);
-        }
-        let (mut least, mut representative) = (Vec::new(), core.to_vec());
-        sets.visit_states(core, set, |state| {
-            representative.copy_from_slice(state);
-            self.compiled.canonicalize_states(&mut representative);
-            if least.is_empty() || representative < least {
-                least.clone_from(&representative);
-            }
-            match self.compiled.check_abort() {
-                Ok(()) => ControlFlow::Continue(()),
-                Err(_) => ControlFlow::Break(()),
-            }
-        })?;
-        self.compiled.check_abort()?;
-        Ok((0, least))
-    }
-
     fn get_deadlock_predicate(&self, visit: Visit) -> Option<Predicate> {
         let mode = self.compiled.problem.deadlock;
         let is_stuttering = mode == DeadlockMode::Stuttering;
@@ -111,6 +86,11 @@ impl LayeredSpace {
         if self.order == SearchOrder::Closure && findings.violation.is_some() {
             return Ok(());
         }
+        let canonicalizer =
+            (self.compiled.canonicalizer.as_deref()).filter(|_| self.order == SearchOrder::Levels);
+        if canonicalizer.is_some() {
+            (findings.fallback).add_states(context.sets.count_states(violations)?);
+        }
         let classes = self.list_violation_classes(visit);
         for class in classes.chunk_by(|left, right| left.0 == right.0) {
             let (priority, mut set) = (class[0].0, SetId::EMPTY);
@@ -125,28 +105,50 @@ impl LayeredSpace {
                 continue;
             }
             let (rank, mut state) = context.sets.find_least_ranked_state(core, set)?;
+            if let Some(canonicalizer) = canonicalizer {
+                let mut representative = state.clone();
+                canonicalizer.canonicalize_state(&mut representative);
+                let violation =
+                    self.confirm_violation(context, &representative, priority, visit)?;
+                let key = (priority, state.clone());
+                keep_least(&mut findings.fallback.least, Some((key, violation.clone())));
+                keep_least(&mut findings.violation, Some(violation));
+            }
             // A level holds whole orbits, so a lesser representative is in some other entry itself.
             let least = findings.violation.as_ref();
             let key = (priority, rank, &state);
-            if least.is_some_and(|least| (least.priority, least.rank, &least.state) < key) {
+            if findings.fallback.is_required()
+                || least.is_some_and(|least| (least.priority, least.rank, &least.state) <= key)
+            {
                 return Ok(());
             }
-            if self.order == SearchOrder::Levels {
-                state = self
-                    .find_least_representative(&mut context.sets, core, set)?
-                    .1;
+            if canonicalizer.is_some() {
+                let least =
+                    LeastState::find_in_set(&mut context.sets, (core, set), canonicalizer, 0)?;
+                state = least.into_state().expect("the set is not empty");
             }
-            let (violation, _) = self.evaluate_state(context, &state, visit)?;
-            ensure!(
-                violation
-                    .as_ref()
-                    .is_some_and(|native| native.priority == priority),
-                "the sets find a violation of {priority:?} in the state {state:x?}, but native code {violation:?}"
-            );
-            keep_least(&mut findings.violation, violation);
+            let violation = self.confirm_violation(context, &state, priority, visit)?;
+            keep_least(&mut findings.violation, Some(violation));
             return Ok(());
         }
         Err(crate::EngineError::Internal("a violation in a set has no cause".into()).into())
+    }
+
+    /// Returns the violation of `state` by native code, which must have `priority`.
+    fn confirm_violation(
+        &self,
+        context: &mut Context,
+        state: &[u64],
+        priority: Priority,
+        visit: Visit,
+    ) -> RoundResult<Candidate> {
+        match self.evaluate_state(context, state, visit)?.0 {
+            Some(violation) if violation.priority == priority => Ok(violation),
+            violation => Err(crate::EngineError::Internal(format!(
+                "the sets find a violation of {priority:?} in the state {state:x?}, but native code {violation:?}"
+            ))
+            .into()),
+        }
     }
 
     /// Returns the violation and the concrete successors of `state`, by native code.

@@ -9,8 +9,9 @@ mod table;
 
 use std::sync::Arc;
 
-use fleetcheck_liveness::LayeredNodes;
+use fleetcheck_liveness::{LayeredNodes, LeastState};
 use fleetcheck_sets::{Plan, RuleSelection, SetContext, SetId, SetSpace, SymbolicModel};
+use parking_lot::Mutex;
 
 use table::hash_core;
 use table::{CoreTable, push_entry, split_entry};
@@ -18,7 +19,7 @@ use table::{CoreTable, push_entry, split_entry};
 use super::flat::BatchEvaluator;
 use super::{CompiledProblem, StateSpace, Visit};
 use crate::error::{RoundResult, ensure};
-use crate::search::findings::{Findings, RankedState, Statistics};
+use crate::search::findings::{Findings, Statistics};
 use crate::search::report::AuditReport;
 use crate::{MemoryLease, SearchOrder, Tally};
 
@@ -243,18 +244,21 @@ impl StateSpace for LayeredSpace {
         context: &mut Context,
         entries: &[u64],
         target: &[u64],
-    ) -> RoundResult<Option<RankedState>> {
+        least: &Mutex<LeastState>,
+    ) -> RoundResult {
         let sets = &mut context.sets;
         let (target_core, targets) = (self.extract_core(target), sets.create_singleton(target)?);
-        let mut states = Vec::new();
+        let canonicalizer = self.compiled.canonicalizer.as_deref();
         for (core, set) in self.iterate_entries(entries) {
             let sources =
                 sets.select_predecessors(RuleSelection::All, core, set, &target_core, targets)?;
             if !sources.is_empty() {
-                states.push(self.find_least_representative(sets, core, sources)?);
+                let count = least.lock().get_state_count();
+                let found = LeastState::find_in_set(sets, (core, sources), canonicalizer, count)?;
+                least.lock().merge(found);
             }
         }
-        Ok(states.into_iter().min())
+        Ok(())
     }
 
     fn create_table(&self) -> CoreTable {

@@ -51,7 +51,7 @@ impl Selection<'_> {
     /// Whether `arguments`, which may be a prefix, are those of the reference.
     pub fn matches_arguments(&self, arguments: &[Value]) -> bool {
         (arguments.iter().zip(&self.texts))
-            .all(|(argument, text)| argument.format_text(self.notation) == *text)
+            .all(|(argument, text)| argument.has_text(text, self.notation))
     }
 }
 

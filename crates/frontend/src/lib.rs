@@ -13,6 +13,7 @@ mod schedule;
 mod source;
 mod validate;
 mod value;
+mod value_text;
 mod violation;
 
 pub use diagnostic::*;

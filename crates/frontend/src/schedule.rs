@@ -25,6 +25,9 @@ pub struct Schedule {
     pub deadlock: Option<DeadlockMode>,
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub skip_liveness: bool,
+    /// The TLA+ predicate of `--witness`, if `violation` is a failure, which may be one of that predicate.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub witness: Option<String>,
     pub violation: Claim,
     pub start_state: Reference,
     pub steps: Vec<Reference>,

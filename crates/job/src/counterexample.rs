@@ -4,7 +4,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use fleetcheck_engine::{Counterexample, DeadlockMode, ViolationKind};
 use fleetcheck_frontend::{
-    Oracle, RegionAnswer, ReplayOptions, ReplayStatus, Schedule, SearchStep, Target, Value,
+    Claim, Oracle, RegionAnswer, ReplayOptions, ReplayStatus, Schedule, SearchStep, Target, Value,
 };
 use fleetcheck_model::PropertyKind;
 use fleetcheck_reduction::{Permutation, ScalarsetGroup};
@@ -111,8 +111,12 @@ impl<'a> Confirmation<'a> {
     ) -> Result<Violation, JobError> {
         self.refuse_limit_failure(counterexample)?;
         let description = self.job.compiled.model.get_description();
+        let failure_target = match self.job.settings.checks_liveness() {
+            true => Target::Failure,
+            false => Target::SafetyFailure,
+        };
         let target = match counterexample.kind {
-            ViolationKind::StepFailed(_) | ViolationKind::PropertyFailed(_) => Target::Failure,
+            ViolationKind::StepFailed(_) | ViolationKind::PropertyFailed(_) => failure_target,
             ViolationKind::Invariant(index) => {
                 Target::Invariant(&description.invariants[index as usize].instance)
             }
@@ -131,7 +135,7 @@ impl<'a> Confirmation<'a> {
             // The condition of the cover declaration may fail instead.
             Some(cover) if self.is_witness_hit(counterexample.kind) => (self
                 .confirm_target(counterexample, Target::Cover(cover)))
-            .or_else(|_| self.confirm_target(counterexample, Target::Failure)),
+            .or_else(|_| self.confirm_target(counterexample, failure_target)),
             _ => self.confirm_target(counterexample, target),
         }
     }
@@ -212,13 +216,17 @@ impl<'a> Confirmation<'a> {
             }),
         });
         let spec = &self.job.spec;
+        let schedule = self.oracle.name_path(&mut steps, target)?;
+        let needs_witness =
+            spec.config.is_some() && matches!(schedule.violation, Claim::Failure { .. });
         Ok(Schedule {
+            witness: spec.options.witness.clone().filter(|_| needs_witness),
             constants: spec.constants.clone(),
             config: (spec.config.as_ref())
                 .map(|config| split_lines(&config.text).map(str::to_owned).collect()),
             deadlock: spec.options.deadlock,
             skip_liveness: spec.options.skip_liveness,
-            ..self.oracle.name_path(&mut steps, target)?
+            ..schedule
         })
     }
 

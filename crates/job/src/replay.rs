@@ -44,7 +44,7 @@ pub fn replay_schedule(
             // A TLA+ predicate is a cover only if it is named.
             witness: match &schedule.violation {
                 Claim::Cover(cover) if spec.config.is_some() => Some(cover.name.clone()),
-                _ => spec.options.witness.clone(),
+                _ => schedule.witness.clone().or(spec.options.witness.clone()),
             },
             ..spec.options.clone()
         },

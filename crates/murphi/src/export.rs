@@ -20,6 +20,7 @@ pub fn export_model(model: &TypedModel) -> String {
             model,
             edits: Vec::new(),
             visited_spans: HashSet::new(),
+            replaced_spans: HashSet::new(),
         };
         exporter.rewrite_code();
         exporter.rewrite_items(&parse_items(&model.source).expect("the model was parsed before"));
@@ -56,6 +57,8 @@ struct Exporter<'m> {
     edits: Vec<Edit>,
     /// The aliases of a header occur once per enclosed item, but are rewritten once.
     visited_spans: HashSet<Span>,
+    /// The bounds of intervals whose text is replaced.
+    replaced_spans: HashSet<Span>,
 }
 
 impl Exporter<'_> {
@@ -169,13 +172,13 @@ impl Exporter<'_> {
 
     fn rewrite_block(&mut self, block: &[Statement]) {
         for Statement { kind, span } in block {
-            let test = match kind {
-                StatementKind::For { quantifier, .. } => self.guard_interval(quantifier),
-                _ => None,
+            let headers = match kind {
+                StatementKind::For { quantifier, .. } => self.guard_loop(quantifier),
+                _ => Vec::new(),
             };
-            if let Some(test) = &test {
-                self.insert_text(span.start, format!("if {test} then "));
-            }
+            headers
+                .iter()
+                .for_each(|header| self.insert_text(span.start, header));
             let (expressions, blocks) = kind.list_parts();
             expressions
                 .into_iter()
@@ -183,13 +186,16 @@ impl Exporter<'_> {
             blocks
                 .into_iter()
                 .for_each(|block| self.rewrite_block(block));
-            if test.is_some() {
+            for _ in &headers {
                 self.insert_text(span.end, "; end");
             }
         }
     }
 
     fn rewrite_expression(&mut self, expression: &Expression) {
+        if self.replaced_spans.contains(&expression.span) {
+            return;
+        }
         let opening = match &expression.kind {
             ExpressionKind::Forall(quantifier, _) => self
                 .guard_interval(quantifier)
@@ -215,23 +221,87 @@ impl Exporter<'_> {
     /// Rumur rejects an empty interval, even in code that never runs. Gives one that has a step a
     /// valid bound, and returns the condition under which it is not empty.
     fn guard_interval(&mut self, quantifier: &Quantifier) -> Option<String> {
-        let Domain::Interval {
+        let bounds = get_stepped_bounds(quantifier)?;
+        let texts = bounds.map(|bound| format!("({})", format_bound(self.model, bound)));
+        Some(self.guard_bounds(bounds[1], texts))
+    }
+
+    fn guard_bounds(&mut self, to: &Expression, [first, last, step]: [String; 3]) -> String {
+        let test =
+            format!("(({step} >= 0 & {first} <= {last}) | ({step} <= 0 & {first} >= {last}))");
+        self.replace_bound(to, format!("({test} ? {last} : {first})"));
+        test
+    }
+
+    /// As [`Self::guard_interval`], but returns the headers of the statements around a loop. A call in a
+    /// bound may have effects, so aliases evaluate the bounds once.
+    fn guard_loop(&mut self, quantifier: &Quantifier) -> Vec<String> {
+        let Some(bounds) =
+            get_stepped_bounds(quantifier).filter(|it| it.iter().copied().any(has_call))
+        else {
+            return Vec::from_iter(
+                self.guard_interval(quantifier)
+                    .map(|test| format!("if {test} then ")),
+            );
+        };
+        let names = bounds.map(|bound| format!("loop_bound_{}", bound.span.start));
+        // With `+ 0`, the alias of a variable holds its value.
+        let aliases = (names.iter().zip(bounds))
+            .map(|(name, bound)| format!("{name}: ({}) + 0", format_bound(self.model, bound)))
+            .join("; ");
+        self.replace_bound(bounds[0], names[0].clone());
+        self.replace_bound(bounds[2], names[2].clone());
+        let test = self.guard_bounds(bounds[1], names);
+        vec![format!("alias {aliases} do "), format!("if {test} then ")]
+    }
+
+    fn replace_bound(&mut self, bound: &Expression, text: String) {
+        self.replaced_spans.insert(bound.span);
+        self.replace_text(bound.span.start, bound.span.end, text);
+    }
+}
+
+/// Returns the first value, the last value and the step of an interval that has a step.
+fn get_stepped_bounds(quantifier: &Quantifier) -> Option<[&Expression; 3]> {
+    match &quantifier.domain {
+        Domain::Interval {
             from,
             to,
             step: Some(step),
-        } = &quantifier.domain
-        else {
-            return None;
-        };
-        let [first, last, step] = [from, to, step]
-            .map(|bound| format!("({})", normalize_text(self.model, bound.span).trim_end()));
-        let test =
-            format!("(({step} >= 0 & {first} <= {last}) | ({step} <= 0 & {first} >= {last}))");
-        self.replace_text(
-            to.span.start,
-            to.span.end,
-            format!("({test} ? {last} : {first})"),
-        );
-        Some(test)
+        } => Some([from, to, step]),
+        _ => None,
     }
+}
+
+fn has_call(expression: &Expression) -> bool {
+    matches!(expression.kind, ExpressionKind::Call { .. })
+        || expression.kind.list_operands().into_iter().any(has_call)
+}
+
+/// Returns the text of `bound` on one line, with each `? :` within it in parentheses.
+fn format_bound(model: &TypedModel, bound: &Expression) -> String {
+    let (mut parentheses, mut pending) = (Vec::new(), Vec::from_iter(bound.kind.list_operands()));
+    while let Some(Expression { kind, span, .. }) = pending.pop() {
+        if matches!(kind, ExpressionKind::Conditional(_)) {
+            parentheses.extend([(span.start, "( "), (span.end, ") ")]);
+        }
+        pending.extend(kind.list_operands());
+    }
+    let (mut text, mut start) = (String::new(), bound.span.start);
+    for (end, parenthesis) in parentheses
+        .into_iter()
+        .sorted()
+        .chain([(bound.span.end, "")])
+    {
+        text += &(normalize_text(
+            model,
+            Span {
+                start,
+                end,
+                ..bound.span
+            },
+        ) + parenthesis);
+        start = end;
+    }
+    text.trim_end().to_owned()
 }

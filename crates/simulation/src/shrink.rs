@@ -49,6 +49,9 @@ pub fn shrink_counterexample(
             shrinker.apply_removals();
         }
     }
+    if problem.model.get_program().is_none() {
+        shrinker.cut_at_first_failure();
+    }
     shrinker.stepper.check_stop().map(|()| shrinker.best)
 }
 
@@ -67,16 +70,34 @@ impl Shrinker<'_> {
         let Some(candidate) = candidate.filter(|it| it.rules.len() < self.best.rules.len()) else {
             return false;
         };
-        let is_real = self.stepper.get_failure(&candidate).is_none_or(|failure| {
-            !self.stepper.problem.overflows.contains(&failure)
-                && !self.stepper.get_description().failures[failure as usize].is_limit
-        });
-        let is_accepted = is_real && self.stepper.check_stop().is_ok();
+        let is_accepted = self.is_real_violation(&candidate) && self.stepper.check_stop().is_ok();
         if is_accepted {
             (self.report_shorter)(&candidate);
             self.best = candidate;
         }
         is_accepted
+    }
+
+    /// Whether `path` ends neither at an evaluation limit nor at a value outside the layout.
+    fn is_real_violation(&mut self, path: &Counterexample) -> bool {
+        self.stepper.get_failure(path).is_none_or(|failure| {
+            !self.stepper.problem.overflows.contains(&failure)
+                && !self.stepper.get_description().failures[failure as usize].is_limit
+        })
+    }
+
+    /// Ends the path in its first state in which any rule fails. A walk fires single disjuncts of a TLA+
+    /// action, but the interpreter may not get past a failure in another one.
+    fn cut_at_first_failure(&mut self) {
+        for index in 0..self.best.rules.len() {
+            if let Err(ending) = self.stepper.expand_state(&self.best.states[index]) {
+                let path = ending.end_path(&self.best, index + 1);
+                if self.is_real_violation(&path) || self.stepper.check_stop().is_err() {
+                    self.best = path;
+                    return;
+                }
+            }
+        }
     }
 
     fn apply_removals(&mut self) {

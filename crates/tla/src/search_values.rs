@@ -68,6 +68,36 @@ impl Specification {
             .for_each(|it| visit(&mut it.body, replace));
     }
 
+    /// Returns a copy in which `TLCGet("level")` reads a new last variable, if only messages use it.
+    /// Every step sets that variable to 0, and the caller then stores the level.
+    pub(crate) fn add_printed_level(&self) -> Option<Self> {
+        let (ids, behavior) = (
+            self.find_builtin_definitions("TLCGet"),
+            self.behavior.as_ref()?,
+        );
+        let is_level = |node: &Expr| get_key(node, &ids) == Some("level");
+        // The intermediate state of a composition would lack the variable.
+        let is_needed = (self.definitions.iter()).any(|it| it.body.contains_node(&is_level))
+            && self
+                .find_used_node([&behavior.next], is_composition)
+                .is_none();
+        let mut result = is_needed.then(|| self.clone())?;
+        let (variable, span) = (ExprKind::Variable(self.variables.len()), behavior.next.span);
+        result.variables.push(LEVEL_VARIABLE.to_owned());
+        result.replace_nodes(&|node| is_level(node).then(|| variable.clone()));
+        let create = |builtin, operands| Expr::new(ExprKind::Builtin(builtin, operands), span);
+        let (level, behavior) = (Expr::new(variable, span), result.behavior.as_mut()?);
+        let next_level = create(Builtin::Prime, vec![level.clone()]);
+        for (formula, target) in [
+            (&mut behavior.init, level),
+            (&mut behavior.next, next_level),
+        ] {
+            let reset = create(Builtin::Equal, vec![target, Expr::create_index(0, span)]);
+            *formula = create(Builtin::And, vec![reset, formula.clone()]);
+        }
+        Some(result)
+    }
+
     /// Returns a copy in which `TLCGet` gives `counts`, for the postconditions.
     pub fn bind_counts(&self, counts: SearchCounts) -> Self {
         let (ids, mut result) = (self.find_builtin_definitions("TLCGet"), self.clone());
@@ -89,6 +119,10 @@ impl Specification {
         });
         result
     }
+}
+
+fn is_composition(node: &Expr) -> bool {
+    matches!(node.kind, ExprKind::Builtin(Builtin::Compose, _))
 }
 
 fn get_string(node: &Expr) -> Option<&str> {
@@ -159,7 +193,6 @@ pub(crate) fn declare_level(
 ) -> bool {
     let ids = specification.find_builtin_definitions("TLCGet");
     let is_level = |node: &Expr| get_key(node, &ids) == Some("level");
-    let is_composition = |node: &Expr| matches!(node.kind, ExprKind::Builtin(Builtin::Compose, _));
     let list_roots = || {
         let names = config.list_formula_names().map(|name| &name.text);
         let ignored = config.alias.iter().chain(&config.postconditions);

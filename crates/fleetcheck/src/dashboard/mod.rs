@@ -142,11 +142,21 @@ async fn serve_report(State(monitor): State<SharedMonitor>, Path(id): Path<Strin
         let message = format!("{id:?} is neither the id nor the handle of a run");
         return (StatusCode::BAD_REQUEST, message).into_response();
     };
-    let fetch = move |monitor: &mut Monitor| monitor.client.wait_for_run(handle, Duration::ZERO);
-    let status = use_monitor(monitor, fetch).await;
+    use_monitor(monitor, move |monitor| {
+        create_report_response(monitor, handle)
+    })
+    .await
+}
+
+/// Interprets the model, so it needs the stack of the thread that may block.
+fn create_report_response(monitor: &mut Monitor, handle: RunHandle) -> Response {
+    let status = monitor.client.wait_for_run(handle, Duration::ZERO);
     let (status_code, message) = match status.map(|status| status.get_result()) {
         Ok(Ok(result)) => return Html(render_report(&result).into_string()).into_response(),
-        Ok(Err(error)) => (StatusCode::NOT_FOUND, format!("run {id} failed: {error}")),
+        Ok(Err(error)) => (
+            StatusCode::NOT_FOUND,
+            format!("run {handle} failed: {error}"),
+        ),
         Err(error @ ClientError::Unavailable { .. }) => {
             (StatusCode::SERVICE_UNAVAILABLE, error.to_string())
         }

@@ -144,3 +144,22 @@ fn rule_that_is_split_is_not_harmless() {
     ];
     assert_outcomes(&sandbox, "model.m", &edits);
 }
+
+#[test]
+fn arguments_and_choices_survive_another_order_of_record_fields() {
+    let sandbox = Sandbox::new("");
+    let body = r"VARIABLE last
+First == [low |-> 0, high |-> 0]
+Init == last = First
+Receive(m) == \E k \in 1..2 : last' = [m EXCEPT !.high = k]
+Next == Receive(last)
+Small == last.high < 2";
+    sandbox.write_module("Mail", body);
+    sandbox.write_file("Mail.cfg", "INIT Init NEXT Next INVARIANT Small");
+    let edits = [(
+        "low |-> 0, high |-> 0",
+        "high |-> 0, low |-> 0",
+        "reproduced",
+    )];
+    assert_outcomes(&sandbox, "Mail.tla", &edits);
+}

@@ -8,6 +8,7 @@ mod cluster_commands;
 mod cluster_file;
 mod compatibility;
 mod concurrent_runs;
+mod confirmation;
 mod counterexamples;
 mod dashboard;
 mod delayed_requests;

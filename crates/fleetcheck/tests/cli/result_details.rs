@@ -2,6 +2,7 @@
 
 use serde_json::{Value, json};
 
+use crate::dashboard::{CLUSTER, create_http_agent, start_cluster};
 use crate::support::{COUNTER, Sandbox, assert_contains};
 
 fn create_sandbox(definitions: &str, config: &str) -> Sandbox {
@@ -53,4 +54,58 @@ fn export_keeps_the_line_numbers_after_a_form_feed() {
     let model = format!("\x0c\n-- Page 2\x0c{COUNTER}");
     let output = Sandbox::new(&model).run_command("export model.m", 0);
     assert_eq!(output.stdout, model.replace('\x0c', " "));
+}
+
+#[test]
+fn exported_loop_evaluates_a_call_once_and_balances_its_parentheses() {
+    let sandbox = Sandbox::new(
+        "var x, y: 0..20;
+        function take(): 0..20; begin x := x + 1; return x; end;
+        startstate begin
+          x := 0;
+          for i := 1 to take() by 1 do y := i; end;
+          for i := 1 to (x < 2 ? x : x < 3 ? 1 : 2) by 1 do y := i; end;
+        end;",
+    );
+    let exported = sandbox.run_command("export model.m", 0).stdout;
+    sandbox.write_file("model.m", exported + "invariant x = 1 & y = 1;");
+    sandbox.check_model("--deadlock off", 0);
+}
+
+/// The expected lines are TLC's.
+#[test]
+fn printed_level_is_that_of_the_state() {
+    let definitions = r#"Start == Init /\ PrintT(<<"init", TLCGet("level")>>)
+Step == Next /\ PrintT(<<x, TLCGet("level")>>)"#;
+    let sandbox = create_sandbox(definitions, "");
+    sandbox.write_file("Main.cfg", "INIT Start NEXT Step");
+    let result = sandbox.run_command("check Main.tla --json", 0).parse_json();
+    let expected = [r#"<<"init", 0>>"#, "<<0, 1>>", "<<1, 2>>", "<<2, 3>>"];
+    assert_eq!(result["printed"]["lines"], json!(expected));
+}
+
+/// Known issue: a `terminal` that fails does not hold, but the guard that replaces it may not fail.
+#[test]
+#[should_panic(expected = "undefined")]
+fn exported_terminal_may_read_an_undefined_value() {
+    let sandbox = Sandbox::new(
+        "var owner: 0..1; startstate begin end; rule begin owner := 1; end; terminal owner = 1;",
+    );
+    sandbox.write_file("model.m", sandbox.run_command("export model.m", 0).stdout);
+    sandbox.check_model("--deadlock off", 0);
+}
+
+#[test]
+fn live_report_derives_a_trace_with_deep_values() {
+    let definitions = r#"RECURSIVE Chain(_)
+Chain(k) == IF k = 0 THEN <<>> ELSE [head |-> k, tail |-> Chain(k - 1)]
+Start == x = [i \in 1..1100 |-> 0]
+Step == x' = [x EXCEPT ![1] = 1] /\ Chain(20000) = Chain(20000)
+Small == x[1] = 0"#;
+    let sandbox = create_sandbox(definitions, "");
+    sandbox.write_file("Main.cfg", "INIT Start NEXT Step INVARIANT Small");
+    let (_launcher, url) = start_cluster(&sandbox, "--workers 1");
+    sandbox.run_command(&format!("check Main.tla {CLUSTER}"), 1);
+    let response = create_http_agent().get(format!("{url}runs/1")).call();
+    assert_eq!(response.unwrap().status(), 200);
 }

@@ -8,10 +8,10 @@ const LATE_VALUE: &str = r"---- MODULE Late ----
 EXTENDS Naturals
 VARIABLES a, b, c, mode
 Init == a = 0 /\ b = 0 /\ c = 0 /\ mode = 0
-Next == \/ a < 60 /\ a' = a + 1 /\ UNCHANGED <<b, c, mode>>
+Next == \/ a < 250 /\ a' = a + 1 /\ UNCHANGED <<b, c, mode>>
         \/ b < 60 /\ b' = b + 1 /\ UNCHANGED <<a, c, mode>>
         \/ c < 60 /\ c' = c + 1 /\ UNCHANGED <<a, b, mode>>
-        \/ a = 57 /\ b = 3 /\ c = 31 /\ mode' = 1000000 /\ UNCHANGED <<a, b, c>>
+        \/ a = 200 /\ b = 17 /\ c = 30 /\ mode' = 1000000 /\ UNCHANGED <<a, b, c>>
 ====";
 
 /// Stops `command` at the first step `name` from `min_level` on, and returns the level of that step.
@@ -39,12 +39,17 @@ fn resumed_run_does_not_repeat_the_search_before_a_restart() {
         create_sandbox(),
         "check Late.tla --space flat --threads 2 --full-width --json",
     );
-    stop_at_step(&sandbox, command, "exploring", 120);
-    let resumed_level = stop_at_step(&sandbox, command, "exploring", 0);
-    assert!(resumed_level > 100, "{resumed_level}");
-    let result = sandbox.run_command(command, 0).parse_json();
-    assert_eq!(result["states"], 61 * 61 * 61 + 4 * 58 * 30);
+    stop_at_step(&sandbox, command, "exploring", 280);
     let segments = sandbox.get_path("data/segments");
+    let directory = segments.read_dir().unwrap().next().unwrap().unwrap().path();
+    assert!(
+        directory.join("adjustments.json").exists(),
+        "no search has restarted"
+    );
+    let resumed_level = stop_at_step(&sandbox, command, "exploring", 0);
+    assert!(resumed_level > 260, "{resumed_level}");
+    let result = sandbox.run_command(command, 0).parse_json();
+    assert_eq!(result["states"], 251 * 61 * 61 + 51 * 44 * 31);
     assert_eq!(segments.read_dir().unwrap().count(), 0);
 }
 

@@ -89,3 +89,21 @@ fn component_that_no_murphi_state_has_is_invalid() {
         validate_state(&sandbox, "model.m", state, expected_exit_code);
     }
 }
+
+#[test]
+fn last_line_may_be_cut_at_any_byte() {
+    let sandbox = Sandbox::new(crate::support::COUNTER);
+    let (first, last) = (
+        "\u{feff}{\"state\": {\"count\": 1}}\n",
+        "{\"time\": -1.5e+3}\n",
+    );
+    let bytes = Vec::from_iter(
+        format!("{first}{last}")
+            .encode_utf16()
+            .flat_map(u16::to_le_bytes),
+    );
+    for removed_count in 1..2 * last.len() {
+        sandbox.write_file("log.ndjson", &bytes[..bytes.len() - removed_count]);
+        sandbox.run_command("validate model.m log.ndjson", 0);
+    }
+}

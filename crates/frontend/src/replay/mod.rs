@@ -105,7 +105,12 @@ pub(crate) fn replay_schedule(
         }
     };
     let mut walk = Walk::new(interpreter, &catalogs, goal);
-    let result = run_schedule(&mut walk, schedule, options);
+    walk.last_index = Some(schedule.steps.len());
+    let mut result = run_schedule(&mut walk, schedule, options);
+    if walk.has_skipped_failure && !matches!(result, Err(Halt::Reproduced(_))) {
+        walk = Walk::new(interpreter, &catalogs, walk.goal);
+        result = run_schedule(&mut walk, schedule, options);
+    }
     report.trace = walk.path.create_trace(interpreter);
     let unresolved = find_unresolved_step(&catalogs, schedule);
     let find_split_rule = || {
@@ -172,7 +177,12 @@ pub(crate) fn create_trace(
     schedule: &Schedule,
 ) -> Result<Vec<TraceStep>, String> {
     let catalogs = Catalogs::new(interpreter.get_outline());
-    let mut walk = Walk::new(interpreter, &catalogs, Goal::Properties(Vec::new()));
+    let goal = match &schedule.violation {
+        Claim::Failure { message } => Goal::Failure(message),
+        _ => Goal::Properties(Vec::new()),
+    };
+    let mut walk = Walk::new(interpreter, &catalogs, goal);
+    (walk.checks_properties, walk.last_index) = (false, Some(schedule.steps.len()));
     let mut steps = std::iter::once(&schedule.start_state).chain(&schedule.steps);
     match steps.try_for_each(|step| walk.run_step(step)) {
         Err(Halt::Blocked(reason) | Halt::Undecided(reason)) => Err(reason),
@@ -191,8 +201,12 @@ fn run_schedule<I: Interpreter>(
         _ => schedule.steps.len(),
     });
     if !options.checks_liveness {
-        // The schedule may claim that one fails in its last state.
-        walk.first_liveness_index = schedule.steps.len();
+        walk.first_liveness_index = match schedule.violation {
+            Claim::Invariant(_) | Claim::Deadlock { .. } | Claim::Cover(_) => usize::MAX,
+            _ if schedule.skip_liveness => usize::MAX,
+            // The schedule may claim that one fails in its last state.
+            _ => schedule.steps.len(),
+        };
     }
     walk.run_step(&schedule.start_state)?;
     let result = (prefix.iter().try_for_each(|step| walk.run_step(step)))

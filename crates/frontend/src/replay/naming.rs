@@ -30,6 +30,8 @@ pub enum Target<'a> {
     },
     /// The last step fails, or a condition fails in the last state.
     Failure,
+    /// The same, in a run that does not evaluate the conditions of liveness properties.
+    SafetyFailure,
     Deadlock {
         stuttering: bool,
     },
@@ -58,7 +60,7 @@ pub(crate) fn name_path<I: Interpreter>(
             catalogs.get_step_catalog(index),
             previous.as_ref(),
             &step,
-            matches!(target, Target::Cover(_)),
+            target,
         )
         .ok_or_else(|| format!("no firing has the result of step {index}"))?;
         references.push(reference);
@@ -78,23 +80,25 @@ pub(crate) fn name_path<I: Interpreter>(
         },
         Target::Deadlock { stuttering } => Claim::Deadlock { stuttering },
         Target::Cover(cover) => Claim::Cover(catalogs.covers.create_reference(cover, [])),
-        Target::Failure => match find_failure(interpreter, previous.as_ref(), &last_effect) {
-            Some(Finding {
-                property: Some(index),
-                violation,
-            }) => {
-                let texts = violation
-                    .parameters
-                    .into_iter()
-                    .map(|binding| binding.value);
-                let declaration = interpreter.get_properties()[index].declaration;
-                Claim::Invariant(catalogs.invariants.create_reference(declaration, texts))
+        Target::Failure | Target::SafetyFailure => {
+            match find_failure(interpreter, previous.as_ref(), &last_effect, target) {
+                Some(Finding {
+                    property: Some(index),
+                    violation,
+                }) => {
+                    let texts = violation
+                        .parameters
+                        .into_iter()
+                        .map(|binding| binding.value);
+                    let declaration = interpreter.get_properties()[index].declaration;
+                    Claim::Invariant(catalogs.invariants.create_reference(declaration, texts))
+                }
+                Some(finding) => Claim::Failure {
+                    message: finding.violation.property,
+                },
+                None => return Err("the path ends in no run-time failure".to_owned()),
             }
-            Some(finding) => Claim::Failure {
-                message: finding.violation.property,
-            },
-            None => return Err("the path ends in no run-time failure".to_owned()),
-        },
+        }
     };
     let mut references = references.into_iter();
     Ok(Schedule {
@@ -103,6 +107,7 @@ pub(crate) fn name_path<I: Interpreter>(
         config: None,
         deadlock: None,
         skip_liveness: false,
+        witness: None,
         violation,
         start_state: references.next().ok_or("the path is empty")?,
         steps: references.collect(),
@@ -121,7 +126,7 @@ fn name_step<I: Interpreter>(
     catalog: &Catalog,
     previous: Option<&I::State>,
     step: &SearchStep,
-    is_witness: bool,
+    target: Target,
 ) -> Option<(Reference, Effect<I::State>)> {
     let notation = interpreter.get_outline().notation;
     let source_reference = step
@@ -152,9 +157,9 @@ fn name_step<I: Interpreter>(
                 }
                 None => {
                     step.instance.is_some()
-                        || is_witness
+                        || matches!(target, Target::Cover(_))
                             && matches!(&firing.effect, Effect::Pruned(Some(state)) if hits_cover(interpreter, state))
-                        || find_failure(interpreter, previous, &firing.effect).is_some()
+                        || find_failure(interpreter, previous, &firing.effect, target).is_some()
                 }
             }
     };
@@ -211,6 +216,7 @@ fn find_failure<I: Interpreter>(
     interpreter: &I,
     previous: Option<&I::State>,
     effect: &Effect<I::State>,
+    target: Target,
 ) -> Option<Finding> {
     match effect {
         Effect::Failed(error) => error.clone().into_finding(Vec::new()).ok(),
@@ -224,7 +230,8 @@ fn find_failure<I: Interpreter>(
                     (Effect::Fired(_), Some(crate::Form::Invariant(_)))
                 )
             };
-            (check_step(interpreter, previous, state, true).flatten())
+            let checks_liveness = matches!(target, Target::Failure);
+            (check_step(interpreter, previous, state, checks_liveness).flatten())
                 .find(|finding| !is_state_invariant(finding))
         }
         Effect::Disabled | Effect::Pruned(None) => None,

@@ -31,10 +31,16 @@ pub(crate) struct Walk<'a, I: Interpreter> {
     pub path: Path<I::State>,
     /// The first violation that the schedule does not claim.
     pub other_finding: Option<Finding>,
-    /// Why the path may not be the one that the schedule means.
+    /// Why the path may not be the one that the schedule means, or may hide a violation.
     pub ambiguity: Option<String>,
     /// The conditions of liveness properties are not evaluated in the states before this index.
     pub first_liveness_index: usize,
+    /// Whether any property is evaluated.
+    pub checks_properties: bool,
+    /// The index of the schedule's last step. If given, a step that has both a successor and a failure
+    /// takes the successor, unless it is the last one and has the claimed failure.
+    pub last_index: Option<usize>,
+    pub has_skipped_failure: bool,
 }
 
 impl<'a, I: Interpreter> Walk<'a, I> {
@@ -47,6 +53,9 @@ impl<'a, I: Interpreter> Walk<'a, I> {
             other_finding: None,
             ambiguity: None,
             first_liveness_index: 0,
+            checks_properties: true,
+            last_index: None,
+            has_skipped_failure: false,
         }
     }
 
@@ -92,7 +101,7 @@ impl<'a, I: Interpreter> Walk<'a, I> {
             Effect::Pruned(Some(state)) => {
                 let had_finding = self.other_finding.is_some();
                 self.enter_state(step, state)?;
-                if had_finding == self.other_finding.is_some() {
+                if self.checks_properties && had_finding == self.other_finding.is_some() {
                     self.path.steps.pop();
                     self.path.states.pop();
                     return Err(refuse_step(PRUNED));
@@ -150,7 +159,7 @@ impl<'a, I: Interpreter> Walk<'a, I> {
         ))
     }
 
-    /// Selects among the `firings` of one instance. A failure takes precedence.
+    /// Selects among the `firings` of one instance. See [`Self::last_index`] for failures.
     fn choose_firing(
         &mut self,
         mut firings: Vec<Firing<I::State>>,
@@ -158,9 +167,23 @@ impl<'a, I: Interpreter> Walk<'a, I> {
     ) -> Result<Firing<I::State>, String> {
         let name = &reference.name;
         let is_failure = |firing: &Firing<_>| matches!(firing.effect, Effect::Failed(_));
-        if let Some(index) = firings.iter().position(is_failure) {
-            return Ok(firings.swap_remove(index));
+        let mut failures = Vec::from_iter(firings.extract_if(.., |it| is_failure(it)));
+        let is_claimed = |firing: &Firing<_>| match &firing.effect {
+            Effect::Failed(error) => {
+                (error.clone().into_finding(Vec::new())).is_ok_and(|it| self.goal.is_met_by(&it))
+            }
+            _ => false,
+        };
+        let claimed_index = failures.iter().position(is_claimed);
+        let is_last = self.last_index == Some(self.path.steps.len());
+        let mut failure =
+            (!failures.is_empty()).then(|| failures.swap_remove(claimed_index.unwrap_or(0)));
+        if let Some(failure) =
+            failure.take_if(|_| self.last_index.is_none() || is_last && claimed_index.is_some())
+        {
+            return Ok(failure);
         }
+        self.has_skipped_failure |= failure.is_some() && !firings.is_empty();
         if firings
             .iter()
             .any(|firing| firing.get_successor().is_some())
@@ -176,7 +199,7 @@ impl<'a, I: Interpreter> Walk<'a, I> {
                 firings.retain(|firing| {
                     let read = |state| self.interpreter.read_variable(state, variable);
                     (firing.get_successor().map(read))
-                        .is_some_and(|value| value.format_text(outline.notation) == *text)
+                        .is_some_and(|value| value.has_text(text, outline.notation))
                 });
             }
             if !firings.iter().map(Firing::get_successor).all_equal() {
@@ -185,13 +208,18 @@ impl<'a, I: Interpreter> Walk<'a, I> {
                 self.ambiguity.get_or_insert_with(describe);
             }
         }
-        firings.into_iter().next().ok_or_else(|| {
+        firings.into_iter().next().or(failure).ok_or_else(|| {
             let index = self.path.steps.len();
             format!("step {index}, {name:?}, has no instance with the parameters and the choice of the schedule")
         })
     }
 
     fn enter_state(&mut self, step: Step, state: I::State) -> Result<(), Halt> {
+        if !self.checks_properties {
+            self.path.steps.push(step);
+            self.path.states.push(state);
+            return Ok(());
+        }
         let interpreter = self.interpreter;
         let checks_liveness = self.path.states.len() >= self.first_liveness_index;
         let mut findings = check_step(
@@ -219,10 +247,9 @@ impl<'a, I: Interpreter> Walk<'a, I> {
         findings
             .into_iter()
             .try_for_each(|finding| self.record_finding(finding))?;
-        limits
-            .into_iter()
-            .next()
-            .map_or(Ok(()), |reason| Err(reason.into()))
+        // The claimed violation may still occur.
+        self.ambiguity = self.ambiguity.take().or(limits.into_iter().next());
+        Ok(())
     }
 
     /// Notes `finding` at the end of the path. Halts if it is the one that the schedule claims.

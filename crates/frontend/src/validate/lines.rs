@@ -62,14 +62,22 @@ impl<R: Read> LineReader<R> {
 }
 
 pub(super) fn parse_line(bytes: &[u8]) -> ParsedLine<'_> {
-    match bytes.trim_ascii_start().first() {
+    // A log that ends within a UTF-16 code unit is decoded to this suffix.
+    let complete_bytes = bytes.strip_suffix("\u{fffd}".as_bytes());
+    let content = complete_bytes.unwrap_or(bytes).trim_ascii_end();
+    match content.trim_ascii_start().first() {
         _ if bytes.len() >= MAX_LINE_BYTES => {
             ParsedLine::Malformed(format!("it has {} MiB or more", MAX_LINE_BYTES >> 20))
         }
+        None if complete_bytes.is_some() => ParsedLine::Truncated,
         None => ParsedLine::Blank,
-        Some(b'{') => match parse_object(bytes.trim_ascii_end()) {
+        Some(b'{') => match parse_object(content) {
             Ok(line) => ParsedLine::Object(line),
-            Err(error) if error.is_eof() && !bytes.ends_with(b"\n") => ParsedLine::Truncated,
+            Err(error)
+                if !bytes.ends_with(b"\n") && (error.is_eof() || ends_within_number(content)) =>
+            {
+                ParsedLine::Truncated
+            }
             Err(error) => {
                 let message = error.to_string();
                 let cause = message.split(" at line ").next().unwrap_or_default();
@@ -81,6 +89,11 @@ pub(super) fn parse_line(bytes: &[u8]) -> ParsedLine<'_> {
         },
         Some(_) => ParsedLine::Malformed("expected a JSON object".to_owned()),
     }
+}
+
+/// The parser reports a syntax error, not the end of the input, if it skips a number such as `1.`.
+fn ends_within_number(bytes: &[u8]) -> bool {
+    parse_object(&[bytes, b"0"].concat()).is_err_and(|error| error.is_eof())
 }
 
 /// One test for UTF-8 is faster than one per string. An ignored key may hold any bytes.

@@ -213,6 +213,6 @@ fn has_text(value: &Value, text: &str, notation: Notation) -> bool {
         Value::String(content) => is_string_text(content, text),
         Value::Integer(value) => text.parse() == Ok(*value),
         Value::Boolean(value) => text.eq_ignore_ascii_case(if *value { "true" } else { "false" }),
-        _ => value.format_text(notation) == text,
+        _ => value.has_text(text, notation),
     }
 }

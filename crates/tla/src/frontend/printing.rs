@@ -4,10 +4,10 @@
 use std::cell::LazyCell;
 
 use fleetcheck_frontend::{PrintedText, StopFlag};
-use indexmap::IndexSet;
+use indexmap::IndexMap;
 
 use super::CheckedSpecification;
-use crate::{Builtin, Expr, ExprKind, Interpreter, Named, Specification, State};
+use crate::{Builtin, Expr, ExprKind, Interpreter, Named, Specification, State, Value};
 
 /// The evaluated expressions after which no further state is expanded. They take about 0.1 s.
 const MAX_STEP_COUNT: u64 = 2_000_000;
@@ -17,9 +17,28 @@ const MAX_SILENT_STEP_COUNT: u64 = 50_000;
 struct Printer<'a> {
     specification: &'a Specification,
     interpreter: Interpreter<'a>,
+    /// The variable of [`Specification::add_printed_level`].
+    level_variable: Option<usize>,
 }
 
 impl Printer<'_> {
+    /// Gives `state`, which is `depth` steps from an initial state, its level.
+    fn store_level(&self, mut state: State, depth: usize) -> State {
+        if let Some(variable) = self.level_variable {
+            state.truncate(variable);
+            state.push(Value::Int(depth as i32 + 1));
+        }
+        state
+    }
+
+    /// Returns what identifies `state` in the search.
+    fn compute_view(&self, state: &State) -> State {
+        let view = (self.specification.view.as_ref())
+            .and_then(|view| self.interpreter.evaluate(view, &[], Some(state), None).ok());
+        let variables = &state[..self.level_variable.unwrap_or(state.len())];
+        view.map_or_else(|| variables.to_vec(), |view| vec![view])
+    }
+
     fn test_all(&self, formulas: &[Named<Expr>], state: &State, next: &State) -> bool {
         let test = |it: &Named<Expr>| {
             (self.interpreter).evaluate_predicate(&it.formula, Some(state), Some(next))
@@ -63,7 +82,7 @@ impl Printer<'_> {
         let is_silent = LazyCell::new(|| {
             self.interpreter.count_output_lines() == line_count && !may_print_later()
         });
-        let (mut states, mut depths) = (IndexSet::<State>::new(), Vec::new());
+        let (mut states, mut depths) = (IndexMap::<State, State>::new(), Vec::new());
         for index in std::iter::once(None).chain((0..).map(Some)) {
             let depth = index
                 .map_or(Some(0), |it| Some(depths.get(it)? + 1))
@@ -77,8 +96,10 @@ impl Printer<'_> {
                 {
                     return Some(states.len());
                 }
-                if self.check_step(source.as_ref(), &state) && states.insert(state) {
-                    depths.push(depth);
+                let state = self.store_level(state, depth);
+                if self.check_step(source.as_ref(), &state) {
+                    states.entry(self.compute_view(&state)).or_insert(state);
+                    depths.resize(states.len(), depth);
                 }
             }
         }
@@ -97,7 +118,8 @@ impl CheckedSpecification {
         may_print_later: &dyn Fn() -> bool,
         stop: &StopFlag,
     ) -> PrintedText {
-        let specification = &self.specification;
+        let with_level = self.specification.add_printed_level();
+        let specification = with_level.as_ref().unwrap_or(&self.specification);
         let lists = [
             &specification.invariants,
             &specification.action_properties,
@@ -123,7 +145,17 @@ impl CheckedSpecification {
         let printer = Printer {
             specification,
             interpreter,
+            level_variable: with_level
+                .as_ref()
+                .map(|_| self.specification.variables.len()),
         };
+        let first_depth = max_depth
+            .saturating_add(usize::from(!has_failed))
+            .saturating_sub(path.len());
+        let path = Vec::from_iter(
+            (path.iter().enumerate())
+                .map(|(index, it)| printer.store_level(it.clone(), first_depth + index)),
+        );
         let has_print = specification.find_used_node(formulas, is_print).is_some();
         let state_count = has_print
             .then(|| printer.search_states(max_depth, may_print_later))

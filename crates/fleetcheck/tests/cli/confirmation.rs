@@ -1,0 +1,101 @@
+//! Schedules and traces of models in which something besides the violation cannot be evaluated.
+
+use serde_json::Value;
+
+use crate::support::{Sandbox, assert_contains};
+
+fn create_sandbox(definitions: &str, config: &str) -> Sandbox {
+    let sandbox = Sandbox::new("");
+    let body = format!(
+        r"VARIABLES n, rows
+Init == n = 0 /\ rows = [i \in 1..1100 |-> FALSE]
+Increment == n < 3 /\ n' = n + 1 /\ UNCHANGED rows
+Small == n < 3
+Unsupported == <>(\E k \in Nat : n = 2 * k + 1)
+{definitions}"
+    );
+    sandbox.write_module("Main", &body);
+    sandbox.write_file("Main.cfg", format!("INIT Init NEXT {config}"));
+    sandbox
+}
+
+/// Returns the violation of `command`, after asserting that it replays and has its whole trace. The
+/// trace is too long for the log, so it is derived from the schedule.
+#[track_caller]
+fn find_violation(sandbox: &Sandbox, command: &str, expected_exit_code: i32) -> Value {
+    let command = format!("{command} Main.tla --json --schedule-out schedule.json");
+    let violation = sandbox
+        .run_command(&command, expected_exit_code)
+        .parse_json()["violation"]
+        .take();
+    let step_count = violation["trace"].as_array().unwrap().len() as u64;
+    assert_eq!(step_count, violation["length"].as_u64().unwrap() + 1);
+    let report = sandbox.run_command("replay Main.tla schedule.json --json", 1);
+    assert_eq!(report.parse_json()["outcome"], "reproduced");
+    violation
+}
+
+#[test]
+fn failure_of_a_witness_predicate_replays() {
+    let sandbox = create_sandbox(r"Ratio == 9 \div (2 - n) = 0", "Increment");
+    assert_eq!(
+        find_violation(&sandbox, "check --witness Ratio", 1)["length"],
+        2
+    );
+}
+
+#[test]
+fn witness_outside_the_constraint_has_a_trace() {
+    let sandbox = create_sandbox("Full == n = 3", "Increment CONSTRAINT Small");
+    assert_eq!(
+        find_violation(&sandbox, "check --witness Full", 0)["length"],
+        3
+    );
+}
+
+#[test]
+fn skipped_property_does_not_hide_a_violation() {
+    for (config, expected) in [("INVARIANT Small", "invariant"), ("", "deadlock")] {
+        let sandbox = create_sandbox("", &format!("Increment PROPERTY Unsupported {config}"));
+        for command in ["check --skip-liveness", "check --max-depth 9"] {
+            assert_eq!(find_violation(&sandbox, command, 1)["kind"], expected);
+        }
+    }
+}
+
+#[test]
+fn failure_of_a_skipped_property_does_not_replace_that_of_a_step() {
+    let definitions = r#"Next == Increment \/ (Assert(FALSE, "of the step") /\ UNCHANGED <<n, rows>>)
+Live == <>(1 \div (1 - n) = 5)"#;
+    let sandbox = create_sandbox(definitions, "Next PROPERTY Live");
+    let violation = find_violation(&sandbox, "check --skip-liveness", 1);
+    assert_contains(violation["property"].as_str().unwrap(), "of the step");
+}
+
+#[test]
+fn walk_may_pass_a_state_in_which_another_disjunct_fails() {
+    let (increment, failure) = ("n' = n + 1", r"n > 0 /\ n' = 1 \div 0");
+    for step in [
+        format!(r"({increment} /\ UNCHANGED rows) \/ ({failure} /\ UNCHANGED rows)"),
+        format!(r"UNCHANGED rows /\ (({failure}) \/ {increment})"),
+        format!(r"(\E k \in 2..(1 \div (1 - n)) : FALSE) \/ ({increment} /\ UNCHANGED rows)"),
+    ] {
+        let sandbox = create_sandbox(
+            &format!("Step == {step}\nOnce == n < 2"),
+            "Step INVARIANT Once",
+        );
+        for seed in 0..6 {
+            find_violation(&sandbox, &format!("simulate --walks 10 --seed {seed}"), 1);
+        }
+    }
+}
+
+#[test]
+fn violating_successor_may_precede_a_failure_of_its_action() {
+    let definitions = r"Share == \E k \in 1..2 : n' = 10 \div (2 - k) /\ UNCHANGED rows
+SmallSteps == [][n' < 3]_n";
+    for config in ["PROPERTY SmallSteps", "INVARIANT Small CONSTRAINT Small"] {
+        let sandbox = create_sandbox(definitions, &format!("Share {config}"));
+        assert_eq!(find_violation(&sandbox, "check", 1)["length"], 1);
+    }
+}

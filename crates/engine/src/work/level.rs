@@ -105,6 +105,7 @@ fn expand_entries<S: StateSpace>(
         space.count_entries(context, entries, tally, visit, findings)?;
         // The interpreter replays a violation anyway.
         if findings.violation.is_none() {
+            sampler.compare_small_search(space, context, entries, visit, tally.count)?;
             sampler.sample_entries(space, context, entries, visit, pacer.busy_time)?;
         }
     }

@@ -1,5 +1,6 @@
 //! Compares the code of one model with the interpreter of an edited one.
 
+use fleetcheck_engine::{Engine, Resources, Space, run_alone};
 use fleetcheck_frontend::{SourceFile, StopFlag};
 
 use super::*;
@@ -80,5 +81,34 @@ fn each_kind_of_miscompilation_is_a_difference() {
     ] {
         let difference = compare_start_state(MODEL, &MODEL.replace(compiled, source)).unwrap_err();
         assert!(difference.contains(expected), "{source}: {difference}");
+    }
+}
+
+#[test]
+fn a_small_search_is_compared_in_every_state() {
+    let model = r#"var x: 0 .. 300; y: boolean; startstate x := 0; y := false; end;
+        rule x < 300 ==> x := x + 1; end; rule y := !y; end; invariant "other" x >= 0;"#;
+    let specification = r"---- MODULE Model ----
+        EXTENDS Naturals VARIABLES x, y
+        Spec == x = 0 /\ y \in BOOLEAN /\ [][x >= 0 /\ x' = (x + 1) % 301 /\ y' = y]_<<x, y>>
+        Property == [](x < 301)
+        ====";
+    let spaces = [Space::Flat, Space::Sets];
+    for (text, space, value) in itertools::iproduct!([model, specification], spaces, [77, 299]) {
+        let mut spec = create_spec(text);
+        spec.options.tuning.space = Some(space);
+        let job = prepare(&spec).unwrap();
+        let source_spec =
+            create_spec(&text.replace("x >= 0", &format!("(x - {value}) * (x - {value}) > 0")));
+        let source = LoadedModel::load(&source_spec, &StopFlag::default()).unwrap();
+        let comparison = Comparison::new(source.into(), job.compiled.clone(), false);
+        let mut problem = job.get_problem();
+        problem.oracle = Some(Arc::new(comparison));
+        let engine = Engine::new(problem, Resources::new(1, u64::MAX)).unwrap();
+        let error = run_alone(&engine, &[], drop).unwrap_err().to_string();
+        assert!(
+            error.contains(&format!("in the state x = {value}")),
+            "{space:?}: {error}"
+        );
     }
 }

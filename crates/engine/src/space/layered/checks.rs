@@ -11,9 +11,6 @@ use crate::search::findings::{Candidate, Findings, Priority, keep_least};
 use crate::space::Visit;
 use crate::{DeadlockMode, SearchOrder};
 
-/// A sample is one of this many first states of a set.
-const MAX_SAMPLE_INDEX: u128 = 256;
-
 impl LayeredSpace {
     fn get_deadlock_predicate(&self, visit: Visit) -> Option<Predicate> {
         let mode = self.compiled.problem.deadlock;
@@ -170,7 +167,7 @@ impl LayeredSpace {
         Ok((findings.violation, successors.to_vec()))
     }
 
-    /// Returns a state of the non-empty `set`, after it has compared that state's violation and
+    /// Returns state `seed` of the non-empty `set`, modulo its size, after it has compared its violation and
     /// successors with native code. The sets must give exactly these for the state alone, and at
     /// least these for all of `set`.
     pub(super) fn compare_sample(
@@ -181,7 +178,7 @@ impl LayeredSpace {
         seed: u64,
     ) -> RoundResult<Vec<u64>> {
         let (mut state, count) = (core.to_vec(), context.sets.count_states(set)?);
-        let mut indexes = 0..u128::from(seed) % count.min(MAX_SAMPLE_INDEX);
+        let mut indexes = 0..u128::from(seed) % count;
         context.sets.visit_states(core, set, |visited| {
             state.copy_from_slice(visited);
             indexes

@@ -98,18 +98,18 @@ impl CompiledProblem {
         }
         self.preparation.set_budget(self, Duration::MAX);
         self.preparation.wait_until_idle(self)?;
-        let prepared = (self.preparation.get_outcome()).and_then(|outcome| outcome.as_ref().ok());
-        Ok(prepared.map(|prepared| Arc::clone(&prepared.compiled)))
+        let prepared = (self.preparation.get_outcome()).and_then(Result::ok);
+        Ok(prepared.map(|prepared| prepared.compiled))
     }
 
     /// Returns the problem in the encoding that `strategy` uses.
     pub fn select_problem(self: &Arc<Self>, strategy: &Strategy) -> Result<Arc<Self>, EngineError> {
-        match strategy.plan {
-            None => Ok(Arc::clone(self)),
-            Some(_) => self.get_set_problem()?.ok_or_else(|| {
-                EngineError::Internal("the agreed plan has no model for sets".into())
-            }),
+        if strategy.plan.is_none() {
+            return Ok(Arc::clone(self));
         }
+        self.preparation.require_outcome();
+        (self.get_set_problem()?)
+            .ok_or_else(|| EngineError::Internal("the agreed plan has no model for sets".into()))
     }
 
     pub(super) fn set_symbolic_model(&self, model: SymbolicModel) {
@@ -129,9 +129,7 @@ impl CompiledProblem {
     /// Returns why the model cannot run on sets, if that is known. It waits for no translation.
     pub fn find_set_obstacle(&self) -> Option<String> {
         match self.problem.may_use_sets() {
-            true if self.problem.set_model.is_some() => {
-                self.preparation.get_outcome()?.clone().err()
-            }
+            true if self.problem.set_model.is_some() => self.preparation.get_outcome()?.err(),
             true => self.symbolic_model.try_lock()?.clone()?.err(),
             false => self.problem.create_symbolic_model(&self.stop.flag).err(),
         }

@@ -5,21 +5,25 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use fleetcheck_model::Throttle;
+use parking_lot::Mutex;
 
 use super::CompiledProblem;
 use crate::{EngineError, Problem, STACK_SIZE, SetModelFactory, catch_panic};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
+const CANCELLATION_INTERVAL: Duration = Duration::from_millis(2);
 
-/// The outcome depends on the problem alone. Dropping this ends the thread.
+/// Unless it is cancelled, the outcome depends on the problem alone. Dropping this ends the thread.
 #[derive(Default)]
 pub struct SetPreparation {
-    start: OnceLock<()>,
-    shared: Arc<Shared>,
+    attempt: Mutex<Arc<Shared>>,
 }
 
 #[derive(Default)]
 struct Shared {
+    start: OnceLock<()>,
+    cancellation: Arc<AtomicBool>,
+    is_cancellation_forbidden: Mutex<bool>,
     throttle: Arc<Throttle>,
     stop: Arc<AtomicBool>,
     outcome: OnceLock<Result<Prepared, String>>,
@@ -33,51 +37,99 @@ pub struct Prepared {
 }
 
 impl SetPreparation {
+    fn get_attempt(&self) -> Arc<Shared> {
+        Arc::clone(&self.attempt.lock())
+    }
+
     /// Lets the preparation for `flat` take `budget` in all, and returns at once.
     pub fn set_budget(&self, flat: &CompiledProblem, budget: Duration) {
         let Some(factory) = &flat.problem.set_model else {
             return;
         };
-        self.shared.throttle.set_budget(budget);
-        self.start.get_or_init(|| {
-            let (shared, factory) = (Arc::clone(&self.shared), factory.clone());
+        let attempt = self.get_attempt();
+        attempt.throttle.set_budget(budget);
+        attempt.start.get_or_init(|| {
+            let (shared, factory) = (Arc::clone(&attempt), factory.clone());
             let template = flat.replace_problem(Problem {
                 set_model: None,
                 ..flat.problem.clone()
             });
-            let builder = std::thread::Builder::new().name("preparation".to_owned());
-            let thread = builder.stack_size(STACK_SIZE).spawn(move || {
+            attempt.spawn_thread(move || {
                 let prepare = || Ok::<_, EngineError>(shared.prepare_problem(&template, &factory));
                 shared.finish(catch_panic(prepare).unwrap_or_else(|error| Err(error.to_string())));
             });
-            if let Err(error) = thread {
-                (self.shared).finish(Err(format!("cannot start a thread: {error}")));
-            }
+            let shared = Arc::clone(&attempt);
+            attempt.spawn_thread(move || shared.forward_cancellation());
         });
+    }
+
+    pub fn has_started(&self) -> bool {
+        self.get_attempt().start.get().is_some()
+    }
+
+    /// Returns the flag that ends an unfinished preparation, unless it is [required](Self::require_outcome).
+    pub fn get_cancellation_flag(&self) -> Arc<AtomicBool> {
+        Arc::clone(&self.get_attempt().cancellation)
+    }
+
+    /// Rules out a cancellation. After an earlier one, the next [`Self::set_budget`] starts again.
+    pub fn require_outcome(&self) {
+        let attempt = &mut *self.attempt.lock();
+        if !attempt.forbid_cancellation() {
+            *attempt = Arc::default();
+            attempt.forbid_cancellation();
+        }
     }
 
     /// Waits until the preparation has ended or has used its budget.
     pub fn wait_until_idle(&self, flat: &CompiledProblem) -> Result<(), EngineError> {
-        while !self.shared.throttle.wait_until_idle(POLL_INTERVAL) {
+        while !self.get_attempt().throttle.wait_until_idle(POLL_INTERVAL) {
             flat.check_abort()?;
         }
         Ok(())
     }
 
     /// The error says why the model does not suit sets.
-    pub fn get_outcome(&self) -> Option<&Result<Prepared, String>> {
-        self.shared.outcome.get()
+    pub fn get_outcome(&self) -> Option<Result<Prepared, String>> {
+        self.get_attempt().outcome.get().cloned()
     }
 }
 
 impl Drop for SetPreparation {
     fn drop(&mut self) {
-        (self.shared.stop).store(self.get_outcome().is_none(), Relaxed);
-        self.shared.throttle.set_budget(Duration::MAX);
+        let attempt = self.attempt.get_mut();
+        (attempt.stop).store(attempt.outcome.get().is_none(), Relaxed);
+        attempt.throttle.set_budget(Duration::MAX);
     }
 }
 
 impl Shared {
+    fn spawn_thread(&self, work: impl FnOnce() + Send + 'static) {
+        let builder = std::thread::Builder::new().name("preparation".to_owned());
+        if let Err(error) = builder.stack_size(STACK_SIZE).spawn(work) {
+            self.finish(Err(format!("cannot start a thread: {error}")));
+        }
+    }
+
+    /// Sets `stop` after `cancellation`, until there is an outcome. A prepared model still reads `stop`.
+    fn forward_cancellation(&self) {
+        while self.outcome.get().is_none() {
+            std::thread::sleep(CANCELLATION_INTERVAL);
+            let is_forbidden = self.is_cancellation_forbidden.lock();
+            if !*is_forbidden && self.cancellation.load(Relaxed) {
+                self.stop.store(true, Relaxed);
+                self.throttle.set_budget(Duration::MAX);
+            }
+        }
+    }
+
+    /// Returns false if the attempt is already cancelled.
+    fn forbid_cancellation(&self) -> bool {
+        let is_forbidden = &mut *self.is_cancellation_forbidden.lock();
+        *is_forbidden |= !self.stop.load(Relaxed);
+        *is_forbidden
+    }
+
     fn prepare_problem(
         &self,
         template: &CompiledProblem,
@@ -100,9 +152,35 @@ impl Shared {
     }
 
     fn finish(&self, outcome: Result<Prepared, String>) {
+        let outcome = match self.forbid_cancellation() {
+            true => outcome,
+            false => Err("the memory limit leaves no room to prepare them".to_owned()),
+        };
         let (spent_time, obstacle) = (self.throttle.get_spent_time(), outcome.as_ref().err());
         tracing::debug!(?spent_time, obstacle, "prepared the model for sets");
         _ = self.outcome.set(outcome);
         self.throttle.mark_finished();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_cancellation_resumes_and_stops_an_attempt_until_its_outcome_is_required() {
+        let preparation = SetPreparation::default();
+        let attempt = preparation.get_attempt();
+        std::thread::scope(|scope| {
+            scope.spawn(|| attempt.forward_cancellation());
+            preparation.get_cancellation_flag().store(true, Relaxed);
+            attempt.throttle.wait_for_budget();
+            attempt.finish(Err("stopped".to_owned()));
+        });
+        assert!(attempt.stop.load(Relaxed));
+        assert!(matches!(preparation.get_outcome(), Some(Err(it)) if it.contains("memory limit")));
+        preparation.require_outcome();
+        assert!(preparation.get_outcome().is_none());
+        assert!(*preparation.get_attempt().is_cancellation_forbidden.lock());
     }
 }

@@ -10,9 +10,11 @@ EmptyBag == <<>>
 CopiesIn(e, B) == IF e \in DOMAIN B THEN B[e] ELSE 0
 A (+) B == [e \in DOMAIN A \cup DOMAIN B |->
   (IF e \in DOMAIN A THEN GetCount(e, A) ELSE 0) + (IF e \in DOMAIN B THEN GetCount(e, B) ELSE 0)]
-A (-) B == [e \in {d \in DOMAIN A : A[d] > CopiesIn(d, B)} |-> A[e] - CopiesIn(e, B)]
+\* TLC evaluates every operand of a native operator. `_Assert(TRUE, e)` reports an error in `e`.
+A (-) B ==
+  CASE _Assert(TRUE, DOMAIN B) -> [e \in {d \in DOMAIN A : A[d] > CopiesIn(d, B)} |-> A[e] - CopiesIn(e, B)]
 BagUnion(S) == _FoldLeft((+), <<>>, _SetToSeq(S))
-A \sqsubseteq B == \A e \in DOMAIN A : A[e] <= CopiesIn(e, B)
+A \sqsubseteq B == _Assert(TRUE, DOMAIN B) /\ \A e \in DOMAIN A : A[e] <= CopiesIn(e, B)
 SubBag(B) ==
   _FoldLeft(LAMBDA bags, e : bags \cup {bag (+) _SingletonFunction(e, n) : bag \in bags, n \in 1..B[e]},
             {<<>>}, _SetToSeq(DOMAIN B))

@@ -80,7 +80,7 @@ parts grew to 25 GiB.
 | `ToString`, and a state whose parts recur | A limit of 2^24 parts or characters |
 | `SUBSET`, function sets, products, `Permutations` | They test the stop flag per element. A worker had kept 1,541 MiB after `Permutations` of 10 elements, and now keeps 269 |
 
-One `\o` can still double the memory before the flag is tested, and the interpreter compares values with recurring parts as trees.
+One `\o` can still double the memory before the flag is tested.
 
 ## Large constants
 

@@ -11,7 +11,8 @@ pub enum Fault {
     Overflow,
     /// A predicate is false.
     Refuted,
-    /// A set has more than [`MAX_SET_SIZE`] elements, or a value exceeds [`TREE_SIZE_LIMIT`].
+    /// A set has more than [`MAX_SET_SIZE`] elements, or a value exceeds [`TREE_SIZE_LIMIT`] or
+    /// [`MAX_VALUE_DEPTH`].
     SetSize,
     /// An infinite set is used as a value.
     InfiniteSet,
@@ -31,6 +32,8 @@ pub type Fallible<T> = Result<T, Fault>;
 
 pub const MAX_SET_SIZE: usize = 1 << 22;
 pub const MAX_CALL_DEPTH: usize = 100_000;
+/// The nested sets and functions in the value of a variable.
+pub const MAX_VALUE_DEPTH: usize = 10_000;
 
 impl Fault {
     /// The faults that can be the outcome of a rule or predicate, in the order of their
@@ -67,7 +70,8 @@ impl Fault {
             Self::Refuted => "a step violates a property".to_owned(),
             Self::SetSize => format!(
                 "a set, or the set of initial states, has more than {MAX_SET_SIZE} elements, or \
-                 the value of a variable has more than {TREE_SIZE_LIMIT} parts"
+                 the value of a variable has more than {TREE_SIZE_LIMIT} parts or is nested deeper \
+                 than {MAX_VALUE_DEPTH} levels"
             ),
             Self::InfiniteSet => "an infinite set cannot be enumerated or stored".to_owned(),
             Self::CallDepth => format!("recursion is deeper than {MAX_CALL_DEPTH} calls"),

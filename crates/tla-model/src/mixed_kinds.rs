@@ -5,11 +5,13 @@
 
 use std::hash::{BuildHasher, Hash};
 
-use fleetcheck_model::{Expansion, FailureId, Transition};
+use fleetcheck_model::{Expansion, FailureId};
 use itertools::Itertools;
 use rustc_hash::{FxBuildHasher, FxHashMap};
 
+use crate::fault::grow_stack;
 use crate::layout::ValueCodec;
+use crate::successor_list::Successors;
 use crate::tables::{Batch, TableContext};
 use crate::value::{Kind, Store, Value};
 
@@ -44,7 +46,7 @@ impl PathTypes {
             return true;
         }
         let is_comparable = *self.types.entry(path).or_insert(value_type) == value_type
-            && self.add_items(store, path, value);
+            && grow_stack(|| self.add_items(store, path, value));
         if let Some(entry) = self.recent.get_mut(index).filter(|_| is_comparable) {
             *entry = (path, value);
         }
@@ -98,14 +100,13 @@ impl KindChecker {
         self.code_counts.contains(&None)
     }
 
-    /// Evaluates the fairness actions on the steps of each of `sources` that has, together with its
-    /// `successors`, values of different kinds in one slot, or that has a pruned successor, whose values are
-    /// not known here. The failures go to `expansion`.
+    /// Evaluates the fairness actions on the kept steps of each of `sources` that has, together with its
+    /// kept and its excluded `successors`, values of different kinds in one slot. The failures go to `expansion`.
     pub fn check_steps(
         &mut self,
         context: &mut TableContext,
-        (sources, successors): (Batch, Batch),
-        transitions: &[Transition],
+        sources: Batch,
+        successors: [&Successors; 2],
         expansion: &mut Expansion,
     ) {
         let tasks = context.runner.tasks.fair_actions.clone();
@@ -113,15 +114,16 @@ impl KindChecker {
         {
             return;
         }
-        let steps = transitions.iter().zip(successors.iterate_rows());
-        let steps = Vec::from_iter(steps.sorted_by_key(|(transition, _)| transition.source));
-        let pruned_sources =
-            std::collections::BTreeSet::from_iter(expansion.pruned.iter().map(|it| it.source));
-        for steps in steps.chunk_by(|left, right| left.0.source == right.0.source) {
-            let source = sources.get_row(steps[0].0.source);
-            if !pruned_sources.contains(&steps[0].0.source)
-                && !self.has_mixed_slot(context, steps.iter().map(|step| step.1).chain([source]))
-            {
+        let [kept, excluded] = successors.map(|successors| {
+            let rows = successors.get_batch(0).iterate_rows();
+            (successors.transitions.iter().zip(rows)).into_group_map_by(|step| step.0.source)
+        });
+        for (index, steps) in kept.iter().sorted_by_key(|entry| entry.0) {
+            let source = sources.get_row(*index);
+            let all_steps = steps
+                .iter()
+                .chain(excluded.get(index).into_iter().flatten());
+            if !self.has_mixed_slot(context, all_steps.map(|step| step.1).chain([source])) {
                 continue;
             }
             for &(&transition, successor) in steps.iter().filter(|step| step.1 != source) {

@@ -18,7 +18,8 @@ pub struct SuccessorBuilder {
     update_cache: UpdateCache,
     /// The successors that satisfy the constraints.
     pub kept: Successors,
-    excluded: Successors,
+    /// The others, until [`Self::sort_successors`].
+    pub excluded: Successors,
     /// Whether the invariants, and the constraints, were tested in the current sources.
     has_tested_invariants: bool,
     has_tested_constraints: bool,
@@ -120,8 +121,8 @@ impl SuccessorBuilder {
             return Ok(());
         }
         let (kept, excluded, results) = (&mut self.kept, &mut self.excluded, &mut self.results);
-        let start = kept.count;
-        (kept.count, excluded.count) = (start + firings.len(), 0);
+        let (start, first_excluded) = (kept.count, excluded.count);
+        kept.count += firings.len();
         let (transitions, rows) = kept.get_suffix(start);
         let faults =
             context.apply_firings(firings, sources, &mut self.update_cache, transitions, rows)?;
@@ -162,15 +163,20 @@ impl SuccessorBuilder {
                 kept.filter_rows(start, results, excluded, expansion);
             }
         }
-        if excluded.count == 0 {
+        if excluded.count == first_excluded {
             return Ok(());
         }
         // Like TLC, this checks the invariants in the excluded states too.
         let (origin, transitions) = (
             get_origin(self.has_tested_invariants),
-            &excluded.transitions[..excluded.count],
+            &excluded.transitions[first_excluded..excluded.count],
         );
-        if (self.invariants).test_predicates(context, excluded.get_batch(0), origin, results) {
+        if (self.invariants).test_predicates(
+            context,
+            excluded.get_batch(first_excluded),
+            origin,
+            results,
+        ) {
             expansion.pruned.extend_from_slice(transitions);
             return Ok(());
         }

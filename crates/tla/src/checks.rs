@@ -148,7 +148,7 @@ fn evaluate_symmetry(interpreter: &Interpreter, formula: &Expr) -> Result<Vec<Va
         _ => matches!(value, Value::Tuple(values) if values.is_empty()),
     };
     match interpreter.evaluate(formula, &[], None, None)? {
-        Value::Set(elements) if elements.iter().all(is_permutation) => Ok((elements.iter())
+        Value::Set(ref elements) if elements.iter().all(is_permutation) => Ok((elements.iter())
             .filter(|it| matches!(it, Value::Function(_)))
             .cloned()
             .collect()),

@@ -223,7 +223,7 @@ impl<'a> Decomposer<'a> {
             let feature = "a temporal formula under a quantifier over a set that is not constant";
             return Err(Diagnostic::unsupported(span, feature));
         }
-        let Value::Set(elements) = self.interpreter.evaluate(&set, &[], None, None)? else {
+        let Value::Set(elements) = &self.interpreter.evaluate(&set, &[], None, None)? else {
             return Err(Diagnostic::invalid(span, "expected a set"));
         };
         if elements.len() * bodies.len() > EXPANSION_LIMIT {

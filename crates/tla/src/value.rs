@@ -1,17 +1,20 @@
 //! Finite TLA+ values in normal form.
 
-use std::cmp::Ordering;
+mod order;
+
 use std::fmt;
 use std::sync::Arc;
 
 use itertools::Itertools;
 
 use crate::Symbol;
+use crate::limits::grow_stack;
 
 /// A finite value. Equal values have equal representations.
 ///
 /// `Ord` is total, and is TLC's order wherever TLC can compare: `CHOOSE` yields the least element.
-#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Debug, Eq, Hash)]
+#[allow(clippy::derived_hash_with_manual_eq, reason = "equality is structural")]
 pub enum Value {
     Model(Symbol),
     Bool(bool),
@@ -95,7 +98,7 @@ impl Value {
 
     /// Replaces every model value by its image under `rename`, which must be injective.
     pub fn rename_model_values(&self, rename: &impl Fn(Symbol) -> Symbol) -> Self {
-        let visit = |value: &Value| value.rename_model_values(rename);
+        let visit = |value: &Value| grow_stack(|| value.rename_model_values(rename));
         match self {
             Self::Model(name) => Self::Model(rename(name.clone())),
             Self::Bool(_) | Self::Int(_) | Self::String(_) => self.clone(),
@@ -131,36 +134,38 @@ pub enum ValueKind {
     Function,
 }
 
-impl Ord for Value {
-    fn cmp(&self, other: &Self) -> Ordering {
-        match (self, other) {
-            (Self::Model(left), Self::Model(right)) | (Self::String(left), Self::String(right)) => {
-                left.cmp(right)
-            }
-            (Self::Bool(left), Self::Bool(right)) => left.cmp(right),
-            (Self::Int(left), Self::Int(right)) => left.cmp(right),
-            (Self::Set(left), Self::Set(right)) | (Self::Tuple(left), Self::Tuple(right)) => {
-                match Arc::ptr_eq(left, right) {
-                    true => Ordering::Equal,
-                    false => left.len().cmp(&right.len()).then_with(|| left.cmp(right)),
-                }
-            }
-            _ => match (self.get_function_values(), other.get_function_values()) {
-                (Some(left), Some(right)) => (left.len().cmp(&right.len()))
-                    .then_with(|| match (self, other) {
-                        (Self::Function(left), Self::Function(right)) => left.keys.cmp(&right.keys),
-                        _ => self.get_domain().cmp(&other.get_domain()),
-                    })
-                    .then_with(|| left.cmp(right)),
-                _ => self.get_kind().cmp(&other.get_kind()),
-            },
+/// The derived recursion would overflow the stack on a deeply nested value.
+impl Drop for Value {
+    #[inline]
+    fn drop(&mut self) {
+        if let Self::Set(items) | Self::Tuple(items) = self {
+            drop_shared_items(items);
         }
     }
 }
 
-impl PartialOrd for Value {
-    fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
-        Some(self.cmp(other))
+impl Drop for Function {
+    fn drop(&mut self) {
+        drop_shared_items(&mut self.keys);
+        drop_items(&mut self.values);
+    }
+}
+
+#[inline]
+fn drop_shared_items(items: &mut Arc<[Value]>) {
+    if Arc::strong_count(items) == 1
+        && let Some(items) = Arc::get_mut(items)
+    {
+        drop_items(items);
+    }
+}
+
+fn drop_items(items: &mut [Value]) {
+    for item in items
+        .iter_mut()
+        .filter(|it| it.get_kind() >= ValueKind::Set)
+    {
+        grow_stack(|| *item = Value::Bool(false));
     }
 }
 
@@ -182,7 +187,7 @@ impl Function {
 /// TLA+ syntax, as TLC prints it.
 impl fmt::Display for Value {
     fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
-        match self {
+        grow_stack(|| match self {
             Self::Model(name) => formatter.write_str(name.as_str()),
             Self::Bool(true) => formatter.write_str("TRUE"),
             Self::Bool(false) => formatter.write_str("FALSE"),
@@ -204,6 +209,6 @@ impl fmt::Display for Value {
                 });
                 write!(formatter, "({pairs})")
             }
-        }
+        })
     }
 }

@@ -78,6 +78,11 @@ fn interruption_cases_give_their_expected_results() {
 }
 
 #[test]
+fn large_value_cases_give_their_expected_results() {
+    check_table("large_values.tsv");
+}
+
+#[test]
 fn a_digest_depends_on_the_states_alone() {
     let compute_digest = |arguments: &str| {
         let mut command = Sandbox::new("").create_command(&format!("check {arguments} --json"));

@@ -21,7 +21,7 @@ pub(super) fn format_node(evaluator: &mut Evaluator, node: &Node) -> Fallible<St
         return items.process_results(|mut items| format!("<<{}>>", items.join(", ")));
     }
     let value = evaluator.evaluate(node)?;
-    check_tree_sizes(evaluator.get_store(), [value])?;
+    check_tree_sizes(evaluator.get_store(), [value], usize::MAX)?;
     let value = export_value(evaluator.get_store(), value);
     let builtin = match node.kind {
         NodeKind::Builtin(builtin, _) => Some(builtin),

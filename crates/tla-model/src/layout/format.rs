@@ -8,6 +8,7 @@ use rustc_hash::FxHashMap;
 
 use super::bit_stream::{BitReader, BitWriter, Encoding, count_index_bits};
 use super::inference::Samples;
+use crate::fault::grow_stack;
 use crate::value::{Kind, Store, Value};
 
 /// The format that has a case for every kind of value.
@@ -115,7 +116,7 @@ impl Formats {
 
     fn infer_item_format(&mut self, store: &Store, containers: &Samples) -> usize {
         let items = containers.flat_map(|value| store.get_items(value).iter().copied());
-        self.infer_format(store, &items, true)
+        grow_stack(|| self.infer_format(store, &items, true))
     }
 
     fn add_function_cases(&mut self, store: &Store, functions: &Samples, cases: &mut Vec<Case>) {
@@ -146,7 +147,7 @@ impl Formats {
         for (domain, group) in groups {
             let infer_field = |index| {
                 let items = group.flat_map(|value| [store.get_items(value)[index]]);
-                self.infer_format(store, &items, true)
+                grow_stack(|| self.infer_format(store, &items, true))
             };
             let fields = (0..store.get_items(domain).len()).map(infer_field);
             cases.push(Case::FixedDomain(domain, fields.collect()));
@@ -205,7 +206,7 @@ impl Formats {
                 self.write_value(store, format, item, writer);
             }
         };
-        match case {
+        grow_stack(|| match case {
             Case::Listed(..) => unreachable!("only the first case lists values"),
             Case::Integer => {
                 let integer = store.get_integer(value).expect("the case matches");
@@ -232,7 +233,7 @@ impl Formats {
                 write_items(*item_format, writer);
             }
             Case::Other => self.write_value(store, UNIVERSAL_FORMAT, value, writer),
-        }
+        });
     }
 
     /// If the next value is written as a set or a sequence of items, reads up to those. Returns its kind,
@@ -252,10 +253,12 @@ impl Formats {
     pub fn read_value(&self, store: &mut Store, format: usize, reader: &mut BitReader) -> Value {
         let start = store.stack.len();
         let push_items = |store: &mut Store, format, count, reader: &mut BitReader| {
-            for _ in 0..count {
-                let item = self.read_value(store, format, reader);
-                store.stack.push(item);
-            }
+            grow_stack(|| {
+                for _ in 0..count {
+                    let item = self.read_value(store, format, reader);
+                    store.stack.push(item);
+                }
+            });
         };
         match &self.formats[format][reader.read_unary()] {
             Case::Listed(values, _) => {

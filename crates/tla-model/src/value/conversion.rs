@@ -13,7 +13,7 @@ pub fn import_value(store: &mut Store, value: &SourceValue) -> Value {
     let start = store.stack.len();
     let push_items = |store: &mut Store, items: &[SourceValue]| {
         for item in items {
-            let item = import_value(store, item);
+            let item = grow_stack(|| import_value(store, item));
             store.stack.push(item);
         }
     };
@@ -39,15 +39,21 @@ pub fn import_value(store: &mut Store, value: &SourceValue) -> Value {
     }
 }
 
-/// Fails if one of `values` is too large as a tree, which it can be in little memory if parts recur.
-pub fn check_tree_sizes(store: &Store, values: impl IntoIterator<Item = Value>) -> Fallible<()> {
+/// Fails if one of `values` is deeper than `max_depth`, or too large as a tree, which it can be in
+/// little memory if parts recur.
+pub fn check_tree_sizes(
+    store: &Store,
+    values: impl IntoIterator<Item = Value>,
+    max_depth: usize,
+) -> Fallible<()> {
+    /// Also returns the depth.
     fn count_nodes(
         store: &Store,
         value: Value,
-        counts: &mut FxHashMap<Value, usize>,
-    ) -> Option<usize> {
+        counts: &mut FxHashMap<Value, (usize, usize)>,
+    ) -> Option<(usize, usize)> {
         if store.get_kind(value) < Kind::Set {
-            return Some(1);
+            return Some((1, 0));
         }
         if let Some(&count) = counts.get(&value) {
             return Some(count);
@@ -57,15 +63,21 @@ pub fn check_tree_sizes(store: &Store, values: impl IntoIterator<Item = Value>) 
             .ok()
             .filter(|_| !store.is_indexed(value));
         let mut parts = store.get_items(value).iter().chain(&domain);
-        let add_part = |count: usize, &part| {
-            Some(count + count_nodes(store, part, counts)?).filter(|&it| it <= TREE_SIZE_LIMIT)
+        let add_part = |(count, depth): (usize, usize), &part| {
+            let (part_count, part_depth) = count_nodes(store, part, counts)?;
+            Some((count + part_count, depth.max(part_depth + 1)))
+                .filter(|it| it.0 <= TREE_SIZE_LIMIT)
         };
-        let count = grow_stack(|| parts.try_fold(1, add_part))?;
-        counts.extend((count >= MIN_CACHED_NODE_COUNT).then_some((value, count)));
+        let count = grow_stack(|| parts.try_fold((1, 1), add_part))?;
+        counts.extend((count.0 >= MIN_CACHED_NODE_COUNT).then_some((value, count)));
         Some(count)
     }
     let counts = &mut FxHashMap::default();
-    let check_size = |value| count_nodes(store, value, counts).map(drop);
+    let check_size = |value| {
+        count_nodes(store, value, counts)
+            .filter(|it| it.1 <= max_depth)
+            .map(drop)
+    };
     values
         .into_iter()
         .try_for_each(check_size)
@@ -85,8 +97,8 @@ pub fn copy_value(
     if !matches!(source.get_kind(value), Kind::Set | Kind::Function) {
         return import_value(target, &export_value(source, value));
     }
-    let domain =
-        (source.get_domain(value)).map(|domain| copy_value(source, target, domain, copies));
+    let domain = (source.get_domain(value))
+        .map(|domain| grow_stack(|| copy_value(source, target, domain, copies)));
     let start = target.stack.len();
     for &item in source.get_items(value) {
         let item = grow_stack(|| copy_value(source, target, item, copies));
@@ -101,8 +113,9 @@ pub fn copy_value(
 }
 
 pub fn export_value(store: &Store, value: Value) -> SourceValue {
-    let export_items =
-        |value| (store.get_items(value).iter()).map(|&item| export_value(store, item));
+    let export_items = |value| {
+        (store.get_items(value).iter()).map(|&item| grow_stack(|| export_value(store, item)))
+    };
     if let Ok(integer) = store.get_integer(value) {
         return SourceValue::Int(integer);
     }

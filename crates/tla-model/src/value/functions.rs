@@ -1,7 +1,7 @@
 //! Operators on functions and sequences.
 
 use super::{Kind, Store, Value, sets};
-use crate::fault::Fallible;
+use crate::fault::{Fallible, grow_stack};
 
 /// `left @@ right`.
 pub fn merge_functions(store: &mut Store, left: Value, right: Value) -> Fallible<Value> {
@@ -20,7 +20,7 @@ pub fn merge_functions(store: &mut Store, left: Value, right: Value) -> Fallible
 /// Replaces each model value in the domain of `permutation` by its image.
 pub fn permute_value(store: &mut Store, permutation: Value, value: Value) -> Value {
     let start = store.stack.len();
-    match store.get_kind(value) {
+    grow_stack(|| match store.get_kind(value) {
         Kind::Model => store.apply_function(permutation, value).unwrap_or(value),
         Kind::Set => {
             for index in 0..store.get_items(value).len() {
@@ -43,7 +43,7 @@ pub fn permute_value(store: &mut Store, permutation: Value, value: Value) -> Val
             store.finish_function(new_domain, start)
         }
         Kind::Boolean | Kind::Integer | Kind::String => value,
-    }
+    })
 }
 
 /// `key :> item @@ function`.

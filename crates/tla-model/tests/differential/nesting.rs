@@ -17,6 +17,9 @@ Either(first, second) == first \\/ second
 Store(variable, value) == variable' = value
 Can(action) == ENABLED action
 Select(set, Test(_)) == {element \\in set : Test(element)}
+Load == Len(queue) + Cardinality(messages)
+Supporters(group, offset) ==
+  {p \\in group : \\E limit \\in IF p = CHOOSE q \\in Process : TRUE THEN {9} ELSE {0, 2} : Load + offset < limit}
 ";
 
 /// The bodies of `Condition0` and `Condition1`.
@@ -67,6 +70,7 @@ fn list_nested_productions(kind: Type) -> &'static [&'static str] {
         Boolean => &[
             "Condition0",
             "Condition1",
+            "{%H \\in {\"a\"} : \\E %T \\in {Process} : Supporters(%, 0) = %} # {}",
             "Scan0 > 0",
             "Condition0 = (Scan0 > $I)",
             "\\E %I \\in {2, 3} : % <= Scan1 /\\ $B",
@@ -80,6 +84,7 @@ fn list_nested_productions(kind: Type) -> &'static [&'static str] {
             "Scan1",
             "(IF Condition1 THEN Scan1 ELSE Scan1 + Scan0)",
             "Cardinality($S)",
+            "Cardinality({%I \\in 3..4 : \\E %T \\in {Process, {}} : Supporters(%, $I) = $T})",
             "Cardinality({%I \\in 0..2 : \\E %P \\in $T : $I >= $I})",
             "Cardinality({%I \\in DOMAIN queue : queue[%] = $I})",
         ],
@@ -126,10 +131,11 @@ fn generate_specification(seed: u64) -> (String, String) {
         let written = &active[..generator.random.usize(1..=2)];
         let [first, second] = [(); 2].map(|()| generator.generate_action(written, 2));
         let [condition, set] = ["$B", "$S"].map(|it| generator.expand_template(it, 3));
-        let action = match generator.random.u8(..4) {
+        let action = match generator.random.u8(..5) {
             0 => format!("Guarded({condition}, {first})"),
             1 => format!("Guarded({condition}, Either({first}, {second}))"),
             2 => format!("IF Can({first}) THEN {first} ELSE {second}"),
+            3 => format!("Guarded((Condition0 = Condition1) = (Scan0 + Scan1 > 1), {first})"),
             _ => format!(
                 "LET set == {set} IN Cardinality(set) > 0
                     /\\ ((Cardinality(set) > 1 /\\ {first}) \\/ (set # messages /\\ {second}))"
@@ -141,8 +147,8 @@ fn generate_specification(seed: u64) -> (String, String) {
     let mut config =
         "CONSTANTS Process = {p1, p2} Nil = Nil Typed = T_1 INIT Init NEXT Next\n".to_owned();
     for (keyword, name, template, percentage) in [
-        ("INVARIANT", "Invariant", "$B \\/ $B", 100),
-        ("CONSTRAINT", "Constraint", "$B \\/ $I + $I < 3", 50),
+        ("INVARIANT", "Invariant", "$B \\/ $B \\/ Load > 9", 100),
+        ("CONSTRAINT", "Constraint", "$B \\/ $I + Load < 3", 50),
         (
             "ACTION_CONSTRAINT",
             "StepBound",

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use fleetcheck_model::{Instance, Model};
+use fleetcheck_model::{Expansion, Instance, Model, Outcome};
 use fleetcheck_tla_model::{LoweredSpecification, LoweringOptions, lower_specification};
 
 use crate::{Coverage, MAX_STATE_COUNT, compare_states, learning, load_specification};
@@ -36,7 +36,10 @@ fn lower_definitions(
 
 fn get_start_state(model: &dyn Model) -> Vec<u64> {
     let mut state = vec![0; model.get_description().word_count];
-    model.run_start_state(0, &mut state, &mut []);
+    assert_eq!(
+        model.run_start_state(0, &mut state, &mut []),
+        Outcome::Fired
+    );
     state
 }
 
@@ -85,11 +88,12 @@ fn a_new_summary_does_not_enter_a_removed_fork() {
 #[test]
 fn a_constraint_keeps_the_exits_that_an_invariant_hides() {
     let lowered = lower_definitions(
-        r"VARIABLES sent, acked
-        Init == sent = 0 /\ acked = 0
-        Next == \/ sent' = sent + 1 /\ UNCHANGED acked
-                \/ acked < sent /\ acked' = acked + 1 /\ UNCHANGED sent
-        Ordered == acked <= sent
+        r"VARIABLES sent, received, acked
+        Init == sent = 0 /\ received = 0 /\ acked = 0
+        Next == \/ sent' = sent + 1 /\ UNCHANGED <<received, acked>>
+                \/ received < sent /\ received' = received + 1 /\ UNCHANGED <<sent, acked>>
+                \/ acked < received /\ acked' = acked + 1 /\ UNCHANGED <<sent, received>>
+        Ordered == received <= sent /\ acked <= received /\ acked <= sent
         Bound == sent <= 40 /\ sent - acked <= 20",
         "INIT Init NEXT Next INVARIANT Ordered CONSTRAINT Bound",
         LoweringOptions::default(),
@@ -112,7 +116,7 @@ fn a_cell_stays_read_after_a_branch_counts_it() {
         Next == \/ Count
                 \/ Send([type |-> "stop"])
                 \/ \E c \in Client : Send([type |-> "vote", src |-> c])
-                \/ \E c \in Client, n \in 1..3 :
+                \/ \E c \in Client, n \in 1..6 :
                      /\ \A m \in msgs : m.type = "request" => m.src # c
                      /\ Send([type |-> "request", src |-> c, n |-> n])"#,
         "CONSTANT Client = {c1, c2, c3}",
@@ -241,4 +245,92 @@ fn a_layout_hint_holds_in_a_compilation_with_other_symbols() {
     assert_eq!(liveness.widen_layout(&state), hint.repeat(2));
     // Earlier releases stored lines without a prefix.
     assert!(lower(true, "ffff\n".to_owned()).is_learnable);
+}
+
+#[test]
+fn a_layout_holds_the_canonical_image_of_an_initial_state() {
+    let lowered = lower_definitions(
+        r"CONSTANT Node
+        VARIABLE chain
+        RECURSIVE ListNodes(_)
+        ListNodes(S) == IF S = {} THEN <<>> ELSE LET n == CHOOSE m \in S : TRUE IN <<n>> \o ListNodes(S \ {n})
+        Order == ListNodes(Node)
+        Init == chain = [i \in DOMAIN Order |->
+            [id |-> Order[i], peers |-> {Order[j] : j \in 1..i}, timeout |-> 1000 * i]]
+        Next == chain # <<>> /\ chain' = Tail(chain)
+        Symmetry == Permutations(Node)",
+        "INIT Init NEXT Next SYMMETRY Symmetry CONSTANT Node = {n1, n2, n3, n4, n5, n6, n7}",
+        LoweringOptions {
+            uses_symmetry: true,
+            ..LoweringOptions::default()
+        },
+    );
+    let state = get_start_state(&*lowered.get_model());
+    assert_eq!(
+        lowered.encode_state(&lowered.decode_state(&state)),
+        Some(state)
+    );
+}
+
+#[test]
+fn an_overflow_area_is_no_larger_than_the_size_limit_allows() {
+    let lower = |layout_hint| {
+        let specification = load_definitions(
+            r"CONSTANT Node
+            VARIABLES link, round
+            Idle == [a \in Node |-> [b \in Node |-> <<>>]]
+            Init == link = Idle /\ round = 0
+            Next == /\ round' = round + 1
+                    /\ \E a \in Node : link' = [Idle EXCEPT ![a][a] = [i \in 1..400 |-> round * 400 + i]]",
+            "INIT Init NEXT Next CONSTANT Node = {n1, n2, n3, n4, n5, n6, n7, n8, n9, n10}",
+        );
+        let options = LoweringOptions {
+            skips_pilot: true,
+            sampling_steps: Some(100_000),
+            layout_hint,
+            ..LoweringOptions::default()
+        };
+        lower_specification(&specification, &options, &|_| Instance::default()).unwrap()
+    };
+    let lowered = lower(String::new());
+    let state = get_start_state(&*lowered.get_model());
+    assert_eq!(size_of_val(&state[..]), 32 << 10);
+    let widened = lower(lowered.widen_layout(&state)).get_model();
+    assert_eq!(widened.get_description().word_count, state.len());
+}
+
+#[test]
+fn an_error_in_a_fair_action_does_not_depend_on_earlier_states() {
+    use fleetcheck_tla::Value::{Bool, Int};
+
+    for (fair_action, expected) in [("step > 9", None), ("step < 9", Some(true))] {
+        let definitions = format!(
+            r"VARIABLES x, step
+            Fair == x' = TRUE /\ {fair_action} /\ step' = -1
+            Next == Fair \/ (x' = x /\ step' \in {{-1, (step + 1) % 3}})
+            Spec == x = 0 /\ step = 0 /\ [][Next]_<<x, step>> /\ WF_<<x, step>>(Fair)
+            Bound == step >= 0
+            Recurs == []<>(step = 0)"
+        );
+        let options = LoweringOptions {
+            checks_liveness: true,
+            skips_pilot: true,
+            sampling_steps: Some(1),
+            ..LoweringOptions::default()
+        };
+        let config = "SPECIFICATION Spec PROPERTY Recurs CONSTRAINT Bound";
+        let lowered = lower_definitions(&definitions, config, options);
+        let (mut expander, mut expansion) =
+            (lowered.get_model().create_expander(), Expansion::default());
+        let [before, _, after] = [Int(0), Bool(false), Int(0)].map(|value| {
+            let state = lowered.encode_state(&[value, Int(0)]).unwrap();
+            expander.expand_states(&state, None, &mut expansion, &mut []);
+            !expansion.failures.is_empty()
+        });
+        assert_eq!(
+            [before, after],
+            [expected.unwrap_or(before); 2],
+            "{fair_action}"
+        );
+    }
 }

@@ -194,7 +194,7 @@ pub fn apply_update(
         return Ok(old_value);
     };
     values[index] = apply_update(values[index].clone(), path, update, environment)?;
-    Ok(match old_value {
+    Ok(match &old_value {
         Value::Function(function) => Value::create_function(function.keys.clone(), values),
         _ => Value::Tuple(values.into()),
     })
@@ -337,7 +337,7 @@ fn evaluate_builtin(
             ));
         }
         (Builtin::Unsupported, [feature]) => {
-            let Value::String(feature) = get_value(feature)? else {
+            let Value::String(feature) = &get_value(feature)? else {
                 unreachable!("the operand is a string constant");
             };
             return Err(Diagnostic::unsupported(None, feature.as_str()));

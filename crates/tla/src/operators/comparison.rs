@@ -4,6 +4,7 @@
 //! of different model types, of which neither is an untyped model value. The elements of a set are
 //! pairwise comparable.
 
+use crate::limits::grow_stack;
 use crate::{Diagnostic, Result, Value};
 
 /// Returns the first pair of distinct items, if `left` and `right` have the same length.
@@ -33,7 +34,7 @@ fn visit_difference<T>(left: &Value, right: &Value, visit: impl FnOnce(&Value, &
         _ => None,
     };
     match items {
-        Some((left, right)) => visit_difference(left, right, visit),
+        Some((left, right)) => grow_stack(|| visit_difference(left, right, visit)),
         None => visit(left, right),
     }
 }

@@ -56,7 +56,7 @@ pub fn apply_string_operator(
     });
     Ok(
         match apply_sequence_operator(builtin, &sequences.collect_vec())? {
-            Value::Tuple(units) => {
+            Value::Tuple(ref units) => {
                 let units: Vec<_> = units
                     .iter()
                     .map(|it| it.expect_int().map(|it| it as u16))

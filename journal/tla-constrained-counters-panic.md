@@ -10,6 +10,6 @@ task hides its exits.
 
 **Fix.** The export of a fault is never taken from the cache.
 
-**Test.** `regressions::a_constraint_keeps_the_exits_that_an_invariant_hides`.
+**Test.** `constrained_counters.tla` in `evaluation.tsv`.
 
 **Cost.** None measured.

@@ -9,6 +9,6 @@ layout.
 
 **Fix.** The lowering widens the overflow areas until all initial states fit.
 
-**Test.** `regressions::a_layout_holds_the_canonical_image_of_an_initial_state`.
+**Test.** `long_canonical_image.tla` in `reduction.tsv`.
 
 **Cost.** None for other specifications.

@@ -258,6 +258,8 @@ impl TaskTables {
             }
             self.reached.truncate(0);
             self.undecided_rows.clear();
+            // A reset within the batch clears this, because the new mask lacks what earlier rows have read.
+            self.groups[id].holds_in_sources |= matches!(origin, RowOrigin::Sources);
             let has_groups =
                 (self.follow_group(id, context, batch)).expect("a predicate has no effects");
             for firing in self.reached.get_slice() {
@@ -265,7 +267,7 @@ impl TaskTables {
                 (*result, holds_in_all) = (result.map(|_| false), false);
             }
             if let RowOrigin::Sources = origin {
-                self.groups[id].holds_in_sources =
+                self.groups[id].holds_in_sources &=
                     holds_in_all && !has_groups && self.undecided_rows.is_empty();
             }
             if self.undecided_rows.is_empty() {

@@ -144,8 +144,7 @@ fn generate_specification(seed: u64) -> (String, String) {
         actions.push(format!("({action}) /\\ {}", format_unchanged(written)));
     }
     module += &format!("Next == ({})\n", actions.join(")\n  \\/ ("));
-    let mut config =
-        "CONSTANTS Process = {p1, p2} Nil = Nil Typed = T_1 INIT Init NEXT Next\n".to_owned();
+    let mut config = "CONSTANTS Process = {p1, p2} Nil = Nil Typed = T_1\n".to_owned();
     for (keyword, name, template, percentage) in [
         ("INVARIANT", "Invariant", "$B \\/ $B \\/ Load > 9", 100),
         ("CONSTRAINT", "Constraint", "$B \\/ $I + Load < 3", 50),
@@ -155,6 +154,16 @@ fn generate_specification(seed: u64) -> (String, String) {
             "$B \\/ Len(queue') >= $I",
             10,
         ),
+        (
+            "SPECIFICATION",
+            "Spec",
+            "Init /\\ [][Next]_vars /\\ WF_vars(Next) /\\ SF_flag($B /\\ flag' = ~flag)",
+            100,
+        ),
+        ("PROPERTY", "Live", "[]<>($B \\/ Load > 9)", 15),
+        ("PROPERTY", "Step", "[][$B \\/ Load' >= Load]_vars", 10),
+        ("SYMMETRY", "Exchanges", "Symmetry", 10),
+        ("VIEW", "View", "<<flag, messages, Load, $I>>", 10),
     ] {
         module += &format!("{name} == {}\n", generator.expand_template(template, 3));
         if generator.random.u8(..100) < percentage {

@@ -3,9 +3,10 @@
 use std::sync::Arc;
 
 use fleetcheck_model::{Expansion, Instance, Model, Outcome};
+use fleetcheck_tla::Value::{Bool, Int};
 use fleetcheck_tla_model::{LoweredSpecification, LoweringOptions, lower_specification};
 
-use crate::{Coverage, MAX_STATE_COUNT, compare_states, learning, load_specification};
+use crate::{Coverage, MAX_STATE_COUNT, compare_states, load_specification};
 
 fn load_definitions(definitions: &str, config: &str) -> fleetcheck_tla::Specification {
     let module = format!(
@@ -83,23 +84,6 @@ fn a_new_summary_does_not_enter_a_removed_fork() {
                 \/ Count > 0 /\ \E size \in {3, 4} : size <= Count /\ snapshot' = size /\ UNCHANGED log",
         "",
     );
-}
-
-#[test]
-fn a_constraint_keeps_the_exits_that_an_invariant_hides() {
-    let lowered = lower_definitions(
-        r"VARIABLES sent, received, acked
-        Init == sent = 0 /\ received = 0 /\ acked = 0
-        Next == \/ sent' = sent + 1 /\ UNCHANGED <<received, acked>>
-                \/ received < sent /\ received' = received + 1 /\ UNCHANGED <<sent, acked>>
-                \/ acked < received /\ acked' = acked + 1 /\ UNCHANGED <<sent, received>>
-        Ordered == received <= sent /\ acked <= received /\ acked <= sent
-        Bound == sent <= 40 /\ sent - acked <= 20",
-        "INIT Init NEXT Next INVARIANT Ordered CONSTRAINT Bound",
-        LoweringOptions::default(),
-    );
-    let result = learning::compare_learned_model(&lowered.get_model(), 0, false);
-    assert_eq!(result, Some(true));
 }
 
 #[test]
@@ -248,31 +232,6 @@ fn a_layout_hint_holds_in_a_compilation_with_other_symbols() {
 }
 
 #[test]
-fn a_layout_holds_the_canonical_image_of_an_initial_state() {
-    let lowered = lower_definitions(
-        r"CONSTANT Node
-        VARIABLE chain
-        RECURSIVE ListNodes(_)
-        ListNodes(S) == IF S = {} THEN <<>> ELSE LET n == CHOOSE m \in S : TRUE IN <<n>> \o ListNodes(S \ {n})
-        Order == ListNodes(Node)
-        Init == chain = [i \in DOMAIN Order |->
-            [id |-> Order[i], peers |-> {Order[j] : j \in 1..i}, timeout |-> 1000 * i]]
-        Next == chain # <<>> /\ chain' = Tail(chain)
-        Symmetry == Permutations(Node)",
-        "INIT Init NEXT Next SYMMETRY Symmetry CONSTANT Node = {n1, n2, n3, n4, n5, n6, n7}",
-        LoweringOptions {
-            uses_symmetry: true,
-            ..LoweringOptions::default()
-        },
-    );
-    let state = get_start_state(&*lowered.get_model());
-    assert_eq!(
-        lowered.encode_state(&lowered.decode_state(&state)),
-        Some(state)
-    );
-}
-
-#[test]
 fn an_overflow_area_is_no_larger_than_the_size_limit_allows() {
     let lower = |layout_hint| {
         let specification = load_definitions(
@@ -301,8 +260,6 @@ fn an_overflow_area_is_no_larger_than_the_size_limit_allows() {
 
 #[test]
 fn an_error_in_a_fair_action_does_not_depend_on_earlier_states() {
-    use fleetcheck_tla::Value::{Bool, Int};
-
     for (fair_action, expected) in [("step > 9", None), ("step < 9", Some(true))] {
         let definitions = format!(
             r"VARIABLES x, step
@@ -332,5 +289,39 @@ fn an_error_in_a_fair_action_does_not_depend_on_earlier_states() {
             [expected.unwrap_or(before); 2],
             "{fair_action}"
         );
+    }
+}
+
+#[test]
+fn successors_are_tested_after_a_table_is_reset_among_their_sources() {
+    const COPY_COUNT: usize = 8;
+    // Only the first source reads `z`. With one of these counts, the last one resets the table.
+    for source_count in 1..40 {
+        let lowered = lower_definitions(
+            r"VARIABLES x, z
+            Init == x \in 0..40 /\ z = 0
+            Next == z' = 1 /\ UNCHANGED x
+            Bound == x + 1 # 1 \/ z = 0",
+            "INIT Init NEXT Next CONSTRAINT Bound",
+            LoweringOptions {
+                miss_window: Some(4),
+                warmup_row_count: (2 * COPY_COUNT * source_count) as u64,
+                ..LoweringOptions::default()
+            },
+        );
+        let encode_copies = |x| {
+            lowered
+                .encode_state(&[Int(x as i32), Int(0)])
+                .unwrap()
+                .repeat(COPY_COUNT)
+        };
+        let sources = Vec::from_iter((0..source_count).flat_map(encode_copies));
+        let (mut expander, mut expansion) =
+            (lowered.get_model().create_expander(), Expansion::default());
+        // The first batch fills the tree, and the second postpones the next revision of the groups.
+        for batch in [&sources, &encode_copies(0).repeat(250), &sources] {
+            expander.expand_states(batch, None, &mut expansion, &mut []);
+        }
+        assert_eq!(expansion.pruned.len(), COPY_COUNT, "{source_count} sources");
     }
 }

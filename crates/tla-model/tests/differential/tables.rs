@@ -107,6 +107,7 @@ pub fn compare_tables(model: &Arc<dyn Model>, state_count: usize) -> bool {
             let expected = expand_batch(&**model, &mut *new_expander, state, omits_repeats);
             are_all_safe &= new_expander.check_batch(&state[0]);
             if expected[0] != actual || !has_all_new_successors(&state[0], &full, &actual) {
+                println!("expected {expected:x?}, or {full:x?} with repeats, got {actual:x?}");
                 return false;
             }
             let successors = actual

@@ -104,6 +104,9 @@ impl Reference<'_> {
             if self.evaluate_all(&specification.constraints, &successor, None)?
                 && self.evaluate_all(&specification.action_constraints, state, Some(&successor))?
             {
+                if let Some(view) = &specification.view {
+                    self.evaluate_formula(view, &successor, None)?;
+                }
                 kept.push(successor);
             } else {
                 self.evaluate_all(&specification.invariants, &successor, None)?

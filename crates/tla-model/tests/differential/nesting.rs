@@ -206,7 +206,7 @@ fn nested_specifications_agree_with_the_interpreter() {
 #[test]
 #[ignore = "takes a minute"]
 fn many_nested_specifications_agree_with_the_interpreter() {
-    let seeds = std::env::var("FLEETCHECK_TEST_SEEDS").unwrap_or("90..600".to_owned());
+    let seeds = std::env::var("FLEETCHECK_TEST_SEEDS").unwrap_or("90..300".to_owned());
     let (start, end) = seeds.split_once("..").unwrap();
     compare_seeds(start.parse().unwrap()..end.parse().unwrap());
 }

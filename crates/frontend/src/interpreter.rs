@@ -45,6 +45,11 @@ pub trait Interpreter: Send + Sync {
         firings
     }
 
+    /// Whether the step from `state` to `next` changes no variable that the model declares.
+    fn is_stuttering(&self, state: &Self::State, next: &Self::State) -> bool {
+        state == next
+    }
+
     /// Evaluates `condition` on the step from `state` to `next`. A state predicate ignores `next`.
     fn evaluate_condition(
         &self,

@@ -9,7 +9,7 @@ use fleetcheck_frontend::{
 };
 use fleetcheck_model::{FailureId, Instance, multiply_checksums};
 use fleetcheck_tla::frontend::{CheckedSpecification, export_value};
-use fleetcheck_tla::{Diagnostic, ErrorKind, LEVEL_VARIABLE, SearchCounts};
+use fleetcheck_tla::{Diagnostic, ErrorKind, SearchCounts};
 use fleetcheck_tla_model::{
     LoweredSpecification, LoweringOptions, SurveyCache, is_print_sampled, lower_specification,
 };
@@ -167,7 +167,7 @@ impl Encoding for TlaEncoding {
     }
 
     fn has_level_variable(&self) -> bool {
-        (self.checked.specification.variables.iter()).any(|name| name == LEVEL_VARIABLE)
+        self.checked.specification.has_level_variable()
     }
 
     fn list_assumptions(&self) -> Vec<String> {

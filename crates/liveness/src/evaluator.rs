@@ -158,9 +158,7 @@ impl PredicateEvaluator {
                 (self.label).fill_with(|| words.next().copied().unwrap_or(0));
                 if let Ok(position) = failures.binary_search_by_key(&index, |it| it.0) {
                     let failure = failures[position].1;
-                    if description.failures[failure as usize].is_limit {
-                        return Err(describe_failure(&self.problem, failure));
-                    }
+                    // A limit also gets a path, on which the interpreter locates it.
                     let bit = get_failure_predicate(description);
                     self.label[bit / 64] |= 1 << (bit % 64);
                     self.failure = Some(self.failure.map_or(failure, |least| least.min(failure)));

@@ -182,6 +182,18 @@ pub fn scale_checksum(checksum: u128, count: u128) -> u128 {
     multiply_checksums(checksum, pack_lanes([factor; 2]))
 }
 
+/// The inverse of [`scale_checksum`], for a positive `count`.
+pub fn divide_checksum(mut checksum: u128, count: u32) -> u128 {
+    let mut power = pack_lanes([count.into(); 2]);
+    for bit in 0..MODULUS.count_ones() {
+        if (MODULUS - 2) >> bit & 1 == 1 {
+            checksum = multiply_checksums(checksum, power);
+        }
+        power = multiply_checksums(power, power);
+    }
+    checksum
+}
+
 #[inline]
 pub fn add_exponents(left: Exponent, right: Exponent) -> Exponent {
     [0, 1].map(|lane| left[lane].wrapping_add(right[lane]))

@@ -115,7 +115,32 @@ impl Stepper {
         rules: &mut dyn Iterator<Item = usize>,
     ) -> Result<(), Ending> {
         (self.expander).fire_first_rule(state, rules, &mut self.expansion, &mut self.covers);
-        self.find_failure()
+        self.find_failure()?;
+        match self.problem.deadlock == DeadlockMode::Stuttering
+            && self.expander.has_level_variable()
+        {
+            true => self.check_level_deadlock(state),
+            false => Ok(()),
+        }
+    }
+
+    /// Fails if `state` has steps, and each changes only the level.
+    fn check_level_deadlock(&mut self, state: &[u64]) -> Result<(), Ending> {
+        let is_stuttering = |expander: &mut dyn Expander, expansion: &Expansion| {
+            let mut successors = expansion.get_successors().chunks_exact(state.len());
+            successors.len() > 0
+                && expansion.pruned.is_empty()
+                && expansion.failures.is_empty()
+                && successors.all(|successor| expander.changes_only_level(state, successor))
+        };
+        if is_stuttering(&mut *self.expander, &self.expansion) {
+            let mut expansion = Expansion::default();
+            (self.expander).expand_states(state, None, &mut expansion, &mut self.ignored_covers);
+            if is_stuttering(&mut *self.expander, &expansion) {
+                return Err(ViolationKind::Deadlock.into());
+            }
+        }
+        Ok(())
     }
 
     /// Fires every rule, without recording cover hits.

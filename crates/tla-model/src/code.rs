@@ -124,6 +124,8 @@ pub struct Routines {
     /// The cells of constant definitions, which TLC evaluates as values even in an action.
     pub definition_cells: rustc_hash::FxHashSet<usize>,
     pub variable_count: usize,
+    /// The last variable is `TLCGet("level")`.
+    pub has_level_variable: bool,
     /// The additional primed variables under `ENABLED`.
     pub mapped_variable_count: usize,
     pub symbols: fleetcheck_tla::SymbolTable,

@@ -272,6 +272,19 @@ impl Expander for TlaExpander {
         }
     }
 
+    fn has_level_variable(&self) -> bool {
+        self.template.runner.evaluator.routines.has_level_variable
+    }
+
+    fn changes_only_level(&mut self, state: &[u64], successor: &[u64]) -> bool {
+        if !self.has_level_variable() {
+            return false;
+        }
+        let machine = self.get_machine();
+        let (old, new) = (machine.decode_state(state), machine.decode_state(successor));
+        old[..old.len() - 1] == new[..new.len() - 1]
+    }
+
     fn set_stop_flag(&mut self, stop: Arc<AtomicBool>) {
         (self.stop, self.machine) = (stop, None);
     }

@@ -145,6 +145,13 @@ impl Temporal {
 }
 
 impl Specification {
+    /// Whether the last variable is `TLCGet("level")`.
+    pub fn has_level_variable(&self) -> bool {
+        self.variables
+            .last()
+            .is_some_and(|name| name == crate::LEVEL_VARIABLE)
+    }
+
     /// Returns the primed variable that a `Builtin::MappedVariable` with `operands` is under an
     /// `ENABLED` of `instance`, or `None` if it stands for its expression there. As in TLC, variables
     /// with one name are one variable. Those that the root module lacks are numbered after its own.

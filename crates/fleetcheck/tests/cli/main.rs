@@ -48,6 +48,7 @@ mod tla_conformance;
 mod tla_corpus;
 mod tla_interruption;
 mod tla_regressions;
+mod tla_results;
 mod tla_search;
 mod tla_tools;
 mod tla_traces;

@@ -102,3 +102,8 @@ fn documented_differences_from_tlc_have_their_meaning_in_the_language() {
 fn nested_definitions_in_temporal_formulas_have_the_same_meaning_as_in_tlc() {
     check_cases("temporal.txt");
 }
+
+#[test]
+fn subexpressions_and_lazy_values_are_those_of_tlc() {
+    check_cases("values.txt");
+}

@@ -186,7 +186,9 @@ pub(crate) fn is_deadlocked<I: Interpreter>(
         for firing in interpreter.fire_declaration(declaration, &[], Some(state)) {
             match firing.effect {
                 Effect::Disabled => {}
-                Effect::Fired(next) if mode == DeadlockMode::Stuttering && next == *state => {}
+                Effect::Fired(next)
+                    if mode == DeadlockMode::Stuttering
+                        && interpreter.is_stuttering(state, &next) => {}
                 Effect::Failed(error) if error.is_limit => return Err(error.describe_limit()),
                 _ => return Ok(false),
             }

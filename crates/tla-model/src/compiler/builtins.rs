@@ -6,6 +6,7 @@ use itertools::Itertools;
 use super::Compiler;
 use super::environment::{Binding, Context, Entries, Environment, Operator};
 use super::nodes::{create_builtin, create_node};
+use super::operators::find_recursive_bounds;
 use super::subscripts::{create_changed, create_unchanged};
 use crate::code::{Code, NodeKind};
 
@@ -69,6 +70,9 @@ pub(super) fn compile_action_builtin<'a>(
     };
     let (specification, last_step_id) = (compiler.specification, compiler.last_step_id);
     compiler.last_step_id += 2 * usize::from(*builtin == Compose);
+    let recursive_bounds = (*builtin == Domain)
+        .then(|| find_recursive_bounds(compiler, &operands[0], environment))
+        .flatten();
     let mut compile =
         |index: usize, context| compiler.compile_expression(&operands[index], environment, context);
     Ok(Some(match builtin {
@@ -133,6 +137,17 @@ pub(super) fn compile_action_builtin<'a>(
                     create_builtin(Or, [is_stuttering, action, subscript])
                 }
                 _ => create_builtin(And, [action, create_test(subscript)]),
+            }
+        }
+        // The items of a recursive function may use its domain.
+        Domain if let Some((bounds, inner)) = recursive_bounds => {
+            let sets = bounds
+                .iter()
+                .map(|it| compiler.compile_expression(&it.set, &inner, context));
+            let mut sets: Vec<_> = sets.try_collect()?;
+            match sets.len() {
+                1 => sets.remove(0),
+                count => create_node(NodeKind::Product(compiler.store.get_index_set(count), sets)),
             }
         }
         Always | Eventually | LeadsTo | WeakFairness | StrongFairness => {

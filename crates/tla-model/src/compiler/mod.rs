@@ -52,6 +52,7 @@ impl<'a> Compiler<'a> {
             store: Store::default(),
             routines: Routines {
                 variable_count: specification.variables.len(),
+                has_level_variable: specification.has_level_variable(),
                 mapped_variable_count: specification.mapped_variables.len(),
                 symbols: specification.symbols.clone(),
                 ..Routines::default()

@@ -2,7 +2,7 @@
 
 use std::cell::RefCell;
 
-use fleetcheck_tla::{Binder, DefinitionId, Diagnostic, Expr, ExprKind, Level, Result};
+use fleetcheck_tla::{Binder, Bound, DefinitionId, Diagnostic, Expr, ExprKind, Level, Result};
 use itertools::Itertools;
 use rustc_hash::{FxHashMap, FxHashSet};
 
@@ -120,6 +120,34 @@ pub(super) fn compile_reference<'a>(
         }
         _ => code,
     })
+}
+
+/// Returns the bounds of `function` and their environment, if it names a recursive function definition.
+pub(super) fn find_recursive_bounds<'a>(
+    compiler: &Compiler<'a>,
+    function: &Expr,
+    environment: &Environment<'a>,
+) -> Option<(&'a [Bound], Environment<'a>)> {
+    let operator = match &function.kind {
+        ExprKind::Call(id, arguments) if arguments.is_empty() => Operator::from_definition(
+            &compiler.specification.definitions[*id],
+            Environment::default(),
+        ),
+        ExprKind::Local(local, arguments)
+            if arguments.is_empty()
+                && let Binding::Operator(operator, _) = environment.find_binding(*local) =>
+        {
+            operator
+        }
+        _ => return None,
+    };
+    match &operator.body.kind {
+        _ if !operator.is_recursive => {
+            find_recursive_bounds(compiler, operator.body, &operator.environment)
+        }
+        ExprKind::Binder(Binder::Function, bounds, _) => Some((bounds, operator.environment)),
+        _ => None,
+    }
 }
 
 /// Whether a reference to an operator that is not recursive should be a call, which keeps the

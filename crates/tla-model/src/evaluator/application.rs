@@ -30,7 +30,7 @@ pub(super) fn apply_function(
             let key = evaluator.evaluate(key)?;
             read_item(evaluator, function, key)
         }
-        Err(fault) if evaluator.is_recoverable(fault) => {
+        Err(fault) if calls::may_be_unused(evaluator, fault) => {
             let key = evaluator.evaluate(key)?;
             apply_failed_function(evaluator, function, &[key], fault)
         }
@@ -86,7 +86,7 @@ fn apply_failed_function(
     keys: &[Value],
     fault: Fault,
 ) -> Fallible<Value> {
-    if !evaluator.is_recoverable(fault) {
+    if !calls::may_be_unused(evaluator, fault) {
         return Err(fault);
     }
     let NodeKind::Except(base, updates) = &function.kind else {

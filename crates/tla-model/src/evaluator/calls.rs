@@ -16,6 +16,9 @@ use crate::value::Value;
 
 type Arguments = SmallVec<[Value; 4]>;
 
+/// Each call below this depth can double the time until an endless recursion is reported.
+const MAX_RETRY_DEPTH: usize = 6;
+
 /// Results that are kept at most.
 const MAX_RESULT_COUNT: usize = 1 << 20;
 
@@ -59,6 +62,16 @@ impl Calls {
     }
 }
 
+/// Whether the argument or function whose evaluation failed with `fault` is evaluated again on demand.
+pub(super) fn may_be_unused(evaluator: &mut Evaluator, fault: Fault) -> bool {
+    match fault {
+        Fault::CallDepth => {
+            evaluator.calls.depth < MAX_RETRY_DEPTH && evaluator.recover_from_limit()
+        }
+        _ => evaluator.is_recoverable(fault),
+    }
+}
+
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum ArgumentMode {
     Lazy,
@@ -91,7 +104,7 @@ fn bind_arguments<T>(
             Ok(value)
         });
         match result {
-            Err(fault) if evaluator.is_recoverable(fault) => {
+            Err(fault) if may_be_unused(evaluator, fault) => {
                 let (code, registers) = (argument.clone(), evaluator.registers.clone());
                 evaluator
                     .calls

@@ -58,7 +58,7 @@ pub struct Evaluator {
     budget: Option<Budget>,
     next_poll: u64,
     next_growth_check: u64,
-    routines: Arc<Routines>,
+    pub routines: Arc<Routines>,
     /// The stamp tells whether the value of a deferred expression is valid.
     registers: Vec<(Value, Stamp)>,
     /// The deferred values that a branch has discarded, and that its siblings still need.

@@ -15,30 +15,53 @@ use crate::value::{Kind, Value, sets};
 pub(super) fn test_finiteness(evaluator: &mut Evaluator, set: &Node) -> Fallible<bool> {
     validate_set(evaluator, set)?;
     let set = evaluator.resolve_node(set, |node| node.is_symbolic)?;
-    let operands: &[Code] = match &set.kind {
+    Ok(match &set.kind {
         NodeKind::Builtin(
             Builtin::Nat | Builtin::Int | Builtin::StringSet | Builtin::AnySet,
             _,
-        ) => return Ok(false),
-        NodeKind::Builtin(Builtin::SeqSet, operands) => {
-            return Ok(test_finiteness(evaluator, &operands[0])?
-                && evaluator.evaluate(&operands[0])? == Value::EMPTY_SET);
+        ) => false,
+        NodeKind::Builtin(Builtin::SeqSet, operands) => has_small_set(evaluator, operands, 0)?,
+        NodeKind::Builtin(Builtin::PowerSet | Builtin::Union, operands) => {
+            are_finite(evaluator, operands)?
         }
-        NodeKind::Builtin(Builtin::PowerSet | Builtin::Union | Builtin::FunctionSet, operands)
-        | NodeKind::Product(_, operands) => operands,
+        NodeKind::Builtin(Builtin::FunctionSet, operands) => {
+            are_finite(evaluator, operands)?
+                || has_small_set(evaluator, &operands[..1], 0)?
+                || has_small_set(evaluator, &operands[1..], 1)?
+        }
+        NodeKind::Product(_, factors) => {
+            are_finite(evaluator, factors)? || has_small_set(evaluator, factors, 0)?
+        }
+        NodeKind::Builtin(Builtin::Difference, operands)
+            if !test_finiteness(evaluator, &operands[0])?
+                && test_finiteness(evaluator, &operands[1])? =>
+        {
+            false
+        }
         _ => {
             let set = evaluator.evaluate_lazily(set)?;
-            return Ok(
-                open_element(evaluator, set, Kind::Set)?.ok_or(Fault::Evaluation)? != Value::NONE,
-            );
+            open_element(evaluator, set, Kind::Set)?.ok_or(Fault::Evaluation)? != Value::NONE
         }
-    };
-    for operand in operands {
-        if !test_finiteness(evaluator, operand)? {
-            return Ok(false);
+    })
+}
+
+fn are_finite(evaluator: &mut Evaluator, sets: &[Code]) -> Fallible<bool> {
+    (sets.iter()).try_fold(true, |result, set| {
+        Ok(result && test_finiteness(evaluator, set)?)
+    })
+}
+
+/// Whether one of `sets` has at most `max_count` elements.
+fn has_small_set(evaluator: &mut Evaluator, sets: &[Code], max_count: usize) -> Fallible<bool> {
+    for set in sets {
+        if test_finiteness(evaluator, set)? {
+            let set = evaluator.evaluate(set)?;
+            if evaluator.get_store().get_elements(set)?.len() <= max_count {
+                return Ok(true);
+            }
         }
     }
-    Ok(true)
+    Ok(false)
 }
 
 /// Evaluates a union, an intersection or a difference.

@@ -234,6 +234,11 @@ impl neutral::Interpreter for TlaOracle<'_> {
         &self.properties
     }
 
+    fn is_stuttering(&self, state: &State, next: &State) -> bool {
+        let count = state.len() - usize::from(self.specification.has_level_variable());
+        state[..count] == next[..count]
+    }
+
     fn get_fairness(&self) -> &[neutral::Fairness] {
         &self.fairness
     }

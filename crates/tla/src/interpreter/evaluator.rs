@@ -19,12 +19,16 @@ use crate::{
 const STACK_CHECK_INTERVAL: usize = 16;
 /// The number of evaluated expressions between two checks of the memory limit.
 const MEMORY_CHECK_INTERVAL: u64 = 1 << 14;
+const MAX_RETRY_DEPTH: usize = 1000;
+const MAX_FAILED_RETRY_COUNT: usize = 8;
 
 pub struct ReferenceEvaluator<'a> {
     pub specification: &'a Specification,
     pub interpreter: &'a Interpreter<'a>,
     pub step_count: Cell<u64>,
     depth: Cell<usize>,
+    /// The applications that have exceeded the recursion limit even at the applied key.
+    pub exhausted_application_count: Cell<usize>,
     last_id: Cell<u64>,
     /// Grows whenever a value depends on a partial state.
     partial_read_count: Cell<u64>,
@@ -45,11 +49,19 @@ impl<'a> ReferenceEvaluator<'a> {
             specification: interpreter.specification,
             interpreter,
             depth: Cell::new(0),
+            exhausted_application_count: Cell::new(0),
             step_count: Cell::new(0),
             last_id: Cell::new(0),
             partial_read_count: Cell::new(0),
             set_cache: SetCache::default(),
         }
+    }
+
+    /// Whether a function whose value exceeds the recursion limit is evaluated again at the applied key.
+    /// Without bounds, an endless recursion would be repeated at each of its levels.
+    pub fn can_retry_application(&self) -> bool {
+        self.depth.get() < MAX_RETRY_DEPTH
+            && self.exhausted_application_count.get() < MAX_FAILED_RETRY_COUNT
     }
 
     /// Returns a new even number.

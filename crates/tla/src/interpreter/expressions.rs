@@ -9,7 +9,7 @@ use super::binders::evaluate_binder;
 use super::enabled::{is_enabled, is_step_possible};
 use super::environment::{Frame, Operator, Referent, find_local};
 use super::evaluator::Environment;
-use super::functions::apply_lazily;
+use super::functions::{apply_lazily, find_recursive_domain};
 use super::sets::{contains_all, contains_value, is_finite_set, select_elements};
 use super::text::{evaluate_message, format_expression, print_message};
 use crate::{
@@ -247,6 +247,11 @@ fn evaluate_builtin(
         }
         (Builtin::Intersection | Builtin::Difference, [left, right]) => {
             return select_elements(builtin, left, right, environment);
+        }
+        (Builtin::Domain, [function])
+            if let Some(domain) = find_recursive_domain(function, environment) =>
+        {
+            return domain;
         }
         (Builtin::IsFiniteSet, [set]) => is_finite_set(set, environment)?,
         (Builtin::Apply, [function, key]) => {

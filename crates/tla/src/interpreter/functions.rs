@@ -2,6 +2,7 @@
 
 use std::slice;
 
+use super::binders::evaluate_bounds;
 use super::evaluator::Environment;
 use super::expressions::{apply_update, evaluate, test_all};
 use super::sets::{contains_value, enter_selection, evaluate_at};
@@ -36,7 +37,17 @@ pub fn apply_lazily(function: &Expr, keys: &[Value], environment: Environment) -
     }
     match (evaluate(function, environment), &function.kind) {
         (Ok(whole), _) => apply_keys(whole, keys),
-        (Err(error), _) if error.kind == ErrorKind::Exhausted => Err(error),
+        (Err(error), _) if error.kind == ErrorKind::Exhausted => {
+            let evaluator = environment.evaluator;
+            if !evaluator.can_retry_application() {
+                return Err(error);
+            }
+            let item = apply_pointwise().inspect_err(|it| {
+                (evaluator.exhausted_application_count)
+                    .update(|count| count + usize::from(it.kind == error.kind));
+            });
+            item?.ok_or(error)
+        }
         // If the base has a value, the error is one of an update.
         (Err(_), ExprKind::Except(base, updates)) if evaluate(base, environment).is_err() => {
             let mut item = apply_lazily(base, &keys[..1], environment)?;
@@ -58,6 +69,33 @@ fn apply_keys(function: Value, keys: &[Value]) -> Result<Value> {
             None => Err(report_missing_key(key, function.expect_domain()?)),
         }
     })
+}
+
+/// Returns the bounds of `function` and their environment, if it names a recursive function definition.
+pub fn find_recursive_bounds<'a>(
+    function: &'a Expr,
+    environment: Environment<'a>,
+) -> Option<(&'a [Bound], Environment<'a>)> {
+    let (callee, []) = environment.find_callee(function)? else {
+        return None;
+    };
+    let inner = environment.with_scope(callee.scope);
+    match &callee.body.kind {
+        _ if !callee.is_recursive => find_recursive_bounds(callee.body, inner),
+        ExprKind::Binder(Binder::Function, bounds, _) => Some((bounds, inner)),
+        _ => None,
+    }
+}
+
+/// Returns the domain of `function` if that names a recursive function definition, whose items may use it.
+pub fn find_recursive_domain(function: &Expr, environment: Environment) -> Option<Result<Value>> {
+    let (bounds, inner) = find_recursive_bounds(function, environment)?;
+    Some(evaluate_bounds(bounds, inner).and_then(|sets| {
+        match &Vec::from_iter(sets.into_iter().map(Value::Set))[..] {
+            [set] => Ok(set.clone()),
+            sets => inner.evaluator.apply_builtin(Builtin::Product, sets),
+        }
+    }))
 }
 
 /// Whether the whole value of `function` is kept for further applications.

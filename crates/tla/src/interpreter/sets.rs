@@ -10,7 +10,7 @@ use super::evaluator::Environment;
 use super::expressions::{
     evaluate, evaluate_bool, evaluate_set, select_arm, select_branch, test_all, test_any,
 };
-use super::functions::enter_applied_item;
+use super::functions::{enter_applied_item, find_recursive_bounds};
 use super::validation::{is_listed, validate_set};
 use crate::{
     Binder, Bound, Builtin, ErrorKind, Expr, ExprKind, Result, Value, test_equality,
@@ -43,6 +43,12 @@ pub fn is_symbolic(set: &Expr, environment: Environment, node_count: &mut usize)
                 operands.iter().any(test)
             }
             Builtin::Difference => test(&operands[0]),
+            Builtin::Domain
+                if let Some(([bound], inner)) =
+                    find_recursive_bounds(&operands[0], environment) =>
+            {
+                is_symbolic(&bound.set, inner, node_count)
+            }
             Builtin::If => operands[1..].iter().any(test),
             _ => false,
         },
@@ -90,6 +96,11 @@ pub fn enter_selection<T>(
     let selected = match &expression.kind {
         ExprKind::Builtin(Builtin::If, operands) => select_branch(operands, environment),
         ExprKind::Case(arms, other) => select_arm(arms, other, environment),
+        ExprKind::Builtin(Builtin::Domain, operands)
+            if let Some(([bound], inner)) = find_recursive_bounds(&operands[0], environment) =>
+        {
+            return Some(visit(&bound.set, inner));
+        }
         _ => return environment.enter_body(expression, visit),
     };
     Some(selected.and_then(|selected| visit(selected, environment)))
@@ -292,15 +303,66 @@ pub fn select_elements(
 
 pub fn is_finite_set(set: &Expr, environment: Environment) -> Result<bool> {
     validate_set(set, environment)?;
+    let is_finite = |operand: &Expr| is_finite_set(operand, environment);
+    let has_at_most = |operand: &Expr, count| {
+        Ok(is_finite(operand)? && evaluate_set(operand, environment)?.len() <= count)
+    };
+    let is_finite_product = |factors: Vec<&Expr>| {
+        Ok(test_all(factors.iter().copied(), is_finite)?
+            || test_any(factors, |it| has_at_most(it, 0))?)
+    };
     enter_selection(set, environment, is_finite_set).unwrap_or_else(|| match &set.kind {
-        ExprKind::Builtin(Builtin::Nat | Builtin::Int | Builtin::StringSet, _) => Ok(false),
-        ExprKind::Builtin(Builtin::SeqSet, operands) => {
-            Ok(evaluate_set(&operands[0], environment)?.is_empty())
-        }
+        ExprKind::Builtin(
+            Builtin::Nat | Builtin::Int | Builtin::StringSet | Builtin::AnySet,
+            _,
+        ) => Ok(false),
+        ExprKind::Builtin(Builtin::SeqSet, operands) => has_at_most(&operands[0], 0),
         ExprKind::Builtin(Builtin::Union | Builtin::PowerSet, operands) => {
-            test_all(operands, |operand| is_finite_set(operand, environment))
+            test_all(operands, is_finite)
+        }
+        ExprKind::Builtin(Builtin::FunctionSet, operands) => Ok(test_all(operands, is_finite)?
+            || has_at_most(&operands[0], 0)?
+            || has_at_most(&operands[1], 1)?),
+        ExprKind::Builtin(Builtin::Product, factors) => is_finite_product(factors.iter().collect()),
+        ExprKind::RecordSet(fields) => is_finite_product(fields.iter().map(|it| &it.1).collect()),
+        ExprKind::Builtin(Builtin::Difference, operands)
+            if !is_finite(&operands[0])? && is_finite(&operands[1])? =>
+        {
+            Ok(false)
         }
         _ => evaluate_set(set, environment).map(|_| true),
+    })
+}
+
+/// Returns an upper bound on the number of elements that the evaluation of `set` enumerates. Evaluates
+/// only the operands that are not symbolic.
+pub fn estimate_size(set: &Expr, environment: Environment) -> Result<f64> {
+    let estimate = |operand: &Expr| estimate_size(operand, environment);
+    let count_elements = || Ok(evaluate_set(set, environment)?.len() as f64);
+    if !is_symbolic(set, environment, &mut 0) {
+        return count_elements();
+    }
+    enter_selection(set, environment, estimate_size).unwrap_or_else(|| match &set.kind {
+        ExprKind::Builtin(Builtin::PowerSet, operands) => Ok(estimate(&operands[0])?.exp2()),
+        ExprKind::Builtin(Builtin::FunctionSet, operands) => {
+            Ok(estimate(&operands[1])?.powf(estimate(&operands[0])?))
+        }
+        ExprKind::Builtin(Builtin::Range, operands) => {
+            let get_bound = |index: usize| {
+                evaluate(&operands[index], environment)?
+                    .expect_int()
+                    .map(f64::from)
+            };
+            Ok((get_bound(1)? - get_bound(0)? + 1.0).max(0.0))
+        }
+        ExprKind::Builtin(Builtin::Product, factors) => factors.iter().map(estimate).product(),
+        ExprKind::RecordSet(fields) => fields.iter().map(|it| estimate(&it.1)).product(),
+        ExprKind::Builtin(Builtin::Union, operands) => operands.iter().map(estimate).sum(),
+        ExprKind::Builtin(Builtin::Difference | Builtin::Intersection, operands) => {
+            estimate(&operands[0])
+        }
+        ExprKind::Binder(Binder::Filter, bounds, _) => estimate(&bounds[0].set),
+        _ => count_elements(),
     })
 }
 

@@ -10,9 +10,13 @@ use super::actions::{complete_state, solve_conjuncts, solve_formula};
 use super::binders::{evaluate_bounds, visit_bindings};
 use super::evaluator::Environment;
 use super::expressions::{evaluate, test_any};
+use super::sets::{estimate_size, is_symbolic};
 use crate::{
     Binder, Builtin, DefinitionId, Expr, ExprKind, Result, Span, Specification, State, Value,
 };
+
+/// A label enumerates no set of more elements, such as a `SUBSET` in which the action only tests membership.
+const MAX_LABEL_SET_SIZE: f64 = 100_000.0;
 
 /// The definition that a step belongs to. `None` if the next-state relation has no name.
 pub type ActionId = Option<DefinitionId>;
@@ -21,7 +25,7 @@ pub type ActionId = Option<DefinitionId>;
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct ActionLabel {
     pub action: ActionId,
-    /// An argument that has no value in the current state is its source text, as a string.
+    /// An argument that has no value in the current state, or is a large set, is its source text, as a string.
     pub arguments: Vec<Value>,
 }
 
@@ -141,7 +145,9 @@ pub fn visit_steps(
 pub fn describe_argument(argument: &Expr, environment: Environment) -> Value {
     let specification = environment.evaluator.specification;
     let is_operator = matches!(argument.kind, ExprKind::Lambda(..));
-    let value = (!is_operator)
+    let is_large_set = is_symbolic(argument, environment, &mut 0)
+        && estimate_size(argument, environment).is_ok_and(|size| size > MAX_LABEL_SET_SIZE);
+    let value = (!is_operator && !is_large_set)
         .then(|| evaluate(argument, environment).ok())
         .flatten();
     value.unwrap_or_else(|| {

@@ -6,6 +6,7 @@ mod modules;
 mod overrides;
 mod references;
 mod scope;
+mod subexpressions;
 
 use std::collections::HashMap;
 use std::rc::Rc;

@@ -5,9 +5,10 @@ use std::collections::HashMap;
 use super::Resolver;
 use super::expressions::resolve_expression;
 use super::scope::{Binding, Scope, Target};
-use crate::rewrite::{push_let_inward, substitute_locals};
+use super::subexpressions::{Selection, select_subexpression};
+use crate::rewrite::substitute_locals;
 use crate::syntax::ast::{Name, Segment, Syntax, SyntaxKind};
-use crate::{Builtin, Diagnostic, Expr, ExprKind, LocalId, Pattern, Result, Span};
+use crate::{Definition, Diagnostic, Expr, ExprKind, LocalId, Result, Span};
 
 /// The arguments of the instances on the path to a definition, by parameter.
 type InstanceArguments = HashMap<LocalId, Expr>;
@@ -31,41 +32,78 @@ pub fn resolve_reference<'a>(
         _ => scope.get_binding(&segments[0].name)?,
     };
     let mut instance_arguments = InstanceArguments::new();
-    let mut index = 0;
+    // As an operator argument, `Instance!Op` takes the parameters of `Instance` before those of `Op`.
+    let (mut index, mut instance_parameters) = (0, Vec::new());
     while let Target::Instance(parameters, members) = &binding.target
         && index + 1 < segments.len()
     {
-        let arguments = resolve_arguments(resolver, scope, &segments[index], &binding)?;
+        let arguments = if arity > 0 && segments[index].arguments.is_empty() {
+            let locals = create_parameters(resolver, &binding);
+            instance_parameters.extend(&locals);
+            if binding.signature.iter().any(|&it| it > 0) {
+                return Err(report_operator_expected(arity, span));
+            }
+            forward_parameters(resolver, &locals, &binding.signature, span)?
+        } else {
+            resolve_arguments(resolver, scope, &segments[index], &binding)?
+        };
         instance_arguments.extend(parameters.iter().copied().zip(arguments));
         index += 1;
         binding = members.get_binding(&segments[index].name)?;
     }
     let Segment { name, arguments } = &segments[index];
     if arity > 0 {
-        if binding.signature.len() != arity || !arguments.is_empty() {
+        if instance_parameters.len() + binding.signature.len() != arity || !arguments.is_empty() {
             return Err(report_operator_expected(arity, span));
         }
-        return expand_operator(resolver, &binding, &instance_arguments, span);
+        let mut body = expand_operator(resolver, &binding, &instance_arguments, span)?;
+        if let ExprKind::Lambda(parameters, inner) = body.kind {
+            instance_parameters.extend(parameters);
+            body = *inner;
+        }
+        return Ok(Expr::new(
+            ExprKind::Lambda(instance_parameters, body.into()),
+            span,
+        ));
     }
     let arguments = resolve_arguments(resolver, scope, &segments[index], &binding)?;
-    let mut expression = apply_binding(resolver, &binding, &instance_arguments, arguments, span)?;
+    let expression = apply_binding(resolver, &binding, &instance_arguments, arguments, span)?;
     let selectors = &segments[index + 1..];
-    if !selectors.is_empty() {
-        let ExprKind::Call(id, arguments) = expression.kind else {
-            return Ok(resolver.create_unsupported("a subexpression of a local definition", span));
-        };
-        let definition = &resolver.specification.definitions[id];
-        expression = substitute_locals(&definition.body, &definition.parameters, &arguments);
+    if selectors.is_empty() {
+        return Ok(expression);
     }
+    let ExprKind::Call(id, call_arguments) = expression.kind else {
+        return Ok(resolver.create_unsupported("a subexpression of a local definition", span));
+    };
+    let Definition {
+        parameters, body, ..
+    } = resolver.specification.definitions[id].clone();
+    let mut selection = Some(Selection {
+        expression: body,
+        definitions: Vec::new(),
+        is_inside_label: false,
+    });
     for selector in selectors {
         let arguments = selector.arguments.iter();
         let arguments = arguments.map(|argument| resolve_expression(resolver, scope, argument));
         let arguments = arguments.collect::<Result<Vec<_>>>()?;
-        let selected = select_subexpression(resolver, expression, &selector.name.text, &arguments);
-        let feature = format!("this subexpression of `{}`", name.text);
-        expression = selected.unwrap_or_else(|| resolver.create_unsupported(&feature, span));
+        selection = selection
+            .and_then(|it| select_subexpression(resolver, it, &selector.name.text, &arguments));
     }
-    Ok(expression)
+    let Some(Selection {
+        mut expression,
+        definitions,
+        ..
+    }) = selection
+    else {
+        let feature = format!("this subexpression of `{}`", name.text);
+        return Ok(resolver.create_unsupported(&feature, span));
+    };
+    if !definitions.is_empty() {
+        let span = expression.span;
+        expression = Expr::new(ExprKind::Let(definitions, expression.into()), span);
+    }
+    Ok(substitute_locals(&expression, &parameters, &call_arguments))
 }
 
 /// Applies the definition with a name such as `Instance!Op`, from a configuration file.
@@ -143,6 +181,10 @@ pub fn resolve_argument<'a>(
     }
 }
 
+fn create_parameters(resolver: &mut Resolver, binding: &Binding) -> Vec<LocalId> {
+    Vec::from_iter(binding.signature.iter().map(|_| resolver.create_local("_")))
+}
+
 /// Returns `LAMBDA a, b : Op(a, b)`, or just `Op` if it has no parameters.
 fn expand_operator(
     resolver: &mut Resolver,
@@ -150,7 +192,7 @@ fn expand_operator(
     instance_arguments: &InstanceArguments,
     span: Span,
 ) -> Result<Expr> {
-    let parameters = Vec::from_iter(binding.signature.iter().map(|_| resolver.create_local("_")));
+    let parameters = create_parameters(resolver, binding);
     let arguments = forward_parameters(resolver, &parameters, &binding.signature, span)?;
     let body = apply_binding(resolver, binding, instance_arguments, arguments, span)?;
     Ok(match parameters.is_empty() {
@@ -204,63 +246,4 @@ pub fn apply_binding(
         }
     };
     Ok(Expr::new(kind, span))
-}
-
-fn select_subexpression(
-    resolver: &Resolver,
-    expression: Expr,
-    selector: &str,
-    arguments: &[Expr],
-) -> Option<Expr> {
-    if selector == ":" {
-        return Some(expression);
-    }
-    if let Ok(position) = selector.parse::<usize>() {
-        let Span { file, start, .. } = expression.span;
-        let text = &resolver.specification.sources[file as usize].text[start as usize..];
-        let is_bulleted = [r"/\", r"\/", "∧", "∨"]
-            .iter()
-            .any(|it| text.starts_with(it));
-        return match expression.kind {
-            // The parser flattens `a /\ b /\ c`, whose first operand is `a /\ b`.
-            ExprKind::Builtin(Builtin::And | Builtin::Or, operands)
-                if !is_bulleted && operands.len() > 2 =>
-            {
-                None
-            }
-            ExprKind::Builtin(Builtin::WeakFairness | Builtin::StrongFairness, _) => None,
-            ExprKind::Builtin(_, operands) => operands.into_iter().nth(position.checked_sub(1)?),
-            ExprKind::Call(id, operands) => {
-                let index = resolver.origins[id].capture_count + position.checked_sub(1)?;
-                operands.into_iter().nth(index)
-            }
-            ExprKind::Let(definitions, body) if position == 1 => {
-                Some(push_let_inward(definitions, *body))
-            }
-            _ => None,
-        };
-    }
-    if let ExprKind::Binder(_, bounds, body) = &expression.kind {
-        let locals = bounds.iter().map(|bound| match bound.pattern {
-            Pattern::Name(local) => Some(local),
-            Pattern::Tuple(_) => None,
-        });
-        let locals: Vec<_> = locals.collect::<Option<_>>()?;
-        if selector.is_empty() && locals.len() == arguments.len() {
-            return Some(substitute_locals(body, &locals, arguments));
-        }
-    }
-    let label = resolver.labels.get(&expression.span);
-    if label.is_some_and(|label| label == selector) {
-        return arguments.is_empty().then_some(expression);
-    }
-    match expression.kind {
-        ExprKind::Let(definitions, body) => {
-            let selected = select_subexpression(resolver, *body, selector, arguments)?;
-            Some(push_let_inward(definitions, selected))
-        }
-        ExprKind::Builtin(_, operands) if !selector.is_empty() => (operands.into_iter())
-            .find_map(|operand| select_subexpression(resolver, operand, selector, arguments)),
-        _ => None,
-    }
 }

@@ -167,6 +167,19 @@ impl BatchEvaluator {
                 stuck,
             );
         }
+        if mode == DeadlockMode::Stuttering && self.expander.has_level_variable() {
+            let expansion = &mut self.deadlock_expansion;
+            (self.expander).expand_states(states, None, expansion, &mut self.ignored_covers);
+            restore_levels(&mut *self.expander, states, word_count, expansion);
+            select_stuck_states(
+                states,
+                word_count,
+                expansion,
+                mode,
+                &mut self.can_move,
+                stuck,
+            );
+        }
         for state in stuck.chunks_exact(word_count) {
             if !self.compiled.is_terminal(&mut *self.expander, state) {
                 findings.record_violation(
@@ -211,5 +224,25 @@ fn select_stuck_states(
         (states.chunks_exact(word_count).zip(can_move)).filter(|(_, can_move)| !**can_move)
     {
         stuck.extend(state);
+    }
+}
+
+/// Replaces the successors in `expansion` that differ from their state only in the level by that state,
+/// until the state has another successor.
+fn restore_levels(
+    expander: &mut dyn Expander,
+    states: &[u64],
+    word_count: usize,
+    expansion: &mut Expansion,
+) {
+    let mut can_move = vec![false; states.len() / word_count];
+    for index in 0..expansion.get_transitions().len() {
+        let source = expansion.get_transitions()[index].source as usize;
+        let state = &states[source * word_count..][..word_count];
+        let successor = &mut expansion.get_successors_mut()[index * word_count..][..word_count];
+        can_move[source] = can_move[source] || !expander.changes_only_level(state, successor);
+        if !can_move[source] {
+            successor.copy_from_slice(state);
+        }
     }
 }

@@ -1,0 +1,178 @@
+//! The digests, labels, deadlocks, refusals and warnings in the results of TLA+ specifications.
+
+use itertools::Itertools;
+
+use crate::support::Sandbox;
+
+/// `body` begins on line 3 of `Main.tla`.
+fn create_sandbox(body: &str, config: &str) -> Sandbox {
+    let sandbox = Sandbox::new("");
+    sandbox.write_file(
+        "Main.tla",
+        format!("---- MODULE Main ----\nEXTENDS Integers, TLC\n{body}\n====\n"),
+    );
+    sandbox.write_file("Main.cfg", config);
+    sandbox
+}
+
+#[test]
+fn different_orbits_have_different_digests_with_and_without_symmetry() {
+    let body = r"CONSTANTS Nodes, Values, Shape, Width
+VARIABLES x, y, u, v, next, log
+Init == /\ x \in Nodes /\ y \in Nodes /\ u \in Values /\ v \in Values
+        /\ (x = y) = (Shape = 1) /\ (u = v) = (Shape = 2)
+        /\ next = [n \in Nodes |-> IF Shape = 3 THEN x ELSE n]
+        /\ log = [i \in 1..Width |-> {}]
+Next == log' = [i \in 1..Width |-> {<<x, u>>}] /\ UNCHANGED <<x, y, u, v, next>>
+Symmetry == Permutations(Nodes) \cup Permutations(Values)";
+    for (nodes, width) in [("a, b", 1), ("a, b, c, d, e", 1), ("a, b, c, d", 150)] {
+        let config = format!(
+            "INIT Init NEXT Next SYMMETRY Symmetry CONSTANTS Nodes = {{{nodes}}} Values = {{p, q}} Width = {width}"
+        );
+        let sandbox = create_sandbox(body, &config);
+        let digests = [0, 1, 2, 3].map(|shape| {
+            let [reduced, full] = ["", "--symmetry off"].map(|option| {
+                let arguments = format!("check Main.tla --const Shape={shape} --json {option}");
+                sandbox.run_command(&arguments, 0).parse_json()["state_digest"].to_string()
+            });
+            assert_eq!(reduced, full, "shape {shape} of {nodes}");
+            reduced
+        });
+        assert!(digests.iter().all_unique(), "{nodes}: {digests:?}");
+    }
+}
+
+#[test]
+fn a_step_that_changes_only_the_level_stutters() {
+    let body = r#"CONSTANT Modulus
+VARIABLES count, hidden
+Init == count = 0 /\ hidden = 0
+Next == \/ count < 3 /\ count' = count + 1 /\ hidden' = hidden
+        \/ hidden' = (hidden + 1) % Modulus /\ count' = count
+Bound == TLCGet("level") < 40
+View == count"#;
+    for view in ["", "VIEW View"] {
+        let config = format!("INIT Init NEXT Next CONSTRAINT Bound {view} CONSTANT Modulus = 1");
+        let sandbox = create_sandbox(body, &config);
+        sandbox.run_command("check Main.tla", 0);
+        for (command, exit_code) in [("check", 0), ("simulate --walks 200 --seed 1", 3)] {
+            let arguments = format!("{command} Main.tla --deadlock stuttering --json");
+            let output =
+                sandbox.run_command(&format!("{arguments} --schedule-out schedule.json"), 1);
+            let violation = &output.parse_json()["violation"];
+            assert!(
+                violation["kind"] == "deadlock" && violation["length"] == 3,
+                "{violation}"
+            );
+            sandbox.run_command("replay Main.tla schedule.json", 1);
+            sandbox.run_command(&format!("{arguments} --const Modulus=2"), exit_code);
+        }
+    }
+}
+
+#[test]
+fn a_label_names_a_large_set_without_enumerating_it() {
+    for (set, member) in [
+        ("SUBSET (1..21)", "{count'}"),
+        ("[1..13 -> 1..3]", r"[i \in 1..13 |-> count']"),
+        (r"(SUBSET (1..21)) \ {{}}", "{count'}"),
+    ] {
+        let body = format!(
+            r"VARIABLE count
+Init == count = 0
+Join(Allowed, Few) == count' = count + 1 /\ {member} \in Allowed
+Large == {set}
+Next == Join(Large, SUBSET {{7}})
+Small == count < 2"
+        );
+        let sandbox = create_sandbox(&body, "INIT Init NEXT Next INVARIANT Small");
+        let output = sandbox.run_command("check Main.tla --memory-limit 512MiB --threads 1", 1);
+        assert!(
+            output.stdout.contains("Large") && output.stdout.contains("{{}, {7}}"),
+            "{output:?}"
+        );
+    }
+}
+
+#[test]
+fn an_unsupported_operator_in_a_temporal_action_is_refused_with_its_line() {
+    let body = r"VARIABLE n
+Flip == n' = 1 - RandomElement({n})
+Spec == n = 0 /\ [][n' = 1 - n]_n
+FairSpec == Spec /\ []<><<Flip>>_n
+Flips == []<><<Flip>>_n
+Rises == <>(n = 1)";
+    for config in [
+        "SPECIFICATION Spec PROPERTY Flips",
+        "SPECIFICATION FairSpec PROPERTY Rises",
+    ] {
+        let output = create_sandbox(body, config).run_command("check Main.tla", 2);
+        assert!(
+            output.stderr.contains("RandomElement is not supported")
+                && output.stderr.contains("Main.tla:4"),
+            "{output:?}"
+        );
+    }
+}
+
+#[test]
+fn an_edited_operator_or_operand_of_an_algorithm_gives_a_warning() {
+    let algorithm = r"(* --algorithm Main {
+  variables count = -1, limit = 2, isDone = FALSE;
+  process (Worker \in {1}) {
+    work:- await count < limit /\ limit > 0;
+           count := count + 1; isDone := TRUE
+  }
+} The next-state action follows. *)";
+    let translation = r#"\* BEGIN TRANSLATION
+VARIABLES pc, count, limit, isDone
+Init == /\ count = -1 /\ limit = 2 /\ isDone = FALSE
+        /\ pc = [self \in {1} |-> "work"]
+work(self) == /\ pc[self] = "work"
+              /\ count < limit /\ limit > 0
+              /\ count' = count + 1
+              /\ isDone' = TRUE
+              /\ pc' = [pc EXCEPT ![self] = "Done"]
+              /\ limit' = limit
+Next == \E self \in {1} : work(self)
+\* END TRANSLATION"#;
+    for (old, new, expected) in [
+        ("", "", None),
+        ("count < limit", "(count<limit) (* a - b *)", None),
+        (
+            "count <",
+            "count =<",
+            Some("the algorithm has `count <= limit`"),
+        ),
+        (
+            "count < limit",
+            "limit < count",
+            Some("the algorithm has `limit < count`"),
+        ),
+        (
+            "count + 1",
+            "count + 2",
+            Some("the algorithm has `count + 2`"),
+        ),
+        (r"/\", r"\/", Some(r"the algorithm has `limit \/ limit`")),
+        (
+            ":= TRUE",
+            ":= ~isDone",
+            Some("the algorithm has `isDone := ~`"),
+        ),
+        ("process", "fair process", Some("the algorithm has `fair`")),
+        (
+            r" /\ limit > 0",
+            "",
+            Some("the translation has `limit > 0`"),
+        ),
+    ] {
+        let body = format!("{}\n{translation}", algorithm.replacen(old, new, 1));
+        let sandbox = create_sandbox(&body, "INIT Init NEXT Next CHECK_DEADLOCK FALSE");
+        let result = sandbox.run_command("check Main.tla --json", 0).parse_json();
+        match (result["warnings"][0].as_str(), expected) {
+            (Some(warning), Some(expected)) => assert!(warning.contains(expected), "{warning}"),
+            (warning, _) => assert_eq!(warning, expected, "after the edit to `{new}`"),
+        }
+    }
+}

@@ -1,0 +1,13 @@
+# known-symmetry-digest-collides
+
+- **Found by:** the project's own notes.
+- **Symptom:** Under `SYMMETRY`, the states with `x = y` and those with `x # y` had the same digest, and `diff` reported no change.
+- **Cause:** All permuted model values of an orbit had one hash, so that every state of an orbit had the same term.
+- **Fix:** Some values keep their own hash, and a search with symmetry sums the terms of their images, which equals the sum over the orbit. All values
+  are distinguished in a group of at most 24 permutations. A larger group distinguishes one value per orbit while that gives at most 64 images, and
+  further ones up to 24 images.
+- **Rejected:** Summing over every permutation, of which there may be 524,288. Hashing the representative would depend on the layout, and cannot be
+  done on sets of states. So in a larger group, sets of orbits that differ only in a relation among the undistinguished values still collide.
+- **Test:** `tla_results::different_orbits_have_different_digests_with_and_without_symmetry`.
+- **Cost:** One term per image and stored state. With 24 permutations, a check of 4.9 million small states took 71 s of CPU time instead of 51 s, in
+  single runs on a busy machine. Digests under `SYMMETRY` differ from those of earlier versions.

@@ -24,6 +24,9 @@ use crate::scheduler::Scheduler;
 use crate::{Generation, NodeId, RunId};
 
 const IDLE_TIMEOUT: Duration = Duration::from_secs(120);
+/// How long the cancellation of a simulation waits for its workers to report to a new leader.
+const REPORT_TIMEOUT: Duration = Duration::from_secs(10);
+const REPORT_POLL_INTERVAL: Duration = Duration::from_millis(20);
 
 pub struct Server {
     pub member: Arc<LogMember>,
@@ -101,16 +104,7 @@ impl Server {
             Request::DeleteRuns(handles) => self.delete_runs(handles).await,
             Request::Submit(submission) => self.submit_run(submission).await,
             Request::GetRun { run, wait } => self.wait_for_run(run, wait.min(IDLE_TIMEOUT)).await,
-            Request::Cancel(run) => {
-                self.wait_for_run(run, Duration::ZERO).await?;
-                let live = self.scheduler.get_status(Some(run.id));
-                let command = Command::Cancel {
-                    run: run.id,
-                    ending: Some(Ending::new(live.get_progress(run.id).cloned())),
-                };
-                self.propose_if_active(command).await?;
-                self.get_run(run).await
-            }
+            Request::Cancel(run) => self.cancel_run(run).await,
             Request::ListRuns { max_count } => self.list_runs(max_count).await,
             Request::GetStatus => self.get_status().await,
             Request::AddNodes(nodes) => self
@@ -172,6 +166,37 @@ impl Server {
         Ok(Response::Submitted(
             handle.unwrap_or(RunHandle::new(id, &submission)),
         ))
+    }
+
+    async fn cancel_run(&self, run: RunHandle) -> Result<Response, RequestError> {
+        self.wait_for_run(run, Duration::ZERO).await?;
+        let get_progress = || {
+            self.scheduler
+                .get_status(Some(run.id))
+                .get_progress(run.id)
+                .cloned()
+        };
+        // The counts of a simulation are its result, and a new leader has none until a worker reports.
+        let is_simulating = || {
+            (self.get_state().get_run(run.id)).is_some_and(|run| {
+                run.epoch != 0 && run.submission.spec.options.simulation.is_some()
+            })
+        };
+        let has_walks = || {
+            get_progress()
+                .and_then(|it| it.walks)
+                .is_some_and(|it| it.step_count > 0)
+        };
+        let deadline = Instant::now() + REPORT_TIMEOUT;
+        while is_simulating() && !has_walks() && Instant::now() < deadline {
+            tokio::time::sleep(REPORT_POLL_INTERVAL).await;
+        }
+        let command = Command::Cancel {
+            run: run.id,
+            ending: Some(Ending::new(get_progress())),
+        };
+        self.propose_if_active(command).await?;
+        self.get_run(run).await
     }
 
     fn get_state(&self) -> Arc<LogState> {

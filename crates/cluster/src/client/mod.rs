@@ -1,13 +1,14 @@
 //! A blocking client of a cluster. It finds the leader, and retries across leader changes.
 
 mod session;
+mod transfer;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::runtime::Runtime;
-use tokio::time::{sleep, timeout};
+use tokio::time::sleep;
 
 use self::session::Session;
 use crate::api::{ClusterStatus, MAX_REQUEST_MIB, Request, Response, RunStatus};
@@ -64,7 +65,7 @@ impl Client {
         })
     }
 
-    /// Sets the time after which a request fails with [`ClientError::Unavailable`].
+    /// Sets the time after which a request fails with [`ClientError::Unavailable`], unless it is being transferred.
     pub fn set_timeout(&mut self, timeout: Duration) {
         self.timeout = timeout;
     }
@@ -73,6 +74,11 @@ impl Client {
     /// `MIN_REQUEST_TIME`, in which a healthy cluster answers it.
     pub fn set_interrupt(&mut self, is_interrupted: impl Fn() -> bool + Send + 'static) {
         self.is_interrupted = Box::new(is_interrupted);
+    }
+
+    /// Whether a request that failed with [`ClientError::Unavailable`] had been sent to a leader.
+    pub fn has_unanswered_request(&self) -> bool {
+        self.session.has_unanswered_request
     }
 
     /// Asks every node directly, which needs no leader, and lists those that do not answer.
@@ -173,12 +179,13 @@ impl Client {
             }
         };
         let call = async {
-            let call = timeout(
+            let transfers = session.transfers.clone();
+            let call = transfers.run_with_timeout(
                 wait.saturating_add(self.timeout),
                 session.call(&request, wait, extract),
             );
             tokio::select! {
-                result = call => result.ok(),
+                result = call => result,
                 () = wait_for_interrupt => None,
             }
         };

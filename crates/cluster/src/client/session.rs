@@ -11,6 +11,7 @@ use rand::seq::SliceRandom;
 use tokio::time::{interval, sleep, timeout};
 
 use super::ClientError;
+use super::transfer::TransferMonitor;
 use crate::api::{ATTEMPT_TIMEOUT, LOCATE_WAIT, MAX_RESPONSE_BYTES, Request, Response};
 use crate::config::{ClusterConfig, Role};
 use crate::net::{FrameReader, FrameWriter, Network, Service, split_into_frames};
@@ -44,31 +45,44 @@ pub struct Session {
     leader: Option<Connection>,
     /// The most informative cause of the current request's failure.
     pub detail: Option<String>,
+    /// A leader may have received a request that has had no answer since.
+    pub has_unanswered_request: bool,
+    pub transfers: TransferMonitor,
 }
 
 impl Session {
     pub fn new(config: &ClusterConfig, network: Network) -> Self {
-        let mut nodes = config.nodes.clone();
-        nodes.shuffle(&mut rand::rng());
-        nodes.sort_by_key(|node| node.role != Role::Coordinator);
         let mut session = Self {
             network,
-            addresses: nodes.into_iter().map(|node| node.address).collect(),
+            addresses: Vec::new(),
             config: config.clone(),
             removed_nodes: BTreeSet::new(),
             leader: None,
             detail: None,
+            has_unanswered_request: false,
+            transfers: TransferMonitor::default(),
         };
-        session.load_removed_nodes();
+        session.load_nodes();
         session
     }
 
-    /// The cluster file may have been replaced since this client started.
-    fn load_removed_nodes(&mut self) {
-        match self.config.read_removed_nodes() {
-            Ok(nodes) => self.revoke_nodes(&nodes),
+    /// The cluster file may have changed since this client started.
+    fn load_nodes(&mut self) {
+        let current = ClusterConfig::load(&self.config.path);
+        match current.and_then(|current| Ok((current.nodes, self.config.read_removed_nodes()?))) {
+            Ok((nodes, removed_nodes)) => {
+                if nodes.starts_with(&self.config.nodes) {
+                    self.config.nodes = nodes;
+                }
+                self.revoke_nodes(&removed_nodes);
+            }
             Err(error) => tracing::debug!("{error:#}"),
         }
+        let nodes = (self.config.iter_nodes()).filter(|(id, _)| !self.removed_nodes.contains(id));
+        let mut nodes = Vec::from_iter(nodes.map(|(_, node)| node));
+        nodes.shuffle(&mut rand::rng());
+        nodes.sort_by_key(|node| node.role != Role::Coordinator);
+        self.addresses = nodes.iter().map(|node| node.address.clone()).collect();
     }
 
     fn revoke_nodes(&mut self, nodes: &BTreeSet<NodeId>) {
@@ -109,24 +123,28 @@ impl Session {
                 Some(leader) => leader,
                 None => self.find_leader().await,
             };
-            match timeout(wait + attempt_timeout, leader.call(request)).await {
-                Ok(Ok(Response::Refused(message))) => return Err(ClientError::Refused(message)),
-                Ok(Ok(Response::Overloaded(message))) => {
+            self.has_unanswered_request = true;
+            self.transfers.start_attempt();
+            let response =
+                (self.transfers).run_with_timeout(wait + attempt_timeout, leader.call(request));
+            match response.await {
+                Some(Ok(Response::Refused(message))) => return Err(ClientError::Refused(message)),
+                Some(Ok(Response::Overloaded(message))) => {
                     return Err(ClientError::Overloaded(message));
                 }
-                Ok(Ok(Response::Unavailable(cause))) => {
+                Some(Ok(Response::Unavailable(cause))) => {
                     (self.leader, self.detail) = (Some(leader), Some(cause));
                     continue;
                 }
-                Ok(Ok(Response::LostRun(run))) => return Err(ClientError::LostRun(run)),
-                Ok(Ok(response)) => {
+                Some(Ok(Response::LostRun(run))) => return Err(ClientError::LostRun(run)),
+                Some(Ok(response)) => {
                     if let Some(value) = extract(response) {
-                        self.leader = Some(leader);
+                        (self.leader, self.has_unanswered_request) = (Some(leader), false);
                         return Ok(value);
                     }
                 }
-                Ok(Err(error)) => tracing::debug!(%error, "the connection to the leader failed"),
-                Err(_) => attempt_timeout *= 2,
+                Some(Err(error)) => tracing::debug!(%error, "the connection to the leader failed"),
+                None => attempt_timeout *= 2,
             }
             self.detail = Some("the last leader did not complete the request".to_owned());
             sleep(RETRY_DELAY).await;
@@ -136,7 +154,7 @@ impl Session {
     /// Lists the addresses of the nodes that do not answer within `max_wait`.
     pub async fn list_silent_addresses(&self, max_wait: Duration) -> Vec<String> {
         let probes = self.addresses.iter().map(async |address| {
-            let probe = probe_node(&self.network, address, &self.config);
+            let probe = probe_node(&self.network, address, &self.config, &self.transfers);
             let has_answered = matches!(timeout(max_wait, probe).await, Ok(Ok(_)));
             (!has_answered).then(|| address.clone())
         });
@@ -145,12 +163,12 @@ impl Session {
 
     /// Asks a growing number of nodes at once, so that dead and paused ones cost little time.
     async fn find_leader(&mut self) -> Connection {
-        self.load_removed_nodes();
-        let (network, config) = (&self.network, &self.config);
+        self.load_nodes();
+        let (network, config, transfers) = (&self.network, &self.config, &self.transfers);
         let probe = async |address: String| {
             let probe = timeout(
                 LOCATE_WAIT + ATTEMPT_TIMEOUT,
-                probe_node(network, &address, config),
+                probe_node(network, &address, config, transfers),
             );
             let result = probe.await.unwrap_or_else(|elapsed| Err(elapsed.into()));
             (address, result)
@@ -199,9 +217,12 @@ async fn probe_node(
     network: &Network,
     address: &str,
     config: &ClusterConfig,
+    transfers: &TransferMonitor,
 ) -> io::Result<(Connection, Response)> {
     let stream = network.connect(address, Service::Client).await?;
-    let (reader, writer) = split_into_frames(stream, MAX_RESPONSE_BYTES);
+    // Many probes must not add up to a transfer.
+    transfers.start_attempt();
+    let (reader, writer) = split_into_frames(transfers.monitor_stream(stream), MAX_RESPONSE_BYTES);
     let mut connection = Connection { reader, writer };
     let response = connection
         .call(&Request::LocateLeader {

@@ -52,7 +52,20 @@ impl RunFollower<'_> {
         let handle =
             match self.retry_request(stop, timeout, |client| client.submit_run(submission))? {
                 Ok(handle) => handle,
-                Err(reason) => return Ok(create_incomplete(reason)),
+                Err(reason) => {
+                    if let Self::Remote(client, _) = self
+                        && stop.get_reason() == Some(StopReason::Deadline)
+                        && client.has_unanswered_request()
+                    {
+                        // The log may hold the run, and only a repeated submission returns its handle.
+                        ignore_deadline(client, stop);
+                        let handle = client.submit_run(submission);
+                        if let Err(error) = handle.and_then(|handle| client.cancel_run(handle)) {
+                            print_stderr(&format!("The run may still be active: {error}"));
+                        }
+                    }
+                    return Ok(create_incomplete(reason));
+                }
             };
         let (mut run, reason) = self.follow_run(handle, stop)?;
         if let Self::Remote(client, file) = self
@@ -61,6 +74,7 @@ impl RunFollower<'_> {
             if stop_reason != StopReason::Deadline {
                 print_continuation(handle, file);
             } else {
+                ignore_deadline(client, stop);
                 match client.cancel_run(handle) {
                     // The log now holds what the random walks have found.
                     Ok(ended) if ended.get_result().is_ok_and(|it| it.saved) => run = Some(ended),
@@ -170,6 +184,13 @@ impl RunFollower<'_> {
                 Self::Remote(..) => None,
             })
     }
+}
+
+/// Lets the requests that cancel a run outlast an election. A signal still ends them.
+fn ignore_deadline(client: &mut Client, stop: &StopCondition) {
+    let stop = stop.clone();
+    client.set_interrupt(move || stop.get_reason() == Some(StopReason::Interrupt));
+    client.set_timeout(DEFAULT_TIMEOUT);
 }
 
 fn print_continuation(handle: RunHandle, file: &Path) {

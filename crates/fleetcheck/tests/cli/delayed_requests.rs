@@ -7,7 +7,7 @@ use crate::relay::{Relay, copy_client_files};
 use crate::support::{COUNTER, Sandbox};
 
 /// Node 0 is the only voter, so it always leads. Node 1 is the worker.
-fn start_cluster(sandbox: &Sandbox) -> TestCluster<'_> {
+pub fn start_cluster(sandbox: &Sandbox) -> TestCluster<'_> {
     sandbox.run_command(
         "cluster init cluster --coordinators 1 --workers 1 --voters coordinators",
         0,
@@ -16,7 +16,7 @@ fn start_cluster(sandbox: &Sandbox) -> TestCluster<'_> {
 }
 
 /// Clients with `--cluster relayed` use the relay.
-fn start_relay(sandbox: &Sandbox, cluster: &TestCluster) -> Relay {
+pub fn start_relay(sandbox: &Sandbox, cluster: &TestCluster) -> Relay {
     let relay = Relay::start(sandbox, "127.0.0.1:0", 0, cluster.get_address(0));
     copy_client_files(sandbox, "relayed");
     let text = sandbox.read_file("cluster/cluster.toml");

@@ -4,6 +4,7 @@ mod access;
 mod breakpoints;
 mod browser;
 mod builds;
+mod client_faults;
 mod cluster_commands;
 mod cluster_file;
 mod compatibility;

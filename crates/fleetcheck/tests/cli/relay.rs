@@ -2,6 +2,7 @@
 
 use std::io;
 use std::sync::{Arc, Mutex};
+use std::time::Duration;
 
 use fleetcheck_cluster::net::{Acceptor, Network, Principal, Service, Stream};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -16,11 +17,21 @@ pub struct Relay {
     shared: Arc<Shared>,
 }
 
+/// The link from the relay to its clients.
+#[derive(Clone, Copy, Default)]
+pub struct Link {
+    /// Delays each 16 KiB of a response.
+    pub chunk_delay: Duration,
+    /// The response to a request that contains this is lost.
+    pub lost_pattern: Option<&'static [u8]>,
+}
+
 struct Shared {
     acceptor: Acceptor,
     network: Network,
     target: String,
     requests: Mutex<Vec<Vec<u8>>>,
+    link: Mutex<Link>,
 }
 
 async fn read_frame(stream: &mut Stream) -> io::Result<Vec<u8>> {
@@ -43,7 +54,17 @@ impl Shared {
             let request = read_frame(&mut client).await?;
             self.requests.lock().unwrap().push(request.clone());
             write_frame(&mut node, &request).await?;
-            write_frame(&mut client, &read_frame(&mut node).await?).await?;
+            let response = read_frame(&mut node).await?;
+            let link = *self.link.lock().unwrap();
+            if (link.lost_pattern).is_some_and(|it| memchr::memmem::find(&request, it).is_some()) {
+                return Ok(());
+            }
+            client.write_u32(response.len() as u32).await?;
+            for chunk in response.chunks(16 << 10) {
+                client.write_all(chunk).await?;
+                client.flush().await?;
+                tokio::time::sleep(link.chunk_delay).await;
+            }
         }
     }
 }
@@ -59,6 +80,7 @@ impl Relay {
             network,
             target: target.to_owned(),
             requests: Mutex::default(),
+            link: Mutex::default(),
         });
         let runtime = Runtime::new().unwrap();
         let listener = runtime.block_on(TcpListener::bind(address)).unwrap();
@@ -73,6 +95,10 @@ impl Relay {
             runtime,
             shared,
         }
+    }
+
+    pub fn set_link(&self, link: Link) {
+        *self.shared.link.lock().unwrap() = link;
     }
 
     pub fn count_requests(&self) -> usize {

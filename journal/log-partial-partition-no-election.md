@@ -8,10 +8,10 @@ Case `log-partial-partition-no-election`, found by an independent, model-run tes
 start.
 
 **Fix.** A poll postpones only the nodes that would vote for its sender, and at most to four times their own delay. A
-recovery also stops deferring to a node that has reached too few voters for 20 s, unless that node alone has committed
+recovery also stops deferring to a node that has reached too few nodes for 20 s, unless that node alone has committed
 entries.
 
-**Test.** `simulation::availability::a_candidate_that_cannot_win_does_not_prevent_an_election` and
+**Test.** `simulation::availability::continuous_polls_postpone_an_election_for_a_bounded_time` and
 `simulation::availability::random_link_failures_of_a_third_only_delay`.
 
 **Cost.** While no leader can be elected, every voter polls now and then.

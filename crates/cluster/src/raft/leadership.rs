@@ -19,7 +19,7 @@ pub struct Contact {
     pub postponed_at: Option<Instant>,
     /// The time of the last poll of a candidate that this node would vote for.
     pub polled_at: Option<Instant>,
-    /// This node's last poll reached fewer than two thirds of the voters.
+    /// This node's last poll reached too few nodes for a recovery.
     pub is_isolated: bool,
     /// The time of this node's last vote, until a leader is heard.
     pub voted_at: Option<Instant>,

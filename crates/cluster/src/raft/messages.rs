@@ -99,7 +99,7 @@ pub struct Position {
     pub is_voter: bool,
     /// The node's own log lists it, and is not outdated.
     pub may_lead: bool,
-    /// The node's last poll reached fewer than two thirds of the voters.
+    /// The node's last poll reached too few nodes for a recovery.
     pub is_isolated: bool,
     pub generations: Generations,
     pub term: Term,

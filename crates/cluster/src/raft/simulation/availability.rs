@@ -48,6 +48,14 @@ impl World {
             .partition(format_host(left), format_host(right));
     }
 
+    /// Stops `node`, and makes connections to it fail at once, as a closed port does.
+    fn kill_node(&mut self, node: NodeId) {
+        self.simulation.crash(format_host(node));
+        for other in self.list_nodes().into_iter().filter(|&other| other != node) {
+            self.partition_link(node, other);
+        }
+    }
+
     /// Has the next leader add workers until the cluster has `node_count` nodes.
     fn request_addition(&mut self, node_count: usize) {
         let ids = self.old_logs.len() as NodeId..node_count as NodeId;
@@ -91,7 +99,7 @@ fn a_candidate_that_cannot_win_does_not_prevent_an_election() {
         for &node in &others[2..] {
             world.partition_link(others[1], node);
         }
-        world.simulation.crash(format_host(leader));
+        world.kill_node(leader);
         world.observations.borrow_mut().are_clients_paused = false;
         world.wait_for_new_runs();
     });
@@ -168,7 +176,7 @@ fn a_wiped_coordinator_does_not_prevent_the_recovery_of_the_others() {
     world.wait_for_recovery();
     world.restart_all_nodes();
     world.restart_node(0, None);
-    (3..6).for_each(|node| world.simulation.crash(format_host(node)));
+    (3..6).for_each(|node| world.kill_node(node));
     world.wait_for_new_runs();
 }
 
@@ -241,4 +249,13 @@ fn an_entry_that_outlasts_every_timeout_on_slow_links_is_committed_in_one_term()
     }
     world.restart_node((leader.replica.node_id + 1) % 3, None);
     world.wait_for_recovery();
+}
+
+#[test]
+fn continuous_polls_postpone_an_election_for_a_bounded_time() {
+    let mut world = World::with_nodes(4, VoterPolicy::All);
+    world.wait_for_recovery();
+    world.observations.borrow_mut().has_continuous_polls = true;
+    world.kill_node(world.find_leader());
+    world.wait_for_new_runs();
 }

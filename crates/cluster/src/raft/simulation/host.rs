@@ -81,6 +81,8 @@ pub struct Observations {
     /// The node whose disk completes no task.
     pub stalled_node: Option<NodeId>,
     pub are_clients_paused: bool,
+    /// Every node is polled again and again by a candidate that never starts an election.
+    pub has_continuous_polls: bool,
     /// The node that the leaders are to remove.
     pub removed_node: Option<NodeId>,
     /// The limit on what the caller of each connection sends.
@@ -147,6 +149,9 @@ async fn run_client(
 ) -> anyhow::Error {
     loop {
         sleep(Duration::from_millis(fastrand::u64(..400))).await;
+        if observations.borrow().has_continuous_polls {
+            member.replica.leadership.record_poll();
+        }
         let task = observations
             .borrow_mut()
             .leader_task

@@ -140,9 +140,11 @@ impl VoterPoll {
         self.voter_sets.iter().any(|voters| voters.contains(&node))
     }
 
-    /// Whether fewer than two thirds of the voters have answered.
+    /// Whether too few nodes have answered for a recovery, whatever their logs hold.
     pub fn is_isolated(&self) -> bool {
-        (self.voter_sets.iter()).any(|voters| 3 * self.count(voters, |_| true) < 2 * voters.len())
+        !(self.voter_sets.iter()).all(|voters| self.has_two_thirds(voters, |_| true))
+            || self.positions.len() <= self.nodes.len() / 3
+            || !self.outnumbers_old_disks()
     }
 
     pub fn decide(&self) -> Decision {

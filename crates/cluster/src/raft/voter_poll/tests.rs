@@ -211,3 +211,15 @@ fn only_the_side_of_a_fork_with_more_than_a_third_recovers() {
     assert_eq!(decide_fork(3), Decision::Wait(WaitCause::Fork));
     assert_eq!(decide_fork(2), Decision::Defer(2));
 }
+
+#[test]
+fn a_recovery_ignores_the_longer_log_of_a_node_that_reaches_too_few_others() {
+    let mut positions = vec![create_position(false, Some(5)); 6];
+    positions[1] = create_position(false, Some(6));
+    expire_grace(&mut positions);
+    assert_eq!(create_poll(3, 6, &positions).decide(), Decision::Defer(1));
+    positions[1].is_isolated = create_poll(3, 6, &positions[..2]).is_isolated();
+    assert_eq!(create_poll(3, 6, &positions).decide(), Decision::Recover);
+    positions[1].content.committed_length = 7;
+    assert_eq!(create_poll(3, 6, &positions).decide(), Decision::Defer(1));
+}

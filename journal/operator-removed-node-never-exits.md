@@ -6,8 +6,8 @@ Case `operator-removed-node-never-exits`, found by an independent, model-run tes
 
 **Cause.** The others dropped its connections, which looks like any failure.
 
-**Fix.** They end the TLS session in order, which they do at that point for no other reason, and the node exits with 4.
-It also does if its own cluster file lists it as removed.
+**Fix.** They end the TLS session in order, which they do at that point for no other reason. The node exits with 4 once
+more than a third of the nodes have done so, or if its own cluster file lists it as removed.
 
 **Test.** `log_recovery::a_node_that_missed_its_removal_exits_and_is_refused_without_a_leader`.
 

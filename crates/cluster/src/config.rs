@@ -165,7 +165,15 @@ impl ClusterConfig {
                 })
             };
             let find_node = |id| nodes.get(&id).cloned().or_else(|| create_placeholder(id));
-            (file.nodes).extend((file.nodes.len() as NodeId..).map_while(find_node));
+            // A file that lists an address twice could not be loaded again.
+            while let Some(node) = find_node(file.nodes.len() as NodeId)
+                && file
+                    .nodes
+                    .iter()
+                    .all(|listed| listed.address != node.address)
+            {
+                file.nodes.push(node);
+            }
         })
     }
 

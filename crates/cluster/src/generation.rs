@@ -18,9 +18,14 @@ impl Generation {
         Self(self.0.iter().copied().chain([id]).collect())
     }
 
+    /// Returns the highest node id plus one, or 0 if the last id does not hold it.
+    pub(crate) fn get_node_count(&self) -> usize {
+        self.0.last().map_or(0, |id| (id >> 32) as usize)
+    }
+
     /// Whether a cluster file with `node_count` nodes is known to list every node of this generation.
     pub(crate) fn fits_node_count(&self, node_count: usize) -> bool {
-        (self.0.last()).is_none_or(|id| (1..=node_count as u64).contains(&(id >> 32)))
+        self.0.is_empty() || (1..=node_count).contains(&self.get_node_count())
     }
 
     /// Whether this is `other` or one of its successors.

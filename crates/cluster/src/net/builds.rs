@@ -1,12 +1,12 @@
 //! Keeps nodes of different builds apart. One build may have a defect that another has fixed, and
 //! their messages need not have the same encoding.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::io;
 
 use parking_lot::Mutex;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use tokio::sync::Notify;
+use tokio::sync::watch;
 
 use super::Stream;
 
@@ -16,7 +16,8 @@ pub struct BuildCheck {
     build_id: String,
     /// The build of each such peer, by address.
     mismatches: Mutex<HashMap<String, String>>,
-    refusal: Notify,
+    /// The addresses that have refused this node's credential as that of a removed node.
+    refusing_peers: watch::Sender<HashSet<String>>,
 }
 
 impl BuildCheck {
@@ -48,17 +49,18 @@ impl BuildCheck {
         Ok(true)
     }
 
-    pub(super) fn record_refusal(&self) -> io::Error {
-        self.refusal.notify_one();
+    pub(super) fn record_refusal(&self, peer: &str) -> io::Error {
+        (self.refusing_peers).send_if_modified(|peers| peers.insert(peer.to_owned()));
         io::Error::new(
             io::ErrorKind::PermissionDenied,
             "this node was removed from the cluster",
         )
     }
 
-    /// Returns once a peer has refused this node's credential as that of a removed node.
-    pub async fn wait_for_refusal(&self) {
-        self.refusal.notified().await;
+    /// Returns once `peer_count` peers have refused this node's credential as that of a removed node.
+    pub async fn wait_for_refusals(&self, peer_count: usize) {
+        let mut peers = self.refusing_peers.subscribe();
+        _ = peers.wait_for(|peers| peers.len() >= peer_count).await;
     }
 
     pub(super) fn record_mismatch(&self, peer: &str, build: String) -> io::Error {

@@ -83,7 +83,7 @@ impl Network {
         let certificate = PeerCertificate::from_session(stream.get_ref().1)?;
         let mut stream = self.revocations.guard_stream(stream, &certificate);
         if service != Service::Client && !self.builds.compare_builds(&mut stream, address).await? {
-            return Err(self.builds.record_refusal());
+            return Err(self.builds.record_refusal(address));
         }
         Ok(stream)
     }

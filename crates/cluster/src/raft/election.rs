@@ -188,7 +188,7 @@ impl Elections {
         while let Some(chunk) = answers.next().await {
             for (node_id, reply) in chunk {
                 match reply {
-                    Some(Reply::Position(position)) => _ = poll.positions.insert(node_id, position),
+                    Some(Reply::Position(position)) => poll.insert_position(node_id, position),
                     Some(Reply::Loading) => poll.has_loading_node = true,
                     _ => {}
                 }

@@ -12,7 +12,6 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Once};
 
 use openraft::async_runtime::WatchReceiver;
-use parking_lot::Mutex;
 use tokio::task::JoinHandle;
 
 use super::membership_manager::MembershipManager;
@@ -45,8 +44,6 @@ struct FileUpdate {
 
 pub struct GenerationFence {
     replica: Arc<Replica>,
-    /// Keeps concurrent requests from adopting conflicting generations.
-    adoption_lock: Mutex<()>,
     conflict_warning: Once,
 }
 
@@ -54,20 +51,13 @@ impl GenerationFence {
     pub fn new(replica: Arc<Replica>) -> Self {
         Self {
             replica,
-            adoption_lock: Mutex::default(),
             conflict_warning: Once::new(),
         }
     }
 
-    /// Adopts the settled generation of `sender`. If it shows that this node leads an outdated log,
-    /// the member stops: that log may hold entries which a quorum of outdated nodes committed.
-    /// Returns whether the member may answer the sender.
-    pub fn try_adopt_generation(&self, sender: &Generations) -> bool {
-        // Only the sender's log is evidence, because its cluster file may have been edited.
-        let settled = sender.settled.find_common_ancestor(&sender.stored);
-        let _lock = self.adoption_lock.lock();
-        let own = self.replica.get_generations();
-        if settled.conflicts_with(&own.settled) {
+    /// Whether the member may answer a node that has the generations `sender`.
+    pub fn may_answer(&self, sender: &Generations) -> bool {
+        if (sender.get_proven()).conflicts_with(&self.replica.get_generations().settled) {
             self.conflict_warning.call_once(|| {
                 tracing::warn!(
                     "another node has a conflicting generation, so the cluster has split; copy the \
@@ -76,11 +66,16 @@ impl GenerationFence {
             });
             return false;
         }
-        self.replica.settle_generation(&settled);
-        if !own.stored.includes(&settled) && self.replica.is_leader() {
+        self.replica.replacement_cause.borrow().is_none()
+    }
+
+    /// Adopts the settled generation of `sender`. If it shows that this node leads an outdated log,
+    /// the member stops: that log may hold entries which a quorum of outdated nodes committed.
+    pub fn adopt_generation(&self, sender: &Generations) {
+        self.replica.settle_generation(&sender.get_proven());
+        if self.replica.is_leader() && self.replica.is_outdated() {
             self.replica.replace_log(OutdatedLog::Generation);
         }
-        self.replica.replacement_cause.borrow().is_none()
     }
 
     /// Keeps the generations of outgoing requests and the cluster file current. Returns once the log

@@ -9,14 +9,15 @@ use openraft::LogIdOptionExt;
 use parking_lot::Mutex;
 
 use super::election::Elections;
-use super::generation::OutdatedLog;
+use super::generation::{GenerationFence, OutdatedLog};
 use super::history::LogSummary;
-use super::messages::{Position, Reply, Request};
+use super::messages::{Generations, Position, Reply, Request};
 use super::replica::Replica;
 use super::types::Vote;
 
 pub struct HistoryGuard {
     replica: Arc<Replica>,
+    fence: Arc<GenerationFence>,
     elections: Arc<Elections>,
     verified_leader: Mutex<Option<Vote>>,
 }
@@ -27,9 +28,14 @@ fn has_old_format(log: &LogSummary) -> bool {
 }
 
 impl HistoryGuard {
-    pub fn new(replica: Arc<Replica>, elections: Arc<Elections>) -> Self {
+    pub fn new(
+        replica: Arc<Replica>,
+        fence: Arc<GenerationFence>,
+        elections: Arc<Elections>,
+    ) -> Self {
         Self {
             replica,
+            fence,
             elections,
             verified_leader: Mutex::default(),
         }
@@ -91,16 +97,27 @@ impl HistoryGuard {
     }
 
     /// Answers the poll of a candidate whose log is `log`.
-    pub async fn answer_candidate(&self, log: &LogSummary) -> Option<Reply> {
+    pub async fn answer_candidate(
+        &self,
+        log: &LogSummary,
+        generations: &Generations,
+    ) -> Option<Reply> {
         let own = self.replica.read_summary().await?;
         let common_length = own.history.find_common_length(&log.history);
         let last_log_id = own.history.get_last_log_id();
         let has_other_commits = own.content.committed_length > common_length;
-        if last_log_id.is_some() && log.content.supersedes(own.content, common_length) {
-            self.replica.replace_log(OutdatedLog::EmptyFormation);
-            return None;
+        let is_current = !generations.is_outdated_by(&self.replica.get_generations());
+        if is_current && last_log_id.is_some() {
+            let is_superseded = log.content.supersedes(own.content, common_length);
+            if is_superseded || !has_other_commits {
+                self.fence.adopt_generation(generations);
+            }
+            if is_superseded {
+                self.replica.replace_log(OutdatedLog::EmptyFormation);
+                return None;
+            }
         }
-        if !has_other_commits && log.history.get_last_log_id() >= last_log_id {
+        if is_current && !has_other_commits && log.history.get_last_log_id() >= last_log_id {
             self.replica.leadership.record_poll();
         }
         Some(Reply::Position(Position {

@@ -147,6 +147,11 @@ pub struct Generations {
 }
 
 impl Generations {
+    /// Returns the part of `settled` that the log has too. A cluster file may have been edited.
+    pub fn get_proven(&self) -> Generation {
+        self.settled.find_common_ancestor(&self.stored)
+    }
+
     pub fn is_outdated_by(&self, other: &Self) -> bool {
         !self.stored.includes(&other.settled)
     }

@@ -99,7 +99,7 @@ impl LogMember {
         let service = Arc::new(LogService {
             replica: replica.clone(),
             fence: fence.clone(),
-            guard: HistoryGuard::new(replica.clone(), elections.clone()),
+            guard: HistoryGuard::new(replica.clone(), fence.clone(), elections.clone()),
             elections: elections.clone(),
             membership: membership.clone(),
         });

@@ -18,7 +18,7 @@ use super::generation::{GenerationFence, OutdatedLog};
 use super::history_guard::HistoryGuard;
 use super::membership_manager::MembershipManager;
 use super::messages::{
-    Admission, CallFrame, MAX_FRAME_BYTES, Message, Position, Reply, ReplyFrame, Request, Target,
+    Admission, CallFrame, MAX_FRAME_BYTES, Message, Reply, ReplyFrame, Request, Target,
 };
 use super::replica::Replica;
 use super::types::{LogId, Snapshot, Types, Vote};
@@ -123,17 +123,24 @@ impl LogService {
             ..
         } = message;
         let own = &self.replica.get_generations();
-        if !self.fence.try_adopt_generation(sender) || self.replica.is_disk_stalled() {
+        // The other requests need a quorum. A single node may have missed the restore of an earlier generation.
+        if !matches!(
+            request,
+            Request::Poll { .. } | Request::Campaign | Request::Announce(..)
+        ) {
+            self.fence.adopt_generation(sender);
+        }
+        if !self.fence.may_answer(sender) || self.replica.is_disk_stalled() {
             return None;
         }
         match request {
             // Only a leader that knows the sender's generation may refuse it.
             Request::Announce(..) if own.is_outdated_by(sender) => None,
             Request::Announce(..) => self.answer_request(request, None).await,
-            Request::Poll { .. } if sender.is_outdated_by(own) => Some(Reply::Position(Position {
-                common_length: 0,
-                ..self.replica.get_position()
-            })),
+            Request::Poll {
+                candidate_log: Some(log),
+            } => self.guard.answer_candidate(log, sender).await,
+            Request::Poll { .. } => self.answer_request(request, None).await,
             _ if sender.is_outdated_by(own) => None,
             Request::VerifyLeader(log) if self.may_store(target.admission) => {
                 self.guard.verify_leader((*leader)?, log).await
@@ -222,10 +229,7 @@ impl LogService {
             Request::TransferLeader(_) | Request::VerifyLeader(_) => {
                 Reply::NotAdmitted(self.replica.gate.incarnation)
             }
-            Request::Poll { candidate_log } => match candidate_log {
-                Some(log) => self.guard.answer_candidate(log).await?,
-                None => Reply::Position(self.replica.get_position()),
-            },
+            Request::Poll { .. } => Reply::Position(self.replica.get_position()),
             Request::ReplaceLog(incarnation) => {
                 if *incarnation == self.replica.gate.incarnation {
                     self.replica.replace_log(OutdatedLog::Fork);

@@ -111,6 +111,7 @@ fn a_node_that_missed_its_removal_exits_and_is_refused_without_a_leader() {
     let sandbox = Sandbox::new(COUNTER);
     let mut cluster = TestCluster::start(&sandbox, 1);
     copy_cluster_files(&sandbox, "old");
+    copy_cluster_files(&sandbox, "removed");
     wait_for_voters(&mut cluster.create_client(), 4);
     cluster.kill_node(3);
     wait_until(|| cluster.create_client().remove_node(3).is_ok());
@@ -129,7 +130,8 @@ fn a_node_that_missed_its_removal_exits_and_is_refused_without_a_leader() {
     };
     wait_for_log_line(&sandbox, leader, "started");
     assert!(is_accepted(0) && !is_accepted(3));
-    cluster.restart_node_with_options(3, "--cluster old");
+    cluster.restart_node((leader + 1) % 3);
+    cluster.restart_node_with_options(3, "--cluster removed");
     wait_for_log_line(&sandbox, 3, "node 3 was removed");
 }
 
@@ -159,6 +161,11 @@ fn an_interrupted_addition_can_be_undone_and_a_completed_one_repeated() {
     copy_cluster_files(&sandbox, "old");
     cluster.add_node(Role::Worker, "cluster");
     wait_until(|| cluster.create_client().remove_node(4).is_ok());
+    let command = format!("cluster add {} --cluster old", cluster.get_address(4));
+    assert_contains(
+        &sandbox.run_command(&command, 2).stderr,
+        "belonged to node 4",
+    );
     let node = cluster.add_node(Role::Worker, "old");
     let command = format!("cluster add {} --cluster old", cluster.get_address(node));
     assert_contains(

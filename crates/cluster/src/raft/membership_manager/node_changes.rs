@@ -8,7 +8,7 @@ use openraft::async_runtime::WatchReceiver;
 use tokio::time::{sleep, timeout};
 
 use super::MembershipManager;
-use crate::config::{NodeConfig, VoterPolicy};
+use crate::config::{ClusterConfig, NodeConfig, VoterPolicy};
 use crate::log::{ProposeError, RequestError};
 use crate::net::RevocationList;
 use crate::raft::messages::{Generations, Reply};
@@ -27,6 +27,7 @@ impl MembershipManager {
             let message = format!("{conflict}; use the current cluster file");
             return Err(RequestError::Invalid(message));
         }
+        self.check_removed_addresses(&nodes)?;
         let change = ChangeMembers::AddNodes(nodes.clone());
         let result = self.replica.raft.change_membership(change, true).await;
         let membership = result.ok().and_then(|response| response.membership);
@@ -36,6 +37,27 @@ impl MembershipManager {
         });
         membership.ok_or(ProposeError::NotLeader)?;
         self.wait_for_settled_generation(|| true).await
+    }
+
+    /// Refuses the addresses of removed nodes, which only the cluster file keeps.
+    fn check_removed_addresses(
+        &self,
+        nodes: &BTreeMap<NodeId, NodeConfig>,
+    ) -> Result<(), RequestError> {
+        let (config, retired_nodes) = (
+            ClusterConfig::load(&self.replica.config.path),
+            self.list_retired_nodes(),
+        );
+        for (id, NodeConfig { address, .. }) in
+            config.as_ref().unwrap_or(&self.replica.config).iter_nodes()
+        {
+            if retired_nodes.contains(&id) && nodes.values().any(|node| node.address == *address) {
+                return Err(RequestError::Invalid(format!(
+                    "the address {address} belonged to node {id}, and cannot be used again"
+                )));
+            }
+        }
+        Ok(())
     }
 
     /// Bars `node` from the cluster for good. Returns the generation that lacks it.
@@ -72,12 +94,17 @@ impl MembershipManager {
         }
     }
 
-    /// Returns once the log, the cluster file or another node shows that this node is removed.
+    /// Returns once the log, the cluster file or other nodes show that this node is removed.
     pub(in crate::raft) async fn wait_for_own_removal(&self) -> anyhow::Error {
         let node_id = self.replica.node_id;
-        if !(self.replica.config.read_removed_nodes()).is_ok_and(|nodes| nodes.contains(&node_id)) {
+        let removed_nodes = self.replica.config.read_removed_nodes().unwrap_or_default();
+        if !removed_nodes.contains(&node_id) {
+            // A third of the nodes may have missed the restore of a backup from before the removal.
+            let nodes =
+                (self.replica.config.iter_nodes()).filter(|(id, _)| !removed_nodes.contains(id));
+            let peer_count = nodes.count() / 3 + 1;
             tokio::select! {
-                () = self.builds.wait_for_refusal() => {}
+                () = self.builds.wait_for_refusals(peer_count) => {}
                 () = self.wait_for_own_retirement() => {}
             }
         }

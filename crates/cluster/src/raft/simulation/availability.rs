@@ -31,7 +31,7 @@ impl World {
     }
 
     /// Waits for more acknowledgements than can be in flight.
-    fn wait_for_new_runs(&mut self) {
+    pub fn wait_for_new_runs(&mut self) {
         let deadline = self.simulation.elapsed() + FAILOVER_TIMEOUT;
         let expected_count = self.observations.borrow().acknowledged.len() + 3;
         while self.observations.borrow().acknowledged.len() < expected_count {
@@ -49,7 +49,7 @@ impl World {
     }
 
     /// Stops `node`, and makes connections to it fail at once, as a closed port does.
-    fn kill_node(&mut self, node: NodeId) {
+    pub fn kill_node(&mut self, node: NodeId) {
         self.simulation.crash(format_host(node));
         for other in self.list_nodes().into_iter().filter(|&other| other != node) {
             self.partition_link(node, other);
@@ -57,7 +57,7 @@ impl World {
     }
 
     /// Has the next leader add workers until the cluster has `node_count` nodes.
-    fn request_addition(&mut self, node_count: usize) {
+    pub fn request_addition(&mut self, node_count: usize) {
         let ids = self.old_logs.len() as NodeId..node_count as NodeId;
         let nodes = ids.map(|node| (node, create_node(node, Role::Worker)));
         self.observations.borrow_mut().pending_nodes = nodes.collect();

@@ -6,6 +6,7 @@ use fleetcheck_testkit::seeds::check_seeds;
 
 use super::{World, count_voters, format_host};
 use crate::NodeId;
+use crate::config::{CLUSTER_FILE_NAME, ClusterConfig, VoterPolicy};
 
 impl World {
     /// Stops the clients, and waits until every node holds all entries.
@@ -98,4 +99,49 @@ fn a_backup_is_replaced_whole_if_a_second_formation_has_runs() {
         world.restart_with_old_third(&lost_logs);
         world.wait_for_recovery();
     });
+}
+
+#[test]
+fn a_node_that_missed_a_restore_does_not_impose_its_later_generation() {
+    let mut world = World::with_nodes(6, VoterPolicy::All);
+    world.wait_for_recovery();
+    world.pause_clients();
+    let get_file_path =
+        |world: &World, node| world.get_log_path(node).with_file_name(CLUSTER_FILE_NAME);
+    let (backup, file) = (
+        world.copy_log(1),
+        std::fs::read(get_file_path(&world, 1)).unwrap(),
+    );
+    let acknowledged = world.observations.borrow().acknowledged.clone();
+    world.request_addition(7);
+    world.resume_clients();
+    world.pause_clients();
+    // A blocking thread writes the cluster file, in real time.
+    for node in 0..6 {
+        while ClusterConfig::load(&get_file_path(&world, node))
+            .unwrap()
+            .nodes
+            .len()
+            < 7
+        {
+            world.advance_time(Duration::from_millis(10));
+        }
+    }
+
+    (5..7).for_each(|node| world.kill_node(node));
+    for node in 0..5 {
+        world.simulation.crash(format_host(node));
+        std::fs::write(get_file_path(&world, node), &file).unwrap();
+        world.restart_node(node, backup.clone().filter(|_| node == 1));
+    }
+    world.observations.borrow_mut().acknowledged = acknowledged;
+    world.observations.borrow_mut().are_clients_paused = false;
+    world.wait_for_new_runs();
+    (0..5).for_each(|node| world.simulation.repair(format_host(node), format_host(5)));
+    for nodes in [5..6, 0..6] {
+        nodes.for_each(|node| world.restart_node(node, world.copy_log(node)));
+        world.advance_time(Duration::from_secs(10));
+        world.wait_for_new_runs();
+    }
+    assert!(world.observations.borrow().replaced_nodes.is_empty());
 }

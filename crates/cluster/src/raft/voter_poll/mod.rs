@@ -35,6 +35,11 @@ pub enum WaitCause {
     #[error("no majority of the voters answers and lacks a leader")]
     NoMajority,
     #[error(
+        "other nodes follow a leader of an earlier generation; if they have restored a backup, give \
+         this node their cluster file"
+    )]
+    OutdatedLeader,
+    #[error(
         "a log lacks the generation of the cluster file; start a node whose log has it, or, to \
          restore a backup, give every node the cluster file from the time of the backup"
     )]
@@ -97,6 +102,30 @@ impl VoterPoll {
         &self.positions[&self.candidate]
     }
 
+    pub fn insert_position(&mut self, node: NodeId, mut position: Position) {
+        // A leader of the other side may have confirmed it.
+        let relation = (self.get_own_position().content)
+            .classify_log(position.content, position.common_length);
+        position.is_confirmed &= relation != Relation::Forked;
+        self.positions.insert(node, position);
+    }
+
+    /// Returns the number of nodes on the candidate's side of its fork with the log `fork`.
+    fn count_own_side(&self, fork: &Position) -> usize {
+        self.count(&self.nodes, |node| node.common_length > fork.common_length)
+    }
+
+    /// Whether a node knows of a later generation. That of a fork is lost, as after a restore, if the
+    /// candidate's side is too large to be the old third of that generation.
+    fn has_later_generation(&self) -> bool {
+        self.classify_logs().any(|(_, position, relation)| {
+            let settled = &position.generations.settled;
+            let max_old_count = settled.get_node_count().max(self.nodes.len()) / 3;
+            !self.generation.includes(settled)
+                && (relation != Relation::Forked || self.count_own_side(position) <= max_old_count)
+        })
+    }
+
     /// Whether `position` lacks a settled generation that the candidate's log has.
     fn is_outdated(&self, position: &Position) -> bool {
         let own = self.get_own_position();
@@ -152,14 +181,19 @@ impl VoterPoll {
         if positions().any(|position| position.is_electing) {
             return Decision::Wait(WaitCause::Election);
         }
-        if positions().any(|position| !self.generation.includes(&position.generations.settled)) {
+        if self.has_later_generation() {
             return Decision::Wait(WaitCause::OutdatedLog);
         }
         if self.can_elect() {
             return Decision::Elect;
         }
         if !self.has_majority(|position| position.leader.is_none()) {
-            return Decision::Wait(WaitCause::NoMajority);
+            let follows_outdated_log =
+                |node: &Position| node.leader.is_some() && self.is_outdated(node);
+            return Decision::Wait(match positions().any(follows_outdated_log) {
+                true => WaitCause::OutdatedLeader,
+                false => WaitCause::NoMajority,
+            });
         }
         if let Some(decision) = self.defer_to_longer_log().or_else(|| self.defer_to_fork()) {
             return decision;
@@ -216,12 +250,10 @@ impl VoterPoll {
     /// Returns `None` if the candidate's side of every fork is the current one. At most a third of
     /// the disks are old, so that is the only side which more than a third of the nodes hold.
     fn defer_to_fork(&self) -> Option<Decision> {
-        let forks = Vec::from_iter(self.classify_logs().filter(|(_, position, relation)| {
-            *relation == Relation::Forked && !self.is_outdated(position)
-        }));
+        let forks = Vec::from_iter(self.classify_logs().filter(|log| log.2 == Relation::Forked));
         let &(node, fork, _) =
             (forks.iter().rev()).max_by_key(|(_, fork, _)| fork.common_length)?;
-        let own_count = self.count(&self.nodes, |node| node.common_length > fork.common_length);
+        let own_count = self.count_own_side(fork);
         let max_old_count = self.nodes.len() / 3;
         match (own_count > max_old_count, forks.len() > max_old_count) {
             (true, false) => None,

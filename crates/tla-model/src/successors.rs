@@ -14,6 +14,7 @@ pub struct SuccessorBuilder {
     invariants: TaskTables,
     constraints: TaskTables,
     action_constraints: TaskTables,
+    view_checks: TaskTables,
     derivations: TaskTables,
     update_cache: UpdateCache,
     /// The successors that satisfy the constraints.
@@ -41,6 +42,7 @@ impl SuccessorBuilder {
                 tasks.action_constraints.clone(),
                 TaskKind::Predicates,
             ),
+            view_checks: TaskTables::new(tasks.view_checks.clone(), TaskKind::Predicates),
             derivations: TaskTables::new(tasks.derivations.clone(), TaskKind::Actions),
             update_cache: UpdateCache::default(),
             kept: Successors::default(),
@@ -61,6 +63,7 @@ impl SuccessorBuilder {
             &self.invariants,
             &self.constraints,
             &self.action_constraints,
+            &self.view_checks,
             &self.derivations,
         ];
         tables.map(TaskTables::count_bytes).iter().sum::<usize>()
@@ -162,6 +165,16 @@ impl SuccessorBuilder {
             ) {
                 kept.filter_rows(start, results, excluded, expansion);
             }
+        }
+        if !self.view_checks.is_empty()
+            && !(self.view_checks).test_predicates(
+                context,
+                kept.get_batch(start),
+                RowOrigin::Unknown,
+                results,
+            )
+        {
+            kept.filter_rows(start, results, excluded, expansion);
         }
         if excluded.count == first_excluded {
             return Ok(());

@@ -49,6 +49,8 @@ pub struct System {
     pub constraints: Vec<Code>,
     pub action_constraints: Vec<Code>,
     pub view: Option<View>,
+    /// They hold in a kept state unless they fail. Without action constraints, they are among `constraints`.
+    pub view_checks: Vec<Code>,
     pub group: Group,
     pub temporal: TemporalChecks,
     pub unsupported: Vec<Diagnostic>,
@@ -84,6 +86,7 @@ pub fn compile_system(
         init: compiler.compile_primed_formula(&behavior.init)?,
         rules: Vec::new(),
         handler_probes: Vec::new(),
+        view_checks: Vec::new(),
         invariants: compile_formulas(&mut compiler, &specification.invariants)?,
         initial_properties: compile_formulas(&mut compiler, &specification.initial_properties)?,
         action_properties: (compile_formulas(&mut compiler, &specification.action_properties)?
@@ -112,7 +115,10 @@ pub fn compile_system(
     let has_all_variables = |view: &mut View| view.variables.len() == specification.variables.len();
     for code in (system.view.take_if(has_all_variables).into_iter()).flat_map(|it| it.expressions) {
         let singleton = create_builtin(Builtin::SetLiteral, [code]);
-        (system.constraints).push(create_builtin(Builtin::IsFiniteSet, [singleton]));
+        (system.view_checks).push(create_builtin(Builtin::IsFiniteSet, [singleton]));
+    }
+    if system.action_constraints.is_empty() {
+        system.constraints.append(&mut system.view_checks);
     }
     let mut evaluator = Evaluator::new(compiler.routines, compiler.store, stop.clone());
     evaluator.asymmetries = Asymmetries::new(

@@ -11,6 +11,7 @@ use super::binders::evaluate_first_bound;
 use super::branches::{run_action_branches, run_branch, run_branches, test_nested};
 use super::calls::{call_action, run_in_registers};
 use super::guards::test_all_branches;
+use super::validation::evaluate_validated;
 use crate::code::{Code, Node, NodeKind, Register};
 use crate::fault::{Fallible, Fault, grow_stack, require};
 use crate::lazy::record_writes;
@@ -243,7 +244,7 @@ fn run_action(evaluator: &mut Evaluator, node: &Node, rest: &Continuation) -> Fa
             find_primed_variable(evaluator, &operands[0], &evaluator.registers)
             && evaluator.primed[variable] == Value::NONE =>
         {
-            let mut value = evaluator.evaluate_lazily(&operands[1])?;
+            let mut value = evaluate_validated(evaluator, &operands[1])?;
             if *builtin == Builtin::Equal {
                 return assign_variable(evaluator, variable, value, rest);
             }

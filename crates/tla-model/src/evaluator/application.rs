@@ -4,7 +4,7 @@ use fleetcheck_tla::{Binder, Builtin};
 use smallvec::SmallVec;
 
 use super::handlers::apply_update;
-use super::validation::validate_set;
+use super::validation::{evaluate_validated, validate_set};
 use super::{Evaluator, calls, membership};
 use crate::code::{Code, Node, NodeKind, Register};
 use crate::fault::{Fallible, Fault, grow_stack, require};
@@ -177,7 +177,7 @@ fn check_item(evaluator: &mut Evaluator, item: &Node) -> Fallible<()> {
     match &item.kind {
         NodeKind::Binder(Binder::Function, ..) => Ok(()),
         NodeKind::Record(_, items) => items.iter().try_for_each(|it| check_item(evaluator, it)),
-        _ => match evaluator.attempt_evaluation(|evaluator| evaluator.evaluate_lazily(item)) {
+        _ => match evaluator.attempt_evaluation(|it| evaluate_validated(it, item)) {
             Err(Fault::InfiniteSet | Fault::SetSize)
                 if item.is_symbolic && !evaluator.is_aborted =>
             {

@@ -8,7 +8,7 @@ use super::Evaluator;
 use super::branches::{confirm, find_recorded_cells, test_any_element, test_nested};
 use super::filters::filter_lazily;
 use super::speculation::Optimization;
-use super::validation::validate_bounds;
+use super::validation::{evaluate_validated, validate_bounds};
 use crate::code::{Code, Node, NodeKind, Register};
 use crate::fault::{Fallible, Fault, MAX_SET_SIZE};
 use crate::lazy::sets as lazy_sets;
@@ -255,7 +255,7 @@ fn evaluate_comprehension(
     find_binding(evaluator, bounds, &mut |evaluator| {
         let item = match binder {
             Binder::Map => evaluator.evaluate(body)?,
-            _ => evaluator.evaluate_lazily(body)?,
+            _ => evaluate_validated(evaluator, body)?,
         };
         evaluator.get_store().stack.push(item);
         Ok(false)

@@ -4,6 +4,7 @@ use fleetcheck_tla::Builtin;
 
 use super::application::apply_function;
 use super::summaries::{is_summary, read_summary};
+use super::validation::evaluate_validated;
 use super::{AccessPath, Evaluator, binders, builtins, calls};
 use crate::code::{Handler, Node, NodeKind, Update};
 use crate::fault::{Fallible, Fault, grow_stack, require};
@@ -76,7 +77,7 @@ pub fn select_handler(kind: &NodeKind) -> Handler {
         Record(..) => create_handler!(evaluator, Record(domain, items) => {
             let start = evaluator.get_store().stack.len();
             for item in items {
-                let item = evaluator.evaluate_lazily(item)?;
+                let item = evaluate_validated(evaluator, item)?;
                 evaluator.get_store().stack.push(item);
             }
             Ok(evaluator.reader.finish_function(*domain, start))
@@ -151,7 +152,7 @@ pub(super) fn apply_update(
 ) -> Fallible<Value> {
     let Some(key) = update.path.get(depth) else {
         return evaluator.bind_register(update.old_value, function, |evaluator| {
-            evaluator.evaluate_lazily(&update.value)
+            evaluate_validated(evaluator, &update.value)
         });
     };
     if projection::is_projected(&evaluator.reader, function) {

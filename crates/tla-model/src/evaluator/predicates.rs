@@ -4,7 +4,7 @@ use fleetcheck_tla::{Binder, Builtin};
 
 use super::binders::evaluate_first_bound;
 use super::branches::{confirm, run_branches, run_element_branches};
-use super::validation::validate_set;
+use super::validation::{evaluate_validated, validate_set};
 use super::{Evaluator, membership};
 use crate::code::{Node, NodeKind};
 use crate::fault::{Fallible, Fault};
@@ -43,7 +43,10 @@ pub fn check_predicate(evaluator: &mut Evaluator, node: &Node, expected: bool) -
             }
         }
         NodeKind::Builtin(builtin @ (Builtin::In | Builtin::SubsetEq), operands) if expected => {
-            let value = evaluator.evaluate_lazily(&operands[0])?;
+            let value = match builtin {
+                Builtin::In => evaluate_validated(evaluator, &operands[0])?,
+                _ => evaluator.evaluate_lazily(&operands[0])?,
+            };
             validate_set(evaluator, &operands[1])?;
             match builtin {
                 Builtin::In => check_membership(evaluator, value, &operands[1]),

@@ -3,6 +3,7 @@
 use fleetcheck_tla::format_value;
 use itertools::Itertools;
 
+use super::validation::evaluate_validated;
 use super::{Evaluator, calls};
 use crate::code::{Node, NodeKind};
 use crate::fault::{Fallible, Fault};
@@ -32,7 +33,7 @@ pub(super) fn format_node(evaluator: &mut Evaluator, node: &Node) -> Fallible<St
 
 /// Fails if `message` has an evaluation error. It may use an unsupported feature.
 pub(super) fn check_message(evaluator: &mut Evaluator, message: &Node) -> Fallible<()> {
-    match evaluator.attempt_evaluation(|evaluator| evaluator.evaluate_lazily(message)) {
+    match evaluator.attempt_evaluation(|it| evaluate_validated(it, message)) {
         Err(fault) if fault != Fault::Evaluation && evaluator.is_recoverable(fault) => Ok(()),
         result => result.map(drop),
     }

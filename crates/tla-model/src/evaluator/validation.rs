@@ -8,7 +8,19 @@ use super::membership::open_element;
 use super::{Evaluator, calls};
 use crate::code::{Code, Node, NodeKind};
 use crate::fault::{Fallible, Fault};
-use crate::value::Kind;
+use crate::lazy::projection::find_keys_shape;
+use crate::value::{Kind, Value};
+
+/// Returns a lazy value that the caller may leave unused. The `DOMAIN` of a projected slot is forced,
+/// because only that reports a slot that holds no function.
+#[inline]
+pub(super) fn evaluate_validated(evaluator: &mut Evaluator, node: &Node) -> Fallible<Value> {
+    let value = evaluator.evaluate_lazily(node)?;
+    match find_keys_shape(&evaluator.reader, value) {
+        Some(_) => evaluator.reader.force_value(value),
+        None => Ok(value),
+    }
+}
 
 /// Evaluates the operands of the constructors of `set`, if it is symbolic.
 #[inline]
@@ -120,7 +132,7 @@ fn validate_all(evaluator: &mut Evaluator, operands: &[Code]) -> Fallible<bool> 
 
 /// Evaluates `node`. It may exceed a limit of the checker, or be a literal such as `{1, "a"}`.
 fn validate_value(evaluator: &mut Evaluator, node: &Node) -> Fallible<bool> {
-    let fault = match evaluator.attempt_evaluation(|evaluator| evaluator.evaluate_lazily(node)) {
+    let fault = match evaluator.attempt_evaluation(|it| evaluate_validated(it, node)) {
         Ok(_) => return Ok(true),
         Err(fault) if evaluator.is_recoverable(fault) => fault,
         Err(fault) => return Err(fault),

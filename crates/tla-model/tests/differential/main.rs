@@ -94,7 +94,9 @@ impl Reference<'_> {
                         ExprKind::Builtin(Builtin::Unchanged, operands[1..].to_vec()),
                         property.formula.span,
                     );
-                    is_stuttering &= self.evaluate_formula(&unchanged, state, Some(&successor))?;
+                    // As in TLC, a subscript that cannot be compared is an error only if A is false.
+                    is_stuttering &=
+                        self.evaluate_formula(&unchanged, state, Some(&successor)) == Some(true);
                 }
             }
             if !is_stuttering {

@@ -325,3 +325,65 @@ fn successors_are_tested_after_a_table_is_reset_among_their_sources() {
         assert_eq!(expansion.pruned.len(), COPY_COUNT, "{source_count} sources");
     }
 }
+
+#[test]
+fn an_unused_domain_of_another_kind_of_value_is_an_error() {
+    for condition in [
+        "Assert(TRUE, DOMAIN x)",
+        "<<DOMAIN x, TRUE>>[2]",
+        "[<<1, 2>> EXCEPT ![1] = DOMAIN x][2] = 2",
+        r"Len([i \in {1} |-> DOMAIN x]) = 1",
+        r"<<>> \in Seq(DOMAIN x)",
+        r"DOMAIN x \notin 1..0",
+        r"((x' = DOMAIN x /\ n < 0) \/ TRUE)",
+    ] {
+        let definitions = format!(
+            r"VARIABLES x, n
+            Init == x = <<>> /\ n = 0
+            Next == n + 1 < 9 /\ {condition} /\ n' = n + 1 /\ x' = IF n > 5 THEN 3 ELSE <<>>"
+        );
+        println!("{condition}");
+        compare_definitions(&definitions, "");
+    }
+}
+
+#[test]
+fn a_view_of_all_variables_fails_only_in_kept_states() {
+    for bound in [2, 4] {
+        let definitions = format!(
+            r"VARIABLE x
+            Init == x = 0
+            Next == x' = x + 1
+            View == <<x, 1 \div (2 - x)>>
+            StepBound == x' < {bound}"
+        );
+        compare_definitions(&definitions, "VIEW View ACTION_CONSTRAINT StepBound");
+    }
+}
+
+/// A known issue: TLC compares `x'` with `TRUE` on the step of the other action, and fails.
+#[test]
+#[should_panic(expected = "the type error is not reported")]
+fn a_disabled_fair_action_is_compared_with_other_steps() {
+    let lowered = lower_definitions(
+        r"VARIABLE x
+        Reset == x' = TRUE /\ x > 9
+        Next == Reset \/ x' = 1 - x
+        Spec == x = 0 /\ [][Next]_x /\ WF_x(Reset) /\ WF_x(Next)
+        Recurs == []<>(x = 0)",
+        "SPECIFICATION Spec PROPERTY Recurs",
+        LoweringOptions {
+            checks_liveness: true,
+            ..LoweringOptions::default()
+        },
+    );
+    let (model, mut expansion) = (lowered.get_model(), Expansion::default());
+    let state = get_start_state(&*model);
+    model
+        .create_expander()
+        .expand_states(&state, None, &mut expansion, &mut []);
+    assert!(
+        !expansion.failures.is_empty(),
+        "the type error is not reported"
+    );
+}

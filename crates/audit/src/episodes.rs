@@ -77,10 +77,12 @@ impl FaultInjector<'_, '_> {
         };
         let start = Instant::now();
         while start.elapsed() < PROGRESS_TIMEOUT {
-            let status = self.cluster.get_status()?;
+            let status = self.cluster.get_status()?.select_run_in_phase(target);
             if is_reached(&status) {
                 // A status lags behind the run, so it is read again while the run cannot advance.
-                let status = self.get_status_of_paused_run(&status)?;
+                let status = self
+                    .get_status_of_paused_run(&status)?
+                    .select_run_in_phase(target);
                 if is_reached(&status) {
                     return Ok(status);
                 }

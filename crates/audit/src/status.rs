@@ -24,6 +24,22 @@ impl Status {
         phase.filter(|phase| !phase.is_empty())
     }
 
+    /// Makes a run that is in `phase` the active run, if there is one. By default that is the widest run.
+    pub fn select_run_in_phase(mut self, phase: &str) -> Self {
+        let mut runs = self.0["live"]["runs"].as_array().into_iter().flatten();
+        if let Some(run) = runs.find(|run| run["progress"]["phase"] == phase).cloned() {
+            let workers = self.0["live"]["workers"].as_array_mut();
+            let is_member = |worker: &Value| {
+                (worker["runs"].as_array()).is_some_and(|ids| ids.contains(&run["run"]))
+            };
+            workers
+                .into_iter()
+                .for_each(|workers| workers.retain(is_member));
+            self.0["live"]["run"] = run;
+        }
+        self
+    }
+
     pub fn get_run_age(&self) -> Option<Duration> {
         parse_duration(&self.get_live_run()?["elapsed"])
     }

@@ -19,6 +19,10 @@ pub enum Interruption {
     Overrun,
     /// The learned rules have outgrown their limits, which no plan changes.
     LargeDecisionTrees,
+    /// A set has too many states to count. In level order, a violation may come first.
+    CountOverflow,
+    /// A violation is reachable, although the closure that overran has not been checked yet.
+    ShallowViolation,
 }
 
 #[derive(Debug)]
@@ -53,7 +57,7 @@ impl From<SetError> for RoundError {
             SetError::Stopped => EngineError::Aborted.into(),
             SetError::OutOfMemory => Interruption::OutOfMemory.into(),
             SetError::LargeDecisionTrees => Interruption::LargeDecisionTrees.into(),
-            SetError::CountOverflow => EngineError::Exhausted(error.to_string()).into(),
+            SetError::CountOverflow => Interruption::CountOverflow.into(),
             SetError::Malformed => EngineError::Internal(error.to_string()).into(),
         }
     }

@@ -216,8 +216,10 @@ impl MemoryPool {
         let may_overdraw = within_limits_at.elapsed() < OVERDRAFT_TIMEOUT
             && (is_cancelling || 3 * process.charged_bytes > process.bytes);
         (leases.iter()).for_each(|lease| lease.update_share(process, is_released));
-        let is_stopping = (leases.iter().filter_map(|lease| lease.exhaustion.get()))
-            .any(|(time, _)| time.elapsed() < STOP_TIMEOUT);
+        // The other runs go on growing meanwhile, so they get only half of the margin.
+        let is_stopping = process.bytes <= compute_usable_bytes(limit).midpoint(limit)
+            && (leases.iter().filter_map(|lease| lease.exhaustion.get()))
+                .any(|(time, _)| time.elapsed() < STOP_TIMEOUT);
         let mut headroom = u64::MAX;
         for (index, (bytes, limit)) in usages.into_iter().enumerate() {
             headroom = headroom.min(compute_usable_bytes(limit).saturating_sub(bytes));
@@ -420,6 +422,21 @@ impl std::fmt::Debug for MemoryLease {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn the_next_run_is_stopped_at_once_if_the_process_passes_its_limit() {
+        let (limit, stops) = (1 << 40, <[Arc<AtomicBool>; 2]>::default());
+        let pool = MemoryPool::new(limit);
+        let _leases = stops.each_ref().map(|stop| pool.create_lease(limit, stop));
+        for (bytes, expected) in [
+            (compute_usable_bytes(limit), [false, true]),
+            (compute_usable_bytes(limit), [false, true]),
+            (limit, [true, true]),
+        ] {
+            pool.check_limits(bytes);
+            assert_eq!(stops.each_ref().map(|stop| stop.load(Relaxed)), expected);
+        }
+    }
 
     #[test]
     fn a_run_starts_after_a_stopped_run_has_returned_its_memory() {

@@ -15,6 +15,7 @@ struct Causes {
     /// The number of the timeout that is running.
     timer: Option<u64>,
     has_timed_out: bool,
+    resumption_count: u64,
 }
 
 #[derive(Default)]
@@ -28,11 +29,24 @@ impl StopSignal {
     fn update_causes<T>(&self, update: impl FnOnce(&mut Causes) -> T) -> T {
         let causes = &mut *self.causes.lock();
         let result = update(causes);
-        self.flag.store(
-            causes.is_aborted || causes.is_exhausted || causes.has_timed_out,
-            SeqCst,
-        );
+        let is_stopped = causes.is_aborted || causes.is_exhausted || causes.has_timed_out;
+        let was_stopped = self.flag.swap(is_stopped, SeqCst);
+        causes.resumption_count += u64::from(was_stopped && !is_stopped);
         result
+    }
+
+    /// Returns the result of a call of `compute` during which the flag was never set, or `None` if it is
+    /// set now. A thread that outlives its round needs this, since the next epoch clears the flag.
+    pub fn compute_without_stop<T>(&self, mut compute: impl FnMut() -> T) -> Option<T> {
+        loop {
+            let previous_count = self.causes.lock().resumption_count;
+            let result = compute();
+            if self.flag.load(SeqCst) {
+                return None;
+            } else if self.causes.lock().resumption_count == previous_count {
+                return Some(result);
+            }
+        }
     }
 
     /// Stops the member for good, because it is out of memory.
@@ -94,5 +108,26 @@ impl Watchdog {
                 std::mem::take(&mut causes.has_timed_out) && !causes.is_aborted,
             )
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_computation_that_saw_a_cleared_stop_is_repeated() {
+        let (signal, mut aborts) = (StopSignal::default(), [true, false].into_iter());
+        let was_stopped = signal.compute_without_stop(|| {
+            signal.set_aborted(aborts.next().unwrap());
+            let was_stopped = signal.flag.load(SeqCst);
+            signal.set_aborted(false);
+            was_stopped
+        });
+        assert_eq!(was_stopped, Some(false));
+        assert_eq!(
+            signal.compute_without_stop(|| signal.set_aborted(true)),
+            None
+        );
     }
 }

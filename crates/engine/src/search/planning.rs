@@ -30,6 +30,8 @@ const POSTPONEMENT_FACTOR: f64 = 1.15;
 /// levels before it, and at least the minimum. Its memos make the repetition cheap.
 const OVERRUN_FACTOR: u64 = 6;
 const MIN_OVERRUN_MICROS: u64 = 1_000_000;
+/// A closure that has overrun is repeated after a search in level order for this part of its timeout.
+const SHALLOW_SEARCH_DIVISOR: u32 = 4;
 
 /// The best plan of a member. The greatest proposal wins.
 #[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -105,6 +107,8 @@ struct StrategyHistory {
     planned_seconds: Option<f64>,
     screening: Screening,
     has_overrun: bool,
+    /// The level that last overran, and its timeout.
+    last_overrun: Option<(u32, Duration)>,
     /// The level count when its sets last ran out of memory.
     shortage_level_count: Option<u32>,
 }
@@ -124,6 +128,8 @@ pub struct PlanningSchedule {
     needs_plan: bool,
     /// The learned rules have outgrown their limits, so the run stays flat.
     pub has_large_trees: bool,
+    /// A closure had too many states to count, so level order does not mean that a violation exists.
+    pub has_count_overflow: bool,
     lacks_key: bool,
     key_thread_count: Option<f64>,
     /// The screening or planning round that is due or running.
@@ -399,6 +405,16 @@ impl PlanningSchedule {
             .map(Duration::from_micros)
     }
 
+    /// Returns the time for which a member looks for a violation near the start states before it repeats
+    /// `level`. A closure is checked only at its end, which may never come.
+    pub fn get_shallow_search_time(&self, ledger: &Ledger, level: u32) -> Option<Duration> {
+        let (overrun_level, timeout) = self.strategy.last_overrun?;
+        let is_due = self.strategy.sequence == ledger.strategy.sequence
+            && ledger.strategy.order == SearchOrder::Closure
+            && overrun_level == level;
+        is_due.then(|| timeout / SHALLOW_SEARCH_DIVISOR)
+    }
+
     /// Accounts for a level that overran, and abandons a plan whose sets keep running out of memory.
     pub fn handle_interruption(
         &mut self,
@@ -413,6 +429,12 @@ impl PlanningSchedule {
             let timeout = self.get_level_timeout(ledger, problem);
             ledger.elapsed_micros += timeout.unwrap_or_default().as_micros() as u64;
             self.strategy.has_overrun = true;
+            self.strategy.last_overrun = timeout.map(|timeout| (ledger.get_level_count(), timeout));
+        }
+        if let Interruption::CountOverflow | Interruption::ShallowViolation = interruption {
+            self.has_count_overflow = interruption == Interruption::CountOverflow;
+            *ledger = ledger.create_successor(ledger.strategy.plan.clone(), SearchOrder::Levels);
+            return Ok(());
         }
         if interruption == Interruption::LargeDecisionTrees {
             if problem.tuning.space.is_some() {

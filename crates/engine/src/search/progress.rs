@@ -23,10 +23,11 @@ fn has_statistics(search: &Search) -> bool {
 
 fn has_counterexample(search: &Search, compiled: &CompiledProblem) -> bool {
     let (problem, strategy) = (&compiled.problem, &search.ledger.strategy);
-    // Only a violation makes the layered space leave closure order.
+    // Only a violation or a count overflow makes the layered space leave closure order.
     let has_restarted = matches!(problem.reduction, Reduction::Closure)
         && strategy.plan.is_some()
-        && strategy.order != problem.order;
+        && strategy.order != problem.order
+        && !search.planning.has_count_overflow;
     let is_concluding = match &search.step {
         Step::Finished(summary) => summary.counterexample.is_some(),
         step => matches!(step, Step::FindPredecessor { .. }),

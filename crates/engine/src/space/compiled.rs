@@ -119,8 +119,8 @@ impl CompiledProblem {
     pub fn get_symbolic_model(&self) -> Result<Option<Arc<SymbolicModel>>, EngineError> {
         let cached = &mut *self.symbolic_model.lock();
         if cached.is_none() {
-            let model = self.problem.create_symbolic_model(&self.stop.flag);
-            self.check_abort()?;
+            let translate = || self.problem.create_symbolic_model(&self.stop.flag);
+            let model = (self.stop.compute_without_stop(translate)).ok_or(EngineError::Aborted)?;
             *cached = Some(model.map(Arc::new));
         }
         Ok(cached.clone().and_then(Result::ok))

@@ -128,6 +128,16 @@ pub trait StateSpace: Send + Sync + Sized + 'static {
         least: &Mutex<LeastState>,
     ) -> RoundResult;
 
+    /// Searches from the start states in level order for about `time`, apart from the shards. Only a
+    /// space with closure order needs it.
+    fn has_shallow_violation(
+        &self,
+        _: &mut Self::Context,
+        _time: std::time::Duration,
+    ) -> RoundResult<bool> {
+        Ok(false)
+    }
+
     /// Like `hash_cores`, but in the flat space the result does not depend on the ownership key.
     fn hash_states(&self, context: &mut Self::Context, entries: &[u64], hashes: &mut Vec<u64>) {
         self.hash_cores(context, entries, hashes);

@@ -57,9 +57,19 @@ impl RunDirectory {
         self.get_used_bytes() <= self.limit / 2
     }
 
+    /// Creates the directory again if `operation` does not find it. The lost files show when they are read.
+    pub fn run_in_directory<T>(&self, operation: impl Fn() -> io::Result<T>) -> io::Result<T> {
+        match operation() {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => {
+                fs::create_dir_all(&self.path).and_then(|()| operation())
+            }
+            result => result,
+        }
+    }
+
     /// Accounts for the growth of the file at `path` to `size`, or refuses it.
     pub fn reserve_space(&self, path: &Path, size: u64, importance: Importance) -> io::Result<()> {
-        let free_bytes = get_free_bytes(&self.path)?;
+        let free_bytes = self.run_in_directory(|| get_free_bytes(&self.path))?;
         let mut file_sizes = self.file_sizes.lock();
         let growth = size.saturating_sub(file_sizes.get(path).copied().unwrap_or(0));
         let used_bytes = self.get_used_bytes() + growth;

@@ -67,8 +67,9 @@ impl RecordFile {
         let sizes = payloads.iter().map(|payload| payload.as_ref().len() as u64);
         let end = self.length + sizes.map(|size| HEADER_SIZE + size).sum::<u64>();
         self.directory.reserve_space(&self.path, end, importance)?;
-        let mut file =
-            (OpenOptions::new().write(true).create(true).truncate(false)).open(&self.path)?;
+        let open_file =
+            || (OpenOptions::new().write(true).create(true).truncate(false)).open(&self.path);
+        let mut file = self.directory.run_in_directory(open_file)?;
         file.seek(SeekFrom::Start(self.length))?;
         let (mut writer, mut offset) = (BufWriter::new(file), self.length);
         let mut offsets = Vec::new();

@@ -99,10 +99,10 @@ impl<S: StateSpace> OwnedShards<S> {
 
     /// Returns the entries of each shard, and the stored states of all.
     pub fn measure_shards(&self) -> (Vec<u64>, u128) {
-        let mut state_count = 0;
+        let mut state_count = 0_u128;
         let entry_counts = Vec::from_iter(self.owned.iter().map(|shard| {
             let history = &shard.states.lock().history;
-            state_count += history.get_total_below(u32::MAX).count;
+            state_count = state_count.saturating_add(history.get_total_below(u32::MAX).count);
             history.get_entry_count()
         }));
         (entry_counts, state_count)

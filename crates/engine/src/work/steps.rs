@@ -4,7 +4,7 @@ use super::executor::RoundInput;
 use super::ranking::LevelNumbers;
 use super::round::Round;
 use super::{audit, level, level_sample, transfer};
-use crate::error::RoundResult;
+use crate::error::{Interruption, RoundResult};
 use crate::search::load::Effort;
 use crate::search::report::{StepResult, SurveyReport};
 use crate::search::step::Step;
@@ -26,6 +26,18 @@ pub fn run_step<S: StateSpace>(
             StepResult::Level(level::explore_narrow_levels(round, *step)?)
         }
         Step::Level(step) => {
+            let search = input.search;
+            if let Some(time) =
+                (search.planning).get_shallow_search_time(&search.ledger, step.level)
+                && !step.is_replay
+                && search.map.shards[0].owner == input.member
+                && space.has_shallow_violation(
+                    &mut round.threads.get_first_state(space).context,
+                    time,
+                )?
+            {
+                return Err(Interruption::ShallowViolation.into());
+            }
             level::close_shards(round, step.level)?;
             let numbers = std::mem::take(numbers).complete_numbers(round, input, *step)?;
             StepResult::Level(level::explore_level(round, *step, &numbers, input.chunks)?)

@@ -204,6 +204,15 @@ fn a_search_that_spills_everything_has_the_same_result() {
 }
 
 #[test]
+fn a_directory_that_is_removed_during_the_search_is_created_again() {
+    let problem = create_spilling_problem();
+    let mut cluster = Cluster::new(&problem, 2);
+    cluster.run_levels(SAVED_LEVEL_COUNT);
+    fs::remove_dir_all(cluster.get_directory(1)).unwrap();
+    cluster.expect_result(&search_alone(&problem));
+}
+
+#[test]
 fn damaged_spill_files_are_recomputed() {
     let problem = create_spilling_problem();
     let expected = search_alone(&problem);

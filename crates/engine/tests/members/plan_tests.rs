@@ -168,3 +168,38 @@ fn a_single_huge_set_among_hot_shards_ends_and_survives_its_owner() {
         "no plan had a huge set beside other cores"
     );
 }
+
+#[test]
+fn a_closure_that_never_ends_hides_no_shallow_violation() {
+    let model = "
+        var flags: array [0 .. 3] of boolean; time: 0 .. 4000000000000;
+        startstate clear flags; time := 0; end;
+        rule time := time + 1; end;
+        ruleset index: 0 .. 3 do rule flags[index] := true; end; end;
+        invariant time < 5;";
+    for seed in 0..4 {
+        let mut problem = add_plans(create_problem(model, Tuning::default()), seed, 0, 1);
+        problem.order = SearchOrder::Closure;
+        problem.hooks.enabled.push(Hook::InterruptLevels);
+        problem.hooks.set_memory_limit = Some(256 << 20);
+        let mut cluster = Cluster::new(&problem, 2);
+        cluster.expect_result(&search_alone(&problem));
+        // Sets that run out of memory give way to the flat space.
+        assert!(list_strategies(&cluster).last().unwrap().plan.is_some());
+    }
+}
+
+#[test]
+fn every_member_holds_states_of_a_fixed_plan_after_a_loss() {
+    // Some random plans have a single core.
+    let is_spread = |seed| {
+        let problem = create_layered_problem(HOLDING_LIVENESS, SearchOrder::Levels, seed);
+        let mut cluster = Cluster::new(&problem, 4);
+        cluster.run_until(|cluster| cluster.get_phase() == "liveness");
+        cluster.remove_member(1);
+        let counts = cluster.expect_result(&search_alone(&problem)).member_states;
+        assert!(list_strategies(&cluster).last().unwrap().plan.is_some());
+        !counts.contains(&0)
+    };
+    assert!((0..8).any(is_spread));
+}

@@ -195,3 +195,27 @@ KeepsMoving == []<><<Moves>>_owner
         assert_contains(&output.stderr, reason);
     }
 }
+
+/// Without walks, so that only the search can find a violation.
+const SET_OPTIONS: &str = "--space sets --deadlock off --threads 2 --memory-limit 500MiB";
+
+const MANY_FLAGS: &str = "
+const FLAG_COUNT: 170; MAX_TIME: 0;
+var time: 0 .. MAX_TIME; flags: array [1 .. FLAG_COUNT] of boolean;
+startstate begin clear flags; time := 0; end;
+rule time < MAX_TIME ==> begin time := time + 1; end;
+ruleset index: 1 .. FLAG_COUNT do rule !flags[index] ==> begin flags[index] := true; end; end;
+";
+const INVARIANT: &str = "invariant !(flags[1] & flags[2] & flags[3]);";
+
+#[test]
+fn a_count_overflow_in_a_closure_hides_no_violation() {
+    let result = Sandbox::new(format!("{MANY_FLAGS}{INVARIANT}")).check_model(SET_OPTIONS, 1);
+    assert_eq!(result["states"], 818_976);
+    let result = Sandbox::new(MANY_FLAGS).check_model(SET_OPTIONS, 3);
+    assert_contains(
+        result["incomplete_reason"].as_str().unwrap(),
+        "exceeds 2^128",
+    );
+    assert_ne!(result["has_unconfirmed_violation"], true);
+}

@@ -5,9 +5,11 @@
 
 mod checks;
 mod codec;
+mod shallow_search;
 mod table;
 
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use fleetcheck_liveness::{LayeredNodes, LeastState};
 use fleetcheck_sets::{Plan, RuleSelection, SetContext, SetId, SetSpace, SymbolicModel};
@@ -259,6 +261,10 @@ impl StateSpace for LayeredSpace {
             }
         }
         Ok(())
+    }
+
+    fn has_shallow_violation(&self, context: &mut Context, time: Duration) -> RoundResult<bool> {
+        self.search_levels(context, Instant::now() + time)
     }
 
     fn create_table(&self) -> CoreTable {

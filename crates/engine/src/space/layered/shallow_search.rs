@@ -1,0 +1,63 @@
+//! A search in level order on one thread, which only tells whether a violation is reachable.
+
+use std::time::Instant;
+
+use fleetcheck_model::Outcome;
+
+use super::table::push_entry;
+use super::{Context, LayeredSpace};
+use crate::error::RoundResult;
+use crate::space::{StateSpace, Visit};
+
+impl LayeredSpace {
+    /// Gives up at `deadline`, or when garbage should be collected, which would not keep its sets.
+    pub(super) fn search_levels(
+        &self,
+        context: &mut Context,
+        deadline: Instant,
+    ) -> RoundResult<bool> {
+        let should_stop = || Instant::now() >= deadline || self.should_collect_garbage();
+        let (model, description) = (
+            &self.compiled.problem.model,
+            self.compiled.get_description(),
+        );
+        let (mut state, mut covers) = (
+            vec![0; description.word_count],
+            vec![0; description.covers.len()],
+        );
+        let (mut table, mut entries) = (self.create_table(), Vec::new());
+        for index in (0..description.start_states.len()).take_while(|_| !should_stop()) {
+            self.compiled.check_abort()?;
+            if model.run_start_state(index, &mut state, &mut covers) == Outcome::Fired {
+                let entry = self.create_entry(context, &state)?;
+                table.insert_entries(&mut context.sets, &entry)?;
+            }
+        }
+        let (sets, visit) = (
+            &mut context.sets,
+            Visit {
+                is_checked: true,
+                is_expanded: true,
+            },
+        );
+        loop {
+            let level = table.close_level(sets, false)?;
+            for (core, set) in self.iterate_entries(&level) {
+                if should_stop() {
+                    return Ok(false);
+                } else if !self.select_violations(sets, (core, set), visit)?.is_empty() {
+                    return Ok(true);
+                }
+                self.compiled.check_abort()?;
+                entries.clear();
+                sets.expand_set(core, set, false, |core, set| {
+                    push_entry(&mut entries, core, set)
+                })?;
+                table.insert_entries(sets, &entries)?;
+            }
+            if level.is_empty() {
+                return Ok(false);
+            }
+        }
+    }
+}

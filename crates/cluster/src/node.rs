@@ -66,7 +66,7 @@ fn mark_log_failure(error: anyhow::Error) -> anyhow::Error {
 struct Services {
     acceptor: Arc<Acceptor>,
     server: Server,
-    worker: Option<WorkerHandle>,
+    worker: WorkerHandle,
 }
 
 /// A node that has loaded its log and accepts connections.
@@ -172,6 +172,7 @@ async fn start_services(
 
     let context = WorkerContext {
         node_id,
+        is_coordinator: node.role == Role::Coordinator,
         address: node.address,
         cluster_id,
         segment_directory: options.data_directory.join("segments"),
@@ -183,7 +184,7 @@ async fn start_services(
     };
     let services = Services {
         acceptor,
-        worker: (node.role == Role::Worker).then(|| WorkerHandle::start(context)),
+        worker: WorkerHandle::start(context),
         server: Server {
             member: member.clone(),
             scheduler: Scheduler::start(member.clone()),
@@ -243,15 +244,14 @@ impl Services {
         let removed_nodes = self.server.member.membership.list_removed_nodes();
         let handshake = self.acceptor.accept_connection(socket, &removed_nodes);
         let (service, stream, is_node) = timeout(HANDSHAKE_TIMEOUT, handshake).await??;
-        match (service, &self.worker) {
-            (Service::Client, _) => self.server.serve_connection(stream, is_node).await?,
-            (Service::Log, _) => {
+        match service {
+            Service::Client => self.server.serve_connection(stream, is_node).await?,
+            Service::Log => {
                 let log_service = self.server.member.service.clone();
                 log_service.serve_connection(stream).await?
             }
-            (Service::Scheduler, _) => self.server.scheduler.serve_session(stream),
-            (Service::Exchange, Some(worker)) => worker.serve_exchange(stream),
-            (Service::Exchange, None) => return Err(io::ErrorKind::Unsupported.into()),
+            Service::Scheduler => self.server.scheduler.serve_session(stream),
+            Service::Exchange => self.worker.serve_exchange(stream),
         }
         Ok(())
     }

@@ -102,6 +102,10 @@ pub enum WorkerMessage {
         run_epoch: RunEpoch,
         outcome: Outcome,
     },
+    /// The bytes that the volume of the segments can still take.
+    FreeDiskSpace(u64),
+    /// Stands for a part of a large message, behind which the heartbeats wait.
+    Keepalive,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -190,6 +194,8 @@ pub enum LeaderMessage {
     Directive(Box<Directive>),
     /// Asks a member to move its shards to the others.
     HandOver(RunEpoch),
+    /// Answers a part of a large message, or stands for one.
+    Keepalive,
 }
 
 /// Replaces everything that earlier directives said about `run`.

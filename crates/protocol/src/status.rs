@@ -157,6 +157,10 @@ pub enum EventKind {
     /// The run gave up its workers, and waits for a share of its own or for the whole cluster.
     RunSuspended,
     RunEnded,
+    /// The run does not fit on the connected workers, and waits for the others.
+    WorkersAwaited {
+        reason: String,
+    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -226,6 +230,12 @@ impl std::fmt::Display for EventKind {
             Self::WorkerEvicted { node, cause } => write!(f, "worker {node} evicted: {cause}"),
             Self::Recovered { duration } => write!(f, "recovered in {duration:.1?}"),
             Self::RunSuspended => f.write_str("returned to the queue, to wait for more workers"),
+            Self::WorkersAwaited { reason } => {
+                write!(
+                    f,
+                    "waits until the missing workers return or are removed: {reason}"
+                )
+            }
             Self::RunEnded => f.write_str("run ended"),
         }
     }

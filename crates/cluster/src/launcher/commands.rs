@@ -11,6 +11,7 @@ use anyhow::{Context, Result};
 
 use super::{LOG_FILE_NAME, LaunchOptions};
 use crate::config::{ClusterConfig, Role};
+use crate::scheduler::can_lose_every_worker;
 
 /// What the command lines of a cluster's nodes have in common.
 pub struct CommandFactory {
@@ -59,7 +60,9 @@ impl CommandFactory {
             .stderr(File::create(directory.join(LOG_FILE_NAME))?)
             // Ctrl-C reaches only the launcher, which decides when the nodes stop.
             .process_group(0);
-        if role == Role::Worker {
+        let [worker_count, coordinator_count] =
+            [Role::Worker, Role::Coordinator].map(|role| self.config.count_nodes(role));
+        if role == Role::Worker || can_lose_every_worker(worker_count, coordinator_count) {
             command.args(["--threads", &self.thread_count.to_string()]);
             command.args(["--memory-limit", &self.memory_limit.to_string()]);
         }

@@ -1,12 +1,15 @@
 //! A connection on which both sides send messages at any time.
 
 use std::io;
+use std::time::Duration;
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::sync::{mpsc, oneshot};
 
 use super::{FrameReader, FrameWriter};
+
+const PROGRESS_INTERVAL: Duration = Duration::from_millis(700);
 
 /// The sending end of a queue. Dropping it closes the connection, even during a blocked write.
 pub struct MessageSender<T> {
@@ -43,15 +46,37 @@ impl<T: Serialize> MessageQueue<T> {
     /// Waits for `connection`, then sends the queued messages and passes received ones to
     /// `handle_message`. Returns why the connection ended.
     pub async fn exchange_messages<R: DeserializeOwned>(
+        self,
+        connection: impl Future<Output = io::Result<(FrameReader, FrameWriter)>>,
+        handle_message: impl FnMut(R),
+    ) -> io::Error {
+        self.exchange_with_progress(connection, handle_message, None::<fn()>)
+            .await
+    }
+
+    /// As [`Self::exchange_messages`]. Calls `handle_progress` regularly while parts of a message arrive.
+    pub async fn exchange_with_progress<R: DeserializeOwned>(
         mut self,
         connection: impl Future<Output = io::Result<(FrameReader, FrameWriter)>>,
         mut handle_message: impl FnMut(R),
+        mut handle_progress: Option<impl FnMut()>,
     ) -> io::Error {
         let exchange = async {
             let (mut reader, mut writer) = connection.await?;
             let read_messages = async {
                 loop {
-                    handle_message(reader.receive_message().await?);
+                    let Some(handle_progress) = &mut handle_progress else {
+                        handle_message(reader.receive_message().await?);
+                        continue;
+                    };
+                    let previous_bytes = reader.count_buffered_bytes();
+                    match tokio::time::timeout(PROGRESS_INTERVAL, reader.receive_message()).await {
+                        Ok(message) => handle_message(message?),
+                        Err(_) if reader.count_buffered_bytes() > previous_bytes => {
+                            handle_progress()
+                        }
+                        Err(_) => {}
+                    }
                 }
             };
             let write_messages = async {
@@ -79,5 +104,31 @@ impl<T: Serialize> MessageQueue<T> {
         };
         let Err(error) = result;
         error
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::io::AsyncWriteExt;
+
+    use super::*;
+    use crate::net::split_into_frames;
+
+    #[tokio::test(start_paused = true)]
+    async fn progress_is_reported_only_while_bytes_of_a_message_arrive() {
+        let (stream, mut peer) = tokio::io::duplex(1024);
+        tokio::spawn(async move {
+            peer.write_u32(100).await.unwrap();
+            for _ in 0..10 {
+                peer.write_u8(0).await.unwrap();
+                tokio::time::sleep(3 * PROGRESS_INTERVAL).await;
+            }
+        });
+        let ((_sender, queue), mut progress_count) = (create_message_queue::<()>(), 0);
+        let connection = async { Ok(split_into_frames(Box::new(stream), 1024)) };
+        queue
+            .exchange_with_progress(connection, |(): ()| {}, Some(|| progress_count += 1))
+            .await;
+        assert_eq!(progress_count, 10);
     }
 }

@@ -33,6 +33,11 @@ impl FrameReader {
         self.0.decoder_mut().set_max_frame_length(max_frame_bytes);
     }
 
+    /// Returns the bytes that have arrived of the next messages.
+    pub fn count_buffered_bytes(&self) -> usize {
+        self.0.read_buffer().len()
+    }
+
     /// Returns the next message. The end of the stream is an error. Cancel safe.
     pub async fn receive_message<T: DeserializeOwned>(&mut self) -> io::Result<T> {
         let frame = self.0.next().await.ok_or(io::ErrorKind::UnexpectedEof)??;

@@ -1,6 +1,7 @@
 //! Drives the scheduler state machine while this node is the leader.
 
 mod records;
+mod roles;
 mod term;
 
 use std::sync::Arc;
@@ -10,6 +11,7 @@ use fleetcheck_protocol::status::LiveStatus;
 use tokio::sync::{mpsc, watch};
 use tokio::time::timeout;
 
+pub(crate) use self::roles::{can_lose_every_worker, list_nodes_by_role};
 use self::term::Term;
 use crate::RunId;
 use crate::log::Command;

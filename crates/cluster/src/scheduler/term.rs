@@ -14,14 +14,15 @@ use parking_lot::Mutex;
 use tokio::sync::mpsc;
 use tokio::time::timeout;
 
-use super::HELLO_TIMEOUT;
 use super::records::{RecordCache, create_command};
-use crate::config::Role;
+use super::{HELLO_TIMEOUT, list_nodes_by_role};
 use crate::log::{Command, Leader, Outcome, ProposeError};
 use crate::net::{MessageSender, Stream, create_message_queue, split_into_frames};
 use crate::raft::{Generations, LogMember};
 use crate::wire::MAX_FRAME_BYTES;
 use crate::{NodeId, RunId};
+
+const NODE_UPDATE_INTERVAL: Duration = Duration::from_millis(500);
 
 pub struct Term {
     log: Arc<LogMember>,
@@ -57,14 +58,8 @@ impl Term {
         let mut cache = RecordCache::default();
         let (records, _) = cache.take_changes(&log.watch_state().borrow(), log.get_build_id());
         let mut machine = protocol::Scheduler::new(Duration::ZERO, term, records);
-        let (nodes, retired_nodes) = (
-            &log.get_cluster_config().nodes,
-            log.membership.list_retired_nodes(),
-        );
-        let workers = (0..)
-            .zip(nodes)
-            .filter(|(id, node)| node.role == Role::Worker && !retired_nodes.contains(id));
-        machine.set_configured_worker_count(workers.count() as u32);
+        let (workers, coordinators) = list_nodes_by_role(&log);
+        machine.set_nodes(workers, coordinators);
         let state = State {
             machine,
             clock: StallFreeClock::default(),
@@ -101,8 +96,14 @@ impl Term {
         log_states.mark_changed();
         let mut ticks = tokio::time::interval(protocol::Scheduler::TICK_INTERVAL);
         ticks.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
+        let mut node_updates = tokio::time::interval(NODE_UPDATE_INTERVAL);
+        node_updates.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
         loop {
             tokio::select! {
+                _ = node_updates.tick() => {
+                    let (workers, coordinators) = list_nodes_by_role(&self.log);
+                    self.state.lock().machine.set_nodes(workers, coordinators);
+                }
                 _ = ticks.tick() => self.handle_input(|state, now| state.machine.handle_tick(now)),
                 Ok(()) = log_states.changed() => {
                     let log_state = log_states.borrow_and_update().clone();
@@ -167,8 +168,13 @@ impl Term {
                 }
             });
         };
+        let handle_progress = || handle_message(WorkerMessage::Keepalive);
         let error = queue
-            .exchange_messages(ready(Ok((reader, writer))), handle_message)
+            .exchange_with_progress(
+                ready(Ok((reader, writer))),
+                handle_message,
+                Some(handle_progress),
+            )
             .await;
         tracing::debug!(worker = worker.node, %error, "a session closed");
         self.handle_input(|state, now| {

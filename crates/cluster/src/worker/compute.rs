@@ -8,7 +8,7 @@ use fleetcheck_protocol::BatchRefusal;
 use fleetcheck_protocol::message::RunEpoch;
 use parking_lot::Condvar;
 
-use super::Driver;
+use super::{Driver, disk_probe};
 use crate::RunId;
 
 /// Lets the network threads preempt computation, so that a busy node still forwards batches and
@@ -57,7 +57,15 @@ fn execute_tasks(driver: &Arc<Driver>, run: RunId, signals: &Signals) {
             signals,
             run_epoch: task.get_run_epoch(),
         };
-        let execute = || task.execute(&driver.backend, &outbox);
+        let execute = || {
+            let result = task.execute(&driver.backend, &outbox);
+            // The leader decides on a retry when it gets the outcome, so it needs the current figure.
+            if result.is_exhausted() {
+                let free_bytes = disk_probe::probe_directory(&driver.context.segment_directory);
+                disk_probe::report_free_space(driver, free_bytes);
+            }
+            result
+        };
         let result = parking_lot::MutexGuard::unlocked(&mut state, execute);
         driver.handle_input_locked(&mut state, |state, now| {
             state.machine.complete_task(now, result)

@@ -12,6 +12,8 @@ use crate::raft::LogMember;
 #[derive(Clone)]
 pub struct WorkerContext {
     pub node_id: NodeId,
+    /// A coordinator searches only while every worker is down.
+    pub is_coordinator: bool,
     /// The address at which other nodes reach this one.
     pub address: String,
     /// Differs between clusters, which may have equal run ids.

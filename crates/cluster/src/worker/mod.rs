@@ -6,6 +6,7 @@
 mod backend;
 mod compute;
 mod context;
+mod disk_probe;
 mod links;
 mod session;
 

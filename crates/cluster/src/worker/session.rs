@@ -4,18 +4,22 @@ use std::io;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use fleetcheck_protocol::message::LeaderMessage;
 use futures::future::ready;
 
-use super::{CONNECT_TIMEOUT, Driver};
+use super::{CONNECT_TIMEOUT, Driver, disk_probe};
 use crate::log::Leader;
 use crate::net::{Service, create_message_queue, split_into_frames};
+use crate::scheduler::{can_lose_every_worker, list_nodes_by_role};
 use crate::wire::MAX_FRAME_BYTES;
 
 /// The minimum time between two connection attempts to the same leader.
 const RECONNECT_INTERVAL: Duration = Duration::from_millis(300);
+const MEMBERSHIP_POLL_INTERVAL: Duration = Duration::from_secs(5);
 
 pub(super) async fn maintain_session(driver: Arc<Driver>) {
     let mut leaders = driver.context.log.watch_leader();
+    let mut stall_timeout = disk_probe::INITIAL_STALL_TIMEOUT;
     while let Ok(Some(leader)) = leaders
         .wait_for(Option::is_some)
         .await
@@ -23,7 +27,7 @@ pub(super) async fn maintain_session(driver: Arc<Driver>) {
     {
         let retry_at = Instant::now() + RECONNECT_INTERVAL;
         let session = async {
-            if let Err(error) = run_session(&driver, &leader).await {
+            if let Err(error) = run_session(&driver, &leader, &mut stall_timeout).await {
                 tracing::debug!(leader = leader.node_id, %error, "the session with the leader closed");
             }
             close_session(&driver);
@@ -46,7 +50,23 @@ fn close_session(driver: &Arc<Driver>) {
     });
 }
 
-async fn run_session(driver: &Arc<Driver>, leader: &Leader) -> io::Result<()> {
+/// A coordinator offers to search only if a failed third of the nodes can hold every worker. One that has
+/// a search needs a session in any case, through which the leader releases it.
+fn may_search(driver: &Driver) -> bool {
+    let (workers, coordinators) = list_nodes_by_role(&driver.context.log);
+    can_lose_every_worker(workers.len(), coordinators.len())
+        || driver.state.lock().machine.iterate_active_runs().count() > 0
+}
+
+async fn run_session(
+    driver: &Arc<Driver>,
+    leader: &Leader,
+    stall_timeout: &mut Duration,
+) -> io::Result<()> {
+    while driver.context.is_coordinator && !may_search(driver) {
+        tokio::time::sleep(MEMBERSHIP_POLL_INTERVAL).await;
+    }
+    disk_probe::probe_segments(driver).await?;
     let connection = driver
         .context
         .network
@@ -65,5 +85,11 @@ async fn run_session(driver: &Arc<Driver>, leader: &Leader) -> io::Result<()> {
         driver.handle_input(|state, now| state.machine.handle_leader_message(now, message));
     };
     let connection = ready(Ok((reader, writer)));
-    Err(queue.exchange_messages(connection, handle_message).await)
+    let handle_progress = || handle_message(LeaderMessage::Keepalive);
+    let probe = || disk_probe::probe_segments(driver);
+    let report = |free_bytes| disk_probe::report_free_space(driver, free_bytes);
+    tokio::select! {
+        error = queue.exchange_with_progress(connection, handle_message, Some(handle_progress)) => Err(error),
+        error = disk_probe::monitor_disk(probe, report, stall_timeout) => Err(error),
+    }
 }

@@ -7,7 +7,7 @@ use fleetcheck_protocol::status::EventKind;
 use serde_json::json;
 
 use crate::local_cluster::{CLUSTER, TestCluster};
-use crate::support::{COUNTER, Sandbox, assert_contains, wait_until};
+use crate::support::{COUNTER, ChildGuard, Sandbox, assert_contains, wait_until};
 
 /// Its levels have one state each, so it runs for hours on any machine and needs little memory.
 const ENDLESS: &str = "
@@ -65,6 +65,18 @@ fn a_wide_run_hands_half_of_its_workers_to_another_submitter() {
     cluster.cancel_run(first);
     wait_until(|| count_members(&cluster, second) == 4);
     assert_eq!(cluster.list_evictions(), []);
+}
+
+#[test]
+fn a_simulation_that_has_grown_hands_a_worker_over() {
+    let sandbox = Sandbox::new(COUNTER);
+    sandbox.write_file("endless.m", ENDLESS);
+    let cluster = TestCluster::start(&sandbox, 2);
+    let mut command = sandbox.create_command(&format!("simulate model.m {CLUSTER}"));
+    let _simulation = ChildGuard(command.spawn().unwrap());
+    wait_until(|| count_members(&cluster, 1) == 2);
+    let check = cluster.submit_model("endless.m");
+    wait_until(|| [1, check].map(|run| count_members(&cluster, run)) == [1, 1]);
 }
 
 #[test]

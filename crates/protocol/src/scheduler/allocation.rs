@@ -6,6 +6,7 @@ use std::time::Duration;
 use super::claim::Class;
 use super::context::Context;
 use super::epochs::Phase;
+use super::preemption::{get_precedence, select_preempting_run};
 use super::queue::compute_queue_time;
 use super::run::{ActiveRun, Runs};
 use super::shares::{Request, divide_workers};
@@ -27,16 +28,11 @@ pub fn adjust_shares(runs: &mut Runs, context: &mut Context) {
     if runs.values().any(is_resuming) {
         return;
     }
+    record_shared_workers(runs);
     let loads = measure_loads(runs);
     let mut free = BTreeSet::from_iter(context.registry.list_candidates(context.now));
     let mut owned = BTreeSet::new();
     for run in runs.values_mut() {
-        let is_shared = |worker: &WorkerId| {
-            loads
-                .get(&worker.node)
-                .is_some_and(|load| load.run_count > 1)
-        };
-        run.claim.has_shared_worker |= run.epochs.survivors.iter().any(is_shared);
         if run.claim.has_share {
             // Epochs that a new leader adopts during a hand-over overlap.
             for worker in run.claim.workers.clone() {
@@ -52,6 +48,7 @@ pub fn adjust_shares(runs: &mut Runs, context: &mut Context) {
     if context.now < context.reserve_until && !runs.values().any(is_exclusive) {
         worker_count -= worker_count / RESERVE_DIVISOR;
     }
+    select_preempting_run(runs, context);
     let targets = compute_targets(runs, context, worker_count);
     let has_deficit = targets
         .iter()
@@ -114,6 +111,26 @@ pub fn adjust_shares(runs: &mut Runs, context: &mut Context) {
     }
     let unserved = list_unserved_runs(runs, &targets);
     rotate_time_sliced_runs(runs, unserved, &loads, context);
+    record_shared_workers(runs);
+}
+
+/// Updates `has_shared_worker` and `awaits_idle_workers` of each claim.
+pub fn record_shared_workers(runs: &mut Runs) {
+    let loads = if runs.len() > 1 {
+        measure_loads(runs)
+    } else {
+        BTreeMap::new()
+    };
+    let is_shared = |worker: &WorkerId| {
+        loads
+            .get(&worker.node)
+            .is_some_and(|load| load.run_count > 1)
+    };
+    for run in runs.values_mut() {
+        run.claim.has_shared_worker |= run.epochs.survivors.iter().any(is_shared);
+        run.claim.awaits_idle_workers =
+            run.exhaustion.excludes_time_sliced_runs() && run.claim.workers.iter().any(is_shared);
+    }
 }
 
 /// Returns the runs of `targets` that get no share. A run that is not computing is left out while
@@ -150,16 +167,16 @@ fn compute_targets(runs: &Runs, context: &Context, worker_count: usize) -> Vec<(
     };
     let find_top_priority = |is_selected: &dyn Fn(&ActiveRun) -> bool| {
         let selected = large.iter().filter(|run| is_selected(run));
-        selected.map(|run| run.record.options.priority).max()
+        selected.map(|run| get_precedence(run)).max()
     };
     let lasting_priority = find_top_priority(&is_lasting);
     let needy_priority = find_top_priority(&|run| run.claim.needs_share);
-    let is_below = |run: &ActiveRun, priority| Some(run.record.options.priority) < priority;
+    let is_below = |run: &ActiveRun, priority| Some(get_precedence(run)) < priority;
     large.sort_by_key(|run| (is_below(run, needy_priority), compute_queue_time(run)));
     let exclusive = (large.iter())
         .filter(|run| run.claim.class == Class::Exclusive && !is_below(run, lasting_priority))
         .min_by_key(|run| !run.claim.has_share);
-    let exclusive_priority = exclusive.map(|run| run.record.options.priority);
+    let exclusive_priority = exclusive.map(|run| get_precedence(run));
     let is_owner = |run: &&&ActiveRun| run.claim.has_share && !is_below(run, exclusive_priority);
     let owner_count = large.iter().filter(is_owner).count();
     let exclusive = exclusive.map(|run| run.record.run);
@@ -215,6 +232,10 @@ fn extend_share(
         return Vec::new();
     }
     let mut workers = Vec::from_iter(free.iter().copied());
+    workers.retain(|worker| !run.exhaustion.is_excluded(worker.node));
+    if workers.is_empty() {
+        return workers;
+    }
     workers.sort_by_key(|worker| {
         let run_count = loads.get(&worker.node).map_or(0, |load| load.run_count);
         (

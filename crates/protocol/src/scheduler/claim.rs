@@ -55,10 +55,16 @@ pub struct Claim {
     pub is_time_sliced: bool,
     /// The time for which the run computed before it last left the queue.
     pub earlier_service_time: Duration,
+    /// The highest priority of the runs from which this one may take workers, although it has no higher one.
+    pub preempted_priority: Option<i8>,
+    /// When the run last returned to the queue.
+    pub suspended_at: Duration,
     /// When the run last left the queue.
     pub started_at: Duration,
     /// Whether another run has used one of the members since then.
     pub has_shared_worker: bool,
+    /// The run does not leave the queue until the other runs have left `workers`.
+    pub awaits_idle_workers: bool,
     /// The rounds since `window_started_at`.
     window: LevelTiming,
     window_started_at: Duration,
@@ -78,8 +84,11 @@ impl Claim {
             needs_share: false,
             is_time_sliced: false,
             earlier_service_time: Duration::ZERO,
+            preempted_priority: None,
+            suspended_at: Duration::ZERO,
             started_at: Duration::ZERO,
             has_shared_worker: false,
+            awaits_idle_workers: false,
             window: LevelTiming::default(),
             window_started_at: Duration::ZERO,
         }

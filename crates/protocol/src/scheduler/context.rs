@@ -1,16 +1,14 @@
 //! What all runs of a leader share: the time, the workers, the epoch counter and the outputs.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
 use super::proposals::LogProposal;
 use super::registry::WorkerRegistry;
 use crate::message::{Directive, LeaderMessage, Role, WorkerId};
 use crate::status::{Event, EventKind};
-use crate::{Epoch, RunId, Timeouts};
+use crate::{Epoch, NodeId, RunId, Timeouts};
 
-/// A lost worker is expected to return for this long, and a run waits at most this long in all.
-pub const RETURN_TIMEOUT: Duration = Duration::from_secs(300);
 const MAX_EVENT_COUNT: usize = 1000;
 
 /// What the driver must do, in order.
@@ -32,7 +30,9 @@ pub struct Context {
     pub registry: WorkerRegistry,
     /// The size of the largest epoch that the log held when this leader was elected.
     pub logged_member_count: u32,
-    pub configured_worker_count: u32,
+    /// The current nodes of the cluster, by role.
+    pub workers: BTreeSet<NodeId>,
+    pub coordinators: BTreeSet<NodeId>,
     /// Until then, some workers are kept free for small runs.
     pub reserve_until: Duration,
     pub last_epoch: Epoch,
@@ -46,14 +46,13 @@ impl Context {
         Timeouts::for_worker_count((self.registry.get_worker_count()).max(self.logged_member_count))
     }
 
-    /// Whether a worker that cannot be a member now may soon be one again.
+    /// Whether the cluster has a worker that cannot be a member now.
     pub fn has_missing_workers(&self) -> bool {
-        let expected_count = self.configured_worker_count.max(self.logged_member_count);
-        let is_recent = |time| self.now < time + RETURN_TIMEOUT;
-        let mut entries = self.registry.entries.values();
-        self.registry.get_worker_count() < expected_count && is_recent(self.elected_at)
-            || entries
-                .any(|entry| !entry.is_eligible(self.now) && is_recent(entry.last_received_at))
+        let mut entries = self
+            .workers
+            .iter()
+            .map(|node| self.registry.entries.get(node));
+        entries.any(|entry| !entry.is_some_and(|entry| entry.is_eligible(self.now)))
     }
 
     pub fn allocate_epoch(&mut self) -> Epoch {

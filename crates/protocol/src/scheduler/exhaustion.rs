@@ -1,25 +1,34 @@
-//! What happens to a run that lacks memory or disk space. It ends only if neither another run nor a
-//! lost worker can have been the cause.
+//! What happens to a run that lacks memory or disk space. It ends only if no other run, no missing or
+//! late worker and no single full disk can have been the cause.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use super::claim::{Claim, Class};
-use super::context::{Context, RETURN_TIMEOUT};
+use super::context::Context;
 use super::epochs::Epochs;
+use crate::NodeId;
 use crate::message::Outcome;
 
 /// While workers are still missing, a run restarts once no other has returned for this long.
 const QUIET_TIME: Duration = Duration::from_secs(5);
-/// The attempts of an exclusive run that may fail because other runs were in the way.
+/// The attempts of an exclusive run that may fail because other runs were in the way. The next one has
+/// its workers to itself, although small runs must then wait.
 const MAX_DISTURBED_COUNT: u32 = 3;
+/// No other run starts this soon after a disturbed one, because a full process stops its newest run.
+const MIN_ISOLATION_TIME: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub struct Exhaustion {
-    /// Whether a member was lost in this attempt. The others may then hold more than their share.
+    /// Whether a member was lost in this attempt, or may have been under an earlier leader. The others
+    /// may then hold more than their share.
     pub has_lost_member: bool,
+    /// The smallest epoch since the run last lost its files. States that were placed then may not have moved.
+    min_member_count: Option<usize>,
+    /// The workers that the attempt avoids, because they have little free disk space.
+    excluded_nodes: BTreeSet<NodeId>,
     disturbed_count: u32,
     wait: Option<Wait>,
-    waited_time: Duration,
 }
 
 pub enum ExhaustionAction {
@@ -30,12 +39,16 @@ pub enum ExhaustionAction {
     },
 }
 
-/// A run that waits for lost workers to return.
+/// A run that waits until the missing workers return or are removed from the cluster.
 struct Wait {
     outcome: Outcome,
-    /// The members that did not suffice.
-    member_count: usize,
-    started_at: Duration,
+    /// The workers that did not suffice.
+    candidates: BTreeSet<NodeId>,
+}
+
+fn list_candidate_nodes(context: &Context) -> BTreeSet<NodeId> {
+    let candidates = context.registry.list_candidates(context.now);
+    candidates.iter().map(|worker| worker.node).collect()
 }
 
 impl Exhaustion {
@@ -48,29 +61,50 @@ impl Exhaustion {
         self.disturbed_count > 0
     }
 
-    /// Records that `member_count` members failed with `outcome`, and widens `claim` for a retry.
+    /// Whether small runs must avoid the workers of an attempt of `age`.
+    pub fn excludes_small_runs(&self, age: Duration) -> bool {
+        self.disturbed_count >= MAX_DISTURBED_COUNT
+            || self.excludes_time_sliced_runs() && age < MIN_ISOLATION_TIME
+    }
+
+    pub fn is_excluded(&self, node: NodeId) -> bool {
+        self.excluded_nodes.contains(&node)
+    }
+
+    pub fn record_epoch(&mut self, member_count: usize) {
+        let min_count = self.min_member_count.get_or_insert(member_count);
+        *min_count = member_count.min(*min_count);
+    }
+
+    /// Records that the member `reporter` failed with `outcome`, and widens `claim` for a retry.
     pub fn record_failure(
         &mut self,
         claim: &mut Claim,
-        member_count: usize,
+        reporter: NodeId,
         outcome: Outcome,
         context: &Context,
     ) -> ExhaustionAction {
-        let had_every_worker = member_count >= context.registry.list_candidates(context.now).len();
+        let candidates = list_candidate_nodes(context);
+        let usable_nodes = &candidates - &self.excluded_nodes;
+        let had_every_worker = self.min_member_count >= Some(usable_nodes.len());
         let has_lost_member = std::mem::take(&mut self.has_lost_member);
-        let is_disturbed = !had_every_worker || claim.has_shared_worker;
-        let is_waiting = had_every_worker && context.has_missing_workers();
-        if is_waiting {
-            self.wait = Some(Wait {
-                outcome,
-                member_count,
-                started_at: context.now,
-            });
-        } else if !has_lost_member {
-            self.disturbed_count += u32::from(claim.class == Class::Exclusive);
-            if !is_disturbed || self.disturbed_count > MAX_DISTURBED_COUNT {
+        self.disturbed_count += u32::from(!has_lost_member && claim.class == Class::Exclusive);
+        let is_disturbed = claim.has_shared_worker
+            || !had_every_worker && self.disturbed_count <= MAX_DISTURBED_COUNT + 1;
+        if !has_lost_member && !is_disturbed {
+            let full_nodes = context.registry.list_full_disks(&usable_nodes);
+            if full_nodes.contains(&reporter) {
+                self.excluded_nodes.extend(full_nodes);
+            } else if context.has_missing_workers() {
+                self.wait = Some(Wait {
+                    outcome,
+                    candidates,
+                });
+                self.excluded_nodes.clear();
+            } else {
                 return ExhaustionAction::End(outcome);
             }
+            self.disturbed_count = self.disturbed_count.min(1);
         }
         let had_share = claim.has_share || claim.needs_share;
         claim.class = if had_share {
@@ -80,24 +114,26 @@ impl Exhaustion {
         };
         (claim.demand, claim.needs_share) = (usize::MAX, true);
         // A checkpoint would keep the states on the workers that were too few for them.
-        ExhaustionAction::Retry {
-            keeps_files: had_every_worker && !has_lost_member && !is_waiting,
-        }
+        let keeps_files = is_disturbed && had_every_worker && !has_lost_member;
+        self.min_member_count.take_if(|_| !keeps_files);
+        ExhaustionAction::Retry { keeps_files }
     }
 
-    /// Lets a run that waits for lost workers start again, or ends it if none is expected any more.
+    /// Lets a run that waits for missing workers start again, or ends it if they were removed.
     pub fn poll_wait(&mut self, epochs: &mut Epochs, context: &Context) {
-        let now = context.now;
-        let Some(wait) = &self.wait else {
+        if self.wait.is_none() && self.excluded_nodes.is_empty() {
             return;
-        };
-        let waited_time = self.waited_time + (now - wait.started_at);
-        let is_over = waited_time >= RETURN_TIMEOUT || !context.has_missing_workers();
-        let has_more_workers = context.registry.list_candidates(now).len() > wait.member_count;
-        if is_over || has_more_workers && now >= context.registry.changed_at + QUIET_TIME {
-            self.waited_time = waited_time;
-            let outcome = self.wait.take().map(|wait| wait.outcome);
-            epochs.outcome = outcome.filter(|_| !has_more_workers);
+        }
+        let candidates = list_candidate_nodes(context);
+        if candidates.is_subset(&self.excluded_nodes) {
+            self.excluded_nodes.clear();
+        }
+        let is_quiet = context.now >= context.registry.changed_at + QUIET_TIME;
+        let has_new_worker = |wait: &Wait| !candidates.is_subset(&wait.candidates);
+        let is_over =
+            |wait: &mut Wait| !context.has_missing_workers() || is_quiet && has_new_worker(wait);
+        if let Some(wait) = self.wait.take_if(is_over).filter(|it| !has_new_worker(it)) {
+            epochs.outcome = Some(wait.outcome);
         }
     }
 }

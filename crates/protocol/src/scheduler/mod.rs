@@ -9,6 +9,7 @@ mod forecast;
 mod link_failures;
 mod members;
 mod precompilation;
+mod preemption;
 mod proposals;
 mod queue;
 mod registry;
@@ -19,8 +20,10 @@ mod shares;
 mod small_runs;
 mod status;
 mod stragglers;
+mod substitutes;
 mod time_slicing;
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use self::claim::Class;
@@ -29,10 +32,12 @@ pub use self::context::SchedulerOutput;
 use self::epochs::Phase;
 pub use self::proposals::{LogProposal, RunRecord};
 use self::run::{ActiveRun, Runs};
-use crate::RunId;
 use crate::ledger::extend_ledger;
-use crate::message::{LinkFailure, Outcome, RunEpoch, RunUpdate, WorkerId, WorkerMessage};
+use crate::message::{
+    LeaderMessage, LinkFailure, Outcome, RunEpoch, RunUpdate, WorkerId, WorkerMessage,
+};
 use crate::status::{EventKind, EvictionCause, LiveStatus, RunStatus, append_level_timing};
+use crate::{NodeId, RunId};
 
 /// The scheduler of one term. Every method takes the time of a
 /// [`StallFreeClock`](crate::StallFreeClock), and is followed by [`Scheduler::take_outputs`].
@@ -86,9 +91,9 @@ impl Scheduler {
         (self.context.has_quorum, self.context.quorum_changed_at) = (has_quorum, now);
     }
 
-    /// `worker_count` is the number of workers in the cluster's configuration.
-    pub fn set_configured_worker_count(&mut self, worker_count: u32) {
-        self.context.configured_worker_count = worker_count;
+    /// Sets the nodes of the cluster, connected or not, without the removed ones.
+    pub fn set_nodes(&mut self, workers: BTreeSet<NodeId>, coordinators: BTreeSet<NodeId>) {
+        (self.context.workers, self.context.coordinators) = (workers, coordinators);
     }
 
     /// `records` are the runs that are new or changed. A new specification restarts a run.
@@ -147,6 +152,7 @@ impl Scheduler {
             }
         }
         if self.context.has_quorum {
+            substitutes::dismiss_substitutes(&mut self.runs, &mut self.context);
             (self.runs.values_mut())
                 .for_each(|run| run.exhaustion.poll_wait(&mut run.epochs, &self.context));
             allocation::adjust_shares(&mut self.runs, &mut self.context);
@@ -194,6 +200,18 @@ impl Scheduler {
                 sessions::receive_heartbeat(&mut self.runs, &mut self.context, worker, *heartbeat)
             }
             WorkerMessage::RunUpdate(update) => self.receive_run_update(worker, *update),
+            WorkerMessage::FreeDiskSpace(bytes) => {
+                if let Some(entry) = self.context.registry.find_connected(worker) {
+                    entry.free_disk_bytes = Some(bytes);
+                }
+            }
+            WorkerMessage::Keepalive => {
+                if let Some(entry) = self.context.registry.find_connected(worker) {
+                    entry.last_received_at = now;
+                    (self.context.outputs)
+                        .push(SchedulerOutput::Send(worker, LeaderMessage::Keepalive));
+                }
+            }
             WorkerMessage::Prepared(id) => {
                 if let Some(run) = self.runs.get_mut(&id) {
                     run.resizing.record_preparation(worker);
@@ -210,8 +228,12 @@ impl Scheduler {
                 cause,
             } => self.receive_link_failure(run_epoch, (worker, peer), cause),
             WorkerMessage::RunEnded { run_epoch, outcome } => {
+                // An attempt can fail before the first tick after its start.
+                if let Outcome::Exhausted(_) = outcome {
+                    allocation::record_shared_workers(&mut self.runs);
+                }
                 if let Some(run) = find_run(&mut self.runs, run_epoch) {
-                    run.receive_outcome(outcome, &mut self.context);
+                    run.receive_outcome(worker.node, outcome, &mut self.context);
                     self.reconcile_runs(vec![run_epoch.run]);
                 }
             }

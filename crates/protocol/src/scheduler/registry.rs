@@ -1,6 +1,6 @@
 //! The workers that the leader knows, and when each may be a member.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use crate::NodeId;
@@ -16,17 +16,26 @@ pub struct Entry {
     pub last_received_at: Duration,
     /// The resident memory of the process, or 0 while it has no run.
     pub memory_bytes: u64,
+    /// On the volume of the segments, if the worker has reported it.
+    pub free_disk_bytes: Option<u64>,
     /// `None` before the node's first eviction.
     pub backoff: Option<Duration>,
+    /// An earlier session has lasted for `backoff`.
+    is_backoff_served: bool,
     evicted_at: Duration,
-    connected_at: Duration,
+    pub connected_at: Duration,
 }
 
 impl Entry {
     /// Whether the node has been connected, without an eviction, for as long as its backoff.
     pub fn is_eligible(&self, now: Duration) -> bool {
-        self.is_connected
-            && now >= self.connected_at.max(self.evicted_at) + self.backoff.unwrap_or_default()
+        self.is_connected && self.has_served_backoff(now)
+    }
+
+    fn has_served_backoff(&self, now: Duration) -> bool {
+        self.is_backoff_served
+            || now >= self.connected_at.max(self.evicted_at) + self.backoff.unwrap_or_default()
+            || now >= self.evicted_at + 2 * MAX_BACKOFF
     }
 
     /// Doubles the backoff. A node without an eviction in twice `MAX_BACKOFF` starts over.
@@ -45,7 +54,7 @@ impl Entry {
             2 * backoff + Duration::from_secs(4)
         });
         self.backoff = Some(doubled.clamp(min_backoff, MAX_BACKOFF));
-        self.evicted_at = now;
+        (self.evicted_at, self.is_backoff_served) = (now, false);
     }
 }
 
@@ -66,7 +75,10 @@ impl WorkerRegistry {
             is_connected: true,
             last_received_at: now,
             memory_bytes: 0,
+            free_disk_bytes: None,
             backoff: previous.and_then(|entry| entry.backoff),
+            is_backoff_served: previous
+                .is_some_and(|it| it.has_served_backoff(it.last_received_at)),
             evicted_at: previous.map_or(Duration::ZERO, |entry| entry.evicted_at),
             connected_at: now,
         };
@@ -89,6 +101,16 @@ impl WorkerRegistry {
     pub fn compute_memory_use(&self, worker: WorkerId) -> f64 {
         let entry = &self.entries[&worker.node];
         entry.memory_bytes as f64 / entry.hello.memory_limit.max(1) as f64
+    }
+
+    /// Returns those of `nodes` that have under half of their median free disk space.
+    pub fn list_full_disks(&self, nodes: &BTreeSet<NodeId>) -> Vec<NodeId> {
+        let get_disk = |&node: &NodeId| Some((self.entries.get(&node)?.free_disk_bytes?, node));
+        let mut disks = Vec::from_iter(nodes.iter().filter_map(get_disk));
+        disks.sort_unstable();
+        let median_bytes = disks.get(disks.len() / 2).map_or(0, |disk| disk.0);
+        let full_disks = disks.iter().take_while(|disk| disk.0 < median_bytes / 2);
+        full_disks.map(|disk| disk.1).collect()
     }
 
     /// Returns the entry of `worker`, if it is the node's current process and has a session.

@@ -97,7 +97,8 @@ impl ActiveRun {
     pub fn reconcile_state(&mut self, context: &mut Context) {
         if self.epochs.outcome.is_none() {
             match self.epochs.phase {
-                Phase::Queued if self.claim.workers.is_empty() => {}
+                Phase::Queued
+                    if self.claim.workers.is_empty() || self.claim.awaits_idle_workers => {}
                 Phase::Queued => self.start_epoch(self.claim.workers.clone(), context),
                 Phase::Resuming => self.resume_run(context),
                 Phase::Running => self.resize_run(context),
@@ -185,6 +186,7 @@ impl ActiveRun {
     /// the same workers.
     pub fn suspend_run(&mut self, keeps_files: bool, context: &mut Context) {
         self.claim.earlier_service_time = self.get_service_time(context.now);
+        self.claim.suspended_at = context.now;
         self.release_holders(keeps_files, context);
         self.claim.clear_workers();
         self.epochs.return_to_queue();
@@ -192,26 +194,21 @@ impl ActiveRun {
         self.record_event(EventKind::RunSuspended, context);
     }
 
-    pub fn receive_outcome(&mut self, outcome: Outcome, context: &mut Context) {
+    pub fn receive_outcome(&mut self, reporter: NodeId, outcome: Outcome, context: &mut Context) {
         if self.epochs.outcome.is_some() || self.epochs.phase == Phase::Queued {
             return;
         }
-        match outcome {
-            Outcome::Exhausted(_) => {
-                let member_count = self.epochs.survivors.len();
-                match (self.exhaustion).record_failure(
-                    &mut self.claim,
-                    member_count,
-                    outcome,
-                    context,
-                ) {
-                    ExhaustionAction::End(outcome) => self.epochs.outcome = Some(outcome),
-                    ExhaustionAction::Retry { keeps_files } => {
-                        self.suspend_run(keeps_files, context)
-                    }
-                }
-            }
-            _ => self.epochs.outcome = Some(outcome),
+        let Outcome::Exhausted(reason) = &outcome else {
+            self.epochs.outcome = Some(outcome);
+            return;
+        };
+        let reason = reason.clone();
+        match (self.exhaustion).record_failure(&mut self.claim, reporter, outcome, context) {
+            ExhaustionAction::End(outcome) => self.epochs.outcome = Some(outcome),
+            ExhaustionAction::Retry { keeps_files } => self.suspend_run(keeps_files, context),
+        }
+        if self.exhaustion.is_waiting() {
+            self.record_event(EventKind::WorkersAwaited { reason }, context);
         }
     }
 
@@ -236,8 +233,8 @@ impl ActiveRun {
             // The allocation that precedes the restart replaces the missing members.
             self.epochs.fail_epoch(context.now, Duration::ZERO);
             self.epochs.has_waited_for_members = true;
-            self.exhaustion.has_lost_member = true;
         }
+        self.exhaustion.has_lost_member = true;
     }
 
     /// Starts the epoch after a failure. If most members are gone, it first waits for them to
@@ -345,6 +342,7 @@ impl ActiveRun {
 
     fn count_epoch(&mut self, event: EventKind, context: &mut Context) {
         self.claim.restart_window(context.now);
+        self.exhaustion.record_epoch(self.epochs.members.len());
         self.status.epoch_count += 1;
         self.status.member_count = self.epochs.members.len();
         self.record_event(event, context);

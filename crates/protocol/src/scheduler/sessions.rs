@@ -3,12 +3,25 @@
 use super::context::{Context, SchedulerOutput};
 use super::epochs::Phase;
 use super::run::Runs;
+use super::substitutes::is_substitute_needed;
 use crate::message::{Heartbeat, Hello, LeaderMessage, Role, RunEpoch, WorkerId};
 use crate::status::{EvictionCause, WorkerMetrics};
 
 pub fn connect_worker(runs: &mut Runs, context: &mut Context, hello: Hello) {
     let worker = hello.peer.id;
     let previous = (context.registry.entries.get(&worker.node)).map(|entry| entry.hello.peer.id);
+    // A session without acknowledgments times out, and the coordinator then asks again.
+    if context.coordinators.contains(&worker.node)
+        && !is_substitute_needed(runs, context, worker.node)
+    {
+        if let Some(previous) = previous {
+            disconnect_worker(runs, context, previous, EvictionCause::ConnectionClosed);
+        }
+        for &id in hello.runs.keys() {
+            context.assign_role(worker, id, Role::Release { keeps_files: false });
+        }
+        return;
+    }
     let mut is_evicted = false;
     for run in runs.values_mut() {
         let RunEpoch { run: id, epoch } = run.epochs.run_epoch;

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use super::claim::Class;
 use super::context::Context;
+use super::epochs::Phase;
 use super::queue::list_queue;
 use super::run::Runs;
 use crate::message::WorkerId;
@@ -56,6 +57,15 @@ pub fn assign_small_runs(runs: &mut Runs, context: &mut Context) -> Vec<RunId> {
         (small_run_limit + usize::from(!has_owner)).saturating_sub(load.small_run_count)
     };
     let mut hosts = context.registry.list_candidates(context.now);
+    for run in runs.values() {
+        let age = match run.epochs.phase {
+            Phase::Queued => Duration::ZERO,
+            _ => context.now.saturating_sub(run.claim.started_at),
+        };
+        if run.exhaustion.excludes_small_runs(age) {
+            hosts.retain(|host| !run.claim.workers.contains(host));
+        }
+    }
     let get_load = |loads: &BTreeMap<_, Load>, worker: &WorkerId| {
         loads.get(&worker.node).copied().unwrap_or_default()
     };

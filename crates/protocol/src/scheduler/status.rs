@@ -44,6 +44,9 @@ pub fn create_status(
         let runs = worker_runs.remove(&peer.id.node);
         let state = match runs {
             None if selected.is_some() => return None,
+            _ if !entry.is_connected && context.coordinators.contains(&peer.id.node) => {
+                return None;
+            }
             _ if !entry.is_connected => WorkerState::Disconnected,
             Some(_) => WorkerState::Active,
             None if entry.is_eligible(now) => WorkerState::Idle,

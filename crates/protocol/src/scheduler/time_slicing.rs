@@ -15,10 +15,10 @@ use crate::{NodeId, RunId};
 pub const MAX_SMALL_RUN_AGE: Duration = Duration::from_secs(3);
 /// A time-sliced run yields to a run whose rank is this many times lower. A suspended run may lose its
 /// work, so its turns grow geometrically.
-const PREEMPTION_FACTOR: f64 = 4.0;
+pub const PREEMPTION_FACTOR: f64 = 4.0;
 
 /// Returns the computing time of `run` per weight. The lowest rank has the next turn.
-fn compute_rank(run: &ActiveRun, now: Duration) -> f64 {
+pub fn compute_rank(run: &ActiveRun, now: Duration) -> f64 {
     let seconds = (run.get_service_time(now).max(MAX_SMALL_RUN_AGE)).as_secs_f64();
     let factor = if run.claim.is_time_sliced {
         PREEMPTION_FACTOR

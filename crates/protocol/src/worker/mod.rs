@@ -174,6 +174,7 @@ impl WorkerMachine {
                 session.timeouts = Timeouts::for_worker_count(worker_count);
                 session.round_trip_time = now.saturating_sub(sent_at);
             }
+            LeaderMessage::Keepalive => {}
             LeaderMessage::HandOver(run_epoch) => {
                 if let Some(slot) = self.slots.get_mut(&run_epoch.run) {
                     slot.start_handover(run_epoch);

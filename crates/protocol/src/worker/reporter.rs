@@ -15,6 +15,7 @@ pub struct Reporter {
     sent_level_count: usize,
     /// The length of `ledger` after round 0, in which the members pool what they have.
     inherited_level_count: Option<usize>,
+    round_count: u64,
     levels: Vec<LevelTiming>,
     pub started_at: Duration,
     round_started_at: Duration,
@@ -27,6 +28,7 @@ impl Reporter {
             ledger: ledger.to_vec(),
             sent_level_count: ledger.len(),
             inherited_level_count: None,
+            round_count: 0,
             levels: Vec::new(),
             started_at: now,
             round_started_at: now,
@@ -49,6 +51,7 @@ impl Reporter {
             mean_compute_time: Duration::from_micros(cost.total_compute_micros) / self.member_count,
             batch_bytes: cost.batch_bytes,
         };
+        self.round_count += 1;
         append_level_timing(&mut self.levels, timing);
     }
 
@@ -59,12 +62,16 @@ impl Reporter {
 
     pub fn take_update(&mut self, run_epoch: RunEpoch, progress: Progress) -> RunUpdate {
         let first_level = std::mem::replace(&mut self.sent_level_count, self.ledger.len());
+        // A simulation has no ledger, and has recovered with the first round after its inventory.
+        let is_simulating =
+            self.ledger.is_empty() && self.round_count > 1 && !progress.is_replaying;
         RunUpdate {
             run_epoch,
             ledger: copy_ledger_suffix(&self.ledger, first_level),
-            has_new_level: self
-                .inherited_level_count
-                .is_some_and(|count| self.ledger.len() > count),
+            has_new_level: is_simulating
+                || self
+                    .inherited_level_count
+                    .is_some_and(|count| self.ledger.len() > count),
             progress,
             levels: std::mem::take(&mut self.levels),
         }

@@ -98,6 +98,16 @@ pub struct TaskResult {
     pub(super) result: WorkResult,
 }
 
+impl TaskResult {
+    /// Whether a round has lacked memory or disk space.
+    pub fn is_exhausted(&self) -> bool {
+        matches!(
+            self.result,
+            WorkResult::Stepped(_, Err(EngineError::Exhausted(_)))
+        )
+    }
+}
+
 impl Task {
     /// Returns the epoch to pass to [`WorkerMachine::send_batch`](super::WorkerMachine::send_batch) for the
     /// batches of this task, or `None` if it sends none.

@@ -29,7 +29,8 @@ impl World {
         let now = self.read_clock(self.find_leader_host(term));
         let runs = self.runs.values().filter(|run| run.saved_outcome.is_none());
         let mut scheduler = Scheduler::new(now, term, runs.map(|run| run.record.clone()).collect());
-        scheduler.set_configured_worker_count(self.scenario.worker_count as u32);
+        let workers = (0..).take(self.scenario.worker_count).collect();
+        scheduler.set_nodes(workers, Default::default());
         self.leaders.insert(
             term,
             Leader {

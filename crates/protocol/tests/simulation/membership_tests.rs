@@ -101,20 +101,29 @@ fn a_run_that_lost_its_memory_waits_for_the_workers() {
 }
 
 #[test]
-fn a_run_without_enough_memory_ends_once_no_worker_is_expected() {
+fn a_run_without_enough_memory_ends_only_after_it_has_had_every_worker() {
+    let outage = vec![(10, create_crash(0)), (1000, create_start(0))];
     for (min_member_count, faults, expected_seconds) in [
         (7, vec![], 0..5),
-        (6, vec![(10, create_crash(0))], 300..320),
+        (
+            7,
+            vec![(0, create_crash(0)), (1000, create_start(0))],
+            1000..1010,
+        ),
+        (6, outage, 1000..1070),
     ] {
         let workload = SyntheticWorkload {
             min_member_count,
             ..create_workload(6, 0.5)
         };
         let world = run_workload(6, workload, faults);
-        assert!(matches!(
-            world.runs[&1].saved_outcome,
-            Some(Outcome::Exhausted(_))
-        ));
+        match min_member_count {
+            6 => assert_eq!(world.check_outcome(&workload.compute_summary()), Ok(())),
+            _ => assert!(matches!(
+                world.runs[&1].saved_outcome,
+                Some(Outcome::Exhausted(_))
+            )),
+        }
         assert!(
             expected_seconds.contains(&world.now.as_secs()),
             "{:?}",

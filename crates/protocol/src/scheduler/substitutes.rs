@@ -1,0 +1,49 @@
+//! Lets coordinators search while every worker is down. They ask for a session only in a cluster whose
+//! workers are at most a third of the nodes.
+
+use std::time::Duration;
+
+use super::context::Context;
+use super::epochs::Phase;
+use super::registry::Entry;
+use super::run::{ActiveRun, Runs};
+use super::sessions::close_session;
+use crate::NodeId;
+use crate::status::EvictionCause;
+
+/// Workers that start or restart within this time are not replaced.
+const SUBSTITUTION_DELAY: Duration = Duration::from_secs(60);
+/// The coordinators stop once a worker has been connected for this long.
+const DISMISSAL_DELAY: Duration = Duration::from_secs(10);
+
+fn iterate_workers(context: &Context) -> impl Iterator<Item = &Entry> {
+    let entries = context.registry.entries.iter();
+    entries.filter_map(|(node, entry)| (!context.coordinators.contains(node)).then_some(entry))
+}
+
+/// Whether the session of the coordinator `node` is accepted.
+pub fn is_substitute_needed(runs: &Runs, context: &Context, node: NodeId) -> bool {
+    let last_received_at = iterate_workers(context).map(|entry| entry.last_received_at);
+    let last_received_at = last_received_at.fold(context.elected_at, Duration::max);
+    let has_member = |run: &ActiveRun| match run.epochs.phase {
+        Phase::Resuming => run.record.members.contains(&node),
+        _ => run.epochs.survivors.iter().any(|it| it.node == node),
+    };
+    context.now >= last_received_at + SUBSTITUTION_DELAY || runs.values().any(has_member)
+}
+
+/// Their next attempt to open a session releases their searches.
+pub fn dismiss_substitutes(runs: &mut Runs, context: &mut Context) {
+    let entries =
+        (context.coordinators.iter()).filter_map(|node| context.registry.entries.get(node));
+    let connected = entries.filter(|entry| entry.is_connected);
+    let substitutes = Vec::from_iter(connected.map(|entry| entry.hello.peer.id));
+    let is_stable = |entry: &Entry| {
+        entry.is_eligible(context.now) && context.now >= entry.connected_at + DISMISSAL_DELAY
+    };
+    if !substitutes.is_empty() && iterate_workers(context).any(is_stable) {
+        for substitute in substitutes {
+            close_session(runs, context, substitute, EvictionCause::ConnectionClosed);
+        }
+    }
+}

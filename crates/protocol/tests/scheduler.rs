@@ -1,0 +1,288 @@
+//! The scheduler's decisions on exhaustion, missing workers and sessions, with scripted workers.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use fleetcheck_protocol::message::{
+    Heartbeat, Hello, LeaderMessage, Outcome, Peer, Role, RunEpoch, WorkerId, WorkerMessage,
+};
+use fleetcheck_protocol::{LogProposal, NodeId, RunId, RunRecord, Scheduler, SchedulerOutput};
+
+const COORDINATOR: NodeId = 100;
+
+struct Harness {
+    scheduler: Scheduler,
+    now: Duration,
+    connected: BTreeSet<NodeId>,
+    /// The last epoch of each run, with the members that have not been released.
+    epochs: BTreeMap<RunId, (u64, BTreeSet<NodeId>)>,
+    ended_runs: BTreeSet<RunId>,
+}
+
+fn create_id(node: NodeId) -> WorkerId {
+    WorkerId {
+        node,
+        incarnation: 0,
+    }
+}
+
+fn create_record(run: RunId) -> RunRecord {
+    RunRecord {
+        run,
+        is_full_width: true,
+        ..RunRecord::default()
+    }
+}
+
+impl Harness {
+    /// Connects `connected_count` of `worker_count` workers, and starts `run_count` runs at full width.
+    fn new(worker_count: NodeId, connected_count: NodeId, run_count: RunId) -> Self {
+        let records = (1..=run_count).map(create_record);
+        let mut harness = Self {
+            scheduler: Scheduler::new(Duration::ZERO, 1, records.collect()),
+            now: Duration::ZERO,
+            connected: BTreeSet::new(),
+            epochs: BTreeMap::new(),
+            ended_runs: BTreeSet::new(),
+        };
+        harness.set_worker_count(worker_count);
+        (0..connected_count).for_each(|node| harness.connect_node(node));
+        harness.advance_seconds(5);
+        harness
+    }
+
+    fn set_worker_count(&mut self, count: NodeId) {
+        (self.scheduler).set_nodes((0..count).collect(), [COORDINATOR].into());
+    }
+
+    fn send_message(&mut self, node: NodeId, message: WorkerMessage) {
+        (self.scheduler).handle_message(self.now, create_id(node), message);
+    }
+
+    fn connect_node(&mut self, node: NodeId) {
+        let hello = Hello {
+            peer: Peer {
+                id: create_id(node),
+                address: String::new(),
+            },
+            thread_count: 1,
+            memory_limit: 1,
+            runs: BTreeMap::new(),
+        };
+        self.connected.insert(node);
+        self.send_message(node, WorkerMessage::Hello(hello));
+        self.send_message(node, WorkerMessage::FreeDiskSpace(1000));
+    }
+
+    fn advance_seconds(&mut self, seconds: u32) {
+        for _ in 0..10 * seconds {
+            self.now += Duration::from_millis(100);
+            for node in self.connected.clone() {
+                let heartbeat = Heartbeat {
+                    sent_at: self.now,
+                    cpu_time: self.now,
+                    round_trip_time: Duration::ZERO,
+                    runs: Vec::new(),
+                };
+                self.send_message(node, WorkerMessage::Heartbeat(heartbeat.into()));
+            }
+            self.scheduler.handle_tick(self.now);
+            for output in self.scheduler.take_outputs() {
+                self.apply_output(output);
+            }
+        }
+    }
+
+    fn apply_output(&mut self, output: SchedulerOutput) {
+        match output {
+            SchedulerOutput::Send(worker, LeaderMessage::Directive(directive)) => {
+                let (epoch, members) = self.epochs.entry(directive.run).or_default();
+                members.remove(&worker.node);
+                match directive.role {
+                    Role::Member(_) => {
+                        if std::mem::replace(epoch, directive.epoch) != directive.epoch {
+                            members.clear();
+                        }
+                        members.insert(worker.node);
+                    }
+                    Role::Standby { .. } => {
+                        self.send_message(worker.node, WorkerMessage::Prepared(directive.run))
+                    }
+                    Role::Release { .. } => {}
+                }
+            }
+            SchedulerOutput::Propose(LogProposal::StartEpoch { run_epoch, members }) => {
+                let record = RunRecord {
+                    epoch: run_epoch.epoch,
+                    members,
+                    ..create_record(run_epoch.run)
+                };
+                (self.scheduler).handle_log_change(self.now, vec![record], &[]);
+            }
+            SchedulerOutput::Send(worker, LeaderMessage::HandOver(run_epoch)) => {
+                self.send_message(worker.node, WorkerMessage::HandedOver(run_epoch));
+            }
+            SchedulerOutput::Propose(LogProposal::EndRun { run_epoch, .. }) => {
+                self.ended_runs.insert(run_epoch.run);
+                (self.scheduler).handle_log_change(self.now, Vec::new(), &[run_epoch.run]);
+            }
+            _ => {}
+        }
+    }
+
+    fn end_epoch(&mut self, run: RunId, node: NodeId, outcome: Outcome) {
+        let run_epoch = RunEpoch {
+            run,
+            epoch: self.epochs[&run].0,
+        };
+        self.send_message(node, WorkerMessage::RunEnded { run_epoch, outcome });
+        self.advance_seconds(10);
+    }
+
+    fn exhaust_member(&mut self, run: RunId, node: NodeId) {
+        self.end_epoch(run, node, Outcome::Exhausted("out of memory".into()));
+    }
+
+    #[track_caller]
+    fn assert_members(&self, run: RunId, expected: &[NodeId]) {
+        assert!(!self.ended_runs.contains(&run), "the run has ended");
+        let members = self.epochs.get(&run).into_iter().flat_map(|epoch| &epoch.1);
+        assert_eq!(Vec::from_iter(members.copied()), expected);
+    }
+}
+
+#[test]
+fn a_run_is_repeated_if_a_worker_joined_late() {
+    let mut harness = Harness::new(2, 1, 1);
+    harness.connect_node(1);
+    harness.advance_seconds(5);
+    harness.assert_members(1, &[0, 1]);
+    harness.exhaust_member(1, 0);
+    harness.assert_members(1, &[0, 1]);
+    harness.exhaust_member(1, 0);
+    assert!(harness.ended_runs.contains(&1));
+}
+
+#[test]
+fn a_run_that_failed_beside_another_is_repeated_while_a_worker_is_down() {
+    let mut harness = Harness::new(2, 1, 2);
+    harness.assert_members(2, &[0]);
+    harness.exhaust_member(2, 0);
+    harness.end_epoch(1, 0, Outcome::Result(Default::default()));
+    harness.assert_members(2, &[0]);
+}
+
+#[test]
+fn a_run_waits_until_a_missing_worker_returns_or_is_removed() {
+    let mut harness = Harness::new(3, 1, 1);
+    harness.exhaust_member(1, 0);
+    harness.advance_seconds(3600);
+    harness.assert_members(1, &[]);
+    harness.connect_node(1);
+    harness.advance_seconds(10);
+    harness.assert_members(1, &[0, 1]);
+    harness.exhaust_member(1, 0);
+    harness.assert_members(1, &[]);
+    harness.set_worker_count(2);
+    harness.advance_seconds(1);
+    assert!(harness.ended_runs.contains(&1));
+}
+
+#[test]
+fn a_run_is_repeated_without_a_member_whose_disk_is_full() {
+    let mut harness = Harness::new(3, 3, 1);
+    harness.send_message(1, WorkerMessage::FreeDiskSpace(10));
+    harness.exhaust_member(1, 1);
+    harness.assert_members(1, &[0, 2]);
+    harness.exhaust_member(1, 2);
+    assert!(harness.ended_runs.contains(&1));
+}
+
+#[test]
+fn a_coordinator_searches_only_while_every_worker_is_down() {
+    let mut harness = Harness::new(1, 0, 1);
+    harness.connect_node(COORDINATOR);
+    harness.advance_seconds(60);
+    harness.assert_members(1, &[]);
+    harness.connect_node(COORDINATOR);
+    harness.advance_seconds(1);
+    harness.assert_members(1, &[COORDINATOR]);
+    harness.connect_node(0);
+    harness.advance_seconds(60);
+    harness.assert_members(1, &[0]);
+    assert_eq!(
+        harness
+            .scheduler
+            .get_status(harness.now, None)
+            .workers
+            .len(),
+        1
+    );
+}
+
+#[test]
+fn a_run_that_needs_every_worker_takes_turns_with_a_much_longer_one() {
+    let mut harness = Harness::new(2, 2, 1);
+    harness.advance_seconds(100);
+    (harness.scheduler).handle_log_change(harness.now, vec![create_record(2)], &[]);
+    harness.advance_seconds(5);
+    let member = *harness.epochs[&2].1.first().unwrap();
+    // It fails on its share, and then beside the first run.
+    (0..2).for_each(|_| harness.exhaust_member(2, member));
+    harness.assert_members(1, &[]);
+    harness.assert_members(2, &[0, 1]);
+    harness.advance_seconds(600);
+    harness.assert_members(1, &[0, 1]);
+    harness.assert_members(2, &[]);
+}
+
+#[test]
+fn a_backoff_that_was_served_does_not_apply_to_the_next_session() {
+    let mut harness = Harness::new(2, 2, 1);
+    for _ in 0..3 {
+        (harness.scheduler).handle_session_closed(harness.now, create_id(1));
+        harness.connect_node(1);
+        harness.advance_seconds(20);
+        // The repetition starts on every eligible worker.
+        harness.exhaust_member(1, 0);
+        harness.assert_members(1, &[0, 1]);
+    }
+    harness.end_epoch(1, 0, Outcome::Result(Default::default()));
+    harness.connect_node(1);
+    (harness.scheduler).handle_log_change(harness.now, vec![create_record(2)], &[]);
+    harness.advance_seconds(1);
+    harness.assert_members(2, &[0, 1]);
+}
+
+#[test]
+fn a_worker_whose_heartbeats_wait_behind_a_large_message_stays_a_member() {
+    let mut harness = Harness::new(2, 2, 1);
+    harness.connected.remove(&0);
+    for _ in 0..20 {
+        harness.send_message(0, WorkerMessage::Keepalive);
+        harness.advance_seconds(1);
+    }
+    harness.assert_members(1, &[0, 1]);
+    harness.advance_seconds(10);
+    harness.assert_members(1, &[1]);
+}
+
+#[test]
+fn a_run_ends_only_after_an_attempt_without_any_other_run() {
+    let mut harness = Harness::new(1, 1, 1);
+    let is_alone = |other: RunId| {
+        let record = RunRecord {
+            is_full_width: false,
+            ..create_record(other)
+        };
+        (harness.scheduler).handle_log_change(harness.now, vec![record], &[]);
+        harness.advance_seconds(1);
+        harness.assert_members(1, &[0]);
+        let is_alone = !harness.epochs.contains_key(&other);
+        (harness.scheduler).handle_log_change(harness.now, Vec::new(), &[other]);
+        harness.exhaust_member(1, 0);
+        assert_eq!(harness.ended_runs.contains(&1), is_alone);
+        is_alone
+    };
+    assert!((2..10).any(is_alone));
+}

@@ -306,6 +306,7 @@ impl<'a> Sampler<'a> {
         self.evaluator.step_limit = u64::MAX;
         self.evaluator.check_stop()?;
         self.discard_temporary_values();
+        self.evaluator.check_stop()?;
         Ok(is_exhaustive)
     }
 

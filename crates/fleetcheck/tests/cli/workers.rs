@@ -282,6 +282,28 @@ fn assert_step_keeps_memory_limit(expression: &str) {
     assert_eq!(cluster.run_command("check model.m", 0)["states"], 4);
 }
 
+#[test]
+fn the_copy_of_a_constant_cannot_take_a_worker_past_its_memory_limit() {
+    let sandbox = Sandbox::new(COUNTER);
+    let module = r"---- MODULE Table ----
+        EXTENDS Integers
+        VARIABLE x
+        Table == [index \in 0..999999 |-> <<7 * index, index % 13>>]
+        Init == x = 1
+        Next == x' = Table[x][2]
+        ====";
+    sandbox.write_file("Table.tla", module);
+    sandbox.write_file("Table.cfg", "INIT Init NEXT Next");
+    let cluster = TestCluster::start(&sandbox, 1);
+    let read_bytes = |label| read_status_bytes(cluster.nodes[cluster.workers[0]].pid, label);
+    let file_bytes = read_bytes("RssFile:");
+    cluster.wait_for_result(cluster.submit_model("Table.tla --memory-limit 96MiB"), 3);
+    // This run starts only after the stopped compilation has ended.
+    cluster.wait_for_result(cluster.submit_run("--memory-limit 96MiB"), 0);
+    let peak_bytes = read_bytes("VmHWM:") - file_bytes.max(read_bytes("RssFile:"));
+    assert!(peak_bytes < 96 << 20, "peak_bytes is {peak_bytes}");
+}
+
 /// The executable's pages alone would take two thirds of this limit.
 #[test]
 fn the_code_of_the_compiler_does_not_count_against_the_limit() {

@@ -143,19 +143,19 @@ impl Evaluator {
 
     /// Replaces the evaluator by `base`, an earlier copy of it, which frees the values of all later
     /// evaluations except for constants and `roots`.
-    pub fn revert_to<'a>(&mut self, base: Self, roots: impl Iterator<Item = &'a mut Value>) {
-        let mut previous = std::mem::replace(self, base);
-        let (source, mut copies) = (previous.reader.get_store(), Default::default());
-        let mut move_value = |value: &mut Value| {
-            *value = copy_value(source, self.reader.get_store(), *value, &mut copies);
+    /// Changes nothing if the stop flag is set meanwhile.
+    pub fn revert_to<'a>(&mut self, mut base: Self, roots: impl Iterator<Item = &'a mut Value>) {
+        let (source, mut copies) = (self.reader.get_store(), Default::default());
+        let mut values = Vec::from_iter(roots);
+        values.extend(self.cells.iter_mut().flatten().flatten());
+        let copy = |value: &&mut Value| {
+            copy_value(source, base.get_store(), **value, &mut copies, &self.stop)
         };
-        roots.for_each(&mut move_value);
-        previous
-            .cells
-            .iter_mut()
-            .flatten()
-            .flatten()
-            .for_each(move_value);
+        let Some(copied_values) = values.iter().map(copy).collect::<Option<Vec<_>>>() else {
+            return;
+        };
+        (values.into_iter().zip(copied_values)).for_each(|(value, copy)| *value = copy);
+        let previous = std::mem::replace(self, base);
         (self.cells, self.asymmetries) = (previous.cells, previous.asymmetries);
         (self.step_count, self.has_printed) = (previous.step_count, previous.has_printed);
     }

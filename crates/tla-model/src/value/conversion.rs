@@ -1,5 +1,8 @@
 //! Conversion from and to the values of the front end.
 
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+
+use fleetcheck_model::announce_allocation;
 use fleetcheck_tla::{TREE_SIZE_LIMIT, Value as SourceValue};
 use rustc_hash::FxHashMap;
 
@@ -8,6 +11,8 @@ use crate::fault::{Fallible, Fault, grow_stack};
 
 /// A smaller tree is counted again wherever it recurs.
 const MIN_CACHED_NODE_COUNT: usize = 8;
+/// A copy lets the memory monitor run after this many values.
+const COPY_POLL_INTERVAL: usize = 1024;
 
 pub fn import_value(store: &mut Store, value: &SourceValue) -> Value {
     let start = store.stack.len();
@@ -84,32 +89,48 @@ pub fn check_tree_sizes(
         .ok_or(Fault::SetSize)
 }
 
-/// Returns `value` of `source` as a value of `target`. `copies` has the results of earlier calls.
+/// Returns `value` of `source` as a value of `target`, or `None` once `stop` is set. `copies` has the
+/// results of earlier calls.
 pub fn copy_value(
     source: &Store,
     target: &mut Store,
     value: Value,
     copies: &mut FxHashMap<Value, Value>,
-) -> Value {
+    stop: &AtomicBool,
+) -> Option<Value> {
     if let Some(&copy) = copies.get(&value) {
-        return copy;
+        return Some(copy);
     }
     if !matches!(source.get_kind(value), Kind::Set | Kind::Function) {
-        return import_value(target, &export_value(source, value));
+        return Some(import_value(target, &export_value(source, value)));
     }
-    let domain = (source.get_domain(value))
-        .map(|domain| grow_stack(|| copy_value(source, target, domain, copies)));
+    let domain = match source.get_domain(value) {
+        Ok(domain) => Some(grow_stack(|| {
+            copy_value(source, target, domain, copies, stop)
+        })?),
+        Err(_) => None,
+    };
     let start = target.stack.len();
     for &item in source.get_items(value) {
-        let item = grow_stack(|| copy_value(source, target, item, copies));
+        let item = grow_stack(|| copy_value(source, target, item, copies, stop))?;
         target.stack.push(item);
     }
+    announce_allocation(size_of_val(source.get_items(value)));
+    if copies.len() == copies.capacity() {
+        announce_allocation(2 * copies.capacity() * size_of::<(Value, Value)>());
+    }
+    if copies.len().is_multiple_of(COPY_POLL_INTERVAL) {
+        target.grow_large_table(stop);
+    }
+    if stop.load(Relaxed) {
+        return None;
+    }
     let copy = match domain {
-        Ok(domain) => target.finish_function(domain, start),
-        Err(_) => target.finish_sorted_set(start),
+        Some(domain) => target.finish_function(domain, start),
+        None => target.finish_sorted_set(start),
     };
     copies.insert(value, copy);
-    copy
+    Some(copy)
 }
 
 pub fn export_value(store: &Store, value: Value) -> SourceValue {

@@ -26,12 +26,12 @@ fn load_source(spec: &RunSpec, stop: &StopFlag) -> Result<Box<dyn SourceModel>, 
     })
 }
 
-type BoxedOracle<'a> = Box<dyn Oracle + 'a>;
+pub(crate) type BoxedOracle<'a> = Box<dyn Oracle + 'a>;
 
 self_cell::self_cell!(
     /// A checked model with its reference interpreter.
     pub(crate) struct LoadedModel {
-        owner: Box<dyn SourceModel>,
+        owner: (Box<dyn SourceModel>, StopFlag),
         #[covariant]
         dependent: BoxedOracle,
     }
@@ -48,11 +48,17 @@ impl LoadedModel {
                 spec.file_name
             )));
         }
-        Ok(Self::new(source, |source| source.create_interpreter(stop)))
+        Ok(Self::new((source, stop.clone()), |(source, stop)| {
+            source.create_interpreter(stop)
+        }))
     }
 
     pub fn get_source(&self) -> &dyn SourceModel {
-        &**self.borrow_owner()
+        &*self.borrow_owner().0
+    }
+
+    pub fn get_stop_flag(&self) -> &StopFlag {
+        &self.borrow_owner().1
     }
 
     pub fn get_outline(&self) -> &Outline {

@@ -16,7 +16,7 @@ use rayon::{ThreadPool, ThreadPoolBuilder};
 use crate::emit::Emitter;
 use crate::runtime::Runtime;
 
-/// Two frames of this size and the 6 MiB that recursion may take fit a 16 MiB stack .
+/// Two frames of this size and `MAX_RECURSION_BYTES` fit `EVALUATION_STACK_BYTES`.
 const MAX_FRAME_BYTES: u32 = 3 << 20;
 
 fn convert_error(error: impl Display) -> CompileError {

@@ -23,7 +23,7 @@ use crate::start_states::examine_start_states;
 
 /// Optimizes `program` and compiles it on up to `thread_count` threads.
 ///
-/// A thread that runs the result needs a stack of 16 MiB.
+/// A thread that runs the result needs a stack of [`fleetcheck_model::ir::EVALUATION_STACK_BYTES`].
 pub fn compile_program(
     program: Program,
     thread_count: usize,

@@ -2,7 +2,8 @@
 
 use fleetcheck_codegen::{CompiledModel, compile_program};
 use fleetcheck_model::ir::{
-    Base, Command, Domain, Expr, Function, Interval, Location, MAX_CALL_DEPTH, Operator, Program,
+    Base, Command, Domain, EVALUATION_STACK_BYTES, Expr, Function, Interval, Location,
+    MAX_CALL_DEPTH, Operator, Program,
 };
 use fleetcheck_model::{FailureId, Instance, Model, Outcome};
 
@@ -39,7 +40,7 @@ fn fire_rule(model: &CompiledModel, word: u64) -> Outcome {
     let fire = || model.fire_rule(0, &state, &mut state.clone(), &mut []);
     std::thread::scope(|scope| {
         std::thread::Builder::new()
-            .stack_size(16 << 20)
+            .stack_size(EVALUATION_STACK_BYTES)
             .spawn_scoped(scope, fire)
             .unwrap()
             .join()
@@ -90,6 +91,11 @@ fn exponential_recursion_reaches_step_limit() {
 fn recursion_with_large_frames_reaches_stack_limit() {
     assert_eq!(run_recursion(5, 1, 65_536), Outcome::Fired);
     assert_eq!(run_recursion(500, 1, 65_536), Outcome::Failed(LIMIT));
+}
+
+#[test]
+fn the_deepest_recursion_has_room_for_4000_locals_per_call() {
+    assert_eq!(run_recursion(MAX_CALL_DEPTH, 1, 4000), Outcome::Fired);
 }
 
 #[test]

@@ -42,4 +42,4 @@ pub use problem::*;
 pub use stop::StopSignal;
 
 /// The stack size of a thread that runs a model. Generated code bounds its recursion to fit.
-pub const STACK_SIZE: usize = 16 << 20;
+pub const STACK_SIZE: usize = fleetcheck_model::ir::EVALUATION_STACK_BYTES;

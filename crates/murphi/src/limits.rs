@@ -33,3 +33,6 @@ pub const MAX_STEP_COUNT: u64 = ir::MAX_STEP_COUNT;
 
 /// Calls of recursive functions that may be active at once.
 pub const MAX_CALL_DEPTH: usize = ir::MAX_CALL_DEPTH as usize;
+
+/// The stack that the active calls may take before another starts. A local scalar takes 8 bytes.
+pub const MAX_RECURSION_BYTES: usize = ir::MAX_RECURSION_BYTES;

@@ -27,17 +27,28 @@ fn needs_helper(locations: &[&Location], length: usize) -> bool {
     })
 }
 
+/// The purpose of a stack slot. A routine has one live allocation of each kind at a time.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub enum SlotKind {
+    Locals,
+    StateCopy,
+    Covers,
+    Budget,
+}
+
 impl Emitter<'_> {
-    /// Returns the address of `word_count` uninitialized words on the stack.
-    pub(super) fn allocate_words(&mut self, word_count: usize) -> Value {
+    /// Returns the address of `word_count` uninitialized words on the stack. They replace the previous
+    /// allocation of `kind`, so a fused routine needs no more stack than its largest condition.
+    pub(super) fn allocate_words(&mut self, kind: SlotKind, word_count: usize) -> Value {
         let size = u32::try_from(8 * word_count)
             .unwrap_or(u32::MAX)
             .min(1 << 24);
-        let slot = self.builder.create_sized_stack_slot(StackSlotData::new(
-            StackSlotKind::ExplicitSlot,
-            size,
-            3,
-        ));
+        let slot = *self.stack_slots.entry(kind).or_insert_with(|| {
+            let data = StackSlotData::new(StackSlotKind::ExplicitSlot, size, 3);
+            self.builder.create_sized_stack_slot(data)
+        });
+        let data = &mut self.builder.func.sized_stack_slots[slot];
+        data.size = data.size.max(size);
         self.ins().stack_addr(I64, slot, 0)
     }
 

@@ -7,13 +7,11 @@ use cranelift_codegen::ir::condcodes::IntCC;
 use cranelift_codegen::ir::types::I64;
 use cranelift_codegen::ir::{AbiParam, InstBuilder, MemFlagsData, Signature, Value};
 use fleetcheck_model::FailureId;
-use fleetcheck_model::ir::{Expr, Function, MAX_CALL_DEPTH, MAX_STEP_COUNT};
+use fleetcheck_model::ir::{Expr, Function, MAX_CALL_DEPTH, MAX_RECURSION_BYTES, MAX_STEP_COUNT};
 
+use super::access::SlotKind;
 use super::{Emitter, Status};
 use crate::runtime::Helper;
-
-/// No call starts after the calls before it have taken this much stack.
-const MAX_RECURSION_BYTES: i64 = 6 << 20;
 
 /// Byte offsets in the budget.
 const STEPS_OFFSET: i32 = 0;
@@ -114,10 +112,12 @@ impl Emitter<'_> {
     pub(super) fn run_with_budget<R>(&mut self, emit: impl FnOnce(&mut Self) -> R) -> R {
         let outer = self.budget.pointer;
         if outer.is_none() {
-            let budget = self.allocate_words(2);
+            let budget = self.allocate_words(SlotKind::Budget, 2);
             let steps = self.emit_constant(MAX_STEP_COUNT as i64);
             let stack_limit = self.ins().get_stack_pointer(I64);
-            let stack_limit = self.ins().iadd_imm_s(stack_limit, -MAX_RECURSION_BYTES);
+            let stack_limit = self
+                .ins()
+                .iadd_imm_s(stack_limit, -(MAX_RECURSION_BYTES as i64));
             self.ins()
                 .store(MemFlagsData::trusted(), steps, budget, STEPS_OFFSET);
             self.ins().store(

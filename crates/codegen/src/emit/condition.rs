@@ -6,6 +6,7 @@ use fleetcheck_model::analysis::Analysis;
 use fleetcheck_model::ir::{Effects, Expr};
 
 use super::Emitter;
+use super::access::SlotKind;
 use super::filter::emit_any_candidate;
 use crate::filter_plan::Check;
 
@@ -80,7 +81,7 @@ impl Emitter<'_> {
         );
         self.begin_condition(condition);
         if effects.contains(Effects::WRITE_STATE) {
-            let copy = self.allocate_words(self.runtime.word_count);
+            let copy = self.allocate_words(SlotKind::StateCopy, self.runtime.word_count);
             self.move_state_to(copy, &[]);
         }
         self.require_condition(condition, otherwise);
@@ -91,7 +92,8 @@ impl Emitter<'_> {
     pub(super) fn begin_condition(&mut self, condition: &Expr) {
         self.begin_locals(&[condition]);
         if condition.get_effects().contains(Effects::COVER) {
-            self.covers = Some(self.allocate_words(self.runtime.cover_count.div_ceil(8)));
+            self.covers =
+                Some(self.allocate_words(SlotKind::Covers, self.runtime.cover_count.div_ceil(8)));
         }
     }
 }

@@ -21,12 +21,14 @@ mod state;
 
 use cranelift_codegen::ir::condcodes::IntCC;
 use cranelift_codegen::ir::types::{I8, I64};
-use cranelift_codegen::ir::{Block, InstBuilder, MemFlagsData, Value};
+use cranelift_codegen::ir::{Block, InstBuilder, MemFlagsData, StackSlot, Value};
 use cranelift_codegen::isa::TargetFrontendConfig;
 use cranelift_frontend::{FuncInstBuilder, FunctionBuilder, Variable};
 use fleetcheck_model::FailureId;
 use fleetcheck_model::ir::{Expr, Kind, Label};
+use rustc_hash::FxHashMap;
 
+use self::access::SlotKind;
 use self::call::Budget;
 pub use self::filter::emit_filter;
 use self::locals::Locals;
@@ -82,6 +84,7 @@ pub struct Emitter<'a> {
     failure_flag: Option<Variable>,
     state: StateStorage,
     locals: Locals,
+    stack_slots: FxHashMap<SlotKind, StackSlot>,
     covers: Option<Value>,
     budget: Budget,
     /// The continuations of the enclosing blocks that were emitted with branches.
@@ -100,6 +103,7 @@ impl<'a> Emitter<'a> {
             failure_flag: None,
             state: StateStorage::default(),
             locals: Locals::default(),
+            stack_slots: FxHashMap::default(),
             covers: None,
             budget: Budget::default(),
             exits: Vec::new(),

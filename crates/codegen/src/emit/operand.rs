@@ -5,6 +5,7 @@ use cranelift_codegen::ir::{InstBuilder, MemFlagsData, Value};
 use fleetcheck_model::ir::{Base, Expr, Location};
 
 use super::Emitter;
+use super::access::SlotKind;
 use super::locals::Locals;
 use super::state::Position;
 use crate::runtime;
@@ -24,7 +25,7 @@ impl Emitter<'_> {
         self.locals = Locals::new(exprs);
         let length = self.locals.get_frame_length();
         if length > 0 {
-            let frame = self.allocate_words(length);
+            let frame = self.allocate_words(SlotKind::Locals, length);
             self.clear_words(frame, length);
             self.locals.frame = Some(frame);
         }

@@ -30,6 +30,12 @@ pub const RECURSION_STACK_BYTES: usize = 256 << 20;
 /// Calls that may be active at once.
 pub const MAX_CALL_DEPTH: u64 = 1_000;
 
+/// In native code, no call starts after the calls before it have taken this much stack.
+pub const MAX_RECURSION_BYTES: usize = 32 << 20;
+
+/// The stack size of a thread that runs native code: its recursion, and the frames around that.
+pub const EVALUATION_STACK_BYTES: usize = MAX_RECURSION_BYTES + (16 << 20);
+
 /// A whole model with its rulesets instantiated. All lists are in source order.
 #[derive(Clone, Debug, Default)]
 pub struct Program {

@@ -3,7 +3,7 @@
 use fleetcheck_model::{Failure, FailureId};
 
 use super::Lowerer;
-use crate::limits::{MAX_CALL_DEPTH, MAX_STEP_COUNT};
+use crate::limits::{MAX_CALL_DEPTH, MAX_RECURSION_BYTES, MAX_STEP_COUNT};
 use crate::typed::Span;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -40,7 +40,9 @@ fn describe_cause(cause: Cause) -> String {
         Cause::Witness => "hit of the witness cover".to_owned(),
         Cause::LoopLimit => format!("more than {MAX_STEP_COUNT} loop iterations and calls"),
         Cause::CallLimit => format!(
-            "more than {MAX_CALL_DEPTH} nested calls, or {MAX_STEP_COUNT} loop iterations and calls"
+            "more than {MAX_CALL_DEPTH} nested calls, or {MAX_STEP_COUNT} loop iterations and calls, \
+             or {} MiB of stack for the local variables of nested calls",
+            MAX_RECURSION_BYTES >> 20
         ),
     }
 }

@@ -305,3 +305,21 @@ fn only_recurring_parts_are_interned_and_only_within_the_budget() {
         }
     }
 }
+
+#[test]
+fn a_scan_ends_at_the_first_break() {
+    // A dense, a quotiented and an indexed table.
+    for widths in [vec![17], vec![60], vec![64; 5]] {
+        let column_count = widths.len();
+        let words = Vec::from_iter((0..100_000).flat_map(|key| vec![key; column_count]));
+        let mut table = KeyTable::new(widths.clone(), 100_000);
+        let keys = Rows::new(&words[..], column_count);
+        table.insert_keys(keys, widths.into_iter(), &mut TableScratch::default());
+        let mut batch_count = 0;
+        let scan = table.try_visit_keys(|_| {
+            batch_count += 1;
+            std::ops::ControlFlow::Break(())
+        });
+        assert_eq!((scan.is_break(), batch_count), (true, 1));
+    }
+}

@@ -219,3 +219,24 @@ fn finds_least_rule_of_each_orbit() {
         assert_eq!(Some(fixture.group.get_rule_orbit(rule)), images.min());
     }
 }
+
+/// A search of every order of the rings would not end.
+#[test]
+fn canonicalizes_many_rings_of_different_lengths() {
+    let fixture = Fixture::new(36, 1, "next: array [P] of P;");
+    let mut images = Vec::new();
+    for length in [2, 3, 4].repeat(4) {
+        let start = images.len() as i64;
+        images.extend((1..=length).map(|offset| Some(start + offset % length)));
+    }
+    let state = fixture.layout.pack_state(images);
+    let canonicalizer = fixture.group.create_canonicalizer().unwrap();
+    let representative = find_representative(&*canonicalizer, &state);
+    for permutation in fixture.group.sample_permutations(20) {
+        let image = fixture.group.permute_state(&permutation, &state);
+        assert_eq!(find_representative(&*canonicalizer, &image), representative);
+    }
+    // 36! / (4!^3 * (2 * 3 * 4)^4)
+    let expected = (1..=34).product::<u128>() / 24_u128.pow(7) * 35 * 36;
+    assert_eq!(canonicalizer.count_orbit(&representative), expected);
+}

@@ -15,8 +15,11 @@ pub fn build_counterexample(
     kind: ViolationKind,
 ) -> Result<Counterexample, EngineError> {
     let description = compiled.get_description();
-    let describe_gap =
-        || EngineError::Internal("the counterexample's path is not connected".into());
+    // A stop makes the canonicalizer miss representatives.
+    let describe_gap = || match compiled.check_abort() {
+        Ok(()) => EngineError::Internal("the counterexample's path is not connected".into()),
+        Err(error) => error,
+    };
     let is_represented_by = |state: &[u64], representative: &[u64]| {
         let mut state = state.to_vec();
         if !matches!(kind, ViolationKind::FairCycle { .. }) {

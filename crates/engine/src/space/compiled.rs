@@ -45,9 +45,11 @@ impl CompiledProblem {
     ) -> Result<Self, EngineError> {
         let symmetry = problem.symmetry.as_ref();
         let canonicalizer = symmetry.map(|group| group.create_canonicalizer());
-        let canonicalizer: Option<Arc<dyn Canonicalizer>> =
-            canonicalizer.transpose()?.map(Arc::from);
         let stop = Arc::<StopSignal>::default();
+        let canonicalizer = canonicalizer.transpose()?.map(|mut canonicalizer| {
+            canonicalizer.set_stop_flag(Arc::clone(&stop.flag));
+            Arc::<dyn Canonicalizer>::from(canonicalizer)
+        });
         Ok(Self {
             liveness: fleetcheck_liveness::Problem {
                 model: Arc::clone(&problem.model),

@@ -145,6 +145,10 @@ pub trait StateSpace: Send + Sync + Sized + 'static {
 
     fn create_table(&self) -> Self::Table;
     fn get_table_bytes(&self, table: &Self::Table) -> usize;
+    /// Whether no insertion can make `table` larger.
+    fn has_fixed_size(&self, _table: &Self::Table) -> bool {
+        false
+    }
     /// Adds the states that `table` lacks to its open level.
     fn insert_entries(
         &self,

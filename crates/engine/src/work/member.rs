@@ -106,6 +106,12 @@ impl<S: StateSpace> ShardExecutor<S> {
     }
 
     fn create_report(&mut self, result: RoundResult<StepResult>) -> Result<Report, EngineError> {
+        let compiled = self.shards.space.get_compiled();
+        // A stopped canonicalizer leaves states as they are, so no result of the round is valid.
+        let result = match compiled.check_abort() {
+            Err(error) if compiled.canonicalizer.is_some() => Err(error.into()),
+            _ => result,
+        };
         let mut report = Report::default();
         for state in self.threads.iterate_states() {
             let remote_count = std::mem::take(&mut state.router.remote_count);

@@ -1,6 +1,8 @@
 //! A set of records as one bit per possible key. Similar keys then share a cache line, and the set
 //! never grows.
 
+use std::ops::ControlFlow;
+
 use super::records::{RecordBatch, RecordSet, RecordShape, SCAN_BATCH_WORDS};
 use crate::hash::Mixer;
 
@@ -83,16 +85,20 @@ impl RecordSet for DenseSet {
         is_present
     }
 
-    fn visit_records(&self, visit: &mut dyn FnMut(&mut [u64])) {
+    fn try_visit_records(
+        &self,
+        visit: &mut dyn FnMut(&mut [u64]) -> ControlFlow<()>,
+    ) -> ControlFlow<()> {
         let mut records = Vec::new();
         for (index, &word) in self.words.iter().enumerate() {
             let keys = fleetcheck_model::iterate_bits(word).map(|bit| (64 * index + bit) as u64);
             records.extend(keys.map(|key| self.mixer.mix_value(key)));
             if records.len() >= SCAN_BATCH_WORDS || index + 1 == self.words.len() {
-                visit(&mut records);
+                visit(&mut records)?;
                 records.clear();
             }
         }
+        ControlFlow::Continue(())
     }
 
     fn write_bytes(&self, bytes: &mut Vec<u8>) {

@@ -1,6 +1,8 @@
 //! A set of long records: a list of them, and a hash index with linear probing. Growth moves only
 //! the index, and recent records, which have the most duplicates, are adjacent.
 
+use std::ops::ControlFlow;
+
 use super::records::{RecordBatch, RecordSet, RecordShape, SCAN_BATCH_WORDS};
 use crate::processor::prefetch_element;
 use crate::slots::{HASH_MASK, find_slot, get_home, reserve_slots};
@@ -139,14 +141,18 @@ impl RecordSet for IndexedSet {
         true
     }
 
-    fn visit_records(&self, visit: &mut dyn FnMut(&mut [u64])) {
+    fn try_visit_records(
+        &self,
+        visit: &mut dyn FnMut(&mut [u64]) -> ControlFlow<()>,
+    ) -> ControlFlow<()> {
         let mut copy = Vec::new();
         for records in (self.blocks.iter())
             .flat_map(|block| block.chunks(SCAN_BATCH_WORDS.next_multiple_of(self.length)))
         {
             records.clone_into(&mut copy);
-            visit(&mut copy);
+            visit(&mut copy)?;
         }
+        ControlFlow::Continue(())
     }
 
     fn drain_records(self: Box<Self>, visit: &mut dyn FnMut(&mut [u64])) {

@@ -10,6 +10,8 @@ mod layout;
 mod quotiented;
 mod records;
 
+use std::ops::ControlFlow;
+
 use self::dense::DenseSet;
 use self::indexed::IndexedSet;
 use self::layout::KeyLayout;
@@ -48,6 +50,11 @@ impl KeyTable {
             },
             layout,
         }
+    }
+
+    /// Whether the table has a bit for every key of its column widths.
+    pub fn is_dense(&self) -> bool {
+        self.is_dense
     }
 
     pub fn get_key_count(&self) -> usize {
@@ -135,20 +142,29 @@ impl KeyTable {
             .visit_records(&mut create_record_visitor(&self.layout, visit));
     }
 
-    /// The same, but it frees long keys as it goes, so that a copy of them needs no more memory.
+    /// The same, until `visit` breaks.
+    pub fn try_visit_keys(
+        &self,
+        visit: impl FnMut(Rows<&[u64]>) -> ControlFlow<()>,
+    ) -> ControlFlow<()> {
+        self.records
+            .try_visit_records(&mut create_record_visitor(&self.layout, visit))
+    }
+
+    /// Like [`Self::visit_keys`], but it frees long keys as it goes, so that a copy of them needs no more memory.
     pub fn drain_keys(self, visit: impl FnMut(Rows<&[u64]>)) {
         self.records
             .drain_records(&mut create_record_visitor(&self.layout, visit));
     }
 }
 
-fn create_record_visitor(
+fn create_record_visitor<R>(
     layout: &KeyLayout,
-    mut visit: impl FnMut(Rows<&[u64]>),
-) -> impl FnMut(&mut [u64]) {
+    mut visit: impl FnMut(Rows<&[u64]>) -> R,
+) -> impl FnMut(&mut [u64]) -> R {
     let mut keys = Vec::new();
     move |records| {
         layout.decode_records(records, &mut keys);
-        visit(Rows::new(&keys, layout.get_column_count()));
+        visit(Rows::new(&keys, layout.get_column_count()))
     }
 }

@@ -1,5 +1,7 @@
 //! A set of short records in buckets. Those that find their bucket full go, rehashed, to a smaller set.
 
+use std::ops::ControlFlow;
+
 use super::buckets::Geometry;
 use super::records::{RecordBatch, RecordSet, RecordShape, SCAN_BATCH_WORDS};
 use crate::processor::prefetch_element;
@@ -229,25 +231,29 @@ impl RecordSet for QuotientedSet {
         is_removed
     }
 
-    fn visit_records(&self, visit: &mut dyn FnMut(&mut [u64])) {
+    fn try_visit_records(
+        &self,
+        visit: &mut dyn FnMut(&mut [u64]) -> ControlFlow<()>,
+    ) -> ControlFlow<()> {
         let (geometry, bytes) = (self.geometry, &self.bytes[self.offset..]);
         let mut records = Vec::new();
         specialize_remainder!(self, REMAINDER => for bucket in 0..geometry.bucket_count {
             geometry.read_bucket::<REMAINDER>(bytes, bucket, &mut records);
             if records.len() >= SCAN_BATCH_WORDS || bucket + 1 == geometry.bucket_count {
-                visit(&mut records);
+                visit(&mut records)?;
                 records.clear();
             }
         });
         if let Some(overflow) = &self.overflow {
             let RecordShape { mixer, .. } = geometry.shape;
-            overflow.visit_records(&mut |records| {
+            overflow.try_visit_records(&mut |records| {
                 for record in records.chunks_exact_mut(geometry.shape.get_length()) {
                     record[0] = mixer.unmix_value(record[0]) ^ crate::create_mask(mixer.width);
                 }
-                visit(records);
-            });
+                visit(records)
+            })?;
         }
+        ControlFlow::Continue(())
     }
 
     fn write_bytes(&self, bytes: &mut Vec<u8>) {

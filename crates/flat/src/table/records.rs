@@ -1,5 +1,7 @@
 //! The interface of a set of records.
 
+use std::ops::ControlFlow;
+
 use crate::hash::Mixer;
 
 /// Scans deliver about this many words at a time.
@@ -37,7 +39,17 @@ pub trait RecordSet: Send {
     /// Returns whether `record` was present, and destroys it.
     fn remove_record(&mut self, record: &mut [u64]) -> bool;
     /// Calls `visit` on batches of records, which it may destroy.
-    fn visit_records(&self, visit: &mut dyn FnMut(&mut [u64]));
+    fn try_visit_records(
+        &self,
+        visit: &mut dyn FnMut(&mut [u64]) -> ControlFlow<()>,
+    ) -> ControlFlow<()>;
+    /// The same, for a visitor that never breaks.
+    fn visit_records(&self, visit: &mut dyn FnMut(&mut [u64])) {
+        let _ = self.try_visit_records(&mut |records| {
+            visit(records);
+            ControlFlow::Continue(())
+        });
+    }
     /// The same, but it may free each batch afterwards.
     fn drain_records(self: Box<Self>, visit: &mut dyn FnMut(&mut [u64])) {
         self.visit_records(visit);

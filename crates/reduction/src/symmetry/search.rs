@@ -2,7 +2,8 @@
 //!
 //! A node of the search tree is an ordered partition of the elements, refined by signatures that
 //! are invariant under permutation. A cell is *homogeneous* if all of its permutations are
-//! automorphisms. A node branches on its first other cell, one child per element. At a *terminal*
+//! automorphisms. A node branches on its first other cell, with one child for each element whose
+//! individualization gives the least invariant. At a *terminal*
 //! every cell is homogeneous, so the order within the cells does not affect the image. The
 //! representative is the least image of a terminal; the set of those depends only on the orbit.
 
@@ -10,10 +11,11 @@ use std::cell::RefCell;
 use std::cmp::Ordering;
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use fleetcheck_model::Canonicalizer;
 
-use super::family::{Family, FamilySet};
+use super::family::{Family, FamilySet, mix_hash};
 use super::partition::Partition;
 use super::{Action, divide_assignment_count};
 
@@ -22,34 +24,79 @@ pub(super) struct SearchCanonicalizer {
     families: Arc<FamilySet>,
     /// One cell per scalarset.
     root: Partition,
+    stop: Arc<AtomicBool>,
 }
 
 #[derive(Default)]
 struct Node {
     partition: Partition,
-    /// The cell to branch on; `None` at a terminal.
+    /// The cell to branch on; `None` at a terminal. A probe sets this and the following fields.
     branch_cell: Option<Range<usize>>,
-    /// The image of the first terminal below this node, once it has been probed.
+    /// The order of the elements in the first terminal below this node.
+    terminal_order: Vec<u8>,
+    /// The image of that terminal.
     image: Vec<u64>,
 }
 
-/// Buffers that a thread reuses, so that a search allocates nothing after the first few.
+/// The result of the search below a node.
+struct Subtree {
+    /// A terminal with the least image.
+    least: Node,
+    /// The number of terminals with that image, pruned ones included.
+    least_count: u128,
+    /// Of the automorphisms that were found below the node. These keep its partition.
+    orbits: Orbits,
+}
+
+/// Children of one node that automorphisms map to each other.
+struct ChildClass {
+    first_child: Node,
+    subtree: Subtree,
+    child_count: u128,
+}
+
+/// A union-find structure that maps elements to their parents. An element beyond its length is a root.
+#[derive(Default)]
+struct Orbits(Vec<u8>);
+
+impl Orbits {
+    fn find_root(&self, mut element: u8) -> u8 {
+        while let Some(&parent) = self
+            .0
+            .get(usize::from(element))
+            .filter(|&&it| it != element)
+        {
+            element = parent;
+        }
+        element
+    }
+
+    fn unite_pairs(&mut self, pairs: impl Iterator<Item = (u8, u8)>) {
+        for (left, right) in pairs.filter(|(left, right)| left != right) {
+            let (left, right) = (self.find_root(left), self.find_root(right));
+            let child = usize::from(left.max(right));
+            self.0
+                .extend((self.0.len()..=child).map(|element| element as u8));
+            self.0[child] = left.min(right);
+        }
+    }
+}
+
+/// Buffers that a thread reuses, so that a search without branches allocates nothing after the first.
 #[derive(Default)]
 struct Workspace {
     free_nodes: Vec<Node>,
     signatures: Vec<u64>,
     labeling: Vec<u8>,
-    /// The terminal with the least image so far.
-    best: Node,
-    /// The number of terminals whose image equals that of `best`, pruned ones included.
-    best_count: u128,
 }
 
 thread_local! {
     static WORKSPACE: RefCell<Workspace> = RefCell::default();
 }
 
+/// Its methods return `None` if `stop` ends them.
 struct Search<'a> {
+    stop: &'a AtomicBool,
     families: &'a FamilySet,
     state: &'a [u64],
     workspace: &'a mut Workspace,
@@ -61,46 +108,72 @@ impl SearchCanonicalizer {
             root: Partition::new(&action.element_ranges),
             action,
             families,
+            stop: Arc::default(),
         }
     }
 
-    /// Leaves the least terminal of `state` in `workspace.best`.
-    fn find_least_terminal(&self, state: &[u64], workspace: &mut Workspace) {
-        workspace.signatures.resize(self.root.order.len(), 0);
-        workspace.labeling.resize(self.root.order.len(), 0);
-        workspace.best_count = 0;
-        let mut search = Search {
-            families: &self.families,
-            state,
-            workspace,
-        };
-        let mut root = search.create_node(&self.root);
-        search.refine_node(&mut root, |_| true);
-        root.branch_cell = search.find_inhomogeneous_cell(&root);
-        if root.branch_cell.is_none() {
-            search.probe_node(&mut root);
-        }
-        search.visit_node(root, 1);
+    /// Returns the result of `read` on the search tree of `state`, unless the search is stopped.
+    fn search_tree<State: AsRef<[u64]>, R>(
+        &self,
+        state: State,
+        read: impl FnOnce(State, &Subtree) -> R,
+    ) -> Option<R> {
+        WORKSPACE.with_borrow_mut(|workspace| {
+            workspace.signatures.resize(self.root.order.len(), 0);
+            workspace.labeling.resize(self.root.order.len(), 0);
+            let mut search = Search {
+                stop: &self.stop,
+                families: &self.families,
+                state: state.as_ref(),
+                workspace,
+            };
+            let mut root = search.create_node(&self.root);
+            search.refine_node(&mut root, |_| true);
+            root.branch_cell = search.find_inhomogeneous_cell(&root);
+            let tree = if root.branch_cell.is_none() {
+                search.write_image(&mut root);
+                Subtree::from_terminal(root)
+            } else {
+                let tree = search.visit_node(&root)?;
+                search.workspace.free_nodes.push(root);
+                tree
+            };
+            let result = read(state, &tree);
+            workspace.free_nodes.push(tree.least);
+            Some(result)
+        })
     }
 }
 
 impl Canonicalizer for SearchCanonicalizer {
-    fn canonicalize_state(&self, state: &mut [u64]) {
-        WORKSPACE.with_borrow_mut(|workspace| {
-            self.find_least_terminal(state, workspace);
-            state.copy_from_slice(&workspace.best.image);
-        })
+    fn set_stop_flag(&mut self, stop: Arc<AtomicBool>) {
+        self.stop = stop;
     }
 
-    /// The automorphisms correspond to the labelings that give the least image: `best_count`
+    fn canonicalize_state(&self, state: &mut [u64]) {
+        self.search_tree(state, |state, tree| {
+            state.copy_from_slice(&tree.least.image)
+        });
+    }
+
+    /// The automorphisms correspond to the labelings that give the least image: `least_count`
     /// terminals, times the orders within their cells.
     fn count_orbit(&self, state: &[u64]) -> u128 {
-        WORKSPACE.with_borrow_mut(|workspace| {
-            self.find_least_terminal(state, workspace);
-            let partition = &workspace.best.partition;
-            let continues_cell = |position| partition.continues_cell(position);
-            divide_assignment_count(&self.action, continues_cell, workspace.best_count)
-        })
+        let count = self.search_tree(state, |_, tree| {
+            let continues_cell = |position| tree.least.partition.continues_cell(position);
+            divide_assignment_count(&self.action, continues_cell, tree.least_count)
+        });
+        count.unwrap_or(0)
+    }
+}
+
+impl Subtree {
+    fn from_terminal(terminal: Node) -> Self {
+        Self {
+            least: terminal,
+            least_count: 1,
+            orbits: Orbits::default(),
+        }
     }
 }
 
@@ -111,12 +184,40 @@ impl Search<'_> {
         node
     }
 
-    fn create_child(&mut self, parent: &Node, cell: Range<usize>, position: usize) -> Node {
-        let mut child = self.create_node(&parent.partition);
-        child.partition.individualize_element(cell, position);
-        self.refine_node(&mut child, Family::is_relation);
-        child.branch_cell = self.find_inhomogeneous_cell(&child);
-        child
+    /// Individualizes each element of `cell`, and returns the refined nodes with the least invariant.
+    fn create_children(&mut self, parent: &Node, cell: Range<usize>) -> Option<Vec<Node>> {
+        let (mut children, mut least_invariant) = (Vec::with_capacity(cell.len()), u64::MAX);
+        for position in cell.clone() {
+            if self.stop.load(Relaxed) {
+                return None;
+            }
+            let mut child = self.create_node(&parent.partition);
+            child
+                .partition
+                .individualize_element(cell.clone(), position);
+            self.refine_node(&mut child, Family::is_relation);
+            let invariant = self.compute_invariant(&child.partition);
+            if invariant < least_invariant {
+                self.workspace.free_nodes.append(&mut children);
+                least_invariant = invariant;
+            }
+            match invariant == least_invariant {
+                true => children.push(child),
+                false => self.workspace.free_nodes.push(child),
+            }
+        }
+        Some(children)
+    }
+
+    /// Returns a hash of the `partition` that was refined last, which no permutation changes.
+    fn compute_invariant(&self, partition: &Partition) -> u64 {
+        // Refinement computes no signatures for a partition that is discrete already.
+        if partition.is_discrete() {
+            return 0;
+        }
+        let elements = self.workspace.signatures.iter().zip(&partition.colors);
+        let hashes = elements.map(|(&signature, &color)| mix_hash(signature, color.into()));
+        hashes.fold(0, u64::wrapping_add)
     }
 
     /// Splits cells by the families that satisfy `is_included`, then by relations to a fixed point.
@@ -154,57 +255,88 @@ impl Search<'_> {
         })
     }
 
-    /// Sets `node.image` by following first children down to a terminal.
-    fn probe_node(&mut self, node: &mut Node) {
-        if let Some(cell) = node.branch_cell.clone() {
-            let mut child = self.create_child(node, cell.clone(), cell.start);
-            self.probe_node(&mut child);
-            std::mem::swap(&mut node.image, &mut child.image);
-            return self.workspace.free_nodes.push(child);
-        }
+    fn write_image(&mut self, terminal: &mut Node) {
         let labeling = &mut self.workspace.labeling;
-        node.partition.write_labeling(labeling);
-        self.state.clone_into(&mut node.image);
-        (self.families).write_image(labeling, self.state, &mut node.image);
+        terminal.partition.write_labeling(labeling);
+        self.state.clone_into(&mut terminal.image);
+        (self.families).write_image(labeling, self.state, &mut terminal.image);
     }
 
-    /// Visits a subtree that stands for `weight` isomorphic ones. A terminal must have its image.
-    fn visit_node(&mut self, node: Node, weight: u128) {
+    /// Follows first children down to a terminal.
+    fn probe_node(&mut self, node: &mut Node) -> Option<()> {
+        node.branch_cell = self.find_inhomogeneous_cell(node);
+        if let Some(cell) = node.branch_cell.clone() {
+            let mut children = self.create_children(node, cell)?;
+            self.probe_node(&mut children[0])?;
+            std::mem::swap(&mut node.image, &mut children[0].image);
+            std::mem::swap(&mut node.terminal_order, &mut children[0].terminal_order);
+            self.workspace.free_nodes.append(&mut children);
+        } else {
+            node.terminal_order.clone_from(&node.partition.order);
+            self.write_image(node);
+        }
+        Some(())
+    }
+
+    /// Searches below `node`, which must have its `branch_cell`, and its image if it is a terminal.
+    fn visit_node(&mut self, node: &Node) -> Option<Subtree> {
         let Some(cell) = node.branch_cell.clone() else {
-            return self.record_terminal(node, weight);
+            let mut terminal = self.create_node(&node.partition);
+            terminal.image.clone_from(&node.image);
+            return Some(Subtree::from_terminal(terminal));
         };
-        let mut first = self.create_child(&node, cell.clone(), cell.start);
-        self.probe_node(&mut first);
-        let mut first_count = 1;
-        for position in cell.start + 1..cell.end {
-            let mut child = self.create_child(&node, cell.clone(), position);
-            self.probe_node(&mut child);
-            if child.image == first.image {
-                // The two labelings differ by an automorphism, which maps one subtree to the other.
-                first_count += 1;
-                self.workspace.free_nodes.push(child);
-            } else {
-                self.visit_node(child, weight);
+        let get_element = |child: &Node| child.partition.order[cell.start];
+        let (mut classes, mut orbits) = (Vec::<ChildClass>::new(), Orbits::default());
+        for mut child in self.create_children(node, cell.clone())? {
+            let root = orbits.find_root(get_element(&child));
+            let mut class = (classes.iter_mut())
+                .find(|class| orbits.find_root(get_element(&class.first_child)) == root);
+            if class.is_none() {
+                self.probe_node(&mut child)?;
+                class = (classes.iter_mut()).find(|class| class.first_child.image == child.image);
+                if let Some(ChildClass { first_child, .. }) = class {
+                    // The two labelings differ by an automorphism, which maps one subtree to the other.
+                    let images = first_child.terminal_order.iter().copied();
+                    orbits.unite_pairs(child.terminal_order.iter().copied().zip(images));
+                }
             }
+            if let Some(class) = class {
+                class.child_count += 1;
+                self.workspace.free_nodes.push(child);
+                continue;
+            }
+            let subtree = self.visit_node(&child)?;
+            orbits.unite_pairs(subtree.orbits.0.iter().copied().zip(0..=u8::MAX));
+            classes.push(ChildClass {
+                first_child: child,
+                subtree,
+                child_count: 1,
+            });
         }
-        self.visit_node(first, weight.saturating_mul(first_count));
-        self.workspace.free_nodes.push(node);
+        Some(self.merge_classes(classes, orbits))
     }
 
-    fn record_terminal(&mut self, mut node: Node, weight: u128) {
-        let ordering = match self.workspace.best_count {
-            0 => Ordering::Less,
-            _ => node.image.cmp(&self.workspace.best.image),
-        };
-        let workspace = &mut *self.workspace;
-        match ordering {
-            Ordering::Less => {
-                std::mem::swap(&mut workspace.best, &mut node);
-                workspace.best_count = weight;
+    fn merge_classes(&mut self, classes: Vec<ChildClass>, orbits: Orbits) -> Subtree {
+        let (mut least, mut least_count) = (None::<Node>, 0_u128);
+        for class in classes {
+            let count = (class.subtree.least_count).saturating_mul(class.child_count);
+            let image = &class.subtree.least.image;
+            let ordering = (least.as_ref()).map_or(Ordering::Less, |least| image.cmp(&least.image));
+            let mut terminal = Some(class.subtree.least);
+            match ordering {
+                Ordering::Less => {
+                    std::mem::swap(&mut least, &mut terminal);
+                    least_count = count;
+                }
+                Ordering::Equal => least_count = least_count.saturating_add(count),
+                Ordering::Greater => {}
             }
-            Ordering::Equal => workspace.best_count = workspace.best_count.saturating_add(weight),
-            Ordering::Greater => {}
+            (self.workspace.free_nodes).extend(terminal.into_iter().chain([class.first_child]));
         }
-        workspace.free_nodes.push(node);
+        Subtree {
+            least: least.expect("a node that branches has a child"),
+            least_count,
+            orbits,
+        }
     }
 }

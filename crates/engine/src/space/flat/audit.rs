@@ -1,5 +1,6 @@
 //! Scans a table for the tally of its keys, and the count and digest of their concrete states.
 
+use std::ops::ControlFlow;
 use std::sync::Arc;
 
 use fleetcheck_flat::Rows;
@@ -9,9 +10,9 @@ use super::codecs::Codecs;
 use super::converter::Converter;
 use super::projection::Projection;
 use super::table::StateTable;
-use crate::Tally;
 use crate::search::report::AuditReport;
 use crate::space::CompiledProblem;
+use crate::{EngineError, Tally};
 
 /// The digest of a smaller table is computed from its states.
 const MIN_TABULATED_KEY_COUNT: usize = 1 << 12;
@@ -47,7 +48,7 @@ impl Auditor {
         codecs: &Codecs,
         converter: &mut Converter,
         expander: &mut dyn Expander,
-    ) -> AuditReport {
+    ) -> Result<AuditReport, EngineError> {
         let (codec, Converter { stored, hashes, .. }) =
             (codecs.get_codec(table.codec_index), converter);
         let is_tabulated = self.compiled.canonicalizer.is_none()
@@ -57,7 +58,10 @@ impl Auditor {
             .then(|| codecs.get_term_tables(table.codec_index, table.keys.get_key_count(), self))
             .flatten();
         let mut report = AuditReport::default();
-        table.keys.visit_keys(|keys| {
+        let scan = table.keys.try_visit_keys(|keys| {
+            if self.compiled.check_abort().is_err() {
+                return ControlFlow::Break(());
+            }
             codec.hash_keys(keys, hashes);
             report.stored += tally_hashes(hashes);
             if let Some(checksum) = terms.and_then(|terms| terms.compute_checksum(keys)) {
@@ -65,7 +69,7 @@ impl Auditor {
                     count: hashes.len() as u128,
                     checksum,
                 };
-                return;
+                return ControlFlow::Continue(());
             }
             let word_count = codec.get_word_count();
             for keys in keys.split_batches(word_count) {
@@ -79,9 +83,13 @@ impl Auditor {
                     None => self.tally_orbits(Rows::new(stored, word_count)),
                 };
             }
+            ControlFlow::Continue(())
         });
+        if scan.is_break() {
+            return Err(EngineError::Aborted);
+        }
         report.concrete.checksum = self.add_constant_words(report.concrete.checksum);
-        report
+        Ok(report)
     }
 
     /// Returns a function that gives the term of a stored state, without the constant words.

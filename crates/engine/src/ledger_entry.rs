@@ -10,6 +10,11 @@ use serde::de::{Error, SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::SearchOrder;
+use crate::compressed::Compressed;
+use crate::search::levels::PAGE_LENGTH;
+
+/// Precedes a page where a level has its count. A search ends before a count reaches it.
+const PAGE_MARKER: u128 = u128::MAX;
 
 /// A count and an order-independent checksum of a set of states. The count saturates.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -59,6 +64,37 @@ pub enum LedgerEntry {
     Strategy(Arc<Strategy>),
     /// The next level, which is never empty. It is a function of the problem and the strategy.
     Level(Tally),
+    /// The next levels of a deep search.
+    Page(Arc<LevelPage>),
+}
+
+impl LedgerEntry {
+    fn get_tally(&self) -> Option<Tally> {
+        match self {
+            Self::Strategy(_) => None,
+            Self::Level(tally) => Some(*tally),
+            Self::Page(page) => Some(page.tally),
+        }
+    }
+}
+
+/// Consecutive levels that share one checksum.
+#[derive(Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LevelPage {
+    /// The sum of `counts`, and a digest of the sequence of the levels.
+    tally: Tally,
+    counts: Compressed<u128>,
+}
+
+impl LevelPage {
+    pub(crate) fn new(counts: &[u128], digest: u128) -> Self {
+        let tally = Tally {
+            count: counts.iter().copied().fold(0, u128::saturating_add),
+            checksum: digest,
+        };
+        let counts = Compressed::new(counts);
+        Self { tally, counts }
+    }
 }
 
 /// The ledger entries from the index `first_level` on.
@@ -68,23 +104,55 @@ pub struct LedgerUpdate {
     pub levels: Vec<LedgerEntry>,
 }
 
-/// Returns the last strategy of `entries`, and the levels that follow it.
-pub fn find_current_levels(entries: &[LedgerEntry]) -> (Option<&Arc<Strategy>>, Vec<Tally>) {
-    let (mut strategy, mut levels) = (None, Vec::new());
-    for entry in entries {
-        match entry {
-            LedgerEntry::Strategy(next) => (strategy, levels) = (Some(next), Vec::new()),
-            LedgerEntry::Level(tally) => levels.push(*tally),
+/// Returns the last strategy of `entries`, and the entries that follow it.
+pub(crate) fn find_current_entries(
+    entries: &[LedgerEntry],
+) -> (Option<&Arc<Strategy>>, &[LedgerEntry]) {
+    for (index, entry) in entries.iter().enumerate().rev() {
+        if let LedgerEntry::Strategy(strategy) = entry {
+            return (Some(strategy), &entries[index + 1..]);
         }
     }
-    (strategy, levels)
+    (None, entries)
 }
 
-/// Returns the levels of the strategy of `entries` that has found the most states.
-pub fn find_furthest_levels(entries: &[LedgerEntry]) -> Vec<Tally> {
+/// Returns the last strategy of `entries`, and the tally of each level or page that follows it.
+pub fn find_current_levels(entries: &[LedgerEntry]) -> (Option<&Arc<Strategy>>, Vec<Tally>) {
+    let (strategy, entries) = find_current_entries(entries);
+    let tallies = entries.iter().filter_map(LedgerEntry::get_tally);
+    (strategy, tallies.collect())
+}
+
+fn find_furthest_entries(entries: &[LedgerEntry]) -> &[LedgerEntry] {
     let searches = entries.split(|entry| matches!(entry, LedgerEntry::Strategy(_)));
-    let furthest = searches.max_by_key(|levels| count_ledger_states(levels));
-    find_current_levels(furthest.unwrap_or_default()).1
+    (searches.max_by_key(|levels| count_ledger_states(levels))).unwrap_or_default()
+}
+
+/// Returns the tally of each level or page of the strategy of `entries` that has found the most states.
+pub fn find_furthest_levels(entries: &[LedgerEntry]) -> Vec<Tally> {
+    find_current_levels(find_furthest_entries(entries)).1
+}
+
+/// Returns the count of each level of that strategy.
+pub fn find_furthest_level_counts(entries: &[LedgerEntry]) -> Vec<u128> {
+    let mut counts = Vec::new();
+    for entry in find_furthest_entries(entries) {
+        match entry {
+            LedgerEntry::Page(page) => counts.extend(page.counts.decompress_values()),
+            other => counts.extend(other.get_tally().map(|tally| tally.count)),
+        }
+    }
+    counts
+}
+
+/// Returns the number of levels of all strategies of `entries`.
+pub fn count_ledger_levels(entries: &[LedgerEntry]) -> usize {
+    let count_levels = |entry: &LedgerEntry| match entry {
+        LedgerEntry::Strategy(_) => 0,
+        LedgerEntry::Level(_) => 1,
+        LedgerEntry::Page(_) => PAGE_LENGTH,
+    };
+    entries.iter().map(count_levels).sum()
 }
 
 /// Returns the states that the last strategy of `entries` has found.
@@ -98,6 +166,7 @@ impl Serialize for LedgerEntry {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
         match self {
             Self::Strategy(strategy) => (0_u128, strategy).serialize(serializer),
+            Self::Page(page) => (PAGE_MARKER, page).serialize(serializer),
             Self::Level(tally) => (tally.count, tally.checksum).serialize(serializer),
         }
     }
@@ -122,6 +191,7 @@ impl<'de> Visitor<'de> for EntryVisitor {
         let entry = match elements.next_element()? {
             None => None,
             Some(0) => elements.next_element()?.map(LedgerEntry::Strategy),
+            Some(PAGE_MARKER) => elements.next_element()?.map(LedgerEntry::Page),
             Some(count) => (elements.next_element()?)
                 .map(|checksum| LedgerEntry::Level(Tally { count, checksum })),
         };

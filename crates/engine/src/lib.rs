@@ -14,6 +14,7 @@ mod allocator;
 mod alone;
 #[cfg(feature = "planted-faults")]
 mod breakpoint;
+mod compressed;
 mod driver;
 mod engine;
 mod error;

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use fleetcheck_engine::{
     DeadlockMode, Execution, LedgerEntry, SearchOrder, Tally, find_current_levels,
-    find_furthest_levels,
+    find_furthest_level_counts, find_furthest_levels,
 };
 use fleetcheck_frontend::{Binding, PrintedText, PropertyKind, Violation};
 use serde::{Deserialize, Serialize};
@@ -218,13 +218,13 @@ impl RunResult {
         levels: &[LedgerEntry],
         reason: impl Into<String>,
     ) -> Self {
-        let (strategy, levels) = (find_current_levels(levels).0, find_furthest_levels(levels));
-        let checksum = (levels.iter()).fold(0u128, |sum, level| sum.wrapping_add(level.checksum));
+        let (strategy, tallies) = (find_current_levels(levels).0, find_furthest_levels(levels));
+        let checksum = (tallies.iter()).fold(0u128, |sum, level| sum.wrapping_add(level.checksum));
         // Version 0.1.0 logged no strategy, and always searched in level order.
         let is_old_run = strategy.is_none()
-            && (!levels.is_empty() || spec.options.por == PartialOrderReduction::EdgeLean);
+            && (!tallies.is_empty() || spec.options.por == PartialOrderReduction::EdgeLean);
         let level_counts = (is_old_run || spec.options.select_order() == SearchOrder::Levels)
-            .then(|| Vec::from_iter(levels.iter().map(|level| level.count)));
+            .then(|| find_furthest_level_counts(levels));
         let mut result = Self {
             format_version: FORMAT_VERSION,
             verdict: Verdict::Incomplete,
@@ -236,7 +236,7 @@ impl RunResult {
             incomplete_reason: Some(reason.into()),
             has_unconfirmed_violation: false,
             restart: None,
-            states: levels.into_iter().sum::<Tally>().count,
+            states: tallies.into_iter().sum::<Tally>().count,
             concrete_states: None,
             transitions: None,
             depth: level_counts.as_deref().map(compute_depth),

@@ -198,13 +198,12 @@ impl Balancer {
         self.entries_at_last_attempt = total;
         self.has_straggler = has_straggler;
         // The newest levels predict the work of a shard better than all do.
-        let first_level = match is_flat && !is_memory_scarce {
-            true => ledger.levels.len() - 1,
-            false => 0,
+        let (first_level, entry_count) = match ledger.levels.last() {
+            Some(last) if is_flat && !is_memory_scarce => {
+                (ledger.levels.len() - 1, last.entry_count)
+            }
+            _ => (0, total),
         };
-        let entry_count: u64 = (ledger.levels[first_level..].iter())
-            .map(|level| level.entry_count)
-            .sum();
         let piece_count = if first_level > 0 { 6 } else { 12 } * thread_count;
         Some(SurveyStep {
             piece_size: (entry_count / piece_count).max(1),

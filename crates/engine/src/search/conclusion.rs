@@ -103,7 +103,10 @@ impl Conclusion {
         let problem = &compiled.problem;
         let ledger = &ledger.add_audit_findings(self.audit.findings.as_ref())?;
         let has_levels = problem.order == SearchOrder::Levels || ledger.violation.is_some();
-        let weights = ledger.levels.iter().map(|level| level.state_weight);
+        let weights = ledger
+            .levels
+            .iterate_levels()
+            .map(|level| level.state_weight);
         let level_counts = weights.map(|weight| ledger.convert_weight(weight));
         let last_level = ledger.get_level_count().checked_sub(1);
         let state_count = ledger.convert_weight(ledger.state_weight);

@@ -24,11 +24,11 @@ const STEADY_LEVEL_COUNT: usize = 3;
 /// Returns the entries that remain, as a multiple of those of `ledger`. While the levels show no end,
 /// it continues their growth: a bell curve has most of its area ahead for as long as it is steep.
 pub fn estimate_growth(ledger: &Ledger) -> f64 {
-    let get_size = |level: usize| ledger.levels[level].entry_count;
+    let get_size = |level: usize| ledger.levels.estimate_entry_count(level);
     let total = ledger.entry_count.max(1) as f64;
     match (
         estimate_remaining_entries(ledger.levels.len(), get_size),
-        &ledger.levels[..],
+        ledger.levels.get_recent_levels(),
     ) {
         (Some(count), _) => count as f64 / total,
         (None, [.., previous, last]) => {
@@ -41,7 +41,8 @@ pub fn estimate_growth(ledger: &Ledger) -> f64 {
 
 /// Like [`estimate_growth`], but one large level among small ones does not count as growth.
 pub fn estimate_steady_growth(ledger: &Ledger) -> f64 {
-    let sizes = ledger.levels.iter().rev().map(|it| it.entry_count as f64);
+    let levels = ledger.levels.get_recent_levels();
+    let sizes = levels.iter().rev().map(|it| it.entry_count as f64);
     let [last, previous] = [0, STEADY_LEVEL_COUNT].map(|age| {
         sizes
             .clone()

@@ -6,11 +6,13 @@ use serde::{Deserialize, Serialize};
 
 use super::distribution::OwnershipKey;
 use super::findings::{Candidate, Findings, Statistics};
+use super::levels::{Levels, PAGE_LENGTH, UNCOMPRESSED_LEVEL_COUNT};
 use super::numbering::Numbering;
 use super::report::LevelReport;
 use crate::error::ensure;
 use crate::{
-    EngineError, LedgerEntry, LedgerUpdate, SearchOrder, Strategy, Tally, find_current_levels,
+    EngineError, LedgerEntry, LedgerUpdate, LevelPage, SearchOrder, Strategy, Tally,
+    count_ledger_levels, find_current_entries,
 };
 
 /// One level, or a member's part of it.
@@ -46,7 +48,7 @@ impl Level {
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Ledger {
     pub strategy: Arc<Strategy>,
-    pub levels: Vec<Level>,
+    pub levels: Levels,
     pub total: Tally,
     pub entry_count: u64,
     pub state_weight: u128,
@@ -92,12 +94,6 @@ impl Ledger {
         self.levels.len() as u32
     }
 
-    /// Returns the numbering of `level`, whose predecessors are closed.
-    pub fn get_numbering(&self, level: u32) -> Numbering {
-        let previous = self.levels[..level as usize].last();
-        previous.map_or_else(Numbering::default, |it| it.get_next_numbering(it.numbering))
-    }
-
     /// Converts a weight into a count. It is rounded up, since only a level of level order or a
     /// complete search holds whole orbits.
     pub fn convert_weight(&self, weight: u128) -> u128 {
@@ -115,12 +111,22 @@ impl Ledger {
         }
     }
 
-    /// Returns `level` as the replicated log holds it.
-    fn get_logged_tally(&self, level: &Level) -> Tally {
-        Tally {
-            count: self.convert_weight(level.state_weight),
-            ..level.tally
-        }
+    /// Returns the entry at `index` after the strategy, as the replicated log holds it.
+    fn create_entry(&self, index: usize) -> Option<LedgerEntry> {
+        let Some(page_index) = index.checked_sub(UNCOMPRESSED_LEVEL_COUNT) else {
+            let level = (index < self.levels.len()).then(|| self.levels.read_level(index))?;
+            return Some(LedgerEntry::Level(Tally {
+                count: self.convert_weight(level.state_weight),
+                ..level.tally
+            }));
+        };
+        let first_level = UNCOMPRESSED_LEVEL_COUNT + page_index * PAGE_LENGTH;
+        let page = self.levels.get_compressed_page(first_level)?;
+        let levels = page.decompress_levels().into_iter();
+        let counts = Vec::from_iter(levels.map(|level| self.convert_weight(level.state_weight)));
+        Some(LedgerEntry::Page(
+            LevelPage::new(&counts, page.digest).into(),
+        ))
     }
 
     /// Checks the report of the levels from `first_level` on. New, non-empty levels are appended.
@@ -137,13 +143,10 @@ impl Ledger {
                 expanded == inserted,
                 "ledger imbalance at level {index}: inserted {inserted:?}, but expanded {expanded:?}"
             );
-            let recorded = self.levels.get(index).map(|recorded| recorded.tally);
-            ensure!(
-                recorded.is_none_or(|recorded| recorded == inserted),
-                "ledger imbalance at level {index}: recorded {recorded:?}, but rebuilt {inserted:?}"
-            );
-            if index == self.levels.len() && inserted.count > 0 {
-                let numbering = self.get_numbering(index as u32);
+            if index < self.levels.len() {
+                self.levels.check_rebuilt_level(index, inserted)?;
+            } else if index == self.levels.len() && inserted.count > 0 {
+                let numbering = self.levels.get_numbering(index);
                 self.levels.push(Level { numbering, ..level });
                 self.total += inserted;
                 self.entry_count += level.entry_count;
@@ -172,7 +175,7 @@ impl Ledger {
 
     /// Checks a scan of every visited set against the levels.
     pub fn check_audit(&self, stored: Tally) -> Result<(), EngineError> {
-        let expected: Tally = self.levels.iter().map(|level| level.tally).sum();
+        let expected = self.levels.sum_tallies();
         ensure!(
             stored == expected && self.total == expected,
             "ledger imbalance: the levels hold {expected:?}, but the store holds {stored:?}"
@@ -210,18 +213,19 @@ impl Ledger {
 pub struct LoggedLedger {
     entry_count: usize,
     pub strategy: Option<Arc<Strategy>>,
-    levels: Vec<Tally>,
-    /// The levels that have been compared with those of the search.
+    /// The entries after `strategy`.
+    levels: Vec<LedgerEntry>,
+    /// The entries that have been compared with those of the search.
     checked_count: usize,
 }
 
 impl LoggedLedger {
     pub fn new(committed: &[LedgerEntry]) -> Self {
-        let (strategy, levels) = find_current_levels(committed);
+        let (strategy, levels) = find_current_entries(committed);
         Self {
             entry_count: committed.len(),
             strategy: strategy.cloned(),
-            levels,
+            levels: levels.to_vec(),
             checked_count: 0,
         }
     }
@@ -247,25 +251,26 @@ impl LoggedLedger {
             (self.levels, self.checked_count) = (Vec::new(), 0);
             update.levels.push(entry);
         }
-        for (index, level) in ledger.levels.iter().enumerate().skip(self.checked_count) {
-            let tally = ledger.get_logged_tally(level);
+        while let Some(entry) = ledger.create_entry(self.checked_count) {
+            let index = self.checked_count;
             if index == self.levels.len() {
-                self.levels.push(tally);
-                update.levels.push(LedgerEntry::Level(tally));
+                self.levels.push(entry.clone());
+                update.levels.push(entry.clone());
             }
             ensure!(
-                self.levels[index] == tally,
-                "ledger imbalance at level {index}: the log holds {:?}, but the search {tally:?}",
+                self.levels[index] == entry,
+                "ledger imbalance at level {}: the log holds {:?}, but the search {entry:?}",
+                count_ledger_levels(&self.levels[..index]),
                 self.levels[index]
             );
+            self.checked_count += 1;
         }
-        self.checked_count = ledger.levels.len();
         self.entry_count += update.levels.len();
         ensure!(
-            !is_complete || ledger.levels.len() == self.levels.len(),
+            !is_complete || self.checked_count == self.levels.len(),
             "the search ended after {} levels, but the log holds {}",
             ledger.levels.len(),
-            self.levels.len()
+            count_ledger_levels(&self.levels)
         );
         Ok(update)
     }

@@ -41,7 +41,7 @@ pub fn describe_progress(search: &Search, compiled: &CompiledProblem) -> Progres
     let audit = (search.conclusion.get_audit_findings()).filter(|_| is_safety_complete);
     let audit_firings = audit.map_or(0, |audit| audit.statistics.sum_rule_weights());
     let firings = (ledger.statistics.sum_rule_weights()).saturating_add(audit_firings);
-    let get_entry_count = |level: usize| ledger.levels[level].entry_count;
+    let get_entry_count = |level: usize| ledger.levels.estimate_entry_count(level);
     let has_levels = ledger.strategy.order == SearchOrder::Levels;
     Progress {
         phase: search.step.get_phase().into(),

@@ -44,6 +44,10 @@ const SEQUENTIAL_MEMORY_DIVISOR: u64 = 12;
 /// Each level reads all spilled visited sets, so a narrow search of more levels would never end. It
 /// keeps its single shard, which looks old states up on disk.
 const MAX_SPILLED_LEVEL_COUNT: u64 = 4096;
+/// A sole member gains no memory by widening. So if its memory fills, levels below this length still count as
+/// narrow, in a search of more than this many.
+const MAX_ARCHIVED_LEVEL_LENGTH: u64 = 8 * MIN_WIDE_LEVEL;
+const MIN_ARCHIVED_LEVEL_COUNT: u64 = 2048;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
 enum Storage {
@@ -100,7 +104,16 @@ fn select_width(observation: Observation) -> usize {
             usize::MAX
         }
         Storage::SetsWithKey | Storage::SetsWithoutKey => width,
-        // Moving a deep search costs memory for each of its levels, and its levels gain nothing.
+        Storage::Flat
+            if width == 0
+                && observation.member_count == 1
+                && (MIN_WIDE_LEVEL..MAX_ARCHIVED_LEVEL_LENGTH).contains(&entry_count)
+                && observation.level_count > MIN_ARCHIVED_LEVEL_COUNT
+                && stored_bytes >= capacity / 2 =>
+        {
+            0
+        }
+        // Moving a deep search costs time for each of its levels, and its levels gain nothing.
         Storage::Flat
             if width == 0
                 && entry_count < MIN_WIDE_LEVEL
@@ -315,6 +328,8 @@ mod tests {
             ("a deep search in half of the memory", fill_memory(deep), 0),
             ("a deep search that must spill", Observation { stored_bytes: 3 << 30, level_count: 4000, ..deep }, 1),
             ("one that is too deep to spill", Observation { stored_bytes: 3 << 30, ..deep }, 0),
+            ("wider levels, with other members", fill_memory(Observation { entry_count: 9000, ..deep }), 1),
+            ("and without", fill_memory(Observation { entry_count: 9000, member_count: 1, ..deep }), 0),
             ("a deep search that is slow throughout", Observation { level_count: 1000, ..deep }, 1),
             ("a short level", observe_level(1, 100_000, 10_000), 1),
             ("a longer one", observe_level(1, 100_000, 30_000), 16),

@@ -54,9 +54,14 @@ impl Archive {
 
     /// Whether a generation of the remaining chunks of `history` needs less memory than `table_bytes`.
     pub fn saves_memory(&self, history: &History, table_bytes: usize) -> bool {
+        (1..8 * table_bytes / FILTER_BITS_PER_ENTRY)
+            .contains(&self.count_remaining_entries(history))
+    }
+
+    /// Returns the entries of `history` that are in no generation.
+    fn count_remaining_entries(&self, history: &History) -> usize {
         let archived_count: usize = self.generations.iter().map(|it| it.entry_count).sum();
-        let entry_count = history.get_entry_count() as usize - archived_count;
-        (1..8 * table_bytes / FILTER_BITS_PER_ENTRY).contains(&entry_count)
+        history.get_entry_count() as usize - archived_count
     }
 
     pub fn get_chunk_count(&self) -> usize {
@@ -99,7 +104,7 @@ impl Archive {
         max_bytes: usize,
     ) -> RoundResult {
         let chunks = self.get_chunk_count()..history.get_chunk_count();
-        let entry_count = history.count_entries(chunks.clone()) as usize;
+        let entry_count = self.count_remaining_entries(history);
         let page_count = entry_count.div_ceil(MEAN_PAGE_LENGTH);
         let mut filter = BloomFilter::with_num_bits(entry_count * FILTER_BITS_PER_ENTRY)
             .expected_items(entry_count);
@@ -111,7 +116,7 @@ impl Archive {
                 Vec::from_iter(indexes.clone().map(|_| Vec::with_capacity(PAGE_CAPACITY)));
             for chunk in chunks.clone() {
                 space.get_compiled().check_abort()?;
-                (history.get_chunk(chunk)).read_entries(space, context, &mut entries)?;
+                (history.get_chunk(chunk)?).read_entries(space, context, &mut entries)?;
                 space.hash_states(context, &entries, &mut hashes);
                 hashes.retain(|&hash| indexes.contains(&select_page(hash, page_count)));
                 for &hash in &hashes {
@@ -187,7 +192,7 @@ impl Archive {
         let mut table = space.create_table();
         for chunk in chunks {
             space.get_compiled().check_abort()?;
-            (history.get_chunk(chunk)).read_entries(space, context, &mut archived)?;
+            (history.get_chunk(chunk)?).read_entries(space, context, &mut archived)?;
             space.hash_states(context, &archived, &mut hashes);
             for (entry, hash) in archived.chunks_exact(space.get_entry_length()).zip(&hashes) {
                 if searched_hashes.contains(hash) {

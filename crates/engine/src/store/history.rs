@@ -9,6 +9,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
+use super::chunk_index::{Chunk, ChunkIndex};
 use super::directory::Importance;
 use super::record_file::RecordFile;
 use crate::Tally;
@@ -16,6 +17,10 @@ use crate::error::RoundResult;
 use crate::space::StateSpace;
 
 const MAX_CHUNK_WORDS: usize = 1 << 13;
+/// Bounds the words of a chunk's states, which can be far more than those of its entries.
+const MAX_UNPACKED_WORDS: usize = 1 << 17;
+/// The reference counts of a packed chunk.
+const ALLOCATION_BYTES: usize = 16;
 /// Chunks are written together until they have this size.
 const WRITE_BYTES: usize = 1 << 18;
 
@@ -75,42 +80,31 @@ fn read_chunk<S: StateSpace>(
     Ok(header)
 }
 
-struct Chunk {
-    header: ChunkHeader,
-    /// `None` once evicted.
-    packed: Option<Arc<[u64]>>,
-    /// The offset of its record, once saved.
-    offset: u64,
+fn count_packed_bytes(packed: &[u64]) -> usize {
+    ALLOCATION_BYTES + size_of_val(packed)
 }
 
 pub struct History {
-    chunks: Vec<Chunk>,
+    chunks: ChunkIndex,
     saved_count: usize,
     evicted_count: usize,
     packed_bytes: usize,
-    entry_count: u64,
     pub segment: Option<RecordFile>,
 }
 
 impl History {
-    pub fn new(segment: Option<RecordFile>) -> Self {
+    pub fn new(segment: Option<RecordFile>, index_file: Option<RecordFile>) -> Self {
         Self {
-            chunks: Vec::new(),
+            chunks: ChunkIndex::new(index_file),
             saved_count: 0,
             evicted_count: 0,
             packed_bytes: 0,
-            entry_count: 0,
             segment,
         }
     }
 
     pub fn get_entry_count(&self) -> u64 {
-        self.entry_count
-    }
-
-    pub fn count_entries(&self, chunks: Range<usize>) -> u64 {
-        let counts = self.chunks[chunks].iter().map(|it| it.header.entry_count);
-        counts.map(u64::from).sum()
+        (self.chunks.get_last_chunk()).map_or(0, |chunk| chunk.cumulative_entry_count)
     }
 
     pub fn get_packed_bytes(&self) -> usize {
@@ -118,55 +112,79 @@ impl History {
     }
 
     pub fn get_byte_count(&self) -> usize {
-        self.packed_bytes + self.chunks.capacity() * size_of::<Chunk>()
+        self.packed_bytes + self.chunks.get_byte_count()
     }
 
     /// Returns the number of chunks of the levels below `level`.
-    pub fn count_chunks_below(&self, level: u32) -> usize {
-        match self.chunks.last() {
-            Some(last) if last.header.level < level => self.chunks.len(),
-            _ => (self.chunks).partition_point(|chunk| chunk.header.level < level),
-        }
+    pub fn count_chunks_below(&self, level: u32) -> io::Result<usize> {
+        self.chunks.count_chunks_below(level)
     }
 
-    pub fn get_chunk_level(&self, index: usize) -> u32 {
-        self.chunks[index].header.level
+    pub fn get_chunk_level(&self, index: usize) -> io::Result<u32> {
+        Ok(self.chunks.read_chunk(index)?.header.level)
+    }
+
+    pub fn get_last_level(&self) -> Option<u32> {
+        Some(self.chunks.get_last_chunk()?.header.level)
     }
 
     pub fn get_chunk_count(&self) -> usize {
-        self.chunks.len()
+        self.chunks.get_chunk_count()
     }
 
-    pub fn get_header(&self, index: usize) -> ChunkHeader {
-        self.chunks[index].header
+    /// Returns the last chunk of the levels below `level`.
+    fn find_chunk_below(&self, level: u32) -> io::Result<Option<Chunk>> {
+        let index = self.count_chunks_below(level)?.checked_sub(1);
+        index.map(|index| self.chunks.read_chunk(index)).transpose()
+    }
+
+    pub fn count_entries_below(&self, level: u32) -> io::Result<u64> {
+        Ok((self.find_chunk_below(level)?).map_or(0, |chunk| chunk.cumulative_entry_count))
     }
 
     /// Returns the states of the levels below `level`.
-    pub fn get_total_below(&self, level: u32) -> Tally {
-        let last = self.chunks[..self.count_chunks_below(level)].last();
-        last.and_then(|chunk| chunk.header.total)
-            .unwrap_or_default()
+    pub fn get_total_below(&self, level: u32) -> io::Result<Tally> {
+        let total = (self.find_chunk_below(level)?).and_then(|chunk| chunk.header.total);
+        Ok(total.unwrap_or_default())
+    }
+
+    /// Returns the states of all levels.
+    pub fn get_total(&self) -> Tally {
+        let total = (self.chunks.get_last_chunk()).and_then(|chunk| chunk.header.total);
+        total.unwrap_or_default()
     }
 
     /// Returns the first level that is not entirely saved.
     pub fn get_unsaved_level(&self) -> Option<u32> {
-        Some(self.chunks.get(self.saved_count)?.header.level)
+        let chunk = self.chunks.get_resident_chunk(self.saved_count)?;
+        Some(chunk.header.level)
     }
 
-    pub fn get_chunk(&self, index: usize) -> ChunkSlice {
-        let chunk = &self.chunks[index];
-        let source = match (&chunk.packed, &self.segment) {
-            (Some(packed), _) => ChunkSource::Packed(Arc::clone(packed)),
+    pub fn get_chunk(&self, index: usize) -> io::Result<ChunkSlice> {
+        let chunk = self.chunks.read_chunk(index)?;
+        let source = match (chunk.packed, &self.segment) {
+            (Some(packed), _) => ChunkSource::Packed(packed),
             (None, Some(segment)) => ChunkSource::Saved(Arc::new(segment.clone()), chunk.offset),
             (None, None) => unreachable!("an evicted chunk has a segment"),
         };
         let range = 0..chunk.header.entry_count as usize;
-        ChunkSlice { source, range }
+        Ok(ChunkSlice { source, range })
     }
 
-    pub fn list_chunks(&self, level: u32) -> Vec<ChunkSlice> {
-        let indexes = self.count_chunks_below(level)..self.count_chunks_below(level + 1);
+    pub fn list_chunks(&self, level: u32) -> io::Result<Vec<ChunkSlice>> {
+        let indexes = self.count_chunks_below(level)?..self.count_chunks_below(level + 1)?;
         indexes.map(|index| self.get_chunk(index)).collect()
+    }
+
+    /// Iterates over the chunks in memory from `first_index` on, each with its entry count.
+    pub fn iterate_packed_chunks(
+        &self,
+        first_index: usize,
+    ) -> impl Iterator<Item = (&[u64], usize)> {
+        (first_index.max(self.evicted_count)..).map_while(|index| {
+            let chunk = self.chunks.get_resident_chunk(index)?;
+            Some((chunk.packed.as_deref()?, chunk.header.entry_count as usize))
+        })
     }
 
     /// Appends `entries`, whose states are `tally`, as a new level.
@@ -178,9 +196,12 @@ impl History {
         entries: &[u64],
         mut tally: Tally,
     ) {
-        tally += self.get_total_below(level);
+        tally += self.get_total();
         let entry_length = space.get_entry_length();
-        let mut chunks = entries.chunks(MAX_CHUNK_WORDS.next_multiple_of(entry_length));
+        let word_count = space.get_compiled().get_description().word_count;
+        let chunk_length =
+            (MAX_CHUNK_WORDS.div_ceil(entry_length)).min(MAX_UNPACKED_WORDS.div_ceil(word_count));
+        let mut chunks = entries.chunks(chunk_length * entry_length);
         while let Some(entries) = chunks.next() {
             let header = ChunkHeader {
                 level,
@@ -192,30 +213,37 @@ impl History {
     }
 
     fn push_chunk(&mut self, header: ChunkHeader, packed: Box<[u64]>, offset: u64) {
-        self.packed_bytes += 8 * packed.len();
-        self.entry_count += u64::from(header.entry_count);
-        self.chunks.push(Chunk {
+        self.packed_bytes += count_packed_bytes(&packed);
+        self.chunks.push_chunk(Chunk {
             header,
             packed: Some(packed.into()),
             offset,
+            cumulative_entry_count: self.get_entry_count() + u64::from(header.entry_count),
         });
     }
 
     /// Removes the chunks from `chunk_count` on.
-    pub fn truncate_chunks(&mut self, chunk_count: usize) {
-        if let Some(segment) = self
-            .segment
-            .as_mut()
-            .filter(|_| chunk_count < self.saved_count)
-        {
-            segment.length = self.chunks[chunk_count].offset;
+    pub fn truncate_chunks(&mut self, chunk_count: usize) -> io::Result<()> {
+        let first_removed =
+            (chunk_count < self.saved_count).then(|| self.chunks.read_chunk(chunk_count));
+        let first_removed = first_removed.transpose()?;
+        let removed = self.iterate_packed_chunks(chunk_count);
+        let removed_bytes: usize = removed.map(|(packed, _)| count_packed_bytes(packed)).sum();
+        self.chunks.truncate_chunks(chunk_count)?;
+        if let (Some(segment), Some(chunk)) = (&mut self.segment, first_removed) {
+            segment.length = chunk.offset;
         }
-        for chunk in self.chunks.drain(chunk_count..) {
-            self.packed_bytes -= chunk.packed.map_or(0, |packed| 8 * packed.len());
-            self.entry_count -= u64::from(chunk.header.entry_count);
-        }
+        self.packed_bytes -= removed_bytes;
         self.saved_count = self.saved_count.min(chunk_count);
         self.evicted_count = self.evicted_count.min(chunk_count);
+        Ok(())
+    }
+
+    /// Removes all chunks and deletes the files.
+    pub fn clear(&mut self) {
+        self.chunks.clear();
+        self.segment.iter_mut().for_each(RecordFile::remove);
+        (self.saved_count, self.evicted_count, self.packed_bytes) = (0, 0, 0);
     }
 
     /// Appends some of the unsaved chunks to the segment. After an error they stay unsaved.
@@ -226,10 +254,10 @@ impl History {
         importance: Importance,
     ) -> RoundResult<io::Result<()>> {
         let (mut records, mut entries, mut byte_count) = (Vec::new(), Vec::new(), 0);
-        for index in self.saved_count..self.chunks.len() {
-            let mut record =
-                postcard::to_stdvec(&self.get_header(index)).expect("a header is serializable");
-            self.get_chunk(index)
+        for index in self.saved_count..self.get_chunk_count() {
+            let header = self.chunks.read_chunk(index)?.header;
+            let mut record = postcard::to_stdvec(&header).expect("a header is serializable");
+            self.get_chunk(index)?
                 .read_entries(space, context, &mut entries)?;
             space.encode_entries(context, &entries, &mut record)?;
             byte_count += record.len();
@@ -243,22 +271,26 @@ impl History {
         };
         Ok(segment.append_records(&records, importance).map(|offsets| {
             for offset in offsets {
-                self.chunks[self.saved_count].offset = offset;
+                self.chunks.get_resident_chunk_mut(self.saved_count).offset = offset;
                 self.saved_count += 1;
             }
         }))
     }
 
-    pub fn has_evicted_chunks(&self) -> bool {
-        self.evicted_count > 0
+    /// Whether a file that holds evicted chunks is missing or truncated.
+    pub fn has_lost_file(&self) -> bool {
+        self.evicted_count > 0 && !self.segment.iter().all(RecordFile::is_present)
+            || self.chunks.has_lost_file()
     }
 
-    /// Frees the memory of the saved chunks.
-    pub fn evict_chunks(&mut self) {
-        for chunk in &mut self.chunks[self.evicted_count..self.saved_count] {
-            self.packed_bytes -= chunk.packed.take().map_or(0, |packed| 8 * packed.len());
+    /// Frees the memory of the saved chunks. An error is a failure to write.
+    pub fn evict_chunks(&mut self) -> io::Result<()> {
+        for index in self.evicted_count..self.saved_count {
+            let packed = self.chunks.get_resident_chunk_mut(index).packed.take();
+            self.packed_bytes -= packed.as_deref().map_or(0, count_packed_bytes);
         }
         self.evicted_count = self.saved_count;
+        self.chunks.spill_pages(self.evicted_count)
     }
 
     /// Adopts the next chunk of the segment, and overwrites `entries` with its entries.

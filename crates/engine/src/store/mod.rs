@@ -3,6 +3,7 @@
 pub mod archive;
 pub mod batch_store;
 pub mod checkpoint;
+mod chunk_index;
 pub mod directory;
 pub mod history;
 pub mod inbox;
@@ -19,6 +20,7 @@ use parking_lot::Mutex;
 
 use archive::Archive;
 use directory::RunDirectory;
+use history::History;
 use inbox::Inbox;
 use memory::MemoryBudget;
 use record_file::RecordFile;
@@ -82,7 +84,7 @@ impl Storage {
             states: Mutex::new(Shard::new(
                 space,
                 &self.budget,
-                segment,
+                History::new(segment, create_file("index")),
                 // Every level would read the visited set of a sole shard back at once.
                 create_file("table").filter(|_| !is_sole),
                 create_file("archive")

@@ -19,6 +19,8 @@ use crate::search::shard_map::ShardMap;
 
 /// Batches are collected into records of this size.
 const RECORD_SIZE: usize = 256 << 10;
+/// Each logged level takes memory that cannot spill. A recovery expands the later ones again.
+const MAX_LEVEL_COUNT: usize = 1 << 14;
 
 #[derive(Clone)]
 struct LoggedLevel {
@@ -50,7 +52,8 @@ impl SenderLog {
     /// Starts to log the batches of a level in which `sender` sends every successor of its shards.
     pub fn open_level(&self, map: &Arc<ShardMap>, sender: u32) {
         let state = &mut *self.0.lock();
-        state.open_level = state.file.as_ref().map(|_| LoggedLevel {
+        let is_logged = state.file.is_some() && state.levels.len() < MAX_LEVEL_COUNT;
+        state.open_level = is_logged.then(|| LoggedLevel {
             map: Arc::clone(map),
             sender,
             offsets: Vec::new(),

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use super::archive::Archive;
 use super::directory::Importance;
-use super::history::{ChunkSource, History};
+use super::history::History;
 use super::memory::{MemoryAccount, MemoryBudget, Pressure, Workspace, describe_spill_error};
 use super::record_file::RecordFile;
 use crate::error::{Interruption, RoundResult};
@@ -20,6 +20,8 @@ const WORKSPACE_FACTOR: u64 = 3;
 const MIN_ARCHIVED_LEVEL: u32 = 256;
 /// A visited set is archived at this share of the memory, because it triples while it grows.
 const ARCHIVE_DIVISOR: usize = 6;
+/// The same for a visited set that cannot grow.
+const FIXED_ARCHIVE_DIVISOR: usize = 2;
 const MIN_ARCHIVED_BYTES: usize = 16 << 10;
 
 /// Apart from its open level, the visited set holds exactly the states of the history that are not
@@ -42,14 +44,14 @@ impl<S: StateSpace> Shard<S> {
     pub fn new(
         space: &Arc<S>,
         budget: &Arc<MemoryBudget>,
-        segment: Option<RecordFile>,
+        history: History,
         spill_file: Option<RecordFile>,
         archive: Option<Archive>,
     ) -> Self {
         Self {
             space: Arc::clone(space),
             table: Some(space.create_table()),
-            history: History::new(segment),
+            history,
             open_count: 0,
             spill_file,
             is_spill_current: false,
@@ -92,7 +94,7 @@ impl<S: StateSpace> Shard<S> {
         let mut table = space.create_table();
         for index in chunks {
             space.get_compiled().check_abort()?;
-            (self.history.get_chunk(index)).read_entries(space, context, &mut entries)?;
+            (self.history.get_chunk(index)?).read_entries(space, context, &mut entries)?;
             space.insert_entries(context, &mut table, &entries)?;
             space.close_level(context, &mut table, true)?;
         }
@@ -181,7 +183,7 @@ impl<S: StateSpace> Shard<S> {
     /// Removes the open level, and the levels from `level_count` on.
     pub fn roll_back(&mut self, context: &mut S::Context, level_count: u32) -> RoundResult {
         self.discard_open_level(context);
-        let kept_count = self.history.count_chunks_below(level_count);
+        let kept_count = self.history.count_chunks_below(level_count)?;
         let indexes = kept_count..self.history.get_chunk_count();
         if indexes.is_empty() {
             return Ok(());
@@ -190,7 +192,7 @@ impl<S: StateSpace> Shard<S> {
             (self.archive.as_mut()).filter(|it| kept_count < it.get_chunk_count())
         {
             archive.truncate_generations(kept_count);
-            self.history.truncate_chunks(kept_count);
+            self.history.truncate_chunks(kept_count)?;
             self.discard_table();
             return Ok(());
         }
@@ -199,10 +201,10 @@ impl<S: StateSpace> Shard<S> {
         let is_skipped = (self.space.get_compiled().problem.hooks).contains(Hook::SkipRollback);
         for index in indexes.rev().filter(|_| !is_skipped) {
             self.space.get_compiled().check_abort()?;
-            (self.history.get_chunk(index)).read_entries(&*self.space, context, &mut entries)?;
+            (self.history.get_chunk(index)?).read_entries(&*self.space, context, &mut entries)?;
             self.space.remove_entries(context, &mut table, &entries)?;
         }
-        self.history.truncate_chunks(kept_count);
+        self.history.truncate_chunks(kept_count)?;
         self.table = Some(table);
         Ok(())
     }
@@ -232,12 +234,11 @@ impl<S: StateSpace> Shard<S> {
             match self.restore_level(context, &mut total) {
                 Ok(level) if (restored_count..level_count).contains(&level) => {
                     (restored_count, kept_count) = (level + 1, self.history.get_chunk_count());
-                    self.spill_history(context)?;
-                    self.archive_large_table(context)?;
+                    self.spill_closed_levels(context)?;
                 }
                 Err(error) if !error.is_data_loss() => return Err(error),
                 _ => {
-                    self.history.truncate_chunks(kept_count);
+                    self.history.truncate_chunks(kept_count)?;
                     (self.table, self.open_count) = (None, 0);
                     self.account_memory();
                     return Ok(restored_count);
@@ -287,7 +288,7 @@ impl<S: StateSpace> Shard<S> {
                 (self.history).save_next_chunks(&*self.space, context, Importance::Required)?;
             saved.map_err(describe_spill_error)?;
         }
-        self.history.evict_chunks();
+        self.history.evict_chunks().map_err(describe_spill_error)?;
         self.account_memory();
         Ok(())
     }
@@ -302,7 +303,9 @@ impl<S: StateSpace> Shard<S> {
         let max_bytes = (threshold / ARCHIVE_DIVISOR).max(MIN_ARCHIVED_BYTES);
         let (table_bytes, history) = (self.space.get_table_bytes(table), &self.history);
         if table_bytes > max_bytes
-            && history.count_chunks_below(MIN_ARCHIVED_LEVEL) < history.get_chunk_count()
+            && (table_bytes > threshold / FIXED_ARCHIVE_DIVISOR
+                || !self.space.has_fixed_size(table))
+            && history.get_last_level() >= Some(MIN_ARCHIVED_LEVEL)
             && archive.saves_memory(history, table_bytes)
         {
             self.table = None;
@@ -312,10 +315,15 @@ impl<S: StateSpace> Shard<S> {
         Ok(())
     }
 
+    /// Moves to disk what the budget has no room for, unless the next level would read it back.
+    pub fn spill_closed_levels(&mut self, context: &mut S::Context) -> RoundResult {
+        self.spill_history(context)?;
+        self.archive_large_table(context)
+    }
+
     /// Like [`Self::spill_history`], and then for the visited set.
     pub fn spill_if_over_budget(&mut self, context: &mut S::Context) -> RoundResult {
-        self.spill_history(context)?;
-        self.archive_large_table(context)?;
+        self.spill_closed_levels(context)?;
         if self.memory.budget.get_pressure() >= Pressure::Tables
             && self.open_count == 0
             && let (Some(table), Some(file)) = (&self.table, &mut self.spill_file)
@@ -334,15 +342,7 @@ impl<S: StateSpace> Shard<S> {
     /// Whether a file that holds the only copy of some states is missing or truncated.
     pub fn has_lost_file(&self) -> bool {
         let spill_file = self.spill_file.as_ref().filter(|_| self.table.is_none());
-        let segment = self
-            .history
-            .segment
-            .as_ref()
-            .filter(|_| self.history.has_evicted_chunks());
-        !spill_file
-            .into_iter()
-            .chain(segment)
-            .all(RecordFile::is_present)
+        !spill_file.is_none_or(RecordFile::is_present) || self.history.has_lost_file()
     }
 
     fn account_memory(&mut self) {
@@ -356,29 +356,21 @@ impl<S: StateSpace> Shard<S> {
     pub fn list_sets(&self, context: &mut S::Context, sets: &mut Vec<S::Set>) {
         let (space, mut entries) = (&*self.space, Vec::new());
         (self.table.iter()).for_each(|table| space.list_sets(table, sets));
-        for index in 0..self.history.get_chunk_count() {
-            let chunk = self.history.get_chunk(index);
-            if let ChunkSource::Packed(packed) = &chunk.source {
-                entries.clear();
-                space.unpack_entries(context, packed, chunk.range, &mut entries);
-                let entries = entries.chunks_exact(space.get_entry_length());
-                sets.extend(entries.map(|entry| space.get_set(entry)));
-            }
+        for (packed, entry_count) in self.history.iterate_packed_chunks(0) {
+            entries.clear();
+            space.unpack_entries(context, packed, 0..entry_count, &mut entries);
+            let entries = entries.chunks_exact(space.get_entry_length());
+            sets.extend(entries.map(|entry| space.get_set(entry)));
         }
     }
 
     /// Empties the shard and deletes its files.
     pub fn clear(&mut self) {
-        let (mut segment, mut spill_file) = (self.history.segment.take(), self.spill_file.take());
-        (segment.iter_mut().chain(&mut spill_file)).for_each(RecordFile::remove);
-        let mut archive = self.archive.take();
-        (archive.iter_mut()).for_each(|archive| archive.truncate_generations(0));
-        *self = Self::new(
-            &self.space,
-            &self.memory.budget,
-            segment,
-            spill_file,
-            archive,
-        );
+        self.history.clear();
+        self.spill_file.iter_mut().for_each(RecordFile::remove);
+        (self.archive.iter_mut()).for_each(|archive| archive.truncate_generations(0));
+        self.table = Some(self.space.create_table());
+        (self.open_count, self.is_spill_current) = (0, false);
+        self.memory.set_bytes(0);
     }
 }

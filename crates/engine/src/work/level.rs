@@ -222,12 +222,12 @@ pub fn explore_level<S: StateSpace>(
     let (mut inserted, mut expanded, mut chunks) = (Level::default(), Tally::default(), Vec::new());
     for shard in &shards.owned {
         let history = &shard.states.lock().history;
-        let mut tally = history.get_total_below(level + 1);
-        tally -= history.get_total_below(level);
+        let mut tally = history.get_total_below(level + 1)?;
+        tally -= history.get_total_below(level)?;
         inserted.tally += tally;
         match &replay {
             Some(replay) if replay.covers_range(&shard.range) => expanded += tally,
-            _ => chunks.extend(history.list_chunks(level)),
+            _ => chunks.extend(history.list_chunks(level)?),
         }
     }
     inserted.entry_count = chunks.iter().map(|chunk| chunk.range.len() as u64).sum();

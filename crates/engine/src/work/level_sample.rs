@@ -11,12 +11,13 @@ const MAX_SAMPLE_WORDS: usize = 1 << 17;
 
 /// Returns the sampled entries, encoded.
 pub fn sample_level<S: StateSpace>(round: &mut Round<S>, ledger: &Ledger) -> RoundResult<Vec<u8>> {
-    let (space, shards) = (round.destinations.space, &round.destinations.shards.owned);
+    let (space, shards) = (round.destinations.space, round.destinations.shards);
     let level = ledger.get_level_count() - 1;
     let word_count = space.get_compiled().get_description().word_count;
     let sample_size = MAX_SAMPLE_SIZE.min(MAX_SAMPLE_WORDS / word_count);
-    let probability = sample_size as f64 / ledger.levels[level as usize].entry_count as f64;
-    let chunks = (shards.iter()).flat_map(|shard| shard.states.lock().history.list_chunks(level));
+    let probability =
+        sample_size as f64 / ledger.levels.read_level(level as usize).entry_count as f64;
+    let chunks = shards.list_chunks(level)?;
     let tasks = Vec::from_iter((0..).zip(chunks));
     let sample = round.run_tasks(&tasks, |state, (seed, chunk)| {
         let (mut entries, mut random) = (Vec::new(), fastrand::Rng::with_seed(*seed));

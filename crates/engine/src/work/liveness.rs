@@ -6,6 +6,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use fleetcheck_liveness::{Entries, Error, Host, Member, NodeSpace, Operation, Report};
 use parking_lot::{Mutex, RwLock};
 
+use super::chunk_stream::ChunkStream;
 use super::executor::RoundInput;
 use super::round::Round;
 use super::router::Destinations;
@@ -22,6 +23,8 @@ use crate::store::record_file::RecordFile;
 
 /// One task loads at least this many entries, so that few blocks of the graph are partly empty.
 const LOAD_TASK_LENGTH: usize = 1 << 14;
+/// A task of wide states ends after this many words instead, because it unpacks all its entries.
+const LOAD_TASK_WORDS: usize = 1 << 17;
 
 /// This member's part of the graph, from the first operation of a check to its last.
 pub struct LivenessGraph<S: StateSpace> {
@@ -89,8 +92,16 @@ fn load_graph<S: StateSpace>(round: &mut Round<S>) -> RoundResult<LivenessGraph<
     })?;
     // A chunk on disk decodes to sets that no shard refers to.
     shards.has_liveness_graph.store(true, Relaxed);
-    let tasks = Vec::from_iter(list_load_tasks(destinations).into_iter().enumerate());
-    round.run_tasks(&tasks, |state, (rank, chunks)| {
+    let word_count = space.get_compiled().get_description().word_count;
+    let task_length =
+        (LOAD_TASK_LENGTH.min(4 * S::MAX_TASK_LENGTH)).min(LOAD_TASK_WORDS.div_ceil(word_count));
+    let source = Mutex::new((0.., ChunkStream::new(&shards.owned)?));
+    let take_task = || {
+        let (ranks, stream) = &mut *source.lock();
+        Ok(ranks.next().zip(take_load_task(stream, task_length)?))
+    };
+    let max_task_count = entry_count.div_ceil(task_length);
+    round.run_task_stream(max_task_count, take_task, |state, (rank, chunks)| {
         let (mut words, mut entries) = (Vec::new(), Entries::default());
         for chunk in chunks {
             chunk.read_entries(space, &mut state.context, &mut words)?;
@@ -98,37 +109,27 @@ fn load_graph<S: StateSpace>(round: &mut Round<S>) -> RoundResult<LivenessGraph<
             let words = words.chunks_exact(space.get_entry_length());
             entries.sets.extend(words.map(|entry| space.get_set(entry)));
         }
-        Ok(member.add_entries(*rank, &entries, &host)?)
+        Ok(member.add_entries(rank, &entries, &host)?)
     })?;
-    drop(tasks);
     round.visit_shards(|state, shard| {
         shard.states.lock().spill_if_over_budget(&mut state.context)
     })?;
     Ok(LivenessGraph { member, storage })
 }
 
-/// Groups the chunks of the histories, by ascending level.
-fn list_load_tasks<S: StateSpace>(destinations: &Destinations<S>) -> Vec<Vec<ChunkSlice>> {
-    let mut chunks = Vec::new();
-    for shard in &destinations.shards.owned {
-        let history = &shard.states.lock().history;
-        let indexes = 0..history.get_chunk_count();
-        chunks.extend(
-            indexes.map(|index| (history.get_chunk_level(index), history.get_chunk(index))),
-        );
-    }
-    chunks.sort_by_key(|(level, _)| *level);
-    let (mut tasks, mut task, mut entry_count) = (Vec::new(), Vec::new(), 0);
-    for (_, chunk) in chunks {
+/// Takes chunks from `stream` until they have `task_length` entries. Returns `None` if it has none.
+fn take_load_task<S: StateSpace>(
+    stream: &mut ChunkStream<S>,
+    task_length: usize,
+) -> RoundResult<Option<Vec<ChunkSlice>>> {
+    let (mut task, mut entry_count) = (Vec::new(), 0);
+    while entry_count < task_length
+        && let Some((_, chunk)) = stream.take_chunk()?
+    {
         entry_count += chunk.range.len();
         task.push(chunk);
-        if entry_count >= LOAD_TASK_LENGTH.min(4 * S::MAX_TASK_LENGTH) {
-            tasks.push(std::mem::take(&mut task));
-            entry_count = 0;
-        }
     }
-    tasks.push(task);
-    tasks
+    Ok((!task.is_empty()).then_some(task))
 }
 
 struct EngineHost<'a, S: StateSpace> {

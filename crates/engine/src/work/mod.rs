@@ -2,6 +2,7 @@
 //! state space.
 
 mod audit;
+mod chunk_stream;
 pub mod executor;
 mod frontier;
 mod level;
@@ -15,6 +16,7 @@ mod ranking;
 mod round;
 mod router;
 mod sampler;
+mod start_states;
 pub mod stealing;
 mod steps;
 mod threads;

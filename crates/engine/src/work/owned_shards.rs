@@ -1,5 +1,6 @@
 //! The shards that a member holds, and how they follow the shard map.
 
+use std::io;
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -11,6 +12,7 @@ use crate::Hook;
 use crate::search::distribution::OwnershipKey;
 use crate::search::shard_map::{Assignment, ShardMap};
 use crate::space::StateSpace;
+use crate::store::history::ChunkSlice;
 use crate::store::{OwnedShard, Storage};
 
 pub struct OwnedShards<S: StateSpace> {
@@ -102,10 +104,19 @@ impl<S: StateSpace> OwnedShards<S> {
         let mut state_count = 0_u128;
         let entry_counts = Vec::from_iter(self.owned.iter().map(|shard| {
             let history = &shard.states.lock().history;
-            state_count = state_count.saturating_add(history.get_total_below(u32::MAX).count);
+            state_count = state_count.saturating_add(history.get_total().count);
             history.get_entry_count()
         }));
         (entry_counts, state_count)
+    }
+
+    /// Returns the chunks of `level` in all owned shards.
+    pub fn list_chunks(&self, level: u32) -> io::Result<Vec<ChunkSlice>> {
+        let mut chunks = Vec::new();
+        for shard in &self.owned {
+            chunks.extend(shard.states.lock().history.list_chunks(level)?);
+        }
+        Ok(chunks)
     }
 
     /// Frees the sets that no shard refers to. No task may be running.

@@ -38,11 +38,13 @@ pub fn save_shards<S: StateSpace>(
             }
         }
         let level_count = level_count.min(history.get_unsaved_level().unwrap_or(u32::MAX));
-        Some(Ok(vec![SavedShard {
+        let create_shard = |total| SavedShard {
             range: shard.range.clone(),
             level_count,
-            total: history.get_total_below(level_count),
-        }]))
+            total,
+        };
+        let total = history.get_total_below(level_count).map_err(Into::into);
+        Some(total.map(|total| vec![create_shard(total)]))
     })
 }
 

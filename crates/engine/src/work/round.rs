@@ -3,23 +3,18 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
-use fleetcheck_model::Outcome;
-
 use fleetcheck_liveness::LeastState;
 use parking_lot::Mutex;
 
 use super::router::Destinations;
 use super::threads::{ThreadState, Threads};
 use super::wire;
-use crate::ViolationKind;
 use crate::error::RoundResult;
-use crate::search::numbering::ORIGIN_WORD_COUNT;
-use crate::search::report::{Merge, SeedReport};
-use crate::space::{Form, StateSpace};
+use crate::search::report::Merge;
+use crate::space::StateSpace;
 use crate::store::OwnedShard;
 use crate::store::batch_store::RoundBatches;
 use crate::store::history::{ChunkSlice, ChunkSource};
-use crate::store::inbox::Channel;
 
 /// Short tasks at the end of a level let the threads finish together.
 const TASKS_PER_THREAD: usize = 16;
@@ -37,15 +32,24 @@ impl<S: StateSpace> Round<'_, S> {
         tasks: &[T],
         run: impl Fn(&mut ThreadState<S>, &T) -> RoundResult<R> + Sync,
     ) -> RoundResult<R> {
-        let (next_index, compiled) = (AtomicUsize::new(0), self.destinations.space.get_compiled());
-        (self.threads).run_until_idle(tasks.len(), self.destinations, |state| {
-            let task = tasks.get(next_index.fetch_add(1, Relaxed))?;
-            Some(
-                compiled
-                    .check_abort()
-                    .map_err(Into::into)
-                    .and_then(|()| run(state, task)),
-            )
+        let next_index = AtomicUsize::new(0);
+        let take_task = || Ok(tasks.get(next_index.fetch_add(1, Relaxed)));
+        self.run_task_stream(tasks.len(), take_task, run)
+    }
+
+    /// Like [`Self::run_tasks`], for the at most `max_task_count` tasks that `take_task` returns.
+    pub fn run_task_stream<T, R: Merge>(
+        &mut self,
+        max_task_count: usize,
+        take_task: impl Fn() -> RoundResult<Option<T>> + Sync,
+        run: impl Fn(&mut ThreadState<S>, T) -> RoundResult<R> + Sync,
+    ) -> RoundResult<R> {
+        let compiled = self.destinations.space.get_compiled();
+        (self.threads).run_until_idle(max_task_count, self.destinations, |state| {
+            Some(take_task().transpose()?.and_then(|task| {
+                compiled.check_abort()?;
+                run(state, task)
+            }))
         })
     }
 
@@ -103,62 +107,10 @@ impl<S: StateSpace> Round<'_, S> {
         Ok(contents)
     }
 
-    pub fn send_start_states(&mut self) -> RoundResult<SeedReport> {
-        let (destinations, space) = (self.destinations, self.destinations.space);
-        let compiled = space.get_compiled();
-        let description = compiled.get_description();
-        let mut reports = self.run_tasks(
-            &[()],
-            |ThreadState {
-                 context, router, ..
-             },
-             ()| {
-                let mut report = SeedReport {
-                    covers: vec![0; description.covers.len()],
-                    failed_start_state: None,
-                };
-                let mut state = vec![0; description.word_count];
-                for index in 0..description.start_states.len() {
-                    compiled.check_abort()?;
-                    match (compiled.problem.model).run_start_state(
-                        index,
-                        &mut state,
-                        &mut report.covers,
-                    ) {
-                        Outcome::Disabled | Outcome::Pruned => {}
-                        Outcome::Failed(failure) => {
-                            report.failed_start_state =
-                                Some((index as u32, ViolationKind::StepFailed(failure)));
-                            break;
-                        }
-                        Outcome::Fired => {
-                            let mut entry = space.create_entry(context, &state)?;
-                            if description.key_word_count.is_some() {
-                                let parent_word = entry.len() - ORIGIN_WORD_COUNT;
-                                entry[parent_word] = index as u64;
-                            }
-                            router.send_rows(
-                                Channel::Successors(0),
-                                (&entry, Form::Entries),
-                                context,
-                                destinations,
-                            )?;
-                        }
-                    }
-                }
-                Ok(vec![report])
-            },
-        )?;
-        Ok(reports.remove(0))
-    }
-
     /// Returns the least state of `level` from which a rule leads to `target`.
     pub fn find_predecessor(&mut self, level: u32, target: &[u64]) -> RoundResult<LeastState> {
-        let (space, shards) = (self.destinations.space, &self.destinations.shards.owned);
-        let chunks = shards
-            .iter()
-            .flat_map(|shard| shard.states.lock().history.list_chunks(level));
-        let slices = self.split_chunks(chunks.collect());
+        let space = self.destinations.space;
+        let slices = self.split_chunks(self.destinations.shards.list_chunks(level)?);
         let least = Mutex::new(LeastState::default());
         self.run_tasks(&slices, |ThreadState { context, pacer, .. }, slice| {
             let mut entries = Vec::new();

@@ -2,6 +2,9 @@
 
 use std::sync::atomic::Ordering::Relaxed;
 
+use parking_lot::Mutex;
+
+use super::chunk_stream::ChunkStream;
 use super::round::Round;
 use super::router::Destinations;
 use super::threads::ThreadState;
@@ -28,16 +31,16 @@ pub fn survey_shard<S: StateSpace>(
     destinations: &Destinations<S>,
 ) -> RoundResult<Vec<Piece>> {
     let (space, history) = (destinations.space, &shard.states.lock().history);
-    let indexes = history.count_chunks_below(first_level)..history.get_chunk_count();
-    let get_entry_count = |index| u64::from(history.get_header(index).entry_count);
-    let mut remaining_count: u64 = indexes.clone().map(get_entry_count).sum();
+    let indexes = history.count_chunks_below(first_level)?..history.get_chunk_count();
+    let mut remaining_count =
+        history.get_entry_count() - history.count_entries_below(first_level)?;
     let stride = remaining_count.div_ceil(MAX_SAMPLE_COUNT);
     let (mut placements, mut entries, mut position) = (Vec::new(), Vec::new(), 0..);
     let mut hashes = Vec::new();
     for index in indexes.filter(|_| remaining_count > 2 * piece_size) {
         space.get_compiled().check_abort()?;
         history
-            .get_chunk(index)
+            .get_chunk(index)?
             .read_entries(space, context, &mut entries)?;
         space.hash_cores(context, &entries, &mut hashes);
         for (&hash, _) in
@@ -71,28 +74,19 @@ pub fn survey_shard<S: StateSpace>(
 
 /// Sends every level of the shards that the map no longer has, and empties them.
 pub fn redistribute_shards<S: StateSpace>(round: &mut Round<S>) -> RoundResult {
-    let (destinations, mut chunks) = (round.destinations, Vec::new());
-    for shard in &destinations.shards.retired {
-        let mut states = shard.states.lock();
-        states.discard_table();
-        let (history, indexes) = (&states.history, 0..states.history.get_chunk_count());
-        chunks.extend(
-            indexes.map(|index| (history.get_chunk_level(index), history.get_chunk(index))),
-        );
-    }
+    let (destinations, retired) = (round.destinations, &round.destinations.shards.retired);
+    (retired.iter()).for_each(|shard| shard.states.lock().discard_table());
     // A change of level flushes every buffer, so all shards go through the levels together.
-    chunks.sort_by_key(|(level, _)| *level);
-    round.run_tasks(&chunks, |state, (level, chunk)| {
+    let chunks = ChunkStream::new(retired)?;
+    let (chunk_count, chunks) = (chunks.chunk_count, Mutex::new(chunks));
+    let take_chunk = || Ok(chunks.lock().take_chunk()?);
+    round.run_task_stream(chunk_count, take_chunk, |state, (level, chunk)| {
         let (context, mut entries) = (&mut state.context, Vec::new());
         chunk.read_entries(destinations.space, context, &mut entries)?;
-        let channel = Channel::Transfers(*level);
+        let channel = Channel::Transfers(level);
         (state.router).send_rows(channel, (&entries, Form::Entries), context, destinations)
     })?;
-    destinations
-        .shards
-        .retired
-        .iter()
-        .for_each(|shard| shard.clear());
+    retired.iter().for_each(|shard| shard.clear());
     Ok(())
 }
 
@@ -112,6 +106,7 @@ pub fn install_shard<S: StateSpace>(
         }
         router.received.count += states.get_open_count();
         states.close_level(context, level, true)?;
+        states.spill_closed_levels(context)?;
     }
     states.spill_if_over_budget(context)
 }

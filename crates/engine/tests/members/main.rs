@@ -3,6 +3,7 @@
 //! The simulator of `fleetcheck-protocol` draws faults at random. These tests visit every round
 //! and every kind of file, and check how much work a recovery repeats.
 
+mod deep_tests;
 mod disk_tests;
 mod distribution_tests;
 mod flat_tests;
@@ -10,3 +11,4 @@ mod loss_tests;
 mod placement_tests;
 mod plan_tests;
 mod sampling_tests;
+mod stop_tests;

@@ -30,7 +30,7 @@ fn create_layered_problem(property: &str, order: SearchOrder, seed: u64) -> Prob
 fn list_strategies(cluster: &Cluster) -> Vec<Strategy> {
     let strategies = cluster.committed.iter().filter_map(|entry| match entry {
         LedgerEntry::Strategy(strategy) => Some(Strategy::clone(strategy)),
-        LedgerEntry::Level(_) => None,
+        LedgerEntry::Level(_) | LedgerEntry::Page(_) => None,
     });
     strategies.collect()
 }

@@ -6,6 +6,7 @@ use std::time::{Duration, UNIX_EPOCH};
 use comfy_table::Table;
 use fleetcheck_cluster::api::{ClusterStatus, MemberStatus, RunStatus};
 use fleetcheck_cluster::log::RunSummary;
+use fleetcheck_engine::count_ledger_levels;
 use fleetcheck_protocol::status::{LevelTiming, LiveStatus, WorkerState, WorkerStatus};
 use indicatif::HumanBytes;
 use itertools::Itertools;
@@ -73,7 +74,7 @@ pub fn format_live_run(status: &RunStatus) -> String {
         "run {} is {}: incomplete, with {} levels in the log",
         run.id,
         summary.phase,
-        run.ledger.len()
+        count_ledger_levels(&run.ledger)
     )];
     sections.push(format_run_table(&[summary]));
     if let Some(status) = live.run.as_ref().filter(|status| status.run == run.id) {

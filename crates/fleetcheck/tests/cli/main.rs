@@ -32,6 +32,7 @@ mod phase_faults;
 mod relay;
 mod replay;
 mod replicated_log;
+mod resource_limits;
 mod result_details;
 mod resumption;
 mod saved_runs;

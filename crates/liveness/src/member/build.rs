@@ -16,6 +16,8 @@ use crate::{NodeSpace, Result};
 /// A flat block amortizes its buffers, and few edges lie between the blocks that threads link at
 /// the same time.
 const FLAT_BLOCK_SHIFT: u32 = 9;
+/// A thread holds the states of a flat block and all their successors, so wide states get smaller blocks.
+const MAX_FLAT_BLOCK_WORDS: usize = 1 << 15;
 /// One layered node can take seconds, so each thread gets many blocks.
 const LAYERED_BLOCKS_PER_THREAD: usize = 64;
 /// The index, the goals, and the sets of a pending block.
@@ -30,13 +32,15 @@ pub struct PendingBlock<Set> {
 
 /// Reserves the memory that `entry_count` nodes cannot do without.
 pub fn create_graph<S: NodeSpace>(
+    space: &S,
     entry_count: usize,
     thread_count: usize,
     host: &dyn Host<S::Set>,
 ) -> Result<Graph<S>> {
     host.reserve_memory(entry_count * BYTES_PER_NODE)?;
+    let word_count = space.get_problem().get_description().word_count;
     Ok(Graph::new(match S::IS_FLAT {
-        true => FLAT_BLOCK_SHIFT,
+        true => FLAT_BLOCK_SHIFT.min(MAX_FLAT_BLOCK_WORDS.div_ceil(word_count).ilog2()),
         false => (entry_count / (LAYERED_BLOCKS_PER_THREAD * thread_count))
             .clamp(1, 1 << FLAT_BLOCK_SHIFT)
             .ilog2(),

@@ -134,9 +134,9 @@ impl<S: NodeSpace> Member<S> {
         host: &dyn Host<S::Set>,
     ) -> Result<Self> {
         Ok(Self {
+            graph: build::create_graph(&space, entry_count, thread_count, host)?,
             space,
             threads: Threads::new(thread_count),
-            graph: build::create_graph(entry_count, thread_count, host)?,
             pending_blocks: Mutex::default(),
         })
     }

@@ -1,0 +1,285 @@
+//! The closed levels of a ledger. Every member holds them and reports carry them, so the levels of a
+//! deep search are compressed in *pages*.
+//!
+//! A compressed page keeps the counts of each level, and one digest of their checksums in order. So a
+//! recovery that rebuilds a level of such a page repeats the page from its first level.
+
+use std::borrow::Cow;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_128;
+
+use super::ledger::Level;
+use super::numbering::Numbering;
+use crate::compressed::Compressed;
+use crate::error::ensure;
+use crate::{EngineError, Tally};
+
+pub const PAGE_LENGTH: usize = 1 << 10;
+/// The first levels are never compressed.
+pub const UNCOMPRESSED_LEVEL_COUNT: usize = 32 * PAGE_LENGTH;
+/// Neither are the last levels.
+const MIN_RECENT_LEVEL_COUNT: usize = 16;
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct CompressedPage {
+    /// Their checksums are 0.
+    levels: Compressed<Level>,
+    /// Of the tallies of `levels`, with their checksums.
+    pub digest: u128,
+    total: Tally,
+    entry_count: u64,
+}
+
+fn extend_digest(digest: u128, tally: Tally) -> u128 {
+    let parts = [digest, tally.count, tally.checksum].map(u128::to_le_bytes);
+    xxh3_128(parts.as_flattened())
+}
+
+impl CompressedPage {
+    fn new(mut levels: Vec<Level>) -> Self {
+        let tallies = levels.iter().map(|level| level.tally);
+        let (digest, total) = (tallies.clone().fold(0, extend_digest), tallies.sum());
+        levels.iter_mut().for_each(|level| level.tally.checksum = 0);
+        Self {
+            levels: Compressed::new(&levels),
+            digest,
+            total,
+            entry_count: levels.iter().map(|level| level.entry_count).sum(),
+        }
+    }
+
+    /// Returns the levels without their checksums.
+    pub fn decompress_levels(&self) -> Vec<Level> {
+        self.levels.decompress_values()
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+enum Page {
+    Uncompressed(Arc<[Level]>),
+    Compressed(Arc<CompressedPage>),
+}
+
+/// A compressed page whose levels are being rebuilt.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+struct RebuiltPage {
+    page_index: usize,
+    levels: Vec<Level>,
+    rebuilt_count: usize,
+    /// Of the first `rebuilt_count` levels.
+    digest: u128,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Levels {
+    pages: Vec<Page>,
+    /// The levels after `pages`.
+    recent: Vec<Level>,
+    rebuilt_page: Option<Box<RebuiltPage>>,
+}
+
+impl Levels {
+    pub fn len(&self) -> usize {
+        self.pages.len() * PAGE_LENGTH + self.recent.len()
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.recent.is_empty()
+    }
+
+    pub fn last(&self) -> Option<&Level> {
+        self.recent.last()
+    }
+
+    pub fn last_chunk<const N: usize>(&self) -> Option<&[Level; N]> {
+        const { assert!(N <= MIN_RECENT_LEVEL_COUNT) };
+        self.recent.last_chunk()
+    }
+
+    /// Returns at least the last `MIN_RECENT_LEVEL_COUNT` levels, or all.
+    pub fn get_recent_levels(&self) -> &[Level] {
+        &self.recent
+    }
+
+    pub fn push(&mut self, level: Level) {
+        self.recent.push(level);
+        if self.recent.len() == PAGE_LENGTH + MIN_RECENT_LEVEL_COUNT {
+            let levels = Vec::from_iter(self.recent.drain(..PAGE_LENGTH));
+            let page = match self.pages.len() * PAGE_LENGTH < UNCOMPRESSED_LEVEL_COUNT {
+                true => Page::Uncompressed(levels.into()),
+                false => Page::Compressed(CompressedPage::new(levels).into()),
+            };
+            self.pages.push(page);
+        }
+    }
+
+    /// Returns the page of the level at `index`, if that is compressed.
+    pub fn get_compressed_page(&self, index: usize) -> Option<&Arc<CompressedPage>> {
+        match self.pages.get(index / PAGE_LENGTH)? {
+            Page::Uncompressed(_) => None,
+            Page::Compressed(page) => Some(page),
+        }
+    }
+
+    /// The recent levels count as the page after the last.
+    fn read_page(&self, page_index: usize) -> Cow<'_, [Level]> {
+        match (self.pages.get(page_index), &self.rebuilt_page) {
+            (None, _) => self.recent[..].into(),
+            (Some(Page::Uncompressed(levels)), _) => levels[..].into(),
+            (_, Some(page)) if page.page_index == page_index => page.levels[..].into(),
+            (Some(Page::Compressed(page)), _) => page.decompress_levels().into(),
+        }
+    }
+
+    /// Returns the level at `index`, without its checksum if it is compressed.
+    pub fn read_level(&self, index: usize) -> Level {
+        let page_index = (index / PAGE_LENGTH).min(self.pages.len());
+        self.read_page(page_index)[index - page_index * PAGE_LENGTH]
+    }
+
+    /// Iterates over the results of [`Self::read_level`].
+    pub fn iterate_levels(&self) -> impl Iterator<Item = Level> {
+        (0..=self.pages.len()).flat_map(|page_index| self.read_page(page_index).into_owned())
+    }
+
+    /// Returns the entries of the level at `index`, or the mean of its page if that is compressed.
+    pub fn estimate_entry_count(&self, index: usize) -> u64 {
+        match self.get_compressed_page(index) {
+            Some(page) => page.entry_count / PAGE_LENGTH as u64,
+            None => self.read_level(index).entry_count,
+        }
+    }
+
+    pub fn sum_tallies(&self) -> Tally {
+        let sum_page = |page_index| match self.get_compressed_page(page_index * PAGE_LENGTH) {
+            Some(page) => page.total,
+            None => self.read_page(page_index).iter().map(|it| it.tally).sum(),
+        };
+        (0..=self.pages.len()).map(sum_page).sum()
+    }
+
+    /// Returns the numbering of `level`, whose predecessors are closed.
+    pub fn get_numbering(&self, level: usize) -> Numbering {
+        let previous = level.checked_sub(1).map(|index| self.read_level(index));
+        previous.map_or_else(Numbering::default, |it| it.get_next_numbering(it.numbering))
+    }
+
+    /// Returns the level at which a recovery must begin in order to check `level`.
+    pub fn get_replay_start(&self, level: u32) -> u32 {
+        match self.get_compressed_page(level as usize) {
+            Some(_) => level - level % PAGE_LENGTH as u32,
+            None => level,
+        }
+    }
+
+    /// Checks that the closed level at `index` has the tally `rebuilt`. The checksum of a compressed level
+    /// is checked with the last level of its page, which the recent levels always follow.
+    pub fn check_rebuilt_level(&mut self, index: usize, rebuilt: Tally) -> Result<(), EngineError> {
+        let Some(page) = self.get_compressed_page(index).cloned() else {
+            let recorded = self.read_level(index).tally;
+            ensure!(
+                recorded == rebuilt,
+                "ledger imbalance at level {index}: recorded {recorded:?}, but rebuilt {rebuilt:?}"
+            );
+            return Ok(());
+        };
+        let (page_index, offset) = (index / PAGE_LENGTH, index % PAGE_LENGTH);
+        let mut progress = match self.rebuilt_page.take() {
+            Some(progress) if offset > 0 => progress,
+            _ => Box::new(RebuiltPage {
+                page_index,
+                levels: page.decompress_levels(),
+                rebuilt_count: 0,
+                digest: 0,
+            }),
+        };
+        ensure!(
+            (progress.page_index, progress.rebuilt_count) == (page_index, offset),
+            "level {index} was rebuilt without the earlier levels of its page"
+        );
+        let recorded_count = progress.levels[offset].tally.count;
+        ensure!(
+            recorded_count == rebuilt.count,
+            "ledger imbalance at level {index}: recorded {recorded_count} states, but rebuilt {rebuilt:?}"
+        );
+        progress.rebuilt_count += 1;
+        progress.digest = extend_digest(progress.digest, rebuilt);
+        let is_complete = progress.rebuilt_count == PAGE_LENGTH;
+        ensure!(
+            !is_complete || progress.digest == page.digest,
+            "ledger imbalance in levels {} to {index}: recorded the digest {:x}, but rebuilt {:x}",
+            index - offset,
+            page.digest,
+            progress.digest
+        );
+        self.rebuilt_page = (!is_complete).then_some(progress);
+        Ok(())
+    }
+}
+
+impl FromIterator<Level> for Levels {
+    fn from_iter<I: IntoIterator<Item = Level>>(items: I) -> Self {
+        let mut levels = Self::default();
+        items.into_iter().for_each(|level| levels.push(level));
+        levels
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const LEVEL_COUNT: usize = UNCOMPRESSED_LEVEL_COUNT + 3 * PAGE_LENGTH + 5;
+
+    fn create_tallies() -> Vec<Tally> {
+        let mut random = fastrand::Rng::with_seed(1);
+        let create_tally = |index| Tally {
+            count: 1 + index as u128 % 2,
+            checksum: random.u64(..).into(),
+        };
+        (0..LEVEL_COUNT).map(create_tally).collect()
+    }
+
+    fn rebuild_levels(first_level: usize, rebuilt: &[Tally]) -> Result<(), EngineError> {
+        let mut levels = Levels::from_iter(create_tallies().into_iter().map(|tally| Level {
+            tally,
+            ..Level::default()
+        }));
+        assert_eq!(levels.sum_tallies(), create_tallies().into_iter().sum());
+        (first_level..LEVEL_COUNT)
+            .try_for_each(|index| levels.check_rebuilt_level(index, rebuilt[index]))
+    }
+
+    #[test]
+    fn every_difference_in_a_rebuilt_level_is_an_error() {
+        rebuild_levels(0, &create_tallies()).unwrap();
+        let offsets = [
+            0,
+            1,
+            PAGE_LENGTH - 1,
+            2 * PAGE_LENGTH - 1,
+            3 * PAGE_LENGTH + 4,
+        ];
+        let indexes = offsets.map(|offset| UNCOMPRESSED_LEVEL_COUNT + offset);
+        for index in indexes.into_iter().chain([2]) {
+            let corruptions: [fn(&mut [Tally], usize); 3] = [
+                |tallies, index| tallies[index].count += 1,
+                |tallies, index| tallies[index].checksum ^= 1,
+                |tallies, index| tallies.swap(index, index - 2),
+            ];
+            for corrupt_tallies in corruptions {
+                let mut rebuilt = create_tallies();
+                corrupt_tallies(&mut rebuilt, index);
+                assert!(rebuild_levels(0, &rebuilt).is_err(), "level {index}");
+            }
+        }
+    }
+
+    #[test]
+    fn a_compressed_page_is_rebuilt_only_from_its_first_level() {
+        rebuild_levels(UNCOMPRESSED_LEVEL_COUNT + PAGE_LENGTH, &create_tallies()).unwrap();
+        assert!(rebuild_levels(UNCOMPRESSED_LEVEL_COUNT + 1, &create_tallies()).is_err());
+    }
+}

@@ -1,0 +1,84 @@
+//! Deep searches, wide states and large frames fit their limits.
+
+use crate::support::{Sandbox, assert_contains};
+
+#[track_caller]
+fn assert_state_count(model: &str, options: &str, expected: u64) {
+    let result = Sandbox::new(model).check_model(&format!("--threads 1 {options}"), 0);
+    assert_eq!(result["states"], expected);
+}
+
+#[test]
+fn the_memory_of_a_search_does_not_grow_with_its_levels() {
+    let model = "var x: 0 .. 2000000; startstate x := 0; end;
+                 rule x < 2000000 ==> x := x + 1; end; terminal true;";
+    assert_state_count(model, "--space flat --memory-limit 96MiB", 2_000_001);
+}
+
+#[test]
+fn the_liveness_graph_of_wide_states_spills() {
+    let model = "
+        var value: 0 .. 8190; padding: array [0 .. 1499] of 0 .. 1099511627688;
+        procedure fill_padding(); begin
+          for i := 0 to 1499 do padding[i] := (value % 7 + 1) * (i + 7) * 1000003; end;
+        end;
+        startstate value := 0; fill_padding(); end;
+        ruleset offset: 1 .. 2 do rule value := (2 * value + offset) % 8191; fill_padding(); end; end;
+        liveness value = 0;";
+    assert_state_count(model, "--space flat --memory-limit 160MiB", 8191);
+}
+
+#[test]
+fn many_start_states_of_one_layer_fit_on_sets() {
+    let sandbox = Sandbox::new("");
+    let module = r"---- MODULE Ring ----
+EXTENDS Naturals
+VARIABLE counter
+Init == counter \in [1..6 -> 0..5]
+Next == counter[1] = counter[6] /\ counter' = [counter EXCEPT ![1] = (@ + 1) % 6]
+====";
+    sandbox.write_file("Ring.tla", module);
+    sandbox.write_file("Ring.cfg", "INIT Init NEXT Next CHECK_DEADLOCK FALSE");
+    let command = "check Ring.tla --json --space sets --threads 1 --memory-limit 512MiB";
+    assert_eq!(
+        sandbox.run_command(command, 0).parse_json()["states"],
+        46_656
+    );
+}
+
+#[test]
+fn fused_conditions_share_one_stack_frame() {
+    let model = "
+        type Cell: 0 .. 1055; Table: array [Cell] of boolean;
+        var table: Table; is_written: boolean;
+        function flip_cell(cell: Cell): Table; var result: Table; begin
+          result := table; result[cell] := !table[cell]; return result;
+        end;
+        startstate clear table; is_written := false; end;
+        ruleset cell: 0 .. 511 do
+          rule !is_written & flip_cell(cell) != table ==> table[cell] := true; is_written := true; end;
+          invariant flip_cell(cell) != table;
+        end;
+        terminal is_written;";
+    assert_state_count(model, "--space flat", 513);
+}
+
+#[test]
+fn recursion_that_exhausts_the_stack_names_the_stack() {
+    let sandbox = Sandbox::new(
+        "const LENGTH: 1000;
+         var x: 0 .. 1;
+         function descend(depth: 0 .. 999): 0 .. 1;
+         var is_visited: array [0 .. LENGTH - 1] of boolean;
+         begin
+           is_visited[depth] := true;
+           if depth = 0 then return isundefined(is_visited[x * (LENGTH - 1)]) ? 0 : 1; end;
+           return descend(depth - 1);
+         end;
+         startstate x := 0; end;
+         rule x := descend(900); end;",
+    );
+    assert_eq!(sandbox.check_model("--threads 1", 0)["states"], 2);
+    let output = sandbox.run_command("check model.m --threads 1 --const LENGTH=10000", 2);
+    assert_contains(&output.stderr, "32 MiB of stack");
+}
